@@ -15,19 +15,18 @@ add_link_options(-fuse-ld=lld-22)
 
 enable_testing()
 find_package(GTest REQUIRED)
+include(cmake/precompile.cmake)
 include(cmake/layer.cmake)
 
 # In the order of their dependencies: each layer uses only those before it.
-set(layers base runtime sim column format expr consensus lsm partition catalog feed client window query backup server kafka node
-           simulation grid cli)
+set(layers base runtime sim_runtime column format expr consensus lsm partition catalog feed client window query backup
+           server kafka node cluster_sim grid cli)
 foreach(layer IN LISTS layers)
   add_subdirectory(src/${layer})
 endforeach()
 
-list(JOIN layers "," order)
-add_custom_target(check_layers COMMAND ${CMAKE_COMMAND} -DLAYERS=${order} -P ${CMAKE_SOURCE_DIR}/cmake/check_layers.cmake
-                  WORKING_DIRECTORY ${CMAKE_SOURCE_DIR}/src COMMENT "Checking the order of the layers")
-add_dependencies(millrace check_layers)
+millrace_order(layers "" ${layers})
+add_dependencies(millrace check_order)
 
 if(CMAKE_CXX_FLAGS MATCHES "fuzzer-no-link")
   include(cmake/fuzz.cmake)

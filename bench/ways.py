@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests"))
-from cluster import Cluster  # noqa: E402
+from harness.cluster import Cluster  # noqa: E402
 from wide import loads, reads, streams  # noqa: E402
 
 

@@ -1,10 +1,24 @@
 add_custom_target(tests)
+add_custom_target(check_order)
 
-# millrace_layer(NAME [USES target...] [TEST_USES target...] [TEST_PROCESSES count])
+# Has the build fail if a source below `prefix` includes what comes later in the given order.
+function(millrace_order name prefix)
+  list(JOIN ARGN "," order)
+  add_custom_target(check_order_of_${name}
+                    COMMAND ${CMAKE_COMMAND} -DPREFIX=${prefix} -DORDER=${order} -P ${CMAKE_SOURCE_DIR}/cmake/check_order.cmake
+                    WORKING_DIRECTORY ${CMAKE_SOURCE_DIR}/src COMMENT "Checking the order of includes: ${name}")
+  add_dependencies(check_order check_order_of_${name})
+endfunction()
+
+# millrace_layer(NAME [USES target...] [TEST_USES target...] [TEST_PROCESSES count] [ORDER folder...])
 #
 # Builds the current folder's sources as the library millrace_NAME, and its tests/ as the program NAME_test.
+# ORDER lists its subfolders, each of which may include only those before it: see check_order.cmake.
 function(millrace_layer name)
-  cmake_parse_arguments(ARG "" "TEST_PROCESSES" "USES;TEST_USES" ${ARGN})
+  cmake_parse_arguments(ARG "" "TEST_PROCESSES" "USES;TEST_USES;ORDER" ${ARGN})
+  if(ARG_ORDER)
+    millrace_order(${name} ${name}/ ${ARG_ORDER})
+  endif()
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   file(GLOB_RECURSE tests CONFIGURE_DEPENDS tests/*.cpp)
   list(FILTER sources EXCLUDE REGEX "^${CMAKE_CURRENT_SOURCE_DIR}/(tests/|fuzz/|main\\.cpp)")
@@ -12,10 +26,12 @@ function(millrace_layer name)
   add_library(millrace_${name} STATIC ${sources})
   target_include_directories(millrace_${name} PUBLIC $<BUILD_INTERFACE:${CMAKE_SOURCE_DIR}/src>)
   target_link_libraries(millrace_${name} PUBLIC ${ARG_USES})
+  target_precompile_headers(millrace_${name} REUSE_FROM source_headers)
 
   if(tests)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE millrace_${name} ${ARG_TEST_USES} GTest::gmock GTest::gtest_main)
+    target_precompile_headers(${name}_test REUSE_FROM test_headers)
     add_dependencies(tests ${name}_test)
     if(NOT ARG_TEST_PROCESSES)
       set(ARG_TEST_PROCESSES 1)

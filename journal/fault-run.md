@@ -61,7 +61,7 @@ Side by side at 30400c4, with `--enforce-delay` and all 27 kinds. No record was 
 
 - **`millrace feed` gave up.** Two nodes were paused and a third was killed. After 6 s it exited with 1, saying that
   the clock of the table had no majority. The manual says that it retries for as long as it takes.
-  It now waits for the clock when it opens and closes its feed, and `tests/test_feed_waits.py` holds that.
+  It now waits for the clock when it opens and closes its feed, and `tests/ingest/test_feed_waits.py` holds that.
 - **The `53100` was the checker's mistake.** All 30 were the new spilling reads during `full_disk`, where the manual specifies that
   error. The checker now excuses it for those reads during that fault, and nowhere else.
 
@@ -114,7 +114,7 @@ off could still reach the catalog.
 With that mended, no answer was wrong in 17 runs of 3 to 6 minutes, the last eleven with a top N and the last five with a roll-up. One with `--enforce-delay` had an HTTP write refused
 after 6 s: 2 s for the catalog, and then 4 for the partition. The first wait now counts toward the second.
 
-Rights are not in the run, since the first user would make every client log in. `tests/test_rights.py` and `test_stale_catalog.py` hold them, with
+Rights are not in the run, since the first user would make every client log in. `tests/access/test_rights.py` and `recovery/test_stale_catalog.py` hold them, with
 paused nodes.
 
 ## Separate machines

@@ -42,4 +42,4 @@ A backlog of 2.4 million messages in 48 partitions, from the mock, on a busy mac
 I expected every check to be slow. In fact the first took 885 ms, waiting for librdkafka's timer to fetch the topic's metadata, and later ones take
 2 to 7 ms for 16 partitions. A reader now has twice the connections, and an idle cluster with three readers uses about 1.5% of a core more.
 
-None of this has run against Apache Kafka itself. `tests/changing_broker.py` stands in for it.
+None of this has run against Apache Kafka itself. `tests/harness/changing_broker.py` stands in for it.

@@ -105,7 +105,7 @@ first and last was that settings belonged to `BEGIN`, while drafts belonged to e
 | `SSL_read_ex` takes no more than one record from its `BIO` | Held while `read_ahead` is off, as it is by default |
 | librdkafka commits an offset's metadata, gives it back, and frees it with its list | Held for a commit with an explicit list, which ours is (<https://github.com/confluentinc/librdkafka/pull/2393>, <https://github.com/confluentinc/librdkafka/issues/4570>) |
 
-A frame's structure was checked, but [not its values](bug-K27-unchecked-values-in-frames.md).
+A frame's structure was checked, but [not its values](bugs/K27-unchecked-values-in-frames.md).
 
 ### Intermittent failures
 

@@ -37,7 +37,7 @@ A window that retention has cut into cannot be computed again, yet the rest of i
 | **Keep a window's records until the last of them is due** | Chosen. The table keeps one window more, and then no record that it takes can miss a roll-up |
 
 The cutoff also stands still from a restatement's issue until its windows are saved. After the table's retention is lengthened, it takes records back to the
-newest that it deleted, but [not for a saved window](bug-ops-K11-saved-window-lacks-a-record.md) that this has cut into.
+newest that it deleted, but [not for a saved window](bugs/ops-K11-saved-window-lacks-a-record.md) that this has cut into.
 
 ## Mistakes
 

@@ -37,7 +37,7 @@ On a node with `--memory 256MiB`, by its peak resident size:
 Making uploads wait for a slot was rejected: an endless stream would hold its slot for ever, and a partition without a majority would delay other tables'
 senders. The price of sharing is small batches under pressure: those 200 uploads took 22 s instead of 9.
 
-`tests/test_memory.py` then found what sharing leaves out. The largest node's peak, in MB, with two workers:
+`tests/limits/test_memory.py` then found what sharing leaves out. The largest node's peak, in MB, with two workers:
 
 | | before | after | fix |
 |---|--:|--:|---|

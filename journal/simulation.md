@@ -35,7 +35,7 @@ remain. An earlier 600 passed under ASan and UBSan.
 
 ## Planted bugs
 
-Each is a patch in `tests/planted`, and `tests/plant_bugs.py` runs them. The number is the first seed that failed,
+Each is a patch in `tests/simulation/planted`, and `tests/simulation/plant_bugs.py` runs them. The number is the first seed that failed,
 counting from 0, on commit a20c9ba.
 
 | bug | seed | symptom |
@@ -114,7 +114,7 @@ With the harsher disk, the scrubber and the 2 s bound for partial cuts, seeds 30
 
 | seed | cause | fix |
 |---|---|---|
-| 30048219, 30091209 | A replica moved away while its disk refused writes, so its tree could not be renamed into the trash. Strays were looked for in the log, which had forgotten the group, so the files stayed for good, damage and all | `partition/sweeper.h` goes by the directory, and tries again |
+| 30048219, 30091209 | A replica moved away while its disk refused writes, so its tree could not be renamed into the trash. Strays were looked for in the log, which had forgotten the group, so the files stayed for good, damage and all | `partition/host/orphan_cleaner.h` goes by the directory, and tries again |
 | 30077551 | A node restarted with a catalog that still had a dropped table, and so watched a peer that shared no group with it. That peer sent no heartbeats, was told five times a second that it was unheard, and each time failed all its calls to the node. Its writes had been crawling for 4 s before the fault that got the blame | A heartbeat is answered, and only a watched peer is called unheard. `peers_test.cpp` |
 
 The third looked like a slow failover, since a node was cut off a second before. Logging each try of the router, and each giving up, showed

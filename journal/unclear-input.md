@@ -25,7 +25,7 @@ narrowest of the first ten decides. A first row as wide as the header decides at
 | An option for earlier or later | The same, in any file that has both |
 | Refuse the hour | No year-long export would load |
 | The first sight of a key is the earlier time | Wrong after a gap, for a file that starts within the hour, and for one that is newest first |
-| **Each series switches where its time stops rising, if the input came from the day before** | Chosen at first, and [replaced](bug-clients-12-repeated-line-in-the-hour.md) |
+| **Each series switches where its time stops rising, if the input came from the day before** | Chosen at first, and [replaced](bugs/clients-12-repeated-line-in-the-hour.md) |
 
 Files with the ends of intervals call the moment of the change 03:00, which is not ambiguous as a local time. Telling them from files that lack the second hour
 would take looking ahead without bound, so the second 03:00 is an error. By then the first has been sent an hour late.

@@ -5,7 +5,7 @@ from typing import Any
 
 import pytest
 
-from cluster import Cluster
+from harness.cluster import Cluster
 
 
 @pytest.fixture

@@ -5,7 +5,7 @@ import gzip
 import subprocess
 from itertools import islice
 
-from cluster import PROGRAM
+from harness.cluster import PROGRAM
 from wide.site import Site, generate
 
 IN_ORDER, BY_METER, HOT_KEY, JSONB, RESENT = JOBS = [

@@ -3,7 +3,7 @@
 import time
 from collections.abc import Callable
 
-from cluster import Cluster, eventually, millrace
+from harness.cluster import Cluster, eventually, millrace
 
 START = "2024-01-01 00:00:00Z"
 FLUSHES_START_WITHIN_SECONDS = 5

@@ -2,7 +2,7 @@
 
 import json
 
-from cluster import millrace
+from harness.cluster import millrace
 
 WAYS = {"native": "native", "NDJSON": "http", "CSV": "csv", "`COPY`": "copy"}
 USUAL = {"--meters": 3_000_000, "--speed": 4, "--seconds": 15, "--nodes": 3, "--server-cores": 0}

@@ -1,1 +1,1 @@
-millrace_layer(backup USES millrace_catalog millrace_feed millrace_window TEST_USES millrace_sim)
+millrace_layer(backup USES millrace_catalog millrace_feed millrace_window TEST_USES millrace_sim_runtime)

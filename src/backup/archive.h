@@ -1,7 +1,7 @@
 // A backup's directory. See docs/formats/backup.md.
 #pragma once
 
-#include "catalog/state.h"
+#include "catalog/model/state.h"
 
 namespace millrace::backup {
 

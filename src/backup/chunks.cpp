@@ -1,7 +1,7 @@
 #include "backup/chunks.h"
 
 #include "column/builder.h"
-#include "lsm/keys.h"
+#include "lsm/rows/keys.h"
 
 namespace millrace::backup {
 namespace {

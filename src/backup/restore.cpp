@@ -1,14 +1,14 @@
 #include "backup/archive.h"
 #include "backup/backup.h"
 #include "backup/chunks.h"
-#include "catalog/client.h"
-#include "catalog/rollups.h"
+#include "catalog/model/rollups.h"
+#include "catalog/replication/client.h"
 #include "column/flags.h"
 #include "feed/client.h"
 #include "partition/clock/client.h"
-#include "window/demands.h"
-#include "window/marks.h"
-#include "window/rollup/records.h"
+#include "window/definition/demands.h"
+#include "window/definition/marks.h"
+#include "window/read/records.h"
 
 namespace millrace::backup {
 namespace {

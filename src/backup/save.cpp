@@ -1,10 +1,10 @@
 #include "backup/archive.h"
 #include "backup/backup.h"
 #include "backup/source.h"
-#include "catalog/client.h"
+#include "catalog/replication/client.h"
 #include "partition/clock/client.h"
-#include "partition/protocol.h"
-#include "window/context.h"
+#include "partition/routing/protocol.h"
+#include "window/definition/context.h"
 
 namespace millrace::backup {
 namespace {
@@ -101,7 +101,7 @@ class TableSaver {
   Runtime& runtime_;
   partition::TablePtr table_;
   partition::Router router_;
-  partition::Marks marks_;
+  partition::ClockState marks_;
   SavedTable saved_;
 };
 

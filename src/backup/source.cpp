@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "partition/aside.h"
+#include "partition/replica/aside.h"
 
 namespace millrace::backup {
 namespace {
@@ -17,7 +17,8 @@ constexpr Duration kRestMax = 60s;
 // Used on one worker at a time.
 class Source::Reading {
  public:
-  Reading(const partition::TableDef& table, uint32_t columns, const partition::View& view, size_t bytes_max)
+  Reading(const partition::TableDef& table, uint32_t columns, const partition::Snapshot& view,
+          size_t bytes_max)
       : header_(view.header) {
     if (columns != table.schema.size()) {
       throw Error(sqlstate::kCancelled, "table {} was altered during the backup", table.name);
@@ -51,7 +52,7 @@ class Source::Reading {
  private:
   bool at_aside() const { return next_ + 1 == cursors_.size(); }
 
-  partition::Header header_;
+  partition::PartitionState header_;
   std::vector<std::unique_ptr<lsm::Cursor>> cursors_;
   size_t next_ = 0;
 };

@@ -1,7 +1,7 @@
 // A node's part in a backup: handing out the rows of the partitions that it leads.
 #pragma once
 
-#include "partition/host.h"
+#include "partition/host/host.h"
 
 namespace millrace::backup {
 
@@ -9,7 +9,7 @@ namespace millrace::backup {
 struct ReadChunk {
   struct Reply {
     partition::Redirects redirected;  // If so, there is nothing else.
-    partition::Header header;
+    partition::PartitionState header;
     bool aside = false;  // Whether these are rows that were set aside, which come last.
     Bytes batches;       // Encoded, one after another. May be empty.
     uint64_t rows = 0;

@@ -1,7 +1,7 @@
 // What nodes and clients ask about the catalog.
 #pragma once
 
-#include "catalog/change.h"
+#include "catalog/model/change.h"
 #include "consensus/types.h"
 
 namespace millrace::catalog {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/rpc.h"
-#include "catalog/change.h"
+#include "catalog/model/change.h"
 
 namespace millrace::catalog {
 

@@ -1,5 +1,5 @@
-#include "catalog/client.h"
-#include "catalog/placement.h"
+#include "catalog/model/placement.h"
+#include "catalog/replication/client.h"
 #include "cli/client.h"
 #include "cli/command.h"
 #include "node/survey.h"

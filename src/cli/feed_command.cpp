@@ -8,7 +8,7 @@
 
 #include <filesystem>
 
-#include "catalog/remote_table.h"
+#include "catalog/replication/remote_table.h"
 #include "cli/client.h"
 #include "cli/command.h"
 #include "cli/name_claim.h"

@@ -3,8 +3,8 @@
 #include <fstream>
 #include <random>
 
-#include "catalog/change.h"
-#include "catalog/client.h"
+#include "catalog/model/change.h"
+#include "catalog/replication/client.h"
 #include "cli/client.h"
 #include "cli/command.h"
 #include "runtime/descriptor.h"

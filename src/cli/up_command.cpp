@@ -1,6 +1,6 @@
 #include <fmt/ranges.h>
 
-#include "catalog/identity.h"
+#include "catalog/replication/identity.h"
 #include "cli/client.h"
 #include "cli/command.h"
 #include "grid/local_cluster.h"

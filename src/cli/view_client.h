@@ -1,11 +1,11 @@
 // What the commands about one view share.
 #pragma once
 
-#include "catalog/client.h"
+#include "catalog/replication/client.h"
 #include "cli/client.h"
 #include "format/parse.h"
 #include "format/print.h"
-#include "partition/router.h"
+#include "partition/routing/router.h"
 #include "server/remote.h"
 
 namespace millrace::cli {

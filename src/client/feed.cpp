@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/log.h"
-#include "catalog/remote_table.h"
+#include "catalog/replication/remote_table.h"
 #include "client/rows.h"
 #include "feed/client.h"
 #include "partition/clock/client.h"

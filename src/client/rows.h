@@ -4,7 +4,7 @@
 #include "client/feed.h"
 #include "format/parse.h"
 #include "format/readers/local_times.h"
-#include "partition/table.h"
+#include "partition/table/table.h"
 
 namespace millrace::client {
 

@@ -1,1 +1,1 @@
-millrace_layer(consensus USES millrace_base TEST_USES millrace_runtime millrace_sim)
+millrace_layer(consensus USES millrace_base TEST_USES millrace_runtime millrace_sim_runtime)

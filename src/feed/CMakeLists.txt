@@ -1,1 +1,1 @@
-millrace_layer(feed USES millrace_format millrace_partition TEST_USES millrace_sim)
+millrace_layer(feed USES millrace_format millrace_partition TEST_USES millrace_sim_runtime)

@@ -3,10 +3,10 @@
 #include <fmt/ranges.h>
 
 #include "column/builder.h"
-#include "feed/channel.h"
+#include "feed/progress_reporter.h"
 #include "format/printable.h"
 #include "partition/clock/client.h"
-#include "partition/protocol.h"
+#include "partition/routing/protocol.h"
 
 namespace millrace::feed {
 namespace {
@@ -54,17 +54,18 @@ void PendingProgress::weigh() {
   if (reach_of(all) >= reach_of(furthest_)) furthest_ = std::move(all);
 }
 
-Request::Request(std::shared_ptr<Channel> channel, partition::TablePtr table, Terms terms, Purpose purpose)
-    : channel_(std::move(channel)),
+Request::Request(std::shared_ptr<ProgressReporter> reporter, partition::TablePtr table, Terms terms,
+                 Purpose purpose)
+    : reporter_(std::move(reporter)),
       table_(std::move(table)),
-      sender_(channel_->router(), table_, terms),
-      number_(purpose == Purpose::kResend ? std::nullopt : std::optional(channel_->begin(terms.arrived_at))) {
-}
+      sender_(reporter_->router(), table_, terms),
+      number_(purpose == Purpose::kResend ? std::nullopt
+                                          : std::optional(reporter_->begin(terms.arrived_at))) {}
 
 Request::Request(Request&&) noexcept = default;
 
 Request::~Request() {
-  if (channel_ && number_) channel_->abandon(*number_);
+  if (reporter_ && number_) reporter_->abandon(*number_);
 }
 
 Task<std::vector<Outcome>> Request::write(Batch records, Duration patience, Origin origin,
@@ -93,15 +94,15 @@ Task<std::vector<Outcome>> Request::write_aside(Batch records, Outcome reason, D
 
 Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> aside_as, Duration patience,
                                          Origin origin, format::Spellings spellings) {
-  const std::shared_ptr<Channel> channel = channel_;
-  const Instant deadline = channel->router().runtime().now() + patience;
+  const std::shared_ptr<ProgressReporter> reporter = reporter_;
+  const Instant deadline = reporter->router().runtime().now() + patience;
   const Column event_times = aside_as ? Column{} : rows.columns[table_->event_time];
   const auto times = aside_as ? std::span<const int64_t>() : event_times.as<int64_t>();
-  const std::shared_ptr<void> writing = number_ ? channel->note_write(*number_) : nullptr;
+  const std::shared_ptr<void> writing = number_ ? reporter->note_write(*number_) : nullptr;
   if (number_) keep_hold(rows.rows);
   ++writes_unfinished_;
-  if (number_) co_await channel->announce(*number_);
-  std::vector<Outcome> outcomes = co_await sender_.send({.feeds = {{channel->feed()}},
+  if (number_) co_await reporter->announce(*number_);
+  std::vector<Outcome> outcomes = co_await sender_.send({.feeds = {{reporter->feed()}},
                                                          .rows = std::move(rows),
                                                          .aside_as = aside_as,
                                                          .spellings = std::move(spellings)},
@@ -109,46 +110,46 @@ Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> asid
   --writes_unfinished_;
   tally_.add(outcomes);
   if (!number_ || aside_as) co_return outcomes;
-  channel->note_outcomes(*number_, times, outcomes);
+  reporter->note_outcomes(*number_, times, outcomes);
   // Not the others, or one stale record that every request repeats would stop the watermark.
   int64_t earliest = micros(earliest_saved_);
   for (size_t row = 0; row < outcomes.size(); ++row) {
     if (outcomes[row] == Outcome::kSaved) earliest = std::min(earliest, times[row]);
   }
-  channel->hold_from(*number_, earliest_saved_ = timestamp(earliest));
+  reporter->hold_from(*number_, earliest_saved_ = timestamp(earliest));
   co_return outcomes;
 }
 
 // A request that is old and has begun to deliver is a stream, which must not stop the watermark for good.
 void Request::keep_hold(size_t rows) {
   is_stream_ |= rows > 0 && is_overdue();
-  if (rows == 0 && !is_stream_) channel_->renew_hold(*number_);
+  if (rows == 0 && !is_stream_) reporter_->renew_hold(*number_);
 }
 
-Task<> Request::hold() { return channel_->announce(number_.value()); }
+Task<> Request::hold() { return reporter_->announce(number_.value()); }
 
 std::shared_ptr<void> Request::note_wait() {
   if (!number_) return nullptr;
-  return std::make_shared<std::pair<std::shared_ptr<Channel>, std::shared_ptr<void>>>(
-      channel_, channel_->note_write(*number_));
+  return std::make_shared<std::pair<std::shared_ptr<ProgressReporter>, std::shared_ptr<void>>>(
+      reporter_, reporter_->note_write(*number_));
 }
 
-void Request::hold_for(const Request& other) { channel_->hold_from(number_.value(), other.earliest_saved_); }
+void Request::hold_for(const Request& other) { reporter_->hold_from(number_.value(), other.earliest_saved_); }
 
 bool Request::is_overdue() const {
   const std::optional<Duration> timeout = table_->options.feed_timeout;
-  return timeout && channel_->age_of(number_.value()) > *timeout;
+  return timeout && reporter_->age_of(number_.value()) > *timeout;
 }
 
 // It keeps what the clock would have gone by: the second that came furthest, and the last few records of all.
 void Request::leave_progress_to(PendingProgress& pending) {
-  const partition::TimeSample own = number_ ? channel_->take_times(*number_) : partition::TimeSample();
+  const partition::TimeSample own = number_ ? reporter_->take_times(*number_) : partition::TimeSample();
   if (own.empty()) return;
   auto& kept = pending.last_second_;
   partition::TimeSample times;
   if (!kept.empty()) times.latest = kept.back().second.latest;
   times.add(own);
-  const Instant now = channel_->router().runtime().now();
+  const Instant now = reporter_->router().runtime().now();
   if (!kept.empty() && now - kept.front().first > 1s && pending.weighed_at_ <= kept.front().first) {
     pending.weigh();
     pending.weighed_at_ = now;
@@ -158,14 +159,14 @@ void Request::leave_progress_to(PendingProgress& pending) {
 }
 
 Task<> Request::finish(Progress progress) {
-  const std::shared_ptr<Channel> channel = std::move(channel_);
+  const std::shared_ptr<ProgressReporter> reporter = std::move(reporter_);
   if (!number_) {
     check_resend(progress);
   } else if (writes_unfinished_ > 0 || tally_[Outcome::kUnacknowledged] > 0) {
-    channel->abandon(*number_);
+    reporter->abandon(*number_);
   } else {
-    channel->pass_stalled(*number_, table_->options.feed_timeout);
-    co_await channel->finish(*number_, progress);
+    reporter->pass_stalled(*number_, table_->options.feed_timeout);
+    co_await reporter->finish(*number_, progress);
   }
 }
 
@@ -174,35 +175,35 @@ Client::Client(partition::Router& router) : router_(router) {}
 Client::~Client() = default;
 
 Request Client::begin(partition::TablePtr table, const std::string& feed, Terms terms, Purpose purpose) {
-  std::shared_ptr<Channel> channel = channel_of(table->id, feed);
-  return {std::move(channel), std::move(table), std::move(terms), purpose};
+  std::shared_ptr<ProgressReporter> reporter = reporter_of(table->id, feed);
+  return {std::move(reporter), std::move(table), std::move(terms), purpose};
 }
 
 Task<> Client::report(partition::TableId table, std::string feed, PendingProgress pending) {
   pending.weigh();
   if (pending.furthest_.empty()) co_return;
-  const std::shared_ptr<Channel> channel = channel_of(table, feed);
-  co_await channel->report(std::move(pending.furthest_));
+  const std::shared_ptr<ProgressReporter> reporter = reporter_of(table, feed);
+  co_await reporter->report(std::move(pending.furthest_));
 }
 
-std::shared_ptr<Channel> Client::channel_of(partition::TableId table, const std::string& feed) {
+std::shared_ptr<ProgressReporter> Client::reporter_of(partition::TableId table, const std::string& feed) {
   const auto key = std::pair(table, feed);
-  if (!channels_.contains(key)) {
+  if (!reporters_.contains(key)) {
     partition::check_feed_name(feed);
-    if (channels_.size() >= sweep_at_) {
-      std::erase_if(channels_, [](const auto& channel) { return channel.second->idle(); });
-      sweep_at_ = 2 * channels_.size() + 64;
+    if (reporters_.size() >= sweep_at_) {
+      std::erase_if(reporters_, [](const auto& reporter) { return reporter.second->idle(); });
+      sweep_at_ = 2 * reporters_.size() + 64;
     }
-    channels_[key] = std::make_shared<Channel>(router_, table, feed);
+    reporters_[key] = std::make_shared<ProgressReporter>(router_, table, feed);
   }
-  return channels_[key];
+  return reporters_[key];
 }
 
 Task<> Client::leave() {
-  const auto channels = channels_;  // Others may come and go meanwhile.
+  const auto reporters = reporters_;  // Others may come and go meanwhile.
   std::vector<Task<>> leaving;
-  leaving.reserve(channels.size());
-  for (const auto& [key, channel] : channels) leaving.push_back(channel->leave());
+  leaving.reserve(reporters.size());
+  for (const auto& [key, reporter] : reporters) leaving.push_back(reporter->leave());
   co_await when_all(router_.runtime(), std::move(leaving));
 }
 

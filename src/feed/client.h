@@ -52,7 +52,7 @@ struct Tally {
   std::string describe_aside() const;
 };
 
-class Channel;
+class ProgressReporter;
 
 // What ended requests of a feed say of its progress, kept back until the load that they are part of is whole.
 class PendingProgress {
@@ -119,16 +119,17 @@ class Request {
  private:
   friend class Client;
 
-  Request(std::shared_ptr<Channel> channel, partition::TablePtr table, Terms terms, Purpose purpose);
+  Request(std::shared_ptr<ProgressReporter> reporter, partition::TablePtr table, Terms terms,
+          Purpose purpose);
 
   Task<std::vector<Outcome>> send(Batch rows, std::optional<Outcome> aside_as, Duration patience,
                                   Origin origin = {}, format::Spellings spellings = {});
   void keep_hold(size_t rows);
 
-  std::shared_ptr<Channel> channel_;  // Null once finished.
+  std::shared_ptr<ProgressReporter> reporter_;  // Null once finished.
   partition::TablePtr table_;
   Sender sender_;
-  std::optional<uint64_t> number_;  // In the channel, which is not told of a resend.
+  std::optional<uint64_t> number_;  // In the reporter, which is not told of a resend.
   Tally tally_;
   Timestamp earliest_saved_ = kEndOfTime;
   bool is_stream_ = false;
@@ -156,10 +157,10 @@ class Client {
   Task<> leave();
 
  private:
-  std::shared_ptr<Channel> channel_of(partition::TableId table, const std::string& feed);
+  std::shared_ptr<ProgressReporter> reporter_of(partition::TableId table, const std::string& feed);
 
   partition::Router& router_;
-  std::map<std::pair<partition::TableId, std::string>, std::shared_ptr<Channel>> channels_;
+  std::map<std::pair<partition::TableId, std::string>, std::shared_ptr<ProgressReporter>> reporters_;
   size_t sweep_at_ = 64;
 };
 

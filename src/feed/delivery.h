@@ -1,7 +1,7 @@
 // Getting rows to their partitions' leaders.
 #pragma once
 
-#include "partition/protocol.h"
+#include "partition/routing/protocol.h"
 
 namespace millrace::feed {
 

@@ -4,7 +4,7 @@
 
 #include "format/readers/field_reading.h"
 #include "format/readers/spellings.h"
-#include "partition/table.h"
+#include "partition/table/table.h"
 
 namespace millrace::feed {
 

@@ -5,8 +5,8 @@
 #include "column/builder.h"
 #include "feed/delivery.h"
 #include "format/check_values.h"
-#include "partition/agents.h"
 #include "partition/clock/client.h"
+#include "partition/routing/agents.h"
 
 namespace millrace::feed {
 namespace {

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "feed/delivery.h"
-#include "partition/pacer.h"
+#include "partition/admission/group_commit.h"
 
 namespace millrace::feed {
 
@@ -56,7 +56,7 @@ class Relay {
 
   partition::Router& router_;
   std::map<Party, std::vector<Passenger>> waiting_;
-  partition::Pacer pacer_;
+  partition::GroupCommit pacer_;
   MemoryCharge charge_;  // For their rows.
   TaskScope tasks_;
   std::shared_ptr<void> serving_;

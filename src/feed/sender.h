@@ -1,4 +1,4 @@
-// Sending a request's rows across changes of the table's epoch. See catalog/fence.h.
+// Sending a request's rows across changes of the table's epoch. See catalog/access/fence.h.
 #pragma once
 
 #include "feed/delivery.h"

@@ -1,7 +1,7 @@
 // A subscription's CONNECTION: how it is written, and how the catalog holds it.
 #pragma once
 
-#include "catalog/state.h"
+#include "catalog/model/state.h"
 #include "kafka/vault.h"
 
 namespace millrace::kafka {

@@ -4,7 +4,7 @@
 
 #include "kafka/system_view.h"
 #include "partition/clock/client.h"
-#include "partition/placement.h"
+#include "partition/table/placement.h"
 
 namespace millrace::kafka {
 namespace {

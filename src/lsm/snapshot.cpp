@@ -1,8 +1,8 @@
 #include "lsm/snapshot.h"
 
-#include "lsm/keys.h"
-#include "lsm/sieve.h"
-#include "lsm/snapshot_state.h"
+#include "lsm/read/block_filter.h"
+#include "lsm/read/snapshot_state.h"
+#include "lsm/rows/keys.h"
 
 namespace millrace::lsm {
 namespace {
@@ -29,15 +29,15 @@ TimeRange extent_within(const SliceView& slice, size_t first, uint32_t time_colu
 class SievingCursor : public Cursor, protected Block {
  public:
   SievingCursor(std::shared_ptr<const Scan> scan, TimeRange extent)
-      : scan_(std::move(scan)), extent_(extent), sieve_(scan_->shape, scan_->spec) {}
+      : scan_(std::move(scan)), extent_(extent), block_filter_(scan_->shape, scan_->spec) {}
 
   TimeRange extent() const final { return extent_; }
-  void narrow(Bound bound) final { sieve_.narrow(std::move(bound)); }
+  void narrow(Bound bound) final { block_filter_.narrow(std::move(bound)); }
 
  protected:
   std::shared_ptr<const Scan> scan_;
   TimeRange extent_;
-  Sieve sieve_;
+  BlockFilter block_filter_;
 };
 
 class SliceCursor final : public SievingCursor {
@@ -49,7 +49,7 @@ class SliceCursor final : public SievingCursor {
     if (end_ == slice_.size()) return std::nullopt;
     begin_ = std::exchange(end_, slice_.rows.chunk_end(end_));
     if (end_ < slice_.size()) prefetch_next();
-    Batch batch = sieve_.read(*this, slice_.time);
+    Batch batch = block_filter_.read(*this, slice_.time);
     had_rows_ = batch.rows > 0;
     return batch;
   }
@@ -57,9 +57,9 @@ class SliceCursor final : public SievingCursor {
  private:
   // Rows in memory are seldom in the processor's cache.
   void prefetch_next() const {
-    for (const Bound& bound : sieve_.bounds()) slice_.rows.prefetch(bound.column, end_);
+    for (const Bound& bound : block_filter_.bounds()) slice_.rows.prefetch(bound.column, end_);
     for (const uint32_t column : scan_->spec.columns) {
-      if (had_rows_ && !sieve_.sifts(column)) slice_.rows.prefetch(column, end_);
+      if (had_rows_ && !block_filter_.sifts(column)) slice_.rows.prefetch(column, end_);
     }
   }
 
@@ -94,13 +94,13 @@ class ComponentCursor final : public SievingCursor {
       }
       page_ = reader_->page(*root_, page_number_++);
       block_ = stretch_end_ = 0;
-      if (!seek(*page_, block_)) return sieve_.no_rows();
+      if (!seek(*page_, block_)) return block_filter_.no_rows();
     }
     if (stretch_end_ <= block_) {
       for (stretch_end_ = block_ + 1; stretch_end_ < page_->size() && may_match(*page_, stretch_end_);)
         ++stretch_end_;
     }
-    Batch batch = sieve_.read(*this, page_->extent(block_, scan_->shape.time));
+    Batch batch = block_filter_.read(*this, page_->extent(block_, scan_->shape.time));
     hits_needed_ = batch.rows == 0 ? kHitsNeeded : std::max(hits_needed_ - 1, 0);
     return batch;
   }
@@ -108,7 +108,7 @@ class ComponentCursor final : public SievingCursor {
  private:
   bool may_match(const Index& index, size_t entry) const {
     return index.extent(entry, scan_->shape.time).overlaps(extent_) &&
-           index.may_match(entry, sieve_.bounds());
+           index.may_match(entry, block_filter_.bounds());
   }
 
   bool seek(const Index& index, size_t& entry) const {
@@ -119,7 +119,7 @@ class ComponentCursor final : public SievingCursor {
   size_t size() const override { return page_->rows[block_]; }
 
   Column read(uint32_t column, const FieldPick* pick, size_t begin, size_t end) override {
-    reader_->read_ahead_to(sieve_.sifts(column) || hits_needed_ == 0 ? stretch_end_ : 0);
+    reader_->read_ahead_to(block_filter_.sifts(column) || hits_needed_ == 0 ? stretch_end_ : 0);
     if (pick != nullptr) return reader_->read_field(*page_, block_, column, *pick).slice(begin, end);
     return reader_->open(*page_, block_, column, scan_->shape.types[column]).slice(begin, end);
   }

@@ -8,7 +8,7 @@
 
 #include "base/time.h"
 #include "column/field_pick.h"
-#include "lsm/shape.h"
+#include "lsm/rows/shape.h"
 
 namespace millrace::lsm {
 

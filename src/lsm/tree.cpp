@@ -4,13 +4,13 @@
 
 #include "base/handle.h"
 #include "column/prefetch.h"
-#include "lsm/key_filter.h"
-#include "lsm/keys.h"
-#include "lsm/logged_rows.h"
-#include "lsm/merge_policy.h"
-#include "lsm/mirror.h"
-#include "lsm/snapshot_state.h"
-#include "lsm/upkeep.h"
+#include "lsm/background/merge_policy.h"
+#include "lsm/background/upkeep.h"
+#include "lsm/copy/mirror.h"
+#include "lsm/disk/key_filter.h"
+#include "lsm/read/snapshot_state.h"
+#include "lsm/rows/keys.h"
+#include "lsm/rows/logged_rows.h"
 
 namespace millrace::lsm {
 namespace {
@@ -61,8 +61,8 @@ class Tree::Impl {
     }
   }
 
-  void set_source(Courier& courier, Source source) {
-    courier_ = &courier;
+  void set_source(ComponentTransport& transport, Source source) {
+    transport_ = &transport;
     source_ = std::move(source);
     if (!paused_) start_background();
   }
@@ -152,7 +152,7 @@ class Tree::Impl {
  private:
   void start_background() {
     paused_ = nullptr;
-    if (courier_ != nullptr) mirror.emplace(*courier_, directory_, source_, contents, upkeep);
+    if (transport_ != nullptr) mirror.emplace(*transport_, directory_, source_, contents, upkeep);
   }
 
   void report_damage(const Error& error) {
@@ -170,7 +170,7 @@ class Tree::Impl {
 
   std::string directory_;
   OnDamage on_damage_;
-  Courier* courier_ = nullptr;
+  ComponentTransport* transport_ = nullptr;
   Source source_;
   std::shared_ptr<void> paused_;  // While damaged, installing or destroyed.
   Timer notice_;
@@ -234,7 +234,9 @@ void Tree::discard_staged() {
   impl_->contents.account_memory();
 }
 
-void Tree::mirror(Courier& courier, Source source) { impl_->set_source(courier, std::move(source)); }
+void Tree::mirror(ComponentTransport& transport, Source source) {
+  impl_->set_source(transport, std::move(source));
+}
 
 void Tree::defer(Position position, std::string_view rows, Bytes note) {
   impl_->contents.defer({position, std::move(note)}, rows);
@@ -297,10 +299,10 @@ Task<> Tree::install(Bytes meta, std::vector<std::string> paths) {
   return impl_->install(std::move(meta), std::move(paths));
 }
 
-void Tree::destroy(Burial& burial) {
+void Tree::destroy(TrashBatch& trash) {
   impl_->stop_background();
   try {
-    impl_->store.destroy(burial);
+    impl_->store.destroy(trash);
   } catch (const Error& error) {
     spdlog::warn("cannot delete a dropped tree: {}", error.message());
   }

@@ -8,10 +8,11 @@
 #include <string>
 
 #include "base/task.h"
-#include "lsm/arrival.h"
-#include "lsm/burial.h"
-#include "lsm/courier.h"
-#include "lsm/scheduler.h"
+#include "lsm/background/scheduler.h"
+#include "lsm/copy/component_transport.h"
+#include "lsm/disk/owner.h"
+#include "lsm/disk/trash_batch.h"
+#include "lsm/rows/arrival.h"
 #include "lsm/snapshot.h"
 
 namespace millrace::lsm {
@@ -24,28 +25,9 @@ struct Stats {
   uint64_t merge_backlog_bytes = 0;
 };
 
-// A tree's durable state, for another replica to install.
-struct Export {
-  Position position = 0;  // The log is needed after this.
-  Bytes meta;
-  std::vector<std::shared_ptr<File>> files;  // Immutable, and readable on any thread for as long as held.
-  std::vector<std::string> names;            // One for each file, without slashes. The same on every replica.
-};
-
 // Use it only on the event loop.
 class Tree {
  public:
-  // Called from the loop, never inside a call to the tree, when stored data fails a check. The owner should
-  // stop answering from this replica, and install() a peer's export.
-  using OnDamage = std::function<void(const Error&)>;
-
-  // The node that leads the partition, if that is known and is not this one.
-  using Source = std::function<std::optional<Address>()>;
-
-  // Reads the rows of some entries back from the log, from the first position on and at most through the
-  // second. It may give none, and is then asked again. Throws kDamaged.
-  using Reread = std::function<Task<std::vector<std::pair<Position, Bytes>>>(Position, Position)>;
-
   // Opens the tree in `directory`, or starts an empty one, which touches the disk only when it first flushes.
   // Reads just the manifest. If that is damaged, the tree is empty and damaged(). Throws kUnsupported for a
   // newer format.
@@ -86,7 +68,7 @@ class Tree {
   // leader's components. It does its own work only under persist_through() or when memory is short.
 
   // Offers this tree's components to its other replicas, and says where to get theirs.
-  void mirror(Courier& courier, Source source);
+  void mirror(ComponentTransport& transport, Source source);
   // Like append() and commit(). `rows` is as logged, or empty. Nothing may be staged.
   void defer(Position position, std::string_view rows, Bytes note = {});
   // From now on, the rows of deferred entries are held in memory only while this replica expects to lead
@@ -130,7 +112,7 @@ class Tree {
   // meanwhile, and end the task before the tree. Throws if a file is damaged or missing.
   Task<> install(Bytes meta, std::vector<std::string> paths);
   // Deletes the tree's directory, in the background. Only the destructor may follow.
-  void destroy(Burial& burial);
+  void destroy(TrashBatch& trash);
 
  private:
   class Impl;

@@ -1,6 +1,6 @@
 #include "node/gauges.h"
 
-#include "partition/placement.h"
+#include "partition/table/placement.h"
 
 namespace millrace::node {
 namespace {
@@ -29,7 +29,7 @@ Duration watermark_lag(Storage& node) {
     const consensus::Group* group = node.groups.find(partition::group_id(table->id, partition::kClock));
     if (group == nullptr || !group->leading()) continue;
     const std::shared_ptr<partition::ClockFollower> clock = node.partitions.clock(table->id);
-    const partition::Marks& marks = clock->reading().marks;
+    const partition::ClockState& marks = clock->reading().marks;
     if (marks.sealing && marks.watermark)
       worst = std::max(worst, clock->now() - table->options.lateness - *marks.watermark);
   }

@@ -3,7 +3,7 @@
 
 #include "backup/source.h"
 #include "node/storage.h"
-#include "partition/epoch.h"
+#include "partition/host/epoch.h"
 #include "query/service.h"
 #include "window/service.h"
 

@@ -5,8 +5,8 @@
 
 #include <set>
 
-#include "catalog/client.h"
 #include "catalog/protocol.h"
+#include "catalog/replication/client.h"
 #include "consensus/protocol.h"
 #include "node/survey.h"
 #include "partition/clock/client.h"

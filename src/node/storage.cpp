@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "consensus/snapshots.h"
-#include "window/demands.h"
-#include "window/merging/shelf.h"
+#include "window/definition/demands.h"
+#include "window/merging/pane_files.h"
 
 namespace millrace::node {
 namespace {
@@ -12,7 +12,7 @@ namespace {
 // The log writes as it opens, so a node on a full disk starts only if this goes first.
 Runtime& without_scraps(Runtime& runtime) {
   consensus::Snapshots::discard_all(runtime.disk());
-  window::Shelf::remove_all_if_short_of_room(runtime.disk());
+  window::PaneFiles::remove_all_if_short_of_room(runtime.disk());
   runtime.disk().remove(std::string(lsm::Storage::kTrash));
   return runtime;
 }

@@ -1,12 +1,12 @@
 // The half of a node that holds data: its log, its catalog and its partitions.
 #pragma once
 
-#include "catalog/gate.h"
-#include "catalog/replicated_service.h"
+#include "catalog/access/gate.h"
+#include "catalog/replication/replicated_service.h"
 #include "feed/client.h"
 #include "feed/relay.h"
 #include "node/protocol.h"
-#include "partition/host.h"
+#include "partition/host/host.h"
 
 namespace millrace::node {
 

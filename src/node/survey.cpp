@@ -1,7 +1,7 @@
 #include "node/survey.h"
 
-#include "catalog/change.h"
-#include "catalog/client.h"
+#include "catalog/model/change.h"
+#include "catalog/replication/client.h"
 
 namespace millrace::node {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/rpc.h"
-#include "catalog/state.h"
+#include "catalog/model/state.h"
 #include "node/protocol.h"
 
 namespace millrace::node {

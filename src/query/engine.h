@@ -3,10 +3,10 @@
 
 #include "catalog/service.h"
 #include "feed/client.h"
-#include "partition/host.h"
-#include "query/exec/admission.h"
-#include "query/exec/memory.h"
-#include "query/exec/shelf.h"
+#include "partition/host/host.h"
+#include "query/exec/core/admission.h"
+#include "query/exec/core/memory.h"
+#include "query/exec/core/shuffle_buffer.h"
 #include "query/service.h"
 #include "window/service.h"
 
@@ -36,7 +36,7 @@ struct Engine {
 
   std::shared_ptr<QueryPool> pool = std::make_shared<QueryPool>(runtime(), windows.spill_space());
   std::map<uint64_t, std::weak_ptr<QueryMemory>> memories;  // By Allowance::query.
-  Shelf shelf{runtime()};
+  ShuffleBuffer shuffle_buffer{runtime()};
   Admission admission{runtime()};
   // Where the rows of running fragments go, by the number that the request carried.
   std::map<uint64_t, std::shared_ptr<Inbox>> inboxes;

@@ -1,12 +1,12 @@
 #include "query/service.h"
 
 #include "base/stoppable.h"
-#include "query/activity.h"
 #include "query/bind/binder.h"
+#include "query/command/activity.h"
 #include "query/command/retention.h"
 #include "query/engine.h"
-#include "query/errors.h"
-#include "query/exec/delivery.h"
+#include "query/exec/remote/result_queue.h"
+#include "query/parse/errors.h"
 #include "query/system_views.h"
 
 namespace millrace::query {
@@ -29,10 +29,11 @@ void serve_queries(Engine& engine) {
       rpc.serve<RunShard>([&engine](Caller caller, RunShard request) {
         return run_shard(engine, std::move(caller.address), std::move(request));
       }),
-      rpc.serve<HoldShards>(
-          [&engine](const Caller&, HoldShards request) { return engine.shelf.hold(request.number); }),
+      rpc.serve<HoldShards>([&engine](const Caller&, HoldShards request) {
+        return engine.shuffle_buffer.hold(request.number);
+      }),
       rpc.serve<FetchShard>(
-          [&engine](const Caller&, FetchShard request) { return engine.shelf.fetch(request); }),
+          [&engine](const Caller&, FetchShard request) { return engine.shuffle_buffer.fetch(request); }),
       rpc.serve<DeliverPage>(
           [&engine](const Caller&, DeliverPage request) { return accept_page(engine, std::move(request)); }),
       rpc.listen<FragmentStarted>([&engine](const Address&, FragmentStarted message) {

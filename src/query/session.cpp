@@ -8,7 +8,7 @@
 #include "query/command/retention.h"
 #include "query/command/rowset.h"
 #include "query/deadline.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

@@ -13,7 +13,7 @@
 #include <span>
 
 #include "format/parse.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

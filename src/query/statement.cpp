@@ -7,8 +7,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "query/errors.h"
-#include "query/syntax.h"
+#include "query/parse/errors.h"
+#include "query/parse/syntax.h"
 
 namespace millrace::query {
 namespace {

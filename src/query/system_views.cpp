@@ -2,12 +2,12 @@
 
 #include <fmt/ranges.h>
 
-#include "catalog/rollups.h"
+#include "catalog/model/rollups.h"
 #include "column/builder.h"
 #include "partition/clock/client.h"
 #include "query/deadline.h"
 #include "query/engine.h"
-#include "window/plan.h"
+#include "window/definition/plan.h"
 
 namespace millrace::query {
 namespace {
@@ -233,7 +233,7 @@ Task<Table> shards(Engine& engine, std::string user) {
     const partition::TablePtr table = catalog::find(state->tables, status.table);
     if (!table || !state->allows(user, Right::kRead, table->id)) continue;
     rows.push_back({expr::text(table->name), number(status.shard), expr::text(status.merger),
-                    listed(status.followers), listed(status.gatherers), listed(status.joiners),
+                    listed(status.followers), listed(status.gatherers), listed(status.combiners),
                     number(status.memory_bytes), interval(status.finals_behind)});
   }
   co_return rows;

@@ -1,7 +1,7 @@
 // Who a client is. Rights are checked where they are used.
 #pragma once
 
-#include "catalog/login.h"
+#include "catalog/access/login.h"
 #include "server/socket.h"
 
 namespace millrace::server {

@@ -4,7 +4,7 @@
 
 #include "base/spill_space.h"
 #include "column/builder.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 #include "query/service.h"
 
 namespace millrace::server {

@@ -3,7 +3,7 @@
 
 #include "base/async.h"
 #include "format/readers/record_reader.h"
-#include "partition/table.h"
+#include "partition/table/table.h"
 #include "server/input_charge.h"
 
 namespace millrace::query {

@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "base/runtime.h"
-#include "partition/slowdown.h"
-#include "partition/table.h"
+#include "partition/admission/slowdown.h"
+#include "partition/table/table.h"
 #include "runtime/tls.h"
 
 namespace boost::asio {

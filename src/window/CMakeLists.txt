@@ -1,2 +1,3 @@
-millrace_layer(window USES millrace_catalog millrace_expr millrace_feed millrace_partition TEST_USES millrace_sim
-               TEST_PROCESSES 8)
+millrace_layer(window USES millrace_catalog millrace_expr millrace_feed millrace_partition TEST_USES millrace_sim_runtime
+               TEST_PROCESSES 8
+               ORDER definition . sharing panes source results merging read subscribe export)

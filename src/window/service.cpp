@@ -1,13 +1,13 @@
 #include "window/service.h"
 
-#include "catalog/rollups.h"
-#include "window/delivery/subscriber.h"
-#include "window/delivery/verify.h"
-#include "window/marks.h"
+#include "catalog/model/rollups.h"
+#include "window/definition/marks.h"
+#include "window/export/saver.h"
 #include "window/merging/shard_host.h"
-#include "window/panes/explain.h"
-#include "window/panes/server.h"
-#include "window/rollup/saver.h"
+#include "window/read/verify.h"
+#include "window/sharing/explain.h"
+#include "window/source/server.h"
+#include "window/subscribe/subscriber.h"
 
 namespace millrace::window {
 namespace {
@@ -104,12 +104,13 @@ class Service::Impl {
     tasks.spawn(close_spill_files(context.runtime, context.spill));
   }
 
-  // These three are for a merger, or for this node as the joiner of a branch.
+  // These three are for a merger, or for this node as the combiner of a branch.
   Task<Follow::Reply> answer(Address node, Follow request) {
     if (request.role.shard) co_return co_await shards.answer(std::move(node), std::move(request));
     if (!has_shards(request.role.table)) co_return {};
-    const std::shared_ptr<Joiner> joiner = channels.joiner(request.role.table, Joiner::For::kBranch);
-    co_return {co_await joiner->board().answer(std::move(node), std::move(request.interest))};
+    const std::shared_ptr<ShardCombiner> combiner =
+        channels.combiner(request.role.table, ShardCombiner::For::kBranch);
+    co_return {co_await combiner->log_set().answer(std::move(node), std::move(request.interest))};
   }
 
   Task<ReadWindows::Reply> answer(Address node, ReadWindows request) {
@@ -119,7 +120,7 @@ class Service::Impl {
   }
 
   void nudge(const Address& node, const Role& role) {
-    if (!role.shard) return channels.joiner(role.table, Joiner::For::kBranch)->board().nudge(node);
+    if (!role.shard) return channels.combiner(role.table, ShardCombiner::For::kBranch)->log_set().nudge(node);
     shards.nudge(node, role);
   }
 
@@ -188,7 +189,7 @@ Task<std::vector<ShardStatus>> Service::shards() {
                    answer.merger,
                    std::move(followers),
                    answer.gatherers,
-                   {answer.joiners.begin(), answer.joiners.end()},
+                   {answer.combiners.begin(), answer.combiners.end()},
                    answer.memory_bytes,
                    described ? std::optional(answer.finals_behind) : std::nullopt});
   }

@@ -4,7 +4,7 @@
 #include "base/rpc.h"
 #include "base/spill_space.h"
 #include "expr/expr.h"
-#include "window/event.h"
+#include "window/definition/event.h"
 
 namespace millrace::catalog {
 class Service;
@@ -92,9 +92,9 @@ struct ShardStatus {
   Address merger;  // Empty if it has none now.
   std::vector<Address> followers;
   std::vector<Address> gatherers;
-  std::vector<Address> joiners;
+  std::vector<Address> combiners;
   uint64_t memory_bytes = 0;
-  std::optional<Duration> finals_behind;  // See Tenure.
+  std::optional<Duration> finals_behind;  // See ShardLeader.
 };
 
 // The most of any shard of `table` whose merger answers. It serves clients too.

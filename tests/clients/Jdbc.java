@@ -1,4 +1,4 @@
-// Run by test_drivers.py, with a port, a table, its view and the time of its first window.
+// Run by clients/test_drivers.py, with a port, a table, its view and the time of its first window.
 
 import java.math.BigDecimal;
 import java.sql.*;

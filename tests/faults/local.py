@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 
-from cluster import PROGRAM
+from harness.cluster import PROGRAM
 
 from .actor import Run
 from .history import Recorder

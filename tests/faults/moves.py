@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from itertools import combinations
 
-from cluster import eventually
+from harness.cluster import eventually
 
 from .history import Fault
 from .nemesis import FORGETTING, Nemesis

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from pathlib import Path
 
-from cluster import eventually
+from harness.cluster import eventually
 
 from .history import Breakdown, Fault, Isolation, Outage, Recorder
 from .network import Link

@@ -10,7 +10,7 @@ from contextlib import suppress
 from itertools import combinations
 from pathlib import Path
 
-from cluster import ROOT, Cluster, Port
+from harness.cluster import ROOT, Cluster, Port
 
 from .client import Client, Failed
 from .history import Breakdown, Recorder

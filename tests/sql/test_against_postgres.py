@@ -16,7 +16,7 @@ import psycopg
 import pytest
 
 import random_guards
-from cluster import Cluster
+from harness.cluster import Cluster
 from postgres import Answer, Connection, ask, running_postgres
 from random_data import TABLES, ZONES, bulk_insert, inserts
 from random_queries import Generator

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from psycopg.conninfo import conninfo_to_dict
 
-from cluster import Cluster
+from harness.cluster import Cluster
 from postgres import running_postgres
 
 

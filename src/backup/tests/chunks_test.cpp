@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "column/builder.h"
-#include "sim/world.h"
+#include "sim_runtime/world.h"
 
 namespace millrace::backup {
 namespace {

@@ -1,4 +1,4 @@
-#include "catalog/losses.h"
+#include "catalog/model/losses.h"
 
 #include <gmock/gmock.h>
 

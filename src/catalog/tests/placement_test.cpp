@@ -1,4 +1,4 @@
-#include "catalog/placement.h"
+#include "catalog/model/placement.h"
 
 #include <gtest/gtest.h>
 

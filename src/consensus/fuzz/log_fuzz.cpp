@@ -2,7 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "consensus/log/replay.h"
-#include "sim/memory_disk.h"
+#include "sim_runtime/memory_disk.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace millrace;

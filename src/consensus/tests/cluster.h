@@ -5,7 +5,7 @@
 #include <set>
 
 #include "consensus/tests/ledger.h"
-#include "sim/world.h"
+#include "sim_runtime/world.h"
 
 namespace millrace::consensus {
 

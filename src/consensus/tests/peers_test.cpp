@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "runtime/system_runtime.h"
-#include "sim/world.h"
+#include "sim_runtime/world.h"
 
 namespace millrace::consensus {
 namespace {

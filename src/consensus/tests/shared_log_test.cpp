@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "sim/world.h"
+#include "sim_runtime/world.h"
 
 namespace millrace::consensus {
 namespace {

@@ -7,11 +7,11 @@
 #include "column/frame_writer.h"
 #include "consensus/protocol.h"
 #include "feed/relay.h"
-#include "lsm/keys.h"
-#include "partition/aside.h"
+#include "lsm/rows/keys.h"
 #include "partition/clock/client.h"
-#include "partition/host.h"
-#include "sim/world.h"
+#include "partition/host/host.h"
+#include "partition/replica/aside.h"
+#include "sim_runtime/world.h"
 
 namespace millrace::feed {
 namespace {
@@ -107,8 +107,8 @@ class FeedTest : public testing::Test {
     return outcomes;
   }
 
-  std::vector<partition::View> views() {
-    std::map<partition::PartitionId, partition::View> views;
+  std::vector<partition::Snapshot> views() {
+    std::map<partition::PartitionId, partition::Snapshot> views;
     for (int tries = 0; views.size() < table_->partitions.size() && tries < 50;
          ++tries, world_.run_for(100ms)) {
       for (const auto& [node, host] : hosts_) {
@@ -124,7 +124,7 @@ class FeedTest : public testing::Test {
 
   size_t stored(TimeRange time = {}) {
     size_t rows = 0;
-    for (const partition::View& view : views()) {
+    for (const partition::Snapshot& view : views()) {
       for (const auto& cursor : view.records.scan({.time = time})) {
         while (const auto batch = cursor->next()) rows += batch->rows;
       }
@@ -137,7 +137,7 @@ class FeedTest : public testing::Test {
 
   std::vector<std::string> aside_texts(size_t column) {
     std::vector<std::string> texts;
-    for (const partition::View& view : views()) {
+    for (const partition::Snapshot& view : views()) {
       partition::AsideReader reader(*table_, view);
       while (const auto batch = reader.next()) {
         for (size_t row = 0; row < batch->rows; ++row) texts.emplace_back(batch->columns[column].string(row));
@@ -548,7 +548,7 @@ TEST_F(FeedTest, ARelayPassesOnHowEachLoadReadsItsFields) {
 
   table.schema.push_back({"seen", {TypeId::kTimestamp}});
   std::map<int64_t, int64_t> seen;
-  for (const partition::View& view : views()) {
+  for (const partition::Snapshot& view : views()) {
     const partition::LateRecords late = read_late_records(*table_, view, {}, kBeginningOfTime, 1 << 20);
     const Batch moved = with_fields_moved(table, late.records, late.matchings);
     for (size_t row = 0; row < moved.rows; ++row)

@@ -7,7 +7,7 @@
 
 #include "grid/check/findings.h"
 #include "grid/workload/delivery.h"
-#include "partition/table.h"
+#include "partition/table/table.h"
 
 namespace millrace::grid {
 

@@ -1,5 +1,5 @@
 // What goes through the cluster's own protocol.
-#include "catalog/client.h"
+#include "catalog/replication/client.h"
 #include "column/builder.h"
 #include "feed/client.h"
 #include "grid/load/senders.h"

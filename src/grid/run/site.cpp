@@ -4,7 +4,7 @@
 
 #include <sstream>
 
-#include "catalog/client.h"
+#include "catalog/replication/client.h"
 #include "grid/check/parallel.h"
 #include "runtime/descriptor.h"
 #include "runtime/system_runtime.h"

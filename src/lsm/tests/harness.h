@@ -9,7 +9,7 @@
 #include "column/builder.h"
 #include "column/frame_writer.h"
 #include "lsm/tree.h"
-#include "sim/world.h"
+#include "sim_runtime/world.h"
 
 namespace millrace::lsm {
 
@@ -94,13 +94,13 @@ struct Replica {
   }
 
   void open() {
-    courier = &machine.emplace<Courier>(machine.emplace<Rpc>(machine.runtime()));
+    transport = &machine.emplace<ComponentTransport>(machine.emplace<Rpc>(machine.runtime()));
     scheduler = &machine.emplace<Scheduler>(machine.runtime(), tuning);
     const Shape shape{{kWideTypes.begin(), kWideTypes.begin() + 3},
                       keyed ? std::vector{0U, 1U} : std::vector<uint32_t>{},
                       0};
     tree = &machine.emplace<Tree>(*scheduler, "tables/1", shape, [this](const Error&) { ++damage_reports; });
-    tree->mirror(*courier, [this] { return source; });
+    tree->mirror(*transport, [this] { return source; });
   }
 
   void restart() {
@@ -149,7 +149,7 @@ struct Replica {
   Tuning tuning;
   bool keyed;
   std::optional<Address> source;
-  Courier* courier = nullptr;
+  ComponentTransport* transport = nullptr;
   Scheduler* scheduler = nullptr;
   Tree* tree = nullptr;
   int damage_reports = 0;

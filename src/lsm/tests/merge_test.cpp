@@ -1,4 +1,4 @@
-#include "lsm/merge.h"
+#include "lsm/background/merge.h"
 
 #include "lsm/tests/harness.h"
 

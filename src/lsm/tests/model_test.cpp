@@ -1,7 +1,7 @@
 // Random operations, faults and crashes, checked against a map.
 #include <random>
 
-#include "lsm/logged_rows.h"
+#include "lsm/rows/logged_rows.h"
 #include "lsm/tests/harness.h"
 
 namespace millrace::lsm {

@@ -1,7 +1,7 @@
 #include <gtest/gtest-spi.h>
 
-#include "lsm/index.h"
-#include "lsm/packed_rows.h"
+#include "lsm/disk/index.h"
+#include "lsm/memory/packed_rows.h"
 #include "lsm/tests/harness.h"
 
 namespace millrace::lsm {
@@ -306,8 +306,8 @@ TEST_F(TreeTest, ASnapshotOutlivesMergesAndItsTree) {
   const Records expected = sorted(written);
   stream(600);
   {
-    Burial burial(leader.machine.runtime());
-    leader.tree->destroy(burial);
+    TrashBatch trash(leader.machine.runtime());
+    leader.tree->destroy(trash);
   }
   world.run_for(10s);
   EXPECT_EQ(scan(*snapshot), expected);

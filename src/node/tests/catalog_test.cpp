@@ -1,4 +1,4 @@
-#include "catalog/remote_table.h"
+#include "catalog/replication/remote_table.h"
 #include "node/tests/simulated_cluster.h"
 
 namespace millrace::node {
@@ -79,7 +79,7 @@ TEST(CatalogTest, AChangeIsLoggedOnceHoweverOftenItsSendersLinkBreaks) {
   SimulatedCluster cluster(4);
   ASSERT_TRUE(cluster.found());
   ASSERT_TRUE(cluster.settle());
-  const consensus::Group& keepers = *cluster[0].groups.find(catalog::Keeper::kGroup);
+  const consensus::Group& keepers = *cluster[0].groups.find(catalog::CatalogReplica::kGroup);
   for (const size_t keeper : {0, 1, 2}) cluster.machine(keeper).disk_faults.latency = 500ms;
   for (const bool is_refused : {false, true}) {
     const consensus::LogIndex before = keepers.applied();

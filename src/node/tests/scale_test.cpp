@@ -1,8 +1,8 @@
 // Large clusters. Set MILLRACE_NODES and MILLRACE_FEEDS for larger ones than the tests have time for.
 #include "feed/delivery.h"
 #include "node/tests/simulated_cluster.h"
-#include "partition/aside.h"
 #include "partition/clock/client.h"
+#include "partition/replica/aside.h"
 
 namespace millrace::node {
 namespace {
@@ -121,8 +121,8 @@ class LoadedCluster : public SimulatedCluster {
     return world.wall_time() - table->options.lateness - oldest;
   }
 
-  std::vector<partition::View> views() {
-    std::vector<partition::View> all;
+  std::vector<partition::Snapshot> views() {
+    std::vector<partition::Snapshot> all;
     for (size_t node = 0; node < size(); ++node) {
       if (!nodes[node]->running()) continue;
       std::vector<partition::PartitionId> held = table->partition_ids();
@@ -275,7 +275,7 @@ TEST(ScaleTest, WritesAndTheWatermarkOutliveRelaysAndHeads) {
 
   size_t stored = 0;
   std::set<std::pair<int64_t, std::string>> set_aside;
-  for (const partition::View& view : cluster.views()) {
+  for (const partition::Snapshot& view : cluster.views()) {
     for (const auto& cursor : view.records.scan({})) {
       while (const auto batch = cursor->next()) stored += batch->rows;
     }

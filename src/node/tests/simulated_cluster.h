@@ -3,11 +3,11 @@
 
 #include <gtest/gtest.h>
 
-#include "catalog/client.h"
+#include "catalog/replication/client.h"
 #include "column/builder.h"
 #include "node/storage.h"
 #include "node/survey.h"
-#include "sim/world.h"
+#include "sim_runtime/world.h"
 
 namespace millrace::node {
 

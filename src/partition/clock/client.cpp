@@ -6,7 +6,7 @@
 #include <array>
 
 #include "partition/clock/protocol.h"
-#include "partition/protocol.h"
+#include "partition/routing/protocol.h"
 
 namespace millrace::partition {
 namespace {
@@ -99,18 +99,19 @@ Task<> announce_loss(Router& router, TableId table, std::map<PartitionId, Replic
   for (const auto& [partition, nodes] : survivors) {
     for (const Address& node : nodes) held[node].insert(partition);
   }
-  std::map<PartitionId, std::vector<Header>> kept;
+  std::map<PartitionId, std::vector<PartitionState>> kept;
   for (const auto& [node, partitions] : held) {
     const ReadHeaders::Reply headers =
         or_throw(co_await router.rpc().call(node, ReadHeaders{table, partitions}, kPatience));
     for (const auto& [partition, header] : headers) {
-      if (header != Header{}) kept[partition].push_back(header);  // An empty disk yields to any other.
+      if (header != PartitionState{})
+        kept[partition].push_back(header);  // An empty disk yields to any other.
     }
   }
   ClockCommand::Lose lose{.token = router.runtime().random()};
   for (const PartitionId partition : std::views::keys(survivors)) {
     if (kept[partition].empty()) kept[partition].emplace_back();
-    for (const Header& header : kept[partition]) {
+    for (const PartitionState& header : kept[partition]) {
       lose.seal = std::min(lose.seal, header.seal);
       lose.restated = std::min(lose.restated, header.restated);
     }
@@ -118,7 +119,7 @@ Task<> announce_loss(Router& router, TableId table, std::map<PartitionId, Replic
   co_await command(router, table, lose);
 }
 
-Task<> announce_loss(Router& router, TableId table, Header kept) {
+Task<> announce_loss(Router& router, TableId table, PartitionState kept) {
   co_await command(router, table, ClockCommand::Lose{kept.seal, kept.restated, router.runtime().random()});
 }
 

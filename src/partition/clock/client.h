@@ -5,7 +5,7 @@
 #include <set>
 
 #include "partition/clock/reading.h"
-#include "partition/view.h"
+#include "partition/routing/snapshot.h"
 
 namespace millrace::partition {
 
@@ -52,7 +52,7 @@ Task<> restate(Router& router, TableId table, TimeRange period);
 // survivors to say how far a partition had come, that is every window.
 Task<> announce_loss(Router& router, TableId table, std::map<PartitionId, Replicas> survivors);
 // The same for one partition that goes on from `kept`.
-Task<> announce_loss(Router& router, TableId table, Header kept);
+Task<> announce_loss(Router& router, TableId table, PartitionState kept);
 // The same for partitions of a roll-up of `table`. Nobody knows which windows they had, so all that still
 // have their records are saved again.
 Task<> announce_lost_windows(Router& router, TableId table);

@@ -4,11 +4,11 @@
 #include <map>
 #include <set>
 
-#include "partition/agents.h"
-#include "partition/clock/landmarks.h"
+#include "partition/clock/loss_detector.h"
 #include "partition/clock/reading.h"
 #include "partition/clock/sample.h"
-#include "partition/view.h"
+#include "partition/routing/agents.h"
+#include "partition/routing/snapshot.h"
 
 namespace millrace::partition {
 
@@ -175,7 +175,7 @@ struct ClockCommand {
 // The headers of a node's replicas of some partitions, as far as they have applied their logs.
 struct ReadHeaders {
   static constexpr std::string_view kName = "clock.read_headers";
-  using Reply = std::map<PartitionId, Header>;
+  using Reply = std::map<PartitionId, PartitionState>;
 
   TableId table;
   std::set<PartitionId> partitions;

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "base/codec.h"
+#include "partition/admission/slowdown.h"
 #include "partition/clock/rollups.h"
-#include "partition/slowdown.h"
-#include "partition/table.h"
+#include "partition/table/table.h"
 
 namespace millrace::partition {
 
@@ -67,7 +67,7 @@ struct ViewDemands {
 void coalesce(std::vector<TimeRange>& ranges);
 
 // The committed state of a table's time. Nothing in it moves back, unless a loss is accepted.
-struct Marks {
+struct ClockState {
   std::optional<Timestamp> watermark;
   // Whether the watermark makes records late: true from the first view or CALL seal.
   bool sealing = false;
@@ -98,12 +98,12 @@ struct Marks {
   // The feeds that were not waited for in some part of a final window.
   std::vector<std::string> missing_feeds(TimeRange window) const;
 
-  bool operator==(const Marks&) const = default;
+  bool operator==(const ClockState&) const = default;
 };
 
 struct ClockReading {
   uint64_t version = 0;  // Rises whenever `marks` or `event_time` changes.
-  Marks marks;
+  ClockState marks;
   // How far the feeds have come: the greatest of their median event times.
   std::optional<Timestamp> event_time;
   // The cluster's clock: the median of the nodes' wall clocks.

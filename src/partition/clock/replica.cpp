@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
-#include "partition/branches.h"
+#include "partition/admission/group_commit.h"
 #include "partition/clock/client.h"
 #include "partition/clock/poll.h"
-#include "partition/pacer.h"
-#include "partition/placement.h"
+#include "partition/routing/branches.h"
+#include "partition/table/placement.h"
 
 namespace millrace::partition {
 namespace {
@@ -28,11 +28,11 @@ Duration round_period(const TableDef& table) { return std::max<Duration>(cost_of
 
 }  // namespace
 
-ClockReplica::ClockReplica(consensus::Host& groups, Router& router, Pacer& pacer, ClockPoll& poll,
-                           TablePtr table)
+ClockReplica::ClockReplica(consensus::Host& groups, Router& router, GroupCommit& group_commit,
+                           ClockPoll& poll, TablePtr table)
     : groups_(groups),
       router_(router),
-      pacer_(pacer),
+      group_commit_(group_commit),
       poll_(poll),
       runtime_(groups.runtime()),
       table_(table),
@@ -76,7 +76,8 @@ void ClockReplica::on_leading(bool leading) {
   changed_.notify();
   if (!leading) return;
   const Instant now = runtime_.now();
-  term_ = std::make_shared<Term>(Census(table_->partitions.size(), now), Timekeeper(committed_, now), now);
+  term_ =
+      std::make_shared<Term>(NodeReports(table_->partitions.size(), now), Timekeeper(committed_, now), now);
   poll_clocks();
   tasks_.spawn(keep_time());
 }
@@ -90,7 +91,7 @@ Task<> ClockReplica::keep_time() {
       const Instant due = began_at + (term.has_news ? round_period(*table_) : kFollowPeriod);
       if (runtime_.now() >= due || !co_await news_.wait_until(due)) break;
     }
-    if (term.rounds_wanted <= term.rounds_begun) co_await pacer_.next_beat();
+    if (term.rounds_wanted <= term.rounds_begun) co_await group_commit_.next_beat();
     began_at = runtime_.now();
     term.has_news = false;
     const uint64_t round = ++term.rounds_begun;
@@ -102,7 +103,7 @@ Task<> ClockReplica::keep_time() {
     // On a full disk, a record that has changed would hold up those who need no change.
     if (group_->group().has_room() && (!term.timekeeper.has_found_loss() || co_await report_loss()))
       term.timekeeper.record_findings(*now);
-    term.timekeeper.note_restated(term.census);
+    term.timekeeper.note_restated(term.node_reports);
     ClockRecord record = term.timekeeper.record();
     record.version = std::max(record.version, committed_.version);
     const bool moves = record.marks != committed_.marks || record.event_time != committed_.event_time;
@@ -122,7 +123,7 @@ Task<bool> ClockReplica::report_loss() {
   if (!co_await group_->group().read_index()) co_return false;
   try {
     // As `recover` would have: all windows that still have their records are saved again.
-    if (table_->rollup) co_await announce_loss(router_, views_.saves_windows_of, Header{});
+    if (table_->rollup) co_await announce_loss(router_, views_.saves_windows_of, PartitionState{});
   } catch (const Error& error) {
     spdlog::warn("{} waits to announce a loss: {}", table_->name, error.message());
     co_return false;
@@ -142,8 +143,8 @@ Task<bool> ClockReplica::commit_soon(std::shared_ptr<Term> term) {
 }
 
 void ClockReplica::poll_clocks() {
-  const bool all_report = views_.nodes <= std::max(Census::kFewNodes, table_nodes_);
-  term_->census.hear_clocks(all_report ? std::vector<Timestamp>() : poll_.times(), runtime_.now());
+  const bool all_report = views_.nodes <= std::max(NodeReports::kFewNodes, table_nodes_);
+  term_->node_reports.hear_clocks(all_report ? std::vector<Timestamp>() : poll_.times(), runtime_.now());
 }
 
 size_t ClockReplica::clocks_expected() const {
@@ -173,13 +174,13 @@ TableOptions ClockReplica::options() const {
 
 std::optional<Moment> ClockReplica::moment() const {
   const Instant now = runtime_.now();
-  const std::optional<ClusterTime> time = term_->census.cluster_time(now, clocks_expected());
+  const std::optional<ClusterTime> time = term_->node_reports.cluster_time(now, clocks_expected());
   if (!time || !knows_options()) return std::nullopt;
   return Moment{.now = now,
                 .cluster_time = time->time,
                 .options = options(),
-                .partitions_available = term_->census.unavailable(now).empty(),
-                .sealed_through = term_->census.sealed_through(),
+                .partitions_available = term_->node_reports.unavailable(now).empty(),
+                .sealed_through = term_->node_reports.sealed_through(),
                 .time_is_sure = time->sure,
                 .time_may_be_ahead = time->may_be_ahead,
                 .time_doubt = time->doubt,
@@ -187,7 +188,7 @@ std::optional<Moment> ClockReplica::moment() const {
                 .last_loss = group_->group().members().last_loss,
                 .saves_windows = table_->rollup.has_value(),
                 .catalog_is_confirmed = groups_.voters_current_at() >= term_->began_at,
-                .disks_are_full = term_->census.is_any_full()};
+                .disks_are_full = term_->node_reports.is_any_full()};
 }
 
 Task<std::optional<Moment>> ClockReplica::await_moment(std::shared_ptr<Term> term) {
@@ -208,7 +209,7 @@ ClockReading ClockReplica::reading(const Moment& moment) const {
   }
   reading.retention_held_by = term_->timekeeper.retention_held_by(moment);
   if (committed_.keeps_for_dropped_view()) reading.kept_for_dropped_view = committed_.window_size_max;
-  if (!moment.partitions_available) reading.unavailable = term_->census.unavailable(moment.now);
+  if (!moment.partitions_available) reading.unavailable = term_->node_reports.unavailable(moment.now);
   return reading;
 }
 
@@ -229,19 +230,19 @@ Task<ReportFeed::Reply> ClockReplica::serve(ReportFeed request) {
 Task<FollowClock::Reply> ClockReplica::serve(FollowClock request) {
   const std::shared_ptr<Term> term = term_;
   if (!term) co_return redirect<FollowClock::Reply>();
-  const bool knew_time = term->census.cluster_time(runtime_.now(), clocks_expected()).has_value();
+  const bool knew_time = term->node_reports.cluster_time(runtime_.now(), clocks_expected()).has_value();
   if (!knew_time) poll_clocks();
   const bool knew_options = knows_options();
   term->hear_options(request.report.views);
   term->has_heard_a_voter |= request.report.node != router_.rpc().self() &&
                              std::ranges::count(group_->group().members().voters, request.report.node) > 0;
-  term->census.hear(request.report, runtime_.now());
+  term->node_reports.hear(request.report, runtime_.now());
   term->timekeeper.hear_of_node(request.report);
   if (request.known_version > committed_.version)
     term->timekeeper.hear_of_later_reading(request.known_version);
   for (const NodeReport& report : request.passed_on) {
     term->hear_options(report.views);
-    term->census.hear(report, runtime_.now());
+    term->node_reports.hear(report, runtime_.now());
     term->timekeeper.hear_of_node(report);
   }
   if (!knew_time || !knew_options) progress_.notify();
@@ -268,7 +269,7 @@ Task<ClockCommand::Reply> ClockReplica::serve(ClockCommand request) {
       std::holds_alternative<ClockCommand::Read>(request.action) && !group_->group().has_room();
   if (!takes_what_there_is && !co_await commit_soon(term)) co_return redirect<ClockCommand::Reply>();
   ClockCommand::Answer answer{reading(*now), committed_.feed_status()};
-  answer.reading.slowdowns = term->census.slowdowns(runtime_.now());
+  answer.reading.slowdowns = term->node_reports.slowdowns(runtime_.now());
   for (const Slowdown& slowdown : answer.reading.slowdowns) {
     const auto feed = std::ranges::lower_bound(answer.feeds, slowdown.feed, {}, &FeedStatus::feed);
     if (feed != answer.feeds.end() && feed->feed == slowdown.feed) feed->slowdown = slowdown;

@@ -7,12 +7,13 @@
 namespace millrace::partition {
 
 class ClockPoll;
-class Pacer;
+class GroupCommit;
 
 // Its requests throw Error if they are refused. It must outlive them, but destroy() ends them soon.
 class ClockReplica : private consensus::SmallMachine {
  public:
-  ClockReplica(consensus::Host& groups, Router& router, Pacer& pacer, ClockPoll& poll, TablePtr table);
+  ClockReplica(consensus::Host& groups, Router& router, GroupCommit& group_commit, ClockPoll& poll,
+               TablePtr table);
 
   void follow_table(TablePtr table);
   void follow_views(ViewDemands views) { views_ = std::move(views); }
@@ -26,7 +27,7 @@ class ClockReplica : private consensus::SmallMachine {
  private:
   // What exists while this replica leads.
   struct Term {
-    Census census;
+    NodeReports node_reports;
     Timekeeper timekeeper;
     Instant began_at;
     // Rounds of advancing and committing that have begun, that have ended, and that somebody waits for.
@@ -66,7 +67,7 @@ class ClockReplica : private consensus::SmallMachine {
 
   consensus::Host& groups_;
   Router& router_;
-  Pacer& pacer_;
+  GroupCommit& group_commit_;
   ClockPoll& poll_;
   Runtime& runtime_;
   TablePtr table_;

@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "partition/table.h"
+#include "partition/table/table.h"
 
 namespace millrace::partition {
 

@@ -62,7 +62,7 @@ size_t least_missed(std::span<const Restatement> done) {
 
 // Where the records begin that the roll-ups may need, to save restated windows. Those may be waiting for the
 // room that earlier records take.
-Timestamp needed_for_restatements_from(const Marks& marks) {
+Timestamp needed_for_restatements_from(const ClockState& marks) {
   Timestamp from = kEndOfTime;
   for (const Restatement& restatement : marks.recent_restatements) {
     if (marks.rollups.behind(restatement.number) == nullptr) continue;
@@ -357,7 +357,7 @@ void Timekeeper::defer_last_median(const std::string& name, const Moment& moment
 
 void Timekeeper::hear_of_node(const NodeReport& report) {
   follow_views(report.views);
-  Marks& marks = record_.marks;
+  ClockState& marks = record_.marks;
   // A partition's is ahead only if this clock has lost its last states. The records are gone all the same.
   raise_cutoff(report.cutoff);
   if (report.last_restated > (marks.running_restatement() != nullptr ? marks.running_restatement()->number
@@ -400,7 +400,7 @@ void Timekeeper::record_findings(const Moment& moment) {
 }
 
 void Timekeeper::raise_cutoff(Timestamp cutoff) {
-  Marks& marks = record_.marks;
+  ClockState& marks = record_.marks;
   if (cutoff <= marks.cutoff) return;
   marks.cutoff = cutoff;
   std::erase_if(marks.absences, [&](const Absence& absence) { return absence.through < cutoff; });
@@ -420,7 +420,7 @@ void Timekeeper::follow_views(const ViewDemands& views) {
     record_.longest_view = views.longest_view;
     record_.window_size_max = views.window_size;
   }
-  Marks& marks = record_.marks;
+  ClockState& marks = record_.marks;
   if (!views.longest_view.empty()) marks.sealing = true;
   marks.rollups.follow(views.rollups, marks.cutoff);
   marks.expiring_before = std::min(marks.expiring_before, marks.rollups.needed_from(kEndOfTime));
@@ -459,7 +459,7 @@ void Timekeeper::apply(const ClockCommand::Restate& command, const Moment& momen
   // It could not be withdrawn, and views, backups and retention would wait for it.
   if (moment.disks_are_full)
     throw Error(SpillSpace::kDiskFull, "the table's disks are too full for a restatement");
-  Marks& marks = record_.marks;
+  ClockState& marks = record_.marks;
   const size_t waiting = std::ranges::count(marks.recent_restatements, false, &Restatement::done);
   if (waiting >= kRestatementsMax) {
     throw Error(sqlstate::kLimitExceeded, "{} restatements of the table are waiting already",
@@ -481,7 +481,7 @@ void Timekeeper::apply(const ClockCommand::Lose& command, const Moment& moment) 
 // This clock may itself have lost its last states, whose numbers other nodes still hold. So both numbers go
 // on from the time of day. If frequent restatements have outrun that, note_restated() raises the number.
 void Timekeeper::add_loss(Timestamp seal, uint32_t restated, const Moment& moment) {
-  Marks& marks = record_.marks;
+  ClockState& marks = record_.marks;
   const Duration since_epoch = std::max(moment.cluster_time.time_since_epoch(), Duration::zero());
   record_.version = std::max<uint64_t>(record_.version, since_epoch.count());
   Restatement loss{.period = {kEndOfTime, kEndOfTime},
@@ -537,14 +537,14 @@ void Timekeeper::follow_feeds(const Moment& moment) {
   waits_for_writes_ = std::max(holds_.limited(watermark), record_.marks.watermark) < watermark;
 }
 
-void Timekeeper::note_restated(const Census& census) {
+void Timekeeper::note_restated(const NodeReports& node_reports) {
   std::vector<Restatement>& restatements = record_.marks.recent_restatements;
   const auto running = std::ranges::find(restatements, false, &Restatement::done);
   if (running == restatements.end()) return;
   // A partition would take a number that it has had for done.
   for (uint32_t last = numbers_lost_through_; Restatement& next : std::span(running, restatements.end()))
     last = next.number = std::max(next.number, last + 1);
-  const std::optional<std::vector<TimeRange>> changed = census.finished(running->number);
+  const std::optional<std::vector<TimeRange>> changed = node_reports.finished(running->number);
   if (!changed) return;
   running->done = true;
   if (!partitions_lost_ && !has_gone_back_) record_.landmarks = landmarks_;
@@ -684,7 +684,7 @@ void Timekeeper::follow_retention(const Moment& moment) {
   if (!moment.partitions_available) recent_watermarks_.clear();
   const std::optional<Duration> retention = moment.options.deletes_after();
   Timestamp due = retention ? moment.cluster_time - *retention : kBeginningOfTime;
-  Marks& marks = record_.marks;
+  ClockState& marks = record_.marks;
   due = marks.rollups.needed_from(due);
   // A window is saved only once, so it stays while its records do: a longer retention could yet want it.
   if (moment.saves_windows) due = std::min(due, record_.outlived_before);

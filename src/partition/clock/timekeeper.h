@@ -5,8 +5,8 @@
 #include <map>
 #include <set>
 
-#include "partition/clock/census.h"
 #include "partition/clock/holds.h"
+#include "partition/clock/node_reports.h"
 
 namespace millrace::partition {
 
@@ -24,7 +24,7 @@ struct ClockRecord {
   };
 
   uint64_t version = 1;
-  Marks marks;
+  ClockState marks;
   std::optional<Timestamp> event_time;
   std::map<std::string, Feed> feeds;
   std::optional<Feed> unnamed;  // From the first unnamed write.
@@ -51,7 +51,7 @@ struct ClockRecord {
   std::optional<Timestamp> reached_by_closed;
 
   Since<4> since_4;
-  Landmarks landmarks;
+  LossDetector landmarks;
   // The subscribers of a view whose windows became shorter have yet to read those since their last final. So
   // its old size still holds retention back, until the windows through that time have been published.
   Duration replaced_size{};
@@ -75,7 +75,7 @@ struct Moment {
   Timestamp cluster_time;
   TableOptions options;
   bool partitions_available = true;
-  Timestamp sealed_through = kEndOfTime;  // See Census.
+  Timestamp sealed_through = kEndOfTime;  // See NodeReports.
   bool time_is_sure = true;
   bool time_may_be_ahead = false;  // See ClusterTime, also for the next.
   Duration time_doubt{};
@@ -116,7 +116,7 @@ class Timekeeper {
   // Derives the watermark, and what is to expire, from all that has been heard.
   void advance(const Moment& moment);
   // Marks the running restatement done, if every partition has finished it.
-  void note_restated(const Census& census);
+  void note_restated(const NodeReports& node_reports);
 
   // Whether the watermark would be further on, but for unnamed writes or transactions.
   bool waits_for_writes() const { return waits_for_writes_; }
@@ -201,7 +201,7 @@ class Timekeeper {
   Instant delivered_at_;
   Duration delivery_at_oldest_word_{};  // At most that of any open feed, which spares looking at each.
 
-  Landmarks landmarks_;  // Ahead of the record's.
+  LossDetector landmarks_;  // Ahead of the record's.
   Instant landmarks_recorded_at_;
   std::optional<ClockCommand::Lose> partitions_lost_;
   bool has_gone_back_ = false;

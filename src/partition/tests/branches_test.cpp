@@ -1,4 +1,4 @@
-#include "partition/branches.h"
+#include "partition/routing/branches.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -37,7 +37,7 @@ TEST(BranchesTest, NoNodeHasTwoBusyRolesEvenAfterAFailure) {
   const Branches branches(table);
   std::set<Address> busy(table.clock.begin(), table.clock.end());
   for (size_t branch = 0; branch < branches.size(); ++branch) {
-    for (const uint64_t seed : {branches.relay_seed(0), kHeadSeed, kJoinerSeed}) {
+    for (const uint64_t seed : {branches.relay_seed(0), kHeadSeed, kCombinerSeed}) {
       for (const Address& node : table.partitions[branches.agent(branch, seed)])
         EXPECT_TRUE(busy.insert(node).second);
     }
@@ -51,10 +51,10 @@ TEST(BranchesTest, GrowthMovesFewRoles) {
   const Branches after(table_on(324));
   size_t moved = 0;
   for (size_t branch = 0; branch < before.size(); ++branch) {
-    for (uint64_t seed = 0; seed <= kJoinerSeed; ++seed)
+    for (uint64_t seed = 0; seed <= kCombinerSeed; ++seed)
       moved += before.agent(branch, seed) != after.agent(branch, seed) ? 1 : 0;
   }
-  EXPECT_LT(moved, before.size() * (kJoinerSeed + 1) / 4);
+  EXPECT_LT(moved, before.size() * (kCombinerSeed + 1) / 4);
 }
 
 }  // namespace

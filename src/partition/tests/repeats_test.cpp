@@ -1,4 +1,4 @@
-#include "partition/repeats.h"
+#include "partition/replica/repeats.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
-#include "partition/router.h"
+#include "partition/routing/router.h"
 
 #include <gtest/gtest.h>
 
-#include "sim/world.h"
+#include "sim_runtime/world.h"
 
 namespace millrace::partition {
 namespace {

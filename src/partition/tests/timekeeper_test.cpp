@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "sim/random.h"
+#include "sim_runtime/random.h"
 
 namespace millrace::partition {
 namespace {
@@ -43,7 +43,7 @@ class TimekeeperTest : public testing::Test {
   void fail_over() {
     keeper_ = Timekeeper(ClockRecord::from_saved(to_stored(keeper_.record())), moment_.now);
   }
-  const Marks& marks() const { return keeper_.record().marks; }
+  const ClockState& marks() const { return keeper_.record().marks; }
 
   Moment moment_{.cluster_time = at(10'000), .options = {.lateness = 30s, .feed_timeout = 10s}};
   Timekeeper keeper_{{}, {}};
@@ -106,11 +106,11 @@ TEST_F(PassingAStalledRequest, ItIsMarkedAlsoWhileTheFeedIsBehindASeal) {
 
 // After one loss, numbers go on from the time of day, and frequent restatements outrun it.
 TEST_F(TimekeeperTest, ALossGetsANumberThatNoPartitionHasLogged) {
-  const Census census(1, moment_.now);
+  const NodeReports node_reports(1, moment_.now);
   const auto hear_of = [&](uint32_t logged) {
     keeper_.hear_of_node({.last_restated = logged});
     keeper_.advance(moment_);
-    keeper_.note_restated(census);
+    keeper_.note_restated(node_reports);
   };
   moment_.last_loss = 2;
   hear_of(10'000);
@@ -122,7 +122,7 @@ TEST_F(TimekeeperTest, ALossGetsANumberThatNoPartitionHasLogged) {
   EXPECT_GT(marks().running_restatement()->number, 20'000);
   EXPECT_GT(marks().restatements_issued(), marks().running_restatement()->number);
 
-  const Marks before = marks();
+  const ClockState before = marks();
   hear_of(marks().running_restatement()->number);
   EXPECT_EQ(marks(), before);
 }
@@ -508,9 +508,9 @@ TEST_F(TimekeeperTest, ARollupKeepsOnlyTheWindowsThatARestatementMayChange) {
   moment_.options.retention = 1min;
   EXPECT_EQ(expiring_later(), at(1'700));
 
-  Census census(1, moment_.now);
-  census.hear({.leads = {0}, .restated = 1, .changed = {{at(3'000), at(3'001)}}}, moment_.now);
-  keeper_.note_restated(census);
+  NodeReports node_reports(1, moment_.now);
+  node_reports.hear({.leads = {0}, .restated = 1, .changed = {{at(3'000), at(3'001)}}}, moment_.now);
+  keeper_.note_restated(node_reports);
   EXPECT_EQ(expiring_later(), at(2'700));
   perform(ClockCommand::NoteSaved{2, {1, at(5'000)}});
   EXPECT_EQ(expiring_later(), at(4'700));
@@ -572,9 +572,9 @@ TEST_F(LandmarksTest, AClockThatIsBehindAPartitionRestatesEverythingOnce) {
   EXPECT_EQ(after({.last_seal = at(10)}), 0);
   ASSERT_EQ(after({.last_seal = at(20)}), 1);
   EXPECT_TRUE(marks().recent_restatements[0].is_precaution());
-  Census census(1, moment_.now);
-  census.hear({.leads = {0}, .restated = marks().restatements_issued()}, moment_.now);
-  keeper_.note_restated(census);
+  NodeReports node_reports(1, moment_.now);
+  node_reports.hear({.leads = {0}, .restated = marks().restatements_issued()}, moment_.now);
+  keeper_.note_restated(node_reports);
   EXPECT_EQ(after({.last_seal = at(20)}), 1);
 }
 
@@ -738,12 +738,12 @@ TEST_F(TimekeeperTest, OnlyNodesWithTheNewestEpochMoveTheCutoff) {
 
 TEST_F(TimekeeperTest, OldRestatementsAreFoldedIntoOne) {
   perform(ClockCommand::Seal{at(5'000)});
-  Census census(1, moment_.now);
+  NodeReports node_reports(1, moment_.now);
   for (uint32_t number = 1; number <= 1'000; ++number) {
     perform(ClockCommand::Restate{{}, number});
-    census.hear({.leads = {0}, .restated = number, .changed = {{at(2 * number), at(2 * number + 1)}}},
-                moment_.now);
-    keeper_.note_restated(census);
+    node_reports.hear({.leads = {0}, .restated = number, .changed = {{at(2 * number), at(2 * number + 1)}}},
+                      moment_.now);
+    keeper_.note_restated(node_reports);
   }
   EXPECT_EQ(marks().restatements_done(), 1'000);
   EXPECT_EQ(marks().recent_restatements.size(), 2 * Timekeeper::kRestatementsMax);
@@ -757,12 +757,12 @@ TEST_F(TimekeeperTest, OldRestatementsAreFoldedIntoOne) {
 
 TEST_F(TimekeeperTest, AnOldCursorIsNotTakenToHaveMissedMuchOlderRestatements) {
   perform(ClockCommand::Seal{at(5'000)});
-  Census census(1, moment_.now);
+  NodeReports node_reports(1, moment_.now);
   for (uint32_t number = 1; number <= 1'000; ++number) {
     perform(ClockCommand::Restate{{}, number});
-    census.hear({.leads = {0}, .restated = number, .changed = {{at(2 * number), at(2 * number + 1)}}},
-                moment_.now);
-    keeper_.note_restated(census);
+    node_reports.hear({.leads = {0}, .restated = number, .changed = {{at(2 * number), at(2 * number + 1)}}},
+                      moment_.now);
+    keeper_.note_restated(node_reports);
   }
   for (uint32_t had = 1'000 - Timekeeper::kRestatementsMax; had < 1'000; ++had)
     EXPECT_EQ(marks().restatement_after(had).changed.front().begin, at(2 * (had + 1)));
@@ -785,9 +785,9 @@ TEST_F(TimekeeperTest, SubscribersGetTimeForWindowsThatAreRestatedAsTheyAreAbout
   const Timestamp edge = marks().expiring_before;
   ASSERT_GT(edge, at(9'900));
   perform(ClockCommand::Restate{{}, 1});
-  Census census(1, moment_.now);
-  census.hear({.leads = {0}, .restated = 1, .changed = {{edge + 10s, edge + 11s}}}, moment_.now);
-  keeper_.note_restated(census);
+  NodeReports node_reports(1, moment_.now);
+  node_reports.hear({.leads = {0}, .restated = 1, .changed = {{edge + 10s, edge + 11s}}}, moment_.now);
+  keeper_.note_restated(node_reports);
   run_for(15s);
   EXPECT_EQ(marks().expiring_before, edge);
   run_for(15s);
@@ -796,12 +796,12 @@ TEST_F(TimekeeperTest, SubscribersGetTimeForWindowsThatAreRestatedAsTheyAreAbout
 
 TEST_F(TimekeeperTest, ALossCoversAllThatTheSurvivorsHadNotLogged) {
   perform(ClockCommand::Seal{at(5'000)});
-  Census census(1, moment_.now);
+  NodeReports node_reports(1, moment_.now);
   for (uint32_t number = 1; number <= 2; ++number) {
     perform(ClockCommand::Restate{{}, number});
-    census.hear({.leads = {0}, .restated = number, .changed = {{at(10 * number), at(10 * number + 1)}}},
-                moment_.now);
-    keeper_.note_restated(census);
+    node_reports.hear({.leads = {0}, .restated = number, .changed = {{at(10 * number), at(10 * number + 1)}}},
+                      moment_.now);
+    keeper_.note_restated(node_reports);
   }
   perform(ClockCommand::Lose{.seal = at(4'000), .restated = 1, .token = 3});
   EXPECT_EQ(marks().restatements_done(), 2);
@@ -891,51 +891,52 @@ TEST_F(TimekeeperTest, AClockThatHasLostItsCutoffTakesThePartitions) {
   EXPECT_EQ(marks().cutoff, at(2'000));
 }
 
-TEST(CensusTest, OneWrongClockCannotPutTheClustersTimeAhead) {
+TEST(NodeReportsTest, OneWrongClockCannotPutTheClustersTimeAhead) {
   const Instant now;
-  Census census(1, now);
-  census.hear({"a", at(9'999)}, now);
-  EXPECT_EQ(census.cluster_time(now), std::nullopt);
-  census.hear({"b", at(100)}, now);
-  EXPECT_EQ(census.cluster_time(now)->time, at(100));
-  EXPECT_FALSE(census.cluster_time(now)->sure);
-  census.hear({"c", at(102)}, now);
-  EXPECT_EQ(census.cluster_time(now)->time, at(102));
-  EXPECT_TRUE(census.cluster_time(now)->sure);
+  NodeReports node_reports(1, now);
+  node_reports.hear({"a", at(9'999)}, now);
+  EXPECT_EQ(node_reports.cluster_time(now), std::nullopt);
+  node_reports.hear({"b", at(100)}, now);
+  EXPECT_EQ(node_reports.cluster_time(now)->time, at(100));
+  EXPECT_FALSE(node_reports.cluster_time(now)->sure);
+  node_reports.hear({"c", at(102)}, now);
+  EXPECT_EQ(node_reports.cluster_time(now)->time, at(102));
+  EXPECT_TRUE(node_reports.cluster_time(now)->sure);
 }
 
-TEST(CensusTest, AFastMinorityThatIsHeardFirstCannotPutTheTimeAhead) {
+TEST(NodeReportsTest, AFastMinorityThatIsHeardFirstCannotPutTheTimeAhead) {
   const Instant now;
-  Census census(1, now);
-  census.hear({"a", at(400)}, now);
-  census.hear({"b", at(400)}, now);
-  EXPECT_EQ(census.cluster_time(now, 5), std::nullopt);
-  EXPECT_TRUE(census.cluster_time(now + 2s, 5)->may_be_ahead);
-  census.hear({"b", at(400), at(100)}, now);
-  EXPECT_EQ(census.cluster_time(now, 5)->time, at(100));
+  NodeReports node_reports(1, now);
+  node_reports.hear({"a", at(400)}, now);
+  node_reports.hear({"b", at(400)}, now);
+  EXPECT_EQ(node_reports.cluster_time(now, 5), std::nullopt);
+  EXPECT_TRUE(node_reports.cluster_time(now + 2s, 5)->may_be_ahead);
+  node_reports.hear({"b", at(400), at(100)}, now);
+  EXPECT_EQ(node_reports.cluster_time(now, 5)->time, at(100));
   for (const Address node : {"c", "d", "e"}) {
-    census.hear({"b", at(400)}, now);
-    census.hear({node, at(100)}, now);
-    EXPECT_EQ(census.cluster_time(now, 5)->time, at(100));
-    EXPECT_EQ(census.cluster_time(now, 5)->sure, node == "e");
+    node_reports.hear({"b", at(400)}, now);
+    node_reports.hear({node, at(100)}, now);
+    EXPECT_EQ(node_reports.cluster_time(now, 5)->time, at(100));
+    EXPECT_EQ(node_reports.cluster_time(now, 5)->sure, node == "e");
   }
 }
 
-TEST(CensusTest, EveryClockOfALargeClusterCounts) {
+TEST(NodeReportsTest, EveryClockOfALargeClusterCounts) {
   const Instant now;
-  Census census(1, now);
-  for (int node = 0; node < 81; ++node) census.hear({std::to_string(node), at(node < 40 ? 400 : 100)}, now);
-  EXPECT_EQ(census.cluster_time(now, 81)->time, at(100));
-  EXPECT_EQ(census.cluster_time(now + 10ms, 81)->time, at(100) + 10ms);
+  NodeReports node_reports(1, now);
+  for (int node = 0; node < 81; ++node)
+    node_reports.hear({std::to_string(node), at(node < 40 ? 400 : 100)}, now);
+  EXPECT_EQ(node_reports.cluster_time(now, 81)->time, at(100));
+  EXPECT_EQ(node_reports.cluster_time(now + 10ms, 81)->time, at(100) + 10ms);
 }
 
-TEST(CensusTest, WhatNodesRememberDecidesBetweenTwoClocks) {
+TEST(NodeReportsTest, WhatNodesRememberDecidesBetweenTwoClocks) {
   const Instant now;
-  Census census(1, now);
-  census.hear({"a", at(100), at(9'000)}, now);
-  census.hear({"b", at(9'000), at(9'000)}, now);
-  EXPECT_EQ(census.cluster_time(now)->time, at(9'000));
-  EXPECT_TRUE(census.cluster_time(now)->sure);
+  NodeReports node_reports(1, now);
+  node_reports.hear({"a", at(100), at(9'000)}, now);
+  node_reports.hear({"b", at(9'000), at(9'000)}, now);
+  EXPECT_EQ(node_reports.cluster_time(now)->time, at(9'000));
+  EXPECT_TRUE(node_reports.cluster_time(now)->sure);
 }
 
 }  // namespace

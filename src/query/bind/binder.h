@@ -2,12 +2,12 @@
 // touches no node state, so it may run on any thread.
 #pragma once
 
-#include "catalog/login.h"
+#include "catalog/access/login.h"
+#include "query/parse/syntax.h"
 #include "query/plan/plan.h"
 #include "query/service.h"
 #include "query/settings.h"
-#include "query/syntax.h"
-#include "window/plan.h"
+#include "window/definition/plan.h"
 
 namespace millrace::query {
 

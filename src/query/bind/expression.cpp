@@ -3,7 +3,7 @@
 
 #include "expr/rewrite.h"
 #include "query/bind/level.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

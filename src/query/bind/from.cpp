@@ -1,7 +1,7 @@
 // FROM clauses: scopes and joins.
 #include "expr/rewrite.h"
 #include "query/bind/level.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

@@ -1,7 +1,7 @@
 // Function calls: plain, aggregate, and those that describe the session.
 #include "expr/rewrite.h"
 #include "query/bind/level.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

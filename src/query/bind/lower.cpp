@@ -1,8 +1,8 @@
 // Subqueries, and the operators that compute stand-in columns.
 #include "expr/rewrite.h"
 #include "query/bind/level.h"
-#include "query/errors.h"
-#include "query/plan/optimize.h"
+#include "query/optimize/optimize.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

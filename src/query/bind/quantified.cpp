@@ -2,7 +2,7 @@
 // statement is bound: as ARRAY[...], as a literal such as '{1,2}', or as a parameter.
 #include "format/array.h"
 #include "query/bind/level.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

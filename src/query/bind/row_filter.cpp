@@ -1,6 +1,6 @@
 // A condition that comes by itself, as a subscriber's filter does.
 #include "query/bind/level.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 

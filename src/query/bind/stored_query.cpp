@@ -1,8 +1,8 @@
 #include "query/bind/stored_query.h"
 
 #include "query/bind/level.h"
-#include "query/errors.h"
-#include "query/exec/stage.h"
+#include "query/exec/core/stage.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

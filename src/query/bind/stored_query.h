@@ -1,7 +1,7 @@
 // Views that are read by running their definitions.
 #pragma once
 
-#include "catalog/change.h"
+#include "catalog/model/change.h"
 #include "query/bind/binder.h"
 
 namespace millrace::query {

@@ -4,10 +4,10 @@
 #include "query/bind/level.h"
 #include "query/bind/stored_query.h"
 #include "query/bind/window_spec.h"
-#include "query/errors.h"
-#include "query/exec/reference_rows.h"
-#include "query/exec/sources.h"
-#include "query/exec/stage.h"
+#include "query/exec/core/stage.h"
+#include "query/exec/streams/reference_rows.h"
+#include "query/exec/streams/sources.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

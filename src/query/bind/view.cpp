@@ -1,9 +1,9 @@
 // A standing query is bound like any other, and then must have one shape: windows over a table, a filter, an
 // aggregate, and then filters, projections and at most one ranking.
-#include "window/view.h"
+#include "window/definition/view.h"
 #include "expr/rewrite.h"
 #include "query/bind/level.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

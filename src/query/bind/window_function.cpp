@@ -4,7 +4,7 @@
 #include "expr/evaluator.h"
 #include "expr/value_hash.h"
 #include "query/bind/level.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "format/zone.h"
 #include "query/bind/binder.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

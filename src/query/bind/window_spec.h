@@ -2,7 +2,7 @@
 #pragma once
 
 #include "column/type.h"
-#include "window/spec.h"
+#include "window/definition/spec.h"
 
 namespace millrace::query {
 

@@ -2,7 +2,7 @@
 // one that is mentioned more than once runs once instead, so that all see the same rows.
 #include "expr/rewrite.h"
 #include "query/bind/level.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

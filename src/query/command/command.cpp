@@ -2,7 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

@@ -2,10 +2,10 @@
 #pragma once
 
 #include "format/readers/local_times.h"
-#include "query/activity.h"
 #include "query/bind/binder.h"
-#include "query/command/draft.h"
-#include "query/exec/stream.h"
+#include "query/command/activity.h"
+#include "query/command/transaction_state.h"
+#include "query/exec/streams/stream.h"
 
 namespace millrace::query {
 
@@ -29,7 +29,7 @@ struct Session::State {
     // All that ROLLBACK restores.
     struct Savepoint {
       std::string name;
-      Draft draft;
+      TransactionState draft;
       Settings settings;
       Settings settings_at_commit;
       uint64_t writes = 0;
@@ -91,16 +91,16 @@ struct Session::State {
   SettingsAfter& save_settings();
   // The draft is gone afterwards, whether or not it could be saved.
   Task<> commit();
-  // Saves the draft's definition of a table. See Draft::save_definition().
+  // Saves the draft's definition of a table. See TransactionState::save_definition().
   Task<partition::TablePtr> commit_definition(partition::TablePtr table);
   Task<> commit_unless_in_transaction();
-  Draft take_draft() { return std::exchange(draft, Draft(engine)); }
+  TransactionState take_draft() { return std::exchange(draft, TransactionState(engine)); }
 
   Engine& engine;
   catalog::Login login;
   Settings settings;
   std::map<std::string, std::string> reported_settings;
-  Draft draft{engine};
+  TransactionState draft{engine};
   bool grouping = false;                  // See Session::group_statements().
   std::optional<Timestamp> text_arrived;  // While the statements of one text run.
   Timestamp statement_began;

@@ -4,7 +4,7 @@
 #include "query/command/rowset.h"
 #include "query/command/writer.h"
 #include "query/deadline.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

@@ -1,6 +1,6 @@
 // GRANT and REVOKE.
 #include "query/command/command.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

@@ -2,8 +2,8 @@
 // run with the argument in place of the call, and the sessions are then stopped together.
 #include "column/builder.h"
 #include "query/command/rowset.h"
-#include "query/errors.h"
-#include "query/exec/sources.h"
+#include "query/exec/streams/sources.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

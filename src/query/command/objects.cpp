@@ -3,7 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "query/command/command.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

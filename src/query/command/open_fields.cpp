@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "catalog/rollups.h"
+#include "catalog/model/rollups.h"
 #include "expr/types.h"
 #include "format/array.h"
 #include "format/readers/field_names.h"

@@ -1,7 +1,7 @@
 // Keeps ALTER TABLE from taking away the open fields that views read.
 #pragma once
 
-#include "query/command/draft.h"
+#include "query/command/transaction_state.h"
 
 namespace millrace::query {
 

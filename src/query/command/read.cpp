@@ -2,9 +2,9 @@
 #include "format/parse.h"
 #include "query/command/rowset.h"
 #include "query/deadline.h"
-#include "query/errors.h"
-#include "query/exec/sources.h"
-#include "query/plan/explain.h"
+#include "query/exec/streams/sources.h"
+#include "query/optimize/explain.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

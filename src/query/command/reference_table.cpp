@@ -1,7 +1,7 @@
 #include "query/command/reference_table.h"
 
 #include "expr/group_table.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/async.h"
-#include "catalog/change.h"
+#include "catalog/model/change.h"
 
 namespace millrace::query {
 

@@ -3,10 +3,10 @@
 #include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
-#include "catalog/rollups.h"
+#include "catalog/model/rollups.h"
 #include "format/parse.h"
-#include "query/errors.h"
-#include "window/rollup/records.h"
+#include "query/parse/errors.h"
+#include "window/read/records.h"
 
 namespace millrace::query {
 namespace {

@@ -2,8 +2,8 @@
 
 #include "column/builder.h"
 #include "query/deadline.h"
-#include "query/errors.h"
-#include "query/exec/stage.h"
+#include "query/exec/core/stage.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {
@@ -92,7 +92,7 @@ Plan over_saved_tables(const SessionState& session, Plan plan) {
 }
 
 // By a copy of the draft, since a statement's own changes must meet the draft as it was when that was bound.
-Task<CatalogPtr> latest_catalog(Draft draft) { co_return co_await draft.catalog(); }
+Task<CatalogPtr> latest_catalog(TransactionState draft) { co_return co_await draft.catalog(); }
 
 }  // namespace
 

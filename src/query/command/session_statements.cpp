@@ -2,7 +2,7 @@
 #include <fmt/ranges.h>
 
 #include "query/command/rowset.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

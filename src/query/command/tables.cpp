@@ -5,7 +5,7 @@
 #include "query/command/open_fields.h"
 #include "query/command/reference_table.h"
 #include "query/command/retention.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

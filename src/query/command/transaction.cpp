@@ -2,7 +2,7 @@
 // Records are saved at once.
 #include "query/command/rowset.h"
 #include "query/command/writer.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {
@@ -203,7 +203,7 @@ SessionState::SettingsAfter& SessionState::save_settings() {
 }
 
 Task<> SessionState::commit() {
-  Draft taken = take_draft();
+  TransactionState taken = take_draft();
   if (taken.empty()) co_return;
   check_login();
   ++commits;

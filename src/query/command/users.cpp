@@ -3,7 +3,7 @@
 #include <re2/re2.h>
 
 #include "query/command/command.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

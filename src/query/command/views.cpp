@@ -1,15 +1,15 @@
 // Creating views. Whoever may read what a view reads may create it, and then owns it.
 #include <fmt/ranges.h>
 
-#include "catalog/rollups.h"
+#include "catalog/model/rollups.h"
 #include "expr/rewrite.h"
 #include "expr/value_hash.h"
 #include "query/bind/stored_query.h"
 #include "query/command/command.h"
 #include "query/command/open_fields.h"
 #include "query/command/retention.h"
-#include "query/errors.h"
-#include "window/demands.h"
+#include "query/parse/errors.h"
+#include "window/definition/demands.h"
 
 namespace millrace::query {
 namespace {

@@ -2,13 +2,13 @@
 #include "column/builder.h"
 #include "column/kernels.h"
 #include "expr/evaluator.h"
-#include "lsm/scheduler.h"
+#include "lsm/background/scheduler.h"
 #include "partition/clock/client.h"
 #include "query/command/reference_table.h"
 #include "query/command/rowset.h"
 #include "query/command/writer.h"
-#include "query/errors.h"
-#include "query/exec/page.h"
+#include "query/exec/core/page.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

@@ -5,7 +5,7 @@
 #include "column/builder.h"
 #include "column/kernels.h"
 #include "query/command/reference_table.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "query/overloaded.h"
-#include "query/plan/lineage.h"
+#include "query/parse/overloaded.h"
+#include "query/plan/column_origins.h"
 #include "query/plan/scan_bounds.h"
 
 namespace millrace::query {

@@ -1,7 +1,7 @@
 #include "query/plan/op.h"
 
-#include "query/errors.h"
-#include "query/overloaded.h"
+#include "query/parse/errors.h"
+#include "query/parse/overloaded.h"
 #include "query/plan/plan.h"
 
 namespace millrace::query {

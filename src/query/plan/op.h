@@ -8,7 +8,7 @@
 #include <variant>
 
 #include "expr/aggregate.h"
-#include "window/spec.h"
+#include "window/definition/spec.h"
 
 namespace millrace::query {
 

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "catalog/state.h"
+#include "catalog/model/state.h"
 #include "column/field_pick.h"
 #include "query/plan/op.h"
 

@@ -3,7 +3,7 @@
 
 #include "expr/rewrite.h"
 #include "lsm/snapshot.h"
-#include "partition/table.h"
+#include "partition/table/table.h"
 
 namespace millrace::query {
 

@@ -1,5 +1,5 @@
 // A reply tells what became of its commit, and a commit makes no half of anything.
-#include "catalog/rollups.h"
+#include "catalog/model/rollups.h"
 #include "expr/types.h"
 #include "query/tests/statement_test.h"
 

@@ -1,7 +1,7 @@
 // Queries while nodes fail, and their limits.
 #include <gmock/gmock.h>
 
-#include "query/exec/admission.h"
+#include "query/exec/core/admission.h"
 #include "query/plan/scan_bounds.h"
 #include "query/tests/sql_cluster.h"
 

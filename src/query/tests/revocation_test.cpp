@@ -1,5 +1,5 @@
 // Once a right is gone, nothing new is read or changed by it.
-#include "catalog/client.h"
+#include "catalog/replication/client.h"
 #include "query/tests/statement_test.h"
 
 namespace millrace::query {

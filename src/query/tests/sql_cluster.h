@@ -3,12 +3,12 @@
 
 #include <fmt/ranges.h>
 
-#include "catalog/client.h"
-#include "catalog/login.h"
+#include "catalog/access/login.h"
+#include "catalog/replication/client.h"
 #include "format/print.h"
 #include "node/node.h"
 #include "query/settings.h"
-#include "sim/world.h"
+#include "sim_runtime/world.h"
 
 namespace millrace::query {
 

@@ -1,11 +1,11 @@
 // Any bytes from a client, on either port of a simulated cluster, must get an answer or a closed connection.
 // The first byte chooses the port, and how the rest is cut into packets.
 
-#include "catalog/client.h"
+#include "catalog/replication/client.h"
 #include "node/node.h"
 #include "server/http/port.h"
 #include "server/pg/port.h"
-#include "sim/world.h"
+#include "sim_runtime/world.h"
 
 namespace millrace::server {
 namespace {

@@ -1,7 +1,7 @@
 // What a route is given, and the routes themselves.
 #pragma once
 
-#include "catalog/login.h"
+#include "catalog/access/login.h"
 #include "server/http/connection.h"
 
 namespace millrace::server::http {

@@ -3,7 +3,7 @@
 #include "format/parse.h"
 #include "format/print.h"
 #include "format/writer.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 #include "query/session.h"
 #include "server/encode_rows.h"
 #include "server/http/body_writer.h"

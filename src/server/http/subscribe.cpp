@@ -10,7 +10,7 @@
 #include "query/service.h"
 #include "server/http/call.h"
 #include "server/running.h"
-#include "window/cursor.h"
+#include "window/definition/cursor.h"
 #include "window/service.h"
 
 namespace millrace::server::http {

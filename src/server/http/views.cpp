@@ -3,7 +3,7 @@
 #include "expr/rewrite.h"
 #include "format/print.h"
 #include "server/http/call.h"
-#include "window/plan.h"
+#include "window/definition/plan.h"
 
 namespace millrace::server::http {
 namespace {

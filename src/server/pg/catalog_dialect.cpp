@@ -10,7 +10,7 @@
 
 #include "base/async.h"
 #include "format/scan.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::server::pg {
 namespace {

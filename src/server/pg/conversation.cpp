@@ -1,7 +1,7 @@
 #include "server/pg/conversation.h"
 
 #include "format/readers/local_times.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 #include "server/parse_sql.h"
 #include "server/pg/catalog_dialect.h"
 #include "server/pg/types.h"

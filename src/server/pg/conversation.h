@@ -1,7 +1,7 @@
 // One client that has logged in: the simple and the extended query protocols.
 #pragma once
 
-#include "catalog/login.h"
+#include "catalog/access/login.h"
 #include "server/pg/insert_batch.h"
 #include "server/pg/portal_table.h"
 

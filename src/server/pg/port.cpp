@@ -7,7 +7,7 @@
 #include <set>
 
 #include "catalog/service.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 #include "server/access.h"
 #include "server/pg/catalog_tables.h"
 #include "server/pg/conversation.h"

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "catalog/login.h"
+#include "catalog/access/login.h"
 #include "server/pg/wire.h"
 
 namespace millrace::server::pg {

@@ -1,6 +1,6 @@
 #include "server/pg/portal_table.h"
 
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::server::pg {
 namespace {

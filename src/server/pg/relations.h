@@ -1,7 +1,7 @@
 // Everything that can be selected from, described as PostgreSQL's catalog would.
 #pragma once
 
-#include "catalog/state.h"
+#include "catalog/model/state.h"
 #include "query/service.h"
 
 namespace millrace::server::pg {

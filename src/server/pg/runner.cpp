@@ -1,6 +1,6 @@
 #include "server/pg/runner.h"
 
-#include "query/errors.h"
+#include "query/parse/errors.h"
 #include "query/settings.h"
 #include "server/encode_rows.h"
 #include "server/record_stream.h"

@@ -1,7 +1,7 @@
 #include "server/pg/wire.h"
 
 #include "format/parse.h"
-#include "query/errors.h"
+#include "query/parse/errors.h"
 
 namespace millrace::server::pg {
 namespace {

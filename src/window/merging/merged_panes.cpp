@@ -8,14 +8,14 @@ constexpr size_t kThinnedBytesMin = size_t{256} << 10;
 
 }  // namespace
 
-Timestamp Holding::unheld_through(const Windows& windows) const {
+Timestamp PaneSnapshot::unheld_through(const Windows& windows) const {
   if (sealed.begin == kBeginningOfTime) return sealed.begin;
   const Timestamp through = windows.last_starting_by(sealed.begin - 1us).end;
   if (thinned_before == kBeginningOfTime) return through;
   return std::max(through, windows.last_ending_by(thinned_before - 1us).end);
 }
 
-PaneCopy Holding::copy_after(Timestamp time) const {
+PaneCopy PaneSnapshot::copy_after(Timestamp time) const {
   time = is_newly_thinned ? sealed.begin : std::clamp(time, sealed.begin, sealed.end);
   const TimeRange range{panes->across(time).value_or(time), sealed.end};
   return {sealed.begin, range, restated, panes->packed(panes->within(range)), thinned_before};
@@ -51,7 +51,7 @@ bool MergedPanes::thin_before(Timestamp edge, size_t spare_bytes) {
   return true;
 }
 
-const Holding& MergedPanes::apply(const Edit& edit, size_t spare_bytes) {
+const PaneSnapshot& MergedPanes::apply(const Edit& edit, size_t spare_bytes) {
   using enum Edit::Kind;
   const TimeRange before = holding_.sealed;
   invariant(edit.kind == kStart || edit.kind == kRestate ||

@@ -1,16 +1,16 @@
 // One shard of one pane set on its merger.
 #pragma once
 
-#include "window/merging/merger.h"
+#include "window/merging/pull_planner.h"
 
 namespace millrace::window {
 
 // What a merger has of a set at one moment. Immutable, and safe on any thread.
-struct Holding {
+struct PaneSnapshot {
   // The end of the last window that is too early for these panes.
   Timestamp unheld_through(const Windows& windows) const;
-  // The sealed panes that end after `time`, for an archive, or all if the last edit thinned them. Not for the
-  // event loop.
+  // The sealed panes that end after `time`, for a sealed set, or all if the last edit thinned them. Not for
+  // the event loop.
   PaneCopy copy_after(Timestamp time) const;
   // A job on millions of groups takes so long that it must leave the urgent workers to other sets.
   Priority priority(Priority usual) const { return panes->keys.rows > 1'000'000 ? Priority::kScan : usual; }
@@ -29,10 +29,10 @@ class MergedPanes {
  public:
   explicit MergedPanes(SharedPaneSet set) : set_(set), store_(std::move(set)), holding_{store_.snapshot()} {}
 
-  const Holding& holding() const { return holding_; }
+  const PaneSnapshot& holding() const { return holding_; }
   // Keeps as much history as `spare_bytes` holds, beyond what open windows need. Panes that take more
   // are thinned, if they can be.
-  const Holding& apply(const Edit& edit, size_t spare_bytes);
+  const PaneSnapshot& apply(const Edit& edit, size_t spare_bytes);
 
  private:
   Timestamp history_from(size_t spare_bytes) const;
@@ -40,7 +40,7 @@ class MergedPanes {
 
   SharedPaneSet set_;
   PaneStore store_;
-  Holding holding_;
+  PaneSnapshot holding_;
   size_t cells_left_by_thinning_ = 0;
 };
 

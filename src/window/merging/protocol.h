@@ -1,10 +1,10 @@
-// What nodes ask of mergers, of their followers, and of joiners.
+// What nodes ask of mergers, of their followers, and of combiners.
 #pragma once
 
-#include "partition/agents.h"
-#include "window/merging/archive.h"
-#include "window/merging/bulletin.h"
-#include "window/shard.h"
+#include "partition/routing/agents.h"
+#include "window/definition/shard.h"
+#include "window/merging/sealed_panes.h"
+#include "window/results/result_log.h"
 
 namespace millrace::window {
 
@@ -17,7 +17,7 @@ inline constexpr Duration kAnswerTimeMax = 10min;
 // has other shards. Newer marks will do.
 inline constexpr std::string_view kClockMoved = "40001";
 
-// Names one of a table's mergers or, without a shard, the joiner of the caller's branch.
+// Names one of a table's mergers or, without a shard, the combiner of the caller's branch.
 struct Role {
   partition::TableId table;
   std::optional<Shard> shard;
@@ -28,15 +28,15 @@ struct Interest {
   std::vector<partition::PartitionId> missing;  // As last heard.
 };
 
-struct Newsletter {
-  std::vector<News> news;
+struct FollowReply {
+  std::vector<ResultDelta> news;
   std::vector<partition::PartitionId> missing;  // The groups that results are waiting for.
 };
 
 // Waits for news of any of the views.
 struct Follow {
   static constexpr std::string_view kName = "window.follow";
-  using Reply = partition::FromRole<Newsletter>;
+  using Reply = partition::FromRole<FollowReply>;
 
   Role role;
   Interest interest;
@@ -57,7 +57,7 @@ struct ReadWindows {
     TimeRange held{kEndOfTime, kEndOfTime};  // The ends that could be answered for.
     // The ends that are left. Nothing unless `held` includes the first window asked for.
     std::optional<TimeRange> rest;
-    std::vector<SharedEdition> editions;  // In the order asked for.
+    std::vector<SharedWindowVersion> window_versions;  // In the order asked for.
   };
 
   using Reply = partition::FromRole<Answer>;
@@ -96,7 +96,7 @@ struct GetLayout {
   ViewId newest_view;  // That the caller knows.
 };
 
-// The sealed panes that the caller's archives lack, from any replica.
+// The sealed panes that the caller's sealed sets lack, from any replica.
 struct CopyPanes {
   static constexpr std::string_view kName = "window.copy";
   using Reply = std::map<PaneSetId, PaneCopy>;  // Some of them, and only as much as suits one message.
@@ -119,7 +119,7 @@ struct DescribeShard {
     Address merger;
     uint64_t memory_bytes = 0;
     std::vector<Address> gatherers;
-    std::set<Address> joiners;
+    std::set<Address> combiners;
     std::map<ViewId, Standing> views;
     Duration finals_behind{};
   };

@@ -1,7 +1,7 @@
 #include "window/merging/publisher.h"
 
 #include "base/stoppable.h"
-#include "window/marks.h"
+#include "window/definition/marks.h"
 #include "window/merging/slow_view.h"
 #include "window/panes/sweep.h"
 
@@ -28,7 +28,7 @@ template <class Test>
 std::vector<const Served*> those(std::span<const Served> views, Test test) {
   std::vector<const Served*> chosen;
   for (const Served& view : views) {
-    if (test(view.outlet->bulletin)) chosen.push_back(&view);
+    if (test(view.outlet->result_log)) chosen.push_back(&view);
   }
   return chosen;
 }
@@ -41,16 +41,16 @@ std::vector<SharedBinding> bindings_of(std::span<const Served* const> views) {
 
 }  // namespace
 
-bool pass_over(Bulletin& bulletin, const Windows& windows, const partition::Marks& marks) {
+bool pass_over(ResultLog& result_log, const Windows& windows, const partition::ClockState& marks) {
   const Timestamp closed = settled_through(windows, marks);
   const uint32_t restated = marks.restatements_done();
-  if (std::pair(restated, closed) <= std::pair(bulletin.restated(), bulletin.through())) return false;
-  bulletin.skip_to(closed, restated);
+  if (std::pair(restated, closed) <= std::pair(result_log.restated(), result_log.through())) return false;
+  result_log.skip_to(closed, restated);
   return true;
 }
 
-Publisher::Publisher(const Context& context, Board& board, size_t piece_bytes_max, For audience)
-    : context_(context), board_(board), piece_bytes_max_(piece_bytes_max), audience_(audience) {}
+Publisher::Publisher(const Context& context, ResultLogSet& log_set, size_t piece_bytes_max, For audience)
+    : context_(context), log_set_(log_set), piece_bytes_max_(piece_bytes_max), audience_(audience) {}
 
 Publisher::~Publisher() = default;
 
@@ -65,13 +65,13 @@ auto Publisher::compute(Priority priority, Work work) const {
                                 : context_.slow_work->run(priority, std::move(work));
 }
 
-std::shared_ptr<DearResults> Publisher::dear_results() const {
+std::shared_ptr<ResultCpuBudget> Publisher::dear_results() const {
   return audience_ == For::kSet ? context_.slow_work->dear_results() : nullptr;
 }
 
 SlowView& Publisher::set_aside(const Served& view) {
   std::unique_ptr<SlowView>& slow = slow_[view_of(view).id()];
-  if (!slow) slow = std::make_unique<SlowView>(context_, board_, piece_bytes_max_);
+  if (!slow) slow = std::make_unique<SlowView>(context_, log_set_, piece_bytes_max_);
   return *slow;
 }
 
@@ -87,7 +87,8 @@ std::shared_ptr<Publisher::Track> Publisher::track_for(const PaneSet& set, std::
   return track = std::make_shared<Track>(Slider(set, std::vector(needed.begin(), needed.end())));
 }
 
-Task<> Publisher::publish_finals(Holding holding, partition::Marks marks, std::vector<Served> views) {
+Task<> Publisher::publish_finals(PaneSnapshot holding, partition::ClockState marks,
+                                 std::vector<Served> views) {
   std::erase_if(slow_, [&](const auto& slow) {
     return std::ranges::none_of(views, [&](const Served& view) { return view_of(view).id() == slow.first; });
   });
@@ -104,7 +105,7 @@ Task<> Publisher::publish_finals(Holding holding, partition::Marks marks, std::v
   co_await when_all(context_.runtime, std::move(tasks));
 }
 
-Task<> Publisher::publish_finals(const Holding& holding, const partition::Marks& marks,
+Task<> Publisher::publish_finals(const PaneSnapshot& holding, const partition::ClockState& marks,
                                  std::span<const Served> all) {
   const Windows& windows = view_of(all[0]).windows;
   const Timestamp settled = settled_through(windows, marks);
@@ -112,22 +113,22 @@ Task<> Publisher::publish_finals(const Holding& holding, const partition::Marks&
   const Timestamp unheld = std::min(holding.unheld_through(windows), settled);
   Timestamp through = closed;
   for (const Served& view : all) {
-    Bulletin& bulletin = view.outlet->bulletin;
-    if (bulletin.restated() > holding.restated) continue;
-    if (bulletin.restated() < holding.restated || bulletin.through() < unheld) {
-      bulletin.skip_to(std::clamp(bulletin.through(), unheld, settled), holding.restated);
-      board_.announce();
+    ResultLog& result_log = view.outlet->result_log;
+    if (result_log.restated() > holding.restated) continue;
+    if (result_log.restated() < holding.restated || result_log.through() < unheld) {
+      result_log.skip_to(std::clamp(result_log.through(), unheld, settled), holding.restated);
+      log_set_.announce();
     }
-    through = std::min(through, bulletin.through());
+    through = std::min(through, result_log.through());
   }
   if (through == closed) co_return;
 
   // A view that has just moved here may still get finals from its old set.
   std::set<const Served*> left_out;
   const auto those_before = [&](Timestamp end) {
-    std::vector<const Served*> views = those(all, [&](const Bulletin& bulletin) {
-      return bulletin.restated() == holding.restated && bulletin.through() >= through &&
-             bulletin.through() < end;
+    std::vector<const Served*> views = those(all, [&](const ResultLog& result_log) {
+      return result_log.restated() == holding.restated && result_log.through() >= through &&
+             result_log.through() < end;
     });
     std::erase_if(views, [&](const Served* view) { return left_out.contains(view); });
     return views;
@@ -139,7 +140,7 @@ Task<> Publisher::publish_finals(const Holding& holding, const partition::Marks&
     const auto assemble = [track, panes = holding.panes, windows, ends = TimeRange{first->end, last + 1us},
                            marks, restated = holding.restated, bindings = bindings_of(waiting),
                            bytes_max = piece_bytes_max_, shared = dear_results()] mutable {
-      std::vector<SharedEdition> editions;  // Null for a view that is slow.
+      std::vector<SharedWindowVersion> window_versions;  // Null for a view that is slow.
       for (size_t count = 0, groups = 0; count < kStepWindowsMax && groups < kStepGroupsMax; ++count) {
         const std::optional<TimeRange> window = first_with_records(*panes, windows, ends);
         if (!window) break;
@@ -149,34 +150,34 @@ Task<> Publisher::publish_finals(const Holding& holding, const partition::Marks&
         const Basis basis{panes->records_within(*window), restated};
         for (std::optional<WindowResult>& result :
              track->finals.assemble(*panes, track->slider, *window, label.status, bindings, shared.get())) {
-          SharedEdition& edition = editions.emplace_back();
+          SharedWindowVersion& window_version = window_versions.emplace_back();
           if (!result) continue;
           result->missing_feeds = label.missing_feeds;
           groups += result->rows.rows;
-          edition = encoded(std::move(*result), basis, bytes_max);
+          window_version = encoded(std::move(*result), basis, bytes_max);
         }
         groups += panes->keys.rows;
         ends.begin = window->end + 1us;
-        if (!shared || std::ranges::count(editions, nullptr) > 0) break;
+        if (!shared || std::ranges::count(window_versions, nullptr) > 0) break;
       }
       track->finals_bytes = track->slider.memory_bytes() + track->finals.memory_bytes();
-      return std::pair(std::move(editions), ends.begin - 1us);
+      return std::pair(std::move(window_versions), ends.begin - 1us);
     };
-    const auto [editions, reached] = co_await compute(holding.priority(Priority::kPane), assemble);
-    for (size_t i = 0; i < editions.size(); ++i) {
+    const auto [window_versions, reached] = co_await compute(holding.priority(Priority::kPane), assemble);
+    for (size_t i = 0; i < window_versions.size(); ++i) {
       const Served& view = *waiting[i % waiting.size()];
-      if (!editions[i]) {
+      if (!window_versions[i]) {
         left_out.insert(&view);
         set_aside(view).publish_finals(view, holding, marks);
-      } else if (view.outlet->bulletin.restated() == holding.restated) {
-        view.outlet->bulletin.add_final(editions[i], context_.runtime.now());
+      } else if (view.outlet->result_log.restated() == holding.restated) {
+        view.outlet->result_log.add_final(window_versions[i], context_.runtime.now());
       }
     }
     through = reached;
-    board_.announce();
+    log_set_.announce();
   }
-  for (const Served* view : those_before(closed)) view->outlet->bulletin.advance(closed);
-  board_.announce();
+  for (const Served* view : those_before(closed)) view->outlet->result_log.advance(closed);
+  log_set_.announce();
 }
 
 Task<std::vector<Publisher::Revision>> Publisher::prepare(const PaneSet& set, std::vector<Served> views) {
@@ -198,11 +199,11 @@ Task<std::vector<Publisher::Revision>> Publisher::prepare(const PaneSet& set, st
   co_return revisions;
 }
 
-Task<std::set<ViewId>> Publisher::revise(Holding holding, Timestamp event_time, bool is_whole,
+Task<std::set<ViewId>> Publisher::revise(PaneSnapshot holding, Timestamp event_time, bool is_whole,
                                          std::vector<Revision> revisions) {
-  std::vector<std::pair<const Served*, SharedEdition>> editions;
+  std::vector<std::pair<const Served*, SharedWindowVersion>> window_versions;
   for (Revision& revision : revisions) {
-    co_await revise(holding, event_time, is_whole, revision, editions);
+    co_await revise(holding, event_time, is_whole, revision, window_versions);
     revision.ahead = nullptr;
   }
   std::set<ViewId> changed;
@@ -213,17 +214,17 @@ Task<std::set<ViewId>> Publisher::revise(Holding holding, Timestamp event_time, 
       changed.insert(view_of(view).id());
     }
   }
-  for (auto& [view, edition] : editions) {
+  for (auto& [view, window_version] : window_versions) {
     changed.insert(view_of(*view).id());
-    if (!edition->is_paged()) view->outlet->bulletin.revise(std::move(edition));
+    if (!window_version->is_paged()) view->outlet->result_log.revise(std::move(window_version));
   }
-  if (!changed.empty()) board_.announce();
+  if (!changed.empty()) log_set_.announce();
   co_return changed;
 }
 
-Task<> Publisher::revise(const Holding& holding, Timestamp event_time, bool is_whole,
+Task<> Publisher::revise(const PaneSnapshot& holding, Timestamp event_time, bool is_whole,
                          const Revision& revision,
-                         std::vector<std::pair<const Served*, SharedEdition>>& editions) {
+                         std::vector<std::pair<const Served*, SharedWindowVersion>>& window_versions) {
   const Windows& windows = view_of(revision.views[0]).windows;
   TimeRange ends{std::max(holding.sealed.end, holding.unheld_through(windows)) + 1us,
                  windows.first_ending_after(event_time).end + 1us};
@@ -232,7 +233,7 @@ Task<> Publisher::revise(const Holding& holding, Timestamp event_time, bool is_w
       std::clamp(kRevisedGroupsMax / (holding.panes->keys.rows + 1), kRevisedWindowsMin, kRevisedWindowsMax);
   while (const std::optional<TimeRange> window = last_with_records(*holding.panes, windows, ends)) {
     if (newest_first.size() == count) {
-      for (const Served& view : revision.views) view.outlet->bulletin.stop_revising_before(ends.end);
+      for (const Served& view : revision.views) view.outlet->result_log.stop_revising_before(ends.end);
       break;
     }
     newest_first.push_back(*window);
@@ -242,20 +243,20 @@ Task<> Publisher::revise(const Holding& holding, Timestamp event_time, bool is_w
   std::set<const Served*> too_large;
   for (const TimeRange window : std::views::reverse(newest_first)) {
     const Basis basis{holding.panes->records_within(window), holding.restated, is_whole};
-    std::vector<const Served*> stale = those(revision.views, [&](const Bulletin& bulletin) {
-      const auto last = bulletin.provisional().find(window.end);
-      return bulletin.through() < window.end &&
-             (last == bulletin.provisional().end() || last->second->basis != basis);
+    std::vector<const Served*> stale = those(revision.views, [&](const ResultLog& result_log) {
+      const auto last = result_log.provisional().find(window.end);
+      return result_log.through() < window.end &&
+             (last == result_log.provisional().end() || last->second->basis != basis);
     });
     std::erase_if(
         stale, [&](const Served* view) { return too_large.contains(view) || is_slow(view_of(*view).id()); });
     if (stale.empty()) continue;
-    std::vector<SharedEdition> made = co_await compute(
+    std::vector<SharedWindowVersion> made = co_await compute(
         holding.priority(Priority::kRevision),
         [track = revision.track, ahead = revision.ahead, panes = holding.panes, window, basis,
          bindings = bindings_of(stale), bytes_max = piece_bytes_max_, shared = dear_results()] {
           ahead->move_to(*panes, window);
-          std::vector<SharedEdition> made;
+          std::vector<SharedWindowVersion> made;
           for (std::optional<WindowResult>& result : track->revisions.assemble(
                    *panes, *ahead, window, Status::kProvisional, bindings, shared.get()))
             made.push_back(result ? encoded(std::move(*result), basis, bytes_max) : nullptr);
@@ -268,7 +269,7 @@ Task<> Publisher::revise(const Holding& holding, Timestamp event_time, bool is_w
         continue;
       }
       if (made[i]->is_paged()) too_large.insert(stale[i]);
-      editions.emplace_back(stale[i], std::move(made[i]));
+      window_versions.emplace_back(stale[i], std::move(made[i]));
     }
   }
 }

@@ -1,8 +1,8 @@
 // Assembles one shard of the results of the views that one pane set serves.
 #pragma once
 
-#include "window/merging/board.h"
 #include "window/merging/merged_panes.h"
+#include "window/merging/result_log_set.h"
 #include "window/panes/assembler.h"
 
 namespace millrace::window {
@@ -13,9 +13,9 @@ struct Served {
   SharedOutlet outlet;
 };
 
-// Moves a bulletin past the closed windows, so that followers compute those themselves. False if it was
+// Moves a result log past the closed windows, so that followers compute those themselves. False if it was
 // there.
-bool pass_over(Bulletin& bulletin, const Windows& windows, const partition::Marks& marks);
+bool pass_over(ResultLog& result_log, const Windows& windows, const partition::ClockState& marks);
 
 class SlowView;
 
@@ -36,16 +36,16 @@ class Publisher {
   // One that is for a set hands each view that exceeds its allowance to a SlowView, and does not wait for it.
   enum class For : uint8_t { kSet, kOneSlowView };
 
-  Publisher(const Context& context, Board& board, size_t piece_bytes_max, For audience = For::kSet);
+  Publisher(const Context& context, ResultLogSet& log_set, size_t piece_bytes_max, For audience = For::kSet);
   ~Publisher();
 
   // `views` are all that are followed.
-  Task<> publish_finals(Holding holding, partition::Marks marks, std::vector<Served> views);
+  Task<> publish_finals(PaneSnapshot holding, partition::ClockState marks, std::vector<Served> views);
 
   Task<std::vector<Revision>> prepare(const PaneSet& set, std::vector<Served> views);
   // Publishes, in one step, the windows that have changed and end within a slide of `event_time`. Returns the
   // views that had any.
-  Task<std::set<ViewId>> revise(Holding holding, Timestamp event_time, bool is_whole,
+  Task<std::set<ViewId>> revise(PaneSnapshot holding, Timestamp event_time, bool is_whole,
                                 std::vector<Revision> revisions);
 
   bool is_slow(ViewId view) const { return slow_.contains(view); }
@@ -69,14 +69,15 @@ class Publisher {
   template <class Work>
   auto compute(Priority priority, Work work) const;
   // Null if no other view waits.
-  std::shared_ptr<DearResults> dear_results() const;
+  std::shared_ptr<ResultCpuBudget> dear_results() const;
   SlowView& set_aside(const Served& view);
-  Task<> publish_finals(const Holding& holding, const partition::Marks& marks, std::span<const Served> all);
-  Task<> revise(const Holding& holding, Timestamp event_time, bool is_whole, const Revision& revision,
-                std::vector<std::pair<const Served*, SharedEdition>>& editions);
+  Task<> publish_finals(const PaneSnapshot& holding, const partition::ClockState& marks,
+                        std::span<const Served> all);
+  Task<> revise(const PaneSnapshot& holding, Timestamp event_time, bool is_whole, const Revision& revision,
+                std::vector<std::pair<const Served*, SharedWindowVersion>>& window_versions);
 
   const Context& context_;
-  Board& board_;
+  ResultLogSet& log_set_;
   size_t piece_bytes_max_;
   For audience_;
   std::map<WindowSpec, std::shared_ptr<Track>> tracks_;

@@ -61,8 +61,9 @@ Task<> ShardHost::keep_gauge() {
   for (;; co_await sleep(context_.runtime, 1s)) {
     Duration most{};
     for (const auto& [key, replica] : replicas_) {
-      if (const std::shared_ptr<Tenure> tenure = replica->tenure({key.second, replica->shard_count()}))
-        most = std::max(most, tenure->finals_behind());
+      if (const std::shared_ptr<ShardLeader> shard_leader =
+              replica->shard_leader({key.second, replica->shard_count()}))
+        most = std::max(most, shard_leader->finals_behind());
     }
     context_.runtime.metrics()["finals_behind_seconds"] = most / 1s;
   }
@@ -72,8 +73,9 @@ bool ShardHost::finals_are_late(partition::TableId table) const {
   for (auto next = replicas_.lower_bound({table, 0}); next != replicas_.end() && next->first.first == table;
        ++next) {
     const auto& [key, replica] = *next;
-    const std::shared_ptr<Tenure> tenure = replica->tenure({key.second, replica->shard_count()});
-    if (tenure && tenure->finals_are_late()) return true;
+    const std::shared_ptr<ShardLeader> shard_leader =
+        replica->shard_leader({key.second, replica->shard_count()});
+    if (shard_leader && shard_leader->finals_are_late()) return true;
   }
   return false;
 }
@@ -83,15 +85,16 @@ Task<> ShardHost::clear_shelves() {
     co_await sleep(context_.runtime, kRoomCheckedEvery);
     try {
       co_await offload(context_.runtime, Priority::kMerge,
-                       [disk = &context_.runtime.disk()] { Shelf::remove_all_if_short_of_room(*disk); });
+                       [disk = &context_.runtime.disk()] { PaneFiles::remove_all_if_short_of_room(*disk); });
       // A replica that has yet to learn its sets may need any of them.
       if (round % (kShelvesClearedEvery / kRoomCheckedEvery) != 0 ||
           !std::ranges::all_of(std::views::values(replicas_), &ShardReplica::knows_its_sets))
         continue;
       std::set<std::string> in_use;
-      for (const auto& [key, replica] : replicas_) replica->add_shelf_directories(in_use);
-      co_await offload(context_.runtime, Priority::kMerge,
-                       [disk = &context_.runtime.disk(), in_use] { Shelf::remove_all_but(*disk, in_use); });
+      for (const auto& [key, replica] : replicas_) replica->add_pane_files_directories(in_use);
+      co_await offload(context_.runtime, Priority::kMerge, [disk = &context_.runtime.disk(), in_use] {
+        PaneFiles::remove_all_but(*disk, in_use);
+      });
     } catch (const Error& error) {
       spdlog::warn("could not remove cached panes: {}", error.message());
     }
@@ -103,18 +106,19 @@ std::shared_ptr<ShardReplica> ShardHost::find(partition::TableId table, uint32_t
   return found == replicas_.end() ? nullptr : found->second;
 }
 
-std::shared_ptr<Tenure> ShardHost::find_tenure(const Role& role) const {
+std::shared_ptr<ShardLeader> ShardHost::find_shard_leader(const Role& role) const {
   if (!role.shard) throw Error(sqlstate::kProtocolViolation, "a request to a merger names no shard");
   const std::shared_ptr<ShardReplica> replica = find(role.table, role.shard->index);
   if (replica && replica->shard_count() > role.shard->count)
     throw Error(kClockMoved, "the table has gained shards");
-  return replica ? replica->tenure(*role.shard) : nullptr;
+  return replica ? replica->shard_leader(*role.shard) : nullptr;
 }
 
 void ShardHost::nudge(const Address& node, const Role& role) const {
   const std::shared_ptr<ShardReplica> replica = find(role.table, role.shard->index);
-  if (const std::shared_ptr<Tenure> tenure = replica ? replica->tenure(*role.shard) : nullptr)
-    tenure->nudge(node);
+  if (const std::shared_ptr<ShardLeader> shard_leader =
+          replica ? replica->shard_leader(*role.shard) : nullptr)
+    shard_leader->nudge(node);
 }
 
 Address ShardHost::leader_of(partition::TableId table, uint32_t index) const {

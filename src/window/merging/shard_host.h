@@ -15,8 +15,8 @@ class ShardHost {
   Task<typename Request::Reply> answer(Address node, Request request) {
     const Role role = request.role;
     typename Request::Reply reply;
-    if (const std::shared_ptr<Tenure> tenure = find_tenure(role))
-      reply.answer = co_await tenure->answer(std::move(node), std::move(request));
+    if (const std::shared_ptr<ShardLeader> shard_leader = find_shard_leader(role))
+      reply.answer = co_await shard_leader->answer(std::move(node), std::move(request));
     if (!reply.answer) reply.ask_instead = leader_of(role.table, role.shard->index);
     co_return reply;
   }
@@ -26,7 +26,7 @@ class ShardHost {
   bool finals_are_late(partition::TableId table) const;
 
  private:
-  std::shared_ptr<Tenure> find_tenure(const Role& role) const;
+  std::shared_ptr<ShardLeader> find_shard_leader(const Role& role) const;
   Task<> run();
   void follow_catalog();
   Task<> clear_shelves();

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "catalog/shards.h"
+#include "catalog/model/shards.h"
 #include "window/panes/filler.h"
 
 namespace millrace::window {
@@ -17,7 +17,7 @@ constexpr size_t kCopyBytesMax = size_t{16} << 20;
 constexpr Duration kShelvingPause = 5s;
 constexpr Duration kProbeEvery = 400ms;
 constexpr Duration kIdleProbeEvery = 5s;
-constexpr Duration kBequestKeptFor = 2min;
+constexpr Duration kParentPanesKeptFor = 2min;
 
 std::vector<ViewId> ids_of(std::span<const SharedView> views) {
   std::vector<ViewId> ids;
@@ -30,7 +30,7 @@ SharedPaneSet runnable(const Bytes& def, const std::map<ViewId, Member>& in_use)
   try {
     auto set = std::make_shared<PaneSet>(from_bytes<PaneSetDef>(def));
     if (std::ranges::count(std::views::values(in_use), set->id, &Member::set) == 0)
-      std::ignore = Recipe(set->def);
+      std::ignore = CompiledPaneSet(set->def);
     return set;
   } catch (const Error& error) {
     spdlog::error("a pane set cannot run, so its views are computed one by one: {}", error.message());
@@ -55,7 +55,7 @@ PaneCopy narrowed(const SharedPaneSet& set, PaneCopy copy, Shard shard) {
 }  // namespace
 
 ShardReplica::Set::Set(const Context& context, Shard shard, SharedPaneSet set)
-    : archive(set), shelf(context.runtime.disk(), shard, std::move(set)), charge(context) {}
+    : sealed_set(set), pane_files(context.runtime.disk(), shard, std::move(set)), charge(context) {}
 
 ShardReplica::ShardReplica(const Context& context, partition::TableId table, Shard shard,
                            std::shared_ptr<partition::ShardGroup> group)
@@ -75,42 +75,42 @@ ShardReplica::ShardReplica(const Context& context, partition::TableId table, Sha
 
 void ShardReplica::stop() {
   tasks_.cancel();
-  end_tenure();
+  end_shard_leader();
 }
 
 void ShardReplica::follow_catalog(uint32_t shard_count) {
   catalog_changed_.notify();
   if (shard_count == shard_.count) return;
-  end_tenure();
-  bequest_ = {shard_, std::exchange(sets_, {}), context_.runtime.now() + kBequestKeptFor};
+  end_shard_leader();
+  parent_panes_ = {shard_, std::exchange(sets_, {}), context_.runtime.now() + kParentPanesKeptFor};
   shard_.count = shard_count;
-  for (const auto& [id, set] : bequest_->sets) add_set(set->archive.set());
-  if (term_) start_tenure();
+  for (const auto& [id, set] : parent_panes_->sets) add_set(set->sealed_set.set());
+  if (term_) start_shard_leader();
 }
 
 Task<> ShardReplica::follow_group() {
   while (true) {
     if (std::exchange(term_, group_->leading_in()) != term_) {
-      end_tenure();
-      if (term_) start_tenure();
+      end_shard_leader();
+      if (term_) start_shard_leader();
     }
     co_await group_->changed().wait();
   }
 }
 
-void ShardReplica::start_tenure() {
+void ShardReplica::start_shard_leader() {
   const auto on_sealed = [this](PaneSetId id, PaneCopy copy) { absorb(*sets_.at(id), std::move(copy)); };
-  const auto on_short_of_memory = [this] { tenure_tasks_.spawn(ask_for_more_shards()); };
-  tenure_ =
-      std::make_shared<Tenure>(context_, table_, shard_, Tenure::Listener{on_sealed, on_short_of_memory});
+  const auto on_short_of_memory = [this] { shard_leader_tasks_.spawn(ask_for_more_shards()); };
+  shard_leader_ = std::make_shared<ShardLeader>(context_, table_, shard_,
+                                                ShardLeader::Listener{on_sealed, on_short_of_memory});
   assign();
-  tenure_tasks_.spawn(restore_sets());
+  shard_leader_tasks_.spawn(restore_sets());
 }
 
-void ShardReplica::end_tenure() {
-  tenure_tasks_.cancel();
+void ShardReplica::end_shard_leader() {
+  shard_leader_tasks_.cancel();
   unlogged_layout_ = {};
-  if (tenure_) std::exchange(tenure_, nullptr)->stop();
+  if (shard_leader_) std::exchange(shard_leader_, nullptr)->stop();
 }
 
 Task<> ShardReplica::ask_for_more_shards() {
@@ -122,8 +122,8 @@ Task<> ShardReplica::ask_for_more_shards() {
 
 Task<std::optional<Bytes>> ShardReplica::answer(GetLayout request) {
   const Turns::Turn turn = co_await planning_.take();
-  const std::shared_ptr<Tenure> tenure = tenure_;
-  if (!tenure) co_return std::nullopt;
+  const std::shared_ptr<ShardLeader> shard_leader = shard_leader_;
+  if (!shard_leader) co_return std::nullopt;
   const std::shared_ptr<const catalog::State> state = context_.catalog.state();
   const Layout layout = Layout::parse(unlogged_layout_.empty() ? group_->note() : unlogged_layout_);
   std::vector<SharedView> views = context_.views.of_table(table_);
@@ -135,8 +135,8 @@ Task<std::optional<Bytes>> ShardReplica::answer(GetLayout request) {
                                       [layout, views = std::move(views), version = state->version] {
                                         return to_bytes(revised(layout, views, version));
                                       });
-  if (tenure_ != tenure) co_return std::nullopt;
-  if (std::exchange(unlogged_layout_, next).empty()) tenure_tasks_.spawn(log_layout());
+  if (shard_leader_ != shard_leader) co_return std::nullopt;
+  if (std::exchange(unlogged_layout_, next).empty()) shard_leader_tasks_.spawn(log_layout());
   co_return next;
 }
 
@@ -216,7 +216,9 @@ void ShardReplica::add_set(SharedPaneSet set) {
 }
 
 void ShardReplica::assign() {
-  const auto through = [&](const Member& member) { return sets_.at(*member.set)->archive.reach().through; };
+  const auto through = [&](const Member& member) {
+    return sets_.at(*member.set)->sealed_set.reach().through;
+  };
   std::map<ViewId, Member> serving;
   std::set<PaneSetId> used;
   for (const auto& [id, planned] : planned_) {
@@ -228,11 +230,11 @@ void ShardReplica::assign() {
   }
   serving_ = std::move(serving);
   std::erase_if(sets_, [&](const auto& set) { return !used.contains(set.first); });
-  if (!tenure_) return;
+  if (!shard_leader_) return;
   std::vector<SharedPaneSet> sets;
   sets.reserve(sets_.size());
-  for (const auto& [id, set] : sets_) sets.push_back(set->archive.set());
-  tenure_->assign(sets, serving_);
+  for (const auto& [id, set] : sets_) sets.push_back(set->sealed_set.set());
+  shard_leader_->assign(sets, serving_);
   sets_changed_.notify();
 }
 
@@ -240,7 +242,7 @@ Task<> ShardReplica::tend() {
   while (true) {
     co_await sleep(context_.runtime, jittered(context_.runtime, kCopyEvery));
     if (const Address leader = group_->leader();
-        !tenure_ && !leader.empty() && leader != context_.rpc.self()) {
+        !shard_leader_ && !leader.empty() && leader != context_.rpc.self()) {
       const auto all = std::views::values(sets_);
       for (const std::vector<SharedSet> sets(all.begin(), all.end()); co_await copy_from(leader, sets);)
         continue;
@@ -250,10 +252,10 @@ Task<> ShardReplica::tend() {
     const Instant now = context_.runtime.now();
     for (const auto& [id, set] : sets_) {
       if (set->state == Set::State::kReady && set->shelve_from <= now &&
-          set->shelf.is_due(set->archive, set->shelved))
+          set->pane_files.is_due(set->sealed_set, set->shelved))
         tasks_.spawn(shelve(set));
     }
-    if (bequest_ && now >= bequest_->until) bequest_.reset();
+    if (parent_panes_ && now >= parent_panes_->until) parent_panes_.reset();
   }
 }
 
@@ -277,21 +279,21 @@ Task<> ShardReplica::watch_gatherers() {
     if (!table || (lost > 0 && lost == known.size())) continue;
     known = sets_.empty() ? std::vector<Address>() : gatherers_of(context_.router, *table, shard_);
     if (!known.empty()) pause = kProbeEvery;
-    if (tenure_ && lost > 0) tenure_->refresh_now();
+    if (shard_leader_ && lost > 0) shard_leader_->refresh_now();
   }
 }
 
 Task<> ShardReplica::load(SharedSet set) {
   try {
-    std::optional<Archive> archive =
-        co_await offload(context_.runtime, Priority::kPane, [shelf = set->shelf] { return shelf.load(); });
-    if (archive) {
+    std::optional<SealedPanes> sealed_set = co_await offload(
+        context_.runtime, Priority::kPane, [pane_files = set->pane_files] { return pane_files.load(); });
+    if (sealed_set) {
       ++context_.runtime.metrics()["window_pane_sets_loaded_total"];
-      set->shelved = archive->reach();
-      absorb(*set, archive->copy_after({}));
+      set->shelved = sealed_set->reach();
+      absorb(*set, sealed_set->copy_after({}));
     }
   } catch (const Error& error) {
-    spdlog::warn("could not read the cached panes of set {}: {}", set->archive.set()->name(),
+    spdlog::warn("could not read the cached panes of set {}: {}", set->sealed_set.set()->name(),
                  error.message());
   }
   set->state = Set::State::kReady;
@@ -299,41 +301,41 @@ Task<> ShardReplica::load(SharedSet set) {
 }
 
 Task<> ShardReplica::shelve(SharedSet set) {
-  const Archive archive = set->archive;
+  const SealedPanes sealed_set = set->sealed_set;
   set->state = Set::State::kSaving;
   Duration pause = kShelvingPause;
   try {
     co_await offload(context_.runtime, Priority::kMerge,
-                     [shelf = set->shelf, archive, saved = std::exchange(set->shelved, {})] {
-                       shelf.save(archive, saved);
+                     [pane_files = set->pane_files, sealed_set, saved = std::exchange(set->shelved, {})] {
+                       pane_files.save(sealed_set, saved);
                      });
-    set->shelved = archive.reach();
+    set->shelved = sealed_set.reach();
   } catch (const Error& error) {
-    spdlog::warn("could not cache the panes of set {}: {}", archive.set()->name(), error.message());
+    spdlog::warn("could not cache the panes of set {}: {}", sealed_set.set()->name(), error.message());
     pause = 1min;
   }
   set->state = Set::State::kReady;
   set->shelve_from = context_.runtime.now() + pause;
 }
 
-void ShardReplica::add_shelf_directories(std::set<std::string>& directories) const {
-  for (const auto& [id, set] : sets_) directories.insert(set->shelf.directory());
+void ShardReplica::add_pane_files_directories(std::set<std::string>& directories) const {
+  for (const auto& [id, set] : sets_) directories.insert(set->pane_files.directory());
 }
 
 void ShardReplica::absorb(Set& set, PaneCopy copy) {
-  set.archive.absorb(std::move(copy));
-  set.charge.set(set.archive.memory_bytes());
+  set.sealed_set.absorb(std::move(copy));
+  set.charge.set(set.sealed_set.memory_bytes());
 }
 
 // The smallest first, so that a large set holds up no other.
 CopyPanes::Reply ShardReplica::answer(const CopyPanes& request) const {
-  if (request.shard != shard_ && (!bequest_ || request.shard != bequest_->shard)) return {};
+  if (request.shard != shard_ && (!parent_panes_ || request.shard != parent_panes_->shard)) return {};
   std::multimap<size_t, std::pair<PaneSetId, PaneCopy>> by_size;
-  for (const auto& [id, set] : request.shard == shard_ ? sets_ : bequest_->sets) {
+  for (const auto& [id, set] : request.shard == shard_ ? sets_ : parent_panes_->sets) {
     const auto asked = request.sets.find(id);
-    const Reach reach = set->archive.reach();
+    const Reach reach = set->sealed_set.reach();
     if (asked == request.sets.end() || reach <= asked->second || reach.through == kBeginningOfTime) continue;
-    PaneCopy copy = set->archive.copy_after(asked->second, kCopyBytesMax);
+    PaneCopy copy = set->sealed_set.copy_after(asked->second, kCopyBytesMax);
     const size_t bytes = copy.bytes();
     by_size.emplace(bytes, std::pair(id, std::move(copy)));
   }
@@ -352,16 +354,16 @@ Task<bool> ShardReplica::copy_from(Address node, std::vector<SharedSet> sets) {
   std::erase_if(sets, [](const SharedSet& set) { return set->state == Set::State::kLoading; });
   if (sets.empty()) co_return false;
   CopyPanes request{table_, shard_};
-  for (const SharedSet& set : sets) request.sets[set->archive.set()->id] = set->archive.reach();
+  for (const SharedSet& set : sets) request.sets[set->sealed_set.set()->id] = set->sealed_set.reach();
   Result<CopyPanes::Reply> reply = co_await context_.rpc.call(std::move(node), request, kAnswerTimeMax);
   if (!reply || request.shard != shard_) co_return false;
   bool has_moved = false;
   for (const SharedSet& set : sets) {
-    const PaneSetId id = set->archive.set()->id;
+    const PaneSetId id = set->sealed_set.set()->id;
     const auto copy = reply->find(id);
-    // A merger's archive follows its own panes alone.
-    const bool is_merged_here = tenure_ && !tenure_->is_restoring(id);
-    if (copy == reply->end() || is_merged_here || set->archive.reach() != request.sets.at(id)) continue;
+    // A merger's sealed set follows its own panes alone.
+    const bool is_merged_here = shard_leader_ && !shard_leader_->is_restoring(id);
+    if (copy == reply->end() || is_merged_here || set->sealed_set.reach() != request.sets.at(id)) continue;
     ++context_.runtime.metrics()["window_pane_copies_total"];
     absorb(*set, std::move(copy->second));
     has_moved = true;
@@ -370,12 +372,12 @@ Task<bool> ShardReplica::copy_from(Address node, std::vector<SharedSet> sets) {
 }
 
 Task<> ShardReplica::restore_sets() {
-  // Whether an archive is recent enough depends on the watermark.
+  // Whether a sealed set is recent enough depends on the watermark.
   while (clock_->reading().version == 0) co_await clock_->changed().wait();
   while (true) {
     std::vector<SharedSet> sets;
     for (const auto& [id, set] : sets_) {
-      if (set->state != Set::State::kLoading && tenure_->is_restoring(id)) sets.push_back(set);
+      if (set->state != Set::State::kLoading && shard_leader_->is_restoring(id)) sets.push_back(set);
     }
     if (sets.empty()) {
       co_await sets_changed_.wait();
@@ -403,10 +405,10 @@ Task<> ShardReplica::restore(std::vector<SharedSet> sets) {
 // Leaves the others in `sets`.
 void ShardReplica::restore_those(std::vector<SharedSet>& sets, bool only_warm) {
   std::erase_if(sets, [&](const SharedSet& set) {
-    const Archive& archive = set->archive;
-    if (only_warm && !is_warm(*archive.set(), archive.reach().through, clock_->reading().marks.seal()))
+    const SealedPanes& sealed_set = set->sealed_set;
+    if (only_warm && !is_warm(*sealed_set.set(), sealed_set.reach().through, clock_->reading().marks.seal()))
       return false;
-    if (tenure_->is_restoring(archive.set()->id)) tenure_->restore(archive);
+    if (shard_leader_->is_restoring(sealed_set.set()->id)) shard_leader_->restore(sealed_set);
     return true;
   });
 }
@@ -419,12 +421,12 @@ Task<> ShardReplica::inherit(std::vector<SharedSet> sets) {
   for (const Address& node : table->holders(partition::shard_group(former.index))) {
     for (bool has_more = context_.rpc.can_reach(node); has_more && !sets.empty(); restore_those(sets, true)) {
       CopyPanes request{table_, former};
-      for (const SharedSet& set : sets) request.sets[set->archive.set()->id] = set->archive.reach();
+      for (const SharedSet& set : sets) request.sets[set->sealed_set.set()->id] = set->sealed_set.reach();
       CopyPanes::Reply reply =
           (co_await context_.rpc.call(node, request, kAnswerTimeMax)).value_or(CopyPanes::Reply());
       has_more = !reply.empty();
       for (const SharedSet& set : sets) {
-        const SharedPaneSet& def = set->archive.set();
+        const SharedPaneSet& def = set->sealed_set.set();
         if (!reply.contains(def->id)) continue;
         const Priority priority = reply[def->id].bytes() > kCopyBytesMax ? Priority::kScan : Priority::kPane;
         absorb(*set,

@@ -1,14 +1,14 @@
 // One node's replica of one shard of a table's views.
 //
-// The shard's Raft group elects one of its three replicas, which then merges it: see Tenure. The other two
-// copy its sealed panes. So only three nodes can ever merge a shard, all are warm, and a failover is an
+// The shard's Raft group elects one of its three replicas, which then merges it: see ShardLeader. The other
+// two copy its sealed panes. So only three nodes can ever merge a shard, all are warm, and a failover is an
 // election.
 #pragma once
 
-#include "partition/shard_group.h"
-#include "window/merging/layout.h"
-#include "window/merging/shelf.h"
-#include "window/merging/tenure.h"
+#include "partition/host/shard_group.h"
+#include "window/merging/pane_files.h"
+#include "window/merging/shard_leader.h"
+#include "window/sharing/layout.h"
 
 namespace millrace::window {
 
@@ -27,11 +27,13 @@ class ShardReplica {
   void follow_catalog(uint32_t shard_count);
 
   // Null unless this node merges that shard.
-  std::shared_ptr<Tenure> tenure(Shard shard) const { return shard == shard_ ? tenure_ : nullptr; }
+  std::shared_ptr<ShardLeader> shard_leader(Shard shard) const {
+    return shard == shard_ ? shard_leader_ : nullptr;
+  }
   // Nothing unless this node merges the first shard.
   Task<std::optional<Bytes>> answer(GetLayout request);
   CopyPanes::Reply answer(const CopyPanes& request) const;
-  void add_shelf_directories(std::set<std::string>& directories) const;
+  void add_pane_files_directories(std::set<std::string>& directories) const;
 
  private:
   struct Set {
@@ -39,8 +41,8 @@ class ShardReplica {
 
     Set(const Context& context, Shard shard, SharedPaneSet set);
 
-    Archive archive;
-    Shelf shelf;
+    SealedPanes sealed_set;
+    PaneFiles pane_files;
     State state = State::kLoading;
     Reach shelved;
     Instant shelve_from;
@@ -50,15 +52,15 @@ class ShardReplica {
   using SharedSet = std::shared_ptr<Set>;
 
   // What it had when the table had fewer shards, for those that this one has been split into.
-  struct Bequest {
+  struct ParentPanes {
     Shard shard;
     std::map<PaneSetId, SharedSet> sets;
     Instant until;
   };
 
   Task<> follow_group();
-  void start_tenure();
-  void end_tenure();
+  void start_shard_leader();
+  void end_shard_leader();
 
   Task<> log_layout();
   Task<> follow_layout();
@@ -87,15 +89,15 @@ class ShardReplica {
   std::map<PaneSetId, SharedSet> sets_;
   std::map<ViewId, Member> planned_;  // As the layout has it.
   std::map<ViewId, Member> serving_;  // A view stays with its old set until the new one has caught up.
-  std::optional<Bequest> bequest_;
+  std::optional<ParentPanes> parent_panes_;
 
   std::optional<consensus::Term> term_;
-  std::shared_ptr<Tenure> tenure_;
-  Bytes unlogged_layout_;  // Of this tenure. A full log takes none, and views must go on.
+  std::shared_ptr<ShardLeader> shard_leader_;
+  Bytes unlogged_layout_;  // Of this shard leader. A full log takes none, and views must go on.
   Turns planning_;
   Signal catalog_changed_;
   Signal sets_changed_;
-  TaskScope tenure_tasks_;
+  TaskScope shard_leader_tasks_;
   TaskScope tasks_;
 };
 

@@ -4,16 +4,16 @@
 
 namespace millrace::window {
 
-SlowView::SlowView(const Context& context, Board& board, size_t piece_bytes_max)
-    : board_(board),
-      finals_{Publisher(context, board, piece_bytes_max, Publisher::For::kOneSlowView)},
-      revisions_{Publisher(context, board, piece_bytes_max, Publisher::For::kOneSlowView)} {}
+SlowView::SlowView(const Context& context, ResultLogSet& log_set, size_t piece_bytes_max)
+    : log_set_(log_set),
+      finals_{Publisher(context, log_set, piece_bytes_max, Publisher::For::kOneSlowView)},
+      revisions_{Publisher(context, log_set, piece_bytes_max, Publisher::For::kOneSlowView)} {}
 
-void SlowView::publish_finals(Served view, Holding holding, partition::Marks marks) {
+void SlowView::publish_finals(Served view, PaneSnapshot holding, partition::ClockState marks) {
   enqueue(finals_, try_finals(std::move(view), std::move(holding), std::move(marks)));
 }
 
-void SlowView::revise(Served view, Holding holding, Timestamp event_time, bool is_whole) {
+void SlowView::revise(Served view, PaneSnapshot holding, Timestamp event_time, bool is_whole) {
   enqueue(revisions_, try_revisions(std::move(view), std::move(holding), event_time, is_whole));
 }
 
@@ -30,18 +30,18 @@ Task<> SlowView::run(Lane& lane) {
   }
 }
 
-Task<> SlowView::try_finals(Served view, Holding holding, partition::Marks marks) {
+Task<> SlowView::try_finals(Served view, PaneSnapshot holding, partition::ClockState marks) {
   try {
     co_await finals_.publisher.publish_finals(std::move(holding), marks, std::vector{view});
   } catch (const Error& error) {
     spdlog::warn("finals of view {} are left to its readers: {}", view.binding->view->def->name,
                  error.message());
     finals_.publisher.clear();
-    if (pass_over(view.outlet->bulletin, view.binding->view->windows, marks)) board_.announce();
+    if (pass_over(view.outlet->result_log, view.binding->view->windows, marks)) log_set_.announce();
   }
 }
 
-Task<> SlowView::try_revisions(Served view, Holding holding, Timestamp event_time, bool is_whole) {
+Task<> SlowView::try_revisions(Served view, PaneSnapshot holding, Timestamp event_time, bool is_whole) {
   Publisher& publisher = revisions_.publisher;
   try {
     std::vector<Publisher::Revision> revisions =

@@ -210,7 +210,7 @@ Assembler::~Assembler() = default;
 std::vector<std::optional<WindowResult>> Assembler::assemble(const Panes& panes, const Slider& slider,
                                                              TimeRange window, Status status,
                                                              std::span<const SharedBinding> views,
-                                                             DearResults* shared) {
+                                                             ResultCpuBudget* shared) {
   if (std::exchange(generation_, panes.generation) != panes.generation) groupings_.clear();
   std::map<decltype(groupings_)::key_type, std::vector<size_t>> alike;
   for (size_t i = 0; i < views.size(); ++i) alike[{views[i]->keys, views[i]->classes}].push_back(i);

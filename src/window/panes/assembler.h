@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "window/allowance.h"
-#include "window/event.h"
+#include "window/definition/allowance.h"
+#include "window/definition/event.h"
 #include "window/panes/slider.h"
 
 namespace millrace::window {
@@ -23,7 +23,7 @@ class Assembler {
   std::vector<std::optional<WindowResult>> assemble(const Panes& panes, const Slider& slider,
                                                     TimeRange window, Status status,
                                                     std::span<const SharedBinding> views,
-                                                    DearResults* shared = nullptr);
+                                                    ResultCpuBudget* shared = nullptr);
 
   size_t memory_bytes() const;
 

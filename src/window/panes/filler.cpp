@@ -2,7 +2,7 @@
 
 #include <bit>
 #include "base/exertion.h"
-#include "window/allowance.h"
+#include "window/definition/allowance.h"
 
 #include "column/flags.h"
 #include "expr/columns.h"
@@ -18,7 +18,7 @@ constexpr size_t kPaneOverheadBytes = 2048;
 
 }  // namespace
 
-Recipe::Recipe(PaneSetDef def_in, Shard only_in)
+CompiledPaneSet::CompiledPaneSet(PaneSetDef def_in, Shard only_in)
     : def(std::move(def_in)),
       only(only_in),
       selector(def.filter, def.classes),
@@ -36,12 +36,12 @@ Recipe::Recipe(PaneSetDef def_in, Shard only_in)
   }
 }
 
-Filler::Filler(SharedRecipe recipe, TimeRange range, Cuts cuts)
-    : recipe_(std::move(recipe)), range_(range), cuts_(std::move(cuts)) {}
+Filler::Filler(SharedCompiledPaneSet compiled_set, TimeRange range, Cuts cuts)
+    : compiled_set_(std::move(compiled_set)), range_(range), cuts_(std::move(cuts)) {}
 
 void Filler::add(expr::Worksheet& records, TimeRange extent, uint32_t event_time, bool is_limited) {
   records_seen_ += records.batch().rows;
-  work_ += records.batch().rows * (1 + recipe_->def.classes.dimensions.size());
+  work_ += records.batch().rows * (1 + compiled_set_->def.classes.dimensions.size());
   if (is_slow_ || !extent.overlaps(range_)) return;
   // What earlier records have left unused is no licence for one to take that long.
   const uint64_t earned = kUnitsGranted + kUnitsPerRecord * records_seen_;
@@ -63,15 +63,15 @@ void Filler::select_and_add(expr::Worksheet& records, TimeRange extent, uint32_t
   const Batch& batch = records.batch();
   Selector::Selected selected;
   try {
-    selected = recipe_->selector.select(records);
+    selected = compiled_set_->selector.select(records);
   } catch (const Error&) {
     // The error must stay with its record's own windows. Views that can fail share only with those that have
     // the same filter, so with classes no one record is to blame.
-    has_failed_ = !recipe_->def.classes.dimensions.empty();
+    has_failed_ = !compiled_set_->def.classes.dimensions.empty();
     if (has_failed_) return;
     return for_each_pane(batch, extent, event_time, {},
                          [&](Filling& pane, expr::Selection rows, const Column& classes) {
-                           add_to(pane, records, recipe_->selector.filter(batch, rows), classes);
+                           add_to(pane, records, compiled_set_->selector.filter(batch, rows), classes);
                          });
   }
   for_each_pane(batch, extent, event_time, selected,
@@ -105,7 +105,7 @@ void Filler::for_each_pane(const Batch& batch, TimeRange extent, uint32_t event_
     const Rows some = std::exchange(pane->rows, {});
     if (touched.size() == 1) return visit_pane(*pane, rows, classes);
     visit_pane(*pane, rows ? expr::gather(*rows, some) : some,
-               recipe_->def.has_class_key() ? classes.take(some) : Column());
+               compiled_set_->def.has_class_key() ? classes.take(some) : Column());
   }
 }
 
@@ -135,12 +135,12 @@ void Filler::add_to(Filling& pane, expr::Worksheet& records, expr::Selection row
   const size_t count = rows ? rows->size() : records.batch().rows;
   pane.records += count;
   if (pane.error || count == 0) return;
-  Batch keys = records.evaluate(recipe_->keys, rows);
-  if (recipe_->def.has_class_key()) keys.columns.push_back(classes);
-  work_ += count * (2 * keys.columns.size() + recipe_->def.states.size());
+  Batch keys = records.evaluate(compiled_set_->keys, rows);
+  if (compiled_set_->def.has_class_key()) keys.columns.push_back(classes);
+  work_ += count * (2 * keys.columns.size() + compiled_set_->def.states.size());
   Rows own;
-  if (const Shard only = recipe_->only; only.count > 1) {
-    own = std::move(by_shard(recipe_->def, keys, only.count)[only.index]);
+  if (const Shard only = compiled_set_->only; only.count > 1) {
+    own = std::move(by_shard(compiled_set_->def, keys, only.count)[only.index]);
     if (own.empty()) return;
     keys = keys.take(own);
     if (rows) own = expr::gather(*rows, own);
@@ -150,7 +150,7 @@ void Filler::add_to(Filling& pane, expr::Worksheet& records, expr::Selection row
   const std::optional<Runs> runs = pane.groups.assign_by_runs(keys, cells_);
   pane.states.grow(pane.groups.size());
   runs ? pane.states.update_runs(records, *runs, rows) : pane.states.update(records, cells_, rows);
-  if (pane.groups.size() != groups_before || !recipe_->is_light) weigh(pane);
+  if (pane.groups.size() != groups_before || !compiled_set_->is_light) weigh(pane);
 }
 
 void Filler::weigh(Filling& pane) {
@@ -163,11 +163,11 @@ Filler::Filling& Filler::pane_at(Timestamp time) {
   const auto next = panes_.upper_bound(time);
   if (next != panes_.end() && next->second.range.contains(time)) return *(last_ = &next->second);
   const TimeRange range = cuts_(time);
-  Filling& pane =
-      panes_
-          .emplace_hint(next, range.end,
-                        Filling{range, expr::GroupTable(recipe_->key_types), recipe_->empty_states})
-          ->second;
+  Filling& pane = panes_
+                      .emplace_hint(next, range.end,
+                                    Filling{range, expr::GroupTable(compiled_set_->key_types),
+                                            compiled_set_->empty_states})
+                      ->second;
   weigh(pane);
   return pane;
 }
@@ -182,8 +182,8 @@ std::vector<SplitPane> Filler::take_panes(uint32_t shard_count, Timestamp throug
     if (pane.error) {
       taken.emplace_back(shard_count, PackedPane{pane.range, pane.records, pane.error});
     } else if (pane.records > 0) {
-      taken.push_back(split(recipe_->def, pane.range, pane.records, pane.groups.keys(), pane.states.settle(),
-                            shard_count));
+      taken.push_back(split(compiled_set_->def, pane.range, pane.records, pane.groups.keys(),
+                            pane.states.settle(), shard_count));
     }
   }
   return taken;

@@ -4,15 +4,15 @@
 #include <map>
 
 #include "expr/tally.h"
+#include "window/definition/shard.h"
 #include "window/panes/pane_store.h"
-#include "window/panes/selector.h"
-#include "window/shard.h"
+#include "window/sharing/selector.h"
 
 namespace millrace::window {
 
 // How to aggregate for one pane set. Immutable, and safe on any thread.
-struct Recipe {
-  explicit Recipe(PaneSetDef def, Shard only = {});
+struct CompiledPaneSet {
+  explicit CompiledPaneSet(PaneSetDef def, Shard only = {});
 
   PaneSetDef def;
   Shard only;  // The groups of any other are left out.
@@ -25,7 +25,7 @@ struct Recipe {
   mutable size_t work_per_record = 0;  // In its last scan. Only on the event loop.
 };
 
-using SharedRecipe = std::shared_ptr<const Recipe>;
+using SharedCompiledPaneSet = std::shared_ptr<const CompiledPaneSet>;
 
 // The pane that holds a time.
 using Cuts = std::function<TimeRange(Timestamp)>;
@@ -35,9 +35,9 @@ using Cuts = std::function<TimeRange(Timestamp)>;
 class Filler {
  public:
   // Records outside `range` are passed over. No pane that `cuts` gives reaches across its ends.
-  Filler(SharedRecipe recipe, TimeRange range, Cuts cuts);
+  Filler(SharedCompiledPaneSet compiled_set, TimeRange range, Cuts cuts);
 
-  const Recipe& recipe() const { return *recipe_; }
+  const CompiledPaneSet& compiled_set() const { return *compiled_set_; }
   TimeRange range() const { return range_; }
   const Cuts& cuts() const { return cuts_; }
 
@@ -77,7 +77,7 @@ class Filler {
   void weigh(Filling& pane);
   Filling& pane_at(Timestamp time);
 
-  SharedRecipe recipe_;
+  SharedCompiledPaneSet compiled_set_;
   TimeRange range_;
   Cuts cuts_;
   std::map<Timestamp, Filling> panes_;  // By end.

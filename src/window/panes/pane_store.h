@@ -3,7 +3,7 @@
 
 #include "expr/accumulator.h"
 #include "expr/group_table.h"
-#include "window/panes/pane_set.h"
+#include "window/sharing/pane_set.h"
 
 namespace millrace::window {
 

@@ -41,7 +41,7 @@ Batch placed(Batch scanned, std::span<const uint32_t> columns) {
 Duration common_step(std::span<const std::shared_ptr<Filler>> fillers) {
   Duration step = kLivePaneMax;
   for (const auto& filler : fillers) {
-    for (const WindowSpec& spec : filler->recipe().def.windows) {
+    for (const WindowSpec& spec : filler->compiled_set().def.windows) {
       const Duration finer(std::gcd(step.count(), spec.grain().count()));
       if (finer >= kPoolStepMin) step = finer;
     }
@@ -56,7 +56,7 @@ std::vector<expr::Expr> computed_strings(std::span<const std::shared_ptr<Filler>
     if (!value.args.empty() && value.type.layout() == Layout::kString) strings.insert(value);
   };
   for (const auto& filler : fillers) {
-    const PaneSetDef& def = filler->recipe().def;
+    const PaneSetDef& def = filler->compiled_set().def;
     std::ranges::for_each(def.keys, note);
     for (const Dimension& dimension : def.classes.dimensions) note(dimension.operand);
     for (const expr::State& state : def.states) std::ranges::for_each(state.inputs, note);
@@ -74,7 +74,7 @@ Scan::Scan(std::vector<std::shared_ptr<Filler>> fillers, TimeRange time, uint32_
       cutter_(computed_strings(fillers_)) {
   std::set<uint32_t> columns;
   for (const auto& filler : fillers_)
-    columns.insert(filler->recipe().columns.begin(), filler->recipe().columns.end());
+    columns.insert(filler->compiled_set().columns.begin(), filler->compiled_set().columns.end());
   if (fillers_.size() > 1 || fillers_[0]->cuts()(time.begin).end < time.end) columns.insert(event_time);
   spec_.columns.assign(columns.begin(), columns.end());
   if (fillers_.size() > 1) {
@@ -82,7 +82,7 @@ Scan::Scan(std::vector<std::shared_ptr<Filler>> fillers, TimeRange time, uint32_
                   fillers_.size());
     return;
   }
-  for (const expr::Expr& term : fillers_[0]->recipe().selector.terms()) {
+  for (const expr::Expr& term : fillers_[0]->compiled_set().selector.terms()) {
     if (std::optional<lsm::Bound> hint = as_hint(term)) spec_.bounds.push_back(std::move(*hint));
   }
 }

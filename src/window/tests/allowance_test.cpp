@@ -1,4 +1,4 @@
-#include "window/allowance.h"
+#include "window/definition/allowance.h"
 
 #include <gtest/gtest.h>
 
@@ -21,7 +21,7 @@ class DearResultsTest : public testing::Test, Supervisor {
 
   const size_t allowance = allowance_for_groups(1000);
   Instant now = Instant() + 1h;
-  DearResults results;
+  ResultCpuBudget results;
 
  private:
   void note_progress(size_t /*units*/) override {}

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "expr/rewrite.h"
-#include "window/panes/selector.h"
+#include "window/sharing/selector.h"
 #include "window/tests/model.h"
 
 namespace millrace::window {

@@ -2,8 +2,8 @@
 
 #include "feed/relay.h"
 #include "partition/clock/client.h"
-#include "window/demands.h"
-#include "window/panes/sharing.h"
+#include "window/definition/demands.h"
+#include "window/sharing/sharing.h"
 
 namespace millrace::window {
 namespace {

@@ -5,10 +5,10 @@
 
 #include "catalog/service.h"
 #include "feed/client.h"
-#include "partition/host.h"
-#include "sim/world.h"
-#include "window/panes/protocol.h"
+#include "partition/host/host.h"
+#include "sim_runtime/world.h"
 #include "window/service.h"
+#include "window/source/protocol.h"
 #include "window/tests/model.h"
 
 namespace millrace::window {

@@ -1,9 +1,9 @@
 // Views and pane sets that cannot run, beside ones that can.
 #include "format/zone_rules.h"
-#include "window/demands.h"
-#include "window/merging/layout.h"
-#include "window/panes/protocol.h"
-#include "window/panes/sharing.h"
+#include "window/definition/demands.h"
+#include "window/sharing/layout.h"
+#include "window/sharing/sharing.h"
+#include "window/source/protocol.h"
 #include "window/tests/cluster.h"
 
 namespace millrace::window {

@@ -2,9 +2,9 @@
 #include <gtest/gtest-spi.h>
 
 #include "partition/clock/client.h"
-#include "window/cursor.h"
-#include "window/demands.h"
-#include "window/rollup/records.h"
+#include "window/definition/cursor.h"
+#include "window/definition/demands.h"
+#include "window/read/records.h"
 #include "window/tests/cluster.h"
 
 namespace millrace::window {
@@ -343,7 +343,7 @@ TEST_F(Deliveries, AWindowWithoutPanesWaitsForARestatementThatWaitsForAnother) {
   restating.spawn(restate({start, start + 10min}));
   world->run_for(10ms);
   write({}, start + 1h);
-  const partition::Marks marks = world->run(partition::read_clock(*router, table->id)).marks;
+  const partition::ClockState marks = world->run(partition::read_clock(*router, table->id)).marks;
   ASSERT_EQ(marks.seal(), start + 1h);
   ASSERT_EQ(marks.restatements_issued(), 12);
   ASSERT_LT(marks.restatements_done(), 11);

@@ -96,9 +96,9 @@ TEST_F(Restarts, DamagedPanesOnDiskAreComputedAgainAndUnusedOnesRemoved) {
   for (const size_t damaged : {0, 2, 4}) {
     feed_for(200s);
     restart_all([damaged](Disk& disk) {
-      for (const std::string& shelf : disk.list("panes")) {
-        const std::string name = disk.list("panes/" + shelf).at(damaged);
-        disk.open(fmt::format("panes/{}/{}", shelf, name), OpenMode::kWrite)->write(40, "damage");
+      for (const std::string& pane_files : disk.list("panes")) {
+        const std::string name = disk.list("panes/" + pane_files).at(damaged);
+        disk.open(fmt::format("panes/{}/{}", pane_files, name), OpenMode::kWrite)->write(40, "damage");
       }
     });
     expect_finals(view);
@@ -316,7 +316,7 @@ TEST_F(Faults, EachSetThatFallsBehindReadsARecordAboutOnce) {
   // Workers are slow, and event time runs away from them.
   const int64_t scanned = metric("window_records_scanned_total");
   const int64_t recomputations = metric("window_recomputations_total");
-  const int64_t tenures = metric("window_tenures_total");
+  const int64_t shard_leaders = metric("window_tenures_total");
   const size_t saved = records.size();
   const Duration usual = std::exchange(world->conditions.job_delay_max, 600ms);
   for (int i = 0; i < 25; ++i) write_for(2min);
@@ -327,7 +327,7 @@ TEST_F(Faults, EachSetThatFallsBehindReadsARecordAboutOnce) {
   // There are twelve sets.
   EXPECT_LT(metric("window_records_scanned_total") - scanned, 13 * (records.size() - saved));
   EXPECT_EQ(metric("window_recomputations_total"), recomputations);
-  EXPECT_EQ(metric("window_tenures_total"), tenures);
+  EXPECT_EQ(metric("window_tenures_total"), shard_leaders);
 }
 
 TEST_F(Faults, AWatermarkThatWasHeldUpSealsOpenPanesWithoutScanningThemAgain) {

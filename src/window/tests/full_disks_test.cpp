@@ -70,7 +70,7 @@ TEST_F(FullDisks, ARestatementEndsThoughDisksFillOnceItIsTaken) {
   world->run_for(5s);
   for (const size_t node : others) start(node);
   world->run_for(2min);
-  const partition::Marks marks = world->run(partition::read_clock(*router, table->id)).marks;
+  const partition::ClockState marks = world->run(partition::read_clock(*router, table->id)).marks;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(marks.running_restatement(), nullptr), "running_restatement");
 }
 

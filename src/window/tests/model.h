@@ -4,10 +4,10 @@
 #include <functional>
 #include <map>
 
-#include "catalog/state.h"
-#include "sim/random.h"
-#include "window/event.h"
-#include "window/plan.h"
+#include "catalog/model/state.h"
+#include "sim_runtime/random.h"
+#include "window/definition/event.h"
+#include "window/definition/plan.h"
 
 namespace millrace::window {
 

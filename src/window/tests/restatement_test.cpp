@@ -17,7 +17,7 @@ class Restatements : public ClusterTest {
     const ReadWindows request{role, ViewId{view->id}, {end, end + 1us}, false, 1, end, restated};
     const Result<ReadWindows::Reply> reply = world->run(router->rpc().call(node, request, 200ms));
     if (!reply || !reply->answer || !reply->answer->rest) return std::nullopt;
-    return decoded(*compile(view, *table), *reply->answer->editions.at(0))->result.status;
+    return decoded(*compile(view, *table), *reply->answer->window_versions.at(0))->result.status;
   }
 
   // To a reader that has yet to get the window.
@@ -29,7 +29,7 @@ class Restatements : public ClusterTest {
       const Result<Follow::Reply> reply = world->run(router->rpc().call(node, request, 500ms));
       if (!reply || !reply->answer) break;
       request.interest.missing = reply->answer->missing;
-      for (const News& news : reply->answer->news) {
+      for (const ResultDelta& news : reply->answer->news) {
         if (news.finals.empty() || news.finals.front()->result.window.end != end) continue;
         return decoded(*compile(view, *table), *news.finals.front())->result.status;
       }

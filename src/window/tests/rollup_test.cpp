@@ -1,10 +1,10 @@
 // Views whose windows outlive the table's records.
 #include <gtest/gtest-spi.h>
 
-#include "catalog/rollups.h"
+#include "catalog/model/rollups.h"
 #include "partition/clock/client.h"
-#include "window/demands.h"
-#include "window/rollup/records.h"
+#include "window/definition/demands.h"
+#include "window/read/records.h"
 #include "window/tests/cluster.h"
 
 namespace millrace::window {

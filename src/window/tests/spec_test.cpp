@@ -1,4 +1,4 @@
-#include "window/spec.h"
+#include "window/definition/spec.h"
 
 #include <gtest/gtest.h>
 

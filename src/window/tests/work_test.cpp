@@ -256,7 +256,7 @@ TEST_F(WorkOfAHiccup, AMergerThatIsSilentForAMomentHasOneSuccessorAndNoWindowIsR
   subscribe(0, all_views());
   feed_for(100s);
   sim::Machine& merger = *nodes[merger_of(view.def)].machine;
-  const int64_t tenures = metric("window_tenures_total");
+  const int64_t shard_leaders = metric("window_tenures_total");
   const int64_t recomputations = metric("window_recomputations_total");
   const size_t saved = records.size();
   const int64_t scanned = gain_of("window_records_scanned_total", [&] {
@@ -266,7 +266,8 @@ TEST_F(WorkOfAHiccup, AMergerThatIsSilentForAMomentHasOneSuccessorAndNoWindowIsR
     feed_for(2 * kSlide);
   });
   EXPECT_LT(scanned, (records.size() - saved) * 5 / 4);
-  EXPECT_LE(metric("window_tenures_total") - tenures, 2);  // The second is its own, when it is handed back.
+  EXPECT_LE(metric("window_tenures_total") - shard_leaders,
+            2);  // The second is its own, when it is handed back.
   EXPECT_EQ(metric("window_recomputations_total"), recomputations);
   expect_finals(view);
 }

@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 
 #include "consensus/tests/model/search.h"
-#include "sim/random.h"
+#include "sim_runtime/random.h"
 
 namespace millrace::consensus::model {
 namespace {

@@ -1,6 +1,6 @@
 // Single random steps seldom finish a move, so a walk is made of episodes, each with some steps left out.
 #include "consensus/tests/model/search.h"
-#include "sim/random.h"
+#include "sim_runtime/random.h"
 
 namespace millrace::consensus::model {
 namespace {

@@ -1,0 +1,9 @@
+# Scans for several views at once take nodes past their memory (open)
+
+- **Found by** a model tester of the fixes.
+- **How it showed.** With 6M meters, nodes of 256 MiB and eight workers, three views were made over history after a first, and read at once. Four runs peaked at 236 to 290 MiB, and one
+  before the fix of [record-3](record-3-view-by-meter-overruns-memory.md) at 325. The first view alone took 190.
+- **Cause.** Not proved. Only the workers of one scan take turns at growing, so separate scans count on the same room.
+- **Fix.** Not tried.
+- **Cost.** None.
+- **Test.** `test_scans_of_several_views_do_not_count_on_the_same_room` is expected to fail, and does in most runs.

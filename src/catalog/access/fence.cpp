@@ -1,0 +1,288 @@
+#include "catalog/access/fence.h"
+
+#include "catalog/model/shards.h"
+
+#include <algorithm>
+#include <set>
+
+#include "catalog/protocol.h"
+#include "partition/clock/client.h"
+#include "partition/routing/protocol.h"
+
+namespace millrace::catalog {
+namespace {
+
+using partition::PartitionId;
+using partition::TableDef;
+
+constexpr Duration kPatience = 8s;
+// A node that has missed the word of a removal's end must ask, which fails if the partitions have gone down
+// since.
+constexpr Duration kRemovalKeptFor = 1h;
+constexpr size_t kRemovalsMax = 256;
+
+bool logs_in_alike(const User& before, const User& after) {
+  return before.incarnation == after.incarnation && before.verifier == after.verifier;
+}
+
+// The relations on which a user loses a right. A new password takes them all from whoever has the old one, or
+// a token.
+std::set<uint32_t> rights_taken(const State& before, const State& after) {
+  if (before.users.empty() && !after.users.empty()) return {kEveryRelation};
+  std::set<uint32_t> relations;
+  for (const auto& [name, old] : before.users) {
+    const auto user = find(after.users, name);
+    if (user == old) continue;
+    const bool is_same = user && logs_in_alike(*old, *user);
+    for (const auto& [relation, rights] : old->rights) {
+      if (!is_same || (rights & ~user->granted(relation)) != 0) relations.insert(relation);
+    }
+  }
+  return relations;
+}
+
+// The same with the tables of views added. A statement that is repeated because its fence was not complete
+// changes nothing, yet has to wait again.
+std::set<uint32_t> rights_to_fence(const State& before, const Change& change, const State& after) {
+  std::set<uint32_t> relations = rights_taken(before, after);
+  for (const Grant* grant : steps_of_kind<Grant>(change)) {
+    if (grant->revoke) relations.insert(grant->relations.begin(), grant->relations.end());
+  }
+  for (const auto& [name, view] : after.views) {
+    if (relations.contains(view->id)) relations.insert(view->table);
+  }
+  return relations;
+}
+
+bool repeats_alteration(const Change& change, const TableDef& before, const TableDef& after) {
+  return before.version != after.version && before.options == after.options &&
+         !steps_of_kind<AlterTable>(change).empty();
+}
+
+Error unfinished(const Error& cause) {
+  return {sqlstate::kUnavailable, "the change is made, and takes full effect once they are back: {}",
+          cause.message()};
+}
+
+Error unfinished(const TableDef& table, std::span<const PartitionId> partitions) {
+  return unfinished(unreachable(table, partitions));
+}
+
+// A statement that is repeated changes no option, yet may have to wait as its first try did.
+bool may_change_retention(const TableDef& before, const TableDef& after) {
+  return before.options.retention != after.options.retention ||
+         (before.version != after.version && before.options == after.options &&
+          before.schema.size() == after.schema.size());
+}
+
+Task<> await_epoch(partition::Router& router, partition::TablePtr old, partition::TablePtr table) {
+  const auto await = std::bind_front(partition::await_level, std::ref(router), table->id);
+  if (const auto left = co_await await(partition::ReadLevel{.epoch = table->epoch}, kPatience); !left.empty())
+    throw unfinished(*table, left);
+  if (!may_change_retention(*old, *table)) co_return;
+  if (!(co_await await(partition::ReadLevel{.retention_epoch = table->epoch}, kPatience)).empty())
+    throw unfinished(*table, std::array{partition::kClock});
+  if (old->options.retention != table->options.retention)
+    co_await partition::forget_dropped_views(router, table->id);
+}
+
+// Until at most one replica of each group that is `left` has yet to hear of `state`, or none but those
+// that `recover` has given up.
+Task<> await_hearing(Rpc& rpc, partition::TablePtr table, std::vector<PartitionId> left,
+                     std::shared_ptr<const State> state) {
+  std::set<Address> unaware;
+  for (const PartitionId partition : left) {
+    for (const Address& node : table->holders(partition)) unaware.insert(node);
+  }
+  const Future<bool> ended(rpc.runtime());
+  const Timer timer = rpc.runtime().after(kPatience, [ended] { ended.set(false); });
+  const auto is_given_up = [&](const Address& node) {
+    const NodeDef* known = state->find_node(node);
+    return known && known->lineage == consensus::kGivenUp;
+  };
+  const auto end_if_heard = [&] {
+    std::erase_if(left, [&](PartitionId partition) {
+      partition::Replicas behind = table->holders(partition);
+      std::erase_if(behind, [&](const Address& holder) { return !unaware.contains(holder); });
+      return behind.size() <= 1 || std::ranges::all_of(behind, is_given_up);
+    });
+    if (left.empty()) ended.set(true);
+  };
+  const auto ask = [&](Address node) -> Task<> {
+    while (state->find_node(node) && !co_await rpc.call(node, AwaitVersion{state->version}, kPatience))
+      co_await sleep(rpc.runtime(), 200ms);
+    unaware.erase(node);
+    end_if_heard();
+  };
+  end_if_heard();
+  TaskScope asking;
+  for (const Address& node : std::set(unaware)) asking.spawn(ask(node));
+  if (!co_await ended) throw unfinished(*table, left);
+}
+
+// A replica that knows of the removal is gone, and one replica alone commits nothing.
+Task<> await_removal(Rpc& rpc, const partition::TablePtr& table, std::shared_ptr<const State> state) {
+  return await_hearing(rpc, table, table->partition_ids(), std::move(state));
+}
+
+// Those with a view whose name no longer stands for the same query.
+std::set<uint32_t> tables_of_changed_views(const State& before, const State& after) {
+  std::set<uint32_t> tables;
+  if (before.views == after.views) return tables;
+  for (const auto& [name, old] : before.views) {
+    const auto view = find(after.views, name);
+    if (!view || view->plan_id() != old->plan_id()) tables.insert(old->table);
+  }
+  return tables;
+}
+
+void raise_epochs(const State& before, const Change& change, uint32_t layout, State& after) {
+  std::set<uint32_t> rights = rights_to_fence(before, change, after);
+  if (layout >= 3) rights.merge(tables_of_changed_views(before, after));
+  for (auto& [name, table] : after.tables) {
+    // Only saved windows are ever renamed.
+    const partition::TablePtr old =
+        table->rollup ? find(before.tables, table->id) : find(before.tables, name);
+    if (!old || old->id != table->id) continue;
+    const bool reads_alike =
+        old->schema.size() == table->schema.size() && old->options.open_column == table->options.open_column;
+    const bool judges_alike = old->options.retention == table->options.retention &&
+                              old->options.retention_in_doubt == table->options.retention_in_doubt &&
+                              old->options.max_ahead == table->options.max_ahead;
+    const bool allows_alike = !rights.contains(kEveryRelation) && !rights.contains(table->id);
+    if (reads_alike && judges_alike && allows_alike && !repeats_alteration(change, *old, *table)) continue;
+    const auto raised = std::make_shared<TableDef>(*table);
+    ++raised->epoch;
+    table = raised;
+  }
+}
+
+// Each runs to its end, whatever becomes of the others.
+Task<Result<>> await_all(Runtime& runtime, std::vector<Task<>> fences) {
+  Result<> outcome;
+  const auto see_through = [&](size_t fence) -> Task<> {
+    try {
+      co_await fences[fence];
+    } catch (const Error& error) {
+      // A table that is dropped meanwhile has a fence of its own.
+      if (error.is(sqlstate::kUndefinedTable) || !outcome) co_return;
+      outcome = std::unexpected(error.is(sqlstate::kUnavailable) ? error : unfinished(error));
+    }
+  };
+  co_await for_each_index(runtime, fences.size(), fences.size(), see_through);
+  co_return outcome;
+}
+
+}  // namespace
+
+Result<State> replayed(const State& before, Bytes logged_change) {
+  Reader in = stored_reader(std::move(logged_change));
+  const auto change = decode<Change>(in);
+  Result<State> after = changed(before, change, in.layout());
+  // Some nodes applied a change of layout 1 when there were no epochs or shards, and all must come to the
+  // same state.
+  if (!after || in.layout() == 1) return after;
+  raise_epochs(before, change, in.layout(), *after);
+  if (after->views != before.views) add_first_shards(*after);
+  return after;
+}
+
+bool may_take_a_right(const State& before, const State& after) {
+  const auto is_fenced_anew = [&](const auto& named) {
+    const partition::TablePtr old = find(before.tables, named.first);
+    return old && old->epoch < named.second->epoch;
+  };
+  const auto loses_login = [&](const auto& named) {
+    const auto user = find(after.users, named.first);
+    return !user || !logs_in_alike(*named.second, *user);
+  };
+  return before.users != after.users &&
+         (!rights_taken(before, after).empty() || std::ranges::any_of(before.users, loses_login) ||
+          std::ranges::any_of(after.tables, is_fenced_anew));
+}
+
+Task<Result<>> await_fences(partition::Router& router, std::shared_ptr<const State> before,
+                            std::shared_ptr<const State> after) {
+  std::vector<Task<>> fences;
+  for (const auto& [name, old] : before->tables) {
+    const partition::TablePtr table = find(after->tables, old->id);
+    if (!table) {
+      fences.push_back(await_removal(router.rpc(), old, after));
+      continue;
+    }
+    if (table->epoch > old->epoch) fences.push_back(await_epoch(router, old, table));
+    if (!moves_watermark_alike(old->options, table->options))
+      fences.push_back(await_hearing(router.rpc(), table, {partition::kClock}, after));
+  }
+  co_return co_await await_all(router.runtime(), std::move(fences));
+}
+
+Removed removed_between(const State& before, const State& after) {
+  std::set<Name> names;
+  const auto collect = [&](const auto& old_defs, const auto& defs, auto identity, bool is_user) {
+    if (old_defs == defs) return;
+    for (const auto& [name, old] : old_defs) {
+      const auto def = find(defs, name);
+      if (!def || (*def).*identity != (*old).*identity) names.insert({name, is_user});
+    }
+  };
+  collect(before.tables, after.tables, &TableDef::id, false);
+  collect(before.views, after.views, &ViewDef::id, false);
+  collect(before.users, after.users, &User::incarnation, true);
+  return {before.version, after.version, std::move(names)};
+}
+
+void Removals::note(const State& before, const State& after) {
+  Removal removal{before.version, after.version, router_.runtime().now() + kRemovalKeptFor,
+                  removed_between(before, after).names};
+  if (removal.names.empty()) return;
+  for (const auto& [name, old] : before.tables) {
+    const partition::TablePtr table = find(after.tables, name);
+    if (table && table->id == old->id) {
+      if (table->epoch > old->epoch) removal.fenced.insert(old->id);
+    } else if (!old->rollup) {
+      removal.dropped.push_back(old);
+    }
+  }
+  if (removals_.size() == kRemovalsMax) removals_.pop_front();
+  removals_.push_back(std::move(removal));
+}
+
+Task<Result<>> Removals::await(std::set<Name> names, std::shared_ptr<const State> state, Lease& lease) {
+  const Instant now = router_.runtime().now();
+  std::erase_if(removals_, [&](const Removal& removal) { return removal.forgotten_at < now; });
+  std::set<uint64_t> versions;
+  std::set<partition::TableId> fenced;
+  std::vector<Task<>> fences;
+  for (Removal& removal : removals_) {
+    if (std::ranges::none_of(names, [&](const Name& name) { return removal.names.contains(name); })) continue;
+    removal.forgotten_at = now + kRemovalKeptFor;
+    versions.insert(removal.version);
+    fenced.insert(removal.fenced.begin(), removal.fenced.end());
+    for (const partition::TablePtr& table : removal.dropped)
+      fences.push_back(await_removal(router_.rpc(), table, state));
+  }
+  for (const partition::TableId id : fenced) {
+    if (const partition::TablePtr table = find(state->tables, id))
+      fences.push_back(await_epoch(router_, table, table));
+  }
+  const Result<> outcome = co_await await_all(router_.runtime(), std::move(fences));
+  if (!outcome || versions.empty()) co_return outcome;
+  if (std::ranges::any_of(names, &Name::is_user)) co_await lease.outlast_others(state);
+  std::erase_if(removals_, [&](const Removal& each) { return versions.contains(each.version); });
+  co_return outcome;
+}
+
+bool Removals::remembers(const Name& name) const {
+  return std::ranges::any_of(removals_, [&](const Removal& removal) { return removal.names.contains(name); });
+}
+
+void Removals::forget(const Removed& removed) {
+  for (Removal& removal : removals_) {
+    if (removal.after >= removed.through || removal.version <= removed.after) continue;
+    for (const Name& name : removed.names) removal.names.erase(name);
+  }
+  std::erase_if(removals_, [](const Removal& removal) { return removal.names.empty(); });
+}
+
+}  // namespace millrace::catalog

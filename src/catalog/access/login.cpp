@@ -1,0 +1,113 @@
+#include "catalog/access/login.h"
+
+namespace millrace::catalog {
+
+void Login::check(const State& state, Timestamp now) const {
+  if (!state.requires_login()) return;
+  if (!incarnation) throw Error(sqlstate::kRefusedClient, "the cluster now has users, so log in");
+  const auto found = find(state.users, user);
+  if (!found || found->incarnation != incarnation)
+    throw Error(sqlstate::kRefusedClient, "role \"{}\" does not exist", user);
+  if (!stored_key.empty() && stored_key != found->verifier.stored_key)
+    throw Error(sqlstate::kWrongPassword, "the password of user \"{}\" has changed", user);
+  if (token_expiry && now >= *token_expiry) throw Error(sqlstate::kWrongPassword, "the token has expired");
+}
+
+ReadRights::Reads::Reads(const State& bound, Relations named, bool follows)
+    : named(std::move(named)), follows(follows) {
+  if (!bound.requires_login()) return;
+  std::set<uint32_t> all;
+  for (const auto& [id, name] : this->named) {
+    all.insert(id);
+    all.merge(bound.relations_under(id));
+  }
+  for (const uint32_t id : all) {
+    if (auto view = find(bound.views, id)) views[id] = std::move(view);
+    if (auto view = find(bound.plain_views, id)) plain_views[id] = std::move(view);
+    if (const auto table = find(bound.reference_tables, id)) reference_tables[id] = table->name;
+  }
+}
+
+// A right on a view counts only while the view has the query that is being run. Otherwise the user needs
+// rights on what that query reads.
+class ReadRights::Judge {
+ public:
+  Judge(const State& state, const std::string& user, const Reads& reads)
+      : state_(state), user_(user), reads_(reads) {}
+
+  void check(uint32_t id, const std::string& name) {
+    if (may_go_on(id)) return;
+    if (!state_.name_of(id)) throw Error(sqlstate::kUndefinedTable, "\"{}\" has been dropped", name);
+    if (!allows(id)) throw permission_denied(name);
+    throw Error(sqlstate::kChangedMeanwhile, "view \"{}\" has been changed; run the query again", name);
+  }
+
+ private:
+  bool allows(uint32_t id) const { return state_.allows(user_, Right::kRead, id); }
+
+  template <class Def>
+  bool allows_namesake(const ByName<Def>& defs, const std::string& name) const {
+    const auto namesake = find(defs, name);
+    return namesake && allows(namesake->id);
+  }
+
+  bool is_unchanged(uint32_t id) const {
+    if (const auto old = reads_.plain_views.find(id); old != reads_.plain_views.end()) {
+      const auto view = find(state_.plain_views, id);
+      return view && view->sql == old->second->sql &&
+             std::ranges::equal(view->sources, old->second->sources, {}, &PlainView::Source::id,
+                                &PlainView::Source::id);
+    }
+    const auto old = reads_.views.find(id);
+    if (old == reads_.views.end()) return state_.name_of(id).has_value();
+    const auto view = find(state_.views, id);
+    return view && (reads_.follows || view->plan_id() == old->second->plan_id());
+  }
+
+  bool may_go_on(uint32_t id) {
+    if (const auto known = known_.find(id); known != known_.end()) return known->second;
+    return known_[id] = judge(id);
+  }
+
+  bool judge(uint32_t id) {
+    const auto unchanged = std::bind_front(&Judge::is_unchanged, this);
+    if (unchanged(id) && std::ranges::all_of(state_.relations_under(id), unchanged)) return allows(id);
+    if (const auto view = reads_.plain_views.find(id); view != reads_.plain_views.end()) {
+      return std::ranges::all_of(view->second->sources,
+                                 [&](const PlainView::Source& source) { return may_go_on(source.id); });
+    }
+    if (const auto view = reads_.views.find(id); view != reads_.views.end())
+      return reads_.follows ? allows_namesake(state_.views, view->second->name) : allows(view->second->table);
+    // A table that is gone, or not yet committed, has no rows but those that the query was bound with.
+    if (!reads_.follows) return true;
+    const auto table = reads_.reference_tables.find(id);
+    return table != reads_.reference_tables.end() &&
+           (allows(kEveryRelation) || allows_namesake(state_.reference_tables, table->second));
+  }
+
+  const State& state_;
+  const std::string& user_;
+  const Reads& reads_;
+  std::map<uint32_t, bool> known_;
+};
+
+ReadRights::ReadRights(Runtime& runtime, Service& catalog, Login login, Reads reads)
+    : runtime_(runtime), catalog_(catalog), login_(std::move(login)), reads_(std::move(reads)) {
+  for (const auto& [id, name] : reads_.named) ids_.push_back(id);
+}
+
+ReadRights::ReadRights(Runtime& runtime, Service& catalog, Login login, Relations views)
+    : ReadRights(runtime, catalog, std::move(login), Reads(*catalog.state(), std::move(views), true)) {}
+
+Task<> ReadRights::check() {
+  if (ids_.empty()) co_return;
+  or_throw(co_await catalog_.confirm_rights(ids_));
+  const std::shared_ptr<const State> state = catalog_.state();
+  login_.check(*state, runtime_.wall_time());
+  if (checked_version_ == state->version || !state->requires_login()) co_return;
+  Judge judge(*state, login_.user, reads_);
+  for (const auto& [id, name] : reads_.named) judge.check(id, name);
+  checked_version_ = state->version;
+}
+
+}  // namespace millrace::catalog

@@ -1,0 +1,539 @@
+#include "catalog/model/change.h"
+
+#include <algorithm>
+
+#include "catalog/model/placement.h"
+#include "catalog/model/rollups.h"
+#include "catalog/model/room.h"
+#include "catalog/model/shards.h"
+
+namespace millrace::catalog {
+namespace {
+
+using partition::Relocation;
+using partition::Replicas;
+using partition::TableDef;
+
+template <class Def>
+void put(ByName<Def>& defs, Def def) {
+  const std::string name = def.name;
+  defs[name] = std::make_shared<const Def>(std::move(def));
+}
+
+// A copy to edit and put() back.
+template <class Def, class Key>
+Def existing_table(const ByName<Def>& defs, const Key& key) {
+  const auto found = find(defs, key);
+  if (!found) throw Error(sqlstate::kUndefinedTable, "the table has been dropped");
+  return *found;
+}
+
+template <class Def>
+void check_unchanged(const Def& current, const Def& edited) {
+  if (current.version == edited.version) return;
+  throw Error(sqlstate::kChangedMeanwhile, "table \"{}\" was changed by another statement", current.name);
+}
+
+void check_same(std::string_view name, uint32_t found, uint32_t expected) {
+  if (expected == 0 || found == expected) return;
+  throw Error(sqlstate::kChangedMeanwhile, "\"{}\" was replaced by another statement", name);
+}
+
+void check_free(const State& state, std::string_view name) {
+  if (state.has_relation(name))
+    throw Error(sqlstate::kDuplicateTable, "relation \"{}\" already exists", name);
+}
+
+template <class Def>
+void add_relation(State& state, ByName<Def>& defs, Def def) {
+  check_free(state, def.name);
+  const std::string aside = def.name + std::string(kAsideSuffix);
+  if (std::is_same_v<Def, partition::TableDef> && state.has_relation(aside)) {
+    throw Error(sqlstate::kDuplicateObject,
+                "relation \"{}\" has the name that the table needs for its records set aside", aside);
+  }
+  def.id = state.next_id++;
+  put(defs, std::move(def));
+}
+
+// Once for a whole change, which may drop thousands of relations that hundreds of users have rights on.
+void forget_grants_on_dropped(State& state) {
+  std::set<uint32_t> present{kEveryRelation};
+  const auto add = [&](const auto&... kinds) {
+    (std::ranges::for_each(kinds, [&](const auto& named) { present.insert(named.second->id); }), ...);
+  };
+  add(state.tables, state.reference_tables, state.views, state.plain_views);
+  const auto is_dropped = [&](const auto& granted) { return !present.contains(granted.first); };
+  for (auto& [name, user] : state.users) {
+    if (std::ranges::none_of(user->rights, is_dropped)) continue;
+    User edited = *user;
+    std::erase_if(edited.rights, is_dropped);
+    user = std::make_shared<const User>(std::move(edited));
+  }
+}
+
+std::vector<NodeDef>::iterator existing_node(State& state, const Address& address) {
+  const auto found = std::ranges::find(state.nodes, address, &NodeDef::address);
+  if (found == state.nodes.end())
+    throw Error(sqlstate::kUndefinedObject, "the cluster has no node {}", address);
+  return found;
+}
+
+bool depends_on(const auto& def, uint32_t relation) { return def.table == relation; }
+bool depends_on(const PlainView& view, uint32_t relation) {
+  return std::ranges::count(view.sources, relation, &PlainView::Source::id) > 0;
+}
+
+void apply_change(State& state, CreateTable create) {
+  invariant(!create.table.partitions.empty(), "a table is placed before it is logged");
+  // A node may have been removed in between.
+  for (const Replicas& replicas : create.table.partitions) {
+    for (const Address& node : replicas) existing_node(state, node);
+  }
+  if (const auto rollup = create.table.rollup;
+      rollup && (!find(state.views, rollup->view) || saved_windows_of(state, rollup->view)))
+    throw Error(sqlstate::kChangedMeanwhile, "the view was changed by another statement");
+  create.table.first_lineages = state.lineages();
+  add_relation(state, state.tables, std::move(create.table));
+  follow_rollups(state);
+}
+
+void apply_change(State& state, AlterTable alter) {
+  TableDef table = existing_table(state.tables, alter.table.id);
+  check_unchanged(table, alter.table);
+  const auto check_view = [&](const auto& named) {
+    if (!depends_on(*named.second, table.id) || alter.views_checked->contains(fingerprint(*named.second)))
+      return;
+    throw Error(sqlstate::kChangedMeanwhile, "view \"{}\" was defined by another statement", named.first);
+  };
+  if (alter.views_checked) {
+    std::ranges::for_each(state.views, check_view);
+    std::ranges::for_each(state.plain_views, check_view);
+  }
+  table.schema = std::move(alter.table.schema);
+  table.options = alter.table.options;
+  if (table.rollup && alter.table.rollup) table.rollup->retention = alter.table.rollup->retention;
+  ++table.version;
+  put(state.tables, std::move(table));
+  follow_rollups(state);
+}
+
+void apply_change(State& state, const ExpectOpenFields& expected) {
+  const TableDef table = existing_table(state.tables, expected.table);
+  if (ExpectOpenFields::of(table) == expected) return;
+  throw Error(sqlstate::kChangedMeanwhile, "table \"{}\" was altered by another statement", table.name);
+}
+
+void apply_change(State& state, CreateReferenceTable create) {
+  add_relation(state, state.reference_tables, std::move(create.table));
+}
+
+void apply_change(State& state, ReplaceReferenceTable replace) {
+  check_unchanged(existing_table(state.reference_tables, replace.table.id), replace.table);
+  ++replace.table.version;
+  put(state.reference_tables, std::move(replace.table));
+}
+
+// Drops all that reads or feeds a relation which is gone. `dropped` is what the statement named.
+void drop_dependents(State& state, uint32_t relation, std::string_view dropped, bool cascade) {
+  for (std::vector<uint32_t> gone{relation}; !gone.empty();) {
+    const uint32_t id = gone.back();
+    gone.pop_back();
+    const auto goes_too = [&](const auto& entry) {
+      if (!depends_on(*entry.second, id)) return false;
+      if (!cascade) {
+        throw Error(sqlstate::kHasDependents, "cannot drop {} because {} depends on it; use CASCADE", dropped,
+                    entry.first);
+      }
+      gone.push_back(entry.second->id);
+      return true;
+    };
+    std::erase_if(state.views, goes_too);
+    std::erase_if(state.sources, goes_too);
+    std::erase_if(state.plain_views, goes_too);
+  }
+  follow_rollups(state);
+}
+
+void apply_change(State& state, const DropTable& drop) {
+  const auto stream = state.tables.extract(drop.name);
+  const auto reference = state.reference_tables.extract(drop.name);
+  if (!stream && !reference) throw Error(sqlstate::kUndefinedTable, "table \"{}\" does not exist", drop.name);
+  const uint32_t id = stream ? stream.mapped()->id : reference.mapped()->id;
+  check_same(drop.name, id, drop.id);
+  drop_dependents(state, id, "table " + drop.name, drop.cascade);
+}
+
+void check_table(const State& state, uint32_t id) {
+  if (!find(state.tables, id)) throw Error(sqlstate::kUndefinedTable, "the table has been dropped");
+}
+
+void apply_change(State& state, CreateView create) {
+  check_table(state, create.view.table);
+  create.view.replacement = 0;  // One that is restored may have had it.
+  add_relation(state, state.views, std::move(create.view));
+}
+
+void check_columns_kept(const auto& old, const auto& view, auto same_type) {
+  const auto same = [&](const Field& a, const Field& b) {
+    return a.name == b.name && same_type(a.type, b.type);
+  };
+  const auto [was, is] = std::ranges::mismatch(old.columns, view.columns, same);
+  if (was == old.columns.end()) return;
+  if (is != view.columns.end() && was->name == is->name && was->type.id == is->type.id) {
+    throw Error(sqlstate::kInvalidView, "column \"{}\" of view \"{}\" must keep its type; cast it to {}",
+                was->name, view.name, was->type.name());
+  }
+  throw Error(sqlstate::kInvalidView,
+              "view \"{}\" must keep the names and types of its columns, and can add others only at the end",
+              view.name);
+}
+
+void apply_change(State& state, ReplaceView replace) {
+  ViewDef& view = replace.view;
+  const auto old = find(state.views, view.name);
+  check_same(view.name, old ? old->id : 0, view.id);
+  if (!old || view.table != old->table)
+    throw Error(sqlstate::kInvalidView, "view \"{}\" must keep its table", view.name);
+  if (replace.keeps_results) {
+    check_same(view.name, old->plan_id(), view.plan_id());
+    ViewDef revised = *old;
+    revised.plan = std::move(view.plan);
+    revised.sql = std::move(view.sql);
+    return put(state.views, std::move(revised));
+  }
+  if (saved_windows_of(state, view.id)) {
+    throw Error(
+        sqlstate::kInvalidView,
+        "view \"{}\" has saved windows that a new query could not compute; RENAME it, and create another",
+        view.name);
+  }
+  check_columns_kept(*old, view, std::equal_to());
+  view.replacement = state.next_id++;
+  put(state.views, std::move(view));
+}
+
+void apply_change(State& state, const ResetRetention& reset) {
+  const auto found = find(state.views, reset.view);
+  if (!found) throw Error(sqlstate::kUndefinedTable, "the view has been dropped");
+  if (const partition::TablePtr saved = saved_windows_of(state, reset.view)) state.tables.erase(saved->name);
+  ViewDef view = *found;
+  view.retention_was_reset = true;
+  put(state.views, std::move(view));
+}
+
+void check_replacement(const State& state, const PlainView& old, const PlainView& view) {
+  check_columns_kept(old, view, [](Type a, Type b) { return a.id == b.id; });
+  for (const PlainView::Source& source : view.sources) {
+    if (source.id == view.id || state.relations_under(source.id).contains(view.id))
+      throw Error(sqlstate::kInvalidView, "view \"{}\" would read itself", view.name);
+  }
+}
+
+void apply_change(State& state, PutPlainView given) {
+  PlainView& view = given.view;
+  for (const PlainView::Source& source : view.sources) {
+    if (!state.name_of(source.id))
+      throw Error(sqlstate::kUndefinedTable, "\"{}\" has been dropped", source.name);
+  }
+  if (view.id == 0) return add_relation(state, state.plain_views, std::move(view));
+  const auto old = find(state.plain_views, view.name);
+  check_same(view.name, old ? old->id : 0, view.id);
+  check_replacement(state, *old, view);
+  put(state.plain_views, std::move(view));
+}
+
+template <class Def>
+bool rename_in(ByName<Def>& defs, const RenameView& rename) {
+  const auto found = find(defs, rename.id);
+  if (!found) return false;
+  Def renamed = *found;
+  defs.erase(std::exchange(renamed.name, rename.name));
+  put(defs, std::move(renamed));
+  return true;
+}
+
+void apply_change(State& state, const RenameView& rename) {
+  check_free(state, rename.name);
+  if (!rename_in(state.views, rename) && !rename_in(state.plain_views, rename))
+    throw Error(sqlstate::kUndefinedTable, "the view has been dropped");
+  follow_rollups(state);
+}
+
+void apply_change(State& state, const DropView& drop) {
+  const auto materialized = state.views.extract(drop.name);
+  const auto plain = state.plain_views.extract(drop.name);
+  if (!materialized && !plain)
+    throw Error(sqlstate::kUndefinedTable, "view \"{}\" does not exist", drop.name);
+  const uint32_t id = plain ? plain.mapped()->id : materialized.mapped()->id;
+  check_same(drop.name, id, drop.id);
+  drop_dependents(state, id, "view " + drop.name, drop.cascade);
+}
+
+void apply_change(State& state, CreateSource create) {
+  check_table(state, create.source.table);
+  if (state.sources.contains(create.source.name)) {
+    throw Error(sqlstate::kDuplicateObject, "subscription \"{}\" already exists", create.source.name);
+  }
+  // One that is restored starts afresh.
+  put(state.sources,
+      SourceDef{state.next_id++, create.source.name, create.source.table, create.source.options});
+}
+
+void apply_change(State& state, const NoteReading& note) {
+  const auto found = find(state.sources, note.source);
+  if (!found) throw Error(sqlstate::kUndefinedObject, "the subscription has been dropped");
+  SourceDef source = *found;
+  source.bookmarked.insert(note.bookmarked.begin(), note.bookmarked.end());
+  for (const auto& [reader, loss] : note.losses) source.losses[reader] = loss;
+  put(state.sources, std::move(source));
+}
+
+void apply_change(State& state, const DropSource& drop) {
+  if (state.sources.erase(drop.name) > 0) return;
+  throw Error(sqlstate::kUndefinedObject, "subscription \"{}\" does not exist", drop.name);
+}
+
+User existing_user(const State& state, const std::string& name) {
+  const auto found = find(state.users, name);
+  if (!found) throw Error(sqlstate::kUndefinedObject, "role \"{}\" does not exist", name);
+  return *found;
+}
+
+void check_admin_remains(const State& state) {
+  const auto is_admin = [&](const auto& user) { return state.allows(user.first, Right::kAdmin); };
+  if (!state.requires_login() || std::ranges::any_of(state.users, is_admin)) return;
+  throw Error(sqlstate::kHasDependents, "that would leave the cluster without an administrator");
+}
+
+void apply_change(State& state, CreateUser create) {
+  if (state.users.contains(create.user.name)) {
+    throw Error(sqlstate::kDuplicateObject, "role \"{}\" already exists", create.user.name);
+  }
+  if (state.users.empty()) create.user.rights[kEveryRelation] |= bit(Right::kAdmin);
+  put(state.users, std::move(create.user));
+}
+
+void apply_change(State& state, AddUsers add) {
+  for (User& user : add.users) {
+    if (!state.users.contains(user.name)) put(state.users, std::move(user));
+  }
+  check_admin_remains(state);
+}
+
+void apply_change(State& state, SetPassword set) {
+  User user = existing_user(state, set.user);
+  user.verifier = std::move(set.verifier);
+  put(state.users, std::move(user));
+}
+
+void apply_change(State& state, const DropUser& drop) {
+  state.users.erase(existing_user(state, drop.name).name);
+  check_admin_remains(state);
+}
+
+void apply_change(State& state, const Grant& grant) {
+  User user = existing_user(state, grant.user);
+  for (const uint32_t relation : grant.relations) {
+    uint8_t& rights = user.rights[relation];
+    rights = grant.revoke ? rights & ~grant.rights : rights | grant.rights;
+    if (rights == 0) user.rights.erase(relation);
+  }
+  put(state.users, std::move(user));
+  check_admin_remains(state);
+}
+
+void apply_change(State& state, PutNode put) {
+  if (!state.find_node(put.node.address)) return state.nodes.push_back(std::move(put.node));
+  NodeDef& node = *existing_node(state, put.node.address);
+  put.node.state = node.state;
+  node = std::move(put.node);
+}
+
+void apply_change(State& state, const SetNodeState& set) {
+  NodeDef& node = *existing_node(state, set.node);
+  if (set.state > NodeState::kLost) throw Error(sqlstate::kInvalidParameter, "unknown state for a node");
+  if (set.only_from.value_or(node.state) == node.state) node.state = set.state;
+}
+
+void apply_change(State& state, const GiveUpNodes& given_up) {
+  for (NodeDef& node : state.nodes) {
+    if (given_up.nodes.contains(node.address)) node.lineage = consensus::kGivenUp;
+  }
+}
+
+void apply_change(State& state, const RemoveNode& remove) {
+  if (const size_t held = state.replicas_on(remove.node); held > 0) {
+    throw Error(sqlstate::kHasDependents, "node {} still holds {} replicas", remove.node, held);
+  }
+  state.nodes.erase(existing_node(state, remove.node));
+}
+
+// Calls `edit(partition, replicas, history, placement)` for each of the groups.
+void edit_groups(State& state, partition::TableId id, const Placements& placements, auto edit) {
+  if (id == kKeepers) return edit(0, state.keepers, state.keeper_history, placements.at(0));
+  TableDef table = existing_table(state.tables, id);
+  for (const auto& [partition, placement] : placements) {
+    Replicas& replicas = partition::is_shard_group(partition)
+                             ? table.shards.at(partition::shard_index(partition)).replicas
+                         : partition == partition::kClock ? table.clock
+                                                          : table.partitions.at(partition);
+    edit(partition, replicas, table.relocations.try_emplace(partition, replicas).first->second, placement);
+  }
+  ++table.version;
+  put(state.tables, std::move(table));
+}
+
+void apply_change(State& state, const AddShards& add) {
+  TableDef table = existing_table(state.tables, add.table);
+  add_shards(state, table, add.count);
+  put(state.tables, std::move(table));
+}
+
+void apply_change(State& state, Relocate relocate) {
+  if (relocate.table != kKeepers)
+    relocate.placements.merge(
+        shards_moving_with(existing_table(state.tables, relocate.table), relocate.placements));
+  edit_groups(
+      state, relocate.table, relocate.placements,
+      [&](partition::PartitionId, Replicas& replicas, Relocation& history, const Replicas& placement) {
+        history.leaving.insert(history.leaving.end(), replicas.begin(), replicas.end());
+        for (const Address& node : placement) {
+          existing_node(state, node);
+          // A node that still has its copy is no newcomer.
+          if (std::erase(history.leaving, node) == 0) history.newcomer = node;
+        }
+        replicas = placement;
+      });
+}
+
+void apply_change(State& state, const Release& release) {
+  edit_groups(state, release.table, release.placements,
+              [&](partition::PartitionId partition, const Replicas& replicas, Relocation& history,
+                  const Replicas& placement) {
+                if (replicas != placement) return;
+                history.leaving.clear();
+                const auto floor = release.floors.find(partition);
+                if (floor != release.floors.end()) history.floor = std::max(history.floor, floor->second);
+                const auto loss = release.last_losses.find(partition);
+                if (loss != release.last_losses.end())
+                  history.last_loss = std::max(history.last_loss, loss->second);
+              });
+}
+
+// A relation that has been dropped fails the steps that need it.
+void check_authority(const State& state, const Together& together) {
+  const auto& [actor, rights] = *together.authority;
+  if (!state.requires_login()) return;
+  const auto user = find(state.users, actor.user);
+  if (!user || user->incarnation != actor.incarnation)
+    throw Error(sqlstate::kRefusedClient, "role \"{}\" does not exist", actor.user);
+  for (const auto& [relation, right] : rights) {
+    if (state.allows(actor.user, right, relation)) continue;
+    if (relation == kEveryRelation) throw no_administrator(actor.user);
+    if (const std::optional<std::string> name = state.name_of(relation)) throw permission_denied(*name);
+  }
+  for (const Step& step : together.steps) {
+    const auto* drop = std::get_if<DropView>(&step);
+    const auto view = drop ? find(state.views, drop->id) : nullptr;
+    if (view && saved_windows_of(state, view->id) && !state.allows(actor.user, Right::kAdmin, view->table)) {
+      throw Error(sqlstate::kNotAllowed,
+                  "permission denied: deleting the saved windows of \"{}\" needs admin on \"{}\"", view->name,
+                  *state.name_of(view->table));
+    }
+  }
+}
+
+void apply_change(State& state, Together together) {
+  if (together.authority) check_authority(state, together);
+  // A draft's state hands out draft ids itself.
+  const uint32_t first_id = std::min(state.next_id, kFirstDraftId);
+  for (Step& step : together.steps) {
+    for_each_id(step, [&](uint32_t& id) { id = is_draft_id(id) ? id - kFirstDraftId + first_id : id; });
+    std::visit([&](auto& held) { apply_change(state, std::move(held)); }, step);
+  }
+}
+
+// A view must not pass for an administrator's because its owner is gone, or was left out of a restore.
+void remember_lost_owners(const State& before, const Change& change, State& after) {
+  const auto remember = [&](const User& owner) {
+    const auto user = find(after.users, owner.name);
+    for (const auto& [relation, rights] : owner.rights) {
+      if (!owner.owns(relation) || (user && user->owns(relation))) continue;
+      const auto found = find(after.plain_views, relation);
+      const Author author{owner.name, owner.incarnation};
+      if (!found || std::ranges::count(found->authors, author) > 0) continue;
+      PlainView view = *found;
+      view.authors.push_back(author);
+      put(after.plain_views, std::move(view));
+    }
+  };
+  for (const DropUser* drop : steps_of_kind<DropUser>(change)) {
+    if (const auto user = find(before.users, drop->name)) remember(*user);
+  }
+  if (const auto* add = std::get_if<AddUsers>(&change)) std::ranges::for_each(add->users, remember);
+}
+
+}  // namespace
+
+std::string fingerprint(const ViewDef& view) { return sha256(view.plan.view()); }
+std::string fingerprint(const PlainView& view) { return sha256(view.sql); }
+
+Grant Grant::decode(Reader& in) {
+  return {millrace::decode<std::string>(in),
+          in.layout() == 1 ? std::vector{in.get<uint32_t>()} : millrace::decode<std::vector<uint32_t>>(in),
+          decode_rights(in), millrace::decode<bool>(in)};
+}
+
+void for_each_id(Step& step, const std::function<void(uint32_t&)>& visit) {
+  if (auto* create = std::get_if<CreateTable>(&step); create && create->table.rollup)
+    visit(create->table.rollup->view);
+  if (auto* alter = std::get_if<AlterTable>(&step)) visit(alter->table.id);
+  if (auto* replace = std::get_if<ReplaceReferenceTable>(&step)) visit(replace->table.id);
+  if (auto* drop = std::get_if<DropTable>(&step)) visit(drop->id);
+  if (auto* create = std::get_if<CreateView>(&step)) visit(create->view.table);
+  if (auto* replace = std::get_if<ReplaceView>(&step)) {
+    visit(replace->view.id);
+    visit(replace->view.table);
+  }
+  if (auto* drop = std::get_if<DropView>(&step)) visit(drop->id);
+  if (auto* create = std::get_if<CreateSource>(&step)) visit(create->source.table);
+  if (auto* grant = std::get_if<Grant>(&step)) std::ranges::for_each(grant->relations, visit);
+  if (auto* expected = std::get_if<ExpectOpenFields>(&step)) visit(expected->table);
+  if (auto* reset = std::get_if<ResetRetention>(&step)) visit(reset->view);
+  if (auto* rename = std::get_if<RenameView>(&step)) visit(rename->id);
+  if (auto* given = std::get_if<PutPlainView>(&step)) {
+    visit(given->view.id);
+    for (PlainView::Source& source : given->view.sources) visit(source.id);
+  }
+}
+
+Result<> place_new_tables(const std::vector<NodeDef>& nodes, uint32_t next_id, Change& change) {
+  if (auto* create = std::get_if<CreateTable>(&change))
+    return place_table(nodes, kReplicas * next_id, *create);
+  auto* together = std::get_if<Together>(&change);
+  for (Step& step : together ? std::span(together->steps) : std::span<Step>()) {
+    auto* create = std::get_if<CreateTable>(&step);
+    if (!create) continue;
+    if (Result<> placed = place_table(nodes, kReplicas * next_id++, *create); !placed) return placed;
+  }
+  return {};
+}
+
+Result<State> changed(State state, const Change& change, uint32_t layout) {
+  try {
+    const State before = state;
+    ++state.version;
+    std::visit([&](const auto& held) { apply_change(state, held); }, change);
+    if (!steps_of_kind<DropTable>(change).empty() || !steps_of_kind<DropView>(change).empty())
+      forget_grants_on_dropped(state);
+    if (layout < 3) return state;
+    remember_lost_owners(before, change, state);
+    if (const auto* together = std::get_if<Together>(&change)) check_room(before, *together, state);
+    return state;
+  } catch (const Error& error) {
+    return std::unexpected(error);
+  }
+}
+
+}  // namespace millrace::catalog

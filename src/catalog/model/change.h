@@ -1,0 +1,258 @@
+// The ways in which the catalog changes. Each is checked against the state that it meets in the log, and
+// fails with PostgreSQL's SQLSTATE, so IF [NOT] EXISTS is a matter of ignoring one code.
+#pragma once
+
+#include <functional>
+#include <variant>
+
+#include "catalog/model/state.h"
+
+namespace millrace::sqlstate {
+inline constexpr std::string_view kDuplicateTable = "42P07";
+inline constexpr std::string_view kDuplicateObject = "42710";
+inline constexpr std::string_view kUndefinedObject = "42704";
+inline constexpr std::string_view kInvalidView = "42P16";
+inline constexpr std::string_view kHasDependents = "2BP01";
+inline constexpr std::string_view kChangedMeanwhile = "40001";  // Read the state again, and repeat.
+}  // namespace millrace::sqlstate
+
+namespace millrace::catalog {
+
+// The catalog fills in the id, and the placement unless it is given. `partitions` is zero for the default.
+struct CreateTable {
+  partition::TableDef table;
+  uint32_t partitions = 0;
+};
+
+// `table` is an edited copy of the current definition, with its version untouched.
+struct AlterTable {
+  partition::TableDef table;
+  Since<3> since_3;
+  // If it takes fields from the open column: the fingerprint() of each view that was found not to read them.
+  // It fails if the table has any other.
+  std::optional<std::set<std::string>> views_checked;
+};
+
+// Each stands for a view's query, whatever its name and id.
+std::string fingerprint(const ViewDef& view);
+std::string fingerprint(const PlainView& view);
+
+// Changes nothing. It goes with a view that reads a table's open column, and fails unless that still takes
+// the fields that it took when the view was defined.
+struct ExpectOpenFields {
+  partition::TableId table = 0;
+  uint32_t columns = 0;
+  std::optional<uint32_t> open_column;
+
+  static ExpectOpenFields of(const partition::TableDef& table) {
+    return {table.id, static_cast<uint32_t>(table.schema.size()), table.options.open_column};
+  }
+  bool operator==(const ExpectOpenFields&) const = default;
+};
+
+struct CreateReferenceTable {
+  ReferenceTable table;
+};
+
+// `table` is an edited copy of the current one, with its version untouched.
+struct ReplaceReferenceTable {
+  ReferenceTable table;
+};
+
+// Of either kind. With `cascade`, its views and sources go too.
+struct DropTable {
+  std::string name;
+  bool cascade = false;
+  Since<2> since_2;
+  uint32_t id = 0;  // If given, the name must still be this table's.
+};
+
+struct CreateView {
+  ViewDef view;
+};
+
+// `view` has the id of the one that it replaces, whose table it must have and whose columns it must begin
+// with.
+struct ReplaceView {
+  ViewDef view;
+  Since<4> since_4;
+  // It computes just what the plan with its plan_id() does, so all that goes by that id stays.
+  bool keeps_results = false;
+};
+
+// Creates it; or if it has an id, replaces that view, whose columns it must begin with.
+struct PutPlainView {
+  PlainView view;
+};
+
+// Drops the view's saved windows, if it has any.
+struct ResetRetention {
+  uint32_t view = 0;
+};
+
+// Of either kind.
+struct RenameView {
+  uint32_t id = 0;
+  std::string name;
+};
+
+// Of either kind.
+struct DropView {
+  std::string name;
+  Since<2> since_2;
+  uint32_t id = 0;  // As in DropTable.
+  bool cascade = false;
+};
+
+struct CreateSource {
+  SourceDef source;
+};
+
+struct DropSource {
+  std::string name;
+};
+
+// Adds to what a subscription's readers have found.
+struct NoteReading {
+  uint32_t source = 0;
+  std::set<std::string> bookmarked;
+  std::map<uint32_t, std::string> losses;
+};
+
+// The first user gets kAdmin on everything, and the last with that right can neither lose it nor be dropped
+// while other users remain.
+struct CreateUser {
+  User user;
+};
+
+struct SetPassword {
+  std::string user;
+  Verifier verifier;
+};
+
+struct DropUser {
+  std::string name;
+};
+
+struct Grant {
+  std::string user;
+  std::vector<uint32_t> relations;  // Layout 1 has just one.
+  uint8_t rights = 0;
+  bool revoke = false;
+
+  static Grant decode(Reader& in);
+};
+
+// Adds the node, or changes all but its state.
+struct PutNode {
+  NodeDef node;
+};
+
+// If the node's state is `only_from`, where that is given.
+struct SetNodeState {
+  Address node;
+  NodeState state;
+  std::optional<NodeState> only_from;
+};
+
+// Each has the lineage kGivenUp until it announces its own again, also in the groups founded meanwhile.
+struct GiveUpNodes {
+  std::set<Address> nodes;
+};
+
+// It must hold no replica.
+struct RemoveNode {
+  Address node;
+};
+
+// Stands for the catalog's own group, as its partition 0.
+inline constexpr partition::TableId kKeepers = 0;
+
+using Placements = std::map<partition::PartitionId, partition::Replicas>;
+
+// Gives groups new replicas. The old ones are kept as leaving.
+struct Relocate {
+  partition::TableId table;
+  Placements placements;
+};
+
+// Lets the leaving replicas go, in groups that have reached these placements and still have them.
+struct Release {
+  partition::TableId table;
+  Placements placements;
+  Since<2> since_2;
+  std::map<partition::PartitionId, consensus::EntryId> floors;
+  Since<5> since_5;
+  std::map<partition::PartitionId, consensus::Term> last_losses;  // As of those.
+};
+
+// Raises the number of shards of a table's views to `count`, a power of two, unless it is that high already.
+struct AddShards {
+  partition::TableId table;
+  uint32_t count;
+};
+
+// Users that exist already stay as they are.
+struct AddUsers {
+  std::vector<User> users;
+};
+
+// What a transaction can do. Stored by position: add new kinds at the end.
+using Step = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
+                          CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
+                          Grant, PutPlainView, RenameView, ReplaceView, ExpectOpenFields, ResetRetention>;
+
+// A transaction cannot know the ids that it will be given. So its steps call the first thing that they create
+// by this number, the second by the next, and so on.
+inline constexpr uint32_t kFirstDraftId = uint32_t{1} << 31;
+constexpr bool is_draft_id(uint32_t id) { return id >= kFirstDraftId; }
+
+// Of the next thing that is created in a transaction which sees `state`.
+inline uint32_t next_draft_id(const State& state) { return std::max(state.next_id, kFirstDraftId); }
+
+// Visits the ids by which a step refers to relations.
+void for_each_id(Step& step, const std::function<void(uint32_t&)>& visit);
+
+// The rights that a user has relied on, by the id of a relation or kEveryRelation.
+struct Authority {
+  Author actor;
+  std::set<std::pair<uint32_t, Right>> rights;
+};
+
+// All of the steps, in order and as one version, or none. They must keep the catalog within its limits.
+struct Together {
+  std::vector<Step> steps;
+  Since<3> since_3;
+  std::optional<Authority> authority;  // Which must hold before the first step.
+  std::map<uint32_t, uint64_t> sizes;  // For the reference tables that have no `bytes`.
+  Since<4> since_4;
+  std::optional<uint64_t>
+      memory_bytes;  // The proposing node's, which limits the plans of materialized views.
+};
+
+// Stored by position: add new kinds at the end.
+using Change = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
+                            CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
+                            Grant, PutNode, SetNodeState, RemoveNode, Relocate, Release, AddUsers, Together,
+                            AddShards, PutPlainView, NoteReading, GiveUpNodes>;
+
+// The change itself, or those of its steps, if of this kind.
+template <class Kind>
+std::vector<const Kind*> steps_of_kind(const Change& change) {
+  if (const auto* alone = std::get_if<Kind>(&change)) return {alone};
+  std::vector<const Kind*> found;
+  if (const auto* together = std::get_if<Together>(&change)) {
+    for (const Step& step : together->steps) {
+      if (const auto* held = std::get_if<Kind>(&step)) found.push_back(held);
+    }
+  }
+  return found;
+}
+
+// Places the tables that `change` creates on some of `nodes`. `next_id` is the state's.
+Result<> place_new_tables(const std::vector<NodeDef>& nodes, uint32_t next_id, Change& change);
+
+// The state after `change`, by the rules of the release that logged it in `layout`. Deterministic.
+Result<State> changed(State state, const Change& change, uint32_t layout = kLayout);
+
+}  // namespace millrace::catalog

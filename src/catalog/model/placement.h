@@ -1,0 +1,35 @@
+// Which nodes hold which replicas.
+//
+// In order of importance: only active nodes hold replicas; a group's replicas are in different zones; a
+// table's replicas, and then its leaders, are spread evenly; and groups share the same few sets of nodes, so
+// that a node replicates with a handful of peers however large the cluster is.
+#pragma once
+
+#include "catalog/model/change.h"
+
+namespace millrace::catalog {
+
+inline constexpr size_t kReplicas = 3;
+inline constexpr uint32_t kPartitionsMax = 16384;
+
+// Places new groups. Small tables with different `rotation`s start on different nodes.
+std::vector<partition::Replicas> place_groups(const std::vector<NodeDef>& nodes, size_t groups,
+                                              size_t rotation);
+
+// Fills in the placement of a new table, unless it has one.
+Result<> place_table(const std::vector<NodeDef>& nodes, size_t rotation, CreateTable& create);
+
+// The copying that is going on in the cluster, which limits how much more may start.
+struct Transfers {
+  static constexpr int kPerNodeMax = 2;
+
+  std::map<Address, int> by_node;  // Sent or received.
+};
+
+// The next steps toward a good placement of one table's groups, which it adds to `transfers`. Empty if there
+// is nothing to improve, or nothing can start yet. Groups that are `moving` are changed only to leave a node
+// that is not active.
+Placements plan_moves(const std::vector<NodeDef>& nodes, const std::vector<partition::Replicas>& groups,
+                      const Placements& moving, Transfers& transfers);
+
+}  // namespace millrace::catalog

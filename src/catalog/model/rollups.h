@@ -1,0 +1,15 @@
+// The tables in which roll-ups, the views that have a retention, save their windows.
+#pragma once
+
+#include "catalog/model/state.h"
+
+namespace millrace::catalog {
+
+// Null if the view is no roll-up.
+partition::TablePtr saved_windows_of(const State& state, uint32_t view);
+std::string name_of_saved_windows(std::string_view view);
+
+// Gives each such table its view's name and its retention, and drops those whose view is gone.
+void follow_rollups(State& state);
+
+}  // namespace millrace::catalog

@@ -1,0 +1,103 @@
+#include "catalog/model/room.h"
+
+namespace millrace::catalog {
+namespace {
+
+constexpr uint64_t kReferenceBytesMax = Network::kMessageBytesMax / 2;
+constexpr uint64_t kViewBytesMax = Network::kMessageBytesMax / 4;
+// So that readers cannot leave an administrator without room.
+constexpr uint64_t kOwnedViewBytesMax = kViewBytesMax / 2;
+constexpr uint64_t kBytesPerPart = 32;
+
+uint64_t reference_bytes(const State& state, const TableSizes& unrecorded) {
+  uint64_t bytes = 0;
+  for (const auto& [name, table] : state.reference_tables)
+    bytes += table->bytes.value_or(unrecorded.contains(table->id) ? unrecorded.at(table->id) : 0);
+  return bytes;
+}
+
+uint64_t text_bytes(const auto& view) {
+  uint64_t bytes = kBytesPerPart + view.name.size() + view.sql.size();
+  for (const Field& column : view.columns) bytes += kBytesPerPart + column.name.size();
+  return bytes;
+}
+
+struct ViewBytes {
+  explicit ViewBytes(const State& state) {
+    std::set<uint32_t> with_owner;
+    for (const auto& [name, user] : state.users) {
+      for (const auto& [relation, rights] : user->rights) {
+        if (user->owns(relation)) with_owner.insert(relation);
+      }
+    }
+    const auto add = [&](const auto& view, uint64_t bytes) {
+      all += bytes;
+      if (with_owner.contains(view.id) || !view.authors.empty()) owned += bytes;
+    };
+    for (const auto& [name, view] : state.views) add(*view, text_bytes(*view) + view->plan.size());
+    for (const auto& [name, view] : state.plain_views)
+      add(*view, text_bytes(*view) + kBytesPerPart * view->sources.size());
+  }
+
+  uint64_t all = 0;
+  uint64_t owned = 0;
+};
+
+void check_growth(uint64_t before, uint64_t after, uint64_t limit, std::string_view what,
+                  std::string_view advice) {
+  if (after <= std::max(before, limit)) return;
+  throw Error(sqlstate::kLimitExceeded, "{} would together exceed {} MiB; {}", what, limit >> 20, advice);
+}
+
+uint64_t plan_bytes(const State& state) {
+  uint64_t bytes = 0;
+  for (const auto& [name, view] : state.views) bytes += view->plan.size();
+  return bytes;
+}
+
+// Readers cannot leave an administrator without room.
+void check_plans(const State& before, const Together& change, const State& after) {
+  const bool is_admin = !change.authority || before.allows(change.authority->actor.user, Right::kAdmin);
+  const uint64_t limit = plan_bytes_max(*change.memory_bytes) / 4 * (is_admin ? 4 : 3);
+  if (plan_bytes(after) <= std::max(plan_bytes(before), limit)) return;
+  throw Error(
+      sqlstate::kLimitExceeded,
+      "the plans of materialized views would together exceed {} KiB, which is all that this node's --memory "
+      "allows; shorten their lists of constants, drop some, or give the nodes more memory",
+      limit >> 10);
+}
+
+}  // namespace
+
+// A compiled view, and its pane set on leaders and mergers, take some 32 times its stored plan. All of them
+// may have a quarter of a node's memory.
+uint64_t plan_bytes_max(uint64_t memory_bytes) { return std::max(memory_bytes / 128, uint64_t{1} << 20); }
+
+TableSizes unrecorded_sizes(const State& state) {
+  TableSizes sizes;
+  for (const auto& [name, table] : state.reference_tables) {
+    if (!table->bytes) sizes[table->id] = table->rows.memory_bytes();
+  }
+  return sizes;
+}
+
+void check_room(const State& before, const Together& change, State& after) {
+  const TableSizes& unrecorded = change.sizes;
+  for (auto& [name, table] : after.reference_tables) {
+    if (table == find(before.reference_tables, name)) continue;
+    const auto measured = std::make_shared<ReferenceTable>(*table);
+    measured->bytes = table->rows.memory_bytes();
+    table = measured;
+  }
+  check_growth(reference_bytes(before, unrecorded), reference_bytes(after, unrecorded), kReferenceBytesMax,
+               "reference tables", "a large table needs an event_time");
+  if (before.views == after.views && before.plain_views == after.plain_views) return;
+  if (change.memory_bytes) check_plans(before, change, after);
+  const ViewBytes old(before);
+  const ViewBytes views(after);
+  check_growth(old.all, views.all, kViewBytesMax, "the definitions of views", "drop some");
+  check_growth(old.owned, views.owned, kOwnedViewBytesMax, "the views of users who are no administrators",
+               "drop some");
+}
+
+}  // namespace millrace::catalog

@@ -1,0 +1,21 @@
+// How large the catalog may grow. It has to fit one message, for a node that joins and for a backup. Its
+// views must also fit a node's memory.
+#pragma once
+
+#include "catalog/model/change.h"
+
+namespace millrace::catalog {
+
+using TableSizes = std::map<uint32_t, uint64_t>;
+
+// Of the reference tables that an older release or a restore has made, by this node's measure.
+TableSizes unrecorded_sizes(const State& state);
+
+// That the stored plans of all materialized views may have, on a node with so much memory.
+uint64_t plan_bytes_max(uint64_t memory_bytes);
+
+// Records the sizes of the reference tables that a change has made. Throws if the change takes the reference
+// tables or the views past their limit, or further past it.
+void check_room(const State& before, const Together& change, State& after);
+
+}  // namespace millrace::catalog

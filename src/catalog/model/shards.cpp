@@ -1,0 +1,125 @@
+#include "catalog/model/shards.h"
+
+#include <bit>
+#include <set>
+
+#include "partition/routing/branches.h"
+
+namespace millrace::catalog {
+namespace {
+
+using partition::PartitionId;
+using partition::Replicas;
+using partition::TableDef;
+
+// Every leader answers every shard, so their number is kept within reason.
+constexpr size_t kShardsMax = 128;
+
+// The partition whose nodes have least to do for the table's clock and shards, unless all their leaders
+// merge one.
+std::optional<PartitionId> next_home(const TableDef& table) {
+  std::set<Address> mergers;
+  std::map<Address, int> holds;
+  for (const Address& node : table.clock) ++holds[node];
+  for (const partition::ShardDef& shard : table.shards) {
+    mergers.insert(shard.replicas.front());
+    for (const Address& node : shard.replicas) ++holds[node];
+  }
+  std::optional<std::tuple<int, bool, PartitionId>> best;
+  for (const PartitionId id : table.partition_ids()) {
+    const Replicas& replicas = table.partitions[id];
+    if (mergers.contains(replicas.front())) continue;
+    int held = 0;
+    for (const Address& node : replicas) held += holds[node];
+    const std::tuple rank(held, replicas.front() == table.clock.front(), id);
+    if (!best || rank < *best) best = rank;
+  }
+  return best ? std::optional(std::get<2>(*best)) : std::nullopt;
+}
+
+// Led by nodes that merge none of the table's shards, if there are enough.
+std::vector<Replicas> place_apart(const std::vector<NodeDef>& nodes, const TableDef& table, size_t count) {
+  const std::vector<Replicas> sets = place_groups(nodes, nodes.size(), table.id);
+  std::vector<Replicas> placed;
+  std::ranges::copy_if(sets, std::back_inserter(placed), [&](const Replicas& replicas) {
+    return std::ranges::none_of(
+        table.shards, [&](const auto& shard) { return shard.replicas.front() == replicas.front(); });
+  });
+  for (size_t i = 0; placed.size() < count; ++i) placed.push_back(sets[i % sets.size()]);
+  placed.resize(count);
+  return placed;
+}
+
+}  // namespace
+
+size_t usual_shard_count(const TableDef& table) {
+  return std::min(partition::Branches(table).size(), kShardsMax);
+}
+
+size_t shard_count_max(const State& state) {
+  const size_t active = std::ranges::count(state.nodes, NodeState::kActive, &NodeDef::state);
+  return std::min(std::bit_floor(active), kShardsMax);
+}
+
+void add_shards(const State& state, TableDef& table, size_t count) {
+  if (!std::has_single_bit(count) || count > kShardsMax)
+    throw Error(sqlstate::kInvalidParameter, "a table cannot have {} shards", count);
+  const size_t before = table.shards.size();
+  if (count <= before) return;
+  while (table.shards.size() < count) {
+    const std::optional<PartitionId> home = next_home(table);
+    if (!home) break;
+    table.shards.push_back({table.partitions[*home], home});
+  }
+  if (table.shards.size() < count) {
+    for (Replicas& replicas : place_apart(state.nodes, table, count - table.shards.size()))
+      table.shards.push_back({std::move(replicas)});
+  }
+  const consensus::Lineages lineages = state.lineages();
+  for (partition::ShardDef& shard : std::span(table.shards).subspan(before)) {
+    for (const Address& node : shard.replicas) {
+      if (const auto found = lineages.find(node); found != lineages.end())
+        shard.first_lineages.insert(*found);
+    }
+  }
+  table.former_shard_count = before;
+}
+
+void add_first_shards(State& state) {
+  for (auto& [name, table] : state.tables) {
+    const auto is_its = [&](const auto& view) { return view.second->table == table->id; };
+    if (!table->shards.empty() || std::ranges::none_of(state.views, is_its)) continue;
+    TableDef sharded = *table;
+    add_shards(state, sharded, usual_shard_count(sharded));
+    table = std::make_shared<const TableDef>(std::move(sharded));
+  }
+}
+
+Placements shards_moving_with(const TableDef& table, const Placements& partitions) {
+  Placements moves;
+  for (uint32_t index = 0; index < table.shards.size(); ++index) {
+    const std::optional<PartitionId> home = table.shards[index].home;
+    if (home && partitions.contains(*home)) moves[partition::shard_group(index)] = partitions.at(*home);
+  }
+  return moves;
+}
+
+Placements plan_shard_moves(const std::vector<NodeDef>& nodes, const TableDef& table,
+                            const Placements& moving) {
+  std::vector<PartitionId> ids;
+  std::vector<Replicas> groups;
+  Placements under_way;
+  for (uint32_t index = 0; index < table.shards.size(); ++index) {
+    if (table.shards[index].home) continue;
+    if (moving.contains(ids.emplace_back(partition::shard_group(index)))) under_way[groups.size()] = {};
+    groups.push_back(table.shards[index].replicas);
+  }
+  Placements moves;
+  if (groups.empty()) return moves;
+  Transfers none;
+  for (auto& [place, replicas] : plan_moves(nodes, groups, under_way, none))
+    moves[ids[place]] = std::move(replicas);
+  return moves;
+}
+
+}  // namespace millrace::catalog

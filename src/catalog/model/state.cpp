@@ -1,0 +1,159 @@
+#include "catalog/model/state.h"
+
+#include <algorithm>
+
+namespace millrace::catalog {
+namespace {
+
+bool has_directly(const State& state, const User& user, Right right, uint32_t relation) {
+  if (user.has(right, relation)) return true;
+  const auto view = find(state.views, relation);
+  return view && user.has(right, relation, view->table);
+}
+
+// Who may read what, through plain views. It remembers its answers, since views can share their sources.
+class Readers {
+ public:
+  explicit Readers(const State& state) : state_(state) {}
+
+  bool may_read(const User& user, uint32_t relation) {
+    const auto view = find(state_.plain_views, relation);
+    if (!view) return may_read_stored(user, relation);
+    if (const auto known = known_.find({&user, relation}); known != known_.end()) return known->second;
+    const bool may =
+        may_read_sources(user, *view) || (user.has(Right::kRead, relation) && owners_may_read(*view));
+    return known_[{&user, relation}] = may;
+  }
+
+ private:
+  bool may_read_stored(const User& user, uint32_t relation) const {
+    const auto view = find(state_.views, relation);
+    if (!view) return user.has(Right::kRead, relation);
+    const auto may_read_table = [&](const User& other) { return other.has(Right::kRead, view->table); };
+    return may_read_table(user) || (user.has(Right::kRead, relation) && all(view->authors, may_read_table));
+  }
+
+  // Whether they all still exist, and pass the test.
+  template <class Test>
+  bool all(const std::vector<Author>& authors, Test test) const {
+    return std::ranges::all_of(authors, [&](const Author& author) {
+      const auto user = find(state_.users, author.user);
+      return user && user->incarnation == author.incarnation && test(*user);
+    });
+  }
+
+  bool may_read_sources(const User& user, const PlainView& view) {
+    return std::ranges::all_of(view.sources,
+                               [&](const PlainView::Source& source) { return may_read(user, source.id); });
+  }
+
+  // As in PostgreSQL, a grant passes on no more than those who can change the view, or one under it, have.
+  bool owners_may_read(const PlainView& view) {
+    std::set<uint32_t> views = state_.relations_under(view.id);
+    views.insert(view.id);
+    for (const uint32_t id : views) {
+      const auto each = find(state_.plain_views, id);
+      if (!each) continue;
+      const auto suffices = [&](const User& user) { return may_read_sources(user, *each); };
+      const auto falls_short = [&](const auto& user) {
+        return user.second->owns(id) && !suffices(*user.second);
+      };
+      if (std::ranges::any_of(state_.users, falls_short) || !all(each->authors, suffices)) return false;
+    }
+    return true;
+  }
+
+  const State& state_;
+  std::map<std::pair<const User*, uint32_t>, bool> known_;
+};
+
+}  // namespace
+
+std::string_view name_of(NodeState state) {
+  constexpr std::array kNames = {"active", "draining", "lost"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
+const NodeDef* State::find_node(const Address& address) const {
+  const auto found = std::ranges::find(nodes, address, &NodeDef::address);
+  return found == nodes.end() ? nullptr : &*found;
+}
+
+consensus::Lineages State::lineages() const {
+  consensus::Lineages known;
+  for (const NodeDef& node : nodes) {
+    if (node.lineage != consensus::kNoLineage) known[node.address] = node.lineage;
+  }
+  return known;
+}
+
+bool State::has_relation(std::string_view name) const {
+  return id_of(name) || tables.contains(name) || (name.ends_with(kAsideSuffix) && table_of_aside(name));
+}
+
+partition::TablePtr State::stream_table(std::string_view name) const {
+  const partition::TablePtr table = find(tables, name);
+  return table && !table->rollup ? table : nullptr;
+}
+
+std::optional<uint32_t> State::id_of(std::string_view relation) const {
+  if (const auto table = stream_table(relation)) return table->id;
+  if (const auto table = find(reference_tables, relation)) return table->id;
+  if (const auto view = find(views, relation)) return view->id;
+  if (const auto view = find(plain_views, relation)) return view->id;
+  return std::nullopt;
+}
+
+std::optional<std::string> State::name_of(uint32_t relation) const {
+  if (const auto table = find(tables, relation)) return table->name;
+  if (const auto table = find(reference_tables, relation)) return table->name;
+  if (const auto view = find(views, relation)) return view->name;
+  if (const auto view = find(plain_views, relation)) return view->name;
+  return std::nullopt;
+}
+
+std::set<uint32_t> State::relations_under(uint32_t relation) const {
+  std::set<uint32_t> found;
+  for (std::vector<uint32_t> open{relation}; !open.empty();) {
+    const auto view = find(plain_views, open.back());
+    open.pop_back();
+    for (const PlainView::Source& source :
+         view ? std::span(view->sources) : std::span<const PlainView::Source>()) {
+      if (found.insert(source.id).second) open.push_back(source.id);
+    }
+  }
+  return found;
+}
+
+partition::TablePtr State::table_of_aside(std::string_view name) const {
+  // SQL cuts a long name, and so leaves only the suffix's beginning.
+  const size_t least = name.size() == kSqlNameBytesMax ? 1 : kAsideSuffix.size();
+  for (size_t size = kAsideSuffix.size(); size >= least; --size) {
+    if (name.ends_with(kAsideSuffix.substr(0, size))) return stream_table(name.substr(0, name.size() - size));
+  }
+  return nullptr;
+}
+
+bool State::is_keeper(const Address& address) const {
+  return std::ranges::count(keepers, address) + std::ranges::count(keeper_history.leaving, address) > 0;
+}
+
+size_t State::replicas_on(const Address& address) const {
+  size_t count = is_keeper(address) ? 1 : 0;
+  for (const auto& [name, table] : tables) {
+    for (const partition::PartitionId id : table->group_ids())
+      count += table->is_held_by(address, id) ? 1 : 0;
+  }
+  return count;
+}
+
+bool State::allows(std::string_view user, Right right, uint32_t relation) const {
+  if (!requires_login()) return true;
+  const auto found = find(users, user);
+  if (!found) return false;
+  if (found->has(right, kEveryRelation)) return true;
+  return right == Right::kRead ? Readers(*this).may_read(*found, relation)
+                               : has_directly(*this, *found, right, relation);
+}
+
+}  // namespace millrace::catalog

@@ -1,0 +1,198 @@
+// What a cluster knows of itself: its nodes, tables, views, users and sources.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/network.h"
+#include "catalog/model/user.h"
+#include "column/column.h"
+#include "partition/table/table.h"
+
+namespace millrace::catalog {
+
+// These numbers are stored.
+enum class NodeState : uint8_t {
+  kActive,
+  kDraining,  // Its replicas are being moved away, and it gets no new ones.
+  kLost,      // Silent for too long. As kDraining, until it is heard again.
+};
+
+std::string_view name_of(NodeState state);
+
+struct NodeDef {
+  Address address;
+  std::string zone;
+  NodeState state = NodeState::kActive;
+  Address sql;
+  Address http;
+  Since<2> since_2;
+  consensus::Lineage lineage = consensus::kNoLineage;  // The last that it announced, or kGivenUp.
+
+  bool operator==(const NodeDef&) const = default;
+};
+
+// Someone whose rights bound what a grant on a view passes on, though they do not own it: they have replaced
+// its query, or owned it until they were dropped.
+struct Author {
+  std::string user;
+  uint64_t incarnation = 0;
+
+  bool operator==(const Author&) const = default;
+};
+
+struct ViewDef {
+  // What is computed for a view goes by this. Its rights, cursors and dependents go by `id`.
+  uint32_t plan_id() const { return replacement != 0 ? replacement : id; }
+
+  uint32_t id = 0;
+  std::string name;
+  uint32_t table = 0;
+  std::string sql;
+  Schema columns;
+  Bytes plan;  // An encoded window::ViewPlan.
+  Since<2> since_2;
+  uint32_t replacement = 0;  // The id that was drawn when it was last replaced, if ever.
+  Since<3> since_3;
+  std::vector<Author> authors;
+  bool retention_was_reset = false;  // So `sql` may name a retention that it rightly lacks.
+};
+
+// A query with a name, which runs whenever it is read.
+struct PlainView {
+  // A relation as the query knew it. It may have been renamed since, or have gained columns.
+  struct Source {
+    uint32_t id = 0;
+    std::string name;
+    uint32_t columns = 0;
+  };
+
+  uint32_t id = 0;
+  std::string name;
+  std::string sql;  // The whole CREATE VIEW.
+  Schema columns;
+  std::vector<Source> sources;
+  std::string zone;
+  std::string date_style;
+  Since<3> since_3;
+  std::vector<Author> authors;
+};
+
+// A small table without event time, held whole by every node.
+struct ReferenceTable {
+  uint32_t id = 0;
+  std::string name;
+  Schema columns;
+  std::vector<uint32_t> key;
+  Batch rows;
+  uint64_t version = 0;  // Raised by every change.
+  Since<3> since_3;
+  // What counts against the limit. The memory of `rows` would not do: it depends on how a node came by them.
+  std::optional<uint64_t> bytes;
+};
+
+// A Kafka subscription. See docs/formats/catalog.md for its options.
+struct SourceDef {
+  // These two hold passwords as they were given, and never leave the nodes.
+  static constexpr const char* kConnection = "connection";
+  static constexpr const char* kPlainSecrets = "secrets";
+  static constexpr const char* kEncryptedSecrets = "encrypted_secrets";
+  // These two say where reading starts.
+  static constexpr const char* kGroup = "group.id";
+  static constexpr const char* kOffsetReset = "auto.offset.reset";
+
+  uint32_t id = 0;
+  std::string name;
+  uint32_t table = 0;
+  std::map<std::string, std::string> options;
+  Since<3> since_3;
+  std::set<std::string> bookmarked;        // The feeds of the partitions that have had an offset committed.
+  std::map<uint32_t, std::string> losses;  // The last that each reader has met.
+};
+
+inline constexpr std::string_view kAsideSuffix = "_aside";
+inline constexpr size_t kSqlNameBytesMax = 63;
+
+// A definition that has not changed keeps its address from one State to the next, except after a node has
+// been far behind.
+template <class Def>
+using ByName = std::map<std::string, std::shared_ptr<const Def>, std::less<>>;
+
+// Null if there is none.
+template <class Def>
+std::shared_ptr<const Def> find(const ByName<Def>& defs, std::string_view name) {
+  const auto found = defs.find(name);
+  return found == defs.end() ? nullptr : found->second;
+}
+
+template <class Def>
+std::shared_ptr<const Def> find(const ByName<Def>& defs, uint32_t id) {
+  for (const auto& [name, def] : defs) {
+    if (def->id == id) return def;
+  }
+  return nullptr;
+}
+
+// Where the catalog went on without some of its replicas, and so perhaps without its last changes.
+struct Loss {
+  consensus::Term term = 0;  // The first of the catalog's group after it.
+  // The ids that were skipped, since those changes may have drawn them.
+  uint32_t first_id = 0;
+  uint32_t end_id = 0;
+  uint64_t last_version = 0;  // The last that was kept.
+
+  bool operator==(const Loss&) const = default;
+};
+
+// Immutable once shared, so any thread may read it. Tables, reference tables and views share one space of
+// names. Ids start at 1 and are never reused.
+struct State {
+  uint64_t cluster = 0;  // Drawn at random by `init`. Zero until the node belongs to a cluster.
+  uint64_t version = 0;  // Raised by every change.
+  uint32_t next_id = 1;
+  bool secured = false;         // This node has a secret, so it may be reachable from other machines.
+  std::vector<NodeDef> nodes;   // In the order of joining.
+  partition::Replicas keepers;  // The replicas of the catalog's own group.
+  partition::Relocation keeper_history;
+  ByName<partition::TableDef> tables;
+  ByName<ReferenceTable> reference_tables;
+  ByName<ViewDef> views;
+  ByName<SourceDef> sources;
+  ByName<User> users;
+  Since<2> since_2;
+  consensus::Lineages first_lineages;  // Of the nodes, when the cluster was formed. Empty before 0.3.0.
+  ByName<PlainView> plain_views;
+  Since<3> since_3;
+  std::vector<Loss> losses;  // In order.
+
+  const NodeDef* find_node(const Address& address) const;
+  // Of the nodes that have announced one.
+  consensus::Lineages lineages() const;
+  bool has_relation(std::string_view name) const;
+  // Null unless it is one that users read and write.
+  partition::TablePtr stream_table(std::string_view name) const;
+  // Records set aside have no id of their own, and saved windows none that a statement may use.
+  std::optional<uint32_t> id_of(std::string_view relation) const;
+  std::optional<std::string> name_of(uint32_t relation) const;
+  // All that a plain view reads, also through others. Empty for any other relation.
+  std::set<uint32_t> relations_under(uint32_t relation) const;
+  // The stream table whose records set aside have this name, if any.
+  partition::TablePtr table_of_aside(std::string_view name) const;
+
+  // Whether the node holds, or still holds, a replica of the catalog.
+  bool is_keeper(const Address& address) const;
+  // Of all groups, counting those that are leaving it.
+  size_t replicas_on(const Address& address) const;
+
+  // Otherwise everybody may do everything.
+  bool requires_login() const { return secured || !users.empty(); }
+  // Whether `user` has `right` on a table, reference table or view, or with kEveryRelation on the whole
+  // cluster. A right on a table covers its views, and whoever may read all that a plain view reads may read
+  // it.
+  bool allows(std::string_view user, Right right, uint32_t relation = kEveryRelation) const;
+};
+
+}  // namespace millrace::catalog

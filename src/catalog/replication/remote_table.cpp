@@ -1,0 +1,44 @@
+#include "catalog/replication/remote_table.h"
+
+#include "catalog/replication/client.h"
+
+namespace millrace::catalog {
+
+Task<> RemoteTable::open(std::string name) {
+  const State state = co_await fetch_state_with(rpc_, seeds_, name);
+  version_ = state.version;
+  table_ = state.stream_table(name);
+  if (!table_) throw Error(sqlstate::kUndefinedTable, "stream table \"{}\" does not exist", name);
+  tasks_.spawn(follow());
+}
+
+partition::TablePtr RemoteTable::look_up() const {
+  if (replaced_) throw Error(*replaced_);
+  return dropped_ ? nullptr : table_;
+}
+
+Task<> RemoteTable::follow() {
+  while (true) {
+    co_await sleep(rpc_.runtime(), 5s);
+    co_await refresh();
+  }
+}
+
+Task<bool> RemoteTable::refresh() {
+  std::vector<Address> nodes = seeds_;
+  nodes.insert(nodes.end(), table_->clock.begin(), table_->clock.end());
+  // The first that answers may be cut off from the catalog, so they take turns.
+  std::ranges::rotate(nodes, nodes.begin() + ++refreshes_ % nodes.size());
+  const Result<State> state = co_await fetch_state(rpc_, std::move(nodes));
+  if (!state && state.error().is(sqlstate::kOtherCluster)) replaced_ = state.error();
+  if (!state || state->version < version_) co_return false;
+  version_ = state->version;
+  if (partition::TablePtr newer = find(state->tables, table_->id)) {
+    table_ = std::move(newer);
+  } else if (table_->id < state->next_id) {
+    dropped_ = true;
+  }
+  co_return false;
+}
+
+}  // namespace millrace::catalog

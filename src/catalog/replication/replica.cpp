@@ -1,0 +1,214 @@
+#include "catalog/replication/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include "catalog/access/fence.h"
+#include "partition/table/placement.h"
+
+namespace millrace::catalog {
+namespace {
+
+constexpr const char* kPath = "catalog-replica";
+// Far more than can be proposed in the few seconds for which a proposal is retried.
+constexpr size_t kOutcomesKept = 4096;
+// Between two rounds of updates, so that a burst of changes costs the cluster a bounded number of messages.
+constexpr Duration kPausePerNode = 100us;
+constexpr Duration kGatherPatience = 500ms;
+
+consensus::GroupOptions options_in(const State& state) {
+  auto options = partition::group_options(state.keepers, state.keeper_history, state.first_lineages);
+  // Its commands are rare, and dropping a table is a way to empty a full disk.
+  options.essential = true;
+  return options;
+}
+
+}  // namespace
+
+CatalogReplica::CatalogReplica(Rpc& rpc, consensus::Host& groups, Copy& copy, Announcer& announcer,
+                               const State& state)
+    : rpc_(rpc),
+      copy_(copy),
+      announcer_(announcer),
+      group_(groups, kGroup, options_in(state), kPath, *this) {}
+
+bool CatalogReplica::must_hold(consensus::Host& groups, const State& state, const Address& self) {
+  const consensus::GroupOptions options = options_in(state);
+  groups.follow_options(kGroup, options);
+  return state.is_keeper(self) || (state.cluster != 0 && groups.must_keep(kGroup, options));
+}
+
+void CatalogReplica::erase(consensus::Host& groups) {
+  Disk& disk = groups.runtime().disk();
+  if (disk.exists(kPath)) {
+    disk.remove(kPath);
+    disk.sync_directory("");
+  }
+  groups.drop(kGroup);
+}
+
+CatalogReplica::Pending::~Pending() {
+  answer(fail(sqlstate::kUnavailable, "leadership changed before the outcome was known"));
+}
+
+void CatalogReplica::Pending::answer(const Verdict& verdict) const {
+  for (const Future<Verdict>& waiter : waiters) waiter.set(verdict);
+}
+
+// A sender asks again whenever its link breaks. Even a full log would have to take each of those.
+Task<CatalogReplica::Verdict> CatalogReplica::propose(Proposal proposal) {
+  if (const auto* outcome = outcome_of(proposal.id)) co_return *outcome;
+  const auto [pending, is_first] = pending_.try_emplace(proposal.id, proposal.expiry.at);
+  const Future<Verdict> verdict = pending->second.waiters.emplace_back(rpc_.runtime());
+  if (is_first) {
+    const Result<Bytes> logged =
+        co_await group_.propose(to_stored(Command(std::pair(proposal.id, to_stored(proposal.change)))));
+    // With a verdict, this keeper may be gone. Without one, the log has refused the proposal at
+    // once.
+    if (!logged && !verdict.ready()) {
+      pending_.erase(proposal.id);
+      if (logged.error().is(sqlstate::kUnavailable)) co_return std::unexpected(logged.error());
+      co_return logged.error();
+    }
+  }
+  co_return co_await verdict;
+}
+
+bool CatalogReplica::has_overdue_proposal() const {
+  return std::ranges::any_of(pending_,
+                             [&](const auto& each) { return each.second.expiry <= rpc_.runtime().now(); });
+}
+
+const std::optional<Error>* CatalogReplica::outcome_of(uint64_t id) const {
+  for (const auto& [earlier, outcome] : stored_.outcomes) {
+    if (earlier == id) return &outcome;
+  }
+  return nullptr;
+}
+
+Bytes CatalogReplica::apply(consensus::LogIndex /*index*/, Bytes command) {
+  // What is decoded shares these bytes for as long as the state lives.
+  const auto decoded = from_stored<Command>(Bytes::copy_of(command.view()));
+  if (const auto* proposal = std::get_if<1>(&decoded)) {
+    const std::optional<Error> outcome = apply_once(proposal->first, proposal->second);
+    if (const auto pending = pending_.extract(proposal->first)) pending.mapped().answer(outcome);
+    return {};
+  }
+  const auto after = [&](const auto& leap) {
+    return std::make_shared<const State>(resumed(*stored_.state, leap));
+  };
+  const auto* resumption = std::get_if<Resumption>(&decoded);
+  const auto* precaution = std::get_if<Precaution>(&decoded);
+  const StatePtr whole = resumption   ? after(*resumption)
+                         : precaution ? after(*precaution)
+                                      : std::get<StatePtr>(decoded);
+  if (!stored_.state || stored_.state->version < whole->version) copy_.advance(stored_.state = whole);
+  return {};
+}
+
+std::optional<Error> CatalogReplica::apply_once(uint64_t id, const Bytes& change) {
+  if (const auto* outcome = outcome_of(id)) return *outcome;
+  Result<State> next = replayed(*stored_.state, change);
+  if (next) {
+    stored_.state = std::make_shared<State>(std::move(*next));
+    copy_.absorb({.after = stored_.state->version - 1, .changes = {change}});
+    copy_.advance(stored_.state);
+  }
+  if (stored_.outcomes.size() == kOutcomesKept) stored_.outcomes.pop_front();
+  return stored_.outcomes.emplace_back(id, next ? std::nullopt : std::optional(next.error())).second;
+}
+
+void CatalogReplica::load(Bytes saved) {
+  stored_ = from_stored<Stored>(std::move(saved));
+  if (stored_.state) copy_.advance(stored_.state);
+}
+
+void CatalogReplica::on_leading(bool leading) {
+  leading_.cancel();
+  pending_.clear();
+  if (leading) leading_.spawn(lead());
+}
+
+void CatalogReplica::hear_of_loss(consensus::Term term) {
+  if (!leading() || !Precaution::is_all_that_followed(*stored_.state, term, group().members().last_loss))
+    return;
+  spdlog::error("the catalog has lost changes, since most of its replicas came back with old or empty disks");
+  ++rpc_.runtime().metrics()["raft_losses_unaccepted_total"];
+  proven_loss_ = term;
+  copy_.advanced().notify();
+}
+
+std::optional<consensus::Term> CatalogReplica::pending_loss() const {
+  const State& state = *stored_.state;
+  const consensus::Term accepted = group().members().last_loss;
+  if (accepted != 0 && std::ranges::count(state.losses, accepted, &Loss::term) == 0) return accepted;
+  if (Resumption::is_due_after_upgrade(state)) return 0;
+  if (Precaution::is_all_that_followed(state, proven_loss_, accepted)) return proven_loss_;
+  return std::nullopt;
+}
+
+uint64_t CatalogReplica::rival_lead() const {
+  const uint64_t own = stored_.state->version;
+  return own == copy_.newest()->version && copy_.rival_version() > own ? copy_.rival_version() - own : 0;
+}
+
+bool CatalogReplica::is_superseded() const {
+  const State& copy = *copy_.newest();
+  return stored_.state && !is_current() && copy.losses != stored_.state->losses &&
+         !copy.is_keeper(rpc_.self()) && !pending_loss();
+}
+
+// What is newer in a node's copy would be given up by skipping ahead.
+Task<> CatalogReplica::gather_copies() {
+  const StatePtr state = copy_.newest();
+  co_await for_each_index(rpc_.runtime(), state->nodes.size(), state->nodes.size(), [&](size_t i) -> Task<> {
+    const Address& node = state->nodes[i].address;
+    if (node == rpc_.self()) co_return;
+    const auto reply = co_await rpc_.call(node, Consult{rpc_.self(), state->version}, kGatherPatience);
+    if (reply) copy_.absorb(reply->update);
+  });
+}
+
+// A leader's log is behind its copy in a new cluster, and after a loss. If it is because a newer leader
+// exists, these proposals cannot commit.
+Task<> CatalogReplica::catch_up() {
+  Runtime& runtime = rpc_.runtime();
+  bool has_gathered = false;
+  bool was_behind = false;
+  while (!is_current() || !has_resumed()) {
+    Command command = copy_.newest();
+    if (is_superseded()) {
+      co_await sleep(runtime, 100ms);
+      continue;
+    }
+    if (!is_current()) {
+      was_behind |= stored_.state != nullptr;
+    } else if (!std::exchange(has_gathered, true)) {
+      co_await gather_copies();
+      continue;
+    } else if (const std::optional<consensus::Term> loss = pending_loss()) {
+      command = Resumption::after(*stored_.state, *loss, runtime.wall_time(), runtime.random());
+    } else {
+      auto precaution = Precaution::in(*stored_.state, group().term(), runtime.wall_time(), runtime.random());
+      precaution.skip.version += rival_lead();
+      command = precaution;
+    }
+    if (!co_await group_.propose(to_stored(command))) co_await sleep(runtime, 100ms);
+  }
+  if (was_behind) hear_of_loss(group().term());
+}
+
+Task<> CatalogReplica::lead() {
+  for (uint64_t sent = copy_.newest()->version;;) {
+    co_await catch_up();
+    if (!has_resumed()) continue;
+    if (sent == copy_.newest()->version) {
+      co_await copy_.advanced().wait();
+      continue;
+    }
+    const StatePtr state = copy_.newest();
+    announcer_.announce(state->nodes, copy_.update_from(std::exchange(sent, state->version)));
+    co_await sleep(rpc_.runtime(), kPausePerNode * state->nodes.size());
+  }
+}
+
+}  // namespace millrace::catalog

@@ -1,0 +1,85 @@
+// One replica of the catalog's Raft group.
+#pragma once
+
+#include "catalog/replication/announcer.h"
+#include "catalog/replication/copy.h"
+#include "consensus/small_group.h"
+
+namespace millrace::catalog {
+
+// Passes all that it applies to the node's copy. While it leads, it also sends that to every other node.
+class CatalogReplica : private consensus::SmallMachine {
+ public:
+  static constexpr consensus::GroupId kGroup{kKeepers, 0};
+  using Verdict = Result<std::optional<Error>>;
+
+  CatalogReplica(Rpc& rpc, consensus::Host& groups, Copy& copy, Announcer& announcer, const State& state);
+
+  // As partition::must_hold().
+  static bool must_hold(consensus::Host& groups, const State& state, const Address& self);
+  // Deletes what a former keeper has stored.
+  static void erase(consensus::Host& groups);
+
+  consensus::Group& group() const { return group_.group(); }
+  bool leading() const { return group().leading() && is_current() && has_resumed(); }
+
+  // Returns the refusal of the change, if there is one. Fails if this replica does not lead.
+  Task<Verdict> propose(Proposal proposal);
+  // Whether the log may yet commit a proposal whose sender has been told that it is in doubt.
+  bool has_overdue_proposal() const;
+  // A node has had changes that the catalog went on without, in `term`.
+  void hear_of_loss(consensus::Term term);
+
+ private:
+  struct Stored {
+    StatePtr state;                                                  // Null until the first command.
+    std::deque<std::pair<uint64_t, std::optional<Error>>> outcomes;  // Of the latest proposals, by id.
+  };
+
+  // A proposal that this leader has logged and not yet applied.
+  struct Pending {
+    explicit Pending(Instant expires_at) : expiry(expires_at) {}
+    Pending(const Pending&) = delete;
+    ~Pending();  // Fails those who still wait.
+
+    void answer(const Verdict& verdict) const;
+
+    Instant expiry;
+    std::vector<Future<Verdict>> waiters;
+  };
+
+  // The first state is logged too, so that the log alone can rebuild a replica.
+  using Command = std::variant<StatePtr, std::pair<uint64_t, Bytes>, Resumption, Precaution>;
+
+  Bytes apply(consensus::LogIndex index, Bytes command) override;
+  std::optional<Error> apply_once(uint64_t id, const Bytes& change);
+  const std::optional<Error>* outcome_of(uint64_t id) const;
+  Bytes save() const override { return to_stored(stored_); }
+  void load(Bytes saved) override;
+  void on_leading(bool leading) override;
+
+  bool is_current() const { return stored_.state && stored_.state->version >= copy_.newest()->version; }
+  // The term of a loss that the state does not allow for yet.
+  std::optional<consensus::Term> pending_loss() const;
+  // How far the state must skip for a rival's nodes to take it.
+  uint64_t rival_lead() const;
+  bool has_resumed() const {
+    return !pending_loss() && !Precaution::is_due(*stored_.state, group().term()) && rival_lead() == 0;
+  }
+  // Whether other keepers have resumed the catalog, not knowing that it had moved here.
+  bool is_superseded() const;
+  Task<> gather_copies();
+  Task<> catch_up();
+  Task<> lead();
+
+  Rpc& rpc_;
+  Copy& copy_;
+  Announcer& announcer_;
+  Stored stored_;
+  consensus::Term proven_loss_ = 0;
+  std::map<uint64_t, Pending> pending_;  // By id.
+  consensus::SmallGroup group_;
+  TaskScope leading_;
+};
+
+}  // namespace millrace::catalog

@@ -1,0 +1,468 @@
+#include "catalog/replication/replicated_service.h"
+
+#include <spdlog/spdlog.h>
+
+namespace millrace::catalog {
+namespace {
+
+constexpr Duration kSyncPatience = 2s;
+// It comes in one reply. A call to a node that has gone silent fails sooner.
+constexpr Duration kWholeCatalogPatience = 2min;
+// Once the catalog is known to be down, each query should not wait to find that out again.
+constexpr Duration kSyncPatienceWhileDown = 200ms;
+constexpr Duration kChangePatience = 8s;
+constexpr Duration kRetryPause = 20ms;
+constexpr Duration kFoundingTime = 3s;
+// Before `init`, every node of a large cluster is asking the same few, so they ask less and less often.
+constexpr int kJoinTries = 3;
+constexpr Duration kJoinPauseStep = 200ms;
+constexpr Duration kJoinPauseMax = 3s;
+
+State public_part(const State& state) {
+  State shown = state;
+  shown.users.clear();
+  shown.sources.clear();
+  shown.reference_tables.clear();
+  return shown;
+}
+
+// A subscription that holds unencrypted passwords is left with no options at all.
+State without_plain_secrets(State state) {
+  for (auto& [name, source] : state.sources) {
+    if (source->options.contains(SourceDef::kConnection) ||
+        source->options.contains(SourceDef::kPlainSecrets))
+      source = std::make_shared<const SourceDef>(SourceDef{source->id, name, source->table});
+  }
+  return state;
+}
+
+}  // namespace
+
+ReplicatedService::ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceOptions options)
+    : rpc_(rpc),
+      runtime_(rpc.runtime()),
+      groups_(groups),
+      options_(std::move(options)),
+      changes_(runtime_),
+      copy_(runtime_, groups.options().file_age_max, [this](StatePtr state) { publish(std::move(state)); }),
+      announcer_(rpc, [this](const Announcement& announcement) { hear(announcement); }),
+      run_(runtime_.random()) {
+  options_.self.address = rpc.self();
+  options_.self.lineage = groups.lineage();
+  groups.note_voters_current_at(Instant::min());
+  first_version_ = copy_.newest()->version;
+  state_ = std::make_shared<State>(State{.secured = options_.secured});
+  if (!identity_) return;
+  if (const uint64_t cluster = copy_.newest()->cluster; cluster != 0 && cluster != identity_->cluster)
+    throw Error(sqlstate::kInvalidParameter, "the data directory has files of two clusters");
+  rpc.set_cluster(Rpc::tag_of(identity_->cluster));
+}
+
+void ReplicatedService::start(Observer observer) {
+  observer_ = std::move(observer);
+  publish(copy_.newest());
+  serve<Consult>();
+  serve<AwaitVersion>();
+  serve<Describe>();
+  serve<Administer>();
+  serve<DiscardLostTables>();
+  serve<CheckMembers>();
+  serve<Inquire>();
+  serve<Found>();
+  handlers_.push_back(rpc_.listen<Sizes>([this](const Address& /*from*/, const Sizes& sizes) {
+    if (rebalancer_) rebalancer_->hear_sizes(sizes.bytes);
+  }));
+  handlers_.push_back(rpc_.listen<FloorsDue>([this](const Address& /*from*/, const FloorsDue& due) {
+    if (rebalancer_) rebalancer_->hear_floors_due(due.groups);
+  }));
+  handlers_.push_back(rpc_.listen<Removed>(
+      [this](const Address& /*from*/, const Removed& removed) { tasks_.spawn(forget_in_turn(removed)); }));
+  tasks_.spawn(keep_in_touch());
+  tasks_.spawn(keep_asking_silent_nodes());
+  tasks_.spawn(keep_identity_young());
+}
+
+template <class Request>
+void ReplicatedService::serve() {
+  handlers_.push_back(
+      rpc_.serve<Request>([this](Caller, Request request) { return answer(std::move(request)); }));
+}
+
+void ReplicatedService::publish(StatePtr state) {
+  if (options_.secured) {
+    const auto secured = std::make_shared<State>(*state);
+    secured->secured = true;
+    state = secured;
+  }
+  if (const consensus::Term term = left_behind_in(*state_, *state); term != 0) {
+    left_behind_in_ = term;
+    was_member_ = false;  // Its joining may be among what was lost.
+  }
+  removals_.note(*state_, *state);
+  state_ = state;
+  if (state->cluster != 0) record_identity(state->cluster);
+  try {
+    if (CatalogReplica::must_hold(groups_, *state, rpc_.self())) {
+      if (!keeper_) keeper_ = std::make_unique<CatalogReplica>(rpc_, groups_, copy_, announcer_, *state);
+      keeper_->group().set_voters(state->keepers);
+    } else if (keeper_ || has_synced_) {  // It may have stopped being one while it was down.
+      rebalancer_.reset();
+      keeper_.reset();
+      CatalogReplica::erase(groups_);
+    }
+    observer_(*state);
+  } catch (const Error& error) {
+    runtime_.halt(error.message());
+  }
+  runtime_.metrics()["catalog_version"] = static_cast<int64_t>(state->version);
+  changes_.notify();
+}
+
+// On a full disk it is tried again with the next state.
+void ReplicatedService::record_identity(uint64_t cluster) {
+  rpc_.set_cluster(Rpc::tag_of(cluster));
+  const Identity identity{cluster, rpc_.self()};
+  if (identity_ == identity) return;
+  try {
+    identity.write(runtime_.disk());
+    identity_ = identity;
+  } catch (const Error& error) {
+    spdlog::warn("cannot record the node's identity: {}", error.message());
+  }
+}
+
+// In case the file has been damaged.
+Task<> ReplicatedService::keep_identity_young() {
+  for (;;) {
+    co_await sleep(runtime_, groups_.options().file_age_max);
+    if (identity_ != Identity{state_->cluster, rpc_.self()}) continue;
+    try {
+      co_await offload(runtime_, Priority::kFlush,
+                       [&disk = runtime_.disk(), identity = *identity_] { identity.write(disk); });
+    } catch (const Error& error) {
+      spdlog::warn("cannot write the node's identity again: {}", error.message());
+    }
+  }
+}
+
+void ReplicatedService::report_sizes(GroupBytes bytes) {
+  if (!leader_.empty() && !bytes.empty()) rpc_.send(leader_, Sizes{std::move(bytes)});
+}
+
+bool ReplicatedService::has_moves_ahead() const {
+  return keeper_ && keeper_->group().leading() && (!rebalancer_ || rebalancer_->has_moves_ahead());
+}
+
+void ReplicatedService::hear(const Announcement& announcement) {
+  if (copy_.newest()->cluster == 0) return;
+  leader_ = announcement.leader;
+  is_down_ = false;
+  if (!copy_.absorb(announcement.update) && !syncing_) tasks_.spawn(run_syncs());
+}
+
+Task<> ReplicatedService::keep_in_touch() {
+  for (Duration join_pause{};;) {
+    const bool may_ask =
+        state_->cluster != 0 || (!options_.join.empty() && runtime_.now() >= founding_until_);
+    if (!may_ask || !co_await sync()) {
+      join_pause = std::min(join_pause + kJoinPauseStep, kJoinPauseMax);
+      co_await changes_.wait_for(state_->cluster == 0 ? join_pause : heartbeat_interval(*state_) / 4);
+      continue;
+    }
+    co_await announce_self();
+    co_await repeat_lost_changes();
+    if (FloorsDue due{groups_.groups_needing_floors()}; !due.groups.empty() && !leader_.empty())
+      rpc_.send(leader_, due);
+    const Duration interval = heartbeat_interval(*state_);
+    co_await groups_.voters_doubted().wait_for(interval -
+                                               Duration(runtime_.random() % (interval / 4).count()));
+  }
+}
+
+// One that missed the cluster's move to other nodes knows nobody to ask. It may even have been recovered, and
+// so have the catalog that counts. If it was removed meanwhile, only the addresses to join still name it.
+Task<> ReplicatedService::keep_asking_silent_nodes() {
+  for (consensus::Term asked_in = 0;;) {
+    co_await sleep(runtime_, heartbeat_interval(*state_));
+    if (!rebalancer_ || !keeper_->leading()) continue;
+    // A new leader cannot tell yet which are silent.
+    const bool is_new = std::exchange(asked_in, rebalancer_term_) != rebalancer_term_;
+    std::vector<Task<>> comparisons;
+    for (const NodeDef& node : rebalancer_->nodes_in_touch()) {
+      if (is_new || node.state == NodeState::kLost) comparisons.push_back(compare_copies(node.address));
+    }
+    for (const Address& node : options_.join) {
+      if (!state_->find_node(node)) comparisons.push_back(compare_copies(node));
+    }
+    co_await when_all(runtime_, std::move(comparisons));
+  }
+}
+
+Task<> ReplicatedService::compare_copies(Address node) {
+  const auto reply = co_await rpc_.call(node, Consult{rpc_.self(), copy_.newest()->version}, kSyncPatience);
+  if (!reply || reply->version == 0) co_return;
+  copy_.absorb(reply->update);
+  if (reply->version < copy_.newest()->version)
+    rpc_.send(node, Announcement{rpc_.self(), copy_.update_from(reply->version)});
+}
+
+// A node that an operator removes while it runs does not put itself back.
+Task<> ReplicatedService::announce_self() {
+  NodeDef self = options_.self;
+  if (const NodeDef* known = state_->find_node(self.address)) {
+    was_member_ = true;
+    self.state = known->state;
+    is_introduced_ |= self.lineage == known->lineage;
+    if (self == *known) co_return;
+  } else if (was_member_) {
+    co_return;
+  }
+  if (co_await change(PutNode{self})) is_introduced_ = true;
+}
+
+Task<> ReplicatedService::introduce_self() {
+  if (!is_introduced_ && co_await sync()) co_await announce_self();
+}
+
+// Records here have values in lost columns, which a later one must not be given, or need a lost retention.
+Task<> ReplicatedService::repeat_lost_changes() {
+  for (const auto& [id, leftover] : auto(leftovers())) {
+    if (leftover.fate_in(*state_) != Leftover::Fate::kLacksChanges) continue;
+    spdlog::warn("giving table {} the columns and retention that the catalog has lost", leftover.table->name);
+    std::ignore = co_await change(AlterTable{leftover.mended(*state_)});
+  }
+}
+
+Task<Result<>> ReplicatedService::change(Change change) {
+  if (state_->cluster == 0) co_return fail(sqlstate::kUnavailable, "this node belongs to no cluster yet");
+  const StatePtr before = state_;
+  const Result<> made = co_await consult(Proposal{runtime_.random(), std::move(change)}, kChangePatience);
+  if (!made) co_return made;
+  const StatePtr after = state_;
+  Result<> fenced = co_await await_fences(router_, before, after);
+  if (!fenced) co_return fenced;
+  const Removed removed = removed_between(*before, *after);
+  // A repeat that finds the user gone waits only while the removal is remembered.
+  const bool removes_user = std::ranges::any_of(removed.names, &Name::is_user);
+  if (removes_user) co_await lease_.outlast_others(after);
+  removals_.forget(removed);
+  // What it has dropped may have been made by a try that dropped another of that name.
+  fenced = co_await removals_.await(removed.names, after, lease_);
+  if (!fenced) co_return fenced;
+  // Until then a partition could still renew a lease.
+  if (!removes_user && may_take_a_right(*before, *after)) co_await lease_.outlast_others(after);
+  if (removed.names.empty()) co_return {};
+  for (const NodeDef& node : after->nodes) rpc_.send(node.address, removed);
+  co_return {};
+}
+
+Task<> ReplicatedService::forget_in_turn(Removed removed) {
+  while (state_->version < removed.through) co_await changes_.wait();
+  removals_.forget(removed);
+}
+
+Task<Result<>> ReplicatedService::await_removal_of(Name name) {
+  if (!removals_.remembers(name)) co_return {};
+  co_return co_await removals_.await({name}, state_, lease_);
+}
+
+Task<Result<>> ReplicatedService::sync() {
+  const Future<Result<>> synced = sync_waiters_.emplace_back(runtime_);
+  const Timer timer = runtime_.after(is_down_ ? kSyncPatienceWhileDown : kSyncPatience, [synced] {
+    synced.set(fail(sqlstate::kUnavailable, "the catalog has no majority"));
+  });
+  if (!syncing_) tasks_.spawn(run_syncs());
+  co_return co_await synced;
+}
+
+Task<> ReplicatedService::sync_if_out_of_touch() {
+  if (!is_down_ && runtime_.now() > in_touch_until_) std::ignore = co_await sync();
+}
+
+// A caller cannot share a round that began before it did.
+Task<> ReplicatedService::run_syncs() {
+  syncing_ = true;
+  do {
+    const auto waiters = std::exchange(sync_waiters_, {});
+    const Instant asked_at = runtime_.now();
+    const Result<> result = co_await consult(std::nullopt, kSyncPatience);
+    if (result) {
+      in_touch_until_ = asked_at + heartbeat_interval(*state_) * 3 / 2;
+      lease_.renew(asked_at);
+      groups_.note_voters_current_at(asked_at);
+    }
+    if (result && !std::exchange(has_synced_, true)) {
+      if (state_->version != first_version_) doubted_until_ = runtime_.now() + consensus::kAnswerLifetime;
+      publish(state_);
+    }
+    for (const auto& waiter : waiters) waiter.set(result);
+  } while (!sync_waiters_.empty());
+  syncing_ = false;
+}
+
+Task<Result<>> ReplicatedService::consult(std::optional<Proposal> proposal, Duration patience) {
+  const Instant deadline = runtime_.now() + patience;
+  for (int tries = 0; runtime_.now() < deadline; ++tries) {
+    if (tries > 1) co_await sleep(runtime_, std::min<Duration>(kRetryPause * tries, 200ms));
+    const bool was_empty = copy_.newest()->cluster == 0;
+    const Address asked = leader_.empty() ? next_to_ask() : leader_;
+    if (asked.empty() || (was_empty && (tries >= kJoinTries || runtime_.now() < founding_until_))) break;
+    // Machines' clocks run at slightly different rates.
+    if (proposal)
+      proposal->expiry = {leader_time_.run, leader_time_.at + (deadline - leader_time_heard_at_) * 9 / 10};
+    const Result<Consult::Reply> reply =
+        co_await rpc_.call(asked, Consult{rpc_.self(), copy_.newest()->version, proposal, left_behind_in_},
+                           was_empty ? kWholeCatalogPatience : patience);
+    if (reply && reply->time) {
+      leader_time_ = *reply->time;
+      leader_time_heard_at_ = runtime_.now();
+    }
+    const bool absorbed = reply && copy_.absorb(reply->update);
+    if (!absorbed || !reply->confirmed) {
+      leader_ = absorbed && reply->leader != asked ? reply->leader : "";
+      if (!rpc_.can_reach(leader_)) rpc_.detour(leader_, asked);
+      continue;
+    }
+    leader_ = asked;
+    is_down_ = false;
+    while (state_->version < reply->version) co_await changes_.wait();
+    if (reply->refusal) co_return std::unexpected(*reply->refusal);
+    co_return {};
+  }
+  is_down_ = state_->cluster != 0;
+  co_return fail(sqlstate::kUnavailable, "the catalog has no majority");
+}
+
+// The keepers in turn, and then others, in case all the keepers that this node knows have
+// been replaced or are cut off from it. A peer may have joined since this node last saw the catalog.
+Address ReplicatedService::next_to_ask() {
+  const StatePtr& state = copy_.newest();
+  std::vector<Address> candidates = state->keepers;
+  const auto add_any_of = [&](const auto& nodes) {
+    if (!nodes.empty()) candidates.push_back(nodes[runtime_.random() % nodes.size()]);
+  };
+  add_any_of(options_.join);
+  add_any_of(std::views::transform(state->nodes, &NodeDef::address));
+  add_any_of(groups_.peers_in_touch());
+  // Asking a silent one costs a second. Suspecting it has it probed meanwhile.
+  const auto is_silent = [&](const Address& node) { return !rpc_.can_reach(node) && rpc_.suspects(node); };
+  if (!std::ranges::all_of(candidates, is_silent)) std::erase_if(candidates, is_silent);
+  return candidates.empty() ? "" : candidates[guesses_++ % candidates.size()];
+}
+
+Task<Consult::Reply> ReplicatedService::answer(Consult request) {
+  const uint64_t version = request.version;
+  const Result<std::optional<Error>> outcome = co_await decide(std::move(request));
+  co_return Consult::Reply{
+      .update = copy_.update_from(version),
+      .confirmed = outcome.has_value(),
+      .version = copy_.newest()->version,
+      .refusal = outcome.value_or(std::nullopt),
+      .leader = keeper_ ? keeper_->group().leader().value_or("") : leader_,
+      .time = keeper_ && keeper_->leading() ? std::optional(LeaderTime{run_, runtime_.now()}) : std::nullopt};
+}
+
+Task<Result<std::optional<Error>>> ReplicatedService::decide(Consult request) {
+  if (keeper_ && request.left_behind_in != 0) keeper_->hear_of_loss(request.left_behind_in);
+  if (!keeper_ || !keeper_->leading()) {
+    rebalancer_.reset();
+    co_return fail(sqlstate::kUnavailable, "this node does not lead the catalog");
+  }
+  if (!rebalancer_ || rebalancer_term_ != keeper_->group().term()) {
+    rebalancer_term_ = keeper_->group().term();
+    rebalancer_.emplace(rpc_, *this, options_.replace_after, options_.slack_bytes);
+  }
+  rebalancer_->hear_from(request.from);
+  // A node that was recovered apart may take this one for its leader, and is then not silent.
+  if (request.version > copy_.newest()->version) tasks_.spawn(compare_copies(request.from));
+
+  // Once a read has shown that a change in doubt was not made, it must never be.
+  if (request.proposal ? request.proposal->expiry.run != run_ || request.proposal->expiry.at <= runtime_.now()
+                       : keeper_->has_overdue_proposal())
+    co_return fail(sqlstate::kUnavailable, "a proposal is overdue");
+  if (!request.proposal) {
+    const Result<consensus::LogIndex> confirmed = co_await keeper_->group().read_index();
+    if (!confirmed) co_return std::unexpected(confirmed.error());
+    co_return std::nullopt;
+  }
+  const Result<> placed =
+      place_new_tables(rebalancer_->nodes_in_touch(), state_->next_id, request.proposal->change);
+  if (!placed) co_return placed.error();
+  co_return co_await keeper_->propose(std::move(*request.proposal));
+}
+
+Task<std::monostate> ReplicatedService::answer(AwaitVersion request) {
+  if (state_->version < request.version) or_throw(co_await sync());
+  co_return {};
+}
+
+Task<State> ReplicatedService::answer(Describe request) {
+  if (state_->cluster == 0) {
+    throw Error(sqlstate::kUnavailable, "node {} belongs to no cluster yet; `millrace init` forms one",
+                rpc_.self());
+  }
+  if (request.whole) {
+    or_throw(co_await sync());
+    co_return without_plain_secrets(*state_);
+  }
+  // Without the catalog's majority, what this node knows is still good enough to write and read by.
+  std::ignore = co_await sync();
+  co_return public_part(*state_);
+}
+
+Task<std::monostate> ReplicatedService::answer(Administer request) {
+  if (auto* create = std::get_if<CreateTable>(&request.change)) {
+    create->table.partitions.clear();
+    create->table.relocations.clear();
+    create->table.shards.clear();
+    create->table.former_shard_count = 0;
+  }
+  or_throw(co_await change(std::visit([](auto held) { return Change(std::move(held)); }, request.change)));
+  co_return {};
+}
+
+Task<std::monostate> ReplicatedService::answer(DiscardLostTables /*request*/) {
+  copy_.discard_lost_tables();
+  co_await changes_.wait();
+  co_return {};
+}
+
+Task<CheckMembers::Reply> ReplicatedService::answer(CheckMembers request) {
+  consensus::Group* group = groups_.find(request.group);
+  if (!group) co_return {};
+  CheckMembers::Reply reply{.has_leader = group->leader().has_value(), .is_full = groups_.is_full()};
+  if (state_->version < request.version || !co_await group->read_index()) co_return reply;
+  group = groups_.find(request.group);
+  if (group == nullptr) co_return reply;
+  reply.floor = group->floor_with(request.members);
+  reply.last_loss = group->members().last_loss;
+  co_return reply;
+}
+
+bool ReplicatedService::is_empty() const {
+  return !identity_ && copy_.newest()->cluster == 0 && groups_.groups().empty() &&
+         !runtime_.disk().exists(Copy::kPath);
+}
+
+Task<Inquire::Reply> ReplicatedService::answer(Inquire /*request*/) {
+  if (is_empty()) founding_until_ = runtime_.now() + kFoundingTime;
+  co_return Inquire::Reply{options_.self, is_empty(), run_};
+}
+
+Task<std::monostate> ReplicatedService::answer(Found request) {
+  if (copy_.newest()->cluster != request.state->cluster) {
+    if (!is_empty())
+      throw Error(sqlstate::kDuplicateObject, "node {} has just joined another cluster", rpc_.self());
+    if (request.run != run_) {
+      throw Error(sqlstate::kInvalidParameter, "node {} changed while the cluster was being formed",
+                  rpc_.self());
+    }
+    spdlog::info("founding a cluster of {} nodes", request.state->nodes.size());
+    first_version_ = request.state->version;
+    copy_.advance(request.state);
+  }
+  while (state_->cluster == 0) co_await changes_.wait();
+  co_return {};
+}
+
+}  // namespace millrace::catalog

@@ -1,0 +1,131 @@
+// The catalog as a real node has it.
+#pragma once
+
+#include "catalog/access/fence.h"
+#include "catalog/access/lease.h"
+#include "catalog/balance/rebalancer.h"
+#include "catalog/replication/identity.h"
+#include "catalog/replication/replica.h"
+#include "partition/routing/router.h"
+
+namespace millrace::catalog {
+
+struct ServiceOptions {
+  NodeDef self;
+  std::vector<Address> join;
+  bool secured = false;
+  Duration replace_after = 5min;     // Of silence, after which a node's replicas are made anew elsewhere.
+  uint64_t slack_bytes = 256 << 20;  // A smaller difference between two nodes moves no replica.
+};
+
+// An empty node waits to be made a founder, and meanwhile asks the `join` addresses for a cluster. A member
+// consults the catalog's leader at a steady pace, which both shows that it is alive and repairs missed
+// updates.
+class ReplicatedService final : public Service {
+ public:
+  // Called with each new state before anything else can see it, and with state() already showing it.
+  using Observer = std::function<void(const State&)>;
+
+  ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceOptions options);
+  // Calls `observer` with the state on disk, and begins to follow the cluster.
+  void start(Observer observer);
+
+  StatePtr state() const override { return state_; }
+  Signal& changes() override { return changes_; }
+  Task<Result<>> change(Change change) override;
+  Task<Result<>> await_removal_of(Name name) override;
+  Task<Result<>> sync() override;
+  Task<> sync_if_out_of_touch() override;
+  Task<Result<>> confirm_rights(std::span<const uint32_t> relations) override {
+    return lease_.hold(relations);
+  }
+  Task<Result<>> confirm_login(std::string user) override { return lease_.hold_for_login(std::move(user)); }
+  Task<Result<>> confirm_definitions(std::span<const uint32_t> relations) override {
+    return lease_.take_anew(relations);
+  }
+
+  // Call about once a minute, with the partitions that this node leads.
+  void report_sizes(GroupBytes bytes);
+
+  Task<> introduce_self() override;
+  // Whether that has succeeded. A group that is founded before then may not recognise this node.
+  bool is_introduced() const { return is_introduced_; }
+  // Whether state() has been confirmed by the catalog's leader at some time since this process began.
+  bool has_synced() const { return has_synced_; }
+  // Whether answers may count that this node has given, or would after a restart, without the catalog's
+  // floors.
+  bool is_doubted() const { return !has_synced_ || copy_.is_unsaved() || runtime_.now() < doubted_until_; }
+  // Whether this node leads the catalog, and may yet move a replica.
+  bool has_moves_ahead() const;
+  // As of state().
+  const Leftovers& leftovers() const { return copy_.leftovers(); }
+  // Null unless this node keeps a replica of the catalog.
+  consensus::Group* group() const { return keeper_ ? &keeper_->group() : nullptr; }
+
+ private:
+  void publish(StatePtr state);
+  void record_identity(uint64_t cluster);
+  Task<> keep_identity_young();
+  void hear(const Announcement& announcement);
+  Task<> keep_in_touch();
+  Task<> keep_asking_silent_nodes();
+  Task<> compare_copies(Address node);
+  Task<> announce_self();
+  Task<> repeat_lost_changes();
+  Task<> forget_in_turn(Removed removed);
+  Task<> run_syncs();
+  Task<Result<>> consult(std::optional<Proposal> proposal, Duration patience);
+  Address next_to_ask();
+
+  Task<Consult::Reply> answer(Consult request);
+  Task<Result<std::optional<Error>>> decide(Consult request);
+  Task<std::monostate> answer(AwaitVersion request);
+  Task<State> answer(Describe request);
+  Task<std::monostate> answer(Administer request);
+  Task<std::monostate> answer(DiscardLostTables request);
+  Task<CheckMembers::Reply> answer(CheckMembers request);
+  Task<Inquire::Reply> answer(Inquire request);
+  Task<std::monostate> answer(Found request);
+  template <class Request>
+  void serve();
+  bool is_empty() const;
+
+  Rpc& rpc_;
+  Runtime& runtime_;
+  consensus::Host& groups_;
+  ServiceOptions options_;
+  Observer observer_;
+  StatePtr state_;
+  Signal changes_;
+  Copy copy_;
+  Announcer announcer_;
+  partition::Router router_{rpc_, [this](partition::TableId id) { return find(state_->tables, id); }};
+  std::unique_ptr<CatalogReplica> keeper_;
+  std::optional<Rebalancer> rebalancer_;
+  consensus::Term rebalancer_term_ = 0;
+
+  const uint64_t run_;
+  std::optional<Identity> identity_ = Identity::read(runtime_.disk());  // As on the disk.
+  Instant founding_until_;
+  Instant in_touch_until_;
+  Address leader_;          // A guess.
+  LeaderTime leader_time_;  // The last that was heard, and when.
+  Instant leader_time_heard_at_;
+  size_t guesses_ = 0;
+  uint64_t first_version_ = 0;  // That this process began with.
+  Instant doubted_until_;
+  bool has_synced_ = false;
+  bool is_introduced_ = false;
+  bool is_down_ = false;
+  bool was_member_ = false;
+  consensus::Term left_behind_in_ = 0;
+  bool syncing_ = false;
+  std::vector<Future<Result<>>> sync_waiters_;
+
+  Lease lease_{router_, *this};
+  Removals removals_{router_};
+  std::vector<std::shared_ptr<void>> handlers_;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::catalog

@@ -1,0 +1,194 @@
+#include "cluster_sim/feeds.h"
+
+#include "catalog/replication/client.h"
+#include "column/builder.h"
+
+namespace millrace::simulation {
+namespace {
+
+using partition::Outcome;
+
+// While one node at a time is killed, paused, or wholly or partly cut off.
+constexpr Duration kWriteDelayMax = 2s;
+
+Batch batch_of(const partition::TableDef& table, const std::vector<Reading>& readings) {
+  BatchBuilder batch(types_of(table.schema));
+  for (const Reading& reading : readings) {
+    batch[0].add(reading.key.meter);
+    batch[1].add(micros(reading.key.time));
+    batch[2].add(reading.feeder());
+    batch[3].add(reading.load);
+  }
+  for (size_t added = 4; added < table.schema.size(); ++added) batch[added].add_nulls(readings.size());
+  return batch.view();
+}
+
+}  // namespace
+
+Feeds::Feeds(Stage& stage) : stage_(stage) {
+  while (feeds_.size() < stage.scenario.feeds) {
+    feeds_.push_back({Seat(stage), stage.random.chance(0.5) ? &stage.world.add_client() : nullptr});
+  }
+}
+
+bool Feeds::finished() const {
+  return std::ranges::all_of(feeds_, [&](const Feed& feed) { return feed.recorded == last_progress_; });
+}
+
+Timestamp Feeds::made_from() const {
+  return std::ranges::min_element(feeds_, {}, &Feed::made_through)->made_through - Scenario::kStragglerAge;
+}
+
+void Feeds::tick() {
+  for (size_t index = 0; index < feeds_.size(); ++index) {
+    Feed& feed = feeds_[index];
+    if (feed.machine != nullptr) {
+      const bool dies = !stage_.scenario.mild && !stage_.healed && stage_.random.chance(0.005);
+      stage_.counters["feeds_died"] += dies ? 1 : 0;
+      if (feed.run == 0 || dies) start_native(index);
+    } else if (feed.seat.keep()) {
+      const size_t at = feed.seat.node();
+      node::Node& node = *stage_.nodes.node(at);
+      const partition::TablePtr table = catalog::find(node.catalog.state()->tables, "readings");
+      if (!table) {
+        feed.seat.leave();
+        continue;
+      }
+      stage_.counters["feeds_resending_elsewhere"] += feed.unanswered.empty() ? 0 : 1;
+      stage_.nodes.spawn(at, [this, index, run = ++feed.run, &node, table, at] {
+        return send(index, run, node.feeds, table, stage_.nodes.machine(at));
+      });
+    }
+  }
+}
+
+void Feeds::start_native(size_t index) {
+  Feed& feed = feeds_[index];
+  feed.machine->start();
+  feed.machine->emplace<TaskScope>().spawn(send_natively(index, ++feed.run));
+}
+
+// Like a real client, it reads the placement again from time to time, since replicas move.
+Task<> Feeds::send_natively(size_t index, uint64_t run) {
+  sim::Machine& machine = *feeds_[index].machine;
+  Rpc rpc(machine.runtime());
+  partition::TablePtr table;
+  const auto fetch_table = [&]() -> Task<> {
+    const auto state = co_await catalog::fetch_state(rpc, stage_.nodes.addresses());
+    const auto found = state ? catalog::find(state->tables, "readings") : nullptr;
+    if (found && (!table || found->version > table->version)) table = found;
+    co_await sleep(machine.runtime(), table ? 5s : 100ms);
+  };
+  const auto keep_fetching = [&]() -> Task<> {
+    for (;;) co_await fetch_table();
+  };
+  TaskScope fetching;
+  fetching.spawn(keep_fetching());
+  while (!table) co_await sleep(machine.runtime(), 10ms);
+
+  partition::Router router(rpc, [&](partition::TableId /*id*/) { return table; });
+  feed::Client client(router);
+  co_await send(index, run, client, table, machine);
+}
+
+Task<> Feeds::send(size_t index, uint64_t run, feed::Client& client, partition::TablePtr table,
+                   sim::Machine& machine) {
+  Feed& feed = feeds_[index];
+  while (feed.run == run && feed.recorded != last_progress_) {
+    if (feed.unanswered.empty()) make_readings(feed);
+    try {
+      co_await send_request(index, run, client, table, machine);
+    } catch (const Error& error) {
+      ++stage_.counters["feed_requests_failed"];
+      if (!error.is(sqlstate::kUnavailable) && machine.running())
+        stage_.fail("a feed was refused: " + error.message());
+    }
+    const bool stalls = !stage_.healed && stage_.random.chance(0.005);
+    stage_.counters["feeds_stalled"] += stalls ? 1 : 0;
+    co_await sleep(machine.runtime(), stage_.random.between(10ms, stalls ? 8s : 400ms));
+  }
+}
+
+Task<> Feeds::send_request(size_t index, uint64_t run, feed::Client& client, partition::TablePtr table,
+                           sim::Machine& machine) {
+  Feed& feed = feeds_[index];
+  const std::vector<Reading> readings = feed.unanswered;
+  const Timestamp progress = feed.made_through;
+  const Duration sent_at = stage_.world.elapsed();
+  const Duration waited_before = feed.waited;
+  feed::Request request = client.begin(table, name(index));
+  std::vector<Outcome> outcomes;
+  if (!readings.empty())
+    outcomes = co_await request.write(batch_of(*table, readings), stage_.random.between(500ms, 5s));
+  if (!machine.running()) co_return;
+
+  std::vector<Reading> unanswered;
+  stage_.check([&] {
+    for (size_t row = 0; row < readings.size(); ++row) {
+      stage_.model.on_outcome(readings[row], outcomes[row]);
+      if (outcomes[row] == Outcome::kUnacknowledged) unanswered.push_back(readings[row]);
+    }
+    require(unanswered.size() == readings.size() || !stage_.nodes.was_down_to_one(sent_at),
+            "a write was answered while no partition had a majority");
+    const Duration waited = check_delay(machine, sent_at, waited_before);
+    if (feed.run == run) feed.waited = unanswered.empty() ? Duration::zero() : waited;
+  });
+  if (unanswered.size() < readings.size()) stage_.on_cue(Stage::Cue::kAcknowledged);
+  if (feed.run == run) feed.unanswered = unanswered;
+
+  const bool states = !stage_.scenario.feed_timeout || index == 0 || progress == last_progress_;
+  co_await request.finish(states ? feed::Progress{feed::Progress::Kind::kStated, progress}
+                                 : feed::Progress{});
+  if (unanswered.empty() && machine.running()) note_progress(feed, progress);
+}
+
+// A request that gives up early is sent again, and the waits add up. Returns their sum.
+Duration Feeds::check_delay(const sim::Machine& sender, Duration sent_at, Duration waited_before) const {
+  const std::optional<size_t> via = stage_.nodes.index_of(sender.address());
+  const bool sender_is_sound =
+      !via || stage_.sound_since[*via].value_or(Duration::max()) < sent_at - kWriteDelayMax;
+  const bool is_timed = stage_.scenario.mild && sender_is_sound;
+  const Duration waited = is_timed ? waited_before + stage_.world.elapsed() - sent_at : Duration::zero();
+  require(waited <= kWriteDelayMax, "a write took {} ms", waited / 1ms);
+  return waited;
+}
+
+void Feeds::note_progress(Feed& feed, Timestamp progress) {
+  feed.recorded = std::max(feed.recorded, progress);
+  const Timestamp least = std::ranges::min_element(feeds_, {}, &Feed::recorded)->recorded;
+  if (!stage_.scenario.feed_timeout || finished())
+    stage_.watermarks.try_emplace(least, stage_.world.elapsed());
+}
+
+void Feeds::make_readings(Feed& feed) {
+  if (last_progress_) {
+    feed.made_through = *last_progress_;
+    return;
+  }
+  sim::Random& random = stage_.random;
+  const Timestamp now = stage_.scenario.event_time(stage_.world.elapsed());
+  for (size_t left = random.below(random.chance(0.1) ? 60 : 12); left > 0; --left) {
+    if (random.chance(0.1)) {
+      const bool conflicts = random.chance(0.3);
+      const Timestamp near =
+          now - random.between(0s, random.chance(0.5) ? 3s : now - Scenario::kFirstEventTime);
+      if (auto earlier = stage_.model.answered_near(near, conflicts)) {
+        earlier->load += conflicts ? 1 : 0;
+        feed.unanswered.push_back(*earlier);
+      }
+      continue;
+    }
+    const bool straggles = random.chance(0.08);
+    Timestamp time = feed.made_through + (straggles ? -random.between(1us, Scenario::kStragglerAge)
+                                                    : random.between(0s, now - feed.made_through + 1s));
+    // Whole seconds are the edges of windows.
+    if (random.chance(0.1)) time = floor_to(time, 1s) + 1s;
+    const Reading reading{{time, static_cast<int32_t>(random.below(stage_.scenario.meters))},
+                          static_cast<int32_t>(random.below(Scenario::kLoadMax))};
+    if (stage_.model.offer(reading, straggles || stage_.scenario.feed_timeout))
+      feed.unanswered.push_back(reading);
+  }
+  feed.made_through = now;
+}
+
+}  // namespace millrace::simulation

@@ -1,0 +1,169 @@
+#include "cluster_sim/simulation.h"
+
+#include <list>
+
+#include "cluster_sim/column_adder.h"
+#include "cluster_sim/faults.h"
+#include "cluster_sim/loss.h"
+#include "cluster_sim/retention_changer.h"
+#include "cluster_sim/sql_clients.h"
+#include "cluster_sim/subscriber.h"
+
+namespace millrace::simulation {
+namespace {
+
+constexpr Duration kTick = 100ms;
+// For each step after the healing.
+constexpr Duration kPatience = 60s;
+// Past the end of every window that has records.
+constexpr Duration kLongestWindow = 30s;
+constexpr double kLossChance = 0.2;
+
+class Run {
+ public:
+  explicit Run(uint64_t seed) : stage_(seed) {}
+
+  // The processes hold tasks that refer to the clients, so they end first.
+  ~Run() {
+    for (size_t index = 0; index < stage_.nodes.size(); ++index) stage_.nodes.machine(index).kill();
+  }
+
+  Verdict play() {
+    stage_.check([&] {
+      set_up();
+      run_until("the end of the faults", stage_.scenario.duration + kTick,
+                [&, end = stage_.world.elapsed() + stage_.scenario.duration] {
+                  return stage_.world.elapsed() >= end;
+                });
+      faults_->heal();
+      finish_work();
+      judge();
+      if (!stage_.scenario.retention && stage_.random.chance(kLossChance))
+        suffer_loss(stage_, last_end_ + kLongestWindow);
+    });
+    Verdict verdict{stage_.failure, stage_.scenario.describe(), stage_.counters, stage_.random.next()};
+    verdict.counters.merge(stage_.nodes.counters());
+    return verdict;
+  }
+
+ private:
+  void set_up() {
+    stage_.operators.found_cluster();
+    require(stage_.world.run_until([&] { return stage_.nodes.node(0)->ready(); }),
+            "the cluster did not form");
+
+    std::vector<std::string> statements = {stage_.scenario.create_statement(), ColumnAdder::kCreateStatement};
+    if (stage_.scenario.retention) statements.emplace_back(RetentionChanger::kCreateStatement);
+    for (size_t feed = 0; feed < stage_.scenario.feeds; ++feed) {
+      statements.push_back(fmt::format("CALL open_feed('readings', '{}')", Feeds::name(feed)));
+    }
+    statements.push_back(stage_.scenario.views.front().create_statement());
+    for (const std::string& statement : statements)
+      stage_.world.run(run_sql(*stage_.nodes.node(0), statement));
+
+    for (const ViewSpec& view : stage_.scenario.views) subscribers_.emplace_back(stage_, view);
+    subscribers_.emplace_back(stage_, stage_.random.pick(stage_.scenario.views));
+    faults_.emplace(stage_);
+  }
+
+  void finish_work() {
+    run_until("every replica to be at work", kPatience, [&] { return stage_.nodes.trouble().empty(); });
+    run_until("damage to be repaired", kPatience,
+              [&] { return (stage_.nodes.damage() + stage_.nodes.trouble()).empty(); });
+    await_health();
+    run_until("the administrator to finish", kPatience, [&] { return sql_.finished(); });
+    last_end_ = floor_to(stage_.scenario.event_time(stage_.world.elapsed()), 1s) + kLongestWindow;
+    feeds_.finish(last_end_ + kLongestWindow);
+    run_until("the feeds to finish", kPatience, [&] { return feeds_.finished(); });
+    run_until("the last finals", kPatience, [&] {
+      return std::ranges::all_of(subscribers_,
+                                 [&](const Subscriber& one) { return one.final_through() >= last_end_; });
+    });
+  }
+
+  void await_health() {
+    std::optional<std::string> troubles;
+    const auto ask = [&]() -> Task<> { troubles = co_await stage_.operators.await_health(kPatience); };
+    TaskScope asking;
+    asking.spawn(ask());
+    run_until("`status --wait` to end", 2 * kPatience, [&] { return troubles.has_value(); });
+    require(troubles->empty(), "`status --wait` failed:{}{}", *troubles, stage_.nodes.trouble());
+  }
+
+  void judge() {
+    const TimeRange all{Scenario::kFirstEventTime - 1min, last_end_};
+    read_somewhere([&](size_t at) { return sql_.scan(at, all.begin); });
+    stage_.model.close();
+    read_somewhere([&](size_t at) { return column_adder_.read_back(at); });
+    for (const ViewSpec& view : stage_.scenario.views) {
+      read_somewhere([&](size_t at) { return sql_.read_view(at, view, all); });
+    }
+    // Followers must hold the same records as the leaders that were just read.
+    const Model::Moment closed_at = stage_.model.now();
+    faults_.reset();
+    stage_.on_cue = [](Stage::Cue) {};
+    stage_.nodes.machine(stage_.random.below(stage_.nodes.size())).kill();
+    read_somewhere([&](size_t at) { return sql_.scan(at, std::max(all.begin, stage_.model.kept_from())); });
+    require(stage_.model.now() == closed_at, "a second reading of the table found more records");
+
+    sql_.judge_all();
+    for (const Subscriber& subscriber : subscribers_) subscriber.judge_all(last_end_);
+  }
+
+  void read_somewhere(const std::function<Task<bool>(size_t at)>& read) {
+    bool answered = false;
+    std::optional<Duration> asked_at;
+    const auto ask = [&](size_t at) -> Task<> {
+      answered = co_await read(at);
+      asked_at.reset();
+    };
+    run_until("an answer", kPatience, [&] {
+      if (const auto at = answered || asked_at ? std::nullopt : stage_.draw_node()) {
+        asked_at = stage_.world.elapsed();
+        stage_.nodes.spawn(*at, [&ask, at] { return ask(*at); });
+      }
+      return answered;
+    });
+  }
+
+  // Throws if a promise is broken meanwhile, or if `done` does not come true in time.
+  void run_until(std::string_view what, Duration limit, const std::function<bool()>& done) {
+    for (const Duration deadline = stage_.world.elapsed() + limit; !done();) {
+      if (stage_.world.elapsed() > deadline) {
+        throw Error(sqlstate::kInternal, "waited in vain for {}{}{}", what, stage_.nodes.trouble(),
+                    stage_.nodes.damage());
+      }
+      if (faults_) faults_->tick();
+      feeds_.tick();
+      sql_.tick();
+      column_adder_.tick();
+      if (stage_.scenario.retention) retention_changer_.tick();
+      for (Subscriber& subscriber : subscribers_) subscriber.tick();
+      const auto watch = [&] {
+        if (faults_) faults_->watch();
+        retention_changer_.watch();
+        return false;
+      };
+      stage_.world.run_until(watch, kTick);
+      stage_.nodes.check_log_sizes();
+      stage_.nodes.check_agreement();
+      stage_.nodes.check_voters();
+      require(stage_.failure.empty(), "stopping");
+    }
+  }
+
+  Stage stage_;
+  Feeds feeds_{stage_};
+  SqlClients sql_{stage_, feeds_};
+  ColumnAdder column_adder_{stage_};
+  RetentionChanger retention_changer_{stage_};
+  std::list<Subscriber> subscribers_;
+  std::optional<Faults> faults_;
+  Timestamp last_end_;
+};
+
+}  // namespace
+
+Verdict simulate(uint64_t seed) { return Run(seed).play(); }
+
+}  // namespace millrace::simulation

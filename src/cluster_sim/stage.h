@@ -1,0 +1,91 @@
+// What the clients and the faults of one run share.
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include "cluster_sim/deployment.h"
+#include "cluster_sim/model.h"
+#include "cluster_sim/operator.h"
+
+namespace millrace::simulation {
+
+struct Stage {
+  // Moments at which a fault does the most harm.
+  enum class Cue : uint8_t { kAcknowledged, kChangingSchema };
+
+  explicit Stage(uint64_t seed) : world(seed) { world.conditions = scenario.conditions; }
+
+  // Runs a check, and keeps the first broken promise.
+  void check(const std::function<void()>& checks) {
+    try {
+      checks();
+    } catch (const Error& error) {
+      fail(error.message());
+    }
+  }
+
+  void fail(const std::string& why) {
+    spdlog::critical("{}", why);
+    if (failure.empty()) failure = fmt::format("at {} ms: {}", world.elapsed() / 1ms, why);
+  }
+
+  // A node that is running and ready, if one is drawn.
+  std::optional<size_t> draw_node() {
+    const size_t index = random.below(nodes.size());
+    return nodes.node(index) && !nodes.paused(index) && nodes.node(index)->ready() ? std::optional(index)
+                                                                                   : std::nullopt;
+  }
+
+  sim::World world;
+  sim::Random& random = world.random();
+  const Scenario scenario{random};
+  Model model{scenario, world};
+  Deployment nodes{world, scenario};
+  Operator operators{world, nodes};
+
+  std::function<void(Cue)> on_cue = [](Cue) {};
+  // Has every node read the latest records now.
+  std::function<void()> read_everywhere = [] {};
+  // Where the last client settled, and where the first view was last merged.
+  size_t client_node = 0;
+  Address merger;
+  // When each node was last under a fault, if it is not now.
+  std::vector<std::optional<Duration>> sound_since{scenario.nodes, Duration::zero()};
+  // The least progress that all feeds have recorded, by when they had.
+  std::map<Timestamp, Duration> watermarks;
+  bool healed = false;
+  Counters counters;
+  std::string failure;
+};
+
+// A client's seat on a node. The client moves when the node's process ends, or after some time when it is
+// faulty. What it had started there runs on meanwhile, as a request does whose sender has given up.
+class Seat {
+ public:
+  explicit Seat(Stage& stage) : stage_(stage) {}
+
+  // Returns true if the client has just been seated anew.
+  bool keep() {
+    const bool alive = node_ && stage_.nodes.node(*node_) && stage_.nodes.run(*node_) == run_;
+    if (alive && (stage_.sound_since[*node_] || !stage_.random.chance(0.05))) return false;
+    node_ = stage_.draw_node();
+    ++number_;
+    if (!node_) return false;
+    run_ = stage_.nodes.run(*node_);
+    stage_.client_node = *node_;
+    return true;
+  }
+
+  void leave() { node_.reset(); }
+  size_t node() const { return *node_; }
+  // Changes whenever the client moves.
+  uint64_t number() const { return number_; }
+
+ private:
+  Stage& stage_;
+  std::optional<size_t> node_;
+  uint64_t run_ = 0;
+  uint64_t number_ = 0;
+};
+
+}  // namespace millrace::simulation

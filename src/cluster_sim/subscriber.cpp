@@ -1,0 +1,139 @@
+#include "cluster_sim/subscriber.h"
+
+#include <fmt/format.h>
+
+namespace millrace::simulation {
+namespace {
+
+using window::Status;
+
+constexpr Duration kFinalDelayMax = 5s;
+constexpr Timestamp kBeforeAllWindows = Scenario::kFirstEventTime - 1min;
+
+}  // namespace
+
+Subscriber::Subscriber(Stage& stage, const ViewSpec& view)
+    : stage_(stage),
+      view_(view),
+      finals_only_(stage.random.chance(0.3)),
+      dawdles_(stage.random.chance(0.3)),
+      seat_(stage) {}
+
+void Subscriber::tick() {
+  const uint64_t seat = seat_.number();
+  if (!seat_.keep()) {
+    if (seat_.number() != seat) reading_on_.reset();
+    stage_.check([&] { check_timeliness(); });
+    return;
+  }
+  reading_on_.reset();
+  const size_t at = seat_.node();
+  node::Node& node = *stage_.nodes.node(at);
+  if (const window::ViewPtr view = catalog::find(node.catalog.state()->views, view_.name)) {
+    stage_.nodes.spawn(
+        at, [this, &node, at, view, seat = seat_.number()] { return follow(node, at, view, seat); });
+  } else {
+    seat_.leave();
+  }
+}
+
+Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uint64_t seat) {
+  if (seat != seat_.number()) co_return;
+  sim::Machine& machine = stage_.nodes.machine(at);
+  window::SubscribeRequest request{.views = {view}, .finals_only = finals_only_, .from = kBeforeAllWindows};
+  if (cursor_.empty()) {
+    latest_.clear();
+    final_through_ = kBeginningOfTime;
+  } else {
+    request.after = {cursor_};
+    ++stage_.counters["subscriptions_resumed"];
+  }
+  partial_.clear();
+  reading_on_ = at;
+  reading_since_ = stage_.world.elapsed();
+  try {
+    const auto subscription = node.windows.subscribe(std::move(request));
+    while (seat == seat_.number()) {
+      const std::vector<window::EventPtr> events = co_await subscription->next();
+      if (seat != seat_.number() || !machine.running()) co_return;
+      if (cursor_.empty()) owed_from_ = stage_.model.kept_from(view_);
+      for (const window::EventPtr& event : events) stage_.check([&] { take(*event); });
+      if (!dawdles_ || stage_.healed || !stage_.random.chance(0.05)) continue;
+      ++stage_.counters["subscribers_stalled"];
+      reading_since_ = Duration::max();
+      co_await sleep(machine.runtime(), stage_.random.between(1s, 15s));
+      if (seat == seat_.number()) reading_since_ = stage_.world.elapsed();
+    }
+  } catch (const Error& error) {
+    if (seat != seat_.number() || !machine.running()) co_return;
+    if (final_through_ - view_.size >= stage_.model.kept_from(view_))
+      stage_.fail("a subscription failed: " + error.message());
+    ++stage_.counters["subscriptions_overtaken_by_retention"];
+    cursor_.clear();
+    seat_.leave();
+  }
+}
+
+void Subscriber::take(const window::Event& event) {
+  if (event.type == window::Event::Type::kProgress) {
+    spdlog::debug("{} is final through {}, the watermark is {}, and it waits for {}", view_.name,
+                  show(event.final_through.value_or(kBeginningOfTime)),
+                  show(event.watermark.value_or(kBeginningOfTime)), fmt::join(event.waiting_for, ", "));
+    final_through_ = std::max(final_through_, event.final_through.value_or(kBeginningOfTime));
+    return;
+  }
+  ++stage_.counters[fmt::format("windows_{}", name_of(event.status))];
+  require(event.status != Status::kFailed, "a window failed: {}", event.error ? event.error->message() : "");
+  for (size_t row = 0; row < event.rows.rows; ++row) add_row(partial_, event.rows, row);
+  if (event.more) return;
+  spdlog::debug("{} has a {} window ending at {}", view_.name, name_of(event.status), show(event.window.end));
+  if (!event.cursor.empty()) cursor_ = event.cursor;
+  sightings_.push_back(
+      {&view_, event.window.end, event.status, std::exchange(partial_, {}), {}, stage_.world.elapsed()});
+  if (event.status == Status::kFinal) {
+    take_final(event);
+  } else if (event.status == Status::kRestated) {
+    latest_[event.window.end] = sightings_.back().rows;
+  } else {
+    require(!finals_only_ && !latest_.contains(event.window.end),
+            "the window of {} ending at {} was revised out of turn", view_.name, show(event.window.end));
+  }
+}
+
+void Subscriber::take_final(const window::Event& event) {
+  require(event.window.end > final_through_,
+          "the final of {} ending at {} came again, or after those through {}", view_.name,
+          show(event.window.end), show(final_through_));
+  final_through_ = event.window.end;
+  latest_[event.window.end] = sightings_.back().rows;
+}
+
+// Promise 3, for a subscriber that has been reading on a sound node ever since the watermark passed.
+void Subscriber::check_timeliness() const {
+  if (!stage_.scenario.mild || !reading_on_ || !stage_.sound_since[*reading_on_]) return;
+  const Duration since = std::max(reading_since_, *stage_.sound_since[*reading_on_]);
+  const Timestamp next_end =
+      floor_to(std::max(final_through_, Scenario::kFirstEventTime), view_.slide) + view_.slide;
+  const auto passed = stage_.watermarks.lower_bound(next_end);
+  if (passed == stage_.watermarks.end() || since == Duration::max()) return;
+  require(stage_.world.elapsed() - std::max(passed->second, since) <= kFinalDelayMax,
+          "the watermark passed {} at {} ms, and {} on n{} is still not final there", show(next_end),
+          passed->second / 1ms, view_.name, *reading_on_);
+}
+
+void Subscriber::judge_all(Timestamp through) const {
+  for (const Sighting& sighting : sightings_) judge(stage_.model, sighting);
+  for (Timestamp end = floor_to(kBeforeAllWindows, view_.slide); end <= through; end += view_.slide) {
+    const auto expected = stage_.model.window(view_, end, Model::WindowVersion::kRestated);
+    if (!expected || end - view_.size < owed_from_) continue;
+    const auto found = latest_.find(end);
+    if (found != latest_.end() ? found->second == *expected : expected->empty()) continue;
+    // Retention may take a window before its restatement is published.
+    require(end - view_.size < stage_.model.kept_from(view_) &&
+                expected != stage_.model.window(view_, end, Model::WindowVersion::kFirst),
+            "the window of {} ending at {} was never {}", view_.name, show(end),
+            found == latest_.end() ? "published" : "restated");
+  }
+}
+
+}  // namespace millrace::simulation

@@ -1,0 +1,41 @@
+// Follows one view from its first window, moving between nodes by its cursor, and sometimes not reading for a
+// while.
+#pragma once
+
+#include "cluster_sim/results.h"
+#include "cluster_sim/stage.h"
+
+namespace millrace::simulation {
+
+class Subscriber {
+ public:
+  Subscriber(Stage& stage, const ViewSpec& view);
+
+  void tick();
+  Timestamp final_through() const { return final_through_; }
+  // Throws if a window that ends by `through` was wrong or is missing. Needs Model::close().
+  void judge_all(Timestamp through) const;
+
+ private:
+  Task<> follow(node::Node& node, size_t at, window::ViewPtr view, uint64_t seat);
+  void take(const window::Event& event);
+  void take_final(const window::Event& event);
+  void check_timeliness() const;
+
+  Stage& stage_;
+  const ViewSpec& view_;
+  const bool finals_only_;
+  const bool dawdles_;
+  Seat seat_;
+  std::optional<size_t> reading_on_;
+  Duration reading_since_{};
+
+  std::string cursor_;
+  WindowRows partial_;                      // Of a window that comes in several events.
+  Timestamp owed_from_ = kBeginningOfTime;  // Retention may have taken windows that start earlier.
+  Timestamp final_through_ = kBeginningOfTime;
+  std::map<Timestamp, WindowRows> latest_;  // Final or restated, by end.
+  std::vector<Sighting> sightings_;
+};
+
+}  // namespace millrace::simulation

@@ -1,0 +1,290 @@
+#include "feed/progress_reporter.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace millrace::feed {
+namespace {
+
+using partition::FeedReport;
+using partition::ReportFeed;
+using partition::ReportReceipt;
+
+constexpr Duration kReportPeriod = 250ms;
+// A named feed that the clock has heard open this recently need not be announced again before a write.
+constexpr Duration kOpenLifetime = 1s;
+// A request that begins later than this after its arrival does not undo a close that came in between.
+constexpr Duration kDelayMax = 1s;
+constexpr Duration kWaitForClock = 1500ms;
+constexpr Duration kWaitToLeave = 3s;
+constexpr Duration kWaitForStatedProgress = 4s;
+// Progress that is still undelivered after this is left for the feed's next request to supersede.
+constexpr Duration kDeliveryPatience = 30s;
+
+Result<> verdict_on(std::optional<Timestamp> stated, const Result<ReportReceipt>& receipt) {
+  if (!receipt) return std::unexpected(receipt.error());
+  if (stated && receipt->refusals.contains(*stated)) return std::unexpected(receipt->refusals.at(*stated));
+  return {};
+}
+
+}  // namespace
+
+ProgressReporter::ProgressReporter(partition::Router& router, partition::TableId table, std::string feed)
+    : router_(router),
+      runtime_(router.runtime()),
+      table_(table),
+      next_{.feed = std::move(feed), .sender = runtime_.random()},
+      wanted_(runtime_) {}
+
+uint64_t ProgressReporter::begin(std::optional<Instant> arrived_at) {
+  const Instant arrival = arrived_at.value_or(runtime_.now());
+  const bool known_open = named() && opened_at_ && runtime_.now() - *opened_at_ < kOpenLifetime;
+  accounts_[++last_number_] = {.began_at = runtime_.now(), .began_after = watched_, .announced = known_open};
+  next_.opens = true;
+  last_began_at_ = std::max(last_began_at_, runtime_.now() - arrival < kDelayMax ? runtime_.now() : arrival);
+  wake();
+  return last_number_;
+}
+
+Task<> ProgressReporter::announce(uint64_t request) {
+  if (accounts_.at(request).announced) co_return;
+  const Future<Result<>> heard(runtime_);
+  add_waiter({heard});
+  const Result<> verdict = co_await report_soon(heard, clock_reachable_ ? kWaitForClock : 0ms);
+  if (!verdict && !verdict.error().is(sqlstate::kUnavailable)) throw Error(verdict.error());
+  accounts_.at(request).announced = true;
+}
+
+void ProgressReporter::hold_from(uint64_t request, Timestamp time) {
+  std::optional<Timestamp>& earliest = accounts_.at(request).earliest;
+  earliest = std::min(earliest.value_or(time), time);
+}
+
+std::shared_ptr<void> ProgressReporter::note_write(uint64_t request) {
+  next_.active = true;
+  ++writes_;
+  ++accounts_.at(request).writes;
+  accounts_.at(request).is_passed = false;
+  return {this, [request](ProgressReporter* reporter) {
+            --reporter->writes_;
+            const auto account = reporter->accounts_.find(request);
+            if (account == reporter->accounts_.end()) return;
+            --account->second.writes;
+            account->second.wrote_after = reporter->watched_;
+          }};
+}
+
+// A record from the future says only that a clock is wrong. Late and expired ones count although they are set
+// aside: they can close no window that takes records, and without them a few wrong clocks would be the median
+// of a feed that replays its past.
+void ProgressReporter::note_outcomes(uint64_t request, std::span<const int64_t> event_times,
+                                     std::span<const Outcome> outcomes) {
+  partition::TimeSample& sample = accounts_.at(request).times;
+  if (std::ranges::count(outcomes, Outcome::kFuture) == 0) return sample.add(event_times);
+  std::vector<int64_t> credible;
+  for (size_t row = 0; row < outcomes.size(); ++row) {
+    if (outcomes[row] != Outcome::kFuture) credible.push_back(event_times[row]);
+  }
+  sample.add(credible);
+}
+
+partition::TimeSample ProgressReporter::take_times(uint64_t request) {
+  Account& account = accounts_.at(request);
+  return account.overtakes ? partition::TimeSample() : std::exchange(account.times, {});
+}
+
+Task<> ProgressReporter::report(partition::TimeSample times) {
+  const std::optional<Duration> timeout = router_.table(table_)->options.feed_timeout;
+  accounts_[++last_number_] = {
+      .began_at = runtime_.now(), .began_after = watched_, .times = std::move(times)};
+  wake();
+  pass_stalled(last_number_, timeout);
+  co_await finish(last_number_, {});
+}
+
+void ProgressReporter::pass_stalled(uint64_t request, std::optional<Duration> timeout) {
+  if (!named() || !timeout) return;
+  const auto own = accounts_.find(request);
+  for (auto& [number, account] : std::ranges::subrange(accounts_.begin(), own)) {
+    if (account.progress || account.is_passed) continue;
+    if (account.writes > 0 || own->second.began_after - account.wrote_after <= *timeout) return;
+    account.is_passed = true;
+  }
+}
+
+Task<> ProgressReporter::finish(uint64_t request, Progress progress) {
+  const Future<bool> counts(runtime_);
+  const Future<Result<>> heard(runtime_);
+  accounts_.at(request).progress = progress;
+  accounts_.at(request).counts = counts;
+  accounts_.at(request).heard = heard;
+  next_.active = true;
+  release_finished();
+
+  // A sender that states its progress may have nothing more to send, so it is told if that was not recorded.
+  const bool stated = progress.is_stated();
+  if (!stated && !counts.ready()) co_return;  // It is reported when those before it end.
+  if (!stated && is_streaming()) co_return;
+  const Timer timer =
+      stated ? runtime_.after(kWaitForStatedProgress, [counts] { counts.set(false); }) : nullptr;
+  if (!co_await counts && stated) {
+    throw Error(sqlstate::kUnavailable,
+                "an earlier request of this feed has rows without an outcome; state the progress again");
+  }
+  const Duration patience = stated ? kWaitForStatedProgress : clock_reachable_ ? kWaitForClock : 0ms;
+  const Result<> verdict = co_await report_soon(heard, patience);
+  if (!verdict && (stated || !verdict.error().is(sqlstate::kUnavailable))) throw Error(verdict.error());
+}
+
+// A wide table's clock would spend a core on a report for each request, and moves no more often for it.
+bool ProgressReporter::is_streaming() const {
+  return named() && runtime_.now() < reported_at_ + kReportPeriod &&
+         router_.branches(*router_.table(table_)).is_wide();
+}
+
+void ProgressReporter::abandon(uint64_t request) {
+  auto later = accounts_.erase(accounts_.find(request));
+  for (; named() && later != accounts_.end(); ++later) later->second.overtakes = true;
+  release_finished();
+}
+
+Task<> ProgressReporter::leave() {
+  leaving_ = true;
+  if (accounts_.empty()) co_return;
+  const Future<Result<>> heard(runtime_);
+  add_waiter({heard});
+  std::ignore = co_await report_soon(heard, kWaitToLeave);
+}
+
+// Unnamed requests are unrelated, and each holds the watermark for itself. A named feed's count in order.
+void ProgressReporter::release_finished() {
+  bool has_passed_one = false;
+  for (auto account = accounts_.begin(); account != accounts_.end();) {
+    if (account->second.progress) {
+      if (has_passed_one)
+        next_.incomplete_through = std::max(next_.incomplete_through, account->second.reach());
+      release(account->second);
+      account = accounts_.erase(account);
+    } else if (named() && !account->second.is_passed) {
+      break;
+    } else {
+      has_passed_one |= account->second.is_passed;
+      ++account;
+    }
+  }
+}
+
+std::optional<Timestamp> ProgressReporter::Account::reach() {
+  if (progress->is_stated()) return progress->kind == Progress::Kind::kNow ? kEndOfTime : progress->time;
+  return times.empty() ? std::nullopt : std::optional(times.median());
+}
+
+void ProgressReporter::release(Account& account) {
+  account.counts->set(!account.overtakes);
+  if (account.overtakes) {
+    account.heard->set({});
+    return;
+  }
+  const Progress& progress = *account.progress;
+  const bool is_stated = progress.kind == Progress::Kind::kStated;
+  add_waiter({*account.heard, is_stated ? std::optional(progress.time) : std::nullopt});
+  if (progress.kind == Progress::Kind::kFromRecords) {
+    next_.times.add(account.times);
+    return;
+  }
+  if (!account.times.empty()) next_.event_time = std::max(next_.event_time, {account.times.median()});
+  if (is_stated) next_.stated.insert(progress.time);
+  if (progress.kind == Progress::Kind::kNow)
+    caught_up_at_ = std::max(caught_up_at_, {progress.as_of.value_or(account.began_at)});
+}
+
+void ProgressReporter::add_waiter(Waiter waiter) {
+  std::erase_if(waiters_, [](const Waiter& other) { return other.heard.ready(); });
+  waiters_.push_back(std::move(waiter));
+}
+
+Task<Result<>> ProgressReporter::report_soon(Future<Result<>> heard, Duration patience) {
+  urgent_ = true;
+  wanted_.notify();
+  wake();
+  const Timer timer = runtime_.after(patience, [heard] {
+    heard.set(
+        fail(sqlstate::kUnavailable, "the table's clock has no majority, so progress was not recorded"));
+  });
+  co_return co_await heard;
+}
+
+void ProgressReporter::wake() {
+  if (idle()) tasks_.spawn(keep_reporting());
+}
+
+Task<> ProgressReporter::keep_reporting() {
+  // The clock's leader answers from memory, and commits a little later. So that a failover cannot lose a
+  // feed's last word, that is said again, durably, when the feed falls quiet.
+  std::optional<FeedReport> uncommitted;
+  Instant looked_at = runtime_.now();
+  while (urgent_ || uncommitted || holding_ || !accounts_.empty() || next_.active) {
+    if (!urgent_) co_await wanted_.wait_for(kReportPeriod);
+    watched_ += std::min(runtime_.now() - looked_at, kReportPeriod);
+    looked_at = runtime_.now();
+    urgent_ = false;
+    if (!waiters_.empty()) reported_at_ = runtime_.now();
+    const std::vector<Waiter> waiters = std::exchange(waiters_, {});
+    FeedReport report = std::exchange(next_, {.feed = feed(), .sender = next_.sender});
+    report.active |= writes_ > 0;
+    report.times.shrink();
+    if (report.times.empty() && uncommitted && waiters.empty()) {
+      report.times = std::exchange(uncommitted, std::nullopt)->times;
+      report.repeats = true;
+    }
+    holding_ = false;
+    const bool durable =
+        report.repeats || !report.stated.empty() || caught_up_at_ || leaving_ || report.incomplete_through;
+
+    const Result<ReportReceipt> receipt =
+        co_await deliver(report, std::exchange(caught_up_at_, std::nullopt), durable);
+    if (!receipt) next_.incomplete_through = std::max(next_.incomplete_through, report.incomplete_through);
+    if (receipt && report.opens) opened_at_ = runtime_.now();
+    if (!receipt || receipt->committed) {
+      uncommitted.reset();
+    } else if (!report.times.empty()) {
+      uncommitted = std::move(report);
+    }
+    for (const Waiter& waiter : waiters) waiter.heard.set(verdict_on(waiter.stated, receipt));
+  }
+}
+
+Task<Result<ReportReceipt>> ProgressReporter::deliver(FeedReport report, std::optional<Instant> caught_up_at,
+                                                      bool durable) {
+  const auto make_request = [&] {
+    if (caught_up_at) report.caught_up_ago = runtime_.now() - *caught_up_at;
+    report.opened_ago = runtime_.now() - last_began_at_;
+    report.leaving = leaving_;
+    report.running.clear();
+    report.earliest.clear();
+    report.ages.clear();
+    report.renewed_ago.clear();
+    for (const auto& [number, account] : accounts_) {
+      if (account.is_passed) continue;
+      report.running.push_back(number);
+      report.ages[number] = age_of(number);
+      if (named()) break;  // The others count after it.
+      if (account.earliest) report.earliest[number] = *account.earliest;
+      if (account.renewed_at) report.renewed_ago[number] = runtime_.now() - *account.renewed_at;
+    }
+    holding_ = !report.running.empty();
+    return ReportFeed{table_, report, durable};
+  };
+  try {
+    for (const Instant deadline = runtime_.now() + kDeliveryPatience; runtime_.now() < deadline;) {
+      std::optional<ReportReceipt> receipt = co_await ask_clock(router_, table_, kWaitForClock, make_request);
+      clock_reachable_ = receipt.has_value();
+      if (receipt) co_return std::move(*receipt);
+    }
+    co_return std::unexpected(unreachable(*router_.table(table_), std::array{partition::kClock}));
+  } catch (const Error& error) {
+    co_return std::unexpected(error);
+  }
+}
+
+}  // namespace millrace::feed

@@ -1,0 +1,113 @@
+// One process's account of one feed, and its reports to the table clock.
+#pragma once
+
+#include "feed/client.h"
+#include "partition/clock/protocol.h"
+
+namespace millrace::feed {
+
+class ProgressReporter {
+ public:
+  ProgressReporter(partition::Router& router, partition::TableId table, std::string feed);
+
+  partition::Router& router() const { return router_; }
+  const std::string& feed() const { return next_.feed; }
+  // Whether destroying it would lose nothing.
+  bool idle() const { return tasks_.size() == 0; }
+
+  // Returns the new request's number.
+  uint64_t begin(std::optional<Instant> arrived_at);
+  // Returns once the clock knows to wait for the request, or has been out of reach for a moment: the
+  // watermark cannot move without the clock, so there is no need to hold up records for it.
+  Task<> announce(uint64_t request);
+  // Keeps the feed and the request from being taken for silent while the result lives.
+  [[nodiscard]] std::shared_ptr<void> note_write(uint64_t request);
+  // Keeps the watermark from passing `time` while the request runs, if it is unnamed.
+  void hold_from(uint64_t request, Timestamp time);
+  // Says that the request has input which it cannot send yet, so that its hold's timeout begins again.
+  void renew_hold(uint64_t request) { accounts_.at(request).renewed_at = runtime_.now(); }
+  Duration age_of(uint64_t request) const { return runtime_.now() - accounts_.at(request).began_at; }
+  // Takes a write's records as evidence of how far the feed has come.
+  void note_outcomes(uint64_t request, std::span<const int64_t> event_times,
+                     std::span<const Outcome> outcomes);
+  // Gives up that evidence, for report().
+  partition::TimeSample take_times(uint64_t request);
+  // Call before finish(). If the earlier requests had been silent for `timeout` when this one began, the feed
+  // goes on without them until they write again, and finals say so.
+  void pass_stalled(uint64_t request, std::optional<Duration> timeout);
+  Task<> finish(uint64_t request, Progress progress);
+  // As a request that ends with such records, but it does not open the feed.
+  Task<> report(partition::TimeSample times);
+  // Ends a request that has rows without an outcome.
+  void abandon(uint64_t request);
+  // As Client::leave().
+  Task<> leave();
+
+ private:
+  struct Account {
+    Instant began_at;
+    // These two are readings of `watched_`.
+    Duration began_after{};
+    Duration wrote_after = began_after;
+    size_t writes = 0;       // Under way.
+    bool is_passed = false;  // Later requests do not wait for it.
+    std::optional<Instant> renewed_at;
+    partition::TimeSample times;
+    std::optional<Timestamp> earliest;
+    bool announced = false;
+    // Rows of an earlier request were left unacknowledged while this one ran.
+    bool overtakes = false;
+    // Once finished.
+    std::optional<Progress> progress;
+    std::optional<Future<bool>> counts;
+    std::optional<Future<Result<>>> heard;
+
+    // How far it can take the feed's progress at most, once finished.
+    std::optional<Timestamp> reach();
+  };
+
+  // Who waits for a report. A refusal of stated progress goes only to those who stated it.
+  struct Waiter {
+    Future<Result<>> heard;
+    std::optional<Timestamp> stated;
+  };
+
+  bool named() const { return !feed().empty(); }
+  // Whether a request had better leave its progress to the next periodic report.
+  bool is_streaming() const;
+  void release_finished();
+  void release(Account& account);
+  void add_waiter(Waiter waiter);
+  // Sends the next report now, and returns what a waiter hears.
+  Task<Result<>> report_soon(Future<Result<>> heard, Duration patience);
+  Task<> keep_reporting();
+  Task<Result<partition::ReportReceipt>> deliver(partition::FeedReport report,
+                                                 std::optional<Instant> caught_up_at, bool durable);
+  void wake();
+
+  partition::Router& router_;
+  Runtime& runtime_;
+  partition::TableId table_;
+  uint64_t last_number_ = 0;
+  std::map<uint64_t, Account> accounts_;
+  size_t writes_ = 0;
+  // The time for which it has run, less pauses of this process, which are no sender's silence.
+  Duration watched_{};
+
+  // What the next report will say, and who waits for it.
+  partition::FeedReport next_;
+  std::optional<Instant> caught_up_at_;
+  Instant last_began_at_;
+  bool urgent_ = false;
+  bool leaving_ = false;
+  bool holding_ = false;  // The last report had requests under way.
+  std::vector<Waiter> waiters_;
+
+  Instant reported_at_ = Instant::min();  // On a request.
+  std::optional<Instant> opened_at_;
+  bool clock_reachable_ = true;
+  Signal wanted_;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::feed

@@ -1,0 +1,77 @@
+#include "lsm/background/merge_policy.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+namespace millrace::lsm {
+namespace {
+
+// The largest set of at least `count_min` in which the largest is not rewritten for the sake of a few rows.
+Components pick(Components candidates, size_t count_min, size_t count_max) {
+  std::ranges::sort(candidates, {},
+                    [](const ComponentPtr& c) { return std::pair(c->info.rows, c->info.file); });
+  size_t count = 0;
+  uint64_t smaller_rows = 0;
+  for (size_t i = 0; i < std::min(candidates.size(), count_max); smaller_rows += candidates[i++]->info.rows) {
+    if (i + 1 >= count_min && candidates[i]->info.rows <= 2 * smaller_rows) count = i + 1;
+  }
+  candidates.resize(count);
+  // In order of time, the rows of each key reach the sort already in order.
+  std::ranges::sort(candidates, {}, &Component::place);
+  return candidates;
+}
+
+}  // namespace
+
+std::vector<Components> plan_merges(const Components& components, MergeMarks marks, const Tuning& tuning) {
+  Components left = components;
+  std::erase_if(
+      left, [&](const ComponentPtr& c) { return c->info.merged && c->info.rows >= tuning.settled_rows_min; });
+  const auto is_owed_rows = [&](const ComponentPtr& c) { return c->info.extent.begin >= marks.owed_from; };
+  if (std::cmp_less_equal(std::ranges::count_if(left, is_owed_rows), 4 * tuning.merge_inputs_max))
+    std::erase_if(left, is_owed_rows);
+
+  std::vector<Components> merges;
+  const auto plan = [&](Components candidates, size_t count_min) {
+    while (candidates.size() >= count_min) {
+      Components picked = pick(candidates, count_min, tuning.merge_inputs_max);
+      if (picked.empty()) return;
+      const auto is_picked = [&](const ComponentPtr& c) {
+        return std::ranges::find(picked, c) != picked.end();
+      };
+      std::erase_if(candidates, is_picked);
+      std::erase_if(left, is_picked);
+      merges.push_back(std::move(picked));
+    }
+  };
+
+  Components spanning;  // Those that fit in no bucket.
+  for (const Duration width : kBucketWidths) {
+    std::map<Timestamp, Components> buckets;
+    spanning.clear();
+    for (const ComponentPtr& component : left) {
+      const Timestamp end = floor_to(component->info.extent.begin, width) + width;
+      (component->info.extent.end <= end ? buckets[end] : spanning).push_back(component);
+    }
+    for (auto& [end, members] : buckets) {
+      // A wide bucket may hold a narrow one's worth that is about to be merged anyway.
+      const size_t crowd = width == kBucketWidths[0] ? tuning.merge_inputs_max : 2 * tuning.merge_inputs_max;
+      if (end <= marks.closed_through) {
+        plan(std::move(members), 2);
+      } else if (members.size() >= crowd) {
+        plan(std::move(members), tuning.merge_inputs_max);
+      }
+    }
+  }
+  plan(std::move(spanning), std::max<size_t>(2, tuning.merge_inputs_max / 4));
+  return merges;
+}
+
+uint64_t bytes_of(const Components& components) {
+  uint64_t bytes = 0;
+  for (const ComponentPtr& component : components) bytes += component->info.bytes;
+  return bytes;
+}
+
+}  // namespace millrace::lsm

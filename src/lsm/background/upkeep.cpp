@@ -1,0 +1,356 @@
+#include "lsm/background/upkeep.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/handle.h"
+#include "lsm/background/merge.h"
+
+namespace millrace::lsm {
+namespace {
+
+constexpr Duration kRetryDelay = 1s;
+constexpr Duration kRoomCheckInterval = 5ms;
+// How long a slice must go without new rows to be flushed: after the owner's hint, and without one.
+constexpr Duration kHintedQuietMin = 500ms;
+constexpr Duration kQuietMin = 40s;
+// And to go before the others when memory is short. Longer than a flush holds up writes.
+constexpr Duration kLeftAfter = 5s;
+// How long a follower that is asked to persist waits for its leader to do so.
+constexpr Duration kLeaderWaitMax = 2s;
+// A merged bucket cannot be read in part, so it waits until queries for the latest minute have passed it.
+constexpr Duration kRecentMax = 20s;
+// After this long without a flush, all buckets count as closed.
+constexpr Duration kIdleMin = 2min;
+constexpr size_t kSliceBytesMax = size_t{1} << 30;  // Well within what a column can hold.
+constexpr size_t kStrayBytesMax = size_t{64} << 20;
+constexpr size_t kFlushSlicesMax = 16;
+
+}  // namespace
+
+struct Upkeep::FlushPlan {
+  Commit at;
+  Shape shape;
+  std::vector<SliceView> slices;
+  SliceView strays;
+  size_t carried_rows_max;
+  Checkpoint checkpoint;
+};
+
+Upkeep::Upkeep(Scheduler& scheduler, Contents& contents)
+    : scheduler_(scheduler),
+      runtime_(scheduler.storage()->runtime),
+      tuning_(scheduler.storage()->tuning),
+      contents_(contents),
+      last_flush_(runtime_.now()),
+      enrolment_(scheduler.enrol(*this)),
+      scrubbing_(scheduler.scrubber().enrol(contents.store())) {}
+
+std::shared_ptr<void> Upkeep::pause() {
+  scope_.cancel();
+  flushing_ = merging_ = false;
+  ++pauses_;
+  return on_release([this] { --pauses_; });
+}
+
+void Upkeep::set_following(bool following) {
+  if (following_ && !following) last_flush_ = runtime_.now();
+  following_ = following;
+  leader_merges_ &= following;
+}
+
+void Upkeep::leave_merges_to_leader() {
+  leader_merges_ = true;
+  due_merges_.clear();  // It would pin files.
+  planned_components_.reset();
+}
+
+bool Upkeep::must_persist() const {
+  return contents_.store().checkpoint().durable.position < persist_through_;
+}
+
+void Upkeep::persist_through(Position position) {
+  if (!must_persist()) persist_asked_at_ = runtime_.now();
+  persist_through_ = std::max(persist_through_, std::min(position, contents_.latest().position));
+  if (flush_due()) scheduler_.poke();
+}
+
+void Upkeep::check_strays() {
+  if (strays_overflow() && can_flush()) scheduler_.poke();
+}
+
+Task<> Upkeep::await_room() {
+  while (scheduler_.is_too_full_to_replay()) {
+    scheduler_.poke();
+    co_await sleep(runtime_, kRoomCheckInterval);
+    if (!scheduler_.is_flushing()) break;
+  }
+}
+
+// A checkpoint must not go back, so none is made until the log has been given up to the last one.
+bool Upkeep::can_flush() const {
+  return pauses_ == 0 && !flushing_ && contents_.latest().position >= contents_.store().checkpoint().through;
+}
+
+// A slice that the watermark is yet to reach may be owed rows by a feed that is behind, each of which would
+// have to be searched for. So it stays while any rows come, unless memory or the log is short.
+bool Upkeep::is_quiet(const Slice& slice) const {
+  const Duration quiet = runtime_.now() - slice.touched;
+  if (slice.time().end <= std::max(flush_before_, contents_.cutoff())) return quiet >= kHintedQuietMin;
+  if (quiet < kQuietMin) return false;
+  return slice.time().end > flush_before_ + kLeadMax ||
+         std::ranges::all_of(contents_.memory().slices(),
+                             [&](const auto& other) { return runtime_.now() - other->touched >= kQuietMin; });
+}
+
+bool Upkeep::is_due(const Slice& slice) const {
+  if (slice.committed() == 0 && slice.size() > 0) return false;
+  return is_quiet(slice) || slice.memory_bytes() > kSliceBytesMax ||
+         (slice.size() > 0 && slice.preceding().position < persist_through_);
+}
+
+bool Upkeep::strays_overflow() const {
+  const Slice& strays = contents_.memory().strays();
+  // A stream that is too thin for slices, but whose watermark moves, is flushed in smaller steps than a load.
+  const bool settling = flush_before_ > strays_settled_before_;
+  return strays.committed() >=
+             (settling ? strays_carried_ + 2 * tuning_.carried_rows_max : tuning_.stray_rows_max) ||
+         (strays.memory_bytes() > kStrayBytesMax && strays.committed() > strays.size() / 2);
+}
+
+bool Upkeep::flush_due() {
+  if (!can_flush()) return false;
+  if (following_) return must_persist() && runtime_.now() - persist_asked_at_ >= kLeaderWaitMax;
+  return must_persist() || strays_overflow() ||
+         std::ranges::any_of(contents_.memory().slices(),
+                             [this](const auto& slice) { return is_due(*slice); });
+}
+
+size_t Upkeep::flushable_bytes() const {
+  if (!can_flush() || (contents_.memory().committed_rows() == 0 && contents_.deferred_bytes() == 0)) return 0;
+  return contents_.memory_bytes();
+}
+
+Upkeep::FlushPlan Upkeep::plan_flush(bool to_free_memory) const {
+  const MemoryTable& memory = contents_.memory();
+  FlushPlan plan{contents_.applied(), memory.shape(), {}, memory.strays().view(), tuning_.carried_rows_max};
+  plan.checkpoint = {.durable = plan.at, .through = plan.at.position, .types = plan.shape.types};
+
+  // The oldest slices are the least likely to get more rows, unless a backlog is filling them. Then those go
+  // first that live feeds have left and it has yet to reach.
+  const auto is_left = [&](const auto& slice) {
+    return slice->committed() >= tuning_.slice_rows_min && runtime_.now() - slice->touched >= kLeftAfter;
+  };
+  const bool any_is_left = std::ranges::any_of(memory.slices(), is_left);
+  const size_t bytes_wanted = to_free_memory ? memory.memory_bytes() / 8 + 1 : 0;
+  size_t bytes_freed = plan.strays.size() > tuning_.carried_rows_max ? memory.strays().memory_bytes() / 2 : 0;
+  for (const auto& slice : memory.slices()) {
+    const bool wanted = bytes_freed < bytes_wanted && (any_is_left ? is_left(slice) : slice->committed() > 0);
+    if ((wanted || is_due(*slice)) && plan.slices.size() < kFlushSlicesMax) {
+      plan.slices.push_back(slice->view());
+      bytes_freed += slice->memory_bytes();
+    } else if (slice->committed() > 0) {
+      plan.checkpoint.unsaved.push_back({slice->time(), slice->first_position()});
+      plan.checkpoint.unflushed_rows += slice->committed();
+      if (slice->preceding().position < plan.checkpoint.durable.position)
+        plan.checkpoint.durable = slice->preceding();
+    }
+  }
+  if (bytes_freed < bytes_wanted && !any_is_left) plan.carried_rows_max = 0;
+  return plan;
+}
+
+// The replay has yet to reach the last checkpoint, which alone says which rows of the entries up to there are
+// unsaved. So that part of it stays, and all that has been replayed is saved.
+Upkeep::FlushPlan Upkeep::plan_flush_in_replay() const {
+  ++runtime_.metrics()["lsm_replay_flushes_total"];
+  const MemoryTable& memory = contents_.memory();
+  FlushPlan plan{contents_.applied(),    memory.shape(),           {},
+                 memory.strays().view(), tuning_.carried_rows_max, contents_.store().checkpoint()};
+  plan.checkpoint.durable = plan.at;
+  plan.checkpoint.types = plan.shape.types;
+  plan.checkpoint.unflushed_rows -=
+      std::min<uint64_t>(plan.checkpoint.unflushed_rows, memory.committed_rows());
+  for (const auto& slice : memory.slices()) plan.slices.push_back(slice->view());
+  return plan;
+}
+
+void Upkeep::flush(Scheduler::Turn turn, bool to_free_memory) {
+  ++runtime_.metrics()["lsm_flushes_started_total"];
+  flush_moved_at_ = runtime_.now();
+  scope_.spawn(run_guarded(run_flush(to_free_memory), std::move(turn), flushing_));
+}
+
+Task<ComponentPtr> Upkeep::write(FlushPart part, const Shape& shape) {
+  const Store& store = contents_.store();
+  auto writer = std::make_shared<ComponentWriter>(
+      store.new_component(store.generation() + 1, part.last_position(), false), shape);
+  return offload(runtime_, Priority::kFlush, [writer = std::move(writer), rows = std::move(part).source()] {
+    writer->add(rows);
+    return writer->finish();
+  });
+}
+
+Task<> Upkeep::run_flush(bool to_free_memory) {
+  for (const Position latest = contents_.latest().position; contents_.applied().position < latest;) {
+    if (scheduler_.is_too_full_to_replay() && contents_.memory().committed_rows() > 0) {
+      to_free_memory = true;
+      break;
+    }
+    co_await contents_.fetch_and_replay_some();
+    co_await sleep(runtime_, 0us);
+    flush_moved_at_ = runtime_.now();
+  }
+  leader_merges_ = false;
+  contents_.memory().fill_slices();
+  FlushPlan plan = contents_.applied().position < contents_.store().checkpoint().through
+                       ? plan_flush_in_replay()
+                       : plan_flush(to_free_memory);
+  Store::Edit edit{.cutoff = contents_.cutoff()};
+
+  std::vector<SliceView> written = plan.slices;
+  std::erase_if(written,
+                [&](const SliceView& slice) { return slice.size() == 0 || slice.time.end <= edit.cutoff; });
+  StrayRules rules{edit.cutoff, flush_before_, plan.carried_rows_max, {}, plan.checkpoint.through};
+  for (const SliceView& slice : written) rules.slices.push_back(slice.time);
+  StraySplit strays = co_await offload(
+      runtime_, Priority::kFlush,
+      [strays = plan.strays, shape = plan.shape, rules] { return split_strays(strays, shape, rules); });
+  for (FlushPart& part : cut_into_parts(written, strays, scheduler_.flush_rows_max(plan.shape),
+                                        scheduler_.flush_bytes_max(), rules.settled_before)) {
+    edit.added.push_back(co_await write(std::move(part), plan.shape));
+    flush_moved_at_ = runtime_.now();
+  }
+  plan.checkpoint.carried = strays.carried_bytes;
+  plan.checkpoint.unflushed_rows += strays.carried.size();
+  edit.checkpoint = plan.checkpoint;
+  co_await contents_.store().apply(edit);
+
+  strays_carried_ = strays.carried.size();
+  strays_settled_before_ = rules.settled_before;
+  contents_.memory().release_strays(plan.strays.size(), std::move(strays.carried));
+  for (const SliceView& slice : plan.slices) contents_.memory().release(slice.time, slice.size(), plan.at);
+  contents_.account_memory();
+  note_flush(plan, edit.added);
+}
+
+void Upkeep::note_flush(const FlushPlan& plan, const Components& written) {
+  ++runtime_.metrics()["lsm_flushes_total"];
+  if (written.empty()) return;
+  runtime_.metrics()["lsm_flushed_bytes_total"] += bytes_of(written);
+  for (const ComponentPtr& component : written) scheduler_.merge_pace().note_flushed(component->info.rows);
+  last_flush_ = runtime_.now();
+  const auto [begin, end] = written.back()->info.extent;
+  if (plan.slices.empty()) {
+    // Strays reach far back, and say nothing of how far any slices have got.
+    if (contents_.memory().slices().empty()) closed_through_ = begin;
+  } else if (contents_.memory().slices().empty()) {
+    closed_through_ = floor_to(begin, kBucketWidths[0]) + kBucketWidths[0];  // The stream has stopped.
+  } else {
+    closed_through_ = std::max(begin, end - kSliceWidth) - kRecentMax;
+  }
+}
+
+const std::vector<Components>& Upkeep::due_merges() {
+  const Timestamp closed_through = runtime_.now() - last_flush_ >= kIdleMin ? kEndOfTime : closed_through_;
+  const bool may_wait =
+      closed_through != kEndOfTime && has_watermark() && !contents_.memory().slices().empty();
+  const MergeMarks marks{closed_through, may_wait && flush_before_ != kEndOfTime
+                                             ? floor_to(flush_before_, kBucketWidths[0])
+                                             : kEndOfTime};
+  const auto& components = contents_.store().components();
+  if (planned_components_.lock() != components || planned_marks_ != marks) {
+    Tuning tuning = tuning_;
+    tuning.merge_inputs_max = scheduler_.merge_inputs_max(contents_.memory().shape());
+    due_merges_ = plan_merges(*components, marks, tuning);
+    std::ranges::sort(due_merges_, {}, bytes_of);
+    planned_components_ = components;
+    planned_marks_ = marks;
+  }
+  return due_merges_;
+}
+
+size_t Upkeep::merges_due() { return pauses_ > 0 || leader_merges_ ? 0 : due_merges().size(); }
+
+uint64_t Upkeep::merge_backlog_bytes() {
+  if (leader_merges_) return 0;
+  uint64_t bytes = 0;
+  for (const Components& inputs : due_merges()) bytes += bytes_of(inputs);
+  return bytes;
+}
+
+bool Upkeep::has_expired_component() const {
+  for (const ComponentPtr& component : *contents_.store().components()) {
+    if (component->info.extent.begin >= contents_.cutoff()) break;
+    if (component->info.extent.end <= contents_.cutoff()) return true;
+  }
+  return false;
+}
+
+// Dropping what has expired takes a merge's turn, as the smallest of merges.
+uint64_t Upkeep::next_merge_bytes() {
+  if (merging_ || pauses_ > 0) return 0;
+  // A full disk may be unable to copy the leader's components, and so never take its manifest.
+  if ((!leader_merges_ || !scheduler_.has_disk_room()) && has_expired_component()) return 1;
+  return leader_merges_ || due_merges().empty() ? 0 : bytes_of(due_merges().front());
+}
+
+void Upkeep::merge(Scheduler::Turn turn) {
+  Store::Edit drop{.cutoff = contents_.cutoff()};
+  std::ranges::copy_if(
+      *contents_.store().components(), std::back_inserter(drop.removed),
+      [&](const ComponentPtr& component) { return component->info.extent.end <= drop.cutoff; });
+  runtime_.metrics()["lsm_expired_components_total"] += drop.removed.size();
+  Task<> work =
+      drop.removed.empty() ? run_merge(due_merges().front()) : contents_.store().apply(std::move(drop));
+  scope_.spawn(run_guarded(std::move(work), std::move(turn), merging_));
+}
+
+Task<> Upkeep::run_merge(Components inputs) {
+  ++runtime_.metrics()["lsm_merges_started_total"];
+  uint64_t generation = 0;
+  Position last_position = 0;
+  for (const ComponentPtr& input : inputs) {
+    generation = std::max(generation, input->generation);
+    last_position = std::max(last_position, input->info.last_position);
+  }
+  Store::Edit edit{.removed = inputs, .cutoff = contents_.cutoff()};
+  auto job = std::make_shared<Merge>(inputs, contents_.store().new_component(generation, last_position, true),
+                                     contents_.memory().shape(), edit.cutoff);
+  while (!job->is_done()) {
+    const size_t rows =
+        co_await offload(runtime_, scheduler_.merge_priority(), [job, wanted = scheduler_.merge_job_rows()] {
+          size_t merged = job->step();
+          while (merged < wanted && !job->is_done()) merged += job->step();
+          return merged;
+        });
+    // A tree that gets no rows has no acknowledgements to delay, and nothing to set a pace by.
+    if (contents_.memory().slices().empty()) continue;
+    if (const Duration pause = scheduler_.merge_pace().pause_after(rows, runtime_.now()); pause > 0us)
+      co_await sleep(runtime_, pause);
+  }
+  const ComponentPtr output =
+      co_await offload(runtime_, scheduler_.merge_priority(), [job] { return job->finish(); });
+  if (output) edit.added.push_back(output);  // Unless every row has expired.
+  co_await contents_.store().apply(std::move(edit));
+  ++runtime_.metrics()["lsm_merges_total"];
+  runtime_.metrics()["lsm_merged_bytes_total"] += bytes_of(inputs);
+}
+
+// Failed work leaves nothing behind but a file that is then deleted, so it can simply be tried again.
+Task<> Upkeep::run_guarded(Task<> work, Scheduler::Turn turn, bool& running) {
+  running = true;
+  try {
+    co_await work;
+    running = false;
+    co_return;
+  } catch (const Error& error) {
+    spdlog::warn("a flush or merge failed, and will be tried again: {}", error.message());
+    ++runtime_.metrics()["lsm_failed_writes_total"];
+    scheduler_.note_failure();
+  }
+  turn = nullptr;
+  co_await sleep(runtime_, kRetryDelay);
+  running = false;
+}
+
+}  // namespace millrace::lsm

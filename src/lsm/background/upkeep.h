@@ -1,0 +1,90 @@
+// A tree's work in the background: flushes, merges and retention.
+#pragma once
+
+#include "lsm/background/contents.h"
+#include "lsm/background/flush.h"
+#include "lsm/background/merge_policy.h"
+
+namespace millrace::lsm {
+
+class Upkeep final : public Scheduler::Member {
+ public:
+  Upkeep(Scheduler& scheduler, Contents& contents);
+
+  // Abandons whatever is running, and starts nothing until the returned handle is destroyed.
+  [[nodiscard]] std::shared_ptr<void> pause();
+  // A follower flushes only when it must.
+  void set_following(bool following);
+  // Until this tree next flushes, or stops following.
+  void leave_merges_to_leader();
+  uint64_t spare_disk_bytes() const { return scheduler_.spare_disk_bytes(); }
+
+  void flush_before(Timestamp time) { flush_before_ = std::max(flush_before_, time); }
+  void persist_through(Position position);
+  // After the contents have been replaced.
+  void forget_requests() { persist_through_ = 0; }
+  // After a commit.
+  void check_strays();
+  // Between the steps of a replay. It returns at once unless memory is full and flushes can free some.
+  Task<> await_room();
+
+  bool flush_due() override;
+  void free_spare_memory() override { contents_.leave_rows_to_log(); }
+  size_t flushable_bytes() const override;
+  void flush(Scheduler::Turn turn, bool to_free_memory) override;
+  Duration flush_delay() const override { return flushing_ ? runtime_.now() - flush_moved_at_ : 0us; }
+  size_t merges_due() override;
+  uint64_t merge_backlog_bytes() override;
+  uint64_t next_merge_bytes() override;
+  void merge(Scheduler::Turn turn) override;
+
+ private:
+  struct FlushPlan;
+
+  bool has_watermark() const { return flush_before_ != kBeginningOfTime; }
+  bool can_flush() const;
+  bool must_persist() const;
+  bool is_quiet(const Slice& slice) const;
+  bool is_due(const Slice& slice) const;
+  bool strays_overflow() const;
+  bool has_expired_component() const;
+  FlushPlan plan_flush(bool to_free_memory) const;
+  FlushPlan plan_flush_in_replay() const;
+  Task<ComponentPtr> write(FlushPart part, const Shape& shape);
+  Task<> run_flush(bool to_free_memory);
+  void note_flush(const FlushPlan& plan, const Components& written);
+  const std::vector<Components>& due_merges();
+  Task<> run_merge(Components inputs);
+  Task<> run_guarded(Task<> work, Scheduler::Turn turn, bool& running);
+
+  Scheduler& scheduler_;
+  Runtime& runtime_;
+  const Tuning& tuning_;
+  Contents& contents_;
+
+  Timestamp flush_before_ = kBeginningOfTime;
+  // As of the last flush.
+  size_t strays_carried_ = 0;
+  Timestamp strays_settled_before_ = kBeginningOfTime;
+  Position persist_through_ = 0;
+  Instant persist_asked_at_;
+  Instant last_flush_;
+  Instant flush_moved_at_;
+  Timestamp closed_through_ = kBeginningOfTime;
+  size_t pauses_ = 0;
+  bool following_ = false;
+  bool leader_merges_ = false;
+  bool flushing_ = false;
+  bool merging_ = false;
+
+  // The last plan, and what it was made from.
+  std::vector<Components> due_merges_;
+  std::weak_ptr<const Components> planned_components_;
+  MergeMarks planned_marks_;
+
+  std::shared_ptr<void> enrolment_;
+  std::shared_ptr<void> scrubbing_;
+  TaskScope scope_;
+};
+
+}  // namespace millrace::lsm

@@ -1,0 +1,27 @@
+// Moves the directories of destroyed trees to the trash. Any number of them share its syncs, which block the
+// loop. The moves are durable when it ends, and that must be before the loop goes on and empties the trash.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "base/runtime.h"
+
+namespace millrace::lsm {
+
+class TrashBatch {
+ public:
+  explicit TrashBatch(Runtime& runtime) : runtime_(runtime) {}
+  TrashBatch(const TrashBatch&) = delete;
+  TrashBatch& operator=(const TrashBatch&) = delete;
+  ~TrashBatch();
+
+  // Returns the directory's new path.
+  std::string bury(const std::string& directory);
+
+ private:
+  Runtime& runtime_;
+  std::set<std::string> parents_;  // Of those that were moved.
+};
+
+}  // namespace millrace::lsm

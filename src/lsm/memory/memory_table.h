@@ -1,0 +1,71 @@
+// The rows of a tree that are not yet in components.
+//
+// A busy period of event time has a slice to itself. All other rows (a sparse stream, a load of history, a
+// wrong clock) share one slice of strays. From the position of its first row on, a period's slice takes every
+// row of that period, so a Checkpoint can describe it by those two facts alone.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "lsm/memory/admission.h"
+#include "lsm/rows/tuning.h"
+
+namespace millrace::lsm {
+
+class MemoryTable {
+ public:
+  using Slices = std::vector<std::unique_ptr<Slice>>;
+
+  MemoryTable(Shape shape, const Tuning& tuning);
+
+  const Shape& shape() const { return shape_; }
+  void widen(std::span<const Type> types);
+  void set_same_record(SameRecord same_record) { shape_.same_record = std::move(same_record); }
+
+  // In order of time.
+  const Slices& slices() const { return slices_; }
+  const Slice& strays() const { return strays_; }
+  size_t memory_bytes() const;
+  size_t committed_rows() const;
+  std::vector<SliceView> views();
+  // Gives the slices the values of all their rows. Call it before viewing one of them.
+  void fill_slices();
+
+  // A little before admit().
+  void prefetch_slices() const;
+  // Corrects the verdicts of rows whose key is held, stages those that remain kInserted, and returns them as
+  // they are to be logged.
+  Bytes admit(Position position, Offered& offered, Instant now);
+  // The rest are as in Tree. `rows` ascend.
+  void append(Position position, const Batch& batch, RowSpan rows, Instant now);
+  void commit(Position position, const Commit& preceding);
+  void discard_staged();
+
+  // Adds rows that are committed, but whose positions are not known.
+  void restore_strays(const Batch& batch);
+  // After a flush as of `flushed_at`: drops the first `rows` rows of the slice for `time`.
+  void release(TimeRange time, size_t rows, const Commit& flushed_at);
+  // Likewise for the strays, except those in `carried`.
+  void release_strays(size_t rows, Rows carried);
+
+ private:
+  Slice* slice_at(Timestamp time) const;
+  // `verdicts` is empty if every row is to be inserted.
+  std::vector<Route> route(Position position, std::span<const int64_t> times, RowSpan rows,
+                           std::span<const Verdict> verdicts);
+  std::vector<Route> split(std::span<const int64_t> times, RowSpan rows);
+  void count_strays(std::span<const int64_t> times, RowSpan rows, std::span<const Verdict> verdicts);
+  bool open_ripe_slices();
+  void ensure_identity(Slice& slice, size_t more);
+
+  Shape shape_;
+  size_t row_bytes_;  // What a waiting row will take as it is filled in.
+  const Tuning& tuning_;
+  Slices slices_;
+  WaitingFrames waiting_;
+  boost::unordered_flat_map<int64_t, uint32_t> stray_counts_;  // By period, lately.
+  std::vector<Timestamp> ripe_;                                // Periods that have earned a slice.
+  Slice strays_;
+};
+
+}  // namespace millrace::lsm

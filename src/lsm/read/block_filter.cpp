@@ -1,0 +1,159 @@
+#include "lsm/read/block_filter.h"
+
+#include <limits>
+
+#include "lsm/rows/keys.h"
+
+namespace millrace::lsm {
+namespace {
+
+// Bounds are hints, which the reader applies again. So they pay only if they leave at most one row in this
+// many.
+constexpr size_t kKeptShare = 8;
+constexpr size_t kRestBlocks = 7;
+
+// Flags the rows that are still of interest.
+class Choice {
+ public:
+  explicit Choice(size_t rows) : count_(rows) { std::memset(flags_.extend(rows), 1, rows); }
+
+  size_t count() const { return count_; }
+  Rows rows() const { return flagged_rows(flags_.share()); }
+
+  template <class Test>
+  void keep_if(Test test) {
+    count_ = vectorized([test, data = flags_.data(), rows = flags_.size()] {
+      char* __restrict const flags = data;
+      uint32_t count = 0;
+      for (size_t row = 0, end = rows; row < end; ++row) count += flags[row] &= static_cast<char>(test(row));
+      return count;
+    });
+  }
+
+  // NaN is kept, whether it is a value or a limit.
+  template <class T>
+  void keep_within(const Column& values, T low, T high) {
+    keep_if([=, at = values.as<T>().data()](size_t row) { return !(at[row] < low) & !(at[row] > high); });
+  }
+
+  void keep_within(const Column& values, const Bound& bound) {
+    with_slot_type(values.type.layout(), [&]<class T>(T) {
+      using Limits = std::numeric_limits<T>;
+      if constexpr (std::is_same_v<T, uint32_t>) {
+        keep_texts_within(values, bound);
+      } else {
+        constexpr T kMost = Limits::has_infinity ? Limits::infinity() : Limits::max();
+        constexpr T kLeast = Limits::has_infinity ? -Limits::infinity() : Limits::min();
+        keep_within<T>(values, bound.low ? bound.low->as<T>()[0] : kLeast,
+                       bound.high ? bound.high->as<T>()[0] : kMost);
+      }
+    });
+    if (!values.nulls.empty() && count_ > 0)
+      keep_if([is_null = values.nulls.data()](size_t row) { return is_null[row] == 0; });
+  }
+
+ private:
+  void keep_texts_within(const Column& values, const Bound& bound) {
+    if (values.strings.size() > 2 * values.size()) return;
+    Buffer within;
+    for (size_t code = 0; code < values.strings.size(); ++code) {
+      const std::string_view text = values.strings[code];
+      within.put((!bound.low || text >= bound.low->string(0)) &&
+                 (!bound.high || text <= bound.high->string(0)));
+    }
+    const Column by_row = Column{{TypeId::kBoolean}, within.share()}.take(values.as<uint32_t>());
+    keep_if([passes = by_row.values.data()](size_t row) { return passes[row]; });
+  }
+
+  Buffer flags_;
+  size_t count_;
+};
+
+// Whether the order of its slots, or of its characters, is that of its values.
+bool has_plain_order(Type type) {
+  return type.layout() == Layout::kString ? type.id == TypeId::kText : type.id != TypeId::kInterval;
+}
+
+// Reads no column of a block twice.
+class Columns {
+ public:
+  explicit Columns(Block& block) : block_(block) {}
+
+  const Column& whole(uint32_t column) {
+    if (const Column* known = find(column)) return *known;
+    return known_.emplace_back(column, block_.read(column, nullptr, 0, block_.size())).second;
+  }
+
+  Column part(uint32_t column, const FieldPick* pick, size_t begin, size_t end) const {
+    const Column* known = pick == nullptr ? find(column) : nullptr;
+    return known != nullptr ? known->slice(begin, end) : block_.read(column, pick, begin, end);
+  }
+
+ private:
+  const Column* find(uint32_t column) const {
+    const auto found = std::ranges::find(known_, column, &std::pair<uint32_t, Column>::first);
+    return found == known_.end() ? nullptr : &found->second;
+  }
+
+  Block& block_;
+  std::vector<std::pair<uint32_t, Column>> known_;
+};
+
+}  // namespace
+
+void BlockFilter::narrow(Bound bound) {
+  if (narrowed_.empty()) {
+    narrowed_.emplace_back();
+    narrowed_.insert(narrowed_.end(), spec_.bounds.begin(), spec_.bounds.end());
+  }
+  narrowed_.front() = std::move(bound);
+}
+
+const FieldPick* BlockFilter::pick_at(size_t place) const {
+  const auto found = spec_.fields.find(place);
+  return found == spec_.fields.end() ? nullptr : &found->second;
+}
+
+Batch BlockFilter::no_rows() const {
+  Batch batch;
+  for (size_t place = 0; place < spec_.columns.size(); ++place) {
+    const FieldPick* pick = pick_at(place);
+    batch.columns.push_back({pick != nullptr ? pick->type() : shape_.types[spec_.columns[place]]});
+  }
+  return batch;
+}
+
+Batch BlockFilter::read(Block& block, TimeRange extent) {
+  Columns columns(block);
+  std::optional<Choice> choice;
+  const bool cuts_time = !covers(spec_.time, extent);
+  if (cuts_time) {
+    choice.emplace(block.size())
+        .keep_within(columns.whole(shape_.time), micros(spec_.time.begin), micros(spec_.time.end) - 1);
+  }
+  const auto are_few = [&] { return choice && choice->count() * kKeptShare <= block.size(); };
+  if (blocks_to_rest_ > 0) {
+    --blocks_to_rest_;
+  } else {
+    for (const Bound& bound : bounds()) {
+      if (bound.column >= shape_.types.size() || !has_plain_order(shape_.types[bound.column])) continue;
+      if (choice && choice->count() * kKeptShare * 2 <= block.size()) break;
+      (choice ? *choice : choice.emplace(block.size())).keep_within(columns.whole(bound.column), bound);
+    }
+    if (choice && !are_few()) blocks_to_rest_ = kRestBlocks;
+  }
+  if (choice && choice->count() == 0) return no_rows();
+
+  Rows rows = are_few() || (cuts_time && choice->count() < block.size()) ? choice->rows() : Rows();
+  const size_t begin = rows.empty() ? 0 : rows.front();
+  const size_t end = rows.empty() ? block.size() : rows.back() + 1;
+  Batch batch{.rows = end - begin};
+  batch.columns.reserve(spec_.columns.size());
+  for (size_t place = 0; place < spec_.columns.size(); ++place)
+    batch.columns.push_back(columns.part(spec_.columns[place], pick_at(place), begin, end));
+  if (rows.empty() || rows.size() == batch.rows) return batch;
+  for (uint32_t& row : rows) row -= begin;
+  return batch.take(rows);
+}
+
+}  // namespace millrace::lsm

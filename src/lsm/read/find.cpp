@@ -1,0 +1,269 @@
+// Searching components for keys.
+#include "lsm/disk/excerpt.h"
+#include "lsm/disk/key_filter.h"
+#include "lsm/read/snapshot_state.h"
+#include "lsm/rows/arrival.h"
+#include "lsm/rows/keys.h"
+
+namespace millrace::lsm {
+namespace {
+
+// The rows that are sought, in key order.
+struct Sought {
+  const Shape& shape;
+  const Batch& records;
+  Rows places;  // In `records`.
+  Batch keys;
+  std::vector<Verdict>& verdicts;  // By place.
+  const ReadingOf& reading_of;
+  Bytes hashes;  // Of `keys`, once a filter has needed them.
+
+  std::span<const int64_t> times() const { return keys.columns.back().as<int64_t>(); }
+
+  void judge(uint32_t key, const Batch& stored, size_t row) const {
+    verdicts[places[key]] =
+        compare_records(shape, records, places[key], stored, row, reading_of ? reading_of(places[key]) : "");
+  }
+};
+
+// How many of the first `count` numbers `holds` for, given that they come first. Quick if they are few.
+size_t gallop(size_t count, auto holds) {
+  size_t low = 0;
+  size_t step = 1;
+  for (; low + step <= count && holds(low + step - 1); step *= 2) low += step;
+  for (size_t high = std::min(low + step - 1, count); low < high;) {
+    const size_t middle = (low + high) / 2;
+    holds(middle) ? low = middle + 1 : high = middle;
+  }
+  return low;
+}
+
+// Joins sought keys with one component's. Both are in order, so each page and block is read once.
+class BlockSearch {
+ public:
+  BlockSearch(const ComponentPtr& component, std::span<const uint32_t> order, const Sought& sought)
+      : reader_(component), order_(order), sought_(sought) {}
+
+  // The keys are within the component's range. Returns how many it has.
+  size_t run(RowSpan keys) && {
+    if (keys.empty()) return 0;
+    const std::shared_ptr<const Index> root = reader_.root();
+    for_each_entry(*root, keys, [&](size_t entry, RowSpan in_page) {
+      const std::shared_ptr<const Index> page = reader_.page(*root, entry);
+      for_each_entry(*page, in_page, [&](size_t block, RowSpan in_block) { search(*page, block, in_block); });
+    });
+    return found_;
+  }
+
+ private:
+  // With fewer matches in a block, decoding all of it costs more than reading just their values.
+  static constexpr size_t kMatchesWorthDecoding = 4;
+
+  struct Match {
+    uint32_t key;
+    uint32_t row;
+  };
+
+  // Visits the entries of an index that any of `keys` fall into, each with those keys.
+  void for_each_entry(const Index& index, RowSpan keys, auto visit) const {
+    while (!keys.empty()) {
+      const size_t next = count_through(index.first_keys, sought_.keys, keys.front());
+      const size_t count = next == index.size() ? keys.size() : count_before(keys, index.first_keys, next);
+      visit(next - 1, keys.first(count));
+      keys = keys.subspan(count);
+    }
+  }
+
+  size_t count_before(RowSpan keys, const Batch& stored, size_t row) const {
+    return gallop(keys.size(),
+                  [&](size_t i) { return compare_keys(sought_.keys, keys[i], stored, row) < 0; });
+  }
+
+  void search(const Index& page, size_t block, RowSpan keys) {
+    const TimeRange extent = page.extent(block, order_.back());
+    const auto times = sought_.times();
+    if (std::ranges::none_of(keys, [&](uint32_t key) { return extent.contains(timestamp(times[key])); }))
+      return;
+    Batch stored{.rows = page.rows[block]};
+    for (const uint32_t column : order_) stored.columns.push_back(*reader_.read_cached(page, block, column));
+
+    // Each side skips ahead in turn: a load of history seeks long runs of keys that all fall into one gap.
+    matches_.clear();
+    for (uint32_t row = 0; !keys.empty();) {
+      row += gallop(stored.rows - row,
+                    [&](size_t i) { return compare_keys(stored, row + i, sought_.keys, keys.front()) < 0; });
+      if (row == stored.rows) break;
+      const size_t absent = count_before(keys, stored, row);
+      if (absent == 0) matches_.push_back({keys.front(), row});
+      keys = keys.subspan(std::max<size_t>(absent, 1));
+    }
+    found_ += matches_.size();
+    if (!matches_.empty()) compare(page, block, stored);
+  }
+
+  void compare(const Index& page, size_t block, const Batch& keys) {
+    std::vector<EncodedColumn> columns;
+    for (uint32_t column = 0; column < page.zones.columns.size(); ++column) {
+      const size_t in_key = std::ranges::find(order_, column) - order_.begin();
+      columns.push_back(in_key < order_.size()
+                            ? EncodedColumn(keys.columns[in_key])
+                            : reader_.open(page, block, column, page.zones.columns[column].type));
+    }
+    const auto slice = [&](size_t begin, size_t end) {
+      Batch rows{.rows = end - begin};
+      for (const EncodedColumn& column : columns) rows.columns.push_back(column.slice(begin, end));
+      return rows;
+    };
+    if (matches_.size() < kMatchesWorthDecoding) {
+      for (const Match match : matches_) sought_.judge(match.key, slice(match.row, match.row + 1), 0);
+    } else {
+      const Batch stored = slice(0, keys.rows);
+      for (const Match match : matches_) sought_.judge(match.key, stored, match.row);
+    }
+  }
+
+  ComponentReader reader_;
+  std::span<const uint32_t> order_;
+  const Sought& sought_;
+  std::vector<Match> matches_;  // In one block.
+  size_t found_ = 0;
+};
+
+// All the keys are halved in on side by side, so that their waits for memory overlap.
+void search_excerpt(const Excerpt& excerpt, const Sought& sought, Rows keys) {
+  if (excerpt.keys.rows == 0) return;
+  const char* const leading = excerpt.keys.columns[0].values.data();
+  const size_t width = excerpt.keys.columns[0].type.width();
+  Rows rows(keys.size());
+  for (size_t left = excerpt.keys.rows; left > 1; left -= left / 2) {
+    for (size_t i = 0; i < keys.size(); ++i) {
+      const bool beyond = compare_keys(excerpt.keys, rows[i] + left / 2, sought.keys, keys[i]) <= 0;
+      rows[i] += beyond * (left / 2);
+      __builtin_prefetch(leading + (rows[i] + (left - left / 2) / 2) * width);
+    }
+  }
+  size_t found = 0;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (compare_keys(excerpt.keys, rows[i], sought.keys, keys[i]) != 0) continue;
+    keys[found] = keys[i];
+    rows[found++] = rows[i];
+  }
+  const Batch stored = excerpt.take(RowSpan(rows).first(found));
+  for (size_t i = 0; i < found; ++i) sought.judge(keys[i], stored, i);
+}
+
+// Searches one component in the cheapest way that is at hand. When looking in its blocks has cost as much as
+// reading them all, it is read to make an aid: a filter if the keys are mostly new, and otherwise an excerpt.
+class Search {
+ public:
+  Search(const ComponentPtr& component, std::span<const uint32_t> order, Sought& sought, Rows keys)
+      : component_(component),
+        storage_(component->folder->storage()),
+        aids_(storage_.search_aids),
+        order_(order),
+        sought_(sought),
+        keys_(std::move(keys)) {}
+
+  void run() {
+    if (keys_.empty()) return;
+    const auto filter = KeyFilter::of(*component_);
+    if (filter) use(*filter);
+    if (const auto excerpt = aids_.find<Excerpt>(Excerpt::place_of(*component_))) use(*excerpt);
+    const uint64_t rows = component_->info.rows;
+    component_->keys_sought += keys_.size();
+    if (!keys_.empty() && component_->keys_sought * storage_.tuning.block_rows > rows) {
+      component_->keys_sought = 0;
+      const bool filter_fits = rows * KeyFilter::kBytesPerKey <= aids_.bytes_max() / 4;
+      !filter && filter_fits && are_mostly_new() ? make_filter() : make_excerpt();
+    }
+    storage_.runtime.metrics()["lsm_keys_read_total"] += keys_.size();
+    BlockSearch(component_, order_, sought_).run(keys_);
+  }
+
+ private:
+  static constexpr size_t kSampledKeys = 8;
+
+  void use(const KeyFilter& filter) {
+    if (sought_.hashes.empty()) {
+      const Batch keys = project(sought_.records, sought_.shape.key).take(sought_.places);
+      sought_.hashes = identity_hashes(keys, consecutive(keys.columns.size()));
+    }
+    filter.sift(sought_.times(), sought_.hashes.as<uint32_t>(), keys_);
+  }
+
+  void use(const Excerpt& excerpt) {
+    Rows covered;
+    for (const uint32_t key : std::exchange(keys_, {}))
+      (excerpt.time.contains(timestamp(sought_.times()[key])) ? covered : keys_).push_back(key);
+    search_excerpt(excerpt, sought_, std::move(covered));
+  }
+
+  bool are_mostly_new() const {
+    Rows sample;
+    for (size_t i = 0; i < keys_.size(); i += keys_.size() / kSampledKeys + 1) sample.push_back(keys_[i]);
+    return 2 * BlockSearch(component_, order_, sought_).run(sample) < sample.size();
+  }
+
+  void make_filter() {
+    ++storage_.runtime.metrics()["lsm_filters_total"];
+    use(*aids_.get<KeyFilter>(KeyFilter::place_of(*component_),
+                              [this] { return KeyFilter(component_, sought_.shape); }));
+  }
+
+  // Not for a trickle of repeats, nor for keys that are scattered over time.
+  void make_excerpt() {
+    if (keys_.size() < storage_.tuning.block_rows / 128) return;
+    std::vector<int64_t> times;
+    for (const uint32_t key : keys_) times.push_back(sought_.times()[key]);
+    const auto first = times.begin() + times.size() / 64;  // A few stragglers are left to the blocks.
+    std::ranges::nth_element(times, first);
+    const size_t bytes = aids_.bytes_max() / std::max<size_t>(aids_.size() + 2, 6);
+    const TimeRange time = Excerpt::stretch_from(timestamp(*first), component_->info, sought_.shape, bytes);
+    if (2 * rows_within(times, time).size() < times.size()) return;
+
+    aids_.forget(Excerpt::place_of(*component_));
+    std::optional<Excerpt> excerpt = Excerpt::read(component_, sought_.shape, time, bytes);
+    if (!excerpt) return;
+    ++storage_.runtime.metrics()["lsm_excerpts_total"];
+    use(*aids_.get<Excerpt>(Excerpt::place_of(*component_), [&] { return std::move(*excerpt); }));
+  }
+
+  const ComponentPtr& component_;
+  Storage& storage_;
+  Cache& aids_;
+  std::span<const uint32_t> order_;
+  Sought& sought_;
+  Rows keys_;  // Those that are still in doubt.
+};
+
+// The sorted `keys` that are within the component's ranges of key and time.
+Rows keys_in_range(const Batch& keys, const ComponentInfo& info) {
+  const auto range = from_bytes<Batch>(Bytes(nullptr, info.key_range));
+  size_t first = count_through(keys, range, 0);
+  while (first > 0 && compare_keys(keys, first - 1, range, 0) == 0) --first;
+  Rows rows = rows_within(keys.columns.back().slice(first, count_through(keys, range, 1)), info.extent);
+  for (uint32_t& row : rows) row += first;
+  return rows;
+}
+
+}  // namespace
+
+std::vector<Verdict> Snapshot::find(const Batch& batch, const ReadingOf& reading_of) const {
+  std::vector<Verdict> verdicts(batch.rows, Verdict::kAbsent);
+  if (state_->components->empty()) return verdicts;
+  const std::vector<uint32_t> order = state_->shape.order();
+  const TimeRange extent = extent_of(batch.columns[state_->shape.time]);
+  std::optional<Sought> sought;
+  for (const ComponentPtr& component : *state_->components) {
+    if (!component->info.extent.overlaps(extent)) continue;
+    if (!sought) {
+      const Rows places = sorted_by(batch, order);
+      sought.emplace(
+          Sought{state_->shape, batch, places, project(batch, order).take(places), verdicts, reading_of});
+    }
+    Search(component, order, *sought, keys_in_range(sought->keys, component->info)).run();
+  }
+  return verdicts;
+}
+
+}  // namespace millrace::lsm

@@ -1,0 +1,124 @@
+#include "lsm/rows/logged_rows.h"
+
+#include "column/frame_writer.h"
+#include "lsm/rows/keys.h"
+
+namespace millrace::lsm {
+namespace {
+
+// Where an encoded Batch has its number of rows.
+constexpr uint32_t kFramedMark = UINT32_MAX;
+
+struct Heading {
+  uint32_t mark = kFramedMark;
+  uint32_t rows = 0;  // Those that count.
+  std::vector<Type> types;
+  Rows left_out;
+};
+
+bool is_framed(std::string_view logged) { return Batch::encoded_rows(logged) == kFramedMark; }
+
+// Lays the offers' frames end to end.
+class Framer {
+ public:
+  Framer(const Offered& offered, std::span<const Type> types)
+      : offered_(offered), heading_{.types = {types.begin(), types.end()}} {
+    frames_.reserve(offered.offers.size());
+  }
+
+  void add(size_t number) {
+    const Offer& offer = offered_.offers[number];
+    const uint32_t start = offered_.starts[number];
+    const auto verdicts = std::span(offered_.verdicts).subspan(start, offer.rows.size());
+    const size_t inserted = count_inserted(verdicts);
+    heading_.rows += inserted;
+    if (places_.empty() && offer.is_whole() && 2 * inserted >= offer.rows.size()) [[likely]] {
+      for (size_t i = 0, left = verdicts.size() - inserted; left > 0; ++i) {
+        if (verdicts[i] != Verdict::kInserted) heading_.left_out.push_back(start + i), --left;
+      }
+      return add_frame(offer.packed().bytes(), offer.rows.size());
+    }
+    if (places_.empty()) places_ = consecutive(offered_.size());
+    if (inserted == 0) return;
+    Rows taken;  // Of the frame.
+    const bool packs_anew = 2 * inserted < offer.packed().rows();
+    for (size_t i = 0; i < verdicts.size(); ++i) {
+      if (verdicts[i] != Verdict::kInserted) continue;
+      places_[start + i] = rows_ + (packs_anew ? taken.size() : offer.row_in_frame(i));
+      taken.push_back(offer.row_in_frame(i));
+    }
+    packs_anew ? add_part(offer.packed(), taken) : add_whole(offer.packed(), taken);
+  }
+
+  FramedRows finish() {
+    if (heading_.rows == 0) return {};
+    Buffer logged;
+    logged.reserve(frame_bytes_ + sizeof heading_ + sizeof(Type) * heading_.types.size() +
+                   sizeof(uint32_t) * heading_.left_out.size());
+    encode(logged, heading_);
+    const size_t heading_bytes = logged.size();
+    for (const std::string_view frame : frames_) logged.append(frame);
+    return {logged.share(), RowFrame::all_in(logged.view().substr(heading_bytes)), std::move(places_)};
+  }
+
+ private:
+  void add_frame(std::string_view bytes, size_t rows) {
+    frames_.push_back(bytes);
+    frame_bytes_ += bytes.size();
+    rows_ += rows;
+  }
+
+  void add_whole(const RowFrame& frame, RowSpan taken) {
+    for (uint32_t row = 0; row < frame.rows(); ++row) {
+      if (!taken.empty() && taken.front() == row) {
+        taken = taken.subspan(1);
+      } else {
+        heading_.left_out.push_back(rows_ + row);
+      }
+    }
+    add_frame(frame.bytes(), frame.rows());
+  }
+
+  void add_part(const RowFrame& frame, RowSpan taken) {
+    Buffer& packed = packed_anew_.emplace_back();
+    FrameWriter(unpack_frames({&frame, 1}, heading_.types)).write(taken, packed);
+    add_frame(packed.view(), taken.size());
+  }
+
+  const Offered& offered_;
+  Heading heading_;
+  std::vector<std::string_view> frames_;
+  std::vector<Buffer> packed_anew_;
+  size_t frame_bytes_ = 0;
+  uint32_t rows_ = 0;  // Of the frames so far.
+  Rows places_;
+};
+
+}  // namespace
+
+FramedRows frame_inserted(const Offered& offered, std::span<const Type> types) {
+  Framer framer(offered, types);
+  for (size_t offer = 0; offer < offered.offers.size(); ++offer) framer.add(offer);
+  return framer.finish();
+}
+
+LoggedRows decode_logged(const Bytes& logged) {
+  if (!is_framed(logged.view())) {
+    auto batch = from_bytes<Batch>(logged);
+    Rows all = consecutive(batch.rows);
+    return {std::move(batch), std::move(all)};
+  }
+  Reader in(logged);
+  const auto heading = decode<Heading>(in);
+  LoggedRows decoded{unpack_frames(RowFrame::all_in(in.view(in.remaining())), heading.types)};
+  decoded.rows.reserve(heading.rows);
+  std::ranges::set_difference(std::views::iota(0U, static_cast<uint32_t>(decoded.batch.rows)),
+                              heading.left_out, std::back_inserter(decoded.rows));
+  return decoded;
+}
+
+size_t count_logged(std::string_view logged) {
+  return Batch::encoded_rows(is_framed(logged) ? logged.substr(sizeof kFramedMark) : logged);
+}
+
+}  // namespace millrace::lsm

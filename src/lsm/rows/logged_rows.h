@@ -1,0 +1,29 @@
+// A tree's rows as a log entry holds them: either an encoded Batch, or the frames that they came in, beside a
+// list of the frames' rows that the tree did not take. See docs/formats/partition.md.
+#pragma once
+
+#include "lsm/rows/arrival.h"
+
+namespace millrace::lsm {
+
+// The offered rows whose verdict is kInserted.
+struct FramedRows {
+  Bytes logged;
+  std::vector<RowFrame> frames;  // They lie in `logged`.
+  // Where each of those rows is among the frames' rows, by its number as offered. Empty if that is the same.
+  Rows places;
+};
+
+// A frame of which less than half is inserted is packed anew.
+FramedRows frame_inserted(const Offered& offered, std::span<const Type> types);
+
+struct LoggedRows {
+  Batch batch;
+  Rows rows;  // Those that count. They ascend.
+};
+
+// `logged` is padded like a Buffer.
+LoggedRows decode_logged(const Bytes& logged);
+size_t count_logged(std::string_view logged);
+
+}  // namespace millrace::lsm

@@ -1,0 +1,130 @@
+#include "partition/clock/node_reports.h"
+
+#include <algorithm>
+
+namespace millrace::partition {
+namespace {
+
+// Nodes report about twice a second.
+constexpr Duration kReportLifetime = 1500ms;
+constexpr Duration kAgreement = 1s;
+// Many clocks are too much work for each request.
+constexpr Duration kWeighingPeriod = 100ms;
+
+}  // namespace
+
+void NodeReports::hear(const NodeReport& report, Instant now) {
+  if (nodes_.size() <= kFewNodes || now - swept_at_ >= kWeighingPeriod) {
+    swept_at_ = now;
+    std::erase_if(nodes_, [&](const auto& known) { return now - known.second.heard_at > kReportLifetime; });
+  }
+  nodes_[report.node] = {now, report.wall_time, report.remembered_time};
+  slowed_.erase(report.node);
+  if (!report.slowdowns.empty()) slowed_[report.node] = {now, report.slowdowns};
+  for (const PartitionId id : report.leads) {
+    if (id >= partitions_.size()) continue;
+    partitions_[id] = {now, std::max(partitions_[id].restated, report.restated), report.seal, report.is_full};
+  }
+  if (report.leads.empty()) return;
+  if (!changed_.contains(report.restated))
+    changed_.erase(changed_.begin(), changed_.lower_bound(restated_by_all()));
+  std::vector<TimeRange>& changed = changed_[report.restated];
+  changed.insert(changed.end(), report.changed.begin(), report.changed.end());
+  coalesce(changed);
+}
+
+void NodeReports::hear_clocks(std::vector<Timestamp> times, Instant now) {
+  polled_at_ = now;
+  polled_ = std::move(times);
+}
+
+std::optional<ClusterTime> NodeReports::cluster_time(Instant now, size_t clocks) const {
+  if (std::max(nodes_.size(), polled_.size()) > kFewNodes && last_weighed_ &&
+      now - last_weighed_->first < kWeighingPeriod) {
+    ClusterTime cluster = last_weighed_->second;
+    cluster.time += now - last_weighed_->first;
+    return cluster;
+  }
+  const std::optional<ClusterTime> cluster = weigh_clocks(now, clocks);
+  if (cluster) last_weighed_ = {now, *cluster};
+  return cluster;
+}
+
+std::optional<ClusterTime> NodeReports::weigh_clocks(Instant now, size_t clocks) const {
+  std::vector<Timestamp> times;
+  Timestamp remembered = kEndOfTime;
+  for (const auto& [address, node] : nodes_) {
+    times.push_back(node.wall_time + (now - node.heard_at));
+    if (node.remembered_time)
+      remembered = std::min(remembered, *node.remembered_time + (now - node.heard_at));
+  }
+  if (polled_.size() > times.size()) {
+    times = polled_;
+    for (Timestamp& time : times) time += now - polled_at_;
+  }
+  std::ranges::sort(times);
+
+  if (times.size() < (clocks == 1 ? 1 : 2)) return std::nullopt;
+  const size_t last = times.size() - 1;
+  const size_t wrong_max = (std::max(clocks, times.size()) - 1) / 2;
+  const bool remembers = remembered != kEndOfTime;
+  ClusterTime cluster{times[last / 2]};
+  if (last >= wrong_max) {
+    // A right clock shows no less than the one, and a right clock no more than the other.
+    const Timestamp earliest = times[std::min(last / 2, last - wrong_max)];
+    const Timestamp latest = times[std::max(last / 2, wrong_max)];
+    cluster.time = earliest;
+    if (latest - earliest > kAgreement) {
+      // What the nodes remember stands in for the clocks that are missing.
+      cluster.sure = remembers;
+      if (remembers) cluster.time = std::clamp(remembered, earliest, latest);
+    }
+  } else if (remembers) {
+    if (std::chrono::abs(cluster.time - remembered) > kAgreement) cluster.time = remembered;
+  } else {
+    if (now - start_ < kReportLifetime) return std::nullopt;
+    cluster = {.time = times.front(), .sure = false, .may_be_ahead = true};
+  }
+  cluster.doubt = std::max(times.back(), cluster.time) - cluster.time;
+  return cluster;
+}
+
+std::vector<PartitionId> NodeReports::unavailable(Instant now) const {
+  std::vector<PartitionId> ids;
+  for (PartitionId id = 0; id < partitions_.size(); ++id) {
+    if (now - partitions_[id].led_at > kReportLifetime) ids.push_back(id);
+  }
+  return ids;
+}
+
+Timestamp NodeReports::sealed_through() const {
+  return std::ranges::min(partitions_, {}, &Partition::seal).seal;
+}
+
+bool NodeReports::is_any_full() const { return std::ranges::any_of(partitions_, &Partition::is_full); }
+
+std::vector<Slowdown> NodeReports::slowdowns(Instant now) const {
+  std::map<std::string, Slowdown> by_feed;
+  for (const auto& [node, slowed] : slowed_) {
+    if (now - slowed.heard_at > kReportLifetime) continue;
+    for (const Slowdown& slowdown : slowed.slowdowns) {
+      if (Slowdown& longest = by_feed[slowdown.feed]; slowdown.waited > longest.waited) longest = slowdown;
+    }
+  }
+  std::vector<Slowdown> all;
+  std::ranges::copy(std::views::values(by_feed), std::back_inserter(all));
+  std::ranges::sort(all, std::greater(), &Slowdown::waited);
+  return all;
+}
+
+uint32_t NodeReports::restated_by_all() const {
+  return std::ranges::min(partitions_, {}, &Partition::restated).restated;
+}
+
+std::optional<std::vector<TimeRange>> NodeReports::finished(uint32_t restatement) const {
+  if (restated_by_all() < restatement) return std::nullopt;
+  // Partitions are beyond it only if the clock has lost its last states.
+  return changed_.contains(restatement) ? changed_.at(restatement) : std::vector<TimeRange>{{}};
+}
+
+}  // namespace millrace::partition

@@ -1,0 +1,77 @@
+// What a table clock knows of the nodes: their wall clocks, which partitions have a leader, and which feeds
+// they keep waiting.
+#pragma once
+
+#include <map>
+
+#include "partition/clock/protocol.h"
+
+namespace millrace::partition {
+
+struct ClusterTime {
+  Timestamp time;
+  // How far the latest clock is ahead of it. Reports that were held up on their way make `time` too early.
+  Duration doubt{};
+  bool sure = true;
+  // So few clocks were heard that all of them may be wrong.
+  bool may_be_ahead = false;
+};
+
+class NodeReports {
+ public:
+  // In a cluster of up to so many, every node tells every table's clock the time. Others need a ClockPoll.
+  static constexpr size_t kFewNodes = 32;
+
+  // Every partition is presumed to have a leader at `start`.
+  NodeReports(size_t partitions, Instant start) : start_(start), partitions_(partitions, {start, 0}) {}
+
+  void hear(const NodeReport& report, Instant now);
+  // Of the whole cluster. They stand in for those of the nodes that report, if they are more.
+  void hear_clocks(std::vector<Timestamp> times, Instant now);
+
+  // The lower median of the `clocks` that should report. Those that have not may be the right ones, so wrong
+  // clocks on a minority cannot put it ahead, whichever are heard first. Empty until two have reported,
+  // unless there is only one.
+  std::optional<ClusterTime> cluster_time(Instant now, size_t clocks = 3) const;
+  std::vector<PartitionId> unavailable(Instant now) const;
+  // Every partition is known to have logged a seal this late.
+  Timestamp sealed_through() const;
+  // Whether one takes no records, for lack of disk.
+  bool is_any_full() const;
+  // If every partition has finished the restatement with this number, the times that it changed.
+  std::optional<std::vector<TimeRange>> finished(uint32_t restatement) const;
+  // As in ClockReading.
+  std::vector<Slowdown> slowdowns(Instant now) const;
+
+ private:
+  struct Node {
+    Instant heard_at;
+    Timestamp wall_time;
+    std::optional<Timestamp> remembered_time;
+  };
+  struct Partition {
+    Instant led_at;
+    uint32_t restated;
+    Timestamp seal = kBeginningOfTime;
+    bool is_full = false;
+  };
+  struct Slowed {
+    Instant heard_at;
+    std::vector<Slowdown> slowdowns;
+  };
+
+  std::optional<ClusterTime> weigh_clocks(Instant now, size_t clocks) const;
+  uint32_t restated_by_all() const;
+
+  Instant start_;
+  std::map<Address, Node> nodes_;
+  Instant swept_at_;
+  Instant polled_at_;
+  std::vector<Timestamp> polled_;
+  mutable std::optional<std::pair<Instant, ClusterTime>> last_weighed_;
+  std::vector<Partition> partitions_;
+  std::map<uint32_t, std::vector<TimeRange>> changed_;
+  std::map<Address, Slowed> slowed_;
+};
+
+}  // namespace millrace::partition

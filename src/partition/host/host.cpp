@@ -1,0 +1,170 @@
+#include "partition/host/host.h"
+
+#include <algorithm>
+
+#include "base/handle.h"
+#include "partition/host/hosted_table.h"
+
+namespace millrace::partition {
+namespace {
+
+std::optional<Slowdown::Cause> shortage_of(const lsm::Scheduler& scheduler) {
+  if (scheduler.has_room()) return std::nullopt;
+  return scheduler.has_disk_room() ? Slowdown::Cause::kMemory : Slowdown::Cause::kDiskSpace;
+}
+
+}  // namespace
+
+Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
+    : router_(router),
+      groups_(groups),
+      scheduler_(scheduler),
+      transport_(router.rpc()),
+      admission_queue_(
+          router.runtime(), [&scheduler] { return shortage_of(scheduler); },
+          [&scheduler] { return scheduler.is_stuck(); },
+          [this](TableId table) { return finals_are_late_ && finals_are_late_(table); }),
+      group_commit_(router.runtime()),
+      poll_(router.rpc()),
+      totals_(router.runtime().metrics()),
+      orphan_cleaner_(groups, shelved_) {
+  Rpc& rpc = router.rpc();
+  handlers_.push_back(rpc.serve<WriteRows>(std::bind_front(&Host::write, this)));
+  handlers_.push_back(
+      rpc.serve<CheckLeading>([this](Caller /*caller*/, CheckLeading request) -> Task<Redirects> {
+        co_return find(request.table)->not_led(std::move(request.partitions));
+      }));
+  handlers_.push_back(rpc.serve<AwaitLevel>([this](Caller /*caller*/, AwaitLevel request) -> Task<Redirects> {
+    co_return (co_await read(request.table, std::move(request.partitions), request.level)).redirected;
+  }));
+  handlers_.push_back(
+      rpc.serve<FollowHead>([this](Caller /*caller*/, FollowHead request) -> Task<FollowHead::Reply> {
+        const std::shared_ptr<ClockFollower> follower = clock(request.follow.table);
+        co_return co_await follower->serve(std::move(request));
+      }));
+  handlers_.push_back(
+      rpc.serve<ReadHeaders>([this](Caller /*caller*/, ReadHeaders request) -> Task<ReadHeaders::Reply> {
+        co_return headers(request);
+      }));
+  serve_clock<ReportFeed>();
+  serve_clock<FollowClock>();
+  serve_clock<ClockCommand>();
+}
+
+Host::~Host() = default;
+
+template <class Request>
+void Host::serve_clock() {
+  using Reply = Request::Reply;
+  handlers_.push_back(router_.rpc().serve<Request>([this](Caller /*caller*/, Request request) -> Task<Reply> {
+    const std::shared_ptr<ClockReplica> clock = find(request.table)->clock_replica();
+    const TableId table = request.table;
+    Reply reply;
+    if (clock) reply = co_await clock->serve(std::move(request));
+    if (!reply.answer) reply.whereabouts = find(table)->redirect(kClock).whereabouts;
+    co_return reply;
+  }));
+}
+
+std::shared_ptr<HostedTable> Host::find(TableId table) const {
+  const auto found = tables_.find(table);
+  if (found == tables_.end()) throw Error(sqlstate::kUnavailable, "this node does not know table {}", table);
+  return found->second;
+}
+
+void Host::update(TablePtr table) {
+  std::shared_ptr<HostedTable>& hosted = tables_[table->id];
+  if (hosted && hosted->table() == table) return;
+  if (!hosted)
+    hosted = std::make_shared<HostedTable>(router_, groups_, scheduler_, transport_, admission_queue_,
+                                           group_commit_, poll_, totals_, table);
+  hosted->update(table);
+  orphan_cleaner_.sweep(table->id);
+}
+
+void Host::follow_views(TableId table, ViewDemands views) { find(table)->follow_views(std::move(views)); }
+
+void Host::drop(TableId table) {
+  if (const auto hosted = tables_.extract(table)) hosted.mapped()->destroy();
+  groups_.forget_if([&](consensus::GroupId id) { return id.table == table; });
+  orphan_cleaner_.sweep(table);
+}
+
+void Host::shelve(std::set<TableId> tables) {
+  for (const TableId table : std::exchange(shelved_, std::move(tables))) {
+    if (!shelved_.contains(table)) drop(table);
+  }
+  for (const TableId table : shelved_) {
+    if (const auto hosted = tables_.extract(table)) hosted.mapped()->shelve();
+  }
+}
+
+void Host::drop_strays() {
+  orphan_cleaner_.start();
+  const auto may_go = [&](consensus::GroupId id) { return id.table != 0 && !shelved_.contains(id.table); };
+  for (const consensus::GroupId id : groups_.groups()) {
+    if (may_go(id) && groups_.find(id) == nullptr) groups_.drop(id);
+  }
+  groups_.forget_if([&](consensus::GroupId id) { return may_go(id) && !tables_.contains(id.table); });
+}
+
+Task<WriteRows::Reply> Host::write(Caller caller, WriteRows request) {
+  const std::shared_ptr<HostedTable> table = find(request.table);
+  group_commit_.follow_relay(request.gathered_for);
+  const bool is_trusted =
+      request.is_restored || router_.runtime().network().credentials(caller.address) == nullptr;
+  co_return co_await table->write(std::move(request), caller.address, is_trusted);
+}
+
+Task<Views> Host::read(TableId table, std::vector<PartitionId> partitions, ReadLevel level) {
+  const std::shared_ptr<HostedTable> hosted = find(table);
+  co_return co_await hosted->read(std::move(partitions), level);
+}
+
+ReadHeaders::Reply Host::headers(const ReadHeaders& request) const {
+  ReadHeaders::Reply headers;
+  const std::shared_ptr<HostedTable> table = find(request.table);
+  for (const auto& [partition, replica] : table->replicas()) {
+    if (request.partitions.contains(partition)) headers[partition] = replica->store().header();
+  }
+  return headers;
+}
+
+std::shared_ptr<ClockFollower> Host::clock(TableId table) { return find(table)->clock(); }
+
+std::shared_ptr<ShardGroup> Host::shard_group(TableId table, uint32_t index) const {
+  const auto found = tables_.find(table);
+  if (found == tables_.end() || index >= found->second->shard_groups().size()) return nullptr;
+  return found->second->shard_groups()[index];
+}
+
+std::shared_ptr<void> Host::yield_to_finals(FeedScheduler::FinalsAreLate are_late) {
+  finals_are_late_ = std::move(are_late);
+  return on_release([this] { finals_are_late_ = nullptr; });
+}
+
+bool Host::has_handed_over_for_its_disk(TableId table) const {
+  const auto hosted = tables_.find(table);
+  if (hosted == tables_.end()) return false;
+  const auto replicas = std::views::values(hosted->second->replicas());
+  return std::ranges::none_of(replicas, [](const auto& replica) { return replica->group().leading(); }) &&
+         std::ranges::any_of(replicas, [](const auto& replica) {
+           return replica->group().status().waiting == consensus::GroupStatus::kDiskHangs;
+         });
+}
+
+std::vector<ReplicaStatus> Host::status() const {
+  constexpr std::string_view kRoles[] = {"leader", "follower", "recovering"};
+  std::vector<ReplicaStatus> status;
+  for (const auto& [table, hosted] : tables_) {
+    for (const auto& [partition, replica] : hosted->replicas()) {
+      const consensus::GroupStatus group = replica->group().status();
+      const lsm::Stats stats = replica->store().records().stats();
+      status.push_back({table, partition, std::string(kRoles[static_cast<size_t>(group.role)]), group.waiting,
+                        stats.records, stats.disk_bytes, stats.components, stats.merge_backlog_bytes});
+    }
+  }
+  return status;
+}
+
+}  // namespace millrace::partition

@@ -1,0 +1,280 @@
+#include "partition/host/hosted_table.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "partition/clock/client.h"
+#include "partition/table/placement.h"
+
+namespace millrace::partition {
+namespace {
+
+constexpr Duration kReadWaitMax = 1s;
+// Slices stay in memory for this long after the watermark has passed them, since that is when mergers come
+// for their last rows.
+constexpr Duration kSettleDelay = 3s;
+
+// What a Write holds for each row, beyond its frame.
+constexpr size_t kWriteBytesPerRow = 20;
+// A NULL takes next to nothing in a frame, and its column's width once it is unpacked. So rows that are wider
+// than this count for the rest.
+constexpr size_t kNarrowRowBytes = 256;
+
+}  // namespace
+
+HostedTable::HostedTable(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler,
+                         lsm::ComponentTransport& transport, AdmissionQueue& admission_queue,
+                         GroupCommit& group_commit, ClockPoll& poll, OutcomeTotals& totals, TablePtr table)
+    : router_(router),
+      groups_(groups),
+      poll_(poll),
+      context_{router.runtime(), router,       scheduler,       transport,
+               admission_queue,  group_commit, std::move(table)},
+      totals_(totals) {}
+
+const std::shared_ptr<ClockFollower>& HostedTable::clock() {
+  if (!context_.clock) {
+    context_.clock = std::make_shared<ClockFollower>(router_, table()->id, [this] { return describe(); });
+    tasks_.spawn(follow_clock());
+  }
+  return context_.clock;
+}
+
+void HostedTable::update(TablePtr table) {
+  context_.table = table;
+  const Address& self = router_.rpc().self();
+  for (const PartitionId id : table->partition_ids()) {
+    const bool held = must_hold(groups_, *table, id, self);
+    const auto replica = replicas_.find(id);
+    if (replica == replicas_.end()) {
+      if (!held) continue;
+      clock();
+      replicas_[id] = std::make_shared<Replica>(context_, groups_, id, self);
+      start_if_sole_founder(groups_, group_id(table->id, id), self);
+    } else if (held) {
+      replica->second->follow_table();
+    } else {
+      lsm::TrashBatch trash(context_.runtime);
+      replica->second->destroy(trash);
+      replicas_.erase(replica);
+    }
+  }
+
+  if (!must_hold(groups_, *table, kClock, self)) {
+    if (clock_replica_) std::exchange(clock_replica_, nullptr)->destroy();
+  } else if (clock_replica_) {
+    clock_replica_->follow_table(table);
+  } else {
+    clock();
+    clock_replica_ = std::make_shared<ClockReplica>(groups_, router_, context_.group_commit, poll_, table);
+    start_if_sole_founder(groups_, group_id(table->id, kClock), self);
+  }
+
+  const size_t first_new_shard = std::exchange(has_been_updated_, true) ? shard_groups_.size() : SIZE_MAX;
+  shard_groups_.resize(table->shards.size());
+  for (uint32_t index = 0; std::shared_ptr<ShardGroup>& group : shard_groups_) {
+    const PartitionId id = shard_group(index++);
+    if (!must_hold(groups_, *table, id, self)) {
+      if (group) std::exchange(group, nullptr)->destroy();
+    } else if (group) {
+      group->follow_table(*table);
+    } else {
+      if (shard_index(id) >= first_new_shard) groups_.note_new(group_id(table->id, id));
+      group = std::make_shared<ShardGroup>(groups_, *table, id);
+      start_if_sole_founder(groups_, group_id(table->id, id), self);
+    }
+  }
+}
+
+void HostedTable::follow_views(ViewDemands views) {
+  context_.window_ends = std::exchange(views.window_ends, {});
+  context_.saves_windows_of = views.saves_windows_of;
+  views_ = std::move(views);
+  // A few nodes with wrong clocks may be most of a small table's, so all tell it the time.
+  if (views_.nodes > 0 && views_.nodes <= NodeReports::kFewNodes) clock();
+  if (clock_replica_) clock_replica_->follow_views(views_);
+}
+
+void HostedTable::destroy() {
+  tasks_.cancel();
+  {
+    lsm::TrashBatch trash(context_.runtime);
+    for (const auto& [id, replica] : std::exchange(replicas_, {})) replica->destroy(trash);
+  }
+  if (clock_replica_) std::exchange(clock_replica_, nullptr)->destroy();
+  for (const std::shared_ptr<ShardGroup>& group : std::exchange(shard_groups_, {})) {
+    if (group) group->destroy();
+  }
+  if (context_.clock) context_.clock->stop();
+}
+
+void HostedTable::shelve() {
+  for (const auto& [id, replica] : std::exchange(replicas_, {})) replica->close();
+  destroy();
+}
+
+HostedTable::~HostedTable() {
+  if (context_.clock) context_.clock->stop();
+}
+
+Redirect HostedTable::redirect(PartitionId partition) const {
+  if (partition != kClock && partition >= table()->partitions.size()) return {partition, {}};
+  const auto replica = replicas_.find(partition);
+  return {partition,
+          replica == replicas_.end() ? "" : replica->second->leader_hint(),
+          {table()->version, table()->holders(partition)}};
+}
+
+Redirects HostedTable::redirects(std::vector<PartitionId> partitions) const {
+  std::ranges::sort(partitions);
+  partitions.erase(std::ranges::unique(partitions).begin(), partitions.end());
+  Redirects all;
+  for (const PartitionId partition : partitions) all.push_back(redirect(partition));
+  return all;
+}
+
+// The clock's edge may still be that of a shorter retention.
+Timestamp HostedTable::expiring_before() const {
+  const std::optional<Duration> retention = table()->options.deletes_after();
+  if (!context_.clock || !retention) return kBeginningOfTime;
+  return std::min(context_.clock->reading().marks.expiring_before, context_.clock->now() - *retention);
+}
+
+NodeReport HostedTable::describe() const {
+  NodeReport report{.restated = UINT32_MAX,
+                    .views = views_,
+                    .epoch = table()->epoch,
+                    .slowdowns = context_.admission_queue.slowdowns(table()->id)};
+  const Timestamp edge = expiring_before();
+  for (const auto& [id, replica] : replicas_) {
+    if (replica->leader() == nullptr || !replica->group().has_majority()) continue;
+    report.leads.push_back(id);
+    report.is_full |= !context_.scheduler.has_disk_room() || replica->group().lives_on_reserve();
+    const PartitionState& header = replica->store().header();
+    report.restated = std::min(report.restated, header.restated);
+    report.changed.insert(report.changed.end(), header.changed.begin(), header.changed.end());
+    report.cutoff = std::max(report.cutoff, header.cutoff);
+    report.seal = std::min(report.seal, header.seal);
+    report.last_seal = std::max(report.last_seal, header.seal);
+    report.last_restated = std::max(report.last_restated, header.restated);
+    report.logs.push_back(replica->leading());
+    if (header.cutoff >= edge) continue;
+    if (const auto expiring = replica->store().records().snapshot().extent({header.cutoff, edge}))
+      report.expiring_end = std::max(report.expiring_end, expiring->end);
+  }
+  // The next restatement starts only when the clock has heard all of this one, so a mix is never used.
+  coalesce(report.changed);
+  return report;
+}
+
+Task<> HostedTable::follow_clock() {
+  std::deque<std::pair<Instant, Timestamp>> watermarks;
+  for (;;) {
+    co_await context_.clock->changed().wait();
+    for (const auto& [id, replica] : replicas_) replica->follow_clock();
+
+    const Instant now = context_.runtime.now();
+    const std::optional<Timestamp> watermark = context_.clock->reading().marks.watermark;
+    if (watermark && (watermarks.empty() || now - watermarks.back().first >= 400ms)) {
+      watermarks.emplace_back(now, *watermark);
+    }
+    const Timestamp settled_before = context_.settled_before;
+    for (; !watermarks.empty() && now - watermarks.front().first >= kSettleDelay; watermarks.pop_front()) {
+      context_.settled_before = watermarks.front().second;
+    }
+    if (context_.settled_before == settled_before) continue;
+    for (const auto& [id, replica] : replicas_) replica->follow_settling();
+  }
+}
+
+Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& sender, bool is_trusted) {
+  size_t rows = 0;
+  for (const RowFrame& frame : RowFrame::all_in(request.frames.view())) rows += frame.rows();
+  if (request.frames.size() + request.feeds.bytes() + rows * aside_bytes_per_row(*table()) +
+          aside_bytes_of(request.spellings, request.reading) >
+      WriteRows::kBytesMax)
+    throw Error(sqlstate::kLimitExceeded, "one write may hold {} bytes", WriteRows::kBytesMax);
+  context_.group_commit.hear(sender, rows);
+  const std::vector<PartitionId> partitions = request.partitions;
+  // One that has come to the wrong node is told so at once.
+  const bool leads_any = std::ranges::any_of(partitions, std::bind_front(&HostedTable::leader_of, this));
+  AdmissionQueue::Place place = leads_any ? co_await await_turn(request, sender, rows) : nullptr;
+  if (!place) {
+    totals_.add(Outcome::kUnacknowledged, rows);
+    co_return WriteRows::Reply{std::vector(rows, Outcome::kUnacknowledged), redirects(partitions)};
+  }
+
+  const std::shared_ptr<void> admitted = context_.group_commit.admit(rows, request.batch_rows);
+  const Future<Outcomes> answer(context_.runtime);
+  std::vector<RowFrame> frames = RowFrame::all_in(request.frames.view());
+  auto write = std::make_shared<Write>(*table(), std::move(request), std::move(frames), answer);
+  if (!is_trusted) write->check_values();
+  write->place = std::move(place);
+  submit(std::exchange(write, nullptr), partitions);
+  Outcomes outcomes = co_await answer;
+  const OutcomeCounts counts = count_outcomes(outcomes.of_rows);
+  for (size_t i = 0; i < counts.size(); ++i) totals_.add(static_cast<Outcome>(i), counts[i]);
+  std::vector<PartitionId> unfinished;
+  for (const uint32_t frame : outcomes.unfinished_frames) unfinished.push_back(partitions[frame]);
+  co_return WriteRows::Reply{std::move(outcomes.of_rows), redirects(std::move(unfinished)), outcomes.epoch};
+}
+
+Redirects HostedTable::not_led(std::vector<PartitionId> partitions) const {
+  std::erase_if(partitions, std::bind_front(&HostedTable::leader_of, this));
+  return redirects(std::move(partitions));
+}
+
+Leader* HostedTable::leader_of(PartitionId partition) const {
+  const auto replica = replicas_.find(partition);
+  return replica == replicas_.end() ? nullptr : replica->second->leader();
+}
+
+Task<AdmissionQueue::Place> HostedTable::await_turn(WriteRows& request, const Address& sender, size_t rows) {
+  FeedKey feed{table()->id};
+  if (request.feeds.names.size() == 1) feed.feed = request.feeds.names.front();
+  check_feed_name(feed.feed);
+  if (feed.feed.empty()) feed.sender = sender;
+  // Before the seal there are only resends and late records.
+  const bool is_awaited =
+      request.event_time >= clock()->reading().marks.seal() && request.event_time < kEndOfTime;
+  const size_t bytes =
+      request.frames.size() + request.feeds.bytes() + aside_bytes_of(request.spellings, request.reading);
+  const size_t width = request.aside_as ? 0 : lsm::slot_bytes(types_of(table()->schema));
+  const size_t row_bytes = kWriteBytesPerRow + width - std::min(width, kNarrowRowBytes);
+  return context_.admission_queue.admit(
+      {std::move(feed), is_awaited ? request.event_time : std::nullopt, bytes, bytes + rows * row_bytes,
+       std::clamp<Duration>(request.age, 0s, 24h)},
+      [&request] { request = {}; });
+}
+
+void HostedTable::submit(const std::shared_ptr<Write>& write, std::span<const PartitionId> partitions) {
+  const Instant now = context_.runtime.now();
+  for (uint32_t frame = 0; frame < partitions.size(); ++frame) {
+    if (Leader* leader = leader_of(partitions[frame])) leader->submit(Part::whole(write, frame, now));
+  }
+}
+
+Task<Views> HostedTable::read(std::vector<PartitionId> partitions, ReadLevel level) {
+  Views views;
+  const Instant deadline = context_.runtime.now() + kReadWaitMax;
+  const auto read_one = [&](PartitionId partition) -> Task<> {
+    std::optional<Snapshot> view;
+    if (const auto found = replicas_.find(partition); found != replicas_.end()) {
+      const std::shared_ptr<Replica> replica = found->second;
+      view = co_await replica->read(level, deadline);
+    }
+    if (view) {
+      views.served.push_back(std::move(*view));
+    } else {
+      views.redirected.push_back(redirect(partition));
+    }
+  };
+  std::vector<Task<>> reads;
+  reads.reserve(partitions.size());
+  for (const PartitionId partition : partitions) reads.push_back(read_one(partition));
+  co_await when_all(context_.runtime, std::move(reads));
+  std::ranges::sort(views.served, {}, &Snapshot::partition);
+  co_return views;
+}
+
+}  // namespace millrace::partition

@@ -1,0 +1,67 @@
+// All that one node holds of one table.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+
+#include "partition/clock/replica.h"
+#include "partition/host/shard_group.h"
+#include "partition/replica/outcome_totals.h"
+#include "partition/replica/replica.h"
+#include "partition/routing/protocol.h"
+
+namespace millrace::partition {
+
+// Requests keep it alive while they run, even past the table's end.
+class HostedTable {
+ public:
+  using Replicas = boost::container::flat_map<PartitionId, std::shared_ptr<Replica>>;
+
+  HostedTable(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler,
+              lsm::ComponentTransport& transport, AdmissionQueue& admission_queue, GroupCommit& group_commit,
+              ClockPoll& poll, OutcomeTotals& totals, TablePtr table);
+  ~HostedTable();
+
+  const TablePtr& table() const { return context_.table; }
+  const Replicas& replicas() const { return replicas_; }
+  // Null unless this node has a replica of the clock.
+  const std::shared_ptr<ClockReplica>& clock_replica() const { return clock_replica_; }
+  // By shard. Null where this node has no replica.
+  const std::vector<std::shared_ptr<ShardGroup>>& shard_groups() const { return shard_groups_; }
+  // Starts following the clock if nothing has needed it so far.
+  const std::shared_ptr<ClockFollower>& clock();
+
+  // Opens and deletes replicas to match `table`.
+  void update(TablePtr table);
+  void follow_views(ViewDemands views);
+  void destroy();
+  // As destroy(), but the partitions' logs and files stay.
+  void shelve();
+
+  Task<WriteRows::Reply> write(WriteRows request, const Address& sender, bool is_trusted);
+  Task<Views> read(std::vector<PartitionId> partitions, ReadLevel level);
+  Redirect redirect(PartitionId partition) const;
+  Redirects not_led(std::vector<PartitionId> partitions) const;
+
+ private:
+  Redirects redirects(std::vector<PartitionId> partitions) const;
+  Leader* leader_of(PartitionId partition) const;
+  Task<AdmissionQueue::Place> await_turn(WriteRows& request, const Address& sender, size_t rows);
+  void submit(const std::shared_ptr<Write>& write, std::span<const PartitionId> partitions);
+  Timestamp expiring_before() const;
+  NodeReport describe() const;
+  Task<> follow_clock();
+
+  Router& router_;
+  consensus::Host& groups_;
+  ClockPoll& poll_;
+  TableContext context_;
+  ViewDemands views_;
+  OutcomeTotals& totals_;
+  Replicas replicas_;
+  std::shared_ptr<ClockReplica> clock_replica_;
+  std::vector<std::shared_ptr<ShardGroup>> shard_groups_;
+  bool has_been_updated_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::partition

@@ -1,0 +1,91 @@
+// A partition's leader, for one term: it decides each record's outcome, and logs the result.
+#pragma once
+
+#include <deque>
+
+#include "consensus/group.h"
+#include "partition/admission/admission_queue.h"
+#include "partition/admission/group_commit.h"
+#include "partition/clock/follower.h"
+#include "partition/replica/aside.h"
+#include "partition/replica/store.h"
+#include "partition/replica/write.h"
+
+namespace millrace::partition {
+
+// What the replicas of one table on one node share.
+struct TableContext {
+  Runtime& runtime;
+  Router& router;
+  lsm::Scheduler& scheduler;
+  lsm::ComponentTransport& transport;
+  AdmissionQueue& admission_queue;
+  GroupCommit& group_commit;
+  TablePtr table;
+  std::shared_ptr<ClockFollower> clock;
+  // Slices before this have been offered for flushing, so records there are likely to need a search.
+  Timestamp settled_before = kBeginningOfTime;
+  WindowEnds window_ends;
+  TableId saves_windows_of = 0;  // As in ViewDemands.
+};
+
+// Destroying it answers every waiting row as unacknowledged, and takes back the rows that it staged.
+class Leader {
+ public:
+  Leader(TableContext& context, consensus::Group& group, Store& store);
+  ~Leader();
+
+  void submit(Part part);
+  // Logs the clock's seal and cutoff, if they have moved.
+  void follow_clock();
+  // Logs the table's epoch and retention, if they have changed.
+  void follow_table();
+  // Logs a change to the header with the next entry.
+  void amend(const std::function<void(PartitionState&)>& change);
+  // Applies the oldest entry that this leader proposed, and answers the rows that rest on it.
+  void commit(consensus::LogIndex index);
+
+ private:
+  struct Proposal {
+    consensus::LogIndex index;
+    Entry entry;  // Without its records, which the tree has staged.
+    std::vector<PendingOutcomes> pending_outcome_sets;
+  };
+
+  // What the rows of one entry are judged against.
+  struct Limits {
+    // If not, the time may be one wrong clock's, and rows outside the limits are left for a retry.
+    bool sure;
+    Timestamp expired_before;
+    Timestamp future_from;
+  };
+
+  void follow_retention(const ClockState& marks);
+  void request_beat();
+  Timestamp expired_before(Timestamp now) const;
+  void propose();
+  std::vector<Part> take_waiting();
+  Bytes admit(consensus::LogIndex index, std::span<const Part> parts, const Limits& limits);
+  // Turns verdicts into outcomes. Returns false if any row is to be set aside.
+  static bool decide(const Part& part, const Limits& limits);
+  void search_later(Part part);
+  Task<> search_components();
+
+  TableContext& context_;
+  consensus::Group& group_;
+  Store& store_;
+  PartitionState header_;  // As of the next entry.
+  bool header_changed_ = false;
+
+  std::vector<Part> waiting_;
+  std::vector<Part> unsearched_;
+  bool searching_ = false;
+  std::deque<Proposal> proposals_;
+
+  std::shared_ptr<Callback> on_beat_;
+  bool beat_requested_ = false;
+  Timer retry_;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::partition

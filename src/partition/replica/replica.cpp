@@ -1,0 +1,184 @@
+#include "partition/replica/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include "partition/clock/client.h"
+#include "partition/replica/restate.h"
+
+namespace millrace::partition {
+
+Replica::Replica(TableContext& context, consensus::Host& groups, PartitionId partition, const Address& self)
+    : context_(context),
+      groups_(groups),
+      partition_(partition),
+      id_(group_id(context.table->id, partition)),
+      store_(context.scheduler, paths_of(context.table->id, partition), *context.table,
+             [this](const Error& damage) {
+               if (group_ != nullptr) group_->rebuild(damage.message());
+             }),
+      changed_(context.runtime) {
+  group_ = &groups_.open(id_, group_options(*context.table, partition), *this);
+  store_.mirror(context.transport, [this, self] {
+    const std::optional<Address> leader = group_->leader();
+    return leader == self ? std::nullopt : leader;
+  });
+  store_.records().set_log(std::bind_front(&Replica::reread, this));
+  if (store_.damaged()) group_->rebuild("its manifest is damaged, or names files that are missing");
+  follow_table();
+}
+
+Replica::~Replica() {
+  if (group_ != nullptr) groups_.close(id_);
+}
+
+void Replica::close() {
+  announcing_.cancel();
+  on_leading(false);
+  groups_.close(id_);
+  group_ = nullptr;
+}
+
+void Replica::destroy(lsm::TrashBatch& trash) {
+  close();
+  groups_.drop(id_);
+  store_.destroy(trash);
+}
+
+void Replica::follow_table() {
+  store_.records().expect_to_lead(is_heir());
+  if (!installing_) store_.widen(*context_.table);
+  if (leader_) leader_->follow_table();
+  group_->set_voters(context_.table->replicas(partition_));
+}
+
+void Replica::follow_clock() {
+  // A full follower is sent no entries while the others have room, so only the clock tells it the cutoff.
+  if (!leader_ && !installing_ && !context_.scheduler.has_disk_room())
+    store_.expire_before(context_.clock->reading().marks.cutoff);
+  if (!leader_) return;
+  leader_->follow_clock();
+  const Restatement* const running = context_.clock->reading().marks.running_restatement();
+  if (running != nullptr && running->number > store_.header().restated && restatement_.size() == 0) {
+    restatement_.spawn(restate(running->number, running->period));
+  }
+}
+
+// Voters stand for election in their order, so the others are unlikely to need their entries' rows.
+bool Replica::is_heir() const {
+  const std::optional<Address> leader = group_->leader();
+  Rpc& rpc = context_.router.rpc();
+  const Replicas& replicas = context_.table->replicas(partition_);
+  const auto heir = std::ranges::find_if(replicas, [&](const Address& node) {
+    return node == rpc.self() || (node != leader.value_or(replicas.front()) && rpc.can_reach(node));
+  });
+  return heir != replicas.end() && *heir == rpc.self();
+}
+
+Task<std::vector<std::pair<lsm::Position, Bytes>>> Replica::reread(lsm::Position first, lsm::Position last) {
+  auto commands = co_await group_->reread(first, last);
+  if (!commands) group_->rebuild(commands.error().message());
+  std::vector<std::pair<lsm::Position, Bytes>> entries = or_throw(std::move(commands));
+  for (auto& [position, bytes] : entries) bytes = from_bytes<Entry>(std::move(bytes)).records;
+  co_return entries;
+}
+
+void Replica::follow_settling() {
+  store_.records().expect_to_lead(is_heir());
+  if (!installing_) store_.records().flush_before(context_.settled_before);
+}
+
+Task<> Replica::restate(uint32_t number, TimeRange period) {
+  try {
+    co_await restate_partition(context_, partition_, *leader_, store_, changed_, number, period);
+  } catch (const Error& error) {
+    spdlog::warn("restating partition {} of {} failed, and will be tried again: {}", partition_,
+                 context_.table->name, error.message());
+  }
+}
+
+Task<std::optional<Snapshot>> Replica::read(ReadLevel level, Instant deadline) {
+  if (level.confirmed && (!leader_ || !co_await group_->read_index())) co_return std::nullopt;
+  while (leader_ && !store_.damaged()) {
+    const PartitionState& header = store_.header();
+    if (header.seal >= level.sealed_through && header.restated >= level.restated &&
+        header.epoch >= level.epoch && header.retention_epoch >= level.retention_epoch) {
+      Snapshot view = store_.view(partition_);
+      view.last_loss = leading_.last_loss;
+      co_return view;
+    }
+    if (!co_await changed_.wait_until(deadline)) break;
+  }
+  co_return std::nullopt;
+}
+
+void Replica::apply(consensus::LogIndex index, Bytes command) {
+  if (leader_) {
+    leader_->commit(index);
+    leading_.last_command = index;
+  } else {
+    store_.follow(index, from_bytes<Entry>(std::move(command)));
+  }
+  changed_.notify();
+}
+
+void Replica::on_leading(bool leading) {
+  restatement_.cancel();
+  taking_over_.cancel();
+  leader_.reset();
+  if (leading) taking_over_.spawn(take_over());
+  changed_.notify();
+}
+
+bool Replica::prepare_for_loss() {
+  if (context_.runtime.now() < loss_announced_until_) return true;
+  if (announcing_.size() == 0) announcing_.spawn(announce_own_loss());
+  return false;
+}
+
+// As `recover` would have. For saved windows, all that still have their records are saved again.
+Task<> Replica::announce_own_loss() {
+  constexpr Duration kElectionTimeMax = 10s;
+  try {
+    co_await (context_.table->rollup ? announce_lost_windows(context_.router, context_.saves_windows_of)
+                                     : announce_loss(context_.router, context_.table->id, store_.header()));
+    loss_announced_until_ = context_.runtime.now() + kElectionTimeMax;
+  } catch (const Error& error) {
+    spdlog::warn("partition {} of {} waits to announce a loss: {}", partition_, context_.table->name,
+                 error.message());
+  }
+}
+
+Task<> Replica::take_over() {
+  // The term's first entry has been applied, and is no command.
+  leading_ = {partition_, group_->term(), group_->members().last_loss, group_->applied() - 1};
+  try {
+    co_await store_.catch_up();
+  } catch (const Error&) {
+    co_return;  // The replica is being rebuilt, and another will lead.
+  }
+  leading_.first_seal = store_.header().seal;
+  leading_.first_restated = store_.header().restated;
+  leader_ = std::make_unique<Leader>(context_, *group_, store_);
+  follow_clock();
+  changed_.notify();
+  co_await catch_up_with_epoch();
+}
+
+// A leader whose catalog is behind its log takes no write.
+Task<> Replica::catch_up_with_epoch() {
+  const Epoch logged = store_.header().epoch;
+  while (context_.table->epoch < logged && !co_await context_.router.refresh())
+    co_await sleep(context_.runtime, 100ms);
+  // Only a loss that was accepted leaves the catalog itself behind.
+  if (context_.table->epoch < logged)
+    leader_->amend([&](PartitionState& header) { header.epoch = context_.table->epoch; });
+}
+
+Task<> Replica::install(consensus::ReceivedSnapshot snapshot) {
+  installing_ = true;
+  const std::shared_ptr<void> until_done(nullptr, [this](void* /*unused*/) { installing_ = false; });
+  co_await store_.install(std::move(snapshot));
+  store_.widen(*context_.table);
+}
+
+}  // namespace millrace::partition

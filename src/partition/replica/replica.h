@@ -1,0 +1,72 @@
+// One node's replica of one partition.
+#pragma once
+
+#include "partition/replica/leader.h"
+#include "partition/table/placement.h"
+
+namespace millrace::partition {
+
+class Replica : private consensus::StateMachine {
+ public:
+  Replica(TableContext& context, consensus::Host& groups, PartitionId partition, const Address& self);
+  ~Replica() override;
+
+  consensus::Group& group() const { return *group_; }
+  const Store& store() const { return store_; }
+  // Null unless this replica leads.
+  Leader* leader() const { return leader_.get(); }
+  // Only while it does.
+  const Leading& leading() const { return leading_; }
+  Address leader_hint() const { return group_->leader().value_or(""); }
+
+  // Each is called when what it names has changed.
+  void follow_table();
+  void follow_clock();
+  void follow_settling();
+
+  // Empty if this replica does not lead, or does not reach `level` by `deadline`.
+  Task<std::optional<Snapshot>> read(ReadLevel level, Instant deadline);
+
+  // Stops the replica, which then leads nothing and whose reads end, and deletes its log and files.
+  void destroy(lsm::TrashBatch& trash);
+  // Stops it, and leaves its log and files.
+  void close();
+
+ private:
+  void apply(consensus::LogIndex index, Bytes command) override;
+  void on_leading(bool leading) override;
+  consensus::LogIndex durable_index() const override { return store_.durable_position(); }
+  void persist_through(consensus::LogIndex index) override { store_.persist_through(index); }
+  consensus::LogIndex awaited_index() const override { return store_.seen_through(); }
+  bool short_of_memory() const override { return context_.scheduler.overflows(); }
+  bool cannot_persist() const override { return context_.scheduler.is_stuck(); }
+  bool prepare_for_loss() override;
+  bool damaged() const override { return store_.damaged(); }
+  consensus::Snapshot snapshot() override { return store_.snapshot(); }
+  bool holds(const std::string& file) const override { return store_.holds(file); }
+  Task<> install(consensus::ReceivedSnapshot snapshot) override;
+
+  bool is_heir() const;
+  Task<std::vector<std::pair<lsm::Position, Bytes>>> reread(lsm::Position first, lsm::Position last);
+  Task<> announce_own_loss();
+  Task<> take_over();
+  Task<> catch_up_with_epoch();
+  Task<> restate(uint32_t number, TimeRange period);
+
+  TableContext& context_;
+  consensus::Host& groups_;
+  PartitionId partition_;
+  consensus::GroupId id_;
+  Store store_;
+  consensus::Group* group_ = nullptr;
+  bool installing_ = false;  // The store takes no other change meanwhile.
+  Signal changed_;           // On every entry applied, and every change of leadership.
+  std::unique_ptr<Leader> leader_;
+  Leading leading_;
+  Instant loss_announced_until_ = Instant::min();
+  TaskScope announcing_;
+  TaskScope taking_over_;
+  TaskScope restatement_;
+};
+
+}  // namespace millrace::partition

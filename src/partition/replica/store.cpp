@@ -1,0 +1,119 @@
+#include "partition/replica/store.h"
+
+#include "format/readers/moved_fields.h"
+#include "partition/replica/aside.h"
+
+namespace millrace::partition {
+namespace {
+
+struct SnapshotMeta {
+  Bytes records;
+  Bytes aside;
+  uint32_t record_files;  // They come first.
+};
+
+// A record that is sent again after one of its open fields has become a column is still a duplicate.
+lsm::SameRecord same_record_in(const TableDef& table) {
+  if (!table.options.open_column) return nullptr;
+  return std::bind_front(&format::MovedFields::same_record, std::make_shared<const format::MovedFields>(
+                                                                table.schema, *table.options.open_column));
+}
+
+}  // namespace
+
+Store::Store(lsm::Scheduler& scheduler, const std::vector<std::string>& directories, const TableDef& table,
+             const lsm::OnDamage& on_damage)
+    : records_(scheduler, directories[0],
+               {types_of(table.schema), table.key, table.event_time, same_record_in(table)}, on_damage),
+      aside_(scheduler, directories[1], aside_shape(table), on_damage) {
+  adopt(records_.note());
+}
+
+Snapshot Store::view(PartitionId partition) const {
+  return {partition, records_.position(), header_, records_.snapshot(), aside_.snapshot()};
+}
+
+void Store::widen(const TableDef& table) {
+  records_.widen(types_of(table.schema));
+  records_.set_same_record(same_record_in(table));
+  aside_.widen(aside_shape(table).types);
+}
+
+void Store::mirror(lsm::ComponentTransport& transport, const lsm::Source& source) {
+  records_.mirror(transport, source);
+  aside_.mirror(transport, source);
+}
+
+Task<> Store::catch_up() {
+  co_await records_.catch_up();
+  co_await aside_.catch_up();
+  expire_before(records_.cutoff());  // It may have copied a manifest whose cutoff was never logged.
+}
+
+void Store::commit(lsm::Position position, const Entry& entry) {
+  records_.commit(position, entry.header.empty() ? records_.note() : entry.header);
+  aside_.commit_encoded(position, entry.aside.view());
+  if (!entry.header.empty()) adopt(records_.note());
+}
+
+void Store::follow(lsm::Position position, const Entry& entry) {
+  // The header is kept, and would pin the whole message.
+  records_.defer(position, entry.records.view(),
+                 entry.header.empty() ? records_.note() : Bytes::copy_of(entry.header.view()));
+  aside_.defer(position, entry.aside.view());
+  if (!entry.header.empty()) adopt(records_.note());
+}
+
+void Store::adopt(const Bytes& header) {
+  const std::pair cutoffs(header_.cutoff, header_.aside_cutoff());
+  header_ = header.empty() ? PartitionState{} : from_stored<PartitionState>(header);
+  header_.cutoff = std::max(header_.cutoff, records_.cutoff());
+  if (cutoffs != std::pair(header_.cutoff, header_.aside_cutoff())) expire_before(header_.cutoff);
+}
+
+void Store::expire_before(Timestamp cutoff) {
+  header_.cutoff = std::max(header_.cutoff, cutoff);
+  records_.drop_before(header_.cutoff);
+  aside_.drop_before(header_.aside_cutoff());
+}
+
+lsm::Position Store::durable_position() const {
+  return std::min(records_.durable_position(), aside_.durable_position());
+}
+
+void Store::persist_through(lsm::Position position) {
+  records_.persist_through(position);
+  aside_.persist_through(position);
+}
+
+consensus::Snapshot Store::snapshot() const {
+  const lsm::Export records = records_.export_durable();
+  const lsm::Export aside = aside_.export_durable();
+  consensus::Snapshot snapshot{
+      .index = std::min(records.position, aside.position),
+      .meta = to_bytes(SnapshotMeta{records.meta, aside.meta, static_cast<uint32_t>(records.files.size())})};
+  for (const lsm::Export* tree : {&records, &aside}) {
+    for (size_t i = 0; i < tree->files.size(); ++i)
+      snapshot.files.push_back({tree->names[i], tree->files[i]});
+  }
+  return snapshot;
+}
+
+Task<> Store::install(consensus::ReceivedSnapshot snapshot) {
+  const auto meta = from_bytes<SnapshotMeta>(snapshot.meta);
+  const auto aside_paths = snapshot.paths.begin() + meta.record_files;
+  // A crash between the two leaves each tree whole at its own position, and replay starts from the lower.
+  co_await records_.install(meta.records, {snapshot.paths.begin(), aside_paths});
+  co_await aside_.install(meta.aside, {aside_paths, snapshot.paths.end()});
+  header_ = {};
+  adopt(records_.note());
+  // A report of damage is lost on a replica that is being rebuilt already.
+  if (damaged()) throw Error(sqlstate::kDamaged, "more damage was found while the snapshot was installed");
+}
+
+void Store::destroy(lsm::TrashBatch& trash) {
+  records_.destroy(trash);
+  aside_.destroy(trash);
+}
+
+}  // namespace millrace::partition

@@ -1,0 +1,56 @@
+// What every replica of a partition holds: its records, those set aside, and its header.
+#pragma once
+
+#include "consensus/state_machine.h"
+#include "lsm/tree.h"
+#include "partition/routing/snapshot.h"
+
+namespace millrace::partition {
+
+// A log entry. The leader has decided every row's outcome, so applying it decides nothing.
+struct Entry {
+  Bytes header;  // A stored PartitionState, or nothing if it is as before.
+  // Each is as in lsm/rows/logged_rows.h, or nothing. Followers leave them encoded.
+  Bytes records;
+  Bytes aside;
+};
+
+class Store {
+ public:
+  Store(lsm::Scheduler& scheduler, const std::vector<std::string>& directories, const TableDef& table,
+        const lsm::OnDamage& on_damage);
+
+  lsm::Tree& records() { return records_; }
+  const lsm::Tree& records() const { return records_; }
+  const PartitionState& header() const { return header_; }
+  bool damaged() const { return records_.damaged() || aside_.damaged(); }
+  Snapshot view(PartitionId partition) const;
+
+  // Takes on columns that were added to the table.
+  void widen(const TableDef& table);
+  // As in lsm::Tree.
+  void mirror(lsm::ComponentTransport& transport, const lsm::Source& source);
+  Task<> catch_up();
+  // For the leader, which has staged the entry's records already.
+  void commit(lsm::Position position, const Entry& entry);
+  void follow(lsm::Position position, const Entry& entry);
+  // Takes on a cutoff that the table's clock has committed, ahead of the log.
+  void expire_before(Timestamp cutoff);
+
+  lsm::Position durable_position() const;
+  lsm::Position seen_through() const { return std::max(records_.seen_through(), aside_.seen_through()); }
+  void persist_through(lsm::Position position);
+  consensus::Snapshot snapshot() const;
+  bool holds(std::string_view file) const { return records_.holds(file) || aside_.holds(file); }
+  Task<> install(consensus::ReceivedSnapshot snapshot);
+  void destroy(lsm::TrashBatch& trash);
+
+ private:
+  void adopt(const Bytes& header);
+
+  lsm::Tree records_;
+  lsm::Tree aside_;
+  PartitionState header_;
+};
+
+}  // namespace millrace::partition

@@ -1,0 +1,100 @@
+#include "partition/replica/write.h"
+
+#include "column/bit_pack.h"
+#include "format/check_values.h"
+#include "format/readers/field_reading.h"
+#include "lsm/rows/keys.h"
+#include "partition/clock/client.h"
+
+namespace millrace::partition {
+namespace {
+
+void require(bool holds, std::string_view what) {
+  if (!holds) throw Error(sqlstate::kProtocolViolation, "{}", what);
+}
+
+void check_partitions(const TableDef& table, const WriteRows& request, std::span<const RowFrame> frames,
+                      const Batch& keys) {
+  require(frames.size() == request.partitions.size(), "a frame lacks its partition");
+  const std::vector<PartitionId> partitions = partitions_of(table, keys, request.unparsed());
+  for (size_t frame = 0, first = 0; frame < frames.size(); first += frames[frame++].rows()) {
+    const Frame<PartitionId> found = frame_of(std::span(partitions).subspan(first, frames[frame].rows()));
+    require(found.low == request.partitions[frame] && found.high == found.low,
+            "a row is in the wrong partition");
+  }
+}
+
+// Only the keys are unpacked.
+lsm::Arrival checked_rows(const TableDef& table, const WriteRows& request, std::vector<RowFrame> frames) {
+  require(!request.aside_as || is_set_aside(*request.aside_as), "that is no reason to set rows aside");
+  require(!request.unparsed() || request.types == std::vector{Type{TypeId::kText}},
+          "unparsed rows are one text column");
+  std::vector<uint8_t> nulls(request.types.size());
+  for (const RowFrame& frame : frames) frame.check(request.types, nulls);
+  if (!request.unparsed()) check_columns(table, request.types, nulls);
+
+  Rows wanted = request.unparsed() ? Rows{0} : table.key;
+  std::ranges::sort(wanted);
+  const Batch keys = unpack_frames(frames, request.types, wanted);
+  check_partitions(table, request, frames, keys);
+  if (request.aside_as) return {request.frames, std::move(frames)};
+  return {request.frames, std::move(frames), keys, table.key, table.event_time};
+}
+
+}  // namespace
+
+Write::Write(const TableDef& table, WriteRows request, std::vector<RowFrame> frames, Future<Outcomes> answer)
+    : rows(checked_rows(table, request, std::move(frames))),
+      types(std::move(request.types)),
+      feeds(std::move(request.feeds)),
+      spellings(std::move(request.spellings)),
+      aside_as(request.aside_as),
+      // A client's right was checked by this node's catalog.
+      epoch(std::min(request.epoch.value_or(table.epoch), table.epoch)),
+      entry_bytes_per_row(aside_bytes_per_row(table)),
+      entry_bytes_of_spellings(aside_bytes_of(spellings, request.reading)),
+      numbers(lsm::consecutive(rows.size())),
+      verdicts(rows.size()),
+      outcomes{std::vector(rows.size(), Outcome::kUnacknowledged)},
+      answer(std::move(answer)) {
+  require(request.reading.size() <= format::FieldReading::kPackedBytesMax, "the conventions are too long");
+  rows.reading = std::move(request.reading);
+  spellings.check(rows.size());
+  std::ranges::for_each(feeds.names, check_feed_name);
+  require(feeds.covers(rows.size()), "a row lacks its feed");
+  if (!rows.times().empty()) earliest = timestamp(frame_of(rows.times()).low);
+}
+
+Write::~Write() {
+  const std::string_view all(reinterpret_cast<const char*>(outcomes.of_rows.data()), rows.size());
+  constexpr auto kUnacknowledged = static_cast<char>(Outcome::kUnacknowledged);
+  for (uint32_t frame = 0; frame < rows.frames().size() && all.contains(kUnacknowledged); ++frame) {
+    if (all.substr(rows.first_row(frame), rows.frames()[frame].rows()).contains(kUnacknowledged))
+      outcomes.unfinished_frames.push_back(frame);
+  }
+  answer.set(std::move(outcomes));
+}
+
+void Write::check_values() const {
+  for (uint32_t column = 0; column < types.size(); ++column) {
+    if (format::needs_check(types[column]))
+      format::check_values(unpack_frames(rows.frames(), types, {&column, 1}).columns[column]);
+  }
+}
+
+Part Part::whole(std::shared_ptr<Write> write, uint32_t frame, Instant now) {
+  const auto rows =
+      std::span(write->numbers).subspan(write->rows.first_row(frame), write->rows.frames()[frame].rows());
+  return {std::move(write), frame, rows, now};
+}
+
+lsm::ReadingOf readings_of(std::span<const Part> parts) {
+  if (std::ranges::all_of(parts, [](const Part& part) { return part.write->rows.reading.empty(); }))
+    return {};
+  std::map<size_t, Bytes> until;
+  for (size_t end = 0; const Part& part : parts)
+    until.emplace(end += part.rows.size(), part.write->rows.reading);
+  return [until = std::move(until)](size_t row) { return until.upper_bound(row)->second.view(); };
+}
+
+}  // namespace millrace::partition

@@ -1,0 +1,92 @@
+// Requests to partitions' leaders.
+#pragma once
+
+#include "format/readers/spellings.h"
+#include "partition/routing/router.h"
+#include "partition/routing/snapshot.h"
+#include "partition/table/feed_names.h"
+
+namespace millrace::partition {
+
+// Rows for any of the partitions that one node leads. Sending them again is always safe.
+struct WriteRows {
+  struct Reply {
+    std::vector<Outcome> outcomes;  // One for each row.
+    Redirects redirected;           // The partitions of the rows that are unacknowledged.
+    Epoch epoch = 0;                // The newest that refused a row for being older.
+  };
+
+  static constexpr std::string_view kName = "partition.write";
+  static constexpr Lane kLane = Lane::kUrgent;
+  static constexpr size_t kBytesMax = 32 << 20;  // That it may add to log entries, if every row is set aside.
+
+  TableId table;
+  FeedNames feeds;
+  // The table's, perhaps without the newest. If unparsed(), one text column instead.
+  std::vector<Type> types;
+  // Frames (column/row_frame.h), and the partition of each. Rows are numbered through all of them.
+  Bytes frames;
+  std::vector<PartitionId> partitions;
+  std::optional<Outcome> aside_as;  // If given, the rows are not judged, but set aside for this reason.
+  // The size of the batch that these rows are one node's share of. It only guides pacing.
+  uint32_t batch_rows = 0;
+  Duration gathered_for{};  // By a relay, whose beat it is. Likewise.
+  // Under which the rows were matched to columns by name, or a node let their sender write. None if neither.
+  std::optional<Epoch> epoch;
+  // These two only order the requests that wait, so they are taken on trust.
+  std::optional<Timestamp> event_time;  // Typical of the batch's rows.
+  Duration age{};                       // Since the first try.
+  Bytes reading;  // A packed format::FieldReading, if the table has an open column and fields have names.
+  format::Spellings spellings;  // With `aside_as`: a line end, and then the record's stored matching.
+  bool is_restored = false;     // The values were stored before, and are taken whatever they are.
+
+  bool unparsed() const { return aside_as == Outcome::kInvalid; }
+  Permission permission() const {
+    return {is_restored || (aside_as && !unparsed()) ? Right::kAdmin : Right::kWrite, table};
+  }
+};
+
+// Names, in order, those of some partitions that the node does not lead. It spares a sender that is looking
+// for leaders from sending its rows to each replica in turn, which would swamp them just when they have one
+// node less.
+struct CheckLeading {
+  static constexpr std::string_view kName = "partition.check_leading";
+  static constexpr Lane kLane = Lane::kUrgent;
+  using Reply = Redirects;
+
+  TableId table;
+  std::vector<PartitionId> partitions;
+
+  Permission permission() const { return {Right::kWrite, table}; }
+};
+
+// Throws unless `rows` could be records of `table`.
+void check_records(const TableDef& table, const Batch& rows);
+
+// Likewise for columns of these types, of which the i-th has a NULL if `nulls[i]` is set.
+void check_columns(const TableDef& table, std::span<const Type> types, std::span<const uint8_t> nulls);
+
+// What a row that is set aside adds to a log entry at worst, beyond its strings.
+size_t aside_bytes_per_row(const TableDef& table);
+// What rows that have spellings add to that, in all.
+size_t aside_bytes_of(const format::Spellings& spellings, const Bytes& reading);
+
+// The partition of each row. Only the columns of the key are read.
+std::vector<PartitionId> partitions_of(const TableDef& table, const Batch& rows, bool unparsed);
+
+// Waits a little for partitions to reach a level, and names those that did not.
+struct AwaitLevel {
+  static constexpr std::string_view kName = "partition.await";
+  using Reply = Redirects;
+
+  TableId table;
+  std::vector<PartitionId> partitions;
+  ReadLevel level;
+
+  Permission permission() const { return {Right::kAdmin, table}; }
+};
+
+// Returns the table's partitions that did not get to `level` within `patience`.
+Task<std::vector<PartitionId>> await_level(Router& router, TableId table, ReadLevel level, Duration patience);
+
+}  // namespace millrace::partition

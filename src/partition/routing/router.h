@@ -1,0 +1,105 @@
+// Finding partitions' leaders, from a node or a client.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "base/rpc.h"
+#include "partition/routing/branches.h"
+
+namespace millrace::partition {
+
+// The nodes that hold a partition, by one version of its table.
+struct Whereabouts {
+  uint64_t table_version = 0;
+  Replicas holders;
+};
+
+// A node's answer for a partition that it cannot serve now.
+struct Redirect {
+  PartitionId partition;
+  Address leader;           // Empty if it knows of none.
+  Whereabouts whereabouts;  // For a caller that has not seen the last move.
+};
+
+using Redirects = std::vector<Redirect>;
+
+// Guesses each partition's leader, and learns from wrong guesses. It needs no catalog quorum.
+class Router {
+ public:
+  // Gives the newest known definition, or null for a table that does not exist.
+  using Lookup = std::function<TablePtr(TableId)>;
+
+  // Brings those definitions up to date if it can, and says whether the catalog confirmed them.
+  using Refresh = std::function<Task<bool>()>;
+
+  // All of the cluster's, for a way around links that are cut.
+  using Nodes = std::function<std::vector<Address>()>;
+
+  Router(Rpc& rpc, Lookup lookup, Refresh refresh = {}, Nodes nodes = {})
+      : rpc_(rpc), lookup_(std::move(lookup)), refresh_(std::move(refresh)), nodes_(std::move(nodes)) {}
+
+  Rpc& rpc() const { return rpc_; }
+  Runtime& runtime() const { return rpc_.runtime(); }
+
+  // Throws if the table has been dropped.
+  TablePtr table(TableId id) const;
+  Task<bool> refresh() const { co_return refresh_&& co_await refresh_(); }
+
+  // Valid until the next call for the same table.
+  const Branches& branches(const TableDef& table);
+
+  const Address& leader(const TableDef& table, PartitionId partition);
+  // False while all of its replicas are suspected, and there is no detour.
+  bool reaches(const TableDef& table, PartitionId partition) {
+    return rpc_.can_reach(leader(table, partition));
+  }
+  // Notes that `asked` did not serve a partition.
+  void redirect(const TableDef& table, const Address& asked, const Redirect& redirect);
+  // For a call to `asked` that is slow. If that node seems silent, asks the replica that would take its place
+  // whether it has lost it too, and if so fails the call at once. Otherwise each process in a chain would
+  // take its own second to find out, and only then open a link to the successor.
+  void inquire_after(const TableDef& table, const Address& asked, PartitionId partition);
+
+ private:
+  struct Guess {
+    Address leader;
+    // Without a hint, replicas take turns. Hints leave the turn alone, or a wrong one could keep leading back
+    // to the same two.
+    size_t turn = 0;
+    Whereabouts told;  // The newest that a node has sent.
+  };
+
+  Guess& guess(const TableDef& table, PartitionId partition);
+  void try_next_replica(Guess& guess, const TableDef& table, PartitionId partition);
+  Task<> inquire(Address node, Address witness);
+  void seek_detours(const TableDef& table, const Replicas& replicas);
+  Task<> seek_detour(Address node, Address via);
+
+  Rpc& rpc_;
+  Lookup lookup_;
+  Refresh refresh_;
+  Nodes nodes_;
+  std::map<TableId, std::vector<Guess>> guesses_;  // By partition, then the clock's and the shards'.
+  std::map<TableId, Branches> branches_;
+  std::set<Address> inquired_after_;
+  std::set<Address> sought_;  // Those to which a detour is being sought.
+  TaskScope inquiries_;
+};
+
+// Asks one node for some partitions. It either uses the node's answer and returns the partitions that the
+// answer leaves out, or uses nothing and fails.
+using Attempt = std::function<Task<Result<Redirects>>(Address node, std::vector<PartitionId> partitions)>;
+
+// Has each of `partitions` served exactly once, by its leader, with one attempt per node side by side.
+// Partitions that are redirected, or whose attempt fails with kUnavailable, are tried again until `patience`
+// has passed since the call; any other error is thrown, and cancels the other attempts. Returns the
+// partitions that were never served, in order.
+Task<std::vector<PartitionId>> scatter(Router& router, TableId table, std::vector<PartitionId> partitions,
+                                       Duration patience, Attempt attempt);
+
+// The error for partitions that scatter() did not reach.
+Error unreachable(const TableDef& table, std::span<const PartitionId> partitions);
+
+}  // namespace millrace::partition

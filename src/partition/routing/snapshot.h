@@ -1,0 +1,75 @@
+// One partition at one place in its log.
+#pragma once
+
+#include "lsm/snapshot.h"
+#include "partition/routing/router.h"
+
+namespace millrace::partition {
+
+// The late records that a restatement took out of the aside table.
+struct Moved {
+  TimeRange period;
+  Timestamp set_aside_through;
+
+  bool operator==(const Moved&) const = default;
+};
+
+// A partition's state apart from its rows. A log entry that changes it carries it whole.
+struct PartitionState {
+  // No record before this is added any more, except by a restatement.
+  Timestamp seal = kBeginningOfTime;
+  // Records before this are past retention. Some may still be stored, so readers must leave them out.
+  Timestamp cutoff = kBeginningOfTime;
+  // The number of the last finished restatement.
+  uint32_t restated = 0;
+  std::vector<TimeRange> changed;  // By that restatement.
+  // The period of the next one, while it is under way and only some of its records are in.
+  std::optional<TimeRange> restating;
+  // The newest aside_at. Each row set aside gets a later one than the row before it.
+  Timestamp last_aside_at = kBeginningOfTime;
+  std::vector<Moved> moved;
+
+  Since<2> since_2;
+  // Writes that were parsed or authorised under an older one are refused.
+  Epoch epoch = 0;
+  Timestamp expiring_before = kBeginningOfTime;  // The latest that the table's marks have had.
+  // What records are judged by. It follows a longer one only together with the last cutoff that the shorter
+  // one can lead to, or a deletion that is under way would take records that have just been saved.
+  std::optional<Duration> retention;
+  Epoch retention_epoch = 0;  // The last whose retention both the clock and this partition have taken on.
+
+  // As `cutoff`, for the rows set aside, by their aside_at.
+  Timestamp aside_cutoff() const { return std::max(cutoff, expiring_before); }
+  bool operator==(const PartitionState&) const = default;
+};
+
+struct ReadLevel {
+  // Confirms leadership first, so that the view holds every record acknowledged before the call.
+  bool confirmed = false;
+  // Waits until the partition has logged a seal at least this late.
+  Timestamp sealed_through = kBeginningOfTime;
+  // Waits until the partition has finished the restatement with this number.
+  uint32_t restated = 0;
+  // Waits until the partition has logged this epoch.
+  Epoch epoch = 0;
+  // Waits until it, and the table's clock, have taken on this epoch's retention.
+  Epoch retention_epoch = 0;
+};
+
+// Immutable, and usable on any thread.
+struct Snapshot {
+  PartitionId partition;
+  uint64_t position;  // The last log entry that it holds.
+  PartitionState header;
+  lsm::Snapshot records;
+  lsm::Snapshot aside;  // Read it with AsideReader (partition/replica/aside.h).
+  // The last term in which its group gave replicas up. Only Host::read() gives it.
+  consensus::Term last_loss = 0;
+};
+
+struct Views {
+  std::vector<Snapshot> served;
+  Redirects redirected;
+};
+
+}  // namespace millrace::partition

@@ -1,0 +1,156 @@
+// A stream table's definition and placement.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/network.h"
+#include "base/retired.h"
+#include "base/time.h"
+#include "column/column.h"
+#include "consensus/types.h"
+
+namespace millrace::partition {
+
+using TableId = uint32_t;  // From 1, and never reused.
+using PartitionId = uint32_t;
+// Rises when a table's columns change, or somebody may no longer write to it. See catalog/access/fence.h.
+using Epoch = uint32_t;
+
+// The nodes of one Raft group. The first is the preferred leader.
+using Replicas = std::vector<Address>;
+
+// Stands for the table clock where a PartitionId is expected, since it is placed and reached like one.
+inline constexpr PartitionId kClock = UINT32_MAX;
+
+// So do the groups of the shards into which the table's views are divided.
+inline constexpr PartitionId kFirstShardGroup = PartitionId{1} << 31;
+constexpr PartitionId shard_group(uint32_t index) { return kFirstShardGroup + index; }
+constexpr bool is_shard_group(PartitionId id) { return id >= kFirstShardGroup && id != kClock; }
+constexpr uint32_t shard_index(PartitionId id) { return id - kFirstShardGroup; }
+// "partition 3", "shard 1" or "the clock".
+std::string name_of_group(PartitionId id);
+
+constexpr PartitionId partition_of(uint64_t hash, size_t partitions) {
+  return static_cast<PartitionId>(((hash >> 32) * partitions) >> 32);
+}
+
+struct TableOptions {
+  Duration lateness = 30s;
+  Duration max_ahead = 10min;
+  std::optional<Duration> retention;
+  std::optional<Duration> feed_timeout = 5min;
+  std::optional<Duration> idle_advance;
+  std::optional<uint32_t> open_column;
+  // The catalog may have lost a longer retention, so nothing is deleted until one is set again.
+  bool retention_in_doubt = false;
+
+  std::optional<Duration> deletes_after() const { return retention_in_doubt ? std::nullopt : retention; }
+
+  void encode(Buffer& out) const;
+  static TableOptions decode(Reader& in);
+  bool operator==(const TableOptions&) const = default;
+};
+
+// `options`, but with those of `other` that say how the watermark moves.
+TableOptions moving_watermark_as(TableOptions options, const TableOptions& other);
+inline bool moves_watermark_alike(const TableOptions& a, const TableOptions& b) {
+  return moving_watermark_as(a, b) == a;
+}
+
+// What is remembered of a group that has moved.
+struct Relocation {
+  Replicas founders;
+  Address newcomer;  // The replica that was placed last.
+  // Former replicas that keep their copy, because the group has not yet confirmed that it can do without
+  // them.
+  Replicas leaving;
+  // An entry that was committed when the group last had just the replicas that it should.
+  consensus::EntryId floor;
+  // The group's when the floor was laid, from layout 5. The floor covers no commands of a log that lacks it.
+  consensus::Term last_loss = 0;
+
+  static Relocation decode(Reader& in);
+  bool operator==(const Relocation&) const = default;
+};
+
+struct ShardDef {
+  Replicas replicas;
+  std::optional<PartitionId> home;  // The partition that it lives and moves with, if any.
+  consensus::Lineages first_lineages;
+};
+
+// What makes a table the one in which a view saves its windows. No statement can name such a table.
+struct Rollup {
+  uint32_t view = 0;
+  std::optional<Duration> retention;  // The view's.
+  bool is_restored = false;           // It began with windows whose records were gone.
+};
+
+struct TableDef {
+  TableId id = 0;
+  std::string name;
+  uint64_t version = 1;  // Rises with every change, placement included.
+
+  Schema schema;                   // Columns are only ever added, at the end.
+  std::vector<uint32_t> key;       // The primary key, as declared. It includes event_time.
+  std::vector<uint32_t> hash_key;  // The part of the key that chooses the partition.
+  uint32_t event_time = 0;
+  TableOptions options;
+
+  std::vector<Replicas> partitions;
+  Replicas clock;
+  Retired<uint64_t, 2> created_at;
+  std::map<PartitionId, Relocation> relocations;
+
+  Since<2> since_2;
+  Epoch epoch = 0;
+  consensus::Lineages first_lineages;  // Of the nodes, when the table was made. Empty before 0.3.0.
+  std::vector<ShardDef> shards;        // None until its first view. Adding some leaves `version` alone.
+  uint32_t former_shard_count = 0;     // Before it last gained any.
+  std::optional<Rollup> rollup;
+
+  const Replicas& replicas(PartitionId partition) const {
+    if (is_shard_group(partition)) return shards.at(shard_index(partition)).replicas;
+    return partition == kClock ? clock : partitions[partition];
+  }
+  std::vector<PartitionId> partition_ids() const;
+  // Those, and the clock's and the shards'.
+  std::vector<PartitionId> group_ids() const;
+  // The nodes that are, or are still, replicas of a partition.
+  Replicas holders(PartitionId partition) const;
+  // Whether `node` is, or is still, a replica of a partition.
+  bool is_held_by(const Address& node, PartitionId partition) const;
+
+  // `hash` is hash_rows() over hash_key.
+  PartitionId partition_of(uint64_t hash) const { return partition::partition_of(hash, partitions.size()); }
+};
+
+using TablePtr = std::shared_ptr<const TableDef>;
+
+// What became of a record. These numbers are sent to clients.
+enum class Outcome : uint8_t {
+  kSaved,
+  kDuplicate,
+  kLate,
+  kFuture,
+  kExpired,
+  kConflict,
+  kInvalid,
+  kUnacknowledged
+};
+
+inline constexpr size_t kOutcomes = std::to_underlying(Outcome::kUnacknowledged) + 1;
+using OutcomeCounts = std::array<uint64_t, kOutcomes>;
+OutcomeCounts count_outcomes(std::span<const Outcome> outcomes);
+
+constexpr bool is_set_aside(Outcome outcome) {
+  return outcome >= Outcome::kLate && outcome <= Outcome::kInvalid;
+}
+std::string_view name_of(Outcome outcome);
+
+// The columns of <table>_aside: the table's, all nullable, then aside_reason, aside_feed, aside_at,
+// aside_raw.
+Schema aside_schema(const TableDef& table);
+
+}  // namespace millrace::partition

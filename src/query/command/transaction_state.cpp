@@ -1,0 +1,354 @@
+#include "query/command/transaction_state.h"
+
+#include "catalog/access/login.h"
+#include "catalog/model/room.h"
+#include "column/builder.h"
+#include "query/command/contention.h"
+#include "query/command/open_fields.h"
+#include "query/command/reference_table.h"
+#include "query/parse/errors.h"
+#include "query/parse/overloaded.h"
+#include "window/definition/demands.h"
+
+namespace millrace::query {
+namespace {
+
+using catalog::is_draft_id;
+using catalog::kFirstDraftId;
+using catalog::ReplaceReferenceTable;
+
+Result<catalog::State> drafted(catalog::State state, catalog::Change change) {
+  state.next_id = catalog::next_draft_id(state);
+  if (const Result<> placed = catalog::place_new_tables(state.nodes, 0, change); !placed)
+    return std::unexpected(placed.error());
+  return catalog::changed(std::move(state), change);
+}
+
+// Running the transaction again would not help.
+bool is_no_conflict(const Error& cause) {
+  return cause.is(sqlstate::kNotAllowed) || cause.is(sqlstate::kRefusedClient) ||
+         cause.is(sqlstate::kLimitExceeded);
+}
+
+Error conflict(const Error& cause) {
+  if (is_no_conflict(cause)) return cause;
+  return {sqlstate::kChangedMeanwhile, "could not serialize access due to a concurrent change: {}",
+          cause.message()};
+}
+
+Error not_separable(std::string_view table, const Error& cause) {
+  return {sqlstate::kUnsupported,
+          "a write to \"{}\" is saved at once, and so is the table, but its definition depends on other "
+          "changes of this transaction ({}); COMMIT them first",
+          table, cause.message()};
+}
+
+Error dropped_meanwhile(std::string_view name) {
+  return conflict(Error(sqlstate::kUndefinedTable, "\"{}\" has been dropped", name));
+}
+
+const catalog::AlterTable* alteration_of(partition::TableId table, const catalog::Step& step) {
+  const auto* alter = std::get_if<catalog::AlterTable>(&step);
+  return alter && alter->table.id == table ? alter : nullptr;
+}
+
+// The stream table or materialized view that a step gives a view or a retention to, or changes. Zero if none.
+uint32_t subject_of(const catalog::Step& step) {
+  return std::visit(Overloaded{
+                        [](const catalog::CreateTable& create) {
+                          return create.table.rollup ? create.table.rollup->view : 0;
+                        },
+                        [](const catalog::AlterTable& alter) { return alter.table.id; },
+                        [](const catalog::CreateView& create) { return create.view.table; },
+                        [](const catalog::ReplaceView& replace) { return replace.view.id; },
+                        [](const catalog::RenameView& rename) { return rename.id; },
+                        [](const catalog::ResetRetention& reset) { return reset.view; },
+                        [](const auto&) { return uint32_t{0}; },
+                    },
+                    step);
+}
+
+const catalog::ReferenceTable* replacement_in(const catalog::Step& step) {
+  const auto* replace = std::get_if<ReplaceReferenceTable>(&step);
+  return replace ? &replace->table : nullptr;
+}
+
+}  // namespace
+
+Task<CatalogPtr> TransactionState::catalog() {
+  const CatalogPtr committed = engine_->catalog.state();
+  if (empty()) co_return committed;
+  if (base_ != committed) {
+    co_await move_added_rows_to(*committed);
+    Result<catalog::State> result = drafted(*committed, change(*committed));
+    if (!result) throw conflict(result.error());
+    base_ = committed;
+    result_ = std::make_shared<catalog::State>(std::move(*result));
+  }
+  co_return result_;
+}
+
+void TransactionState::add(const CatalogPtr& seen, std::vector<catalog::Step> steps,
+                           catalog::Authority authority) {
+  std::vector<Edit> edits;
+  edits.reserve(steps.size());
+  for (catalog::Step& step : steps) edits.push_back({std::move(step)});
+  record(seen, std::move(edits), std::move(authority));
+}
+
+Task<> TransactionState::add_rows(CatalogPtr seen, uint32_t reference_table, Batch rows,
+                                  catalog::Author actor) {
+  Edit edit = co_await with_rows(*catalog::find(seen->reference_tables, reference_table), std::move(rows));
+  record(seen, {std::move(edit)}, {std::move(actor), {{reference_table, Right::kWrite}}});
+}
+
+void TransactionState::record(const CatalogPtr& seen, std::vector<Edit> edits, catalog::Authority authority) {
+  catalog::Together together{.authority = authority,
+                             .sizes = catalog::unrecorded_sizes(*seen),
+                             .memory_bytes = engine_->runtime().memory().limit_bytes()};
+  for (const Edit& edit : edits) together.steps.push_back(edit.step);
+  catalog::State state = or_throw(drafted(*seen, std::move(together)));
+  uint32_t next_id = catalog::next_draft_id(*seen);
+  for (Edit& edit : edits) {
+    // A view is followed by the grant to its owner, or by the table of its saved windows.
+    const bool may_create =
+        &edit == &edits.front() || std::holds_alternative<catalog::CreateTable>(edit.step);
+    if (may_create && next_id < state.next_id) edit.created = next_id++;
+  }
+  for (Edit& edit : edits) {
+    if (const catalog::ReferenceTable* table = replacement_in(edit.step)) {
+      edit.holding = std::make_shared<Holding>(std::make_shared<QueryMemory>(engine_->pool, Allowance()));
+      edit.holding->set(table->rows.memory_bytes());
+    }
+  }
+  if (edits.empty()) return;
+  authority_.actor = std::move(authority.actor);
+  authority_.rights.merge(authority.rights);
+  if (empty()) base_ = seen;
+  result_ = std::make_shared<catalog::State>(std::move(state));
+  for (Edit& edit : edits) keep(std::move(edit));
+}
+
+// Each change of a reference table has all of its rows, so only the last is kept.
+void TransactionState::keep(Edit edit) {
+  if (auto* replace = std::get_if<ReplaceReferenceTable>(&edit.step)) {
+    const auto earlier = std::ranges::find_if(edits_, [&](const auto& other) {
+      return replacement_in(other->step) && replacement_in(other->step)->id == replace->table.id;
+    });
+    if (earlier != edits_.end()) {
+      replace->table.version = replacement_in((*earlier)->step)->version;
+      if (edit.rows_before) edit.rows_before = (*earlier)->rows_before;
+      edits_.erase(earlier);
+      base_ = nullptr;
+    }
+  }
+  edits_.push_back(std::make_shared<Edit>(std::move(edit)));
+}
+
+Task<TransactionState::Edit> TransactionState::with_rows(catalog::ReferenceTable table, Batch added) const {
+  const size_t rows_before = table.rows.rows;
+  BatchBuilder rows(types_of(table.columns));
+  rows.append(table.rows);
+  rows.append(added);
+  co_return Edit{.step = co_await replacing_rows(engine_->runtime(), std::move(table), rows.view()),
+                 .rows_before = rows_before};
+}
+
+Task<> TransactionState::move_added_rows_to(const catalog::State& state) {
+  for (std::shared_ptr<const Edit>& edit : edits_) {
+    if (!edit->rows_before) continue;
+    const catalog::ReferenceTable& mine = *replacement_in(edit->step);
+    const auto newer = catalog::find(state.reference_tables, mine.id);
+    if (!newer || newer->version == mine.version) continue;
+    Batch added = mine.rows.slice(*edit->rows_before, mine.rows.rows);
+    for (const Field& column : newer->columns | std::views::drop(mine.columns.size()))
+      added.columns.push_back(Column::all_null(column.type, added.rows));
+    Edit moved = co_await with_rows(*newer, std::move(added));
+    moved.holding = edit->holding;
+    edit = std::make_shared<Edit>(std::move(moved));
+  }
+}
+
+catalog::Together TransactionState::change(const catalog::State& state) const {
+  catalog::Together together{.authority = authority_,
+                             .sizes = catalog::unrecorded_sizes(state),
+                             .memory_bytes = engine_->runtime().memory().limit_bytes()};
+  for (const auto& edit : edits_) together.steps.push_back(edit->step);
+  return together;
+}
+
+Task<> TransactionState::announce_views() const {
+  const CatalogPtr saved = engine_->catalog.state();
+  std::set<partition::TableId> tables;
+  std::set<partition::TableId> must_hear;  // A table that is new has its views from the beginning.
+  for (const auto& [name, view] : result_->views) {
+    const auto created = is_draft_id(view->plan_id()) ? catalog::find(saved->views, name) : nullptr;
+    if (created) (is_draft_id(view->table) ? tables : must_hear).insert(created->table);
+  }
+  // A retention that is given again has to wait as its first try did.
+  for (const auto& [name, table] : result_->tables) {
+    const auto alters = [&](const auto& edit) { return alteration_of(table->id, edit->step) != nullptr; };
+    if (!table->rollup || (!is_draft_id(table->id) && std::ranges::none_of(edits_, alters))) continue;
+    const auto view = catalog::find(result_->views, table->rollup->view);
+    if (view && !is_draft_id(view->table)) must_hear.insert(view->table);
+  }
+  std::set<partition::TableId> with_new_options;
+  for (const auto& [name, table] : result_->tables) {
+    const partition::TablePtr old = catalog::find(base_->tables, name);
+    if (old && old->id == table->id && !moves_watermark_alike(old->options, table->options))
+      with_new_options.insert(table->id);
+  }
+  tables.insert(must_hear.begin(), must_hear.end());
+  tables.insert(with_new_options.begin(), with_new_options.end());
+  std::optional<Error> unheard;
+  for (const partition::TableId table : tables) {
+    try {
+      const auto announce = with_new_options.contains(table) ? window::announce_options
+                            : must_hear.contains(table)      ? window::announce_views_or_fail
+                                                             : window::announce_views;
+      co_await announce(engine_->router(), *saved, table);
+    } catch (const Error& error) {
+      // The views are committed, and the table may be gone. Its clock also reads the catalog by itself.
+      if (error.is(sqlstate::kUnavailable)) unheard = error;
+    }
+  }
+  if (unheard) throw Error(*unheard);
+}
+
+Task<> TransactionState::propose() {
+  catalog::Service& service = engine_->catalog;
+  for (Contention contention(engine_->runtime());; co_await contention.pause()) {
+    co_await catalog();
+    const Result<> saved = co_await service.change(change(*base_));
+    if (saved) break;
+    if (saved.error().is(sqlstate::kUnavailable) || service.state() == base_) throw Error(saved.error());
+    if (contention.is_over()) throw conflict(saved.error());
+  }
+  co_await announce_views();
+}
+
+Task<> TransactionState::save() && {
+  if (empty()) co_return;
+  const auto see_through = [](TransactionState draft, Future<std::exception_ptr> ended) -> Task<> {
+    try {
+      co_await draft.propose();
+      ended.set(nullptr);
+    } catch (...) {
+      ended.set(std::current_exception());
+    }
+  };
+  Engine& engine = *engine_;
+  const Future<std::exception_ptr> ended(engine.runtime());
+  engine.tasks.spawn(see_through(std::move(*this), ended));
+  if (const std::exception_ptr failure = co_await ended) std::rethrow_exception(failure);
+}
+
+bool TransactionState::defines(partition::TableId table) const {
+  return std::ranges::any_of(edits_, [&](const auto& edit) {
+    return edit->created == table || (alteration_of(table, edit->step) && !edit->only_shortens_retention);
+  });
+}
+
+Task<partition::TablePtr> TransactionState::save_definition(partition::TablePtr table) {
+  return is_draft_id(table->id) ? save_new_table(std::move(table)) : save_alteration(std::move(table));
+}
+
+Task<> TransactionState::save_part(TransactionState part, const std::string& table) const {
+  part.authority_ = authority_;
+  const CatalogPtr committed = engine_->catalog.state();
+  if (const auto alone = drafted(*committed, part.change(*committed)); !alone) {
+    if (alone.error().is(sqlstate::kChangedMeanwhile) || is_no_conflict(alone.error()))
+      throw conflict(alone.error());
+    throw not_separable(table, alone.error());
+  }
+  co_await std::move(part).save();
+}
+
+Task<partition::TablePtr> TransactionState::save_alteration(partition::TablePtr table) {
+  const CatalogPtr committed = engine_->catalog.state();
+  const partition::TablePtr before = catalog::find(committed->tables, table->id);
+  if (!before) throw dropped_meanwhile(table->name);
+  const auto alters = [&](const auto& edit) { return alteration_of(table->id, edit->step) != nullptr; };
+  catalog::AlterTable alter{*table};
+  alter.table.version =
+      alteration_of(table->id, (*std::ranges::find_if(edits_, alters))->step)->table.version;
+  const std::optional<Duration> retention = table->options.retention;
+  const bool shortens = retention && (!before->options.retention || retention < before->options.retention);
+  if (shortens) {
+    alter.table.options.retention = before->options.retention;
+    alter.table.options.retention_in_doubt = before->options.retention_in_doubt;
+  }
+  // The views that the transaction drops are still there.
+  alter.views_checked = co_await check_open_fields(*engine_, committed, before, table);
+  TransactionState first(*engine_);
+  first.keep({std::move(alter)});
+  co_await save_part(std::move(first), table->name);
+
+  const partition::TablePtr saved = catalog::find(engine_->catalog.state()->tables, table->id);
+  if (!saved) throw dropped_meanwhile(table->name);
+  std::erase_if(edits_, alters);
+  // The transaction's own views have been checked against its alterations.
+  for (std::shared_ptr<const Edit>& edit : edits_) {
+    const auto* expected = std::get_if<catalog::ExpectOpenFields>(&edit->step);
+    if (expected && expected->table == table->id)
+      edit = std::make_shared<Edit>(catalog::ExpectOpenFields::of(*table));
+  }
+  if (shortens) {
+    catalog::AlterTable shorten{*saved};
+    shorten.table.options.retention = retention;
+    shorten.table.options.retention_in_doubt = false;
+    keep({.step = std::move(shorten), .only_shortens_retention = true});
+  }
+  base_ = nullptr;
+  co_return saved;
+}
+
+Task<partition::TablePtr> TransactionState::save_new_table(partition::TablePtr table) {
+  // Each part counts its draft ids from the first.
+  struct Part {
+    TransactionState draft;
+    uint32_t next_id = kFirstDraftId;
+  };
+  std::map<uint32_t, uint32_t> new_ids;
+  const auto move_to = [&](Part& part, Edit edit) {
+    catalog::for_each_id(edit.step, [&](uint32_t& id) { id = is_draft_id(id) ? new_ids.at(id) : id; });
+    if (edit.created != 0) {
+      new_ids[edit.created] = part.next_id;
+      edit.created = part.next_id++;
+    }
+    part.draft.edits_.push_back(std::make_shared<Edit>(std::move(edit)));
+  };
+
+  Part first{TransactionState(*engine_)};
+  Edits others;
+  for (const auto& edit : edits_) {
+    if (edit->created == table->id || new_ids.contains(subject_of(edit->step))) {
+      move_to(first, *edit);
+    } else {
+      others.push_back(edit);
+    }
+  }
+  // The others must still fit afterwards, but may have made and dropped something of the same name.
+  Part reordered = first;
+  for (const auto& edit : others) move_to(reordered, *edit);
+  for (const auto& edit : others) new_ids.erase(edit->created);
+  reordered.draft.authority_ = authority_;
+  const CatalogPtr base = base_ ? base_ : engine_->catalog.state();
+  if (const auto all = drafted(*base, reordered.draft.change(*base));
+      !all && all.error().is(sqlstate::kDuplicateTable))
+    throw not_separable(table->name, all.error());
+  co_await save_part(first.draft, table->name);
+
+  const CatalogPtr committed = engine_->catalog.state();
+  const partition::TablePtr saved = catalog::find(committed->tables, table->name);
+  if (!saved) throw dropped_meanwhile(table->name);
+  // One change draws its ids in a row, and this one began with the table's.
+  for (auto& [draft_id, id] : new_ids) id = id - kFirstDraftId + saved->id;
+  Part rest{TransactionState(*engine_)};
+  for (const auto& edit : others) move_to(rest, *edit);
+  rest.draft.authority_ = authority_;
+  *this = std::move(rest.draft);
+  co_return saved;
+}
+
+}  // namespace millrace::query

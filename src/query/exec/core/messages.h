@@ -1,0 +1,104 @@
+// How a query's coordinator has work done on other nodes.
+//
+// RunFragment and RunShard last as long as the work, so cancelling one or losing the link stops it. Meanwhile
+// the node sends its results back a page at a time, and the coordinator slows it by delaying each answer.
+#pragma once
+
+#include "base/rpc.h"
+#include "partition/routing/router.h"
+#include "query/exec/core/memory.h"
+
+namespace millrace::query {
+
+struct Engine;
+
+// These calls have no time limit of their own. A silent peer still fails them.
+inline constexpr Duration kNoTimeout = 24h * 365;
+
+// Partitions are read from their newest records to their oldest. For each, the time before which it is still
+// unread.
+using Unread = std::map<partition::PartitionId, Timestamp>;
+
+struct RunFragment {
+  static constexpr std::string_view kName = "query.run_fragment";
+
+  struct Reply {
+    partition::Redirects redirected;
+    // The results for all that no DeliverPage has accounted for.
+    std::vector<Bytes> last_pages;
+    // They are on the node's shuffle buffer instead, under the inbox's number.
+    bool shelved = false;
+    uint64_t rows_scanned = 0;
+  };
+
+  uint64_t inbox = 0;
+  Bytes fragment;
+  Unread partitions;
+  Allowance allowance;
+};
+
+// Tells early what a slow RunFragment will not serve, so that it can be asked for elsewhere.
+struct FragmentStarted {
+  static constexpr std::string_view kName = "query.fragment_started";
+
+  uint64_t inbox = 0;
+  partition::Redirects redirected;
+};
+
+struct DeliverPage {
+  static constexpr std::string_view kName = "query.deliver_page";
+  using Reply = std::monostate;
+
+  uint64_t inbox = 0;
+  uint32_t lane = 0;
+  Bytes page;  // An encoded Batch.
+  // Ends the lane's piece: its pages since the last such are the whole result of reading this far.
+  std::optional<Unread> reached;
+};
+
+// Keeps shelved results for as long as the call lasts.
+struct HoldShards {
+  static constexpr std::string_view kName = "query.hold_shards";
+  using Reply = std::monostate;
+
+  uint64_t number = 0;
+};
+
+struct FetchShard {
+  static constexpr std::string_view kName = "query.fetch_shard";
+
+  struct Reply {
+    std::vector<Bytes> pages;
+    bool has_more = false;
+  };
+
+  uint64_t number = 0;
+  uint32_t shard = 0;
+  uint64_t first_page = 0;
+};
+
+struct Shelved {
+  Address node;
+  uint64_t number = 0;
+};
+
+// Fetches one shard from every source and passes it through operators. The result is one piece.
+struct RunShard {
+  static constexpr std::string_view kName = "query.run_shard";
+
+  struct Reply {
+    std::optional<uint64_t> lost;  // The number of a source that could not be read. The piece is then void.
+  };
+
+  uint64_t inbox = 0;
+  uint32_t shard = 0;
+  std::vector<Shelved> sources;
+  std::vector<Type> types;
+  Bytes ops;
+  Allowance allowance;
+};
+
+Task<RunFragment::Reply> run_fragment(Engine& engine, Address coordinator, RunFragment request);
+Task<RunShard::Reply> run_shard(Engine& engine, Address coordinator, RunShard request);
+
+}  // namespace millrace::query

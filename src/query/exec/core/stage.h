@@ -1,0 +1,68 @@
+// Operators as they run: plain computation, which works the same on any node and any thread.
+#pragma once
+
+#include "expr/evaluator.h"
+#include "query/exec/core/page.h"
+#include "query/plan/op.h"
+
+namespace millrace::query {
+
+// The most rows that a stage makes in one step.
+inline constexpr size_t kStepRows = 8192;
+
+// Rows of a batch. A filter passes on its choice, so that only the columns still needed are copied.
+struct Chunk {
+  Batch batch;
+  std::optional<Rows> rows;  // They ascend.
+
+  size_t size() const { return rows ? rows->size() : batch.rows; }
+  expr::Selection selection() const { return rows ? expr::Selection(*rows) : std::nullopt; }
+  Batch dense() && { return rows ? batch.take(*rows) : std::move(batch); }
+};
+
+// Each call is one short step.
+class Stage {
+ public:
+  virtual ~Stage() = default;
+
+  // Only after pull() has given nothing. The chunk has rows.
+  virtual void push(Chunk input) = 0;
+  // There is no more input.
+  virtual void finish() {}
+  // Nothing if it needs input or has ended. A chunk without rows means that it is still at work.
+  virtual std::optional<Chunk> pull() = 0;
+  // Whether more input would make no difference.
+  virtual bool satisfied() const { return false; }
+  virtual size_t memory_bytes() const { return 0; }
+  // Of a sort with a limit: the worst value of its first key that can still matter, once that is known.
+  virtual const Column* cutoff() const { return nullptr; }
+};
+
+// Where a stage spills.
+struct Room {
+  MemoryPtr memory;
+  uint32_t depth = 0;  // How often its input has been divided by key already.
+};
+
+std::unique_ptr<Stage> make_stage(const Filter& filter);
+std::unique_ptr<Stage> make_stage(const Project& project);
+std::unique_ptr<Stage> make_stage(const Limit& limit);
+std::unique_ptr<Stage> make_stage(const Hop& hop);
+std::unique_ptr<Stage> make_stage(const Distinct& distinct, std::span<const Type> input, const Room& room);
+std::unique_ptr<Stage> make_stage(const Aggregate& aggregate, const Room& room);
+std::unique_ptr<Stage> make_stage(const Sort& sort, std::span<const Type> input, const Room& room);
+// For a join that has right_rows, and for one that has right_pages.
+std::unique_ptr<Stage> make_stage(const Join& join, std::span<const Type> input);
+std::unique_ptr<Stage> make_spilling_stage(const Join& join, std::span<const Type> input, const Room& room);
+// Does to a join's stage what Join::cursors asks for.
+std::unique_ptr<Stage> with_cursors_last(std::unique_ptr<Stage> join, std::vector<Expr> cursors);
+// Its input must be sorted by the window's partition and order.
+std::unique_ptr<Stage> make_stage(const Window& window, std::span<const Type> input);
+
+// Cuts the input of `op` so that what that computes from a chunk is small. Null if there is no need.
+std::unique_ptr<Stage> make_cutting_stage(const Op& op);
+
+// `begin`, `begin` + 1, ... up to `end`.
+Rows row_range(size_t begin, size_t end);
+
+}  // namespace millrace::query

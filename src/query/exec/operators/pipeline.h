@@ -1,0 +1,97 @@
+// A line of stages, driven a step at a time.
+#pragma once
+
+#include "base/stoppable.h"
+#include "query/exec/core/memory.h"
+#include "query/exec/core/stage.h"
+
+namespace millrace::query {
+
+// How many steps to give a worker at once: enough that handing them over costs little, and so few that more
+// urgent work waits only milliseconds.
+class JobSize {
+ public:
+  size_t steps() const { return steps_; }
+
+  // Time spent waiting for a worker counts too, so jobs shrink on a busy node.
+  void note_duration(Duration took) {
+    if (took < 2ms) steps_ = std::min(steps_ * 2, kStepsMax);
+    if (took > 6ms) steps_ = std::max(steps_ / 2, kStepsMin);
+  }
+
+ private:
+  static constexpr size_t kStepsMin = 32;
+  static constexpr size_t kStepsMax = 1024;
+
+  size_t steps_ = kStepsMin;
+};
+
+// Owns what a series of jobs works on. If the series is cut short, a worker frees that, since freeing
+// millions of groups would hold up the event loop.
+template <class Work>
+class Jobs {
+ public:
+  Jobs(Runtime& runtime, std::shared_ptr<Work> work) : runtime_(runtime), work_(std::move(work)) {}
+  Jobs(const Jobs&) = delete;
+  ~Jobs() {
+    if (has_run_ && (running_ || !work_->ended()))
+      runtime_.submit(Priority::kScan, [work = std::move(work_)]() mutable { work.reset(); }, [] {});
+  }
+
+  // Only between jobs.
+  Work* operator->() const { return work_.get(); }
+
+  // Calls `job(work, steps)` on a worker. It returns an optional, and stops early if it has a value.
+  template <class Job>
+  Task<std::invoke_result_t<Job, Work&, size_t>> run(Job job) {
+    has_run_ = running_ = true;
+    const Instant started = runtime_.now();
+    auto result = co_await offload_stoppable(
+        runtime_, Priority::kScan, [work = work_, job, steps = size_.steps()] { return job(*work, steps); });
+    running_ = false;
+    if (!result) size_.note_duration(runtime_.now() - started);
+    co_return result;
+  }
+
+ private:
+  Runtime& runtime_;
+  std::shared_ptr<Work> work_;
+  JobSize size_;
+  bool has_run_ = false;
+  bool running_ = false;
+};
+
+// Use it on one thread at a time.
+class Pipeline {
+ public:
+  // The joins among `ops` have their rows, and no correlations.
+  Pipeline(std::span<const Op> ops, std::vector<Type> input, const MemoryPtr& memory);
+
+  bool needs_input() const { return needs_input_; }
+  bool ended() const { return ended_; }
+  // Whether a step is sure to be too short to hand to a worker.
+  bool is_light() const;
+
+  // The last stage's.
+  const Column* cutoff() const { return stages_.back()->cutoff(); }
+
+  // Only if it needs input. Nothing marks the end. The work is left to step().
+  void feed(std::optional<Batch> input);
+  // Moves one chunk on by one stage. Returns it if it has left the last.
+  std::optional<Batch> step();
+
+ private:
+  std::optional<Batch> hand_on(Chunk chunk, size_t stage);
+
+  std::vector<std::unique_ptr<Stage>> stages_;
+  std::optional<Batch> input_;
+  bool input_ended_ = false;
+  size_t finished_ = 0;  // The stages before this have had all their input.
+  bool needs_input_ = false;
+  bool ended_ = false;
+  bool only_moves_values_;
+  size_t weight_ = 0;  // Of all input so far.
+  Holding holding_;
+};
+
+}  // namespace millrace::query

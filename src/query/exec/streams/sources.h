@@ -1,0 +1,36 @@
+// The streams that plans start from.
+#pragma once
+
+#include "query/exec/streams/stream.h"
+#include "query/plan/fragment.h"
+#include "window/service.h"
+
+namespace millrace::query {
+
+std::unique_ptr<Stream> open_rows(Batch rows);
+std::unique_ptr<Stream> open_rows(std::function<Task<Batch>()> compute);
+std::unique_ptr<Stream> open_values(Runtime& runtime, Values values, std::vector<Type> types);
+std::unique_ptr<Stream> open_series(Runtime& runtime, const Series& series);
+std::unique_ptr<Stream> open_append(Run& run, Append append);
+
+// Runs a fragment on the leaders of its partitions, and gives each partition's results exactly once.
+std::unique_ptr<Stream> open_fragment(Run& run, Fragment fragment);
+
+// Likewise for a fragment with a shuffle. Only if its results are large, this calls `take_shard_ops`, and
+// gives what those operators make of them on many nodes.
+Task<std::unique_ptr<Stream>> open_shuffle(Run& run, Fragment fragment,
+                                           std::function<std::vector<Op>()> take_shard_ops);
+
+std::unique_ptr<Stream> open_shared(Run& run, const Shared& shared);
+
+// Gives the windows in order: the view's columns, then window_status and missing_feeds.
+std::unique_ptr<Stream> open_view(Run& run, window::ReadRequest request);
+
+Schema subscription_columns(const catalog::ViewDef& view);
+std::unique_ptr<Stream> open_subscription(Run& run, window::SubscribeRequest request);
+
+// Runs a join's right side once for each distinct value of its correlations.
+std::unique_ptr<Stream> open_correlated_join(Run& run, std::unique_ptr<Stream> input, std::vector<Type> types,
+                                             Join join);
+
+}  // namespace millrace::query

@@ -1,0 +1,183 @@
+// A view's history, and subscriptions to it, as rows.
+#include <fmt/ranges.h>
+
+#include <deque>
+#include <set>
+
+#include "column/builder.h"
+#include "format/print.h"
+#include "query/engine.h"
+#include "query/exec/streams/sources.h"
+#include "query/parse/errors.h"
+#include "window/definition/plan.h"
+
+namespace millrace::query {
+namespace {
+
+void add_constant(Batch& batch, const Expr& value) {
+  batch.columns.push_back(expr::repeat(value, batch.rows));
+}
+
+Expr text_or_null(std::string_view text) { return text.empty() ? expr::null(expr::kText) : expr::text(text); }
+
+Expr listed(std::span<const std::string> feeds) {
+  return text_or_null(fmt::format("{}", fmt::join(feeds, ",")));
+}
+
+class ViewStream : public Stream {
+ public:
+  ViewStream(Run& run, window::ReadRequest request)
+      : run_(run), view_(request.view), reading_(run.engine.windows.read(std::move(request))) {}
+
+  // Small windows go many to a batch, unless the query may want only the first few.
+  Task<std::optional<Batch>> next() override {
+    std::optional<Batch> first = co_await next_window();
+    if (!first || first->rows >= kSmallRows || windows_read_ < kSingleWindows || !reading_->has_ready())
+      co_return first;
+    BatchBuilder all(types_of(*first));
+    all.append(*first);
+    while (all.size() < kSmallRows && reading_->has_ready()) {
+      if (const std::optional<Batch> rows = co_await next_window()) all.append(*rows);
+    }
+    co_return all.view();
+  }
+
+ private:
+  static constexpr size_t kSmallRows = 2048;
+  static constexpr size_t kSingleWindows = 64;
+
+  Task<std::optional<window::WindowResult>> next_result() {
+    std::optional<Error> failure;
+    try {
+      co_return co_await reading_->next();
+    } catch (const Error& error) {
+      if (!window::may_quote_a_record(error)) throw;
+      failure = error;
+    }
+    co_await run_.rights->check();
+    throw run_.rights->may_read(view_->table) ? *failure : window::without_records(*failure, *view_);
+  }
+
+  Task<std::optional<Batch>> next_window() {
+    ++windows_read_;
+    std::optional<window::WindowResult> result = co_await next_result();
+    if (const std::optional<Error> missing = reading_->warning(); missing && !std::exchange(warned_, true)) {
+      run_.warn(Error(code::kWarning, "the result is incomplete: {}", missing->message()));
+    }
+    if (!result) co_return std::nullopt;
+    result->rows.columns.resize(view_->columns.size());
+    add_constant(result->rows, expr::text(name_of(result->status)));
+    add_constant(result->rows, listed(result->missing_feeds));
+    warn_of_missing_feeds(*result);
+    co_return std::move(result->rows);
+  }
+
+  void warn_of_missing_feeds(const window::WindowResult& result) {
+    for (const std::string& feed : result.missing_feeds) {
+      if (!feeds_warned_of_.insert(feed).second) continue;
+      run_.warn(Error(
+          code::kWarning,
+          "the window ending at {} was closed without feed \"{}\"; the column missing_feeds shows all such",
+          format::to_rfc3339(micros(result.window.end)), feed));
+    }
+  }
+
+  Run& run_;
+  window::ViewPtr view_;
+  std::unique_ptr<window::Reading> reading_;
+  size_t windows_read_ = 0;
+  bool warned_ = false;
+  std::set<std::string> feeds_warned_of_;
+};
+
+class SubscriptionStream : public Stream {
+ public:
+  SubscriptionStream(Run& run, window::SubscribeRequest request)
+      : run_(run),
+        outputs_(window::parse_plan(request.views.front()->plan).outputs),
+        subscription_(run.engine.windows.subscribe(std::move(request))) {}
+
+  Task<std::optional<Batch>> next() override {
+    while (ready_.empty()) {
+      std::vector<window::EventPtr> events = co_await subscription_->next();
+      co_await run_.rights->check();
+      window::hide_records(events, *run_.rights);
+      for (const window::EventPtr& event : events) {
+        if (event->type == window::Event::Type::kWindow) add(*event);
+      }
+    }
+    Batch rows = std::move(ready_.front());
+    ready_.pop_front();
+    co_return rows;
+  }
+
+ private:
+  void add(const window::Event& event) {
+    if (event.error && is_closed(event.status))
+      return add_rows(event, window_alone(event.window), false, true);
+    // Only a row can say that the rows which were sent for this window no longer hold.
+    if (is_closed(event.status) && event.rows.rows == 0)
+      return add_rows(event, window_alone(event.window), true, true);
+    add_rows(event, event.removed, true, event.rows.rows == 0);
+    add_rows(event, event.rows, false, true);
+  }
+
+  // A row that is NULL except for the window's edges.
+  Batch window_alone(TimeRange window) const {
+    Batch row{.rows = 1};
+    for (const Expr& output : outputs_) {
+      const bool is_edge = output.is_column() && output.index < window::ViewPlan::kFirstKey;
+      const Timestamp edge = output.index == window::ViewPlan::kWindowStart ? window.begin : window.end;
+      add_constant(row, is_edge ? expr::constant(expr::kTimestamp, micros(edge)) : expr::null(output.type));
+    }
+    return row;
+  }
+
+  void add_rows(const window::Event& event, Batch rows, bool removed, bool ends_event) {
+    if (rows.rows == 0) return;
+    rows.columns.resize(outputs_.size());  // The view may have been replaced by one with more.
+    add_constant(rows, expr::text(name_of(event.status)));
+    add_constant(rows, expr::constant(expr::kBigint, int64_t{event.revision}));
+    add_constant(rows, expr::boolean(removed));
+    add_constant(rows, listed(event.missing_feeds));
+    add_constant(rows, text_or_null(event.error ? event.error->message() : ""));
+    // Resuming from a cursor skips its whole window, so only the window's last row has it.
+    ColumnBuilder cursors(expr::kText);
+    cursors.add_nulls(rows.rows - 1);
+    cursors.append(
+        expr::repeat(text_or_null(ends_event ? event.cursor + subscription_->cursor_suffix(event) : "")), 0,
+        1);
+    rows.columns.push_back(cursors.view());
+    ready_.push_back(std::move(rows));
+  }
+
+  Run& run_;
+  std::vector<Expr> outputs_;
+  std::unique_ptr<window::Subscription> subscription_;
+  std::deque<Batch> ready_;
+};
+
+}  // namespace
+
+std::unique_ptr<Stream> open_view(Run& run, window::ReadRequest request) {
+  request.allow_incomplete = run.allow_incomplete;
+  return std::make_unique<ViewStream>(run, std::move(request));
+}
+
+Schema subscription_columns(const catalog::ViewDef& view) {
+  Schema columns = view.columns;
+  columns.insert(columns.end(), {{"window_status", expr::kText},
+                                 {"revision", expr::kBigint},
+                                 {"removed", expr::kBoolean},
+                                 {"missing_feeds", expr::kText},
+                                 {"error", expr::kText},
+                                 {"cursor", expr::kText}});
+  return columns;
+}
+
+std::unique_ptr<Stream> open_subscription(Run& run, window::SubscribeRequest request) {
+  request.is_reading = std::bind_front(run.has_read_within, window::kStall);
+  return std::make_unique<SubscriptionStream>(run, std::move(request));
+}
+
+}  // namespace millrace::query

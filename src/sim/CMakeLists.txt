@@ -1,1 +1,0 @@
-millrace_layer(sim USES millrace_base)

@@ -1,0 +1,1 @@
+millrace_layer(sim_runtime USES millrace_base)

@@ -1,3 +1,0 @@
-millrace_layer(simulation USES millrace_node millrace_sim)
-add_executable(millrace_simulate main.cpp)
-target_link_libraries(millrace_simulate PRIVATE millrace_simulation)

@@ -1,0 +1,44 @@
+// The catalog's views, each compiled when this node first needs it.
+#pragma once
+
+#include "catalog/service.h"
+#include "window/definition/view.h"
+
+namespace millrace::window {
+
+class CompiledViews {
+ public:
+  CompiledViews(catalog::Service& catalog, const MemoryBudget& memory) : catalog_(catalog), memory_(memory) {}
+
+  // These go by the catalog's present state.
+  bool exists(ViewId id);
+  // Null if it does not exist, or cannot run on this node.
+  SharedView find(ViewId id);
+  // Those of a view that exists, but cannot run on this node. It may on others.
+  std::optional<Windows> windows_if_left_out(ViewId id);
+  // What has replaced a view, if anything has.
+  SharedView successor_of(const View& view);
+  // In the order of their ids.
+  std::vector<SharedView> of_table(partition::TableId table);
+
+  // Also for a view that has been dropped or not yet created. Throws if its table is gone.
+  SharedView compiled(const std::shared_ptr<const catalog::ViewDef>& def);
+
+ private:
+  struct Slot {
+    std::shared_ptr<const catalog::ViewDef> def;
+    std::optional<SharedView> view;
+  };
+
+  void follow_catalog();
+  std::set<ViewId> too_large() const;
+  SharedView compile_now(const std::shared_ptr<const catalog::ViewDef>& def) const;
+
+  catalog::Service& catalog_;
+  const MemoryBudget& memory_;
+  std::shared_ptr<const catalog::State> state_;
+  std::map<ViewId, Slot> slots_;
+  std::set<ViewId> too_large_;
+};
+
+}  // namespace millrace::window

@@ -1,0 +1,58 @@
+#include "window/definition/cursor.h"
+
+#include <absl/strings/str_split.h>
+
+#include <charconv>
+
+#include "base/error.h"
+
+namespace millrace::window {
+namespace {
+
+template <class T>
+bool read_number(std::string_view text, T& value, int base = 10) {
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value, base);
+  return error == std::errc() && end == text.end();
+}
+
+bool read_time(std::string_view text, Timestamp& time) {
+  int64_t count = 0;
+  if (text.empty()) return true;
+  if (!read_number(text, count)) return false;
+  time = timestamp(count);
+  return TimeRange().contains(time);
+}
+
+std::string time_text(Timestamp time) { return time == kBeginningOfTime ? "" : std::to_string(micros(time)); }
+
+}  // namespace
+
+Cursor Cursor::parse(std::string_view whole) {
+  const std::string_view text = whole.substr(0, whole.find('~'));
+  const size_t mark = text.find('_');
+  const std::vector<std::string> parts =
+      absl::StrSplit(std::string(text.substr(0, std::min<size_t>(mark, 100))), '.');
+  Cursor cursor;
+  const bool is_valid =
+      parts.size() >= 3 && parts.size() <= 5 && read_number(parts[0], cursor.view) &&
+      read_time(parts[1], cursor.through) && read_number(parts[2], cursor.restated) &&
+      (parts.size() == 3 || read_time(parts[3], cursor.restating_through)) &&
+      (parts.size() < 5 || read_time(parts[4], cursor.claims_from)) &&
+      (mark == std::string_view::npos || read_number(text.substr(mark + 1), cursor.cluster, 16)) &&
+      (text == whole || read_time(whole.substr(text.size() + 1), cursor.began_after));
+  if (!is_valid) throw Error(sqlstate::kInvalidParameter, "\"{}\" is not a cursor", whole.substr(0, 100));
+  return cursor;
+}
+
+std::string Cursor::to_string() const {
+  std::string text = fmt::format("{}.{}.{}", view, time_text(through), restated);
+  if (std::max(restating_through, claims_from) != kBeginningOfTime)
+    text += "." + time_text(restating_through);
+  if (claims_from != kBeginningOfTime) text += "." + time_text(claims_from);
+  return fmt::format("{}_{:x}{}", text, cluster,
+                     began_after == kBeginningOfTime ? "" : suffix_for(began_after));
+}
+
+std::string Cursor::suffix_for(Timestamp began_after) { return "~" + time_text(began_after); }
+
+}  // namespace millrace::window

@@ -1,0 +1,22 @@
+// What views ask of their tables' clocks.
+#pragma once
+
+#include "catalog/model/state.h"
+#include "partition/clock/reading.h"
+#include "partition/routing/router.h"
+
+namespace millrace::window {
+
+// For every stream table.
+std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::State& state);
+
+// Call after creating a view, with a catalog that has it. On return the table has late records, and retention
+// keeps out of the view's unfinished windows. A clock that cannot be reached hears later.
+Task<> announce_views(partition::Router& router, const catalog::State& state, partition::TableId table);
+// The same, but it throws if the clock has not heard, and may be deleting records behind a split.
+Task<> announce_views_or_fail(partition::Router& router, const catalog::State& state,
+                              partition::TableId table);
+// The same after a change of how the watermark moves. It throws unless the clock goes by the new options.
+Task<> announce_options(partition::Router& router, const catalog::State& state, partition::TableId table);
+
+}  // namespace millrace::window

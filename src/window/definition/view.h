@@ -1,0 +1,71 @@
+// A view, made ready to compute.
+#pragma once
+
+#include <set>
+
+#include "catalog/model/state.h"
+#include "expr/evaluator.h"
+#include "format/writer.h"
+#include "window/definition/ranking.h"
+
+namespace millrace::window {
+
+// A ViewDef::plan_id(), so a view that is replaced gets another.
+enum class ViewId : uint32_t {};
+
+// Views of one family may share pane sets. Every node derives the same id.
+enum class FamilyId : uint64_t {};
+
+// Panes that are still filling are no wider than this, so that little is lost with a merger.
+inline constexpr Duration kLivePaneMax = 10s;
+
+// Cheap enough to keep for records that only other views want.
+inline bool is_light(const expr::State& state) {
+  return !state.distinct && state.kind <= expr::State::Kind::kMax;
+}
+
+// Immutable, and safe on any thread.
+struct View {
+  View(std::shared_ptr<const catalog::ViewDef> def, ViewPlan plan, const partition::TableDef& table);
+
+  ViewId id() const { return ViewId{def->plan_id()}; }
+  partition::TableId table() const { return def->table; }
+  Duration revise_every() const;
+  // What readers get, once all the shards of an assembled window are together.
+  WindowResult finished(WindowResult whole) const {
+    return ranking ? ranking->decide(std::move(whole)) : whole;
+  }
+
+  std::shared_ptr<const catalog::ViewDef> def;
+  ViewPlan plan;
+  Windows windows;
+  // Whether its filter, keys or states use window_start or window_end. Such a view has no panes.
+  bool depends_on_window = false;
+  // The filter as terms that may be tested in any order. One that can fail stays whole. Terms
+  // may be added that exclude only records which cannot affect the results.
+  std::vector<expr::Expr> terms;
+  FamilyId family{};
+  // Whether its results may depend on the rules of a place's time zone.
+  bool uses_zones = false;
+  // By key whose equal values can be spelt differently: the state that has a group's spelling in one window.
+  std::map<uint32_t, uint32_t> spellings;
+
+  std::optional<expr::Evaluator> having;
+  std::optional<Ranking> ranking;
+  expr::Projection outputs;
+  std::vector<uint32_t> having_columns;
+  std::vector<uint32_t> output_columns;
+  format::RowWriter json;
+};
+
+using SharedView = std::shared_ptr<const View>;
+
+// Throws if any part of the view cannot run, whatever the records.
+SharedView compile(std::shared_ptr<const catalog::ViewDef> def, const partition::TableDef& table);
+
+// The plan with these in place of window_start and window_end in its filter, keys and states.
+ViewPlan with_bounds(ViewPlan plan, const expr::Expr& start, const expr::Expr& end);
+// The view with one window's bounds there.
+SharedView for_one_window(const View& view, TimeRange window, const partition::TableDef& table);
+
+}  // namespace millrace::window

@@ -1,0 +1,29 @@
+// Keeps roll-ups saved. Each falls to the merger of one of its table's shards.
+#pragma once
+
+#include "feed/client.h"
+#include "window/definition/context.h"
+
+namespace millrace::window {
+
+// It only ever follows the table's clock, which holds how far each has come. So a new merger goes on from
+// there, and repeats what its predecessor had not reported.
+class Savers {
+ public:
+  explicit Savers(const Context& context);
+  ~Savers();
+
+ private:
+  class Saver;
+
+  Task<> run();
+  // Whether there are any roll-ups, on whichever node.
+  bool follow_catalog();
+
+  const Context& context_;
+  feed::Client feeds_;
+  std::map<partition::TableId, std::unique_ptr<Saver>> savers_;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::window

@@ -1,0 +1,447 @@
+#include "window/merging/pull_planner.h"
+
+#include <ranges>
+
+#include "window/definition/marks.h"
+
+namespace millrace::window {
+namespace {
+
+using Purpose = PullTerms::Purpose;
+
+// A set starts with the windows that closed this recently.
+constexpr Duration kLookBack = 20s;
+// It leaps over a longer stretch than this, if no follower needs the windows that end there.
+constexpr Duration kLeapMin = 10min;
+// Further behind than this, it gives all its time to finals.
+constexpr Duration kLagMax = 1min;
+// A backlog is sealed a stretch at a time, so that it swamps no node. Stretches grow while the answers are
+// small.
+constexpr Duration kSealSpan = 1min;
+constexpr Duration kSealSpanMin = 250ms;
+constexpr uint64_t kSmallSealRecords = 1 << 24;
+constexpr size_t kSmallSealPanes = 2048;
+constexpr size_t kSmallSealBytes = size_t{16} << 20;
+// A set with more cells than this in one answer would hold up the others.
+constexpr size_t kLargeCells = 1 << 20;
+// Open panes are pulled at least this often, which leaves a seal only the stragglers.
+constexpr Duration kRefreshPeriod = kLivePaneMax;
+// Large sets spend at most a quarter of the time on revisions.
+constexpr int kRestPerLargeRound = 3;
+// A partition that is without a leader for less than this is no reason for a round.
+constexpr Duration kElectionTime = 2s;
+constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kSuspension = 1min;
+
+// Shards that start within a minute of each other mostly start at the same time, and so share their scans.
+Timestamp start_for(const PaneSet& set, Timestamp watermark, Timestamp finals_after) {
+  return set.needed_from(std::min(floor_to(watermark - kLookBack, kSealSpan), finals_after));
+}
+
+Timestamp seal_end(const PaneSet& set, Timestamp from, Timestamp target, Duration span) {
+  if (target - from <= span) return target;
+  const Timestamp end = floor_to(from + span, span);
+  const Timestamp cut = sealable(set, end);
+  return cut > from ? cut : end;
+}
+
+// Ends `range` before the first pane that an unfinished restatement may change.
+Timestamp before_restating(const PaneSet& set, TimeRange range, const partition::ClockState& marks) {
+  for (const partition::Restatement& restatement : marks.recent_restatements) {
+    if (!restatement.done && !is_empty(range) && restatement.period.overlaps(range))
+      range.end = sealable(set, std::max(restatement.period.begin, range.begin));
+  }
+  return range.end;
+}
+
+size_t cells_in(const PanesFound& found) {
+  size_t cells = 0;
+  for (const PackedPane& pane : found.panes) cells += pane.cell_count;
+  return cells;
+}
+
+bool is_small(const PanesFound& found) {
+  uint64_t records = 0;
+  std::set<Timestamp> starts;
+  for (const PackedPane& pane : found.panes) {
+    records += pane.records;
+    starts.insert(pane.range.begin);
+  }
+  return records < kSmallSealRecords && starts.size() < kSmallSealPanes && found.bytes() < kSmallSealBytes;
+}
+
+}  // namespace
+
+Instant Cadence::after(Instant start, Duration wait, Duration step) const {
+  // Rounds are a period apart only give or take a little.
+  const Instant soonest = start + wait - std::min<Duration>(wait / 16, 300ms);
+  const Timestamp time(soonest.time_since_epoch() + clock_offset);
+  return soonest + (floor_to(time + step - 1us, step) - time);
+}
+
+Timestamp sealable(const PaneSet& set, Timestamp watermark) {
+  if (watermark == kBeginningOfTime) return watermark;
+  return std::max(set.between_edges(watermark).begin, floor_to(watermark, kLivePaneMax));
+}
+
+bool is_warm(const PaneSet& set, Timestamp sealed_through, Timestamp watermark) {
+  return sealed_through >= sealable(set, watermark) - kLookBack;
+}
+
+void PullPlanner::add(SharedPaneSet set) {
+  const PaneSetId id = set->id;
+  sets_.emplace(id, Progress{.set = std::move(set), .seal_span = kSealSpan});
+}
+
+Edit PullPlanner::restore(PaneSetId id, PaneCopy sealed, const Moment& moment) {
+  Progress& progress = sets_.at(id);
+  invariant(progress.phase == Phase::kRestoring, "a set is restored once");
+  const partition::ClockState& marks = moment.clock.marks;
+  if (sealed.range.end == kBeginningOfTime) sealed.restated = marks.restatements_done();
+  return start(progress, std::move(sealed), marks.seal());
+}
+
+void PullPlanner::refresh_now() {
+  for (auto& [id, progress] : sets_) progress.refresh_at = {};
+}
+
+Edit PullPlanner::start(Progress& progress, PaneCopy sealed, Timestamp watermark) {
+  progress.phase = is_warm(*progress.set, sealed.range.end, watermark) ? Phase::kLive : Phase::kCatchingUp;
+  progress.sealed_through = sealed.range.end;
+  progress.restated = sealed.restated;
+  progress.seal_span = kSealSpan;
+  progress.sealing_by.reset();
+  forget_open(progress);
+  return {.set = progress.set->id,
+          .kind = Edit::Kind::kStart,
+          .sealed = sealed.range,
+          .restated = sealed.restated,
+          .dropped_from = kBeginningOfTime,
+          .added = std::move(sealed.panes),
+          .thinned_before = sealed.thinned_before};
+}
+
+void PullPlanner::forget_open(Progress& progress) const {
+  progress.open = Open::kNone;
+  progress.receipts.clear();
+  progress.receipts_since = last_round_;
+}
+
+// A seal that is under way counts on the open panes of its own range.
+Edit PullPlanner::drop_open(Progress& progress) const {
+  forget_open(progress);
+  return {progress.set->id,
+          Edit::Kind::kRefresh,
+          {.end = progress.sealed_through},
+          progress.restated,
+          progress.frontier()};
+}
+
+Edit PullPlanner::set_apart(Progress& progress) const {
+  progress.is_slow = true;
+  return drop_open(progress);
+}
+
+Edit PullPlanner::suspend(Progress& progress, Instant now) {
+  Edit edit = start(progress, {.restated = progress.restated}, kBeginningOfTime);
+  progress.phase = Phase::kSuspended;
+  progress.suspended_until = now + kSuspension;
+  return edit;
+}
+
+Edit PullPlanner::shed(PaneSetId id, Edit::Kind kind, Instant now) {
+  Progress& progress = sets_.at(id);
+  if (kind != Edit::Kind::kRefresh) return suspend(progress, now);
+  progress.refresh_from = now + kSuspension;
+  return drop_open(progress);
+}
+
+bool PullPlanner::is_behind(PaneSetId id, Timestamp watermark) const {
+  const Progress& progress = sets_.at(id);
+  return progress.phase == Phase::kSuspended ||
+         progress.sealed_through < sealable(*progress.set, watermark) - kLagMax;
+}
+
+bool PullPlanner::ask_for_refresh(PaneSetId id, RoundId round) {
+  Progress& progress = sets_.at(id);
+  return progress.refreshing_by <= round && !std::exchange(progress.has_reader, true);
+}
+
+PullPlanner::Effects PullPlanner::step(const Moment& moment) {
+  Effects effects;
+  if (moment.clock.version == 0) return effects;
+  unavailable_since_ = moment.clock.unavailable.empty()
+                           ? std::nullopt
+                           : std::optional(unavailable_since_.value_or(moment.now));
+  for (auto& [id, progress] : sets_) {
+    if (progress.phase != Phase::kRestoring && !progress.sealing_by)
+      keep_up_with_clock(progress, moment, effects);
+  }
+  std::vector<Progress*> together;
+  for (auto& [id, progress] : sets_) {
+    if (progress.is_slow) {
+      start_rounds(std::array{&progress}, moment, effects);
+    } else {
+      together.push_back(&progress);
+    }
+  }
+  if (!together.empty()) start_rounds(together, moment, effects);
+  return effects;
+}
+
+void PullPlanner::start_rounds(std::span<Progress* const> sets, const Moment& moment, Effects& effects) {
+  const auto is_free = [&](Lane lane) {
+    const LaneState& state = (sets[0]->is_slow ? sets[0]->own_lanes : lanes_)[lane];
+    if (state.is_busy || state.resting_until <= moment.now) return !state.is_busy;
+    effects.wake_at = std::min(effects.wake_at, state.resting_until);
+    return false;
+  };
+  for (const Lane lane : {Lane::kRevisions, Lane::kLargeRevisions, Lane::kBacklog}) {
+    if (is_free(lane)) start_refresh(lane, sets, moment, effects);
+  }
+  for (const Lane lane : {Lane::kFinals, Lane::kLargeFinals, Lane::kBacklog}) {
+    if (is_free(lane)) start_seal(lane, sets, moment, effects);
+  }
+}
+
+void PullPlanner::keep_up_with_clock(Progress& progress, const Moment& moment, Effects& effects) {
+  const partition::ClockState& marks = moment.clock.marks;
+  if (progress.phase == Phase::kSuspended) {
+    if (moment.now < progress.suspended_until) {
+      effects.wake_at = std::min(effects.wake_at, progress.suspended_until);
+      return;
+    }
+    progress.phase = Phase::kLive;
+  }
+  if (progress.restated < marks.restatements_done())
+    effects.edits.push_back(follow_restatements(progress, marks));
+  if (progress.phase == Phase::kCatchingUp &&
+      progress.sealed_through >= sealable(*progress.set, marks.seal()))
+    progress.phase = Phase::kCaughtUp;
+  if (marks.seal() == kBeginningOfTime) return;
+
+  const bool is_new = progress.sealed_through == kBeginningOfTime;
+  const Timestamp from =
+      start_for(*progress.set, marks.seal(), is_new ? kEndOfTime : progress.demand.finals_after);
+  if (!is_new && from <= progress.sealed_through + kLeapMin) return;
+  effects.edits.push_back(start(progress, {from, {from, from}, progress.restated}, marks.seal()));
+}
+
+// Takes back the panes that were changed, so that they are pulled again. Those that no window needs just go.
+Edit PullPlanner::follow_restatements(Progress& progress, const partition::ClockState& marks) const {
+  const PaneSet& set = *progress.set;
+  TimeRange kept{.end = progress.sealed_through};
+  // Only a loss takes the watermark back.
+  if (kept.end > marks.seal())
+    kept.end = marks.seal() == kBeginningOfTime ? kBeginningOfTime : set.between_edges(marks.seal()).begin;
+  const Timestamp needed = needed_once_sealed(set, kept.end);
+  while (progress.restated < marks.restatements_done()) {
+    const partition::Restatement& restatement = marks.restatement_after(progress.restated);
+    for (const TimeRange changed : restatement.changed) {
+      if (changed.begin < needed)
+        kept.begin =
+            std::max(kept.begin, changed.end < needed ? set.between_edges(changed.end - 1us).end : needed);
+      if (changed.end > needed && changed.begin < kept.end)
+        kept.end = changed.begin > needed ? set.between_edges(changed.begin).begin : needed;
+    }
+    // The cells that lost records had made needless are gone too.
+    if (restatement.cause == partition::Restatement::Cause::kLoss && set.can_be_thinned())
+      kept = {needed, needed};
+    progress.restated = restatement.number;
+  }
+  progress.sealed_through = kept.end;
+  progress.seal_span = kSealSpan;
+  forget_open(progress);
+  return {set.id, Edit::Kind::kRestate, kept, progress.restated, kept.end};
+}
+
+void PullPlanner::start_seal(Lane lane, std::span<Progress* const> sets, const Moment& moment,
+                             Effects& effects) {
+  const partition::ClockState& marks = moment.clock.marks;
+  Pull pull{{table_,
+             Purpose::kSeal,
+             shard_,
+             {.restated = marks.restatements_done()},
+             lane == Lane::kBacklog ? Priority::kScan : Priority::kPane}};
+  pull.terms.restated_max = marks.restatements_issued();
+  for (Progress* const one : sets) {
+    Progress& progress = *one;
+    const Lane own = progress.phase != Phase::kLive ? Lane::kBacklog
+                     : progress.is_large            ? Lane::kLargeFinals
+                                                    : Lane::kFinals;
+    const bool is_at_work = progress.phase != Phase::kRestoring && progress.phase != Phase::kSuspended;
+    if (own != lane || !is_at_work || progress.sealing_by || !is_in_step(progress.restated, marks)) continue;
+    const Timestamp closed = sealable(*progress.set, marks.seal());
+    const Timestamp target = before_restating(*progress.set, {progress.sealed_through, closed}, marks);
+    if (target <= progress.sealed_through) continue;
+    progress.sealing_by = next_round();
+    progress.seal_target = closed;
+    progress.sealing_through = seal_end(*progress.set, progress.sealed_through, target, progress.seal_span);
+    pull.sets.push_back({progress.set,
+                         {progress.sealed_through, progress.sealing_through},
+                         progress.receipts,
+                         progress.is_unprivileged});
+    pull.terms.level.sealed_through = std::max(pull.terms.level.sealed_through, progress.sealing_through);
+  }
+  start_round(lane, std::move(pull), moment, effects);
+}
+
+Instant PullPlanner::refresh_due(const Progress& progress, Lane lane, const Moment& moment) const {
+  const partition::ClockState& marks = moment.clock.marks;
+  if (progress.restated != marks.restatements_done()) return Instant::max();
+  if (lane == Lane::kBacklog) return progress.phase == Phase::kCaughtUp ? moment.now : Instant::max();
+  if (progress.phase != Phase::kLive || progress.is_large != (lane == Lane::kLargeRevisions))
+    return Instant::max();
+  Instant due = Instant::max();
+  if (!is_behind(progress.set->id, marks.seal())) {
+    due = progress.has_reader ? moment.now : progress.demand.revise_at;
+    if (progress.sealed_through != kBeginningOfTime) due = std::min(due, progress.refresh_at);
+  }
+  // A partition that is lost or back changes the status of every window, which should not wait its turn.
+  const Instant probe_at =
+      (progress.is_slow ? progress.own_lanes : lanes_).at(lane).ended_at + moment.cadence.idle_period();
+  if (!missing_.empty()) due = std::min(due, probe_at);
+  if (unavailable_since_) due = std::min(due, std::max(probe_at, *unavailable_since_ + kElectionTime));
+  return std::max(due, progress.refresh_from);
+}
+
+void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, const Moment& moment,
+                                Effects& effects) {
+  // A leader that loses its majority soon steps down, so only then need all show that they have one.
+  const partition::ReadLevel level{.confirmed = !missing_.empty() || unavailable_since_,
+                                   .restated = moment.clock.marks.restatements_done()};
+  Pull pull{{table_, Purpose::kRefresh, shard_, level, Priority::kRevision, kRefreshPeriod}};
+  for (Progress* const one : sets) {
+    Progress& progress = *one;
+    const Instant due = refresh_due(progress, lane, moment);
+    if (!Cadence::has_come(due, moment.now)) {
+      effects.wake_at = std::min(effects.wake_at, due);
+      continue;
+    }
+    pull.sets.push_back(
+        {progress.set, {.begin = progress.frontier()}, progress.receipts, progress.is_unprivileged});
+    pull.terms.age_max = std::min(pull.terms.age_max, progress.demand.revise_every / 4);
+    if (!std::exchange(progress.has_reader, false)) continue;
+    progress.refreshing_by = next_round();
+    pull.terms.level.confirmed = true;
+    pull.terms.age_max = 0us;
+    pull.terms.priority = Priority::kPane;
+  }
+  if (!pull.sets.empty())
+    std::ranges::copy(std::views::keys(sets_), std::back_inserter(pull.terms.kept_sets));
+  start_round(lane, std::move(pull), moment, effects);
+}
+
+void PullPlanner::start_round(Lane lane, Pull pull, const Moment& moment, Effects& effects) {
+  if (pull.sets.empty()) return;
+  last_round_ = next_round();
+  pull.terms.is_apart = is_slow(pull.sets[0].set->id);
+  lane_of(effects.rounds.emplace_back(last_round_, lane, moment.now, std::move(pull))).is_busy = true;
+}
+
+PullPlanner::LaneState& PullPlanner::lane_of(const Round& round) {
+  return (round.pull.terms.is_apart ? sets_.at(round.pull.sets[0].set->id).own_lanes : lanes_)[round.lane];
+}
+
+std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled, const Moment& moment) {
+  const bool is_seal = round.pull.terms.purpose == Purpose::kSeal;
+  const bool has_failed = !pulled || (is_seal && (!pulled->missing.empty() || !pulled->is_consistent));
+  if (has_failed) lane_of(round).resting_until = moment.now + kRetryDelay;
+  if (!has_failed && !is_seal) missing_ = pulled->missing;
+
+  std::vector<Edit> edits;
+  for (size_t i = 0; i < round.pull.sets.size(); ++i) {
+    const Pull::Set& asked = round.pull.sets[i];
+    const auto found = sets_.find(asked.set->id);
+    if (found == sets_.end()) continue;
+    Progress& progress = found->second;
+    if (is_seal && progress.sealing_by == round.id) {
+      progress.sealing_by.reset();
+      // Refreshes have meanwhile left the range to this seal, so without it the open panes have a gap.
+      edits.push_back(has_failed
+                          ? drop_open(progress)
+                          : absorb_seal(progress, asked, std::move(pulled->sets[i]), pulled->cutoff, moment));
+    } else if (!is_seal && !has_failed && round.id > progress.receipts_since) {
+      if (auto edit = absorb_refresh(progress, round, asked, std::move(pulled->sets[i]), moment))
+        edits.push_back(std::move(*edit));
+    }
+    if (progress.refreshing_by == round.id) progress.refreshing_by = progress.refreshed_by;
+  }
+  return edits;
+}
+
+Edit PullPlanner::absorb_seal(Progress& progress, const Pull::Set& asked, PanesFound found, Timestamp cutoff,
+                              const Moment& moment) {
+  const TimeRange range = asked.range;
+  invariant(range.begin == progress.sealed_through, "seals leave no gap");
+  if (found.is_slow) return set_apart(progress);
+  if (found.is_too_much) {
+    progress.seal_span = (range.end - range.begin) / 4;
+    return progress.seal_span < kSealSpanMin ? suspend(progress, moment.now) : drop_open(progress);
+  }
+  if (range.end == progress.seal_target) {
+    if (progress.phase == Phase::kCatchingUp) progress.phase = Phase::kCaughtUp;
+    progress.seal_span = std::min(progress.seal_span, kSealSpan);
+  } else if (is_small(found)) {
+    progress.seal_span = std::min(progress.seal_span * 4, WindowSpec::kSizeMax);
+  }
+  progress.is_large |= range.end - range.begin <= kLivePaneMax && cells_in(found) > kLargeCells;
+  progress.sealed_through = range.end;
+
+  Edit edit{progress.set->id,
+            Edit::Kind::kSeal,
+            {cutoff > range.begin ? cutoff : kBeginningOfTime, range.end},
+            progress.restated};
+  if (found.receipts_honoured < asked.receipts.size()) {
+    forget_open(progress);
+    edit.dropped_from = range.begin;
+  }
+  edit.added = std::move(found.panes);
+  return edit;
+}
+
+std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round& round,
+                                                const Pull::Set& asked, PanesFound found,
+                                                const Moment& moment) {
+  if (found.is_slow) return set_apart(progress);
+  // What has been sealed meanwhile, or is being, gets its own records, by the same receipts.
+  const Timestamp frontier = progress.frontier();
+  std::erase_if(found.panes, [&](const PackedPane& pane) { return pane.range.end <= frontier; });
+  if (std::ranges::any_of(found.panes, [&](const PackedPane& pane) { return pane.range.begin < frontier; }))
+    return {};
+
+  if (progress.phase == Phase::kCaughtUp) progress.phase = Phase::kLive;
+  progress.refresh_at = moment.cadence.after(round.started, kRefreshPeriod / 2, kRefreshPeriod);
+  if (progress.refreshing_by == round.id) progress.refreshed_by = round.id;
+  if (found.is_too_much) {
+    progress.refresh_from = moment.now + kRefreshPeriod;
+    return drop_open(progress);
+  }
+  progress.is_large |=
+      progress.open != Open::kNone && found.receipts_honoured > 0 && cells_in(found) > kLargeCells;
+  progress.open = missing_.empty() ? Open::kWhole : Open::kPartial;
+  progress.receipts = std::move(found.receipts);
+  progress.receipts_since = last_round_;
+  const bool adds = found.receipts_honoured == asked.receipts.size();
+  return Edit{progress.set->id,
+              Edit::Kind::kRefresh,
+              {.end = progress.sealed_through},
+              progress.restated,
+              adds ? kEndOfTime : frontier,
+              std::move(found.panes),
+              missing_.empty() ? std::optional(Freshness{progress.refreshed_by, frontier}) : std::nullopt};
+}
+
+void PullPlanner::end(const Round& round, const Moment& moment) {
+  LaneState& lane = lane_of(round);
+  invariant(std::exchange(lane.is_busy, false), "a round ends once");
+  lane.ended_at = moment.now;
+  if (round.pull.terms.purpose == Purpose::kSeal) return;
+  const bool rests = round.lane == Lane::kLargeRevisions && round.pull.terms.age_max > 0us;
+  const Duration rest =
+      rests ? kRestPerLargeRound * std::min<Duration>(moment.now - round.started, kRefreshPeriod) : 0us;
+  lane.resting_until =
+      std::max({lane.resting_until, moment.now + rest, round.started + moment.cadence.spacing});
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,205 @@
+// Decides what the merger of one shard pulls, and when. It is a state machine without I/O: the clock and the
+// leaders' answers go in, and rounds to pull and edits to the merged panes come out.
+//
+// Each pane set is in one phase:
+//
+//   kRestoring   Its sealed set is being fetched. It then goes live, or catches up if that is far behind.
+//   kCatchingUp  It seals a backlog, at a low priority.
+//   kCaughtUp    It has reached the watermark, and awaits its first refresh, which reads all its open
+//   records. kLive        It follows the watermark. kSuspended   It has outgrown its memory, and will start
+//   from nothing in a minute.
+//
+// One round asks for many sets, in one message to each leader. Rounds run in lanes, one at a time in each, so
+// that finals never wait for revisions, small sets for large ones, or live sets for those that are catching
+// up. A set whose expressions are slow has lanes of its own.
+#pragma once
+
+#include "partition/clock/reading.h"
+#include "window/merging/sealed_panes.h"
+#include "window/source/pull.h"
+
+namespace millrace::window {
+
+// Chooses moments that the other shards' mergers choose too, so that a leader reads once for all.
+struct Cadence {
+  // The first moment, about `wait` or more after `start`, when the cluster's clock is at a multiple of
+  // `step`.
+  Instant after(Instant start, Duration wait, Duration step) const;
+  // Whether a round that starts at `now` is that of `due`.
+  static bool has_come(Instant due, Instant now) { return due <= now + 20ms; }
+
+  Duration clock_offset{};  // From this node's steady clock to the cluster's.
+  // A round costs messages for every node, so a larger table has fewer.
+  Duration spacing{};
+  Duration idle_period() const { return std::max<Duration>(1s, 10 * spacing); }
+};
+
+enum class RoundId : uint64_t {};
+
+// Says that the open panes from `from` on have every record that was acknowledged before a round began.
+struct Freshness {
+  RoundId round;
+  Timestamp from;
+};
+
+// A change to one set's merged panes. Apply them in order.
+struct Edit {
+  enum class Kind : uint8_t {
+    kStart,    // `added` are all its sealed panes.
+    kSeal,     // `added` complete the panes up to `sealed.end`.
+    kRestate,  // Sealed panes are taken back.
+    kRefresh,  // Only open panes change.
+  };
+
+  PaneSetId set;
+  Kind kind;
+  TimeRange sealed;  // Its sealed panes are whole at most from here, and exactly to there.
+  uint32_t restated = 0;
+  Timestamp dropped_from = kEndOfTime;  // Panes from here on go first.
+  std::vector<PackedPane> added;
+  std::optional<Freshness> freshness;
+  Timestamp thinned_before = kBeginningOfTime;  // With kStart: as in Reach.
+};
+
+class PullPlanner {
+ public:
+  enum class Phase : uint8_t { kRestoring, kCatchingUp, kCaughtUp, kLive, kSuspended };
+  enum class Lane : uint8_t { kFinals, kLargeFinals, kRevisions, kLargeRevisions, kBacklog };
+
+  struct Moment {
+    Instant now;
+    const partition::ClockReading& clock;
+    Cadence cadence;
+  };
+
+  struct Round {
+    RoundId id;
+    Lane lane;
+    Instant started;
+    Pull pull;
+  };
+
+  struct Effects {
+    std::vector<Edit> edits;
+    std::vector<Round> rounds;  // To be pulled, absorbed and ended, or given up if apart and removed.
+    Instant wake_at = Instant::max();
+  };
+
+  // What a set's followers want.
+  struct Demand {
+    Timestamp finals_after = kEndOfTime;
+    Instant revise_at = Instant::max();
+    Duration revise_every = kLivePaneMax;  // The least.
+  };
+
+  PullPlanner(partition::TableId table, Shard shard) : table_(table), shard_(shard) {}
+
+  void add(SharedPaneSet set);
+  void remove(PaneSetId id) { sets_.erase(id); }
+  Edit restore(PaneSetId id, PaneCopy sealed, const Moment& moment);
+  void set_demand(PaneSetId id, Demand demand) { sets_.at(id).demand = demand; }
+  void set_is_readers(PaneSetId id, bool is_unprivileged) { sets_.at(id).is_unprivileged = is_unprivileged; }
+  // Has every live set's open panes pulled out of turn.
+  void refresh_now();
+
+  // Call after any change, and at `wake_at`.
+  Effects step(const Moment& moment);
+  // There is no edit for a set whose answer has been overtaken.
+  std::vector<Edit> absorb(const Round& round, Result<Pulled> pulled, const Moment& moment);
+  // Frees the round's lane, once its edits have been applied or it has failed.
+  void end(const Round& round, const Moment& moment);
+  // For a set whose memory is over its share after an edit of this kind.
+  Edit shed(PaneSetId id, Edit::Kind kind, Instant now);
+
+  RoundId last_round() const { return last_round_; }
+  // A reader of open windows needs a refresh that begins after `round`. True if step() is to start one for
+  // it.
+  bool ask_for_refresh(PaneSetId id, RoundId round);
+  bool was_refreshed_after(PaneSetId id, RoundId round) const { return sets_.at(id).refreshed_by > round; }
+  // Whether the open panes have all that every partition had at the last refresh.
+  bool has_open_panes(PaneSetId id) const { return sets_.at(id).open == Open::kWhole; }
+
+  bool is_slow(PaneSetId id) const { return sets_.at(id).is_slow; }
+  bool has(PaneSetId id) const { return sets_.contains(id); }
+  Phase phase(PaneSetId id) const { return sets_.at(id).phase; }
+  // Whether a reader had better not wait for its finals, or its open panes.
+  bool is_behind(PaneSetId id, Timestamp watermark) const;
+  bool is_crowded(PaneSetId id, Instant now) const { return now < sets_.at(id).refresh_from; }
+  // The partitions that the last refresh could not reach.
+  const std::vector<partition::PartitionId>& missing() const { return missing_; }
+
+ private:
+  enum class Open : uint8_t { kNone, kPartial, kWhole };
+
+  struct LaneState {
+    bool is_busy = false;
+    Instant resting_until;
+    Instant ended_at;
+  };
+  using Lanes = std::map<Lane, LaneState>;
+
+  struct Progress {
+    // Where the open panes begin that refreshes may change.
+    Timestamp frontier() const { return sealing_by ? sealing_through : sealed_through; }
+
+    SharedPaneSet set;
+    Phase phase = Phase::kRestoring;
+    Instant suspended_until;
+    bool is_unprivileged = false;  // As in PanesWanted.
+    bool is_large = false;
+    bool is_slow = false;
+    Lanes own_lanes;  // If it is.
+    Demand demand;
+
+    Timestamp sealed_through = kBeginningOfTime;
+    uint32_t restated = 0;
+    Duration seal_span;  // The most that one round seals.
+    std::optional<RoundId> sealing_by;
+    Timestamp sealing_through;
+    Timestamp seal_target;  // As far as the watermark would have let that round go.
+
+    Open open = Open::kNone;
+    std::vector<Receipt> receipts;  // For the open panes.
+    RoundId receipts_since{};       // A refresh that is not later than this was based on others.
+    RoundId refreshed_by{};         // The last refresh for readers that was absorbed,
+    RoundId refreshing_by{};        // and that was begun, unless it came to nothing.
+    bool has_reader = false;        // That waits for a refresh which has yet to begin.
+    Instant refresh_at;             // Even if nobody wants revisions.
+    Instant refresh_from;
+  };
+
+  Edit start(Progress& progress, PaneCopy sealed, Timestamp watermark);
+  void forget_open(Progress& progress) const;
+  void keep_up_with_clock(Progress& progress, const Moment& moment, Effects& effects);
+  Edit follow_restatements(Progress& progress, const partition::ClockState& marks) const;
+  // `sets` share their lanes.
+  void start_rounds(std::span<Progress* const> sets, const Moment& moment, Effects& effects);
+  void start_seal(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
+  void start_refresh(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
+  Instant refresh_due(const Progress& progress, Lane lane, const Moment& moment) const;
+  void start_round(Lane lane, Pull pull, const Moment& moment, Effects& effects);
+  Edit absorb_seal(Progress& progress, const Pull::Set& asked, PanesFound found, Timestamp cutoff,
+                   const Moment& moment);
+  std::optional<Edit> absorb_refresh(Progress& progress, const Round& round, const Pull::Set& asked,
+                                     PanesFound found, const Moment& moment);
+  LaneState& lane_of(const Round& round);
+  Edit set_apart(Progress& progress) const;
+  Edit drop_open(Progress& progress) const;
+  Edit suspend(Progress& progress, Instant now);
+  RoundId next_round() const { return RoundId{std::to_underlying(last_round_) + 1}; }
+
+  partition::TableId table_;
+  Shard shard_;
+  std::map<PaneSetId, Progress> sets_;
+  Lanes lanes_;
+  RoundId last_round_{};
+  std::vector<partition::PartitionId> missing_;
+  std::optional<Instant> unavailable_since_;  // While the clock says that some partition has no leader.
+};
+
+// Where a set can be sealed to under this watermark.
+Timestamp sealable(const PaneSet& set, Timestamp watermark);
+// Whether sealed panes of that reach are so recent that the leaders still have those that follow.
+bool is_warm(const PaneSet& set, Timestamp sealed_through, Timestamp watermark);
+
+}  // namespace millrace::window

@@ -1,0 +1,71 @@
+// The result logs that one merger or combiner keeps, for as long as somebody follows them.
+#pragma once
+
+#include "window/definition/context.h"
+#include "window/merging/protocol.h"
+
+namespace millrace::window {
+
+// One view's result log, and who wants it.
+struct Outlet {
+  struct Audience {
+    int64_t subscribers = 0;
+    bool wants_revisions = false;
+    Instant until = Instant::max();
+  };
+
+  bool wants_revisions() const;
+  int64_t subscribers() const;
+
+  ResultLog result_log;
+  Signal changed;
+  // By the node that asks. This node's own subscribers have the empty address.
+  std::map<Address, Audience> audiences;
+  Instant revise_at;                     // On a merger: when its next revisions are due.
+  std::optional<Instant> crowded_until;  // It does without revisions until then, for lack of memory.
+};
+
+using SharedOutlet = std::shared_ptr<Outlet>;
+
+class ResultLogSet {
+ public:
+  // `on_demand` is called when views, subscribers or the wish for revisions have come or gone.
+  ResultLogSet(const Context& context, std::function<void()> on_demand);
+
+  const std::map<ViewId, SharedOutlet>& outlets() const { return outlets_; }
+  // The groups that results are waiting for, in order.
+  const std::vector<partition::PartitionId>& missing() const { return missing_; }
+
+  // A new outlet starts where `seen` is.
+  SharedOutlet follow(const Address& node, const Seen& seen, Instant until);
+  // Waits a while for news. Finals come first.
+  Task<FollowReply> answer(Address node, Interest interest);
+  // Has that node's request answered now, so that it can make another.
+  void nudge(const Address& node);
+
+  // Call these when result logs have changed.
+  void announce() { news_.notify(); }
+  void set_missing(std::vector<partition::PartitionId> missing);
+  // Has every request answered now, and from now on.
+  void close();
+
+ private:
+  std::vector<ResultDelta> news_for(std::span<const Seen> views) const;
+  Task<> tend();
+  bool keep_in_bounds(size_t bytes);
+
+  const Context& context_;
+  std::function<void()> on_demand_;
+  std::map<ViewId, SharedOutlet> outlets_;
+  std::vector<partition::PartitionId> missing_;
+  std::set<Address> nudged_;
+  bool is_closed_ = false;
+  Signal news_;
+  Charge charge_;
+  TaskScope tasks_;
+};
+
+// Drops the finals that whoever keeps up has had, and more if memory is short.
+void trim(ResultLog& result_log, const Context& context);
+
+}  // namespace millrace::window

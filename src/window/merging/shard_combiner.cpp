@@ -1,0 +1,300 @@
+#include "window/merging/shard_combiner.h"
+
+#include "base/exertion.h"
+#include "window/definition/allowance.h"
+namespace millrace::window {
+namespace {
+
+// A role that has not answered for this long is not just being elected.
+constexpr Duration kLostAfter = kWaitMax + 4s;
+constexpr Duration kTick = 1s;
+// Subscribers tend to come many at a time.
+constexpr Duration kDemandPause = 5ms;
+constexpr size_t kUnjoinedBytesMax = size_t{64} << 20;
+
+// This takes a view's top, and computes its outputs.
+ResultDelta with_rows(const View& view, ResultDelta news) {
+  for (SharedWindowVersion& window_version : news.finals) window_version = decoded(view, *window_version);
+  for (SharedWindowVersion& window_version : news.provisional)
+    window_version = decoded(view, *window_version);
+  return news;
+}
+
+}  // namespace
+
+std::vector<std::pair<partition::PartitionId, Role>> sources_for(const Context& context,
+                                                                 partition::TableId table_id,
+                                                                 ShardCombiner::For audience) {
+  const partition::TablePtr table = context.router.table(table_id);
+  const partition::Branches& branches = context.router.branches(*table);
+  if (audience == ShardCombiner::For::kThisNode && !branches.is_flat() && !table->shards.empty())
+    return {{branches.agent(branches.of_node(context.rpc.self()), partition::kCombinerSeed), {table_id}}};
+  std::vector<std::pair<partition::PartitionId, Role>> mergers;
+  const auto count = static_cast<uint32_t>(table->shards.size());
+  mergers.reserve(count);
+  for (uint32_t index = 0; index < count; ++index)
+    mergers.emplace_back(partition::shard_group(index), Role{table_id, Shard{index, count}});
+  return mergers;
+}
+
+partition::PartitionId to_blame(const Context& context, partition::TableId table,
+                                partition::PartitionId group) {
+  if (!partition::is_shard_group(group)) return group;
+  return context.router.table(table)->shards.at(partition::shard_index(group)).home.value_or(group);
+}
+
+ShardCombiner::ShardCombiner(const Context& context, partition::TableId table, For audience)
+    : context_(context),
+      table_(table),
+      audience_(audience),
+      log_set_(context,
+               [this] {
+                 has_new_demand_ = true;
+                 wake();
+               }),
+      woken_(context.runtime),
+      demand_(context.runtime),
+      charge_(context) {
+  tasks_.spawn(run());
+}
+
+void ShardCombiner::stop() {
+  tasks_.cancel();
+  following_.cancel();
+  log_set_.close();
+}
+
+void ShardCombiner::wake() {
+  is_woken_ = true;
+  woken_.notify();
+}
+
+Task<> ShardCombiner::run() {
+  for (Instant tick_at;;) {
+    if (!is_woken_) co_await woken_.wait_until(parts_.empty() ? context_.runtime.now() + 1h : tick_at);
+    if (has_new_demand_) co_await sleep(context_.runtime, kDemandPause);
+    is_woken_ = false;
+    try {
+      choose_sources();
+    } catch (const Error&) {
+      tick_at =
+          context_.runtime.now() + kTick;  // This node has yet to hear of the table, or it has been dropped.
+    }
+    if (std::exchange(has_new_demand_, false)) follow_demand();
+    co_await join_changed();
+    if (context_.runtime.now() < tick_at) continue;
+    tick_at = context_.runtime.now() + kTick;
+    size_t bytes = 0;
+    for (auto& [id, parts] : parts_) {
+      for (ResultLog& copy : parts.copies) {
+        copy.trim(context_.runtime.now(),
+                  context_.memory->is_short() ? 0 : kUnjoinedBytesMax / sources_.size());
+        bytes += copy.memory_bytes();
+      }
+    }
+    charge_.set(bytes);
+  }
+}
+
+void ShardCombiner::choose_sources() {
+  const auto wanted = sources_for(context_, table_, audience_);
+  const auto is_same = [](const Source& source, const auto& other) {
+    return source.group == other.first && source.role.shard == other.second.shard;
+  };
+  if (std::ranges::equal(sources_, wanted, is_same)) return;
+  following_.cancel();
+  parts_.clear();
+  changed_.clear();
+  sources_.clear();
+  for (const auto& [group, role] : wanted) sources_.push_back({group, role});
+  for (size_t source = 0; source < sources_.size(); ++source) following_.spawn(follow(source));
+  has_new_demand_ = true;
+}
+
+void ShardCombiner::follow_demand() {
+  std::erase_if(parts_, [&](const auto& parts) { return !log_set_.outlets().contains(parts.first); });
+  for (const auto& [id, outlet] : log_set_.outlets()) {
+    const ResultLog start(outlet->result_log.through(), outlet->result_log.restated());
+    Parts& parts = parts_.try_emplace(id, std::vector(sources_.size(), start)).first->second;
+    // What was dropped while nobody wanted it must be joined again.
+    if (!outlet->wants_revisions() || outlet->result_log.provisional().empty()) parts.joined.clear();
+    if (!outlet->wants_revisions()) std::ranges::for_each(parts.copies, &ResultLog::drop_provisional);
+    parts.has_new_revisions = true;
+    changed_.insert(id);
+  }
+  demand_.notify();
+  for (const Source& source : sources_) {
+    if (!source.asked.empty()) context_.rpc.send(source.asked, Nudge{source.role});
+  }
+}
+
+Follow ShardCombiner::request_to(size_t source) const {
+  Follow request{sources_[source].role, {.missing = sources_[source].missing}};
+  for (const auto& [id, parts] : parts_) {
+    const auto outlet = log_set_.outlets().find(id);
+    if (outlet == log_set_.outlets().end()) continue;
+    Seen& seen =
+        request.interest.views.emplace_back(parts.copies[source].seen(id, outlet->second->wants_revisions()));
+    seen.subscribers = outlet->second->subscribers();
+  }
+  return request;
+}
+
+Task<> ShardCombiner::follow(size_t index) {
+  Runtime& runtime = context_.runtime;
+  Source& source = sources_[index];
+  for (Instant heard_at = runtime.now();;) {
+    for (; parts_.empty(); heard_at = runtime.now()) co_await demand_.wait();
+    try {
+      const auto make_request = [&] {
+        source.asked = context_.router.leader(*context_.router.table(table_), source.group);
+        return request_to(index);
+      };
+      std::optional<FollowReply> letter = co_await partition::ask_role(context_.router, table_, source.group,
+                                                                       kTick, kAnswerTimeMax, make_request);
+      source.asked.clear();
+      if (letter) {
+        heard_at = runtime.now();
+        source.missing = std::move(letter->missing);
+        for (ResultDelta& news : letter->news) {
+          const auto parts = parts_.find(news.view);
+          if (parts == parts_.end()) continue;
+          changed_.insert(news.view);
+          parts->second.has_new_revisions |= !news.provisional.empty();
+          parts->second.copies[index].apply(std::move(news), runtime.now());
+        }
+        if (!changed_.empty()) wake();
+      } else if (runtime.now() - heard_at > kLostAfter) {
+        source.missing = {to_blame(context_, table_, source.group)};
+      }
+      note_missing();
+      if (letter) continue;
+    } catch (const Error&) {
+      source.asked.clear();  // The table has been dropped.
+    }
+    co_await sleep(runtime, jittered(runtime, 50ms));
+  }
+}
+
+void ShardCombiner::note_missing() {
+  std::set<partition::PartitionId> missing;
+  for (const Source& source : sources_) missing.insert(source.missing.begin(), source.missing.end());
+  if (std::ranges::equal(missing, log_set_.missing())) return;
+  log_set_.set_missing({missing.begin(), missing.end()});
+  for (const auto& [id, outlet] : log_set_.outlets()) label(*outlet);
+}
+
+// Being incomplete is said of the view, so it costs the mergers nothing, and needs none of them.
+void ShardCombiner::label(Outlet& outlet) const {
+  if (audience_ == For::kBranch) return;
+  for (const auto& [end, window_version] : outlet.result_log.provisional()) {
+    const Status status = window_version->basis.is_whole && log_set_.missing().empty() ? Status::kProvisional
+                                                                                       : Status::kIncomplete;
+    if (window_version->result.status == status) continue;
+    WindowVersion labelled = *window_version;
+    labelled.result.status = status;
+    outlet.result_log.revise(std::make_shared<WindowVersion>(std::move(labelled)));
+  }
+  outlet.changed.notify();
+}
+
+Task<> ShardCombiner::join_changed() {
+  std::vector<ResultDelta> all;
+  std::map<ViewId, SharedView> views;
+  for (const ViewId id : std::exchange(changed_, {})) {
+    const auto outlet = log_set_.outlets().find(id);
+    const auto parts = parts_.find(id);
+    if (outlet == log_set_.outlets().end() || parts == parts_.end() || sources_.empty()) continue;
+    if (parts->second.ranking.size() > 0) continue;
+    if (audience_ == For::kThisNode && !views.emplace(id, context_.views.find(id)).first->second) continue;
+    const ResultLog& whole = outlet->second->result_log;
+    ResultDelta news = join(id, parts->second, whole);
+    if (is_new(news, whole.through(), whole.restated())) all.push_back(std::move(news));
+  }
+  if (all.empty()) co_return;
+  if (audience_ == For::kBranch) {
+    for (ResultDelta& news : all) apply(std::move(news));
+    co_return;
+  }
+  std::vector<std::optional<ResultDelta>> quick = co_await offload(
+      context_.runtime, Priority::kPane, [all, views, shared = context_.slow_work->dear_results()] {
+        std::vector<std::optional<ResultDelta>> quick;
+        for (const ResultDelta& news : all) {
+          const View& view = *views.at(news.view);
+          const auto decode = [&] { return with_rows(view, news); };
+          // A nominee takes several bytes.
+          quick.push_back(view.ranking ? shared->within_allowance(news.bytes() / 8, decode) : decode());
+        }
+        return quick;
+      });
+  for (size_t i = 0; i < all.size(); ++i) {
+    const ViewId id = all[i].view;
+    quick[i] ? apply(std::move(*quick[i]))
+             : parts_.at(id).ranking.spawn(decode_alone(views.at(id), std::move(all[i])));
+  }
+}
+
+Task<> ShardCombiner::decode_alone(SharedView view, ResultDelta news) {
+  apply(co_await context_.slow_work->run(Priority::kPane,
+                                         [view, news = std::move(news)] { return with_rows(*view, news); }));
+  changed_.insert(view->id());
+  wake();
+}
+
+void ShardCombiner::apply(ResultDelta news) {
+  const auto outlet = log_set_.outlets().find(news.view);
+  if (outlet == log_set_.outlets().end()) return;
+  outlet->second->result_log.apply(std::move(news), context_.runtime.now());
+  label(*outlet->second);
+  log_set_.announce();
+}
+
+// A window is joined when every shard has passed it.
+ResultDelta ShardCombiner::join(ViewId view, Parts& parts, const ResultLog& whole) {
+  ResultDelta news{view, kBeginningOfTime, kEndOfTime, parts.copies[0].restated()};
+  for (const ResultLog& copy : parts.copies) {
+    if (copy.restated() != news.restated) return {view, kBeginningOfTime, kBeginningOfTime};
+    news.from = std::max(news.from, copy.from());
+    news.through = std::min(news.through, copy.through());
+    news.revised_from = std::max(news.revised_from, copy.revised_from());
+  }
+  if (news.restated == whole.restated()) news.from = std::max(news.from, whole.through());
+  news.from = std::min(news.from, news.through);
+
+  std::map<Timestamp, std::vector<SharedWindowVersion>> finals;
+  for (size_t source = 0; source < parts.copies.size(); ++source) {
+    ResultLog& copy = parts.copies[source];
+    for (Timestamp end = news.from; SharedWindowVersion window_version = copy.final_after(end);) {
+      end = window_version->result.window.end;
+      if (end > news.through) break;
+      finals.try_emplace(end, parts.copies.size()).first->second[source] = std::move(window_version);
+    }
+    copy.drop_finals_through(news.through);
+  }
+  for (const auto& [end, shards] : finals) news.finals.push_back(joined(shards));
+  join_revisions(parts, news);
+  return news;
+}
+
+// Every shard revises a window when it gains a record, so waiting for all makes one revision of each round.
+void ShardCombiner::join_revisions(Parts& parts, ResultDelta& news) {
+  parts.joined.erase(parts.joined.begin(), parts.joined.upper_bound(news.through));
+  if (!std::exchange(parts.has_new_revisions, false)) return;
+  for (const auto& [end, first] : parts.copies[0].provisional()) {
+    std::vector<SharedWindowVersion> shards;
+    std::vector<Basis> bases;
+    for (const ResultLog& copy : parts.copies) {
+      const auto found = copy.provisional().find(end);
+      if (found == copy.provisional().end()) break;
+      bases.push_back(shards.emplace_back(found->second)->basis);
+    }
+    std::vector<Basis>& last = parts.joined[end];
+    if (shards.size() < parts.copies.size() || bases == last) continue;
+    const bool agree = std::ranges::count(bases, bases[0]) == std::ssize(bases);
+    if (!agree && !last.empty() && !std::ranges::equal(bases, last, std::not_equal_to())) continue;
+    last = std::move(bases);
+    news.provisional.push_back(joined(shards));
+  }
+}
+
+}  // namespace millrace::window

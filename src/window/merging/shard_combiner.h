@@ -1,0 +1,81 @@
+// Joins the shards' results of one table's views, for this node's subscribers or for the nodes of its branch.
+//
+// In a small cluster each node follows every merger itself. In a large one only the combiner of each branch
+// does, and the other nodes follow that. So a merger's load depends neither on subscribers nor on failures.
+// Pieces pass through a branch's combiner as they were encoded.
+#pragma once
+
+#include "window/merging/result_log_set.h"
+
+namespace millrace::window {
+
+// Requests keep it alive while they run, even after stop().
+class ShardCombiner {
+ public:
+  enum class For : uint8_t { kThisNode, kBranch };
+
+  ShardCombiner(const Context& context, partition::TableId table, For audience);
+  void stop();
+
+  // Its result logs are of whole views. For this node, their window versions are decoded.
+  ResultLogSet& log_set() { return log_set_; }
+
+ private:
+  // A role that it follows.
+  struct Source {
+    partition::PartitionId group;
+    Role role;
+    std::vector<partition::PartitionId> missing;
+    Address asked;  // While a request waits there.
+  };
+
+  // One view, as each source has it.
+  struct Parts {
+    std::vector<ResultLog> copies;
+    // What the provisional windows were last joined from, by end.
+    std::map<Timestamp, std::vector<Basis>> joined;
+    bool has_new_revisions = true;
+    TaskScope ranking;  // Of news that was too slow to decode with the others'. More waits for it.
+  };
+
+  void wake();
+  Task<> run();
+  void choose_sources();
+  void follow_demand();
+  Task<> follow(size_t source);
+  Follow request_to(size_t source) const;
+  void note_missing();
+  Task<> join_changed();
+  Task<> decode_alone(SharedView view, ResultDelta news);
+  void apply(ResultDelta news);
+  static ResultDelta join(ViewId view, Parts& parts, const ResultLog& whole);
+  static void join_revisions(Parts& parts, ResultDelta& news);
+  void label(Outlet& outlet) const;
+
+  const Context& context_;
+  partition::TableId table_;
+  For audience_;
+  ResultLogSet log_set_;
+  std::vector<Source> sources_;
+  std::map<ViewId, Parts> parts_;
+  std::set<ViewId> changed_;
+  bool has_new_demand_ = false;
+  bool is_woken_ = false;
+  Signal woken_;
+  Signal demand_;
+  Charge charge_;
+  TaskScope following_;
+  TaskScope tasks_;
+};
+
+// The roles that results come from: the mergers, or in a large cluster and for this node, its branch's
+// combiner.
+std::vector<std::pair<partition::PartitionId, Role>> sources_for(const Context& context,
+                                                                 partition::TableId table,
+                                                                 ShardCombiner::For audience);
+// For a role that does not answer. A shard that lives with a partition has lost its majority only if that
+// has.
+partition::PartitionId to_blame(const Context& context, partition::TableId table,
+                                partition::PartitionId group);
+
+}  // namespace millrace::window

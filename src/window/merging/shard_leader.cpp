@@ -1,0 +1,663 @@
+#include "window/merging/shard_leader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/stoppable.h"
+#include "window/definition/marks.h"
+#include "window/panes/sweep.h"
+#include "window/source/survey.h"
+
+namespace millrace::window {
+namespace {
+
+// A refresh then does without the partitions that have no leader. A seal waits for them.
+constexpr Duration kRefreshPatience = 3s;
+constexpr Duration kSealPatience = 24h;
+// Of all the shards' pieces of one window. Beyond it they are fetched in pages.
+constexpr size_t kWindowVersionBytesMax = size_t{64} << 20;
+// With more, a final takes a second and a pane nears the limit of a message, so the table asks for more
+// shards.
+constexpr size_t kShardGroupsMax = 4'000'000;
+constexpr size_t kReadCellsMax = 1 << 20;
+// What a group takes while a window is assembled, beside its sums: if it gives a row, and if it seldom does.
+constexpr size_t kRowBytes = 88;
+constexpr size_t kTestedRowBytes = 16;
+constexpr Duration kReadWaitMax = 30s;
+constexpr Duration kPagesKeptFor = 30s;
+constexpr Duration kConfirmationPause = 500ms;
+// From the watermark. Writes that are slowed from then on leave time to publish within the 5 s that are
+// promised.
+constexpr Duration kLateAfter = 1500ms;
+
+TimeRange window_asked_first(const Windows& windows, const ReadWindows& request) {
+  return request.descending ? windows.last_ending_by(request.ends.end - 1us)
+                            : windows.first_ending_after(request.ends.begin - 1us);
+}
+
+// About what it takes to assemble a window of these views.
+size_t assembly_bytes(const Panes& panes, std::span<const Served> views) {
+  const bool gives_all =
+      std::ranges::any_of(views, [](const Served& one) { return !one.binding->view->having; });
+  return panes.keys.rows * (panes.set->cell_bytes + (gives_all ? kRowBytes : kTestedRowBytes));
+}
+
+// Those whose owners are no administrators of the table.
+std::set<uint32_t> views_of_readers(const catalog::State& state, partition::TableId table) {
+  std::set<uint32_t> views;
+  for (const auto& [name, user] : state.users) {
+    if (state.allows(name, Right::kAdmin, table)) continue;
+    for (const auto& [relation, rights] : user->rights) {
+      if (user->owns(relation)) views.insert(relation);
+    }
+  }
+  return views;
+}
+
+}  // namespace
+
+ShardLeader::Set::Set(const Context& context, SharedPaneSet set_in, ResultLogSet& log_set,
+                      size_t piece_bytes_max)
+    : set(std::move(set_in)),
+      panes(std::make_shared<MergedPanes>(set)),
+      holding(panes->holding()),
+      publisher(context, log_set, piece_bytes_max),
+      edits(context.runtime, 1),
+      revisions(context.runtime, 1),
+      charge(context) {}
+
+ShardLeader::ShardLeader(const Context& context, partition::TableId table, Shard shard, Listener listener)
+    : context_(context),
+      table_(table),
+      shard_(shard),
+      listener_(std::move(listener)),
+      clock_(context.partitions.clock(table)),
+      piece_bytes_max_(std::min(kWindowVersionBytesMax, context.memory->limit_bytes / 8) / shard.count),
+      merger_(table, shard),
+      log_set_(context,
+               [this] {
+                 has_new_demand_ = true;
+                 wake();
+               }),
+      paged_charge_(context),
+      woken_(context.runtime),
+      progressed_(context.runtime),
+      restated_(context.runtime) {
+  ++context.runtime.metrics()["window_tenures_total"];
+  tasks_.spawn(run());
+  tasks_.spawn(follow_clock());
+  tasks_.spawn(confirm_seals());
+}
+
+void ShardLeader::stop() {
+  is_stopped_ = true;
+  tasks_.cancel();
+  rounds_apart_.clear();
+  log_set_.close();
+  progressed_.notify();
+}
+
+PullPlanner::Moment ShardLeader::moment() const {
+  const Instant now = context_.runtime.now();
+  const size_t nodes = context_.catalog.state()->nodes.size();
+  return {now,
+          clock_->reading(),
+          {clock_->now().time_since_epoch() - now.time_since_epoch(), std::max<Duration>(10ms, 1ms * nodes)}};
+}
+
+void ShardLeader::wake() {
+  is_woken_ = true;
+  woken_.notify();
+}
+
+void ShardLeader::assign(std::span<const SharedPaneSet> sets, std::map<ViewId, Member> members) {
+  std::map<PaneSetId, SharedSet> before = std::exchange(sets_, {});
+  for (const SharedPaneSet& set : sets) {
+    if (auto known = before.extract(set->id)) {
+      known.mapped()->views.clear();
+      sets_.insert(std::move(known));
+    } else {
+      sets_[set->id] = std::make_shared<Set>(context_, set, log_set_, piece_bytes_max_);
+      merger_.add(set);
+    }
+  }
+  for (const auto& [id, set] : before) {
+    set->views.clear();
+    rounds_apart_.erase(id);
+    merger_.remove(id);
+  }
+  for (const auto& [id, outlet] : log_set_.outlets()) {
+    if (members_.contains(id) && members.contains(id) &&
+        members.at(id).view->revise_every() < members_.at(id).view->revise_every())
+      outlet->revise_at = {};
+  }
+  members_ = std::move(members);
+  for (const auto& [id, member] : members_) {
+    if (member.set) sets_.at(*member.set)->views.push_back(id);
+  }
+  const std::set<uint32_t> readers = views_of_readers(*context_.catalog.state(), table_);
+  const auto is_unprivileged = [&](ViewId id) { return readers.contains(members_.at(id).view->def->id); };
+  for (const auto& [id, set] : sets_)
+    merger_.set_is_readers(id, std::ranges::any_of(set->views, is_unprivileged));
+  has_new_demand_ = true;
+  wake();
+}
+
+void ShardLeader::restore(const SealedPanes& sealed_set) {
+  const PaneSetId id = sealed_set.set()->id;
+  tasks_.spawn(apply(sets_.at(id), merger_.restore(id, sealed_set.copy_after({}), moment())));
+  wake();
+}
+
+void ShardLeader::refresh_now() {
+  merger_.refresh_now();
+  wake();
+}
+
+Task<> ShardLeader::follow_clock() {
+  for (uint32_t restated = marks().restatements_done();;) {
+    co_await clock_->changed().wait();
+    if (std::exchange(restated, marks().restatements_done()) != restated) restated_.notify();
+    note_seal();
+    wake();
+  }
+}
+
+void ShardLeader::note_seal() {
+  const Instant now = context_.runtime.now();
+  if (recent_seals_.empty() || recent_seals_.back().second != marks().seal())
+    recent_seals_.emplace_back(now, marks().seal());
+  while (recent_seals_.size() > 1 && now - recent_seals_[1].first >= kLateAfter) recent_seals_.pop_front();
+}
+
+Task<> ShardLeader::run() {
+  for (Timestamp watermark = kBeginningOfTime;;) {
+    is_woken_ = false;
+    if (std::exchange(has_new_demand_, false)) follow_demand();
+    PullPlanner::Effects effects = merger_.step(moment());
+    for (Edit& edit : effects.edits) {
+      SharedSet set = sets_.at(edit.set);
+      tasks_.spawn(apply(std::move(set), std::move(edit)));
+    }
+    for (PullPlanner::Round& round : effects.rounds) {
+      TaskScope& scope = round.pull.terms.is_apart ? rounds_apart_[round.pull.sets[0].set->id] : tasks_;
+      scope.spawn(run_round(std::move(round)));
+    }
+    // Panes from a peer may be ahead of what this node has heard from the clock.
+    for (const auto& [id, set] : sets_) {
+      if (watermark < set->holding.sealed.end && watermark != marks().seal()) tasks_.spawn(publish_soon(set));
+    }
+    watermark = marks().seal();
+    pass_over_unserved();
+
+    const Instant now = context_.runtime.now();
+    trim_pages();
+    progressed_.notify();
+    if (!is_woken_) co_await woken_.wait_until(std::min(effects.wake_at, now + kPagesKeptFor));
+  }
+}
+
+std::vector<Served> ShardLeader::followed(const Set& set) const {
+  std::vector<Served> views;
+  for (const ViewId id : set.views) {
+    const auto outlet = log_set_.outlets().find(id);
+    if (outlet != log_set_.outlets().end()) views.push_back({members_.at(id).binding, outlet->second});
+  }
+  return views;
+}
+
+void ShardLeader::follow_demand() {
+  for (const auto& [id, set] : sets_) {
+    note_demand(*set);
+    tasks_.spawn(publish_soon(set));
+  }
+}
+
+void ShardLeader::note_demand(const Set& set) {
+  if (!is_current(set)) return;
+  PullPlanner::Demand demand;
+  for (const auto& [binding, outlet] : followed(set)) {
+    // One that is slow must not keep the set from leaping.
+    if (!set.publisher.is_slow(binding->view->id()))
+      demand.finals_after = std::min(demand.finals_after, outlet->result_log.through());
+    if (!outlet->wants_revisions()) continue;
+    // It was set by a longer revise_every, if it is later than this.
+    outlet->revise_at = std::min(outlet->revise_at,
+                                 context_.runtime.now() + binding->view->revise_every() + 2 * kLivePaneMax);
+    demand.revise_at = std::min(demand.revise_at, outlet->revise_at);
+    demand.revise_every = std::min(demand.revise_every, binding->view->revise_every());
+  }
+  merger_.set_demand(set.set->id, demand);
+}
+
+bool ShardLeader::is_unserved(const Member& member) const {
+  return !member.set || merger_.phase(*member.set) == PullPlanner::Phase::kSuspended;
+}
+
+// A view that has no panes is computed where it is followed.
+void ShardLeader::pass_over_unserved() {
+  if (clock_->reading().version == 0) return;
+  for (const auto& [id, member] : members_) {
+    const auto outlet = is_unserved(member) ? log_set_.outlets().find(id) : log_set_.outlets().end();
+    if (outlet != log_set_.outlets().end() &&
+        pass_over(outlet->second->result_log, member.view->windows, marks()))
+      log_set_.announce();
+  }
+  // So is one that this node cannot run.
+  for (const auto& [id, outlet] : log_set_.outlets()) {
+    const std::optional<Windows> windows =
+        members_.contains(id) ? std::nullopt : context_.views.windows_if_left_out(id);
+    if (windows && pass_over(outlet->result_log, *windows, marks())) log_set_.announce();
+  }
+}
+
+// No round tells whether the partitions have what such a view's finals need.
+Task<> ShardLeader::confirm_seals() {
+  while (true) {
+    const Timestamp seal = marks().seal();
+    const auto waits = [&](const Member& member) {
+      const Windows& windows = member.view->windows;
+      return is_unserved(member) && closed_through(windows, seal) != closed_through(windows, confirmed_seal_);
+    };
+    const partition::TablePtr table = catalog::find(context_.catalog.state()->tables, table_);
+    if (!table || std::ranges::none_of(std::views::values(members_), waits)) {
+      co_await progressed_.wait();
+      continue;
+    }
+    try {
+      const SurveyRecords request{
+          table_, table->partition_ids(), {kEndOfTime - 1us, kEndOfTime}, {.sealed_through = seal}};
+      if ((co_await survey(context_, request, kRefreshPatience)).missing.empty()) confirmed_seal_ = seal;
+    } catch (const Error& error) {
+      spdlog::debug("a seal could not be confirmed: {}", error.message());
+    }
+    co_await sleep(context_.runtime, kConfirmationPause);
+  }
+}
+
+Task<Result<Pulled>> ShardLeader::pull_for(const PullPlanner::Round& round) {
+  const Future<Result<Pulled>> outcome(context_.runtime);
+  const auto run_pull = [&]() -> Task<> {
+    const bool is_seal = round.pull.terms.purpose == PullTerms::Purpose::kSeal;
+    try {
+      outcome.set(co_await pull(context_, round.pull, context_.router.table(table_)->partition_ids(),
+                                is_seal ? kSealPatience : kRefreshPatience));
+    } catch (const Error& error) {
+      spdlog::debug("panes could not be pulled: {}", error.message());
+      outcome.set(std::unexpected(error));
+    }
+  };
+  // After a loss, the partitions may not reach the seal that was asked for.
+  const auto give_up = [&]() -> Task<> {
+    co_await restated_.wait();
+    outcome.set(fail(kClockMoved, "the table has been restated"));
+  };
+  TaskScope tasks;
+  tasks.spawn(give_up());
+  tasks.spawn(run_pull());
+  co_return co_await outcome;
+}
+
+// A set is shed once it has more than half the room. An answer that would take it far past that is not
+// unpacked.
+void ShardLeader::refuse_excess(const PullPlanner::Round& round, Pulled& pulled) const {
+  for (size_t i = 0; i < pulled.sets.size(); ++i) {
+    const auto set = sets_.find(round.pull.sets[i].set->id);
+    if (set == sets_.end() || pulled.sets[i].panes.empty()) continue;
+    const Panes& held = *set->second->holding.panes;
+    if (held.memory_bytes + bytes_to_unpack(held, pulled.sets[i].panes) >
+        context_.memory->room_bytes() / 8 * 5)
+      pulled.sets[i] = {.is_too_much = true};
+  }
+}
+
+Task<> ShardLeader::run_round(PullPlanner::Round round) {
+  Result<Pulled> pulled = co_await pull_for(round);
+  if (pulled) refuse_excess(round, *pulled);
+  std::vector<Edit> edits = merger_.absorb(round, std::move(pulled), moment());
+  log_set_.set_missing(merger_.missing());
+  const bool is_seal = round.pull.terms.purpose == PullTerms::Purpose::kSeal;
+  const bool is_idle = std::ranges::all_of(edits, [](const Edit& edit) { return edit.added.empty(); });
+  std::vector<Task<>> tasks;
+  for (Edit& edit : edits) {
+    SharedSet set = sets_.at(edit.set);
+    tasks.push_back(is_seal ? apply(std::move(set), std::move(edit))
+                            : refresh(std::move(set), std::move(edit), round, is_idle));
+  }
+  co_await when_all(context_.runtime, std::move(tasks));
+  merger_.end(round, moment());
+  wake();
+}
+
+Task<> ShardLeader::apply(SharedSet set, Edit edit) {
+  const Turns::Turn turn = co_await set->edits.take();
+  co_await apply_in_turn(*set, std::move(edit));
+}
+
+Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
+  const Edit::Kind kind = edit.kind;
+  const bool is_restored = kind == Edit::Kind::kStart && !edit.added.empty();
+  const Timestamp changed_from = kind == Edit::Kind::kSeal ? set.holding.sealed.end : edit.sealed.end;
+  const ViewMemory& memory = *context_.memory;
+  const size_t spare_bytes = memory.used_bytes < memory.limit_bytes / 2 ? memory.limit_bytes / 16 : 0;
+  set.charge.set(set.holding.panes->memory_bytes + set.publisher.memory_bytes() +
+                 bytes_to_unpack(*set.holding.panes, edit.added));
+  try {
+    set.holding = co_await offload(
+        context_.runtime, set.holding.priority(Priority::kPane),
+        [panes = set.panes, edit = std::move(edit), spare_bytes] { return panes->apply(edit, spare_bytes); });
+    progressed_.notify();
+    if (kind == Edit::Kind::kStart) note_start(set);
+    if (set.holding.is_newly_thinned) set.publisher.drop_sums();  // Its sums hold on to the old panes.
+    if (kind != Edit::Kind::kRefresh) co_await publish_finals(set);
+    if (kind != Edit::Kind::kRefresh && !is_restored) {
+      const auto pack = [holding = set.holding, changed_from] { return holding.copy_after(changed_from); };
+      PaneCopy copy = co_await offload(context_.runtime, set.holding.priority(Priority::kPane), pack);
+      if (is_current(set)) listener_.on_sealed(set.set->id, std::move(copy));
+    }
+  } catch (const Error& error) {
+    co_return give_up(set, error);
+  }
+  set.charge.set(set.holding.panes->memory_bytes + set.publisher.memory_bytes());
+  const Panes& panes = *set.holding.panes;
+  if (panes.keys.rows > kShardGroupsMax ||
+      (kind == Edit::Kind::kSeal && panes.memory_bytes > memory.limit_bytes / 4))
+    listener_.on_short_of_memory();
+  if (set.charge.is_excessive() && !panes.list.empty()) shed(set, kind);
+}
+
+bool ShardLeader::is_current(const Set& set) const {
+  const auto found = sets_.find(set.set->id);
+  return found != sets_.end() && found->second.get() == &set;
+}
+
+void ShardLeader::note_start(Set& set) {
+  set.publisher.clear();
+  if (!is_current(set) || merger_.phase(set.set->id) != PullPlanner::Phase::kSuspended) return;
+  spdlog::warn("pane set {} has outgrown its memory, so its views are computed one by one", set.set->name());
+  ++context_.runtime.metrics()["window_pane_sets_suspended_total"];
+  listener_.on_short_of_memory();
+}
+
+void ShardLeader::shed(Set& set, Edit::Kind kind) {
+  const PaneSetId id = set.set->id;
+  if (!is_current(set) || merger_.phase(id) == PullPlanner::Phase::kSuspended) return;
+  if (kind == Edit::Kind::kRefresh && merger_.is_crowded(id, context_.runtime.now())) return;
+  if (kind == Edit::Kind::kRefresh) ++context_.runtime.metrics()["window_open_panes_dropped_total"];
+  tasks_.spawn(apply(sets_.at(id), merger_.shed(id, kind, context_.runtime.now())));
+  wake();
+}
+
+void ShardLeader::give_up(Set& set, const Error& error) {
+  spdlog::warn("pane set {} failed: {}", set.set->name(), error.message());
+  set.publisher.drop_sums();  // They may be half made.
+  shed(set, Edit::Kind::kSeal);
+}
+
+Task<> ShardLeader::publish_finals(Set& set) {
+  // Its windows would lack their label if only a peer knew what a restatement changed.
+  if (!is_in_step(set.holding.restated, marks()) || !is_current(set) ||
+      merger_.phase(set.set->id) == PullPlanner::Phase::kRestoring)
+    co_return;
+  co_await set.publisher.publish_finals(set.holding, marks(), followed(set));
+  note_demand(set);
+}
+
+Task<> ShardLeader::publish_soon(SharedSet set) {
+  if (std::exchange(set->wants_publishing, true)) co_return;
+  const Turns::Turn turn = co_await set->edits.take();
+  set->wants_publishing = false;
+  try {
+    co_await publish_finals(*set);
+  } catch (const Error& error) {
+    give_up(*set, error);
+  }
+}
+
+Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& round, bool is_idle) {
+  const bool is_whole = merger_.missing().empty();
+  const auto is_due = [&](const Served& view) {
+    const auto is_incomplete = [](const auto& window_version) {
+      return !window_version.second->basis.is_whole;
+    };
+    return view.outlet->wants_revisions() &&
+           (Cadence::has_come(view.outlet->revise_at, round.started) ||
+            (is_whole && std::ranges::any_of(view.outlet->result_log.provisional(), is_incomplete)));
+  };
+  Turns::Turn edit_turn = co_await set->edits.take();
+  co_await apply_in_turn(*set, std::move(edit));
+  std::vector<Served> due = followed(*set);
+  std::erase_if(due, std::not_fn(is_due));
+  if (due.empty() || !is_current(*set) || merger_.is_crowded(set->set->id, context_.runtime.now())) co_return;
+
+  const PaneSnapshot holding = set->holding;
+  // A revision can be skipped. A final or a read cannot, and the limit on the set bounds what it takes.
+  const size_t bytes = assembly_bytes(*holding.panes, due);
+  if (!context_.memory->has_room_for(bytes)) {
+    ++context_.runtime.metrics()["window_revisions_paused_total"];
+    for (const Served& view : due) view.outlet->revise_at = context_.runtime.now() + kLivePaneMax;
+    co_return note_demand(*set);
+  }
+  Charge assembly(context_);
+  assembly.set(bytes);
+  std::set<ViewId> changed;
+  try {
+    std::vector<Publisher::Revision> revisions = co_await set->publisher.prepare(*set->set, due);
+    const Turns::Turn revision_turn = co_await set->revisions.take();
+    edit_turn = nullptr;
+    const Timestamp event_time =
+        std::max(clock_->reading().event_time.value_or(kBeginningOfTime), marks().seal());
+    changed = co_await set->publisher.revise(holding, event_time, is_whole, std::move(revisions));
+  } catch (const Error& error) {
+    co_return give_up(*set, error);
+  }
+
+  const Cadence cadence = moment().cadence;
+  for (const auto& [binding, outlet] : due) {
+    const Duration period = binding->view->revise_every();
+    const Duration step = std::min(period, is_idle && changed.empty() ? cadence.idle_period() : kLivePaneMax);
+    outlet->revise_at =
+        cadence.after(round.started, changed.contains(binding->view->id()) ? period : step, step);
+  }
+  note_demand(*set);
+}
+
+Task<std::optional<FollowReply>> ShardLeader::answer(Address node, Follow request) {
+  FollowReply letter = co_await log_set_.answer(std::move(node), std::move(request.interest));
+  if (is_stopped_) co_return std::nullopt;
+  for (const ResultDelta& news : letter.news) {
+    for (const SharedWindowVersion& window_version : news.finals) keep_pages(news.view, window_version);
+  }
+  co_return letter;
+}
+
+ShardLeader::SharedSet ShardLeader::set_of(ViewId view) const {
+  const auto member = members_.find(view);
+  return member == members_.end() || !member->second.set ? nullptr : sets_.at(*member->second.set);
+}
+
+ShardLeader::Readiness ShardLeader::readiness(const ReadWindows& request, RoundId asked_after) {
+  const SharedSet set = set_of(request.view);
+  if (!set) return members_.contains(request.view) ? Readiness::kNoPanes : Readiness::kNotYet;
+  const PaneSetId id = set->set->id;
+  const PaneSnapshot& holding = set->holding;
+  if (merger_.phase(id) == PullPlanner::Phase::kSuspended) return Readiness::kNoPanes;
+  if (holding.restated > request.restated) throw Error(kClockMoved, "the table has been restated");
+  // Whoever waited for a partition that has no majority would wait for good.
+  const bool is_hopeless = !merger_.missing().empty();
+  const Windows& windows = members_.at(request.view).view->windows;
+  if (merger_.phase(id) == PullPlanner::Phase::kRestoring || holding.restated < request.restated ||
+      !is_in_step(holding.restated, marks()) || marks().seal() < request.watermark ||
+      last_restatement_sparing(windows.covered_by(request.ends), marks()) != marks().restatements_issued())
+    return is_hopeless ? Readiness::kNoPanes : Readiness::kNotYet;
+
+  const Timestamp last = windows.last_ending_by(request.ends.end - 1us).end;
+  if (holding.sealed.end < std::min(last, closed_through(windows, request.watermark)))
+    return is_hopeless || merger_.is_behind(id, request.watermark) ? Readiness::kSealedPanes
+                                                                   : Readiness::kNotYet;
+  if (window_asked_first(windows, request).end <= request.watermark) return Readiness::kSealedPanes;
+  if (merger_.is_crowded(id, context_.runtime.now()) || merger_.is_behind(id, marks().seal()))
+    return Readiness::kSealedPanes;
+  if (merger_.ask_for_refresh(id, asked_after)) wake();
+  if (!merger_.was_refreshed_after(id, asked_after)) return Readiness::kNotYet;
+  if (!merger_.has_open_panes(id)) return Readiness::kSealedPanes;
+  const std::optional<Freshness>& fresh = holding.freshness;
+  return fresh && fresh->round > asked_after && fresh->from <= holding.sealed.end ? Readiness::kAllPanes
+                                                                                  : Readiness::kNotYet;
+}
+
+Task<std::optional<ReadWindows::Answer>> ShardLeader::answer(Address /*node*/, ReadWindows request) {
+  const RoundId asked_after = merger_.last_round();
+  for (const Instant deadline = context_.runtime.now() + kReadWaitMax; !is_stopped_;) {
+    const Readiness ready = readiness(request, asked_after);
+    if (ready == Readiness::kNoPanes) co_return ReadWindows::Answer();
+    if (ready != Readiness::kNotYet) co_return co_await sweep(request, ready);
+    const bool is_unknown = !members_.contains(request.view) && !context_.views.find(request.view);
+    if (co_await progressed_.wait_until(is_unknown ? deadline - kReadWaitMax + kWaitMax : deadline)) continue;
+    if (is_unknown) co_return ReadWindows::Answer();
+    throw Error(sqlstate::kBusy, "the merger is behind");
+  }
+  co_return std::nullopt;
+}
+
+Task<ReadWindows::Answer> ShardLeader::sweep(ReadWindows request, Readiness ready) {
+  const SharedBinding binding = members_.at(request.view).binding;
+  const PaneSnapshot holding = set_of(request.view)->holding;
+  const Windows& windows = binding->view->windows;
+  const Timestamp sealed = std::min(holding.sealed.end, request.watermark);
+  ReadWindows::Answer answer{.held = {holding.unheld_through(windows) + 1us,
+                                      ready == Readiness::kAllPanes ? kEndOfTime : sealed + 1us}};
+  if (!answer.held.contains(window_asked_first(windows, request).end)) co_return answer;
+
+  const size_t fitting = kReadCellsMax / (holding.panes->keys.rows * shard_.count + 1);
+  const SweepRequest sweep{intersection(request.ends, answer.held), request.descending,
+                           static_cast<uint32_t>(std::min<size_t>(request.windows_max, fitting)), sealed};
+  TimeRange rest;
+  std::tie(rest, answer.window_versions) =
+      co_await offload_stoppable(context_.runtime, Priority::kScan,
+                                 [panes = holding.panes, binding, sweep, restated = holding.restated,
+                                  marks = marks(), bytes_max = piece_bytes_max_] {
+                                   Chunk swept = Sweeper(*panes->set, binding).sweep(*panes, sweep);
+                                   std::vector<SharedWindowVersion> window_versions;
+                                   for (WindowResult& result : swept.results) {
+                                     annotate(result, marks);
+                                     const Basis basis{panes->records_within(result.window), restated};
+                                     window_versions.push_back(encoded(std::move(result), basis, bytes_max));
+                                   }
+                                   return std::pair(swept.rest, std::move(window_versions));
+                                 });
+  answer.rest = left_of(request.ends, sweep.ends, rest, request.descending);
+  for (const SharedWindowVersion& window_version : answer.window_versions)
+    keep_pages(request.view, window_version);
+  co_return answer;
+}
+
+void ShardLeader::keep_pages(ViewId view, const SharedWindowVersion& window_version) {
+  if (!window_version->is_paged()) return;
+  const WindowResult& result = window_version->result;
+  const PagedKey key{view, result.window.end, is_closed(result.status), window_version->basis};
+  Paged& paged = paged_.try_emplace(key, window_version).first->second;
+  paged.used_at = context_.runtime.now();
+  ++paged.readers;
+  wake();
+}
+
+// Each read of an open window that has changed leaves a copy of its rows. Those must not crowd out the panes.
+void ShardLeader::trim_pages() {
+  const Instant now = context_.runtime.now();
+  std::multimap<Instant, PagedKey> open;
+  size_t bytes = 0;
+  for (auto next = paged_.begin(); next != paged_.end();) {
+    const auto place = next++;
+    const auto& [view, end, is_closed, basis] = place->first;
+    const Paged& paged = place->second;
+    const bool is_replaced = next != paged_.end() && std::get<ViewId>(next->first) == view &&
+                             std::get<Timestamp>(next->first) == end;
+    if (now - paged.used_at > kPagesKeptFor || (!is_closed && is_replaced && paged.readers <= 0)) {
+      paged_.erase(place);
+      continue;
+    }
+    bytes += paged.window_version->memory_bytes();
+    if (!is_closed) open.emplace(paged.used_at, place->first);
+  }
+  paged_charge_.set(bytes);
+  // Readers may also have left half way.
+  const ViewMemory& memory = *context_.memory;
+  for (; open.size() > 1 && memory.is_short() && bytes > memory.room_bytes() / 4; open.erase(open.begin()))
+    paged_charge_.set(bytes -= paged_.extract(open.begin()->second).mapped().window_version->memory_bytes());
+}
+
+// A closed window is the same whoever computes it, so a reader can go on where another merger left off.
+Task<std::optional<Bytes>> ShardLeader::answer(Address node, ReadPage request) {
+  const PagedKey key{request.view, request.end, request.is_closed, request.basis};
+  if (!paged_.contains(key) && request.is_closed) {
+    const ReadWindows again{request.role, request.view,          {request.end, request.end + 1us}, false, 1,
+                            request.end,  request.basis.restated};
+    if (!co_await answer(std::move(node), again)) co_return std::nullopt;
+  }
+  const auto found = paged_.find(key);
+  if (found == paged_.end()) throw Error(kClockMoved, "a large window changed while it was being read");
+  found->second.used_at = context_.runtime.now();
+  if (request.page + 1 == found->second.window_version->pieces[0].pages) --found->second.readers;
+  co_return co_await offload(context_.runtime, Priority::kScan,
+                             [window_version = found->second.window_version, page = request.page] {
+                               return to_bytes(slice_of(window_version->result, page * Piece::kPageRows,
+                                                        (page + 1) * Piece::kPageRows));
+                             });
+}
+
+Duration ShardLeader::finals_behind() const {
+  Duration most{};
+  for (const auto& [id, member] : members_) {
+    const SharedSet set = set_of(id);
+    if (!set || marks().seal() == kBeginningOfTime || set->holding.sealed.end == kBeginningOfTime) continue;
+    const PullPlanner::Phase phase = merger_.phase(set->set->id);
+    if (phase != PullPlanner::Phase::kLive && phase != PullPlanner::Phase::kCaughtUp) continue;
+    most =
+        std::max(most, marks().seal() - member.view->windows.first_ending_after(set->holding.sealed.end).end);
+  }
+  return most;
+}
+
+bool ShardLeader::finals_are_late() const {
+  if (recent_seals_.empty() || !clock_->reading().unavailable.empty()) return false;
+  const auto [heard_at, seal] = recent_seals_.front();
+  if (context_.runtime.now() - heard_at < kLateAfter) return false;
+  return std::ranges::any_of(log_set_.outlets(), [&](const auto& followed) {
+    const auto& [view, outlet] = followed;
+    const SharedSet set = set_of(view);
+    return set && merger_.phase(set->set->id) == PullPlanner::Phase::kLive &&
+           !merger_.is_slow(set->set->id) && !set->publisher.is_slow(view) &&
+           set->holding.restated == marks().restatements_issued() &&
+           outlet->result_log.through() < closed_through(members_.at(view).view->windows, seal);
+  });
+}
+
+Task<std::optional<DescribeShard::Answer>> ShardLeader::answer(Address /*node*/, DescribeShard /*request*/) {
+  if (is_stopped_) co_return std::nullopt;
+  DescribeShard::Answer answer{.merger = context_.rpc.self(), .finals_behind = finals_behind()};
+  for (const auto& [id, set] : sets_)
+    answer.memory_bytes += set->holding.panes->memory_bytes + set->publisher.memory_bytes();
+  for (const auto& [id, member] : members_) {
+    DescribeShard::Standing& standing = answer.views[id];
+    const SharedSet set = set_of(id);
+    const PullPlanner::Phase phase = set ? merger_.phase(set->set->id) : PullPlanner::Phase::kRestoring;
+    standing.pane_set = set ? set->set->name() : "none";
+    if (is_unserved(member)) {
+      const Windows& windows = member.view->windows;
+      standing.final_through =
+          std::min(closed_through(windows, confirmed_seal_), settled_through(windows, marks()));
+    } else if (phase == PullPlanner::Phase::kLive || phase == PullPlanner::Phase::kCaughtUp) {
+      const Windows& windows = member.view->windows;
+      standing.final_through =
+          std::min(closed_through(windows, set->holding.sealed.end), settled_through(windows, marks()));
+    }
+  }
+  answer.gatherers = gatherers_of(context_.router, *context_.router.table(table_), shard_);
+  for (const auto& [id, outlet] : log_set_.outlets()) {
+    answer.views[id].subscribers = outlet->subscribers();
+    for (const auto& [node, audience] : outlet->audiences) answer.combiners.insert(node);
+  }
+  co_return answer;
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,134 @@
+// What a shard's replica does for as long as it leads: it carries out its PullPlanner's decisions, publishes
+// the results, and answers for them.
+#pragma once
+
+#include "window/definition/turns.h"
+#include "window/merging/publisher.h"
+
+namespace millrace::window {
+
+// A view, and where it finds its panes. If it has no set, it is computed where it is read.
+struct Member {
+  SharedView view;
+  std::optional<PaneSetId> set;
+  SharedBinding binding;
+};
+
+class ShardLeader {
+ public:
+  // What it tells the replica. Neither is called after stop().
+  struct Listener {
+    std::function<void(PaneSetId, PaneCopy)> on_sealed;
+    std::function<void()> on_short_of_memory;
+  };
+
+  ShardLeader(const Context& context, partition::TableId table, Shard shard, Listener listener);
+  // Ends its work. Requests that are waiting get no answer, and may keep it alive until they notice.
+  void stop();
+
+  // A set that is new to it does nothing until it is restored.
+  void assign(std::span<const SharedPaneSet> sets, std::map<ViewId, Member> members);
+  bool is_restoring(PaneSetId id) const {
+    return merger_.has(id) && merger_.phase(id) == PullPlanner::Phase::kRestoring;
+  }
+  void restore(const SealedPanes& sealed_set);
+  void refresh_now();
+
+  // These give nothing if it has stopped.
+  Task<std::optional<FollowReply>> answer(Address node, Follow request);
+  Task<std::optional<ReadWindows::Answer>> answer(Address node, ReadWindows request);
+  Task<std::optional<Bytes>> answer(Address node, ReadPage request);
+  Task<std::optional<DescribeShard::Answer>> answer(Address node, DescribeShard request);
+  void nudge(const Address& node) { log_set_.nudge(node); }
+  // How far the watermark is past the end of the first window that is not yet final.
+  Duration finals_behind() const;
+  // Whether a subscriber has long waited for a final that needs only work, and not a partition's leader.
+  bool finals_are_late() const;
+
+ private:
+  struct Set {
+    Set(const Context& context, SharedPaneSet set, ResultLogSet& log_set, size_t piece_bytes_max);
+
+    SharedPaneSet set;
+    std::shared_ptr<MergedPanes> panes;
+    PaneSnapshot holding;  // After the last edit that has been applied.
+    Publisher publisher;
+    std::vector<ViewId> views;
+    Turns edits;  // For each edit, with the finals that follow from it.
+    Turns revisions;
+    bool wants_publishing = false;
+    Charge charge;
+  };
+
+  using SharedSet = std::shared_ptr<Set>;
+
+  // This shard's rows of a window that is fetched in pages.
+  struct Paged {
+    SharedWindowVersion window_version;
+    Instant used_at;
+    int64_t readers = 0;  // That have been told of it, and have yet to fetch its last page.
+  };
+
+  // The view, the window's end, whether it is closed, and its basis.
+  using PagedKey = std::tuple<ViewId, Timestamp, bool, Basis>;
+
+  enum class Readiness : uint8_t { kNotYet, kSealedPanes, kAllPanes, kNoPanes };
+
+  PullPlanner::Moment moment() const;
+  const partition::ClockState& marks() const { return clock_->reading().marks; }
+  void wake();
+  Task<> run();
+  Task<> follow_clock();
+  void note_seal();
+  void follow_demand();
+  void note_demand(const Set& set);
+  bool is_unserved(const Member& member) const;
+  void pass_over_unserved();
+  Task<> confirm_seals();
+  std::vector<Served> followed(const Set& set) const;
+
+  Task<> run_round(PullPlanner::Round round);
+  Task<Result<Pulled>> pull_for(const PullPlanner::Round& round);
+  void refuse_excess(const PullPlanner::Round& round, Pulled& pulled) const;
+  Task<> apply(SharedSet set, Edit edit);
+  Task<> publish_finals(Set& set);
+  Task<> publish_soon(SharedSet set);
+  Task<> refresh(SharedSet set, Edit edit, const PullPlanner::Round& round, bool is_idle);
+  Task<> apply_in_turn(Set& set, Edit edit);
+  void note_start(Set& set);
+  void shed(Set& set, Edit::Kind kind);
+  void give_up(Set& set, const Error& error);
+  bool is_current(const Set& set) const;
+
+  SharedSet set_of(ViewId view) const;
+  Readiness readiness(const ReadWindows& request, RoundId asked_after);
+  Task<ReadWindows::Answer> sweep(ReadWindows request, Readiness ready);
+  void keep_pages(ViewId view, const SharedWindowVersion& window_version);
+  void trim_pages();
+
+  const Context& context_;
+  partition::TableId table_;
+  Shard shard_;
+  Listener listener_;
+  std::shared_ptr<partition::ClockFollower> clock_;
+  size_t piece_bytes_max_;
+  PullPlanner merger_;
+  ResultLogSet log_set_;
+  std::map<PaneSetId, SharedSet> sets_;
+  std::map<ViewId, Member> members_;
+  std::map<PagedKey, Paged> paged_;
+  Charge paged_charge_;
+  std::deque<std::pair<Instant, Timestamp>> recent_seals_;  // When each was heard of.
+  // Every partition has shown that it has logged this seal. It moves only while some view is unserved.
+  Timestamp confirmed_seal_ = kBeginningOfTime;
+  bool is_stopped_ = false;
+  bool is_woken_ = false;
+  bool has_new_demand_ = false;
+  Signal woken_;
+  Signal progressed_;
+  Signal restated_;
+  TaskScope tasks_;
+  std::map<PaneSetId, TaskScope> rounds_apart_;  // They may never end, so they go with their set.
+};
+
+}  // namespace millrace::window

@@ -1,0 +1,42 @@
+// Reads a window that is too large to be sent at once, a few pages of each shard at a time.
+#pragma once
+
+#include "window/definition/context.h"
+#include "window/definition/view.h"
+#include "window/results/window_version.h"
+
+namespace millrace::window {
+
+class PageReader {
+ public:
+  // `window version` is decoded and paged.
+  PageReader(const Context& context, SharedView view, SharedWindowVersion window_version);
+
+  bool has_more() const;
+  // The next rows. Those of a closed window come in the order of their keys. Throws
+  // kUnavailable if the window is no longer to be had.
+  Task<WindowResult> next() { return needs_ranking() ? whole() : next_part(); }
+  // Instead, all rows at once. Also throws if they do not fit in memory.
+  Task<WindowResult> whole();
+
+ private:
+  struct Part {
+    WindowResult rows;  // Fetched, and not yet given.
+    uint32_t next_page = 0;
+  };
+
+  bool needs_ranking() const {
+    return view_->ranking && window_version_->saved.count == 0 && !window_version_->spool;
+  }
+  bool has_pages_left(size_t index) const;
+  Task<> fetch(uint32_t index);
+  Task<WindowResult> next_part();
+
+  const Context& context_;
+  SharedView view_;
+  SharedWindowVersion window_version_;
+  std::vector<Part> shards_;
+  uint32_t saved_pages_read_ = 0;
+};
+
+}  // namespace millrace::window

@@ -1,0 +1,452 @@
+#include "window/read/recomputation.h"
+
+#include "base/stoppable.h"
+#include "window/definition/marks.h"
+#include "window/merging/protocol.h"
+#include "window/sharing/sharing.h"
+#include "window/source/survey.h"
+
+namespace millrace::window {
+namespace {
+
+constexpr Duration kPatience = 4s;
+constexpr Duration kPullSpanMin = 100ms;
+constexpr Duration kChunkSpanMax = 100 * WindowSpec::kSizeMax;
+constexpr uint32_t kChunkWindowsMax = 1024;
+constexpr uint64_t kSmallChunkRecords = 1 << 24;
+// With panes, so few windows cost little one by one.
+constexpr int kUnrolledWindowsMin = 64;
+constexpr uint32_t kSlicesMax = 64;
+constexpr size_t kSmallChunkBytes = size_t{4} << 20;
+
+Task<Chunk> ranked(Runtime& runtime, SharedView view, Chunk chunk) {
+  co_return co_await offload_stoppable(runtime, Priority::kScan, [view, chunk = std::move(chunk)]() mutable {
+    for (WindowResult& result : chunk.results) result = view->finished(std::move(result));
+    return std::move(chunk);
+  });
+}
+
+SharedWindowVersion failed(WindowResult result, const partition::ClockState& marks) {
+  result.status = Status::kFailed;
+  annotate(result, marks);
+  return std::make_shared<WindowVersion>(std::move(result));
+}
+
+Error restating(const View& view) {
+  return Error(kClockMoved, "a restatement of view \"{}\" is under way", view.def->name);
+}
+
+}  // namespace
+
+Error too_large(const View& view) {
+  return Error(sqlstate::kOutOfMemory, "a window of view \"{}\" has too many groups for the node's memory",
+               view.def->name);
+}
+
+Recomputation::Recomputation(const Context& context, SharedView view, Options options)
+    : context_(context),
+      view_(std::move(view)),
+      options_(options),
+      chunk_span_(4 * view_->plan.window.slide),
+      charge_(context) {
+  may_unroll_ = !options_.each_alone && UnrolledView::suits(*view_);
+  options_.each_alone |= view_->depends_on_window;
+}
+
+void Recomputation::start_over(const SharedView& view) {
+  set_ = unshared(view);
+  SharedBinding binding = window::bind(view, *set_);
+  // Slices are of one window, so no edge need cut it into panes, each of which would repeat the groups.
+  if (slice_.count > 1) {
+    PaneSetDef uncut = set_->def;
+    uncut.windows.clear();
+    set_ = std::make_shared<PaneSet>(std::move(uncut));
+  }
+  workspace_ = std::make_shared<Workspace>(set_, std::move(binding));
+  panes_ = workspace_->store.snapshot();
+  held_ = {kEndOfTime, kEndOfTime};
+  charge_.set(0);
+}
+
+void Recomputation::leave_out(std::vector<partition::PartitionId> missing) {
+  if (missing.empty()) return;
+  if (!options_.allow_incomplete)
+    throw partition::unreachable(*context_.router.table(view_->table()), missing);
+  std::vector<partition::PartitionId> all;
+  std::ranges::set_union(missing_, missing, std::back_inserter(all));
+  missing_ = std::move(all);
+}
+
+Task<std::optional<TimeRange>> Recomputation::find_records(TimeRange range, Timestamp sealed_through) {
+  const partition::TablePtr table = context_.router.table(view_->table());
+  const partition::ReadLevel level{.confirmed = true, .sealed_through = sealed_through};
+  Survey found = co_await survey(
+      context_, {table->id, without(table->partition_ids(), missing_), range, level}, kPatience);
+  leave_out(std::move(found.missing));
+  widen(found.extent, intersection(range, {.end = found.cutoff}));
+  co_return found.extent;
+}
+
+// Narrows `ends` to the windows that may have records. A partition takes records before the watermark until
+// it has logged it, so only then does a closed window stay empty.
+Task<TimeRange> Recomputation::skip_empty(TimeRange ends, Timestamp watermark) {
+  const Windows& windows = view_->windows;
+  const TimeRange covered = windows.covered_by(ends);
+  const std::optional<TimeRange> records = co_await find_records(covered, std::min(covered.end, watermark));
+  if (!records) co_return {ends.end, ends.end};
+  co_return intersection(ends,
+                         {records->begin + 1us, windows.last_starting_by(records->end - 1us).end + 1us});
+}
+
+Task<Chunk> Recomputation::take(TimeRange ends, partition::ClockState marks) {
+  const Windows& windows = view_->windows;
+  for (const partition::Restatement& restatement : marks.recent_restatements) {
+    if (!is_empty(intersection(ends, held_by(restatement, windows, marks.seal())))) throw restating(*view_);
+  }
+  // Panes that were pulled while they were open may lack records.
+  if (std::exchange(watermark_, marks.seal()) != marks.seal()) workspace_ = nullptr;
+  if (std::exchange(should_skip_, false)) ends = co_await skip_empty(ends, marks.seal());
+  ends = windows.trimmed(ends);
+  if (is_empty(ends)) co_return {.rest = ends};
+
+  const bool unrolls =
+      may_unroll_ && slice_.count == 1 &&
+      (view_->depends_on_window || chunk_span_ >= kUnrolledWindowsMin * view_->plan.window.slide);
+  const Duration span = (options_.each_alone && !unrolls) || slice_.count > 1
+                            ? 1us
+                            : std::min(chunk_span_, ends.end - ends.begin);
+  const TimeRange some = windows.trimmed(options_.descending ? TimeRange{ends.end - span, ends.end}
+                                                             : TimeRange{ends.begin, ends.begin + span});
+  const TimeRange needed = windows.covered_by(some);
+  const bool is_one_window = some.end - some.begin == 1us;
+  if (unrolls) {
+    std::optional<Chunk> chunk = co_await sweep_unrolled(some, marks);
+    if (chunk) co_return finished(std::move(*chunk), ends, some, marks);
+    may_unroll_ = false;
+    co_return {.rest = ends};
+  }
+  const Timestamp sealed = missing_.empty() ? marks.seal() : kBeginningOfTime;
+  Chunk chunk{.rest = {some.end, some.begin}};
+  try {
+    chunk = co_await (slice_.count > 1 ? sweep_in_slices(some, marks) : sweep(some, marks));
+    const bool is_small =
+        panes_->memory_bytes < kSmallChunkBytes && panes_->records_within({}) < kSmallChunkRecords;
+    const bool is_short = span < std::min(view_->plan.window.size, 32 * view_->plan.window.slide);
+    if (is_empty(chunk.rest) && (is_small || is_short))
+      chunk_span_ = std::min(chunk_span_ * 4, kChunkSpanMax);
+    should_skip_ = chunk.results.empty();
+    if (view_->ranking) chunk = co_await ranked(context_.runtime, view_, std::move(chunk));
+  } catch (const Error& error) {
+    workspace_ = nullptr;
+    if (!error.is(sqlstate::kOutOfMemory)) throw;
+    chunk_span_ = span / 8 + 1us;
+    if (!is_one_window) co_return {.rest = ends};
+    if (slice_.count < kSlicesMax) {
+      slice_.count *= 4;
+      pull_span_ = kEndOfTime - Timestamp();
+      co_return {.rest = ends};
+    }
+    slice_ = {};
+    chunk.results.push_back({.window = needed,
+                             .status = needed.end <= sealed ? Status::kFailed : Status::kProvisional,
+                             .error = error});
+  }
+  co_return finished(std::move(chunk), ends, some, marks);
+}
+
+Chunk Recomputation::finished(Chunk chunk, TimeRange ends, TimeRange some,
+                              const partition::ClockState& marks) const {
+  for (WindowResult& result : chunk.results) annotate(result, marks);
+  chunk.rest = left_of(ends, some, chunk.rest, options_.descending);
+  return chunk;
+}
+
+Task<std::optional<Chunk>> Recomputation::sweep_unrolled(TimeRange some, const partition::ClockState& marks) {
+  if (!unrolled_) unrolled_ = std::make_shared<UnrolledView>(*view_, *context_.router.table(view_->table()));
+  workspace_ = nullptr;
+  restated_ = marks.restatements_done();
+  PanesFound found;
+  for (const auto& [set, range] : unrolled_->layers(some)) {
+    std::optional<std::vector<PackedPane>> panes = co_await pull_part(set, range, marks);
+    if (!panes) co_return std::nullopt;
+    found.add({std::move(*panes)});
+    // Assembling takes several times what travels.
+    charge_.set(8 * found.bytes());
+    if (charge_.is_excessive()) co_return std::nullopt;
+  }
+  uint64_t records = 0;
+  for (const PackedPane& pane : found.panes) records += pane.records;
+  if (found.bytes() < kSmallChunkBytes && records < kSmallChunkRecords)
+    chunk_span_ = std::min(chunk_span_ * 4, kChunkSpanMax);
+  std::optional<std::vector<WindowResult>> results = co_await offload_stoppable(
+      context_.runtime, Priority::kScan,
+      [unrolled = unrolled_, panes = std::move(found.panes)] { return unrolled->assemble(panes); });
+  if (!results) co_return std::nullopt;
+  should_skip_ = results->empty();
+  for (WindowResult& result : *results) {
+    if (!missing_.empty() || result.window.end > marks.seal())
+      result.status = missing_.empty() ? Status::kProvisional : Status::kIncomplete;
+  }
+  if (options_.descending) std::ranges::reverse(*results);
+  co_return Chunk{std::move(*results), {some.end, some.begin}};
+}
+
+Task<Chunk> Recomputation::sweep(TimeRange some, const partition::ClockState& marks) {
+  const TimeRange needed = view_->windows.covered_by(some);
+  if (view_->depends_on_window) {
+    start_over(for_one_window(*view_, needed, *context_.router.table(view_->table())));
+  } else if (!workspace_ || options_.each_alone || slice_.count > 1 ||
+             restated_ != marks.restatements_done()) {
+    start_over(view_);
+  }
+  restated_ = marks.restatements_done();
+  co_await load(needed, marks);
+  const SweepRequest request{some, options_.descending, kChunkWindowsMax,
+                             missing_.empty() ? marks.seal() : kBeginningOfTime,
+                             missing_.empty() ? Status::kProvisional : Status::kIncomplete};
+  co_return co_await offload_stoppable(
+      context_.runtime, Priority::kScan,
+      [workspace = workspace_, panes = panes_, request, condense = options_.condense] {
+        Chunk chunk = workspace->sweeper.sweep(*panes, request);
+        if (condense != nullptr) std::ranges::for_each(chunk.results, condense);
+        return chunk;
+      });
+}
+
+// `some` is one window. Its rows must still fit, but those are few if it has a HAVING.
+Task<Chunk> Recomputation::sweep_in_slices(TimeRange some, const partition::ClockState& marks) {
+  std::vector<WindowResult> slices;
+  Charge charge(context_);
+  size_t bytes = 0;
+  for (slice_.index = 0; slice_.index < slice_.count; ++slice_.index) {
+    for (WindowResult& result : (co_await sweep(some, marks)).results) {
+      charge.set(bytes += 2 * (result.rows.memory_bytes() + result.keys.memory_bytes()));
+      slices.push_back(std::move(result));
+    }
+    if (!charge.is_excessive()) continue;
+    slice_.count = kSlicesMax;
+    throw too_large(*view_);
+  }
+  Chunk chunk{.rest = {some.end, some.begin}};
+  if (slices.empty()) co_return chunk;
+  // A partition may have gone missing on the way.
+  const Status status = slices.back().status;
+  WindowResult& all = chunk.results.emplace_back(co_await offload(
+      context_.runtime, Priority::kScan, [slices = std::move(slices)] { return united(slices); }));
+  if (status == Status::kIncomplete) all.status = status;
+  co_return chunk;
+}
+
+Task<Recomputation::Part> Recomputation::take_part(TimeRange window, partition::ClockState marks) {
+  for (slice_.count = std::max(slice_.count, 4U);; slice_.count *= 4) {
+    try {
+      Part part = co_await (view_->ranking ? sweep_part_of_top(window, marks) : sweep_part(window, marks));
+      const Batch& keys = part.result.keys;
+      if (keys.rows > 0) last_key_ = keys.take(Rows{static_cast<uint32_t>(keys.rows - 1)});
+      annotate(part.result, marks);
+      co_return part;
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kOutOfMemory) || slice_.count >= kSlicesMax) throw;
+    }
+    pull_span_ = kEndOfTime - Timestamp();
+  }
+}
+
+Task<SharedWindowVersion> Recomputation::spool(TimeRange window, partition::ClockState marks) {
+  for (slice_.count = 4;; slice_.count *= 4) {
+    try {
+      co_return co_await spool_parts(window, marks);
+    } catch (const Error& error) {
+      if (error.is(SpillSpace::kDiskFull)) {
+        throw Error(error.code(), "a window of view \"{}\" fits neither the node's memory nor its disk",
+                    view_->def->name);
+      }
+      if (!error.is(sqlstate::kOutOfMemory)) throw;
+      if (slice_.count >= kSlicesMax) co_return failed({.window = window, .error = error}, marks);
+    }
+    pull_span_ = kEndOfTime - Timestamp();
+  }
+}
+
+// Each slice is a piece, which its reader merges with the others as it would a shard's. A top is one piece.
+Task<SharedWindowVersion> Recomputation::spool_parts(TimeRange window, const partition::ClockState& marks) {
+  const auto spool = co_await offload(context_.runtime, Priority::kScan,
+                                      [space = context_.spill] { return std::make_shared<Spool>(space); });
+  WindowVersion window_version{.result = {window}, .spool = spool};
+  annotate(window_version.result, marks);
+  ranked_ = {};
+  const size_t page_rows = 2 * Piece::kPageRows / slice_.count;
+  bool is_last = false;
+  for (uint32_t index = 0; !is_last; ++index) {
+    Part part{window_version.result, index + 1 == slice_.count};
+    if (view_->ranking) {
+      part = co_await sweep_part_of_top(window, marks);
+    } else {
+      slice_.index = index;
+      for (WindowResult& slice : (co_await sweep({window.end, window.end + 1us}, marks)).results)
+        part.result = std::move(slice);
+    }
+    if (part.result.error) co_return failed(std::move(part.result), marks);
+    is_last = part.is_last;
+    if (part.result.rows.rows == 0) continue;
+    annotate(part.result, marks);
+    if (window_version.pieces.empty() || !view_->ranking)
+      window_version.pieces.push_back({to_bytes(window_version.result)});
+    window_version.pieces.back().pages +=
+        co_await offload(context_.runtime, Priority::kScan, [spool, all = std::move(part.result), page_rows] {
+          uint32_t pages = 0;
+          for (size_t first = 0; first < all.rows.rows; first += page_rows, ++pages)
+            spool->add(to_bytes(slice_of(all, first, first + page_rows)));
+          return pages;
+        });
+  }
+  co_return std::make_shared<WindowVersion>(std::move(window_version));
+}
+
+// Slices go by hash, so any of them may have the next rows.
+Task<Recomputation::Part> Recomputation::sweep_part(TimeRange window, const partition::ClockState& marks) {
+  const size_t bytes_max = context_.memory->room_bytes() / 6;
+  Part part{{window, Status::kFinal}};
+  Charge charge(context_);
+  Batch bound;  // The least key that has been left for a later part.
+  for (slice_.index = 0; slice_.index < slice_.count; ++slice_.index) {
+    for (WindowResult& slice : (co_await sweep({window.end, window.end + 1us}, marks)).results) {
+      if (slice.error) co_return Part{std::move(slice)};
+      const auto rows = std::views::iota(size_t{0}, slice.rows.rows);
+      const auto first_where_not = [&](auto holds) {
+        return std::ranges::partition_point(rows, holds) - rows.begin();
+      };
+      const auto is_given = [&](size_t row) {
+        return last_key_.rows > 0 && !(KeyedRow{&last_key_, 0} < KeyedRow{&slice.keys, row});
+      };
+      const auto is_in_reach = [&](size_t row) {
+        return bound.rows == 0 || KeyedRow{&slice.keys, row} < KeyedRow{&bound, 0};
+      };
+      std::vector both{std::move(part.result),
+                       slice_of(slice, first_where_not(is_given), first_where_not(is_in_reach))};
+      WindowResult& all = part.result = co_await offload(context_.runtime, Priority::kScan,
+                                                         [both = std::move(both)] { return united(both); });
+      const size_t bytes = all.rows.memory_bytes() + all.keys.memory_bytes();
+      charge.set(2 * bytes);
+      if (bytes <= bytes_max || all.rows.rows < 2) continue;
+      const size_t kept = std::max<size_t>(all.rows.rows * bytes_max / bytes, 1);
+      bound = all.keys.take(Rows{static_cast<uint32_t>(kept)});
+      all = slice_of(all, 0, kept);
+    }
+  }
+  part.is_last = bound.rows == 0;
+  co_return part;
+}
+
+// The same, in the order of ranks. The nominees that are kept only ever get fewer, so none is passed over.
+Task<Recomputation::Part> Recomputation::sweep_part_of_top(TimeRange window,
+                                                           const partition::ClockState& marks) {
+  const size_t bytes_max = context_.memory->room_bytes() / 6;
+  Charge charge(context_);
+  Batch next;
+  size_t rows_max = SIZE_MAX;
+  for (slice_.index = 0; slice_.index < slice_.count; ++slice_.index) {
+    for (WindowResult& slice : (co_await sweep({window.end, window.end + 1us}, marks)).results) {
+      if (slice.error) co_return Part{std::move(slice)};
+      if (slice.rows.rows == 0) continue;
+      rows_max = std::min(rows_max, 1 + bytes_max / (1 + slice.rows.memory_bytes() / slice.rows.rows));
+      next = co_await offload(context_.runtime, Priority::kScan,
+                              [view = view_, next, more = std::move(slice.rows), ranked = ranked_, rows_max] {
+                                return view->ranking->next_of(next, more, ranked, rows_max);
+                              });
+      charge.set(2 * next.memory_bytes());
+    }
+  }
+  Part part{{.window = window, .status = Status::kFinal}, next.rows < rows_max};
+  part.result.rows = std::move(next);
+  std::tie(part.result, ranked_) = co_await offload(
+      context_.runtime, Priority::kScan, [view = view_, nominees = part.result, ranked = ranked_]() mutable {
+        WindowResult result = view->ranking->decide_next(std::move(nominees), ranked);
+        return std::pair(std::move(result), std::move(ranked));
+      });
+  co_return part;
+}
+
+// Makes the store hold just the panes of `needed`.
+Task<> Recomputation::load(TimeRange needed, const partition::ClockState& marks) {
+  held_ = intersection(held_, needed);
+  if (is_empty(held_)) held_ = {needed.begin, needed.begin};
+  while (held_ != needed) {
+    const TimeRange part =
+        held_.end < needed.end
+            ? TimeRange{held_.end, held_.end + std::min(pull_span_, needed.end - held_.end)}
+            : TimeRange{held_.begin - std::min(pull_span_, held_.begin - needed.begin), held_.begin};
+    std::optional<std::vector<PackedPane>> pulled = co_await pull_part(set_, part, marks);
+    if (pulled) charge_.set(panes_->memory_bytes + bytes_to_unpack(*panes_, *pulled));
+    if (!pulled || charge_.is_excessive()) {
+      charge_.set(2 * panes_->memory_bytes);
+      if (part.end - part.begin < kPullSpanMin) throw too_large(*view_);
+      pull_span_ = (part.end - part.begin) / 4;
+      continue;
+    }
+    panes_ = co_await offload(context_.runtime, Priority::kScan,
+                              [workspace = workspace_, kept = held_, added = std::move(*pulled)] {
+                                PaneStore& store = workspace->store;
+                                store.erase({.end = kept.begin});
+                                store.erase({.begin = kept.end});
+                                store.collect_garbage();
+                                store.add(added);
+                                store.compact({}, {});
+                                return store.snapshot();
+                              });
+    held_ = hull(held_, part);
+    // Assembling takes about as much again.
+    charge_.set(2 * panes_->memory_bytes);
+    if (charge_.is_excessive()) throw too_large(*view_);
+  }
+}
+
+// Whether its records were, until this call, as the restatements through restated_ had left them. Partitions
+// run only those that the clock has issued, so a reading of now has them all.
+Task<bool> Recomputation::was_spared(TimeRange part) const {
+  std::optional<uint32_t> issued;
+  for (const Instant deadline = context_.runtime.now() + kPatience; context_.runtime.now() < deadline;
+       co_await sleep(context_.runtime, 50ms)) {
+    partition::ClockState marks;
+    try {
+      marks = (co_await context_.clock_reads->get(view_->table())).marks;
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kUnavailable)) throw;
+      break;
+    }
+    if (is_changed_after(restated_, part, marks)) break;
+    if (!issued) issued = marks.restatements_issued();
+    if (last_restatement_sparing(part, marks) >= *issued) co_return true;
+  }
+  co_return false;
+}
+
+// Nothing if it is too much.
+Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(SharedPaneSet set, TimeRange part,
+                                                                      const partition::ClockState& marks) {
+  const partition::ReadLevel level{.confirmed = part.end > marks.seal(),
+                                   .sealed_through = std::min(part.end, marks.seal()),
+                                   .restated = restated_};
+  const partition::TablePtr table = context_.router.table(view_->table());
+  Pull request{{table->id, PullTerms::Purpose::kOnce, slice_, level, Priority::kScan},
+               {{std::move(set), part}}};
+  Pulled pulled;
+  do {
+    request.terms.is_apart = is_slow_;
+    request.terms.restated_max = meets_restatements_ ? UINT32_MAX : last_restatement_sparing(part, marks);
+    pulled = co_await pull(context_, request, without(table->partition_ids(), missing_), kPatience);
+  } while ((pulled.sets[0].is_slow && !std::exchange(is_slow_, true)) ||
+           (!pulled.is_consistent && !std::exchange(meets_restatements_, true)));
+  leave_out(pulled.missing);
+  if (!pulled.is_consistent || (meets_restatements_ && !co_await was_spared(part))) {
+    meets_restatements_ = false;
+    throw restating(*view_);
+  }
+  if (pulled.cutoff > part.begin)
+    throw Error(kClockMoved, "retention has passed part of view \"{}\"", view_->def->name);
+  if (pulled.sets[0].error) throw Error(*pulled.sets[0].error);
+  if (pulled.sets[0].is_too_much) co_return std::nullopt;
+  co_return std::move(pulled.sets[0].panes);
+}
+
+}  // namespace millrace::window

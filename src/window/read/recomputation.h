@@ -1,0 +1,101 @@
+// Computes a view's windows from stored records, with no help from the mergers.
+#pragma once
+
+#include "window/panes/sweep.h"
+#include "window/read/unrolled_view.h"
+#include "window/results/window_version.h"
+#include "window/source/pull.h"
+
+namespace millrace::window {
+
+// Well inside the range of time, so that adding a window's size cannot leave it.
+inline constexpr TimeRange kUsableTime{kBeginningOfTime + 4 * WindowSpec::kSizeMax,
+                                       kEndOfTime - 4 * WindowSpec::kSizeMax};
+
+Error too_large(const View& view);
+
+// Use it for one pass through the windows, in one direction. Cancel take() only to destroy it.
+class Recomputation {
+ public:
+  struct Options {
+    bool descending = false;
+    bool allow_incomplete = false;
+    // Scans each window's records for it alone, which is slow, and so makes a good check.
+    bool each_alone = false;
+    // With that, and no top: is given each part of a result on a worker, to make it smaller.
+    void (*condense)(WindowResult&) = nullptr;
+  };
+
+  Recomputation(const Context& context, SharedView view, Options options);
+
+  // Some windows from one end of `ends`: perhaps none, but it always leaves less. Those that `marks` closes
+  // are final. Throws kClockMoved.
+  Task<Chunk> take(TimeRange ends, partition::ClockState marks);
+
+  struct Part {
+    WindowResult result;
+    bool is_last = true;
+  };
+  // Instead, for a closed window whose rows do not fit in memory: as many as do, of
+  // those after the last that it gave. Each call scans all the window's records.
+  Task<Part> take_part(TimeRange window, partition::ClockState marks);
+  // Or all of such a window, as pages on this node's disk.
+  Task<SharedWindowVersion> spool(TimeRange window, partition::ClockState marks);
+
+  // Finds the stretch of `range` that has records as of now, or may have lost some to retention. Like take(),
+  // it throws if a partition cannot be reached, unless results may be incomplete.
+  Task<std::optional<TimeRange>> find_records(TimeRange range, Timestamp sealed_through = kBeginningOfTime);
+  // The partitions left out so far.
+  const std::vector<partition::PartitionId>& missing() const { return missing_; }
+
+ private:
+  // What is touched on workers.
+  struct Workspace {
+    Workspace(SharedPaneSet set, SharedBinding binding) : store(set), sweeper(*set, std::move(binding)) {}
+
+    PaneStore store;
+    Sweeper sweeper;
+  };
+
+  void start_over(const SharedView& view);
+  Task<TimeRange> skip_empty(TimeRange ends, Timestamp watermark);
+  Task<Chunk> sweep(TimeRange some, const partition::ClockState& marks);
+  Task<Chunk> sweep_in_slices(TimeRange some, const partition::ClockState& marks);
+  Task<Part> sweep_part(TimeRange window, const partition::ClockState& marks);
+  Task<Part> sweep_part_of_top(TimeRange window, const partition::ClockState& marks);
+  Task<SharedWindowVersion> spool_parts(TimeRange window, const partition::ClockState& marks);
+  // Nothing if it must be done the other way.
+  Task<std::optional<Chunk>> sweep_unrolled(TimeRange some, const partition::ClockState& marks);
+  Chunk finished(Chunk chunk, TimeRange ends, TimeRange some, const partition::ClockState& marks) const;
+  Task<> load(TimeRange needed, const partition::ClockState& marks);
+  Task<std::optional<std::vector<PackedPane>>> pull_part(SharedPaneSet set, TimeRange part,
+                                                         const partition::ClockState& marks);
+  Task<bool> was_spared(TimeRange part) const;
+  void leave_out(std::vector<partition::PartitionId> missing);
+
+  const Context& context_;
+  SharedView view_;
+  Options options_;
+  bool may_unroll_ = false;
+  std::shared_ptr<const UnrolledView> unrolled_;  // Made when it is first needed.
+  SharedPaneSet set_;
+  std::shared_ptr<Workspace> workspace_;
+  SharedPanes panes_;
+  TimeRange held_{kEndOfTime, kEndOfTime};
+  Timestamp watermark_ = kBeginningOfTime;
+  uint32_t restated_ = 0;
+  std::vector<partition::PartitionId> missing_;
+
+  // The groups that the store is for. A window with too many for this node is computed a part at a time.
+  Shard slice_;
+  Batch last_key_;            // That take_part() has given.
+  Ranking::Progress ranked_;  // The same for a top.
+  bool should_skip_ = true;
+  bool is_slow_ = false;
+  bool meets_restatements_ = false;  // That its marks do not know of.
+  Duration chunk_span_;              // Of window ends. It grows for as long as the panes stay small.
+  Duration pull_span_ = kEndOfTime - Timestamp();
+  Charge charge_;
+};
+
+}  // namespace millrace::window

@@ -1,0 +1,120 @@
+#include "window/results/window_version.h"
+
+#include "column/builder.h"
+#include "column/kernels.h"
+
+namespace millrace::window {
+namespace {
+
+constexpr size_t kOverheadBytes = 256;
+
+Batch concatenated(std::span<const WindowResult> shards, Batch WindowResult::* part) {
+  size_t rows = 0;
+  for (const WindowResult& shard : shards) rows += shard.rows.rows;
+  std::vector<Type> types;
+  for (const Column& column : (shards[0].*part).columns) types.push_back(column.type);
+  BatchBuilder all(types);
+  all.reserve(rows);
+  for (const WindowResult& shard : shards) all.append(shard.*part);
+  return all.view();
+}
+
+}  // namespace
+
+void WindowVersion::encode(Buffer& out) const {
+  millrace::encode(out, result.window);
+  millrace::encode(out, basis);
+  millrace::encode(out, pieces);
+}
+
+WindowVersion WindowVersion::decode(Reader& in) {
+  using millrace::decode;
+  return {{decode<TimeRange>(in)}, decode<Basis>(in), decode<std::vector<Piece>>(in)};
+}
+
+size_t WindowVersion::memory_bytes() const {
+  if (known_bytes > 0) return known_bytes;
+  known_bytes = kOverheadBytes + result.rows.memory_bytes() + result.keys.memory_bytes();
+  for (const Piece& piece : pieces) known_bytes += piece.result.size();
+  return known_bytes;
+}
+
+bool KeyedRow::operator<(const KeyedRow& other) const {
+  for (size_t key = 0; key < keys->columns.size(); ++key) {
+    if (const int order = compare_values(keys->columns[key], row, other.keys->columns[key], other.row))
+      return order < 0;
+  }
+  return false;
+}
+
+WindowResult slice_of(const WindowResult& result, size_t begin, size_t end) {
+  WindowResult slice = result;
+  end = std::min(end, result.rows.rows);
+  slice.rows = begin < end ? result.rows.slice(begin, end) : Batch();
+  slice.keys = begin < end ? result.keys.slice(begin, end) : Batch();
+  return slice;
+}
+
+SharedWindowVersion encoded(WindowResult result, Basis basis, size_t piece_bytes_max) {
+  const size_t pages = (result.rows.rows + Piece::kPageRows - 1) / Piece::kPageRows;
+  if (pages < 2 || result.rows.memory_bytes() + result.keys.memory_bytes() <= piece_bytes_max)
+    return std::make_shared<WindowVersion>(WindowResult{result.window}, basis,
+                                           std::vector{Piece{to_bytes(result)}});
+  const Piece piece{to_bytes(slice_of(result, 0, 0)), static_cast<uint32_t>(pages), basis};
+  return std::make_shared<WindowVersion>(std::move(result), basis, std::vector{piece});
+}
+
+SharedWindowVersion joined(std::span<const SharedWindowVersion> shards) {
+  if (shards.size() == 1) return shards[0];
+  WindowVersion all;
+  for (const SharedWindowVersion& shard : shards) {
+    // Shards that read open panes at different moments may disagree on which windows have records.
+    if (!shard) {
+      all.pieces.emplace_back();
+      continue;
+    }
+    all.result.window = shard->result.window;
+    all.basis = {all.basis.records + shard->basis.records, shard->basis.restated,
+                 all.basis.is_whole && shard->basis.is_whole};
+    all.pieces.insert(all.pieces.end(), shard->pieces.begin(), shard->pieces.end());
+  }
+  return std::make_shared<WindowVersion>(std::move(all));
+}
+
+SharedWindowVersion decoded(const View& view, const WindowVersion& window_version) {
+  std::vector<WindowResult> shards;
+  for (const Piece& piece : window_version.pieces) {
+    if (!piece.result.empty()) shards.push_back(from_bytes<WindowResult>(piece.result));
+  }
+  WindowResult result = united(std::move(shards));
+  if (!window_version.is_paged() || result.error)
+    return std::make_shared<WindowVersion>(view.finished(std::move(result)), window_version.basis);
+  return std::make_shared<WindowVersion>(slice_of(result, 0, 0), window_version.basis, window_version.pieces);
+}
+
+WindowResult concatenated(std::span<const WindowResult> parts) {
+  WindowResult all = parts.front();
+  all.rows = concatenated(parts, &WindowResult::rows);
+  all.keys = concatenated(parts, &WindowResult::keys);
+  return all;
+}
+
+WindowResult united(std::vector<WindowResult> shards) {
+  const auto failed =
+      std::ranges::find_if(shards, [](const WindowResult& shard) { return shard.error.has_value(); });
+  if (failed != shards.end()) return *failed;
+  WindowResult all = shards.at(0);
+  std::erase_if(shards, [](const WindowResult& shard) { return shard.rows.rows == 0; });
+  if (shards.size() < 2) return shards.empty() ? all : shards[0];
+
+  const WindowResult rows = concatenated(shards);
+  all.rows = rows.rows;
+  all.keys = rows.keys;
+  if (!is_closed(all.status)) return all;
+  const Rows order = order_of(all.keys);
+  all.rows = all.rows.take(order);
+  all.keys = all.keys.take(order);
+  return all;
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,75 @@
+// One window of one view on its way from the mergers to a subscriber's node.
+#pragma once
+
+#include "base/codec.h"
+#include "window/definition/spool.h"
+#include "window/definition/view.h"
+
+namespace millrace::window {
+
+// What a result was computed from. Between restatements records are only ever added, so their count tells.
+struct Basis {
+  uint64_t records = 0;
+  uint32_t restated = 0;
+  bool is_whole = true;  // Whether every partition answered.
+
+  auto operator<=>(const Basis&) const = default;
+};
+
+// One shard's rows of a window. Its merger encodes them once, and only a subscriber's node decodes them.
+struct Piece {
+  static constexpr size_t kPageRows = 2 * Event::kRowsMax;
+
+  Bytes result;        // A WindowResult.
+  uint32_t pages = 0;  // Unless zero, that has no rows: there are so many that they are fetched in pages.
+  Basis basis;         // Tells which window version those are of.
+};
+
+// Where a roll-up keeps the rows of a large window.
+struct SavedPages {
+  partition::TableId table = 0;
+  int64_t revision = 0;
+  uint32_t count = 0;
+};
+
+struct WindowVersion {
+  // These leave out `result`, apart from its window.
+  void encode(Buffer& out) const;
+  static WindowVersion decode(Reader& in);
+
+  bool is_paged() const { return saved.count > 0 || std::ranges::any_of(pieces, &Piece::pages); }
+  size_t memory_bytes() const;  // Only on the event loop.
+
+  // Has rows once it is decoded, unless it is paged. On a merger, has them only if it is paged.
+  WindowResult result;
+  Basis basis;
+  std::vector<Piece> pieces;  // By shard.
+  SavedPages saved;           // In their stead. It is not encoded.
+  SharedSpool spool;          // If it was computed on this node: the pages of one piece after the other.
+  mutable size_t known_bytes = 0;
+};
+
+using SharedWindowVersion = std::shared_ptr<const WindowVersion>;
+
+// A merger's window version of its own rows. Not for the event loop.
+SharedWindowVersion encoded(WindowResult result, Basis basis, size_t piece_bytes_max);
+// One window version with the pieces of each shard's.
+SharedWindowVersion joined(std::span<const SharedWindowVersion> shards);
+// Not for the event loop.
+SharedWindowVersion decoded(const View& view, const WindowVersion& window_version);
+
+// A row of a result, in the order that a closed window has them.
+struct KeyedRow {
+  const Batch* keys;
+  size_t row;
+
+  bool operator<(const KeyedRow& other) const;
+};
+
+// The parts' rows, in order. Each has some.
+WindowResult concatenated(std::span<const WindowResult> parts);
+// The rows of several shards as one result. Those of a closed window come in the order of their keys.
+WindowResult united(std::vector<WindowResult> shards);
+WindowResult slice_of(const WindowResult& result, size_t begin, size_t end);
+
+}  // namespace millrace::window

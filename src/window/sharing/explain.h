@@ -1,0 +1,12 @@
+// Describes what a view shares.
+#pragma once
+
+#include "window/definition/view.h"
+
+namespace millrace::window {
+
+// `family` includes `view`.
+std::vector<std::string> explain_sharing(const SharedView& view, std::span<const SharedView> family,
+                                         const Schema& table);
+
+}  // namespace millrace::window

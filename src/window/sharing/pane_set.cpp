@@ -1,0 +1,93 @@
+#include "window/sharing/pane_set.h"
+
+#include "expr/accumulator.h"
+
+#include <xxhash.h>
+#include "format/zone_rules.h"
+
+namespace millrace::window {
+namespace {
+
+// Where each of `wanted` is in `all`. False if one is not.
+template <class T>
+bool locate(const std::vector<T>& wanted, const std::vector<T>& all, std::vector<uint32_t>& indexes) {
+  for (const T& element : wanted) {
+    const auto found = std::ranges::find(all, element);
+    if (found == all.end()) return false;
+    indexes.push_back(found - all.begin());
+  }
+  return true;
+}
+
+template <class T>
+bool has(const std::vector<T>& all, const T& element) {
+  return std::ranges::find(all, element) != all.end();
+}
+
+}  // namespace
+
+PaneSet::PaneSet(PaneSetDef def_in)
+    : def(std::move(def_in)),
+      encoded(to_bytes(def)),
+      id(PaneSetId{XXH3_64bits(encoded.data(), encoded.size())}),
+      windows(def.windows.begin(), def.windows.end()) {
+  if (def.zone_rules != 0 && def.zone_rules != format::zone_rules_id())
+    throw Error(sqlstate::kUnavailable, "the nodes' programs were built with different rules for time zones");
+  for (const expr::State& state : def.states) {
+    constexpr size_t kCells = 64;
+    expr::Accumulator sample(state);
+    sample.grow(kCells);
+    cell_bytes += sample.memory_bytes() / kCells;
+  }
+}
+
+uint64_t zone_rules_of(std::span<const SharedView> views) {
+  return std::ranges::any_of(views, &View::uses_zones) ? format::zone_rules_id() : 0;
+}
+
+TimeRange between_edges(std::span<const Windows> windows, Timestamp time) {
+  TimeRange range;
+  for (const Windows& kind : windows) range = intersection(range, kind.between_edges(time));
+  return range;
+}
+
+Timestamp PaneSet::needed_from(Timestamp time) const {
+  Timestamp from = time;
+  for (const Windows& kind : windows) from = std::min(from, kind.first_ending_after(time).begin);
+  return from;
+}
+
+std::vector<Type> PaneSetDef::key_types() const {
+  std::vector<Type> types;
+  types.reserve(keys.size());
+  for (const expr::Expr& key : keys) types.push_back(key.type);
+  if (has_class_key()) types.push_back(expr::kInteger);
+  return types;
+}
+
+bool PaneSet::can_be_thinned() const {
+  return std::ranges::all_of(def.states, &expr::State::picks_a_row) &&
+         std::ranges::any_of(def.windows, [](const WindowSpec& spec) { return spec.size > spec.slide; });
+}
+
+std::string PaneSet::name() const { return fmt::format("{:08x}", std::to_underlying(id) >> 32); }
+
+SharedBinding bind(SharedView view, const PaneSet& set) {
+  const PaneSetDef& def = set.def;
+  Binding binding;
+  if ((view->uses_zones && def.zone_rules == 0) || !has(def.windows, view->plan.window) ||
+      !locate(view->plan.keys, def.keys, binding.keys) ||
+      !locate(view->plan.states, def.states, binding.states) ||
+      !std::ranges::all_of(def.filter, [&](const expr::Expr& term) { return has(view->terms, term); })) {
+    return nullptr;
+  }
+  Terms rest = view->terms;
+  std::erase_if(rest, [&](const expr::Expr& term) { return has(def.filter, term); });
+  std::optional<ClassMask> classes = accepted_classes(def.classes, rest);
+  if (!classes) return nullptr;
+  binding.classes = std::move(*classes);
+  binding.view = std::move(view);
+  return std::make_shared<Binding>(std::move(binding));
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,70 @@
+// A pane set: one aggregation of a table, kept for each stretch of time between window edges, from which any
+// number of views assemble their windows.
+#pragma once
+
+#include "window/definition/view.h"
+#include "window/sharing/classes.h"
+
+namespace millrace::window {
+
+enum class PaneSetId : uint64_t {};
+
+// Raise it with any change to PaneSetDef, PackedPane, how groups are split or a saved aggregate state. What
+// was stored with another is ignored, and computed again.
+inline constexpr uint32_t kPaneFormat = 5;
+
+// Complete in itself, so that a request which carries it needs no catalog.
+struct PaneSetDef {
+  std::vector<Type> key_types() const;
+  bool has_class_key() const { return classes.count > 1; }
+  partition::TableId table = 0;
+  std::vector<WindowSpec> windows;
+  Terms filter;  // What all its views require. The rest of their filters is in `classes`.
+  Classes classes;
+  std::vector<expr::Expr> keys;  // If there are several classes, the class follows as one more key.
+  std::vector<expr::State> states;
+  uint64_t zone_rules = 0;  // The format::zone_rules_id() that its views go by, if they use any.
+};
+
+// For PaneSetDef::zone_rules.
+uint64_t zone_rules_of(std::span<const SharedView> views);
+
+// The longest stretch around `time` that no window's edge cuts.
+TimeRange between_edges(std::span<const Windows> windows, Timestamp time);
+
+// Immutable, and safe on any thread.
+struct PaneSet {
+  // Throws kUnavailable if this program has other rules for time zones.
+  explicit PaneSet(PaneSetDef def);
+
+  TimeRange between_edges(Timestamp time) const { return window::between_edges(windows, time); }
+  // The start of the earliest window that ends after `time`, or `time` if that is earlier.
+  Timestamp needed_from(Timestamp time) const;
+
+  // Whether later panes can make a cell of an earlier one needless: see PaneStore::thin_before().
+  bool can_be_thinned() const;
+  std::string name() const;
+
+  PaneSetDef def;
+  Bytes encoded;
+  PaneSetId id;
+  std::vector<Windows> windows;
+  size_t cell_bytes = sizeof(uint32_t);  // At least, on a merger.
+};
+
+using SharedPaneSet = std::shared_ptr<const PaneSet>;
+
+// Where a view finds what it needs in a pane set.
+struct Binding {
+  SharedView view;
+  std::vector<uint32_t> keys;    // For each of the view's keys, the set's.
+  std::vector<uint32_t> states;  // Likewise.
+  ClassMask classes;
+};
+
+using SharedBinding = std::shared_ptr<const Binding>;
+
+// Null if the set cannot serve the view.
+SharedBinding bind(SharedView view, const PaneSet& set);
+
+}  // namespace millrace::window

@@ -1,0 +1,134 @@
+// The panes that a leader keeps of its own partitions, so that it reads each record once for all pane sets,
+// however many mergers ask and however often.
+//
+// It is only a cache. What a merger has not asked for lately is forgotten, and a new leader reads just the
+// partitions that it has gained.
+#pragma once
+
+#include "window/definition/turns.h"
+#include "window/source/local_panes.h"
+
+namespace millrace::window {
+
+class PaneCache {
+ public:
+  struct Known {
+    SharedPaneSet set;
+    SharedCompiledPaneSet compiled_set;
+  };
+
+  explicit PaneCache(const Context& context);
+
+  // `sets` are the request's.
+  Task<PullPanes::Reply> answer(PullPanes request, std::vector<Known> sets);
+  // Whether finals have long waited for this node's panes.
+  bool holds_up_finals(partition::TableId table) const;
+
+ private:
+  // What panes must agree on to stand in for each other.
+  struct Key {
+    partition::TableId table;
+    uint32_t restated;
+    uint32_t shard_count;
+    PaneSetId set;
+
+    auto operator<=>(const Key&) const = default;
+  };
+
+  struct Entry {
+    enum class State : uint8_t {
+      kResting,  // It changes only when a merger asks.
+      kFilling,  // It served the last refresh, so it takes in new records unasked.
+      kCrowded,  // It has given up open panes for lack of memory, and refuses refreshes for a while.
+    };
+
+    Entry(const Context& context, LocalPanes panes);
+    void enter(State next, Instant now) {
+      state = next;
+      state_since = now;
+    }
+    bool is_reading_all() const { return reading_all_since.has_value(); }
+    void end_update() {
+      is_updating = false;
+      reading_all_since.reset();
+    }
+
+    LocalPanes panes;
+    State state = State::kResting;
+    Instant state_since;
+    bool is_updating = false;
+    bool is_slow = false;                      // It is updated alone, for pulls that are apart.
+    bool is_unprivileged = false;              // As in PanesWanted.
+    size_t waiters = 0;                        // Such pulls, while it is.
+    std::optional<Instant> reading_all_since;  // While the update is a first reading of the open records.
+    Instant made_at;
+    Instant used_at;
+    Instant filled_at;
+    Instant fill_at;
+    Instant answered_as_of;  // When the records of its newest parts were read.
+    std::deque<std::pair<Instant, Timestamp>> seals;
+    std::vector<Timestamp> seals_fetched;  // By shard: how far.
+    Charge charge;
+  };
+
+  using SharedEntry = std::shared_ptr<Entry>;
+  using Chosen = std::vector<std::vector<SharedEntry>>;  // For each set of a request.
+
+  struct Job {
+    SharedEntry entry;
+    LocalPanes::Update update;
+    std::optional<Instant> answers_as_of;
+  };
+
+  struct Reading {
+    Instant asked_at;
+    std::vector<partition::Snapshot> views;
+  };
+
+  struct Seal {
+    partition::TableId table;
+    Instant since;
+    bool is_apart;
+  };
+
+  static Key key_of(const PullTerms& terms, PaneSetId set);
+  void rest_unwanted(const PullTerms& terms);
+  Task<Reading> read(const PullPanes& request, PullPanes::Reply& reply) const;
+  Task<> answer_once(const PullPanes& request, std::span<const Known> sets, const Reading& reading,
+                     PullPanes::Reply& reply);
+  Task<std::optional<std::vector<PanesFound>>> answer_from(const PullPanes& request,
+                                                           std::span<const Known> sets,
+                                                           const Reading& reading);
+  bool refuses(const PullTerms& terms, PaneSetId set) const;
+  Task<> update(const PullPanes& request, std::span<const std::pair<size_t, SharedEntry>> lacking,
+                const Reading& reading);
+  std::vector<SharedEntry> choose(const PullTerms& terms, const Known& known, TimeRange range,
+                                  std::span<const partition::Snapshot> views);
+  static bool lacks(const Entry& entry, const PullTerms& terms, TimeRange range, const Reading& reading);
+  void unite(const Key& key, std::span<const SharedEntry> entries);
+  void add_companions(partition::TableId table, std::span<const partition::Snapshot> views,
+                      std::vector<Job>& jobs);
+  Timestamp event_time(partition::TableId table) const;
+  Task<> run(partition::TableId table, std::vector<Job> jobs, std::vector<partition::Snapshot> views,
+             Priority priority, Future<Result<>> done);
+  Task<> scan(partition::TableId table, std::vector<Pass*> passes, std::span<const partition::Snapshot> views,
+              Priority priority, bool is_apart);
+  void finish(Job job, Instant began_at, Instant scanned_at);
+
+  Task<> tend();
+  void trim();
+  Task<> fill(partition::TableId table, std::vector<SharedEntry> entries, bool is_apart);
+
+  const Context& context_;
+  std::map<Key, std::vector<SharedEntry>> entries_;
+  std::list<Seal> sealing_;
+  Turns long_scans_;
+  Turns long_scans_apart_;
+  size_t scans_apart_ = 0;
+  Signal updated_;
+  Instant hurry_until_;  // Some set may need its next fill soon.
+  TaskScope tasks_;
+  std::map<SharedEntry, TaskScope> slow_tasks_;
+};
+
+}  // namespace millrace::window

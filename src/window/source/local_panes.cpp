@@ -1,0 +1,264 @@
+#include "window/source/local_panes.h"
+
+#include <numeric>
+
+namespace millrace::window {
+namespace {
+
+// Panes are narrow only this near the seal or the feeds, or a load of old records would make a great many.
+constexpr Duration kFineSpan = 20min;
+// Mergers that have heard of different watermarks end their seals about this close together.
+constexpr Duration kFineSealSpan = 1min;
+constexpr size_t kLargeCells = 500'000;
+constexpr size_t kPartOverheadBytes = 128;
+
+size_t bytes_of(const SplitPane& pane) {
+  size_t bytes = 0;
+  for (const PackedPane& shard : pane) bytes += kPartOverheadBytes + shard.cells.size();
+  return bytes;
+}
+
+// The first time in `range`, or its end, that passes a test which all later times pass too.
+template <class Test>
+Timestamp first_passing(TimeRange range, Test test) {
+  while (range.begin < range.end) {
+    const Timestamp middle = timestamp(std::midpoint(micros(range.begin), micros(range.end)));
+    if (test(middle)) {
+      range.end = middle;
+    } else {
+      range.begin = middle + 1us;
+    }
+  }
+  return range.end;
+}
+
+}  // namespace
+
+LocalPanes::LocalPanes(SharedPaneSet set, SharedCompiledPaneSet compiled_set, uint32_t shard_count,
+                       std::span<const partition::PartitionId> partitions, Timestamp begin, uint64_t series)
+    : set_(std::move(set)),
+      compiled_set_(std::move(compiled_set)),
+      shard_count_(shard_count),
+      partitions_(partitions.begin(), partitions.end()),
+      begin_(begin),
+      sealed_through_(begin),
+      known_until_(begin),
+      series_(series) {
+  for (const partition::PartitionId id : partitions) positions_[id] = 0;
+}
+
+std::optional<Timestamp> LocalPanes::part_across(Timestamp time) const {
+  for (const Part& part : parts_) {
+    if (part.range().begin < time && time < part.range().end) return part.range().begin;
+  }
+  return {};
+}
+
+bool LocalPanes::is_cut_at(Timestamp time) const {
+  return !part_across(time) && (!filler_ || time <= sealed_through_ || filler_->cuts()(time).begin == time);
+}
+
+bool LocalPanes::can_serve(TimeRange range) const {
+  const auto can_cut_at = [&](Timestamp time) { return time >= sealed_through_ || !part_across(time); };
+  return begin_ <= range.begin && can_cut_at(range.begin) && can_cut_at(range.end);
+}
+
+bool LocalPanes::can_keep_open_before(Timestamp time) const {
+  return knows_all() && sealed_through_ < time && time <= sealed_through_ + 2 * kLivePaneMax &&
+         floor_to(time, kLivePaneMax) == time && is_cut_at(time);
+}
+
+bool LocalPanes::is_ahead_of(std::span<const partition::Snapshot> views) const {
+  return std::ranges::any_of(positions_, [&](const auto& reached) {
+    return reached.second > view_of(views, reached.first).position;
+  });
+}
+
+bool LocalPanes::has_parts_of(std::span<const partition::Snapshot> views) const {
+  return knows_all() && !filler_ && std::ranges::all_of(positions_, [&](const auto& reached) {
+           return reached.second >= view_of(views, reached.first).position;
+         });
+}
+
+// Where new records cannot be told from old ones any more, widened to times that no pane crosses.
+TimeRange LocalPanes::flushed_within(TimeRange range, std::span<const partition::Snapshot> views) const {
+  const auto is_in_memory = [&](TimeRange time) {
+    return std::ranges::all_of(positions_, [&](const auto& reached) {
+      const auto [id, position] = reached;
+      const partition::Snapshot& view = view_of(views, id);
+      return position == 0 || position >= view.position || view.records.can_scan_after(position, time);
+    });
+  };
+  if (is_empty(range) || is_in_memory(range)) return {range.end, range.end};
+  const Timestamp first =
+      first_passing(range, [&](Timestamp time) { return !is_in_memory({range.begin, time + 1us}); });
+  const Timestamp end = first_passing(range, [&](Timestamp time) { return is_in_memory({time, range.end}); });
+  const auto pane_at = [&](Timestamp time) {
+    const Timestamp start = floor_to(time, kLivePaneMax);
+    const TimeRange wide = intersection(set_->between_edges(time), range);
+    const TimeRange narrow = intersection(wide, {start, start + kLivePaneMax});
+    return is_cut_at(narrow.begin) && is_cut_at(narrow.end) ? narrow : wide;
+  };
+  return {first > range.begin ? pane_at(first).begin : range.begin,
+          end < range.end ? pane_at(end - 1us).end : range.end};
+}
+
+void LocalPanes::plan_pass(Update& update, TimeRange range, bool is_whole,
+                           const std::vector<TimeRange>& fine) const {
+  if (is_empty(range)) return;
+  Pass& pass = update.passes.emplace_back(compiled_set_, range, positions_, cuts_for(*set_, range, fine),
+                                          shard_count_);
+  for (auto& [id, position] : pass.after) position = is_whole ? 0 : position;
+}
+
+void LocalPanes::plan_known(Update& update, TimeRange range, std::span<const partition::Snapshot> views,
+                            const std::vector<TimeRange>& fine) const {
+  update.read_again = flushed_within(range, views);
+  plan_pass(update, {range.begin, update.read_again.begin}, false, fine);
+  plan_pass(update, update.read_again, true, fine);
+  plan_pass(update, {update.read_again.end, range.end}, false, fine);
+}
+
+// The positions stay, so that sets which are sealed at different times can still share their next scan.
+LocalPanes::Update LocalPanes::plan_seal(TimeRange range, std::span<const partition::Snapshot> views,
+                                         Priority priority) {
+  invariant(range.begin <= sealed_through_ && sealed_through_ < range.end, "a seal goes on from the last");
+  if (!is_cut_at(range.end)) forget_open();
+  Update update{.filler = filler_,
+                .emptied_through = range.end,
+                .sealed_through = range.end,
+                .known_until = std::max(known_until_, range.end),
+                .positions = positions_};
+  std::vector<TimeRange> fine;
+  if (priority != Priority::kScan) fine.push_back({range.end - kFineSealSpan, range.end + kLivePaneMax});
+  plan_known(update, {sealed_through_, std::min(known_until_, range.end)}, views, fine);
+  plan_pass(update, {known_until_, range.end}, true, fine);
+  return update;
+}
+
+LocalPanes::Update LocalPanes::plan_refresh(Refresh kind, std::span<const partition::Snapshot> views,
+                                            Timestamp event_time) {
+  Update update{.emptied_through = kEndOfTime,
+                .sealed_through = sealed_through_,
+                .known_until = kind == Refresh::kAnswer ? kEndOfTime : known_until_};
+  for (const partition::PartitionId id : partitions_) update.positions[id] = view_of(views, id).position;
+  const std::vector<TimeRange> fine = {{sealed_through_, sealed_through_ + kFineSpan},
+                                       {event_time - kFineSpan, event_time + kFineSpan}};
+  plan_known(update, {sealed_through_, known_until_}, views, fine);
+  plan_pass(update, {known_until_, update.known_until}, true, fine);
+
+  const bool only_adds = knows_all() && is_empty(update.read_again);
+  if (only_adds) {
+    Pass& pass = update.passes.at(0);
+    if (!filler_) filler_ = std::make_shared<Filler>(compiled_set_, pass.range, pass.cuts);
+    pass.filler = filler_;
+  }
+  if (!only_adds || kind == Refresh::kAnswer) update.filler = filler_;
+  return update;
+}
+
+bool LocalPanes::finish(Update update) {
+  if (std::ranges::any_of(update.passes, &Pass::is_too_much)) {
+    forget_open();
+    return false;
+  }
+  std::erase_if(update.emptied, [&](const SplitPane& pane) { return pane[0].range.begin < sealed_through_; });
+  const uint64_t parts_before = parts_made_;
+  add_parts(std::move(update.emptied));
+  if (!is_empty(update.read_again)) {
+    erase_parts(update.read_again);
+    ++series_;
+  }
+  for (Pass& pass : update.passes) add_parts(std::move(pass.panes));
+
+  if (update.emptied_through == kEndOfTime && update.filler) {
+    filler_ = nullptr;
+    size_t cells = 0;
+    for (const Part& part : parts_) {
+      for (const PackedPane& shard : part.pane) cells += part.number > parts_before ? shard.cell_count : 0;
+    }
+    is_large_ = cells > kLargeCells;
+  }
+  filler_bytes_ = filler_ ? filler_->memory_bytes() : 0;
+  sealed_through_ = update.sealed_through;
+  known_until_ = update.known_until;
+  positions_ = std::move(update.positions);
+  return true;
+}
+
+PanesFound LocalPanes::answer(const PanesWanted& wanted, uint32_t shard) const {
+  invariant(begin_ <= wanted.range.begin && (wanted.range.end <= sealed_through_ || knows_all()),
+            "an answer has all the panes of its range");
+  const auto receipt = std::ranges::find(wanted.receipts, series_, &Receipt::series);
+  const bool is_honoured = receipt != wanted.receipts.end();
+  PanesFound found{.receipts_honoured = is_honoured ? 1U : 0U};
+  for (const Part& part : parts_) {
+    if (wanted.range.contains(part.range().begin) && (!is_honoured || part.number > receipt->parts))
+      found.panes.push_back(part.pane[shard]);
+  }
+  if (wanted.range.end == kEndOfTime) found.receipts.push_back({partitions_.front(), series_, parts_made_});
+  return found;
+}
+
+bool LocalPanes::can_unite_with(const LocalPanes& other) const {
+  return knows_all() && other.knows_all() && !filler_ && !other.filler_ &&
+         sealed_through_ == other.sealed_through_;
+}
+
+void LocalPanes::unite_with(const LocalPanes& other, uint64_t series) {
+  invariant(can_unite_with(other), "united panes have all their records in parts");
+  for (const auto& reached : other.positions_) {
+    invariant(positions_.insert(reached).second, "united panes have each partition once");
+    partitions_.insert(std::ranges::upper_bound(partitions_, reached.first), reached.first);
+  }
+  for (const Part& part : other.parts_) add_parts({part.pane});
+  begin_ = std::max(begin_, other.begin_);
+  series_ = series;
+}
+
+void LocalPanes::add_parts(std::vector<SplitPane> panes) {
+  for (SplitPane& pane : panes) {
+    parts_bytes_ += bytes_of(pane);
+    parts_.push_back({++parts_made_, std::move(pane)});
+  }
+}
+
+void LocalPanes::erase_parts(TimeRange range) {
+  std::erase_if(parts_, [&](const Part& part) {
+    if (!range.contains(part.range().begin)) return false;
+    parts_bytes_ -= bytes_of(part.pane);
+    return true;
+  });
+}
+
+void LocalPanes::forget_before(Timestamp time) {
+  if (time <= begin_) return;
+  if (time > sealed_through_ && !is_cut_at(time)) forget_open();
+  erase_parts({.end = time});
+  begin_ = time;
+  sealed_through_ = std::max(sealed_through_, time);
+  known_until_ = std::max(known_until_, time);
+}
+
+void LocalPanes::forget_from(Timestamp time) {
+  // The filler may have records of any pane.
+  if (filler_) time = sealed_through_;
+  filler_ = nullptr;
+  filler_bytes_ = 0;
+  erase_parts({.begin = time});
+  known_until_ = time;
+  ++series_;
+}
+
+void LocalPanes::shrink() {
+  std::vector<Timestamp> starts;
+  for (const Part& part : parts_) {
+    if (part.range().begin >= sealed_through_) starts.push_back(part.range().begin);
+  }
+  std::ranges::sort(starts);
+  Timestamp middle = starts.empty() ? sealed_through_ : starts[starts.size() / 2];
+  while (const std::optional<Timestamp> start = part_across(middle)) middle = *start;
+  forget_from(middle);
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,52 @@
+// Runs the scans that some pane sets need, as few as will do, within the node's memory.
+#pragma once
+
+#include "window/definition/context.h"
+#include "window/panes/filler.h"
+
+namespace millrace::window {
+
+// A place in the log of each of some partitions. It means the same on every replica. Zero is before every
+// record.
+using Positions = std::map<partition::PartitionId, uint64_t>;
+
+// Cuts `range` at the windows' edges, and within `fine` also at multiples of kLivePaneMax.
+Cuts cuts_for(const PaneSet& set, TimeRange range, std::vector<TimeRange> fine = {});
+
+// One pane set's need of some records: those within `range` that were logged after `after`.
+struct Pass {
+  SharedCompiledPaneSet compiled_set;
+  TimeRange range;
+  Positions after;
+  Cuts cuts;
+  uint32_t shard_count = 1;
+  // If there is one, records go into it and stay there. Any others come back as `panes`.
+  std::shared_ptr<Filler> filler;
+  bool is_unprivileged = false;  // As in PanesWanted.
+
+  std::vector<SplitPane> panes;
+  bool is_too_much = false;  // Then neither those nor the filler are of use.
+  // Others should not wait for it again: it exceeded its allowance, or was among the dear ones in a long
+  // scan.
+  bool is_slow = false;
+};
+
+struct Pace {
+  Priority priority;
+  size_t workers;  // The most that one scan is split among.
+  bool is_apart;   // Whether the passes may take any time.
+};
+
+// Passes that start from the same positions, and overlap in time, share a scan. `views` has all their
+// partitions, in order.
+Task<> run_passes(const Context& context, partition::TableId table, std::vector<Pass*> passes,
+                  std::span<const partition::Snapshot> views, Pace pace);
+
+// Runs Filler::take_panes on a worker, and adds what it gives to `panes`.
+Task<> take_panes(Runtime& runtime, Priority priority, std::shared_ptr<Filler> filler, uint32_t shard_count,
+                  Timestamp through, std::vector<SplitPane>& panes);
+
+const partition::Snapshot& view_of(std::span<const partition::Snapshot> views,
+                                   partition::PartitionId partition);
+
+}  // namespace millrace::window

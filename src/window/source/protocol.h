@@ -1,0 +1,135 @@
+// What nodes ask of the partitions' leaders, and of the gatherers that ask them in a large cluster.
+#pragma once
+
+#include "window/definition/context.h"
+#include "window/definition/shard.h"
+#include "window/panes/pane_store.h"
+
+namespace millrace::window {
+
+// Says which of one leader's open panes a merger has been sent: see LocalPanes.
+struct Receipt {
+  partition::PartitionId partition;  // The first of those whose records they hold.
+  uint64_t series;
+  uint64_t parts;
+};
+
+// One pane set's part in a pull.
+struct PanesWanted {
+  PaneSetId set;
+  Bytes def;  // Its PaneSetDef. Empty unless the node has said that it does not know it.
+  TimeRange range;
+  std::vector<Receipt> receipts;  // What they cover is left out, if the leader still has it.
+  // It serves a view of a user who is no administrator of the table.
+  bool is_unprivileged = false;
+};
+
+struct PanesFound {
+  size_t bytes() const {
+    size_t bytes = 0;
+    for (const PackedPane& pane : panes) bytes += pane.cells.size();
+    return bytes;
+  }
+
+  // Adds those of other partitions.
+  void add(PanesFound other) {
+    if (other.is_too_much && !error)
+      *this = {.is_too_much = true, .error = std::move(other.error), .is_slow = is_slow || other.is_slow};
+    if (is_too_much) return;
+    std::ranges::move(other.panes, std::back_inserter(panes));
+    std::ranges::copy(other.receipts, std::back_inserter(receipts));
+    receipts_honoured += other.receipts_honoured;
+  }
+
+  std::vector<PackedPane> panes;
+  uint32_t receipts_honoured = 0;
+  std::vector<Receipt> receipts;  // For these panes and those left out, if they are open.
+  bool is_too_much = false;       // For the memory of a node on the way. There are then no panes.
+  std::optional<Error> error;     // With that, if it is rather that the set cannot run on such a node.
+  bool is_slow = false;           // Or that others should not wait for it. Ask again apart.
+};
+
+// What all the sets of a pull have in common.
+struct PullTerms {
+  enum class Purpose : uint8_t {
+    kSeal,     // The ranges are behind the seal. Leaders keep the panes a while, for the other shards.
+    kRefresh,  // The ranges are endless. Leaders keep the panes, and go on adding to them.
+    kOnce,     // Leaders keep nothing.
+  };
+
+  partition::TableId table;
+  Purpose purpose;
+  Shard shard;
+  partition::ReadLevel level;
+  Priority priority = Priority::kPane;
+  Duration age_max{};  // A refresh may lack the records that are younger than this.
+  std::vector<PaneSetId>
+      kept_sets;  // With a refresh: all that the merger has, in order. Others need no filling.
+  // Partitions may also have finished the restatements through this one, which spare the ranges.
+  uint32_t restated_max = 0;
+  bool is_apart = false;  // The pull is of one set, whose expressions may take any time.
+};
+
+// One shard of some pane sets, combined over the partitions that the node leads.
+struct PullPanes {
+  static constexpr std::string_view kName = "window.pull";
+
+  struct Reply {
+    std::vector<PaneSetId> unknown;  // If there are any, that is all.
+    std::vector<partition::PartitionId> served;
+    partition::Redirects redirects;
+    std::vector<PanesFound> sets;
+    Timestamp cutoff = kBeginningOfTime;  // Records before this may be lacking.
+    // Whether every partition has just the restatements that the level names, as far as the ranges go.
+    bool is_consistent = true;
+  };
+
+  PullTerms terms;
+  // Also those that the caller takes to be led elsewhere, so that a wrong guess splits no leader's panes.
+  std::vector<partition::PartitionId> partitions;
+  std::vector<PanesWanted> sets;
+};
+
+// The same from a gatherer, which asks the leaders in turn and combines their answers.
+struct GatherPanes {
+  static constexpr std::string_view kName = "window.gather";
+  using Reply = PullPanes::Reply;
+
+  PullPanes pull;
+  Duration patience;
+};
+
+struct SurveyRecords {
+  static constexpr std::string_view kName = "window.survey";
+
+  struct Reply {
+    partition::Redirects redirects;
+    std::optional<TimeRange> extent;
+    Timestamp cutoff = kBeginningOfTime;  // See PullPanes.
+    Timestamp seal = kEndOfTime;          // The least that these partitions have logged.
+    uint32_t restated = 0;                // The last restatement that any of them has finished.
+  };
+
+  partition::TableId table;
+  std::vector<partition::PartitionId> partitions;
+  TimeRange range;
+  partition::ReadLevel level;
+};
+
+// The same from a gatherer.
+struct GatherSurveys {
+  static constexpr std::string_view kName = "window.gather_surveys";
+  using Reply = SurveyRecords::Reply;
+
+  SurveyRecords survey;
+  Duration patience;
+};
+
+// How long a gatherer tries before it says what it has, and is asked again for the rest.
+inline constexpr Duration kGatherPatience = 1500ms;
+
+inline void widen(std::optional<TimeRange>& extent, std::optional<TimeRange> part) {
+  if (part && !is_empty(*part)) extent = hull(extent.value_or(*part), *part);
+}
+
+}  // namespace millrace::window

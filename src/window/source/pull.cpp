@@ -1,0 +1,229 @@
+#include "window/source/pull.h"
+
+#include "partition/routing/agents.h"
+
+namespace millrace::window {
+namespace {
+
+using partition::PartitionId;
+
+// Silence ends a call long before this. It bounds only a scan that makes progress.
+constexpr Duration kScanTimeMax = 1h;
+constexpr size_t kReplyBytesMax = Network::kMessageBytesMax / 2;
+
+size_t bytes_of(std::span<const PanesFound> sets) {
+  size_t bytes = 0;
+  for (const PanesFound& found : sets) bytes += found.bytes();
+  return bytes;
+}
+
+void give_up_largest(std::span<PanesFound> sets) {
+  *std::ranges::max_element(sets, {}, &PanesFound::bytes) = {.is_too_much = true};
+}
+
+// Collects one answer for each partition of a pull.
+class Collector {
+ public:
+  enum class From : uint8_t { kLeaders, kGatherers };
+
+  Collector(const Context& context, const Pull& request, std::vector<PartitionId> partitions, From from)
+      : context_(context),
+        request_(request),
+        from_(from),
+        pulled_{.sets = std::vector<PanesFound>(request.sets.size()), .missing = std::move(partitions)},
+        charge_(context) {
+    std::ranges::sort(pulled_.missing);
+  }
+
+  Task<Pulled> collect(Duration patience) {
+    const PullTerms& terms = request_.terms;
+    const auto attempt = [&](Address node, std::vector<PartitionId> some) {
+      return ask(std::move(node), std::move(some), patience);
+    };
+    if (from_ == From::kLeaders) {
+      co_await partition::scatter(context_.router, terms.table, pulled_.missing, patience, attempt);
+    } else {
+      // A shard keeps its gatherers whichever node merges it, and a reader keeps its own.
+      const bool is_reader = terms.purpose == PullTerms::Purpose::kOnce;
+      const uint64_t seed =
+          is_reader ? checksum(context_.rpc.self()) : partition::gatherer_seed(terms.shard.index);
+      co_await partition::scatter_to_agents(context_.router, terms.table, pulled_.missing, seed, patience,
+                                            attempt);
+    }
+    co_return std::move(pulled_);
+  }
+
+ private:
+  bool is_missing(PartitionId id) const { return std::ranges::binary_search(pulled_.missing, id); }
+
+  PullPanes message_for(const Address& node, std::span<const PartitionId> asked) const {
+    const partition::TablePtr table = context_.router.table(request_.terms.table);
+    PullPanes message{request_.terms};
+    for (const PartitionId id : pulled_.missing) {
+      if (std::ranges::binary_search(asked, id) || (from_ == From::kLeaders && table->is_held_by(node, id)))
+        message.partitions.push_back(id);
+    }
+    for (const auto& [set, range, receipts, is_unprivileged] : request_.sets) {
+      const bool is_new = request_.terms.purpose == PullTerms::Purpose::kOnce;
+      PanesWanted& wanted = message.sets.emplace_back(set->id, is_new ? set->encoded : Bytes(), range);
+      wanted.is_unprivileged = is_unprivileged;
+      std::ranges::copy_if(receipts, std::back_inserter(wanted.receipts), [&](const Receipt& receipt) {
+        return std::ranges::binary_search(message.partitions, receipt.partition);
+      });
+    }
+    return message;
+  }
+
+  Task<Result<PullPanes::Reply>> call(const Address& node, PullPanes message, Duration patience) {
+    while (true) {
+      Result<PullPanes::Reply> reply =
+          co_await (from_ == From::kLeaders
+                        ? context_.rpc.call(node, message, kScanTimeMax)
+                        : context_.rpc.call(node, GatherPanes{message, std::min(patience, kGatherPatience)},
+                                            kScanTimeMax));
+      if (!reply && reply.error().is(sqlstate::kBusy)) {
+        co_await sleep(context_.runtime, jittered(context_.runtime, 100ms));
+        continue;
+      }
+      if (!reply || reply->unknown.empty()) co_return reply;
+      for (size_t i = 0; i < message.sets.size(); ++i) {
+        if (std::ranges::count(reply->unknown, message.sets[i].set) > 0)
+          message.sets[i].def = request_.sets[i].set->encoded;
+      }
+    }
+  }
+
+  Task<Result<partition::Redirects>> ask(Address node, std::vector<PartitionId> asked, Duration patience) {
+    std::erase_if(asked, [&](PartitionId id) { return !is_missing(id); });
+    if (asked.empty()) co_return partition::Redirects();
+    std::ranges::sort(asked);
+    Result<PullPanes::Reply> reply = co_await call(node, message_for(node, asked), patience);
+    if (!reply) co_return std::unexpected(reply.error());
+    // A leader and the one that it has replaced may both answer.
+    if (std::ranges::all_of(reply->served, [&](PartitionId id) { return is_missing(id); })) add(*reply);
+
+    partition::Redirects redirects;
+    for (const PartitionId id : asked) {
+      if (!is_missing(id)) continue;
+      const auto given = std::ranges::find(reply->redirects, id, &partition::Redirect::partition);
+      redirects.push_back(given == reply->redirects.end() ? partition::Redirect{id, node} : *given);
+    }
+    co_return redirects;
+  }
+
+  void add(PullPanes::Reply& reply) {
+    pulled_.missing = without(pulled_.missing, reply.served);
+    pulled_.cutoff = std::max(pulled_.cutoff, reply.cutoff);
+    pulled_.is_consistent &= reply.is_consistent;
+    for (size_t i = 0; i < reply.sets.size(); ++i) pulled_.sets.at(i).add(std::move(reply.sets[i]));
+    charge_.set(bytes_of(pulled_.sets));
+    if (!charge_.is_excessive()) return;
+    give_up_largest(pulled_.sets);
+    charge_.set(bytes_of(pulled_.sets));
+  }
+
+  const Context& context_;
+  const Pull& request_;
+  From from_;
+  Pulled pulled_;
+  Charge charge_;
+};
+
+void count_arrival(Metrics& metrics, std::string_view how, const Pulled& pulled) {
+  int64_t cells = 0;
+  for (const PanesFound& found : pulled.sets) {
+    for (const PackedPane& pane : found.panes) cells += pane.cell_count;
+  }
+  metrics[fmt::format("window_cells_{}_total", how)] += cells;
+  metrics[fmt::format("window_bytes_{}_total", how)] += bytes_of(pulled.sets);
+}
+
+Task<Pulled> pull_once(const Context& context, const Pull& request, std::vector<PartitionId> partitions,
+                       Duration patience) {
+  const bool is_flat = context.router.branches(*context.router.table(request.terms.table)).is_flat();
+  Collector collector(context, request, std::move(partitions),
+                      is_flat ? Collector::From::kLeaders : Collector::From::kGatherers);
+  Pulled pulled = co_await collector.collect(patience);
+  count_arrival(context.runtime.metrics(), "merged", pulled);
+  co_return pulled;
+}
+
+std::vector<PackedPane> combined(SharedPaneSet set, std::span<const PackedPane> parts) {
+  PaneStore store(std::move(set));
+  store.add(parts);
+  store.compact({}, {.only_overlapping = true});
+  const SharedPanes panes = store.snapshot();
+  return panes->packed(panes->list);
+}
+
+}  // namespace
+
+std::vector<PartitionId> without(std::span<const PartitionId> partitions,
+                                 std::span<const PartitionId> left_out) {
+  std::vector<PartitionId> rest;
+  std::ranges::set_difference(partitions, left_out, std::back_inserter(rest));
+  return rest;
+}
+
+std::vector<Address> gatherers_of(partition::Router& router, const partition::TableDef& table, Shard shard) {
+  const partition::Branches& branches = router.branches(table);
+  std::vector<Address> gatherers(branches.is_flat() ? 0 : branches.size());
+  for (size_t branch = 0; branch < gatherers.size(); ++branch)
+    gatherers[branch] = router.leader(table, branches.agent(branch, partition::gatherer_seed(shard.index)));
+  return gatherers;
+}
+
+void fit_in_message(std::span<PanesFound> sets) {
+  while (bytes_of(sets) > kReplyBytesMax) give_up_largest(sets);
+}
+
+Task<Pulled> pull(const Context& context, Pull request, std::vector<PartitionId> partitions,
+                  Duration patience) {
+  Pulled pulled = co_await pull_once(context, request, partitions, patience);
+  const auto is_mixed = [&](size_t set) {
+    const uint32_t honoured = pulled.sets[set].receipts_honoured;
+    return honoured > 0 && honoured < request.sets[set].receipts.size();
+  };
+  std::vector<size_t> mixed;
+  Pull whole{request.terms};
+  for (size_t set = 0; set < request.sets.size(); ++set) {
+    if (!is_mixed(set)) continue;
+    mixed.push_back(set);
+    whole.sets.push_back(
+        {request.sets[set].set, request.sets[set].range, {}, request.sets[set].is_unprivileged});
+  }
+  if (mixed.empty()) co_return pulled;
+
+  // What one leader sent before cannot be taken out of the sum, so all send theirs again, from memory.
+  ++context.runtime.metrics()["window_panes_pulled_again_total"];
+  Pulled again = co_await pull_once(context, whole, without(partitions, pulled.missing), patience);
+  for (size_t i = 0; i < mixed.size(); ++i) pulled.sets[mixed[i]] = std::move(again.sets[i]);
+  pulled.missing.insert(pulled.missing.end(), again.missing.begin(), again.missing.end());
+  std::ranges::sort(pulled.missing);
+  pulled.cutoff = std::max(pulled.cutoff, again.cutoff);
+  pulled.is_consistent &= again.is_consistent;
+  co_return pulled;
+}
+
+Task<PullPanes::Reply> gather(const Context& context, Pull request, std::vector<PartitionId> partitions,
+                              Duration patience) {
+  Collector collector(context, request, partitions, Collector::From::kLeaders);
+  Pulled pulled = co_await collector.collect(patience);
+  count_arrival(context.runtime.metrics(), "gathered", pulled);
+  Charge charge(context);
+  charge.set(2 * bytes_of(pulled.sets));
+  std::vector<PanesFound> sets = co_await offload(
+      context.runtime, request.terms.priority, [request, sets = std::move(pulled.sets)]() mutable {
+        for (size_t i = 0; i < sets.size(); ++i) {
+          if (sets[i].panes.size() > 1) sets[i].panes = combined(request.sets[i].set, sets[i].panes);
+        }
+        fit_in_message(sets);
+        return std::move(sets);
+      });
+  co_return {.served = without(partitions, pulled.missing),
+             .sets = std::move(sets),
+             .cutoff = pulled.cutoff,
+             .is_consistent = pulled.is_consistent};
+}
+
+}  // namespace millrace::window

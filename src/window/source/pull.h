@@ -1,0 +1,46 @@
+// Getting panes from the partitions' leaders.
+#pragma once
+
+#include "window/source/protocol.h"
+
+namespace millrace::window {
+
+struct Pull {
+  struct Set {
+    SharedPaneSet set;
+    TimeRange range;
+    std::vector<Receipt> receipts;
+    bool is_unprivileged = false;  // As in PanesWanted.
+  };
+
+  PullTerms terms;
+  std::vector<Set> sets;
+};
+
+struct Pulled {
+  // For each set asked for. If it honours all of that set's receipts it adds to what they cover, and
+  // otherwise it honours none.
+  std::vector<PanesFound> sets;
+  std::vector<partition::PartitionId> missing;  // In order.
+  Timestamp cutoff = kBeginningOfTime;          // See PullPanes.
+  bool is_consistent = true;
+};
+
+// Counts each of `partitions` once, and asks again for just those that are missing until `patience` is over.
+Task<Pulled> pull(const Context& context, Pull request, std::vector<partition::PartitionId> partitions,
+                  Duration patience);
+// A gatherer's part in that.
+Task<PullPanes::Reply> gather(const Context& context, Pull request,
+                              std::vector<partition::PartitionId> partitions, Duration patience);
+
+// By branch, as this node would ask them now. None in a small cluster.
+std::vector<Address> gatherers_of(partition::Router& router, const partition::TableDef& table, Shard shard);
+
+// Gives up the largest sets until the rest fit in one message.
+void fit_in_message(std::span<PanesFound> sets);
+
+// Both lists are in order.
+std::vector<partition::PartitionId> without(std::span<const partition::PartitionId> partitions,
+                                            std::span<const partition::PartitionId> left_out);
+
+}  // namespace millrace::window

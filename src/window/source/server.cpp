@@ -1,0 +1,174 @@
+#include "window/source/server.h"
+
+#include "window/source/pull.h"
+#include "window/source/survey.h"
+
+namespace millrace::window {
+namespace {
+
+constexpr Duration kSetsRememberedFor = 1min;
+// While a pull has taken this long, the disk is asked after at this interval.
+constexpr Duration kLookAtDiskEvery = 1s;
+
+// A node whose disk hangs still answers, so a merger would wait for it. A change of leader alone is no reason
+// to give way, since the views stay good and a long pull might never end.
+Task<PullPanes::Reply> unless_disk_hangs(const Context& context, partition::TableId table,
+                                         Task<PullPanes::Reply> answer) {
+  const Future<std::exception_ptr> ended(context.runtime);
+  PullPanes::Reply reply;
+  const auto work = [&]() -> Task<> {
+    try {
+      reply = co_await answer;
+      ended.set(nullptr);
+    } catch (...) {
+      ended.set(std::current_exception());
+    }
+  };
+  const auto watch = [&]() -> Task<> {
+    do {
+      co_await sleep(context.runtime, kLookAtDiskEvery);
+    } while (!context.partitions.has_handed_over_for_its_disk(table));
+    ended.set(
+        std::make_exception_ptr(Error(sqlstate::kUnavailable, "{}", consensus::GroupStatus::kDiskHangs)));
+  };
+  TaskScope tasks;
+  tasks.spawn(work());
+  tasks.spawn(watch());
+  if (const std::exception_ptr failure = co_await ended) std::rethrow_exception(failure);
+  co_return reply;
+}
+
+// A merger asks again for as long as it takes. A reader would fail if its pull had outlasted its patience.
+Task<PullPanes::Reply> watched(const Context& context, const PullTerms& terms,
+                               Task<PullPanes::Reply> answer) {
+  if (terms.purpose == PullTerms::Purpose::kOnce) return answer;
+  return unless_disk_hangs(context, terms.table, std::move(answer));
+}
+
+// The catalog may not have told this node of a new table yet.
+void check_known(const Context& context, partition::TableId table) {
+  try {
+    context.router.table(table);
+  } catch (const Error& error) {
+    throw Error(sqlstate::kUnavailable, "{}", error.message());
+  }
+}
+
+Result<PaneCache::Known> compiled(const Bytes& def) {
+  try {
+    auto set = std::make_shared<PaneSet>(from_bytes<PaneSetDef>(def));
+    return PaneCache::Known{set, std::make_shared<CompiledPaneSet>(set->def)};
+  } catch (const Error& error) {
+    return std::unexpected(error);
+  }
+}
+
+}  // namespace
+
+PaneServer::PaneServer(const Context& context) : context_(context), cache_(context) {
+  const auto handler = [this](Caller, auto request) { return answer(std::move(request)); };
+  handlers_ = {context.rpc.serve<PullPanes>(handler), context.rpc.serve<GatherPanes>(handler),
+               context.rpc.serve<SurveyRecords>(handler), context.rpc.serve<GatherSurveys>(handler)};
+}
+
+Task<std::expected<std::vector<Result<PaneCache::Known>>, std::vector<PaneSetId>>> PaneServer::recall(
+    const PullPanes& request) {
+  check_known(context_, request.terms.table);
+  const Instant now = context_.runtime.now();
+  if (now - forgotten_at_ > kSetsRememberedFor) {
+    std::erase_if(sets_, [&](const auto& set) { return set.second.used_at < forgotten_at_; });
+    forgotten_at_ = now;
+  }
+  std::vector<Result<PaneCache::Known>> sets;
+  std::vector<PaneSetId> unknown;
+  for (const PanesWanted& wanted : request.sets) {
+    const auto found = sets_.find(wanted.set);
+    sets.push_back(found == sets_.end() ? PaneCache::Known() : found->second.known);
+    if (found != sets_.end()) found->second.used_at = now;
+    if (found == sets_.end() && wanted.def.empty()) unknown.push_back(wanted.set);
+  }
+  if (!unknown.empty()) co_return std::unexpected(std::move(unknown));
+  if (std::ranges::all_of(sets, [](const auto& known) { return known->set != nullptr; })) co_return sets;
+
+  sets = co_await offload(context_.runtime, request.terms.priority, [sets, wanted = request.sets]() mutable {
+    for (size_t i = 0; i < sets.size(); ++i) {
+      if (!sets[i]->set) sets[i] = compiled(wanted[i].def);
+    }
+    return sets;
+  });
+  if (request.terms.purpose == PullTerms::Purpose::kOnce) co_return sets;
+  for (const Result<PaneCache::Known>& known : sets) {
+    if (known) sets_.try_emplace(known->set->id, *known, now);
+  }
+  co_return sets;
+}
+
+Task<PullPanes::Reply> PaneServer::answer_with(PullPanes request, Find find) {
+  auto sets = co_await recall(request);
+  if (!sets) co_return {.unknown = std::move(sets.error())};
+  std::vector<PaneCache::Known> runnable;
+  for (size_t i = 0; PanesWanted& wanted : std::exchange(request.sets, {})) {
+    const Result<PaneCache::Known>& known = (*sets)[i++];
+    if (!known) continue;
+    runnable.push_back(*known);
+    request.sets.push_back(std::move(wanted));
+  }
+  // A window is read in slices when all its groups would not fit.
+  if (const Shard slice = request.terms.shard;
+      request.terms.purpose == PullTerms::Purpose::kOnce && slice.count > 1) {
+    runnable = co_await offload(context_.runtime, request.terms.priority, [runnable, slice]() mutable {
+      for (PaneCache::Known& known : runnable)
+        known.compiled_set = std::make_shared<CompiledPaneSet>(known.compiled_set->def, slice);
+      return runnable;
+    });
+  }
+  PullPanes::Reply reply = co_await find(std::move(request), runnable);
+  reply.sets.resize(runnable.size());
+  for (size_t i = 0; i < sets->size(); ++i) {
+    if (!(*sets)[i])
+      reply.sets.insert(reply.sets.begin() + i, {.is_too_much = true, .error = (*sets)[i].error()});
+  }
+  co_return reply;
+}
+
+Task<PullPanes::Reply> PaneServer::answer(PullPanes request) {
+  const PullTerms terms = request.terms;
+  return watched(context_, terms,
+                 answer_with(std::move(request), std::bind_front(&PaneCache::answer, &cache_)));
+}
+
+Task<GatherPanes::Reply> PaneServer::answer(GatherPanes request) {
+  const PullTerms terms = request.pull.terms;
+  const auto find = [this, patience = request.patience](PullPanes asked, std::vector<PaneCache::Known> sets) {
+    Pull pull{asked.terms};
+    for (size_t i = 0; PanesWanted& wanted : asked.sets)
+      pull.sets.push_back({sets[i++].set, wanted.range, std::move(wanted.receipts), wanted.is_unprivileged});
+    return gather(context_, std::move(pull), std::move(asked.partitions), patience);
+  };
+  return watched(context_, terms, answer_with(std::move(request.pull), find));
+}
+
+Task<SurveyRecords::Reply> PaneServer::answer(SurveyRecords request) const {
+  partition::Views views =
+      co_await context_.partitions.read(request.table, request.partitions, request.level);
+  SurveyRecords::Reply reply{std::move(views.redirected)};
+  for (const partition::Snapshot& view : views.served) {
+    reply.cutoff = std::max(reply.cutoff, view.header.cutoff);
+    reply.seal = std::min(reply.seal, view.header.seal);
+    reply.restated = std::max(reply.restated, view.header.restated);
+    const std::optional<TimeRange> extent = view.records.extent(request.range);
+    if (extent) widen(reply.extent, intersection(*extent, request.range));
+  }
+  co_return reply;
+}
+
+Task<GatherSurveys::Reply> PaneServer::answer(GatherSurveys request) const {
+  check_known(context_, request.survey.table);
+  const Survey found = co_await survey_leaders(context_, std::move(request.survey), request.patience);
+  GatherSurveys::Reply reply{
+      .extent = found.extent, .cutoff = found.cutoff, .seal = found.seal, .restated = found.restated};
+  for (const partition::PartitionId id : found.missing) reply.redirects.push_back({id, {}});
+  co_return reply;
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,39 @@
+// Answers requests for panes and surveys, as a leader or as a gatherer.
+#pragma once
+
+#include "window/source/cache.h"
+
+namespace millrace::window {
+
+class PaneServer {
+ public:
+  explicit PaneServer(const Context& context);
+
+  bool holds_up_finals(partition::TableId table) const { return cache_.holds_up_finals(table); }
+
+ private:
+  using Find = std::function<Task<PullPanes::Reply>(PullPanes, std::vector<PaneCache::Known>)>;
+
+  struct Remembered {
+    PaneCache::Known known;
+    Instant used_at;
+  };
+
+  Task<PullPanes::Reply> answer(PullPanes request);
+  Task<GatherPanes::Reply> answer(GatherPanes request);
+  Task<SurveyRecords::Reply> answer(SurveyRecords request) const;
+  Task<GatherSurveys::Reply> answer(GatherSurveys request) const;
+  // Has `find` answer the request without the sets that cannot run on this node.
+  Task<PullPanes::Reply> answer_with(PullPanes request, Find find);
+  // The request's sets, or else the ids of those that it must spell out.
+  Task<std::expected<std::vector<Result<PaneCache::Known>>, std::vector<PaneSetId>>> recall(
+      const PullPanes& request);
+
+  const Context& context_;
+  std::map<PaneSetId, Remembered> sets_;
+  Instant forgotten_at_;
+  PaneCache cache_;
+  std::vector<std::shared_ptr<void>> handlers_;
+};
+
+}  // namespace millrace::window

@@ -1,0 +1,54 @@
+#include "window/source/survey.h"
+
+#include "partition/routing/agents.h"
+
+namespace millrace::window {
+namespace {
+
+using partition::PartitionId;
+
+// A leader answers within about a second, if only to refuse.
+constexpr Duration kSurveyTimeMax = 2500ms;
+
+SurveyRecords narrowed(const SurveyRecords& request, std::vector<PartitionId> partitions) {
+  return {request.table, std::move(partitions), request.range, request.level};
+}
+
+Task<Result<partition::Redirects>> add_answer(Task<Result<SurveyRecords::Reply>> call, Survey& found) {
+  Result<SurveyRecords::Reply> reply = co_await call;
+  if (!reply) co_return std::unexpected(reply.error());
+  widen(found.extent, reply->extent);
+  found.cutoff = std::max(found.cutoff, reply->cutoff);
+  found.seal = std::min(found.seal, reply->seal);
+  found.restated = std::max(found.restated, reply->restated);
+  co_return std::move(reply->redirects);
+}
+
+}  // namespace
+
+Task<Survey> survey_leaders(const Context& context, SurveyRecords request, Duration patience) {
+  Survey found;
+  const auto attempt = [&](Address node, std::vector<PartitionId> some) {
+    return add_answer(context.rpc.call(std::move(node), narrowed(request, std::move(some)), kSurveyTimeMax),
+                      found);
+  };
+  found.missing =
+      co_await partition::scatter(context.router, request.table, request.partitions, patience, attempt);
+  co_return found;
+}
+
+Task<Survey> survey(const Context& context, SurveyRecords request, Duration patience) {
+  if (context.router.branches(*context.router.table(request.table)).is_flat())
+    co_return co_await survey_leaders(context, std::move(request), patience);
+  Survey found;
+  const auto attempt = [&](Address node, std::vector<PartitionId> some) {
+    const GatherSurveys message{narrowed(request, std::move(some)), std::min(patience / 2, kGatherPatience)};
+    return add_answer(context.rpc.call(std::move(node), message, message.patience + kSurveyTimeMax), found);
+  };
+  // Each node keeps to its own gatherers, and so to a few links.
+  found.missing = co_await partition::scatter_to_agents(context.router, request.table, request.partitions,
+                                                        checksum(context.rpc.self()), patience, attempt);
+  co_return found;
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,20 @@
+// Finding out where in time a table's records are, from metadata alone.
+#pragma once
+
+#include "window/source/protocol.h"
+
+namespace millrace::window {
+
+struct Survey {
+  std::optional<TimeRange> extent;  // Covers every record in the range. Nothing if there is none.
+  std::vector<partition::PartitionId> missing;
+  Timestamp cutoff = kBeginningOfTime;  // Of the time before this it can tell nothing.
+  Timestamp seal = kEndOfTime;          // The least that a partition has logged.
+  uint32_t restated = 0;                // The last restatement that any has finished.
+};
+
+Task<Survey> survey(const Context& context, SurveyRecords request, Duration patience);
+// Straight from the leaders, for a node that gathers for another.
+Task<Survey> survey_leaders(const Context& context, SurveyRecords request, Duration patience);
+
+}  // namespace millrace::window

@@ -1,0 +1,150 @@
+#include "window/subscribe/channel.h"
+
+#include "base/handle.h"
+#include "window/definition/marks.h"
+#include "window/source/survey.h"
+
+namespace millrace::window {
+namespace {
+
+constexpr Duration kHeartbeat = 1500ms;
+// Subscribers that have lost one node come back to another at about the same time.
+constexpr Duration kHistoryKeptFor = 5s;
+// Mergers keep the finals of the last seconds, which span this much event time while a backlog drains.
+constexpr Duration kResumedSpanMax = 10min;
+
+Task<std::optional<Timestamp>> find_records_end(const Context& context,
+                                                std::pair<partition::TableId, Timestamp> before) {
+  const partition::TablePtr table = context.router.table(before.first);
+  const Survey found =
+      co_await survey(context, {table->id, table->partition_ids(), {.end = before.second}, {}}, 1s);
+  co_return found.extent&& found.missing.empty() ? std::optional(found.extent->end) : std::nullopt;
+}
+
+}  // namespace
+
+Channel::Channel(const Context& context, SharedView view, std::shared_ptr<ShardCombiner> combiner,
+                 const partition::ClockState& marks, const std::optional<Cursor>& cursor)
+    : context_(context), view_(std::move(view)), combiner_(std::move(combiner)) {
+  const Timestamp closed = closed_through(view_->windows, marks.seal());
+  Timestamp before = closed_through(view_->windows, std::max(closed - 1us, kBeginningOfTime));
+  if (cursor && cursor->restated == marks.restatements_done() && cursor->through >= before - kResumedSpanMax)
+    before = std::min(before, cursor->through);
+  outlet_ = combiner_->log_set().follow({}, {view_->id(), before, marks.restatements_done()}, Instant::max());
+  if (view_->depends_on_window) tasks_.spawn(revise_here());
+}
+
+std::shared_ptr<Channel> Channel::join(std::shared_ptr<Channel> channel, bool wants_revisions) {
+  channel->count(1, wants_revisions);
+  return {on_release([channel, wants_revisions] { channel->count(-1, wants_revisions); }), channel.get()};
+}
+
+void Channel::count(int subscribers, bool wants_revisions) {
+  subscribers_ += subscribers;
+  revision_subscribers_ += wants_revisions ? subscribers : 0;
+  Seen seen{.view = view_->id(), .subscribers = subscribers_};
+  if (revision_subscribers_ > 0) seen.provisional.emplace();
+  combiner_->log_set().follow({}, seen, subscribers_ > 0 ? Instant::max() : context_.runtime.now());
+}
+
+void Channel::tick() {
+  const Instant now = context_.runtime.now();
+  std::erase_if(renderers_, [](const auto& renderer) { return renderer.second.expired(); });
+  for (const auto& [key, renderer] : renderers_) renderer.lock()->tick();
+  for (auto& [history, used_at] : histories_) used_at = history.use_count() > 1 ? now : used_at;
+  const Duration kept_for = context_.memory->is_short() ? 0us : kHistoryKeptFor;
+  std::erase_if(histories_, [&](const auto& history) { return now - history.second > kept_for; });
+}
+
+std::shared_ptr<History> Channel::history(Timestamp after, Timestamp through, const History::Terms& terms) {
+  for (const auto& [history, used_at] : histories_) {
+    if (history->can_go_on_from(after, terms)) return history;
+  }
+  // Each holds a reader's panes, so only one waits for a subscriber that may never come.
+  std::erase_if(histories_, [](const auto& history) { return history.first.use_count() == 1; });
+  return histories_
+      .emplace_back(std::make_shared<History>(context_, view_, after, through, terms), context_.runtime.now())
+      .first;
+}
+
+std::shared_ptr<Renderer> Channel::renderer(Backlog& backlog, const SharedView& view,
+                                            const std::optional<expr::Expr>& filter) {
+  std::weak_ptr<Renderer>& known = renderers_[{view->def->name, filter}];
+  std::shared_ptr<Renderer> renderer = known.lock();
+  if (!renderer) known = renderer = std::make_shared<Renderer>(context_, backlog, view, filter);
+  return renderer;
+}
+
+// A view that has no panes has no merger to revise it.
+Task<> Channel::revise_here() {
+  ResultLog& result_log = outlet_->result_log;
+  // A roll-up's can change, and the view can be dropped.
+  const auto period = [this] {
+    const SharedView current = context_.views.find(view_->id());
+    return (current ? current : view_)->revise_every();
+  };
+  for (bool is_first = true;; is_first = false) {
+    const Instant since = context_.runtime.now();
+    while (co_await context_.catalog.changes().wait_until(since + (is_first ? 100ms : period()))) continue;
+    if (revision_subscribers_ == 0) continue;
+    WindowReader reader(context_, view_,
+                        {view_->def, {.begin = result_log.through() + 1us}, true, false, true});
+    std::vector<SharedWindowVersion> newest;
+    try {
+      while (newest.size() < kRevisedWindowsMax) {
+        const SharedWindowVersion window_version = co_await reader.next_window_version();
+        if (!window_version || is_closed(window_version->result.status)) break;
+        newest.push_back(std::make_shared<WindowVersion>(
+            window_version->result, Basis{.is_whole = window_version->result.status != Status::kIncomplete}));
+      }
+    } catch (const Error&) {
+      continue;
+    }
+    if (newest.size() == kRevisedWindowsMax)
+      result_log.stop_revising_before(newest.back()->result.window.end);
+    for (SharedWindowVersion& window_version : newest) result_log.revise(std::move(window_version));
+    changed().notify();
+  }
+}
+
+Channels::Channels(const Context& context)
+    : context_(context),
+      surveys_(context.runtime, [&context](auto before) { return find_records_end(context, before); }),
+      heartbeat_(context.runtime) {
+  tasks_.spawn(beat());
+}
+
+Channels::~Channels() {
+  for (const auto& [key, combiner] : combiners_) combiner->stop();
+}
+
+std::shared_ptr<ShardCombiner> Channels::combiner(partition::TableId table, ShardCombiner::For audience) {
+  std::shared_ptr<ShardCombiner>& combiner = combiners_[{table, audience}];
+  if (!combiner) combiner = std::make_shared<ShardCombiner>(context_, table, audience);
+  return combiner;
+}
+
+std::shared_ptr<Channel> Channels::join(const SharedView& view, bool wants_revisions,
+                                        const partition::ClockState& marks,
+                                        const std::optional<Cursor>& cursor) {
+  std::shared_ptr<Channel> channel = channels_[view->id()].lock();
+  if (!channel)
+    channel = std::make_shared<Channel>(
+        context_, view, combiner(view->table(), ShardCombiner::For::kThisNode), marks, cursor);
+  channels_[view->id()] = channel;
+  return Channel::join(std::move(channel), wants_revisions);
+}
+
+Task<> Channels::beat() {
+  while (true) {
+    co_await sleep(context_.runtime, kHeartbeat);
+    heartbeat_.notify();
+    std::erase_if(channels_, [](const auto& channel) { return channel.second.expired(); });
+    for (const auto& [id, channel] : channels_) channel.lock()->tick();
+    std::erase_if(combiners_, [](const auto& combiner) {
+      return combiner.second.use_count() == 1 && combiner.second->log_set().outlets().empty();
+    });
+  }
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,76 @@
+// What a node's subscribers to one view share: its live results, its history, and the rendering of both.
+#pragma once
+
+#include "window/merging/shard_combiner.h"
+#include "window/subscribe/history.h"
+#include "window/subscribe/renderer.h"
+
+namespace millrace::window {
+
+class Channel {
+ public:
+  // It starts with the newest window that `marks` closes, or at a recent `cursor`.
+  Channel(const Context& context, SharedView view, std::shared_ptr<ShardCombiner> combiner,
+          const partition::ClockState& marks, const std::optional<Cursor>& cursor);
+
+  // The caller counts as a subscriber for as long as it keeps the result.
+  static std::shared_ptr<Channel> join(std::shared_ptr<Channel> channel, bool wants_revisions);
+
+  const ResultLog& result_log() const { return outlet_->result_log; }
+  // The groups that results are waiting for.
+  const std::vector<partition::PartitionId>& missing() const { return combiner_->log_set().missing(); }
+  // Notified when the result log has changed.
+  Signal& changed() { return outlet_->changed; }
+  // Call every second or two.
+  void tick();
+
+  // One that can go on from `after`. If it is new, it ends at `through`.
+  std::shared_ptr<History> history(Timestamp after, Timestamp through, const History::Terms& terms);
+  // `view` is this one, under the name by which the subscriber knows it.
+  std::shared_ptr<Renderer> renderer(Backlog& backlog, const SharedView& view,
+                                     const std::optional<expr::Expr>& filter);
+
+ private:
+  void count(int subscribers, bool wants_revisions);
+  Task<> revise_here();
+
+  const Context& context_;
+  SharedView view_;
+  std::shared_ptr<ShardCombiner> combiner_;
+  SharedOutlet outlet_;
+  int subscribers_ = 0;
+  int revision_subscribers_ = 0;
+  std::vector<std::pair<std::shared_ptr<History>, Instant>> histories_;  // With when each was last in use.
+  std::map<std::pair<std::string, std::optional<expr::Expr>>, std::weak_ptr<Renderer>> renderers_;
+  TaskScope tasks_;
+};
+
+// All of a node's channels, and the combiners that feed them.
+class Channels {
+ public:
+  explicit Channels(const Context& context);
+  ~Channels();
+
+  std::shared_ptr<Channel> join(const SharedView& view, bool wants_revisions,
+                                const partition::ClockState& marks, const std::optional<Cursor>& cursor);
+  std::shared_ptr<ShardCombiner> combiner(partition::TableId table, ShardCombiner::For audience);
+  // The end of the newest record before `time`, if there is one and every partition can tell.
+  Task<std::optional<Timestamp>> records_end(partition::TableId table, Timestamp time) {
+    return surveys_.get({table, time});
+  }
+
+  // Notified when every subscriber is due to be told of progress.
+  Signal& heartbeat() { return heartbeat_; }
+
+ private:
+  Task<> beat();
+
+  const Context& context_;
+  std::map<std::pair<partition::TableId, ShardCombiner::For>, std::shared_ptr<ShardCombiner>> combiners_;
+  std::map<ViewId, std::weak_ptr<Channel>> channels_;
+  SharedCalls<std::pair<partition::TableId, Timestamp>, std::optional<Timestamp>> surveys_;
+  Signal heartbeat_;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::window

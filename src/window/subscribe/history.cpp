@@ -1,0 +1,67 @@
+#include "window/subscribe/history.h"
+
+namespace millrace::window {
+namespace {
+
+// A subscriber that falls further behind the others than this reads for itself.
+constexpr size_t kKeptBytesMax = size_t{16} << 20;
+
+}  // namespace
+
+History::History(const Context& context, const SharedView& view, Timestamp after, Timestamp through,
+                 Terms terms)
+    : context_(context),
+      through_(through),
+      terms_(terms),
+      reader_(std::make_unique<WindowReader>(context, view,
+                                             ReadRequest{view->def, {after + 1us, through + 1us}})),
+      windows_(after),
+      extended_(context.runtime),
+      charge_(context) {
+  ++context.runtime.metrics()["window_history_reads_total"];
+  reader_->require(through, terms.restated);
+  reader_->include_empty(terms.including_empty);
+}
+
+bool History::can_go_on_from(Timestamp after, const Terms& terms) const {
+  return !is_abandoned_ && terms == terms_ && windows_.from() <= after &&
+         (after < windows_.through() || (after == windows_.through() && reader_));
+}
+
+Task<> History::extend() {
+  if (tasks_.size() == 0) {
+    const Future<bool> extended = extended_.wait();
+    tasks_.spawn(read());
+    co_await extended;
+  } else {
+    co_await extended_.wait();
+  }
+  if (error_) throw Error(*error_);
+}
+
+// Not a task of any one subscriber's, which may leave while others wait.
+Task<> History::read() {
+  const Instant now = reading_since_ = context_.runtime.now();
+  windows_.trim(now, std::min(kKeptBytesMax, context_.memory->limit_bytes / 16));
+  windows_.drop_finals_through(spooled_through_);
+  try {
+    for (bool has_ready = true; has_ready; has_ready = reader_ && reader_->has_window_version()) {
+      SharedWindowVersion window_version = co_await reader_->next_of_any_size();
+      last_retired_ = reader_->last_retired();
+      if (window_version) {
+        if (window_version->spool) spooled_through_ = window_version->result.window.end;
+        windows_.add_final(std::move(window_version), now);
+      } else {
+        windows_.advance(through_);
+        reader_ = nullptr;
+      }
+    }
+  } catch (const Error& error) {
+    error_ = error;
+    reader_ = nullptr;
+  }
+  charge_.set(windows_.memory_bytes());
+  extended_.notify();
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,145 @@
+#include "window/subscribe/outbox.h"
+
+#include "window/subscribe/render.h"
+
+namespace millrace::window {
+namespace {
+
+constexpr size_t kEventsMax = 256;
+constexpr size_t kRowsMax = 1 << 15;
+constexpr size_t kPagesAtOnce = 16;
+
+size_t rows_of(const Event& event) { return event.rows.rows + event.removed.rows; }
+size_t bytes_of(const Event& event) {
+  return event.json.size() + event.rows.memory_bytes() + event.removed.memory_bytes();
+}
+
+}  // namespace
+
+Outbox::Outbox(Runtime& runtime, Backlog& backlog, ReadingTest is_reading)
+    : runtime_(runtime),
+      backlog_(backlog),
+      account_(
+          backlog,
+          [this, is_reading = std::move(is_reading)] { return !awaiting_.expired() || is_reading(); },
+          [this] { evict(); }),
+      evicted_(runtime),
+      filled_(runtime),
+      emptied_(runtime) {}
+
+void Outbox::evict() {
+  queue_.clear();
+  taken_ = 0;
+  rows_ = kRowsMax;  // So that no view goes on.
+  error_.reset();
+  fail(Error(
+      sqlstate::kOutOfMemory,
+      "the subscriber stopped reading while the node was short of memory: resume from its last cursor"));
+  evicted_.set();
+}
+
+bool Outbox::has_room() const {
+  return !has_spool_ && queue_.size() < kEventsMax && rows_ < kRowsMax &&
+         events_bytes_ <= backlog_.share_bytes();
+}
+
+Task<bool> Outbox::wait_for_room(Instant deadline) {
+  while (!has_room()) {
+    filled_.notify();
+    if (!co_await emptied_.wait_until(deadline)) co_return false;
+  }
+  co_return true;
+}
+
+Task<> Outbox::wait_for_room() {
+  while (!has_room()) {
+    filled_.notify();  // Others may have taken the room since it was last added to.
+    co_await emptied_.wait();
+  }
+}
+
+bool Outbox::admits(std::span<const EventPtr> events, bool are_for_all) const {
+  if (backlog_.has_room_for(events, are_for_all)) return true;
+  size_t bytes = 0;
+  for (const EventPtr& event : events) bytes += bytes_of(*event);
+  return has_room() && bytes <= backlog_.share_bytes();
+}
+
+void Outbox::add(EventPtr event, bool more_follows) {
+  if (error_) return;
+  rows_ += rows_of(*event);
+  events_bytes_ += bytes_of(*event);
+  account_.add(event);
+  queue_.emplace_back(std::move(event));
+  if (!more_follows || !has_room()) filled_.notify();
+}
+
+Task<> Outbox::add(Task<SharedSpool> events, ViewPtr view) {
+  invariant(!has_spool_, "an outbox has one spool at a time");
+  has_spool_ = true;
+  filled_.notify();
+  SharedSpool spool;
+  try {
+    spool = co_await std::move(events);
+  } catch (const Error&) {
+    has_spool_ = false;
+    emptied_.notify();
+    throw;
+  }
+  if (error_) co_return;
+  account_.set_spooled(spool->bytes());
+  queue_.emplace_back(Spooled{std::move(spool), std::move(view)});
+  filled_.notify();
+}
+
+void Outbox::fail(Error error) {
+  if (!error_) error_ = std::move(error);
+  filled_.notify();
+}
+
+Task<std::vector<EventPtr>> Outbox::take() {
+  account_.settle(std::exchange(taken_, 0));
+  const auto awaiting = std::make_shared<bool>();
+  awaiting_ = awaiting;
+  while (queue_.empty()) {
+    if (error_) throw Error(*error_);
+    co_await filled_.wait();
+  }
+  std::vector<EventPtr> events;
+  for (; !queue_.empty() && std::holds_alternative<EventPtr>(queue_.front()); queue_.pop_front()) {
+    const Event& event = *events.emplace_back(std::get<EventPtr>(std::move(queue_.front())));
+    rows_ -= rows_of(event);
+    events_bytes_ -= bytes_of(event);
+  }
+  if (events.empty()) events = co_await take_spooled();
+  taken_ = events.size();
+  emptied_.notify();
+  co_return events;
+}
+
+// A subscriber is not evicted while it waits for this.
+Task<std::vector<EventPtr>> Outbox::take_spooled() {
+  auto& spooled = std::get<Spooled>(queue_.front());
+  const size_t count =
+      std::min(std::clamp<size_t>(backlog_.share_bytes() / kSpooledEventBytes, 1, kPagesAtOnce),
+               spooled.spool->pages() - spooled.next);
+  std::vector<EventPtr> events = co_await offload(runtime_, Priority::kPane, [spooled, count] {
+    std::vector<EventPtr> events;
+    for (size_t page = spooled.next; page < spooled.next + count; ++page) {
+      auto event = from_bytes<Event>(spooled.spool->read(page));
+      event.view = spooled.view;
+      events.push_back(std::make_shared<Event>(std::move(event)));
+    }
+    return events;
+  });
+  account_.add_first(events);
+  spooled.next += count;
+  if (spooled.next == spooled.spool->pages()) {
+    queue_.pop_front();
+    account_.set_spooled(0);
+    has_spool_ = false;
+  }
+  co_return events;
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,251 @@
+#include "window/subscribe/render.h"
+
+#include <numeric>
+
+#include "column/flags.h"
+#include "column/kernels.h"
+#include "expr/columns.h"
+#include "expr/group_table.h"
+#include "format/print.h"
+
+namespace millrace::window {
+namespace {
+
+constexpr uint32_t kNoRow = expr::GroupTable::kNoGroup;
+
+constexpr size_t kRowBytesExpectedMax = 512;
+
+bool have_same_slots(const Column& a, const Column& b) {
+  const bool same_strings = a.strings.offsets == b.strings.offsets && a.strings.chars == b.strings.chars;
+  return a.values == b.values && a.nulls == b.nulls && same_strings;
+}
+
+// For each row of `now`, the row of `before` with the same key.
+Rows match_rows(const Batch& before, const Batch& now) {
+  Rows matches(now.rows);
+  // One merger keeps its groups in one order.
+  if (before.rows == now.rows && std::ranges::equal(before.columns, now.columns, have_same_slots)) {
+    std::iota(matches.begin(), matches.end(), 0);
+    return matches;
+  }
+  std::vector<Type> types;
+  types.reserve(before.columns.size());
+  for (const Column& column : before.columns) types.push_back(column.type);
+  expr::GroupTable groups(std::move(types));
+  groups.assign(before, matches);
+  groups.find(now, matches);
+  return matches;
+}
+
+// Keeps those of `rows` whose value in `now` is identical to that of their match in `before`.
+void keep_identical(const Column& now, const Column& before, RowSpan matches, Rows& rows) {
+  size_t kept = 0;
+  const auto keep_if = [&](auto is_identical) {
+    for (const uint32_t row : rows) {
+      rows[kept] = row;
+      kept += is_identical(row, matches[row]) ? 1 : 0;
+    }
+  };
+  with_slot_type(now.type.layout(), [&]<class T>(T) {
+    if (std::is_same_v<T, uint32_t> || std::is_same_v<T, double> || !now.nulls.empty() ||
+        !before.nulls.empty())
+      return keep_if([&](uint32_t row, uint32_t match) { return identical_values(now, row, before, match); });
+    keep_if(
+        [a = now.as<T>(), b = before.as<T>()](uint32_t row, uint32_t match) { return a[row] == b[match]; });
+  });
+  rows.resize(kept);
+}
+
+Rows unflagged(std::span<const uint8_t> flags) {
+  return rows_where(flags.size(), [flags](size_t row) { return flags[row] == 0; });
+}
+
+struct Changes {
+  Batch changed;
+  Batch removed;
+  Batch replaced;  // What the changed rows were. Only if the rows do not show their groups.
+};
+
+Changes changes_between(const View& view, const WindowResult& before, const WindowResult& now) {
+  if (before.rows.rows == 0 || now.rows.rows == 0) return {now.rows, before.rows};
+  const Rows matches = match_rows(before.keys, now.keys);
+  std::vector<uint8_t> stays(before.rows.rows);
+  Rows unchanged =
+      rows_where(matches.size(), [matches = matches.data()](size_t row) { return matches[row] != kNoRow; });
+  for (const uint32_t row : unchanged) stays[matches[row]] = 1;
+  // Aggregates tend to come last, and to differ.
+  for (size_t column = now.rows.columns.size(); column-- > 0;)
+    keep_identical(now.rows.columns[column], before.rows.columns[column], matches, unchanged);
+  std::vector<uint8_t> is_unchanged(now.rows.rows);
+  for (const uint32_t row : unchanged) is_unchanged[row] = 1;
+  const Rows changed = unflagged(is_unchanged);
+  const Rows removed = unflagged(stays);
+  Rows replaced = shows_groups(view.plan) ? Rows() : expr::gather(matches, changed);
+  std::erase(replaced, kNoRow);
+  return {changed.size() == now.rows.rows ? now.rows : now.rows.take(changed), before.rows.take(removed),
+          before.rows.take(replaced)};
+}
+
+class JsonLine {
+ public:
+  JsonLine(std::string_view type, const Event& event) {
+    out_.append(R"({"type":)");
+    format::print_json_string(out_, type);
+    text("view", event.view->name);
+  }
+
+  Buffer& field(std::string_view name) {
+    out_.append(",\"");
+    out_.append(name);
+    out_.append("\":");
+    return out_;
+  }
+
+  void text(std::string_view name, std::string_view value) { format::print_json_string(field(name), value); }
+
+  void time(std::string_view name, std::optional<Timestamp> value) {
+    if (!value) return field(name).append("null");
+    text(name, format::to_rfc3339(micros(*value)));
+  }
+
+  void texts(std::string_view name, std::span<const std::string> values) {
+    field(name).append("[");
+    for (const std::string& value : values) {
+      if (&value != values.data()) out_.append(",");
+      format::print_json_string(out_, value);
+    }
+    out_.append("]");
+  }
+
+  void rows(std::string_view name, const format::RowWriter& writer, const Batch& batch) {
+    field(name).append("[");
+    if (batch.rows > 0) {
+      // The first row tells how much room to make, which saves growing the buffer step by step.
+      const size_t before = out_.size();
+      writer.write_row(out_, batch, 0);
+      const size_t row_bytes = out_.size() - before + 1;
+      out_.truncate(before);
+      out_.reserve(before + std::min(row_bytes + row_bytes / 8, kRowBytesExpectedMax) * batch.rows +
+                   kRowBytesExpectedMax);
+      writer.write_rows(out_, batch);
+    }
+    out_.append("]");
+  }
+
+  Bytes finish() {
+    out_.append("}\n");
+    return out_.share();
+  }
+
+ private:
+  Buffer out_;
+};
+
+Bytes window_json(const View& view, const Event& event, const Batch& replaced) {
+  JsonLine line("window", event);
+  line.time("window_start", event.window.begin);
+  line.time("window_end", event.window.end);
+  line.text("status", name_of(event.status));
+  format::print_integer(line.field("revision"), event.revision);
+  line.rows("rows", view.json, event.rows);
+  line.rows("removed", view.json, event.removed);
+  if (replaced.rows > 0) line.rows("replaced", view.json, replaced);
+  line.texts("missing_feeds", event.missing_feeds);
+  if (event.error) line.field("error").append(json_of(*event.error));
+  line.field("more").append(event.more ? "true" : "false");
+  if (!event.more) line.text("cursor", event.cursor);
+  return line.finish();
+}
+
+Batch part_of(const Batch& batch, size_t first, size_t count) {
+  if (first >= batch.rows) return {};
+  return batch.slice(first, std::min(first + count, batch.rows));
+}
+
+std::string error_of(const WindowResult& result) { return result.error ? result.error->message() : ""; }
+
+// An error makes the window fail, as one in the view's HAVING would.
+WindowResult passing(const WindowResult& all, const std::optional<expr::Evaluator>& filter) {
+  if (!filter || all.rows.rows == 0) return all;
+  WindowResult result = slice_of(all, 0, 0);
+  try {
+    const Rows passed = filter->filter(all.rows);
+    result.rows = all.rows.take(passed);
+    result.keys = all.keys.take(passed);
+  } catch (const Error& error) {
+    if (!is_closed(result.status)) return result;
+    result.status = Status::kFailed;
+    result.error = error;
+  }
+  return result;
+}
+
+// The first event has up to `count` rows. `take` is given each, and says how many the next may have.
+void make_events(const View& view, const std::optional<expr::Evaluator>& filter, const Delivery& delivery,
+                 size_t count, const std::function<size_t(Event)>& take) {
+  const WindowResult result = passing(delivery.window_version->result, filter);
+  const Changes changes = delivery.previous
+                              ? changes_between(view, passing(delivery.previous->result, filter), result)
+                              : Changes{result.rows};
+  const std::string known_error = delivery.previous ? error_of(delivery.previous->result) : "";
+  if (changes.changed.rows == 0 && changes.removed.rows == 0 && error_of(result) == known_error) {
+    const bool is_relabelled = result.rows.rows > 0 && delivery.previous->result.status != result.status;
+    if (delivery.more || !(is_closed(result.status) || is_relabelled)) return;
+  }
+
+  const size_t rows = std::max(changes.changed.rows, changes.removed.rows);
+  for (size_t first = 0; first == 0 || first < rows;) {
+    Event event{.view = view.def,
+                .window = result.window,
+                .status = result.status,
+                .revision = delivery.revision,
+                .rows = part_of(changes.changed, first, count),
+                .removed = part_of(changes.removed, first, count),
+                .missing_feeds = result.missing_feeds,
+                .more = (delivery.more && !result.error) || first + count < rows,
+                .error = result.error};
+    if (!event.more) event.cursor = delivery.cursor.to_string();
+    if (delivery.json) event.json = window_json(view, event, part_of(changes.replaced, first, count));
+    first += std::exchange(count, take(std::move(event)));
+  }
+}
+
+}  // namespace
+
+std::vector<EventPtr> render(const View& view, const std::optional<expr::Evaluator>& filter,
+                             const Delivery& delivery) {
+  std::vector<EventPtr> events;
+  make_events(view, filter, delivery, Event::kRowsMax, [&](Event event) {
+    events.push_back(std::make_shared<Event>(std::move(event)));
+    return Event::kRowsMax;
+  });
+  return events;
+}
+
+void render(const View& view, const std::optional<expr::Evaluator>& filter, const Delivery& delivery,
+            Spool& spool) {
+  constexpr size_t kFirstRows = 16;
+  make_events(view, filter, delivery, kFirstRows, [&](Event event) {
+    event.view = nullptr;
+    const Bytes page = to_bytes(event);
+    spool.add(page);
+    const size_t rows = std::max(event.rows.rows, event.removed.rows);
+    const size_t slots =
+        event.rows.rows * event.rows.columns.size() + event.removed.rows * event.removed.columns.size();
+    return std::clamp<size_t>(rows * kSpooledEventBytes / (page.size() + slots * sizeof(int64_t)), 1,
+                              Event::kRowsMax);
+  });
+}
+
+EventPtr render_progress(Event progress, bool json) {
+  if (json) {
+    JsonLine line("progress", progress);
+    line.time("watermark", progress.watermark);
+    line.time("final_through", progress.final_through);
+    line.texts("waiting_for", progress.waiting_for);
+    progress.json = line.finish();
+  }
+  return std::make_shared<Event>(std::move(progress));
+}
+
+}  // namespace millrace::window

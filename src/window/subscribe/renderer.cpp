@@ -1,0 +1,85 @@
+#include "window/subscribe/renderer.h"
+
+#include "base/stoppable.h"
+
+namespace millrace::window {
+namespace {
+
+constexpr Duration kRenderingsKeptFor = 2s;
+constexpr size_t kRenderingsMax = 64;
+
+}  // namespace
+
+Renderer::Renderer(const Context& context, Backlog& backlog, SharedView view,
+                   const std::optional<expr::Expr>& filter)
+    : runtime_(context.runtime),
+      backlog_(backlog),
+      spill_(context.spill),
+      view_(std::move(view)),
+      filter_(filter) {}
+
+Task<std::vector<EventPtr>> Renderer::events_for(Delivery delivery, Priority priority) {
+  co_return (co_await rendering_of(std::move(delivery), priority))->events;
+}
+
+Task<SharedSpool> Renderer::spool_for(Delivery delivery, Priority priority) {
+  delivery.is_spooled = true;
+  co_return or_throw(Result<SharedSpool>((co_await rendering_of(std::move(delivery), priority))->spool));
+}
+
+Task<std::shared_ptr<Renderer::Rendering>> Renderer::rendering_of(Delivery delivery, Priority priority) {
+  const auto found = std::ranges::find_if(
+      renderings_, [&](const Kept& kept) { return kept.rendering->delivery == delivery; });
+  const auto rendering = found != renderings_.end()
+                             ? found->rendering
+                             : std::make_shared<Rendering>(delivery, runtime_.now(), Signal(runtime_));
+  if (found == renderings_.end()) {
+    if (weak_from_this().use_count() > 1 && !delivery.more) renderings_.push_back({rendering});
+    if (renderings_.size() > kRenderingsMax) renderings_.pop_front();
+    ++runtime_.metrics()["window_renderings_total"];
+    tasks_.spawn(run(rendering, priority));
+  }
+  if (!rendering->is_done) co_await rendering->done.wait();
+  co_return rendering;
+}
+
+// Not a task of any one subscriber's, which may leave while others wait.
+Task<> Renderer::run(std::shared_ptr<Rendering> rendering, Priority priority) {
+  if (rendering->delivery.is_spooled) {
+    const auto fill = [view = view_, filter = filter_, delivery = rendering->delivery, space = spill_] {
+      const auto spool = std::make_shared<Spool>(space);
+      render(*view, filter, delivery, *spool);
+      return spool;
+    };
+    try {
+      rendering->spool = co_await offload_stoppable(runtime_, priority, fill);
+    } catch (const Error& error) {
+      rendering->spool = std::unexpected(error);
+    }
+  } else {
+    rendering->events = co_await offload_stoppable(
+        runtime_, priority, [view = view_, filter = filter_, delivery = rendering->delivery] {
+          return render(*view, filter, delivery);
+        });
+  }
+  rendering->is_done = true;
+  count(rendering);
+  rendering->done.notify();
+}
+
+void Renderer::count(const std::shared_ptr<Rendering>& rendering) {
+  const auto kept = std::ranges::find(renderings_, rendering, &Kept::rendering);
+  if (kept == renderings_.end()) return;
+  size_t bytes = 0;
+  for (const SharedWindowVersion& window_version :
+       {rendering->delivery.window_version, rendering->delivery.previous})
+    bytes += window_version ? window_version->memory_bytes() : 0;
+  kept->counted = backlog_.keep(rendering->events, bytes, [this, kept] { renderings_.erase(kept); });
+}
+
+void Renderer::tick() {
+  while (!renderings_.empty() && runtime_.now() - renderings_.front().rendering->started > kRenderingsKeptFor)
+    renderings_.pop_front();
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,168 @@
+// The merger's decisions, and its sealed sets, without a cluster.
+#include "window/merging/pull_planner.h"
+
+#include <gmock/gmock.h>
+
+namespace millrace::window {
+namespace {
+
+using Lane = PullPlanner::Lane;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Timestamp kStart = timestamp(0) + 1000h;
+
+SharedPaneSet set_of(WindowSpec window) {
+  return std::make_shared<PaneSet>(PaneSetDef{.table = 1, .windows = {std::move(window)}});
+}
+
+PackedPane pane(Duration begin, Duration end) { return {{kStart + begin, kStart + end}, 1}; }
+
+class Decisions : public testing::Test {
+ protected:
+  PullPlanner::Moment moment() const { return {now, clock, {}}; }
+
+  PaneSetId add(WindowSpec window, Timestamp sealed_through) {
+    const SharedPaneSet set = set_of(std::move(window));
+    merger.add(set);
+    merger.restore(set->id, {.range = {sealed_through - 1h, sealed_through}}, moment());
+    return set->id;
+  }
+
+  std::map<Lane, PullPlanner::Round> step() {
+    std::map<Lane, PullPlanner::Round> rounds;
+    for (PullPlanner::Round& round : merger.step(moment()).rounds)
+      rounds.emplace(round.lane, std::move(round));
+    return rounds;
+  }
+
+  std::vector<Edit> answer(const PullPlanner::Round& round, const PanesFound& found) {
+    std::vector<Edit> edits =
+        merger.absorb(round, Pulled{std::vector(round.pull.sets.size(), found)}, moment());
+    merger.end(round, moment());
+    return edits;
+  }
+
+  Instant now = Instant() + 1h;
+  partition::ClockReading clock{.version = 1, .marks = {.watermark = kStart, .sealing = true}};
+  PullPlanner merger{1, {}};
+};
+
+TEST_F(Decisions, OneRoundSealsAllLiveSetsAndWaitsForNeitherARefreshNorABacklog) {
+  add({10s, 10s}, kStart);
+  add({1min, 10s}, kStart);
+  add({1h, 10s}, kStart - 5min);
+  const auto first = step();
+  EXPECT_TRUE(first.contains(Lane::kRevisions) && first.contains(Lane::kBacklog));
+  clock.marks.watermark = kStart + 12s;
+  const auto rounds = step();
+  ASSERT_EQ(rounds.size(), 1);
+  const Pull& pull = rounds.at(Lane::kFinals).pull;
+  ASSERT_EQ(pull.sets.size(), 2);
+  EXPECT_EQ(pull.sets[0].range, (TimeRange{kStart, kStart + 10s}));
+  EXPECT_EQ(pull.terms.level.sealed_through, kStart + 10s);
+
+  // However long the leaders take, nothing more is asked of them.
+  now += 1h;
+  clock.marks.watermark = kStart + 1min;
+  EXPECT_THAT(step(), IsEmpty());
+}
+
+TEST_F(Decisions, ARefreshLeavesTheRangeUnderSealToTheSeal) {
+  add({10s, 10s}, kStart);
+  answer(step().at(Lane::kRevisions), {.panes = {pane(0s, 10s)}, .receipts = {{0, 7, 1}}});
+  now += 20s;
+  const PullPlanner::Round refresh = step().at(Lane::kRevisions);
+  clock.marks.watermark = kStart + 10s;
+  const PullPlanner::Round seal = step().at(Lane::kFinals);
+  EXPECT_EQ(seal.pull.sets[0].receipts.at(0).parts, 1);
+
+  const Edit opened = answer(refresh, {{pane(0s, 10s), pane(10s, 20s)}, 1, {{0, 7, 3}}}).at(0);
+  ASSERT_EQ(opened.added.size(), 1);
+  EXPECT_EQ(opened.added[0].range.begin, kStart + 10s);
+  const Edit sealed = answer(seal, {{pane(0s, 10s)}, 1}).at(0);
+  EXPECT_EQ(sealed.dropped_from, kEndOfTime);
+  EXPECT_EQ(sealed.sealed.end, kStart + 10s);
+}
+
+TEST_F(Decisions, AnAnswerThatHonoursNoReceiptReplacesTheOpenPanesAndVoidsARefreshUnderWay) {
+  add({10s, 10s}, kStart);
+  answer(step().at(Lane::kRevisions), {.panes = {pane(0s, 10s)}, .receipts = {{0, 7, 1}}});
+  now += 20s;
+  clock.marks.watermark = kStart + 10s;
+  const auto rounds = step();
+  EXPECT_EQ(answer(rounds.at(Lane::kFinals), {{pane(0s, 10s)}}).at(0).dropped_from, kStart);
+  EXPECT_THAT(answer(rounds.at(Lane::kRevisions), {{pane(10s, 20s)}, 1, {{0, 7, 2}}}), IsEmpty());
+}
+
+TEST_F(Decisions, ItLeapsOnlyOverWindowsThatNobodyWaitsFor) {
+  const PaneSetId followed = add({10s, 10s}, kStart);
+  const PaneSetId other = add({20s, 10s}, kStart);
+  merger.set_demand(followed, {.finals_after = kStart});
+  clock.marks.watermark = kStart + 1h;
+  const PullPlanner::Effects effects = merger.step(moment());
+  ASSERT_EQ(effects.edits.size(), 1);
+  EXPECT_EQ(effects.edits[0].set, other);
+  EXPECT_GT(effects.edits[0].sealed.end, kStart + 58min);
+  EXPECT_EQ(effects.rounds.at(0).pull.sets.at(0).range, (TimeRange{kStart, kStart + 1min}));
+}
+
+TEST_F(Decisions, NothingIsSealedWhileARestatementRuns) {
+  add({1min, 10s}, kStart);
+  clock.marks.watermark = kStart + 10s;
+  clock.marks.recent_restatements.push_back({.watermark = kStart, .number = 1});
+  EXPECT_FALSE(step().contains(Lane::kFinals));
+  clock.marks.recent_restatements[0].done = true;
+  clock.marks.recent_restatements[0].changed = {{kStart - 25s, kStart - 24s}};
+  EXPECT_EQ(step().at(Lane::kFinals).pull.sets.at(0).range, (TimeRange{kStart - 30s, kStart + 10s}));
+}
+
+TEST_F(Decisions, ARestatementHoldsOnlyThePanesOfItsPeriod) {
+  add({1min, 10s}, kStart);
+  clock.marks.watermark = kStart + 40s;
+  clock.marks.recent_restatements = {
+      {.period = {kStart - 1h, kStart}, .watermark = kStart, .number = 1},
+      {.period = {kStart + 25s, kStart + 1h}, .watermark = kStart, .number = 2}};
+  const PullPlanner::Round round = step().at(Lane::kFinals);
+  EXPECT_EQ(round.pull.sets.at(0).range, (TimeRange{kStart, kStart + 20s}));
+  EXPECT_EQ(round.pull.terms.restated_max, 2);
+  answer(round, {});
+  EXPECT_FALSE(step().contains(Lane::kFinals));
+}
+
+TEST_F(Decisions, NothingIsSealedWhileALossIsUnfinished) {
+  add({1min, 10s}, kStart);
+  clock.marks.watermark = kStart + 10s;
+  clock.marks.recent_restatements.push_back(
+      {.period = {kEndOfTime, kEndOfTime}, .number = 1, .cause = partition::Restatement::Cause::kLoss});
+  EXPECT_FALSE(step().contains(Lane::kFinals));
+}
+
+TEST_F(Decisions, NoSealWaitsForThatOfASlowSet) {
+  const PaneSetId slow = add({10s, 10s}, kStart - 10s);
+  const PaneSetId quick = add({1min, 10s}, kStart);
+  answer(step().at(Lane::kFinals), {.is_too_much = true, .is_slow = true});
+  const Pull apart = step().at(Lane::kFinals).pull;
+  EXPECT_TRUE(apart.terms.is_apart);
+  EXPECT_EQ(apart.sets.at(0).set->id, slow);
+  clock.marks.watermark = kStart + 10s;
+  const Pull others = step().at(Lane::kFinals).pull;
+  ASSERT_EQ(others.sets.size(), 1);
+  EXPECT_EQ(others.sets[0].set->id, quick);
+}
+
+TEST(SealedPanes, AgreeThoughTwoMergersJoinedPanesDifferently) {
+  const SharedPaneSet set = set_of({1h, 1h});
+  SealedPanes follower(set);
+  SealedPanes merger(set);
+  follower.absorb({kStart, {kStart, kStart + 30s}, 0, {pane(0s, 20s), pane(20s, 30s)}});
+  merger.absorb({kStart, {kStart, kStart + 40s}, 0, {pane(0s, 10s), pane(10s, 40s)}});
+  for (int copies = 0; follower.reach() < merger.reach() && copies < 4; ++copies)
+    follower.absorb(merger.copy_after(follower.reach(), 0));
+  std::vector<Timestamp> ends;
+  for (const PackedPane& one : follower.copy_after({}).panes) ends.push_back(one.range.end);
+  EXPECT_THAT(ends, ElementsAre(kStart + 10s, kStart + 40s));
+}
+
+}  // namespace
+}  // namespace millrace::window

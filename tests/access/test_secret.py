@@ -1,0 +1,204 @@
+"""The secret between nodes, and logins on the port that the millrace commands use."""
+
+import hmac
+import os
+import ssl
+import socket
+import subprocess
+import time
+from base64 import urlsafe_b64decode
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import psycopg
+import pytest
+
+from harness.cluster import Cluster, Port, eventually, millrace
+from harness.logins import basic
+
+
+@dataclass
+class Secured:
+    cluster: Cluster
+    secret: Path
+    authority: Path
+    password: str
+
+    def sql(self, statement: str) -> list[tuple[Any, ...]]:
+        return self.cluster[0].sql(statement, user="admin", password=self.password, sslmode="verify-full",
+                                   sslrootcert=str(self.authority))
+
+    def run_as(self, user: str, password: str, *command: object, text: str = "") -> tuple[int, str]:
+        done = millrace(*command, "--cluster", self.cluster.addresses, "--user", user,
+                        "--ca-file", self.authority, check=False, input=text,
+                        env={**os.environ, "MILLRACE_PASSWORD": password})
+        return done.returncode, done.stdout + done.stderr
+
+
+@pytest.fixture
+def secured(make_cluster: Callable[..., Cluster], tmp_path: Path) -> Secured:
+    secret = tmp_path / "secret"
+    secret.write_text(os.urandom(32).hex() + "\n")
+    cluster = make_cluster(3, ["--secret-file", secret])
+    printed = cluster.form("--secret-file", secret)
+    password = printed.split("Password of user admin: ")[1].split()[0]
+    return Secured(cluster, secret, cluster.directory / "millrace-ca.pem", password)
+
+
+@pytest.mark.parametrize("option", ["--listen", "--sql", "--http"])
+def test_no_port_opens_off_loopback_without_a_secret(option: str, tmp_path: Path) -> None:
+    done = millrace("node", "--data", tmp_path, option, f"0.0.0.0:{Port().number}", check=False)
+    assert done.returncode == 1 and "--secret-file" in done.stderr
+
+
+def test_a_node_that_cannot_tell_accounts_apart_needs_a_secret(make_cluster: Callable[..., Cluster],
+                                                               tmp_path: Path) -> None:
+    secret = tmp_path / "secret"
+    secret.write_text(os.urandom(32).hex())
+    cluster = make_cluster(3, ["--secret-file", secret])
+    cluster[0].environment["LD_PRELOAD"] = str(cluster.compile_library("silent_kernel.c"))
+    ports = {option: Port() for option in ("--listen", "--sql", "--http")}
+    done = millrace("node", "--data", tmp_path / "open", check=False, timeout=30, env=cluster[0].environment,
+                    *(f"{option}=127.0.0.1:{port.number}" for option, port in ports.items()))
+    assert done.returncode == 1 and "--secret-file" in done.stderr
+    cluster.form("--secret-file", secret)
+
+
+def test_init_needs_the_secret(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    secret, wrong = tmp_path / "secret", tmp_path / "wrong"
+    secret.write_text("the right secret, long enough")
+    wrong.write_text("the wrong secret, long enough")
+    cluster = make_cluster(3, ["--secret-file", secret])
+    for node in cluster.nodes:
+        node.start()
+    assert "--secret-file" in millrace("init", cluster.addresses, check=False).stderr
+    refused = millrace("init", cluster.addresses, "--secret-file", wrong, "--timeout", 1, check=False,
+                       cwd=tmp_path)
+    assert refused.returncode == 1 and "same secret" in refused.stderr
+
+
+def test_commands_need_a_login_or_the_secret(secured: Secured) -> None:
+    assert "--user" in secured.cluster.run("status", check=False).stderr
+    assert "authentication failed" in secured.run_as("admin", "wrong", "status")[1]
+    assert secured.run_as("admin", secured.password, "status", "--wait", 60)[0] == 0
+    secured.cluster.run("status", "--secret-file", secured.secret)
+
+
+def test_rights_are_checked_on_the_native_port(secured: Secured) -> None:
+    secured.sql("CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = 'ts')")
+    secured.sql("CREATE USER ann PASSWORD 'hers'")
+    row = "id,ts\n1,2024-01-01T00:00:00Z\n"
+    assert "permission denied" in secured.run_as("ann", "hers", "feed", "t", text=row)[1]
+    assert "permission denied" in secured.run_as("ann", "hers", "drain", secured.cluster[0].address)[1]
+    assert secured.sql("SELECT count(*) FROM t") == [(0,)]
+
+    secured.sql("GRANT INSERT ON t TO ann")
+    eventually(lambda: secured.run_as("ann", "hers", "feed", "t", text=row)[0] == 0)
+    assert secured.sql("SELECT count(*) FROM t") == [(1,)]
+
+
+def test_the_authority_vouches_for_every_node_after_a_wipe(secured: Secured) -> None:
+    node = secured.cluster[0]
+    node.wipe()
+    node.start()
+    secured.cluster.run("status", "--secret-file", secured.secret, "--wait", 60)
+    context = ssl.create_default_context(cafile=secured.authority)
+    context.verify_flags |= ssl.VERIFY_X509_STRICT
+    with socket.create_connection(("127.0.0.1", node.http_port)) as plain:
+        context.wrap_socket(plain, server_hostname="localhost").close()
+    assert secured.sql("SELECT 1") == [(1,)]
+
+
+def test_tls_1_2_takes_no_cbc_cipher(secured: Secured) -> None:
+    def shake_hands(ciphers: str) -> None:
+        context = ssl.create_default_context(cafile=secured.authority)
+        context.maximum_version = ssl.TLSVersion.TLSv1_2
+        context.set_ciphers(ciphers)
+        with socket.create_connection(("127.0.0.1", secured.cluster[0].http_port)) as plain:
+            context.wrap_socket(plain, server_hostname="localhost").close()
+
+    shake_hands("AESGCM")
+    shake_hands("CHACHA20")
+    with pytest.raises(ssl.SSLError):
+        shake_hands("ALL:!AESGCM:!CHACHA20")
+
+
+def test_the_stored_catalog_is_not_enough_to_sign_a_token(secured: Secured) -> None:
+    node, login = secured.cluster[0], basic("admin", secured.password)
+    eventually(lambda: node.http("/v1/tokens", "", login).status == 200)
+    claim, _, signature = node.http("/v1/tokens", "", login).json()["token"].encode().rpartition(b".")
+    eventually(lambda: b"admin" in (node.data / "catalog").read_bytes())
+    stored = (node.data / "catalog").read_bytes()
+    keys = [hmac.digest(stored[at:at + 32], b"millrace token key", "sha256") for at in range(len(stored))]
+    keys += [hmac.digest(key, b"%d" % incarnation, "sha256") for key in keys for incarnation in range(50)]
+    assert not any(hmac.digest(key, claim, "sha256") == urlsafe_b64decode(signature + b"=") for key in keys)
+
+
+@pytest.mark.xfail(reason="K30: the authority's key comes from the secret alone", raises=AssertionError)
+def test_the_certificate_does_not_confirm_a_guess_at_the_secret(secured: Secured, tmp_path: Path) -> None:
+    def key_in(certificate: Path) -> bytes:
+        return subprocess.check_output(["openssl", "x509", "-noout", "-pubkey", "-in", certificate])
+
+    millrace("init", f"127.0.0.1:{Port().number}", "--secret-file", secured.secret, "--timeout", 1,
+             "--ca-file", tmp_path / "guessed.pem", check=False)
+    assert key_in(tmp_path / "guessed.pem") != key_in(secured.authority)
+
+
+def test_the_last_user_cannot_be_dropped(secured: Secured) -> None:
+    with pytest.raises(psycopg.Error):
+        secured.sql("DROP USER admin")
+    with pytest.raises(psycopg.OperationalError):
+        secured.cluster[0].sql("SELECT 1")
+
+
+def connect(secured: Secured, user: str, password: str) -> psycopg.Connection[Any]:
+    return secured.cluster[2].connect(user=user, password=password, sslmode="verify-full",
+                                      sslrootcert=str(secured.authority))
+
+
+def test_no_route_outlasts_a_revoke(secured: Secured) -> None:
+    secured.sql("""CREATE TABLE t (ts timestamptz PRIMARY KEY) WITH (event_time = 'ts', partitions = 2);
+                   CREATE USER ann PASSWORD 'a'; CREATE USER bob PASSWORD 'b';
+                   CREATE USER eve PASSWORD 'e' SUPERUSER; GRANT SELECT ON t TO ann""")
+    with (connect(secured, "ann", "a") as ann, connect(secured, "bob", "b") as bob,
+          connect(secured, "eve", "e") as eve):
+        ann.execute("CREATE VIEW hers AS TABLE t")
+        ann.execute("DECLARE c CURSOR WITH HOLD FOR TABLE t")
+        eve.execute("BEGIN; GRANT admin TO eve")
+        secured.sql("GRANT SELECT ON hers TO bob; REVOKE SELECT ON t FROM ann; REVOKE admin FROM eve")
+        secured.sql("INSERT INTO t VALUES (now())")
+        for session, statement in (ann, "FETCH ALL c"), (eve, "TABLE t"):
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                session.execute(statement)
+        secured.sql("DROP USER ann")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            bob.execute("TABLE hers")
+        eve.execute("ROLLBACK")
+
+
+def test_a_node_that_cannot_confirm_a_password_takes_none(secured: Secured) -> None:
+    eventually(lambda: secured.cluster[2].http("/health").status == 200)
+    for node in secured.cluster.nodes[:2]:
+        node.pause()
+    time.sleep(2)  # The node's lease.
+    for password in (secured.password, "perhaps a new one"):
+        with pytest.raises(psycopg.OperationalError, match="cannot confirm the user's password"):
+            connect(secured, "admin", password)
+    assert secured.cluster[2].http("/v1/sql", "SELECT 1", basic("admin", secured.password)).status == 503
+    assert secured.cluster[2].http("/metrics", headers=basic("admin", secured.password)).status == 200
+
+
+@pytest.mark.xfail(reason="drivers-17: status goes by the users that a node last knew", raises=AssertionError)
+def test_a_node_that_missed_a_drop_shows_the_user_no_status(secured: Secured) -> None:
+    *others, stale = secured.cluster.nodes
+    secured.sql("CREATE USER gone PASSWORD 'hers' SUPERUSER")
+    stale.sql("SELECT 1", user="gone", password="hers")
+    eventually(lambda: b"gone" in (stale.data / "catalog").read_bytes())
+    stale.kill()
+    secured.sql("DROP USER gone")
+    for node in others:
+        node.kill()
+    stale.start()
+    assert "NODE" not in secured.run_as("gone", "hers", "status")[1]

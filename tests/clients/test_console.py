@@ -1,0 +1,446 @@
+"""The console, in headless Chromium."""
+
+import os
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.keys import Keys
+
+from harness.cluster import Cluster, Node, eventually
+from harness.meters import Meters, at, reading
+
+MARKUP = "<img src=x onerror=alert(1)>"
+
+
+def open_browser(profile: Path) -> Any:
+    options = webdriver.ChromeOptions()
+    for flag in ("headless disable-gpu disable-quic no-first-run disable-background-networking disable-sync "
+                 f"disable-component-update window-size=1400,1000 user-data-dir={profile}").split():
+        options.add_argument(f"--{flag}")
+    options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
+    if os.geteuid() == 0:
+        options.add_argument("--no-sandbox")
+    options.accept_insecure_certs = True  # A test cluster is its own authority.
+    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
+    return webdriver.Chrome(service=Service("chromedriver"), options=options)
+
+
+class Page:
+    def __init__(self, browser: Any) -> None:
+        self.browser = browser
+
+    def text(self, selector: str) -> str:
+        script = "return document.querySelector(arguments[0])?.innerText"
+        return str(self.browser.execute_script(script, selector))
+
+    def shows(self, selector: str, words: str) -> None:
+        try:
+            eventually(lambda: words in self.text(selector))
+        except AssertionError:
+            pytest.fail(f"{selector} never showed {words!r}: {self.text(selector)!r}")
+
+    def run_sql(self, statement: str) -> None:
+        editor = self.browser.find_element("id", "sql")
+        editor.clear()
+        editor.send_keys(statement)
+        self.press("#run")
+
+    def press(self, selector: str) -> None:
+        """By keyboard: a click goes to a place, and misses if a panel above it grows just then."""
+        self.find(selector).send_keys(Keys.ENTER)
+
+    def draws(self, *heights: float | None) -> None:
+        try:
+            eventually(lambda: self.bars() == list(heights))
+        except AssertionError:
+            pytest.fail(f"the chart never had {heights}: {self.bars()}\n{self.text('body')}")
+
+    def find(self, selector: str) -> Any:
+        return self.browser.find_element("css selector", selector)
+
+    def search(self, text: str) -> None:
+        self.find("#search").send_keys(Keys.CONTROL + "a" + Keys.NULL + Keys.BACKSPACE + text)
+
+    def bars(self) -> Any:
+        return self.browser.execute_script(
+            "return Chart.getChart(document.querySelector('#chart canvas')).data.datasets[0].data")
+
+
+@pytest.fixture
+def page(tmp_path: Path) -> Iterator[Page]:
+    with open_browser(tmp_path) as browser:
+        yield Page(browser)
+
+
+@pytest.fixture
+def node(cluster: Cluster) -> Node:
+    return cluster[0]
+
+
+def test_results_feeds_and_sql_are_shown_as_text(cluster: Cluster, page: Page) -> None:
+    page.browser.get(cluster[0].url)
+    page.shows("#health", "3 of 3 nodes up")
+    meters = Meters(cluster[0])
+    meters.send(reading(1, 1, 2), reading(2, 2, 3), MARKUP, feed=MARKUP, on_error="aside")
+    page.shows("#window", "provisional")
+    meters.send(reading(1, 3, 10), feed=MARKUP)
+    page.draws(15)
+    meters.send(feed=MARKUP, progress=at(10))
+    page.shows("#window", "final")
+    page.shows("#rows", "12.000")
+    page.shows("#records", "3")
+    page.shows("#holding", f"waits for {MARKUP}")
+    page.shows("#reasons", "1 invalid")
+    page.shows("#aside", MARKUP)
+
+    page.run_sql(f"SELECT '{MARKUP}' AS \"{MARKUP}\", 9007199254740993")
+    page.shows("#answer", f"{MARKUP}\t9007199254740993")
+    assert page.browser.find_elements("tag name", "img") == []
+    assert page.browser.get_log("browser") == []
+    page.run_sql("SELECT 1 / 0")
+    page.shows("#outcome", "division by zero")
+
+
+def test_failures_are_there_to_watch(cluster: Cluster, page: Page) -> None:
+    meters = Meters(cluster[0])
+    meters.send(reading(1, 1), feed="north")
+    page.browser.get(cluster[0].url)
+    page.shows("#window", "provisional")
+    cluster[2].kill()
+    page.shows("#health", "2 of 3 nodes up")
+    page.shows("#partitions", "0 without a leader, 4 short of a replica")
+    cluster[0].kill()
+    page.shows("#trouble", "does not answer")
+    page.shows("#trouble", cluster[1].http_address)
+    page.shows("#records", "unavailable")
+    cluster[0].start()
+    cluster[2].start()
+    page.shows("#health", "3 of 3 nodes up")
+
+
+def create_view(meters: Meters, columns: str, seconds: int = 10) -> None:
+    meters.node.sql(f"""CREATE MATERIALIZED VIEW shown WITH (revise_every = '100 ms') AS SELECT {columns}
+                        FROM TUMBLE({meters.table}, ts, INTERVAL '{seconds} seconds')
+                        GROUP BY window_start, window_end, meter""")
+
+
+def test_groups_that_a_view_does_not_select_are_all_counted(node: Node, page: Page) -> None:
+    meters = Meters(node, view=False)
+    create_view(meters, "window_end, sum(kw) AS kw")
+    page.browser.get(node.url)
+    meters.send(reading(1, 1, 2), reading(2, 1, 2), reading(3, 1, 5), feed="north")
+    page.draws(9)
+    meters.send(reading(2, 2, 3), feed="north")
+    page.draws(12)
+    page.shows("#window", "3 rows")
+    meters.send(feed="north", progress=at(10))
+    page.shows("#window", "final")
+    page.draws(12)
+
+
+def test_a_large_view_has_its_true_total_or_none_and_can_be_searched(node: Node, page: Page) -> None:
+    meters = Meters(node)
+    node.sql(f"CALL open_feed('{meters.table}', 'north')")
+    node.sql(f"INSERT INTO {meters.table} SELECT m, '{at(1)}', m FROM generate_series(1, 120000) AS m")
+    total = 120000 * 120001 // 2
+    page.browser.get(node.url)
+    page.draws(total)
+    meters.send(reading(7, 2, 1), feed="north")
+    page.shows("#window", "too many groups")
+    page.draws(None)
+    meters.send(feed="north", progress=at(10))
+    page.draws(total + 1)
+    page.shows("#window", "120,000 rows")
+    assert page.text("#rows tbody tr").split() == ["120000", "120000.000"]
+    page.search("70001")
+    page.draws(70001)
+    page.shows("#window", "1 row found")
+
+
+def test_a_sparse_view_keeps_its_finals_across_a_reload_and_a_restart(cluster: Cluster, page: Page) -> None:
+    meters = Meters(cluster[0])
+    meters.send(reading(1, 1, 2), reading(1, 31, 3), feed="north", progress=at(1800))
+    page.browser.get(cluster[0].url)
+    page.draws(2, None, None, 3)
+    meters.send(reading(1, 1801, 4), feed="north", progress=at(3000))
+    page.draws(2, None, None, 3, None, None, None, 4)
+    cluster[0].restart()
+    eventually(lambda: meters.send(reading(1, 3001, 5), feed="north").status == 200)
+    page.draws(2, None, None, 3, None, None, None, 4, None, None, None, 5)
+
+
+def test_figures_that_cannot_be_known_are_not_shown(cluster: Cluster, page: Page) -> None:
+    meters = Meters(cluster[0])
+    meters.send(reading(1, 1), feed="north", progress=at(10))
+    page.browser.get(cluster[0].url)
+    page.shows("#feeds", "north")
+    for node in cluster.nodes[1:]:
+        node.kill()
+    page.shows("#holding", "unavailable")
+    assert page.text("#feeds") == ""
+    for tile in "#rate", "#watermark", "#records":
+        page.shows(tile, "unavailable")
+    for node in cluster.nodes[1:]:
+        node.start()
+    page.shows("#records", "1")
+    cluster[0].sql(f"DROP TABLE {meters.table} CASCADE")
+    page.shows("#holding", "There is no table")
+    page.shows("#window", "There is no view")
+    assert [page.text(part) for part in ("#records output", "#feeds", "#rows")] == ["–", "", ""]
+
+
+def test_the_editor_says_what_took_effect_and_shows_a_large_result_at_once(node: Node, page: Page) -> None:
+    meters = Meters(node, view=False)
+    page.browser.get(node.url)
+    page.run_sql(f"INSERT INTO {meters.table} VALUES (1, '{at(1)}'); SELECT 1; SELECT 1 / 0")
+    page.shows("#outcome", "Failed after 2 of the statements (INSERT 0 1, SELECT 1): division by zero")
+    page.run_sql(f"INSERT INTO {meters.table} SELECT m, '{at(2)}' FROM generate_series(1, 1000000000) AS m")
+    eventually(lambda: meters.count() > 1)
+    page.press("#stop")
+    page.shows("#outcome", "Cancelled. Records that had been written stay")
+
+    page.run_sql("SELECT * FROM generate_series(1, 100000000000)")
+    page.shows("#outcome", "The first 1,000 rows")
+    page.run_sql("SELECT repeat('x', 10000), 1 / (900 - n) FROM generate_series(1, 1000) AS n")
+    page.shows("#outcome", "division by zero")
+    page.run_sql("SELECT repeat('x', 500) || 'end'")
+    page.shows("#answer", "x…")
+    page.press("#answer summary")
+    page.shows("#answer", "x" * 500 + "end")
+
+
+def test_a_group_is_found_by_search_or_keys_and_the_address_remembers(node: Node, page: Page) -> None:
+    meters = Meters(node, view=False)
+    create_view(meters, "window_end AS time, meter, sum(kw) AS kw")
+    meters.send(*(reading(meter, second, meter) for meter in range(1, 201) for second in (1, 11)),
+                feed="north", progress=at(20))
+    page.browser.get(node.url)
+    page.draws(20100, 20100)
+    page.find("#chart canvas").send_keys(Keys.ARROW_LEFT)
+    page.shows("#window", at(0)[11:19])
+    page.find("#rows tbody tr").send_keys(Keys.ARROW_DOWN)
+    page.browser.switch_to.active_element.send_keys(Keys.ENTER)
+    page.draws(199, 199)
+    page.search("17")
+    page.draws(17, 17)
+
+    page.run_sql("SELECT 42")
+    eventually(lambda: "42" in page.browser.current_url.partition("sql=")[2])
+    page.browser.refresh()
+    page.draws(17, 17)
+    assert page.find("#sql").get_property("value") == "SELECT 42"
+    assert page.browser.get_log("browser") == []
+
+
+def test_finals_stay_beside_many_open_windows_and_a_selection_holds(node: Node, page: Page) -> None:
+    meters = Meters(node, view=False)
+    create_view(meters, "window_end, meter, sum(kw) AS kw", seconds=1)
+    meters.send(*(reading(1, second, 1 + (second > 4)) for second in range(45)), feed="north", progress=at(5))
+    meters.send(reading(1, 44, 2), feed="north", progress=at(5))
+    page.browser.get(node.url)
+    page.draws(*[1] * 5, *[2] * 40)
+
+    page.browser.execute_script("getSelection().selectAllChildren(document.querySelector('#rows td.number'))")
+    meters.send(reading(9, 44, 7), feed="north", progress=at(5))
+    page.draws(*[1] * 5, *[2] * 39, 9)
+    assert page.browser.execute_script("return getSelection().toString()") == "1"
+    page.browser.execute_script("getSelection().removeAllRanges()")
+    page.shows("#rows", "7.000")
+
+
+def test_as_many_pages_as_the_browser_has_connections_all_work(node: Node, page: Page) -> None:
+    meters = Meters(node)
+    meters.send(reading(1, 1, 2), feed="north")
+    for number in range(6):
+        if number:
+            page.browser.switch_to.new_window("window")
+        page.browser.get(node.url)
+        page.draws(2)
+    meters.send(reading(2, 1, 3), feed="north")
+    for handle in page.browser.window_handles:
+        page.browser.switch_to.window(handle)
+        page.draws(5)
+        page.shows("#records", "2")
+
+
+def test_it_works_over_tls_with_a_login(make_cluster: Callable[..., Cluster], tmp_path: Path,
+                                        page: Page) -> None:
+    secret, password = tmp_path / "secret", tmp_path / "password"
+    secret.write_text("a secret that the nodes share")
+    password.write_text("adm1n")
+    cluster = make_cluster(arguments=["--secret-file", secret])
+    cluster.form("--secret-file", secret, "--admin-password-file", password)
+    cluster[0].dsn += " user=admin password=adm1n"
+    meters = Meters(cluster[0])
+    page.browser.get(f"https://admin:adm1n@{cluster[0].http_address}/")
+    page.run_sql(f"INSERT INTO {meters.table} VALUES (1, '{at(1)}', 2)")
+    page.draws(2)
+    eventually(lambda: "sql=INSERT" in page.browser.current_url)
+    assert page.browser.get_log("browser") == []
+
+
+def shown_view(meters: Meters, columns: str = "meter, sum(kw) AS kw", where: str = "true",
+               group: str = "meter", name: str = "shown") -> str:
+    return f"""CREATE OR REPLACE MATERIALIZED VIEW {name} WITH (revise_every = '100 ms') AS
+               SELECT window_end, {columns} FROM TUMBLE({meters.table}, ts, INTERVAL '10 seconds')
+               WHERE {where} GROUP BY window_start, window_end, {group}"""
+
+
+def test_a_replaced_view_is_read_again(node: Node, page: Page) -> None:
+    meters = Meters(node, view=False)
+    node.sql(shown_view(meters))
+    meters.save(reading(1, 1, 2), reading(2, 1, 3), reading(2, 11, 4), feed="north", progress=at(10))
+    page.browser.get(node.url)
+    page.draws(5, 4)
+    node.sql(shown_view(meters, where="meter = 2"))
+    page.draws(3, 4)
+    page.shows("#change", "was replaced")
+
+
+def test_an_alarm_that_cleared_while_the_node_was_away_goes(cluster: Cluster, page: Page) -> None:
+    meters = Meters(cluster[1], view=False)
+    meters.node.sql(shown_view(meters, group="meter HAVING sum(kw) < 5"))
+    meters.save(reading(1, 1, 2), feed="north")
+    page.browser.get(cluster[0].url)
+    page.draws(2)
+    cluster[0].kill()
+    meters.save(reading(1, 2, 9), feed="north")
+    cluster[0].start()
+    page.draws()
+    page.shows("#window", "No window has rows")
+
+
+def test_a_table_that_is_made_anew_has_none_of_the_old_windows(node: Node, page: Page) -> None:
+    meters = Meters(node, view=False)
+    node.sql(shown_view(meters))
+    meters.save(reading(1, 1, 2), feed="north", progress=at(10))
+    page.browser.get(node.url)
+    page.draws(2)
+    node.sql(f"""DROP TABLE {meters.table} CASCADE;
+                 CREATE TABLE {meters.table} (meter bigint, ts timestamptz, kw numeric(9,3),
+                   PRIMARY KEY (meter, ts)) WITH (event_time = 'ts'); {shown_view(meters)}""")
+    page.draws()
+    page.shows("#change", "View shown")
+
+
+def test_a_right_to_a_view_alone_shows_it(node: Node, page: Page) -> None:
+    meters = Meters(node)
+    meters.save(reading(1, 1, 2), feed="north", progress=at(10))
+    node.sql(f"""CREATE USER admin SUPERUSER PASSWORD 'adm1n'; CREATE USER ana PASSWORD 'pw';
+                 GRANT SELECT ON {meters.view} TO ana""")
+    page.browser.get(f"http://ana:pw@{node.http_address}/")
+    page.draws(2)
+    page.shows("#holding", "You may not read this table")
+
+
+def test_an_open_window_that_fails_says_so_until_it_is_mended(node: Node, page: Page) -> None:
+    meters = Meters(node, view=False)
+    node.sql(shown_view(meters, "meter, 100 / sum(kw) AS share"))
+    meters.save(reading(1, 1, 2), reading(2, 1, 4), feed="north")
+    page.browser.get(node.url)
+    page.draws(75)
+    meters.save(reading(1, 2, -2), feed="north")
+    page.shows("#window", "division by zero")
+    page.shows("#window", "failed so far")
+    page.draws(0)
+    page.browser.refresh()
+    page.shows("#window", "division by zero")
+    meters.save(reading(1, 3, 10), feed="north")
+    page.draws(35)
+    page.shows("#window", "provisional")
+
+
+def test_a_search_compares_numbers_and_names_its_faults(node: Node, page: Page) -> None:
+    meters = Meters(node, view=False)
+    node.sql(shown_view(meters, "kw, note, count(*) AS n", group="kw, note"))
+    meters.save(reading(1, 1, 3, note="St Ives"), reading(2, 1, 30), reading(3, 1, 30), feed="north")
+    page.browser.get(node.url)
+    page.draws(3)
+    for text, found in [("3", 1), ("kw = 30", 2), ("note = 'St Ives'", 1), ("30.0", 2), ("kw=3.00", 1)]:
+        page.search(text)
+        page.draws(found)
+    page.search("kv=3")
+    page.shows("#window", "there is no column kv")
+    page.search("kw > 3")
+    page.shows("#window", "column=value")
+
+
+def test_numbers_in_json_are_shown_as_numbers(node: Node, page: Page) -> None:
+    meters = Meters(node, view=False)
+    node.sql(f"CALL seal('{meters.table}', '{at(10)}')")
+    meters.send(reading(1, 1, 1.5), on_error="aside")
+    page.browser.get(node.url)
+    page.run_sql("""SELECT '{"a": 9007199254740993, "b": 1.50}'::jsonb, '"1.50"'::jsonb""")
+    page.shows("#answer", '{"a":9007199254740993,"b":1.50}\t"1.50"')
+    page.shows("#aside", "late")
+    page.press("#aside summary")
+    page.shows("#aside", '"kw":1.500')
+
+
+def test_what_is_being_read_does_not_stay_under_another_table(node: Node, page: Page) -> None:
+    first, second = sorted((Meters(node), Meters(node)), key=lambda meters: meters.table)
+    first.send(reading(1, 1, 2), "x" * 100, feed="north", on_error="aside")
+    second.save(reading(1, 1, 7), feed="south")
+    page.browser.get(node.url)
+    page.shows("#aside", "invalid")
+    page.shows("#rows", "2.000")
+    page.press("#aside summary")
+    page.browser.execute_script("""getSelection().selectAllChildren(document.querySelector('#rows td'));
+                                   const choice = document.querySelector('#table');
+                                   choice.value = arguments[0];
+                                   choice.dispatchEvent(new Event('change'));""", second.table)
+    page.shows("#reasons", "nothing")
+    page.shows("#rows", "7.000")
+    assert page.text("#aside") == ""
+
+
+def test_the_page_says_what_it_left_out_and_what_changed(node: Node, page: Page) -> None:
+    meters = Meters(node, view=False)
+    for name in "other", "shown":
+        node.sql(shown_view(meters, name=name))
+    meters.save(reading(1, 1, 2), reading(1, 11, 3), feed="north", progress=at(20))
+    page.browser.get(f"{node.url}/#view=shown")
+    page.draws(2, 3)
+    page.find("#chart canvas").send_keys(Keys.ARROW_LEFT)
+    page.shows("#rows", "2.000")
+    meters.save(*(reading(1, 10 * window) for window in range(2, 31)), feed="north", progress=at(310))
+    page.shows("#window", "no longer on the chart")
+
+    node.sql("ALTER MATERIALIZED VIEW shown RENAME TO renamed")
+    page.shows("#change", "View shown was renamed to renamed")
+    assert page.find("#view").get_property("value") == "renamed"
+    node.sql("DROP MATERIALIZED VIEW renamed")
+    page.shows("#change", "View renamed is gone")
+
+    node.sql("; ".join(f"CALL open_feed('{meters.table}', 'feed {number}')" for number in range(231)))
+    page.shows("#holding", "The first 200 of 232 feeds")
+    page.run_sql(f"SELECT {','.join('n' * 100)} FROM generate_series(1, 1000) AS n")
+    page.shows("#outcome", "The first 300 rows")
+
+
+def test_an_event_source_outlasts_a_node_that_cannot_serve_it(cluster: Cluster, page: Page) -> None:
+    meters = Meters(cluster[0])
+    meters.save(reading(1, 1, 2), feed="north")
+    page.browser.get(f"{cluster[0].url}/health")
+    page.browser.execute_script("""window.got = [];
+        new EventSource(arguments[0]).onmessage = ({data}) => got.push(JSON.parse(data));""",
+                                f"/v1/subscribe?view={meters.view}&emit=final")
+
+    def got(kind: str) -> bool:
+        return any(message["type"] == kind for message in page.browser.execute_script("return got"))
+
+    eventually(lambda: got("progress"))
+    for node in cluster.nodes:
+        node.kill()
+    cluster[0].wipe()
+    cluster[0].start()
+    eventually(lambda: got("error"))
+    for node in cluster.nodes[1:]:
+        node.start()
+    cluster.await_health()
+    meters.save(feed="north", progress=at(10))
+    eventually(lambda: got("window"))

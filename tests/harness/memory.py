@@ -1,0 +1,31 @@
+"""How much memory nodes have taken."""
+
+import re
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
+from typing import TypeVar
+
+from harness.cluster import Node
+
+LIMIT_MIB = 256
+T = TypeVar("T")
+
+
+def peak_mib(node: Node) -> int:
+    """Without the pages of the program itself."""
+    assert node.process
+    kib = dict(re.findall(r"(\w+):\s+(\d+) kB", Path(f"/proc/{node.process.pid}/status").read_text()))
+    return (int(kib["VmHWM"]) - int(kib["RssFile"])) >> 10
+
+
+def within_memory(nodes: Iterable[Node], work: Callable[[], T]) -> T:
+    """The work's result. Fails as soon as a node is too large, so that the test's end stops it."""
+    pool = ThreadPoolExecutor(1)
+    outcome = pool.submit(work)
+    pool.shutdown(wait=False)
+    while True:
+        has_ended = wait([outcome], 0.005).done
+        assert max(map(peak_mib, nodes)) <= LIMIT_MIB
+        if has_ended:
+            return outcome.result()

@@ -1,0 +1,422 @@
+"""A sender that does nothing odd never has its records turn late, nor keeps windows from closing."""
+
+import os
+import subprocess
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, closing
+from pathlib import Path
+from typing import BinaryIO
+
+import psycopg
+import pytest
+
+from harness.cluster import PROGRAM, Cluster, eventually
+from harness.meters import Meters, at, ndjson, reading
+
+
+def start_feed(cluster: Cluster, meters: Meters, *arguments: object) -> subprocess.Popen[bytes]:
+    command = [PROGRAM, "feed", meters.table, *arguments, "--cluster", cluster.addresses]
+    return subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE, bufsize=0)
+
+
+def readings(second: int, meters: range = range(5)) -> bytes:
+    return ndjson(reading(meter, second) for meter in meters).encode()
+
+
+def feeds(meters: Meters) -> list[tuple[object, ...]]:
+    return meters.node.sql(f"""SELECT feed, state FROM millrace.feeds
+                               WHERE table_name = '{meters.table}' AND feed <> ''""")
+
+
+def is_held(meters: Meters) -> bool:
+    states = meters.node.sql(f"SELECT state FROM millrace.feeds WHERE table_name = '{meters.table}'")
+    return ("writing",) in states
+
+
+@pytest.mark.parametrize("feed", ["", "north"])
+@pytest.mark.parametrize("in_block", [False, True])
+def test_a_batch_holds_the_watermark_until_it_ends(shared_cluster: Cluster, feed: str,
+                                                   in_block: bool) -> None:
+    meters = Meters(shared_cluster[0])
+    insert = f"INSERT INTO {meters.table} (meter, ts, kw) VALUES (%s, %s, 1)".encode()
+    with meters.node.connect() as connection:
+        connection.execute(f"SET millrace.feed = '{feed}'".encode())
+        with connection.transaction() if in_block else connection.pipeline():
+            for meter in range(10):
+                connection.cursor().executemany(insert, [(meter, at(10 * step)) for step in range(101)])
+                eventually(lambda: meters.count() == 101 * (meter + 1), 10)
+                assert meters.watermark() is None
+        assert meters.watermark() is not None
+    assert meters.aside() == []
+
+
+@pytest.mark.parametrize("ending", ["ROLLBACK", None])
+def test_an_undone_transaction_lets_the_watermark_go(shared_cluster: Cluster, ending: str | None) -> None:
+    meters = Meters(shared_cluster[0])
+    with meters.node.connect() as connection:
+        connection.execute("BEGIN")
+        connection.execute(f"INSERT INTO {meters.table} (meter, ts) VALUES (1, '{at(0)}')".encode())
+        meters.send(feed="north", progress=at(50))
+        assert meters.watermark() is None
+        if ending:
+            with pytest.raises(Exception, match="cannot undo"):
+                connection.execute(ending.encode())
+        else:
+            connection.close()
+        eventually(lambda: meters.watermark() == at(50), 20)
+
+
+@pytest.mark.parametrize("feed", ["", "north"])
+@pytest.mark.parametrize("fault", ["row", "row in a block", "rollback"])
+def test_a_batch_that_fails_part_way_can_be_sent_again(shared_cluster: Cluster, feed: str,
+                                                       fault: str) -> None:
+    meters = Meters(shared_cluster[0])
+    insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (%s, %s)".encode()
+    rows = [(meter, at(10 * step)) for meter in range(12) for step in range(101)]
+    with meters.node.connect(options=f"-c millrace.feed={feed}") as connection:
+        if fault != "row":
+            connection.execute("BEGIN")
+        with pytest.raises(psycopg.Error):
+            connection.cursor().executemany(insert, rows[:1100] + [(None, None)] * (fault != "rollback"))
+            connection.execute("ROLLBACK")
+        connection.execute("COMMIT")
+        eventually(lambda: not is_held(meters))
+        assert meters.watermark() is None
+        connection.cursor().executemany(insert, rows)
+        eventually(meters.watermark)
+    assert meters.count() == len(rows) and meters.aside() == []
+
+
+@pytest.mark.parametrize("ending", ["goodbye", "close_feed", "conflict", "timeout"])
+def test_a_transaction_that_cannot_wait_for_its_commit_moves_its_feed(shared_cluster: Cluster,
+                                                                      ending: str) -> None:
+    meters = Meters(shared_cluster[0], ", feed_timeout = '1 second'" if ending == "timeout" else "")
+    insert = f"INSERT INTO {meters.table} SELECT g, '{at(55)}', 1 FROM generate_series(1, 5) g"
+    with closing(meters.node.connect(options="-c millrace.feed=north")) as connection:
+        connection.execute(f"BEGIN; {insert}".encode())
+        if ending == "close_feed":
+            connection.execute(f"CALL close_feed('{meters.table}', 'north'); COMMIT".encode())
+            assert feeds(meters) == [("north", "closed")]
+        elif ending == "conflict":
+            with pytest.raises(psycopg.DataError):
+                connection.execute(insert.replace(", 1 FROM", ", 2 FROM").encode())
+            connection.execute("COMMIT")
+        elif ending == "timeout":
+            eventually(lambda: connection.execute(insert.encode()) and meters.watermark())
+    eventually(lambda: meters.watermark() == at(50))
+
+
+def insert_five(meters: Meters, second: int) -> bytes:
+    return f"INSERT INTO {meters.table} SELECT g, '{at(second)}' FROM generate_series(1, 5) g".encode()
+
+
+def test_a_transaction_that_ends_with_older_rows_moves_its_feed(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    with meters.node.connect(autocommit=False) as connection:
+        for second in 25, 55, 35:
+            time.sleep(1.1)  # A median is of one second's records.
+            connection.execute(insert_five(meters, second))
+        assert meters.watermark() is None
+    eventually(lambda: meters.watermark() == at(50))
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+def test_a_failure_that_is_undone_costs_no_progress(shared_cluster: Cluster, is_undone: bool) -> None:
+    meters = Meters(shared_cluster[0])
+    with meters.node.connect(autocommit=False) as connection:
+        connection.execute(insert_five(meters, 55))
+        connection.execute("SAVEPOINT a; SAVEPOINT b")
+        fail_a_read(connection)
+        if is_undone:
+            connection.execute("ROLLBACK TO a")
+    eventually(lambda: not is_held(meters) and meters.watermark() == (at(50) if is_undone else None))
+
+
+def fail_a_read(connection: psycopg.Connection[object]) -> None:
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        connection.execute("SELECT 1 / 0")
+
+
+def takes_an_early_row(meters: Meters) -> bool:
+    eventually(lambda: not is_held(meters))
+    return meters.watermark() is None and meters.send(reading(9, 1)).json()["saved"] == 1
+
+
+def test_a_load_that_fails_twice_in_a_savepoint_can_be_sent_again(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    with meters.node.connect(autocommit=False) as connection:
+        connection.execute(insert_five(meters, 55))
+        fail_a_read(connection)
+        connection.commit()
+        connection.execute("SAVEPOINT a")
+        connection.execute(insert_five(meters, 55))
+        fail_a_read(connection)
+        connection.execute("ROLLBACK TO a")
+    assert takes_an_early_row(meters)
+
+
+def test_a_load_that_is_left_after_an_undone_failure_can_be_sent_again(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    with closing(meters.node.connect(autocommit=False)) as connection:
+        connection.execute(insert_five(meters, 55))
+        connection.execute("SAVEPOINT a")
+        fail_a_read(connection)
+        connection.execute("ROLLBACK TO a")
+    assert takes_an_early_row(meters)
+
+
+@pytest.mark.xfail(reason="undone-2: progress is not kept apart by savepoint", raises=AssertionError)
+def test_undoing_a_duplicate_costs_no_earlier_progress(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    with meters.node.connect(autocommit=False) as connection:
+        connection.execute(insert_five(meters, 55))
+        connection.execute("SAVEPOINT a")
+        connection.execute(insert_five(meters, 55))
+        connection.execute("ROLLBACK TO a")
+    eventually(meters.watermark, 3)
+
+
+@pytest.mark.xfail(reason="last-3: it looks like a sender that skips its bad rows", raises=AssertionError)
+def test_a_load_that_commits_in_spite_of_an_error_can_be_sent_again(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    with meters.node.connect(autocommit=False) as connection:
+        connection.execute(insert_five(meters, 25))
+        fail_a_read(connection)
+        connection.execute(insert_five(meters, 55))
+    assert takes_an_early_row(meters)
+
+
+@pytest.mark.xfail(reason="later-3: only a write looks at the transaction's age", raises=AssertionError)
+def test_a_transaction_that_stays_idle_moves_its_feed(shared_cluster: Cluster) -> None:
+    for _ in range(3):  # On a busy machine, the write itself may outlast the timeout.
+        meters = Meters(shared_cluster[0], ", feed_timeout = '1 second'")
+        with meters.node.connect(autocommit=False) as connection:
+            connection.execute(insert_five(meters, 55))
+            eventually(meters.watermark, 3)
+
+
+@pytest.mark.xfail(reason="later-4: it looks like a part of a longer batch", raises=AssertionError)
+def test_a_batch_of_255_counts_though_the_next_has_a_wrong_value(shared_cluster: Cluster) -> None:
+    for _ in range(2):  # After a long pause, the next is not taken for its sequel.
+        meters = Meters(shared_cluster[0])
+        insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (%s, %s)".encode()
+        with meters.node.connect() as connection:
+            connection.cursor().executemany(insert, [(meter, at(55)) for meter in range(255)])
+            with pytest.raises(psycopg.DataError):
+                connection.execute(insert, [1, "junk"])
+        eventually(meters.watermark, 3)
+
+
+def test_a_batch_that_only_looks_like_a_part_of_one_ends(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (%s, now())".encode()
+    with meters.node.connect() as connection:
+        for _ in range(3):
+            connection.cursor().executemany(insert, [(meter,) for meter in range(255)])
+        eventually(lambda: not is_held(meters) and meters.watermark())
+    assert meters.count() == 3 * 255
+
+
+def test_such_a_batch_counts_though_the_next_statement_is_wrong(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (%s, %s)".encode()
+    with meters.node.connect() as connection:
+        connection.cursor().executemany(insert, [(meter, at(55)) for meter in range(255)])
+        with pytest.raises(psycopg.errors.UndefinedColumn):
+            connection.execute("SELECT missing, %s::int", [1])
+    eventually(lambda: meters.watermark() == at(50), 20)
+
+
+def test_two_loads_from_the_same_descriptor_have_a_feed_each(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    with start_feed(shared_cluster, meters, "/dev/fd/0") as slow:
+        assert slow.stdin
+        slow.stdin.write(readings(10))
+        eventually(lambda: meters.count() == 5)
+        shared_cluster.run("feed", meters.table, "/dev/fd/0", input=readings(500).decode())
+        assert meters.watermark() is None
+        slow.stdin.write(readings(0))
+    assert slow.returncode == 0 and meters.count() == 15
+
+
+def test_a_named_pipe_is_live(shared_cluster: Cluster, tmp_path: Path) -> None:
+    meters = Meters(shared_cluster[0])
+    os.mkfifo(tmp_path / "pipe")
+    with start_feed(shared_cluster, meters, tmp_path / "pipe"), open(tmp_path / "pipe", "wb", 0) as pipe:
+        pipe.write(readings(100))
+        eventually(lambda: meters.watermark() == at(95), 20)
+
+
+def test_a_named_live_feed_is_waited_for_while_its_sender_restarts(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    shared_cluster.run("feed", meters.table, "--name", "south", input=readings(10).decode())
+    meters.send(feed="north", progress=at(500))
+    shared_cluster.run("feed", meters.table, "--name", "south", "--hold", input=readings(20).decode())
+    assert meters.count() == 10 and feeds(meters) == [("north", "open"), ("south", "closed")]
+
+
+def test_a_restored_table_waits_for_the_feeds_that_were_open(make_cluster: Callable[..., Cluster],
+                                                             tmp_path: Path) -> None:
+    old, new = make_cluster(), make_cluster()
+    old.form()
+    new.form()
+    meters = Meters(old[0])
+    for feed in ("south", "north"):
+        meters.save(reading(1, 0), feed=feed, progress=at(10))
+    old.run("backup", tmp_path / "backup")
+    new.run("restore", tmp_path / "backup")
+    meters.node = new[0]
+    meters.save(reading(1, 500), feed="north", progress=at(500))
+    assert meters.watermark() == at(10)
+    meters.save(reading(2, 20), feed="south", progress=at(400))
+    assert meters.watermark() == at(400)
+
+
+def test_overlapping_transactions_hold_the_watermark_behind_their_records(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    insert = f"""INSERT INTO {meters.table} (meter, ts)
+                 SELECT %s, timestamptz '{at(0)}' + generate_series(0, 100) * interval '1 second'""".encode()
+    with meters.node.connect() as one, meters.node.connect() as other:
+        one.execute("BEGIN")
+        one.execute(insert, [0])
+        for meter in range(1, 10):
+            other.execute("BEGIN")
+            other.execute(insert, [meter])
+            one.execute(insert, [-meter])
+            one.execute("COMMIT")
+            assert meters.watermark() in (None, at(0))
+            one, other = other, one
+        one.execute("COMMIT")
+    eventually(lambda: meters.watermark() == at(45))
+
+
+@pytest.mark.xfail(reason="clients-11: a long chain of writes must give way, or finals stop",
+                   raises=AssertionError, strict=True)
+def test_the_last_of_a_long_chain_of_writes_may_go_back_in_time(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    insert = f"INSERT INTO {meters.table} (meter, ts) SELECT generate_series(1, 5), %s::timestamptz".encode()
+    with meters.node.connect() as one, meters.node.connect() as other:
+        one.execute("BEGIN")
+        one.execute(insert, [at(100)])
+        for step in range(1, 8):
+            other.execute("BEGIN")
+            other.execute(insert, [at(100 + step)])
+            one.execute("COMMIT")
+            meters.watermark()  # Waits for a round of the clock.
+            one, other = other, one
+        assert meters.watermark() is None
+        one.execute(insert, [at(0)])
+
+
+def test_a_transaction_is_shown_to_hold_the_watermark(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    holders = f"""SELECT feed, state FROM millrace.feeds
+                  WHERE table_name = '{meters.table}' AND holds_watermark"""
+    with meters.node.connect() as connection:
+        connection.execute("BEGIN")
+        connection.execute(f"INSERT INTO {meters.table} (meter, ts) VALUES (1, '{at(0)}')".encode())
+        meters.send(feed="north", progress=at(50))
+        assert meters.node.sql(holders) == [("(unnamed write or transaction)", "writing")]
+        connection.execute("COMMIT")
+        assert meters.node.sql(holders) == [("north", "open")]
+
+
+@pytest.mark.parametrize("number", range(3))  # One of them leads the clock.
+def test_a_stopped_node_does_not_leave_its_transactions_holding(cluster: Cluster, number: int) -> None:
+    meters, node = Meters(cluster[number - 1]), cluster[number]
+    with closing(node.connect()) as connection:
+        connection.execute("BEGIN")
+        connection.execute(f"INSERT INTO {meters.table} (meter, ts) VALUES (1, '{at(0)}')".encode())
+        meters.send(feed="north", progress=at(50))
+        time.sleep(2.5)  # From this age on, a silent node is taken to have paused.
+        assert node.process
+        node.process.terminate()
+        assert node.process.wait() == 0
+        eventually(lambda: meters.watermark() == at(50), 20)
+        node.kill()
+
+
+@pytest.mark.xfail(reason="K45: the rest of a failed load may yet come", raises=AssertionError)
+def test_a_load_that_fails_part_way_does_not_hold_finals(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    with start_feed(shared_cluster, meters, "--hold") as load:
+        assert load.stdin
+        load.stdin.write(readings(10))
+        eventually(lambda: meters.count() == 5)
+        load.stdin.write(b"no record\n")
+    meters.send(feed="north", progress=at(500))
+    assert meters.watermark() == at(500)
+
+
+@pytest.mark.xfail(reason="inputs-5: a named pipe's sender may be restarting", raises=AssertionError)
+def test_pipes_whose_names_never_return_do_not_hold_finals(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    for second in (10, 500):
+        shared_cluster.run("feed", meters.table, "--name", f"job-{second}", input=readings(second).decode())
+    assert meters.watermark() == at(495)
+
+
+def test_a_load_on_a_slow_line_is_not_taken_for_idle(shared_cluster: Cluster, tmp_path: Path) -> None:
+    meters = Meters(shared_cluster[0])
+    rows = (f"{meter},{at(0)},{os.urandom(500).hex()}\n" for meter in range(3000))
+    (tmp_path / "rows").write_text("".join(["meter,ts,note\n", *rows]))
+    command = [PROGRAM, "feed", meters.table, tmp_path / "rows", "--cluster", shared_cluster.addresses]
+    slow = os.environ | {"LD_PRELOAD": str(shared_cluster.compile_library("slow_line.c"))}
+    with subprocess.Popen(list(map(str, command)), env=slow) as load:
+        eventually(meters.count)
+        meters.node.sql(f"ALTER TABLE {meters.table} SET (idle_advance = '4 seconds')")
+    assert (load.returncode, meters.count()) == (0, 3000)
+
+
+def test_a_load_on_a_slow_line_outlasts_the_node_of_its_clock(cluster: Cluster, tmp_path: Path) -> None:
+    meters = Meters(cluster[1])
+    rows = (f"{meter},{at(0)},{os.urandom(500).hex()}\n" for meter in range(3000))
+    (tmp_path / "rows").write_text("".join(["meter,ts,note\n", *rows]))
+    command = [PROGRAM, "feed", meters.table, tmp_path / "rows", "--cluster", cluster.addresses]
+    slow = os.environ | {"LD_PRELOAD": str(cluster.compile_library("slow_line.c"))}
+    with subprocess.Popen(list(map(str, command)), env=slow) as load:
+        eventually(meters.count)
+        meters.node.sql(f"ALTER TABLE {meters.table} SET (idle_advance = '4 seconds')")
+        cluster[0].kill()
+    assert (load.returncode, meters.count()) == (0, 3000)
+
+
+def start_load(stack: ExitStack, cluster: Cluster, meters: Meters,
+               path: Path) -> tuple[subprocess.Popen[bytes], BinaryIO]:
+    """A named pipe stands for a file that takes as long to load as the test needs."""
+    path.unlink(missing_ok=True)
+    os.mkfifo(path)
+    load = stack.enter_context(start_feed(cluster, meters, path, "--hold"))
+    return load, stack.enter_context(path.open("wb", buffering=0))
+
+
+@pytest.mark.xfail(reason="named-1: a load takes the first name that is free", raises=AssertionError)
+def test_a_load_that_failed_beside_another_is_taken_over(shared_cluster: Cluster, tmp_path: Path) -> None:
+    meters = Meters(shared_cluster[0])
+    with ExitStack() as stack:
+        _, first_rows = start_load(stack, shared_cluster, meters, tmp_path / "export")
+        second, second_rows = start_load(stack, shared_cluster, meters, tmp_path / "export")
+        second_rows.write(readings(0))
+        eventually(meters.count)
+        second.kill()
+        first_rows.write(readings(0))
+    with ExitStack() as stack:
+        start_load(stack, shared_cluster, meters, tmp_path / "export")[1].write(readings(0))
+    assert {state for _, state in feeds(meters)} == {"closed"}
+
+
+def test_overlapping_loads_of_one_path_have_a_feed_each(shared_cluster: Cluster, tmp_path: Path) -> None:
+    meters = Meters(shared_cluster[0])
+    with ExitStack() as stack:
+        first, first_rows = start_load(stack, shared_cluster, meters, tmp_path / "export")
+        second, second_rows = start_load(stack, shared_cluster, meters, tmp_path / "export")
+        first_rows.write(readings(0) + readings(3600))
+        first_rows.close()
+        assert first.wait(60) == 0
+        assert sorted(str(state) for _, state in feeds(meters))[1:] in (["open"], ["writing"])
+        second_rows.write(readings(0, range(5, 10)))
+        second_rows.close()
+        assert second.wait(60) == 0
+    assert (meters.count(), meters.aside()) == (15, [])
+    assert [state for _, state in feeds(meters)] == ["closed"] * 2

@@ -1,0 +1,290 @@
+"""Subscriptions to Kafka topics, against librdkafka's mock of a broker."""
+
+import json
+import time
+from collections.abc import Callable, Iterator
+from contextlib import closing
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness.broker import Broker
+from harness.cluster import Cluster, eventually
+from harness.meters import START, Meters, at, next_with, reading, subscribe
+from harness.topics import Topic
+
+
+@pytest.fixture
+def broker() -> Iterator[Broker]:
+    with closing(Broker()) as made:
+        yield made
+
+
+def test_partitions_that_are_far_apart_lose_nothing(shared_cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(shared_cluster[0], broker, partitions=4)
+    for partition, codec in enumerate(["none", "gzip", "lz4", "zstd"]):
+        topic.produce(partition, range(partition * 600, partition * 600 + 200), "-z", codec)
+    topic.subscribe(", idle_after = 'never'")
+    eventually(lambda: topic.count() == 4000 and topic.watermark())
+    assert topic.aside() == []
+    assert topic.feeds() == {f"{topic.table}/{topic.table}/{partition}": "open" for partition in range(4)}
+    assert str(topic.watermark()) < at(200)
+    eventually(lambda: topic.readers("state, partitions, saved, lag") == [
+        ("running", 2, 2000, 0), ("running", 1, 1000, 0), ("running", 1, 1000, 0)])
+    eventually(lambda: [topic.committed(partition) for partition in range(4)] == [1000] * 4)
+
+
+def test_an_idle_partition_follows_the_others_not_the_clock(shared_cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(shared_cluster[0], broker, partitions=3)
+    topic.subscribe(", idle_after = '1 second'")
+    topic.produce(0, [20])
+    eventually(lambda: topic.watermark() == at(15))
+    topic.produce(1, [16])
+    eventually(lambda: topic.count() == 10)
+    assert topic.watermark() == at(15)
+
+
+def test_a_quiet_partition_is_waited_for_and_then_named(shared_cluster: Cluster, broker: Broker) -> None:
+    def keep_delivering() -> bool:
+        topic.produce(0, [20])
+        return topic.watermark() == at(15)
+
+    topic = Topic(shared_cluster[0], broker, partitions=2, options=", feed_timeout = '8 seconds'")
+    topic.subscribe()
+    with subscribe(topic.node, view=topic.view, emit="final", since=at(0)) as messages:
+        topic.produce(0, [0])
+        eventually(keep_delivering)
+        assert next_with(messages, type="window")["missing_feeds"] == [f"{topic.table}/{topic.table}/1"]
+
+
+def test_a_bad_message_is_set_aside_and_blocks_nothing(shared_cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(shared_cluster[0], broker, partitions=1)
+    topic.subscribe(", readers = 1, epoch = 'ms'")
+    bad = ['{"meter": 2, "ts": ', '{"meter": 3}', json.dumps(reading(4, 0, "much"))]
+    broker.produce(topic.table, 0, [json.dumps(reading(1, 0)), *bad, b"\x00\xff avro",
+                                    json.dumps(reading(5, 0), indent=2), json.dumps([reading(6, 0)]),
+                                    json.dumps({"meter": 7, "ts": int(START.timestamp() * 1000)})])
+    eventually(lambda: topic.readers("saved, set_aside") == [(4, 4)])
+    assert topic.node.sql(f"SELECT meter, ts FROM {topic.table} ORDER BY 1") == [
+        (meter, START) for meter in (1, 5, 6, 7)]
+    assert {raw.strip() for (raw,) in topic.aside("aside_raw")} == {
+        *(text.strip() for text in bad), r"\x00\xff avro"}
+    assert "not a JSON object" in topic.readers("last_invalid")[0][0]
+    eventually(lambda: topic.committed() == 8)
+
+
+def test_a_message_may_have_a_byte_order_mark(shared_cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(shared_cluster[0], broker, partitions=1)
+    topic.subscribe(", readers = 1")
+    broker.produce(topic.table, 0, [b"\xef\xbb\xbf" + json.dumps(reading(1, 0)).encode()])
+    eventually(lambda: topic.count() or topic.aside())
+    assert topic.count() == 1
+
+
+def test_a_damaged_batch_is_not_skipped(shared_cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(shared_cluster[0], broker, partitions=1)
+    topic.produce(0, [0])
+    broker.produce_damaged(topic.table, 0)
+    topic.produce(0, [1])
+    topic.subscribe(", readers = 1")
+    eventually(lambda: "CRC32C" in str(topic.readers("error")))
+    eventually(lambda: topic.committed() > 0)
+    time.sleep(2.5)  # Two rounds of commits.
+    assert (topic.committed(), topic.count()) == (5, 5)
+    topic.node.sql(f"DROP SUBSCRIPTION {topic.table}")
+
+
+def test_a_lost_broker_is_reported_and_its_partitions_are_not_idle(shared_cluster: Cluster,
+                                                                   broker: Broker) -> None:
+    topic = Topic(shared_cluster[0], broker, partitions=1)
+    topic.subscribe(", readers = 1, idle_after = '1 second'")
+    topic.produce(0, [20])
+    eventually(lambda: topic.watermark() == at(15))
+    broker.stop()
+    assert topic.send(feed="other", progress=at(100)).status == 200
+    eventually(lambda: topic.readers("state, lag, error IS NOT NULL") == [("failing", None, True)])
+    assert topic.watermark() == at(15)
+    broker.start()
+    eventually(lambda: topic.watermark() == at(100) and topic.readers("state") == [("running",)])
+
+
+def test_dropping_closes_the_feeds_and_creating_again_carries_on(shared_cluster: Cluster,
+                                                                 broker: Broker) -> None:
+    topic = Topic(shared_cluster[0], broker, partitions=2)
+    topic.subscribe(", readers = 1")
+    topic.produce(0, [0])
+    eventually(lambda: topic.committed() == 5)
+    topic.node.sql(f"DROP SUBSCRIPTION {topic.table}")
+    eventually(lambda: set(topic.feeds().values()) == {"closed"})
+    topic.produce(0, [1, 2])
+    topic.subscribe(", readers = 1")
+    eventually(lambda: topic.readers("saved, duplicate") == [(10, 0)])
+    with pytest.raises(psycopg.errors.DependentObjectsStillExist):
+        topic.node.sql(f"DROP TABLE {topic.table}")
+    topic.node.sql(f"DROP TABLE {topic.table} CASCADE")
+    assert topic.readers("state") == []
+
+
+def test_a_subscription_closes_no_other_senders_feed(shared_cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(shared_cluster[0], broker, partitions=1)
+    others = [f"{topic.table}/{rest}" for rest in ("gateway1", "gateway/1")]
+    others += [f"{topic.table}/{topic.table}/{rest}" for rest in ("gateway", "01", "20270108")]
+    for feed in others:
+        topic.save(reading(99, 0), feed=feed)
+    topic.subscribe(", readers = 1")
+    topic.produce(0, [0])
+    eventually(lambda: topic.committed() == 5)
+    topic.node.sql(f"DROP SUBSCRIPTION {topic.table}")
+    eventually(lambda: topic.feeds()[f"{topic.table}/{topic.table}/0"] == "closed")
+    assert "closed" not in [topic.feeds()[feed] for feed in others]
+
+
+def test_messages_that_kafka_deleted_unread_are_logged(shared_cluster: Cluster, broker: Broker) -> None:
+    def complaints() -> list[str]:
+        return [line for node in shared_cluster.nodes for line in node.log.read_text().splitlines()
+                if f"subscription {topic.table}:" in line]
+
+    topic = Topic(shared_cluster[0], broker, partitions=1)
+    topic.subscribe(", readers = 1")
+    topic.produce(0, [0])
+    eventually(lambda: topic.committed() == 5)
+    topic.node.sql(f"DROP SUBSCRIPTION {topic.table}")
+    eventually(lambda: set(topic.feeds().values()) == {"closed"})
+    assert complaints() == []
+    # The mock keeps 5 MB of a partition.
+    broker.produce(topic.table, 0, (json.dumps(reading(meter, 1, note="x" * 1000)) for meter in range(8000)))
+    topic.subscribe(", readers = 1")
+    eventually(lambda: topic.committed() == 8005)
+    assert "out of range" in eventually(complaints)[0] and 5 < topic.count() < 8005
+    assert "out of range" in topic.readers("last_loss")[0][0]
+    assert sum(node.metric("millrace_kafka_losses_total") for node in shared_cluster.nodes) == 1
+
+
+def test_another_node_takes_over_from_a_killed_one(cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(cluster[0], broker, partitions=3)
+    topic.subscribe(", idle_after = 'never'")
+    eventually(lambda: topic.readers("state") == [("running",)] * 3)
+    [victim] = [node for node in cluster.nodes if (node.address,) == topic.readers("node")[0]]
+    topic.node = next(node for node in cluster.nodes if node is not victim)
+    for step in range(10):
+        for partition in range(3):
+            topic.produce(partition, range(step * 10, step * 10 + 10))
+        if step == 4:
+            victim.kill()
+    eventually(lambda: topic.count() == 1500)
+    assert topic.aside() == []
+    assert (victim.address,) not in topic.readers("node")
+    topic.node.sql(f"CALL seal('{topic.table}', '{at(100)}')")
+    assert topic.node.sql(f"SELECT count(*), min(kw), max(kw) FROM {topic.view}") == [(150, 10, 10)]
+
+
+def test_no_offset_is_committed_before_its_record_is_saved(cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(cluster[0], broker, partitions=1)
+    topic.subscribe(", readers = 1")
+    topic.produce(0, [0])
+    eventually(lambda: topic.committed() == 5)
+    others = [node for node in cluster.nodes if [(node.address,)] != topic.readers("node")]
+    for node in others:
+        node.pause()
+    topic.produce(0, [1, 2])
+    time.sleep(2.5)  # Two rounds of commits.
+    assert topic.committed() == 5
+    cluster.restart()
+    eventually(lambda: topic.committed() == 15)
+    assert topic.count() == 15
+
+
+@pytest.mark.parametrize("connection, options, message", [
+    ("plugin.library.paths=hidden", "", "item 2 of CONNECTION"),
+    ("sasl.kerberos.kinit.cmd=hidden", "", "item 2 of CONNECTION"),
+    ("ssl.key.location=hidden", "", "item 2 of CONNECTION"),
+    ("enable.auto.offset.store=true", "", "item 2 of CONNECTION"),
+    ("sasl.mechanism=GSSAPI", "", "sasl.mechanism must be"),
+    ("sasl.password=half hidden=", "", "item 3 of CONNECTION"),
+    ('sasl.password="hidden', "", "unclosed quote"),
+    ("security.protocol=hidden", "", "security.protocol must be"),
+    ("isolation.level=hidden", "", "isolation.level cannot take"),
+    ("", ", readers = 0", "readers must be"),
+    ("", ", idle_after = '1 month'", "idle_after must be"),
+    ("", ', "sasl.password" = hidden', 'option "sasl.password"'),
+    ("", ", format = 'avro'", 'option "format"'),
+])
+def test_wrong_options_are_refused_without_repeating_secrets(
+        shared_cluster: Cluster, broker: Broker, connection: str, options: str, message: str) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    with pytest.raises(psycopg.errors.InvalidParameterValue, match=message) as refusal:
+        meters.node.sql(f"""CREATE SUBSCRIPTION wrong
+                            CONNECTION 'bootstrap.servers={broker.address} {connection}'
+                            PUBLICATION topic WITH (table = '{meters.table}' {options})""")
+    assert "hidden" not in str(refusal.value)
+
+
+def test_the_cause_of_a_failed_handshake_stays_in_view(shared_cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(shared_cluster[0], broker, partitions=1)
+    topic.node.sql(f"""CREATE SUBSCRIPTION {topic.table}
+                       CONNECTION 'bootstrap.servers={broker.address} security.protocol=ssl'
+                       PUBLICATION {topic.table} WITH (table = '{topic.table}', readers = 1)""")
+    eventually(lambda: "SSL" in str(topic.readers("error")))
+    time.sleep(5)  # Another round of asking.
+    assert "SSL" in str(topic.readers("error"))
+    topic.node.sql(f"DROP SUBSCRIPTION {topic.table}")
+
+
+def test_a_password_is_in_no_view_log_or_backup(cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(cluster[0], broker, partitions=1)
+    topic.node.sql(f"""CREATE SUBSCRIPTION {topic.table} CONNECTION 'bootstrap.servers={broker.address}
+                         security.protocol=sasl_plaintext sasl.username=ana sasl.password="hidden word"'
+                       PUBLICATION {topic.table} WITH (table = '{topic.table}', readers = 1)""")
+    eventually(lambda: topic.readers("state") == [("failing",)])  # The mock knows no SASL.
+    assert "hidden" not in str(topic.readers("*"))
+    backup = cluster.directory / "backup"
+    cluster.run("backup", backup)
+    for file in [*(node.log for node in cluster.nodes), *backup.rglob("*")]:
+        assert file.is_dir() or b"hidden" not in file.read_bytes(), file
+    topic.node.sql("CREATE USER boss SUPERUSER PASSWORD 'one'")
+    topic.node.sql("CREATE USER ana PASSWORD 'two'; GRANT read TO ana", user="boss", password="one")
+    assert topic.node.sql("SELECT * FROM millrace.subscriptions", user="ana", password="two") == []
+
+
+def test_a_restored_subscription_catches_up_and_its_password_needs_the_secret(
+        make_cluster: Callable[..., Cluster], broker: Broker, tmp_path: Path) -> None:
+    def secured(secret: str) -> Cluster:
+        (tmp_path / "secret").write_text(secret)
+        made = make_cluster(arguments=["--secret-file", tmp_path / "secret"])
+        made.form("--secret-file", tmp_path / "secret", "--admin-password-file", tmp_path / "password")
+        made[0].dsn += " user=admin password=adm1n"
+        return made
+
+    (tmp_path / "password").write_text("adm1n")
+    login = ["--secret-file", tmp_path / "secret"]
+    old = secured("the first cluster's secret")
+    topic = Topic(old[0], broker, partitions=1)
+    topic.node.sql(f"""CREATE SUBSCRIPTION {topic.table} CONNECTION 'bootstrap.servers={broker.address}
+                         group.id={topic.table} ssl.key.password=hidden'
+                       PUBLICATION {topic.table} WITH (table = '{topic.table}', readers = 1)""")
+    topic.produce(0, [0])
+    eventually(lambda: topic.count() == 5)
+    old.run("backup", tmp_path / "backup", *login)
+    topic.produce(0, [1])
+    eventually(lambda: topic.committed() == 10)
+    old[0].kill()
+    for file in [*old[0].data.rglob("*"), *(tmp_path / "backup").rglob("*")]:
+        assert file.is_dir() or b"hidden" not in file.read_bytes(), file
+    old.close()
+
+    new = secured("the first cluster's secret")
+    new.run("restore", tmp_path / "backup", *login)
+    topic.node = new[0]
+    topic.produce(0, [2])
+    eventually(lambda: topic.count() == 15)
+    assert topic.committed() == 10
+    new.close()
+
+    other = secured("another cluster's secret")
+    topic.node = other[0]
+    other.run("restore", tmp_path / "backup", "--no-subscriptions", *login)
+    assert topic.readers("state") == []
+    topic.node.sql(f"DROP TABLE {topic.table} CASCADE")
+    other.run("restore", tmp_path / "backup", *login)
+    eventually(lambda: "another --secret-file" in str(topic.readers("error")))

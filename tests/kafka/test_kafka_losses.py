@@ -1,0 +1,236 @@
+"""No offset is committed past a message that is neither saved, set aside nor recorded as lost."""
+
+from collections.abc import Callable, Iterator
+from contextlib import closing
+
+import pytest
+
+from harness.changing_broker import DENIED, ChangingBroker
+from harness.cluster import Cluster, eventually
+from harness.topics import ChangingTopic
+
+FORMAT_BYTE, IN_A_VALUE = 16, -3
+
+
+@pytest.fixture
+def make_topic(shared_cluster: Cluster) -> Iterator[Callable[..., ChangingTopic]]:
+    made: list[ChangingTopic] = []
+
+    def make(batch_size: int | None = 10) -> ChangingTopic:
+        made.append(ChangingTopic(shared_cluster[0], ChangingBroker(batch_size)))
+        return made[-1]
+
+    yield make
+    for topic in made:
+        topic.node.sql(f"DROP TABLE {topic.table} CASCADE")
+        topic.broker.close()
+
+
+@pytest.fixture
+def topic(make_topic: Callable[..., ChangingTopic]) -> ChangingTopic:
+    return make_topic()
+
+
+def read_from_start(topic: ChangingTopic, reset: str = "earliest", count: int = 100) -> list[str]:
+    topic.make([])
+    topic.subscribe(reset)
+    topic.make(log := topic.messages(count))
+    topic.await_commit(count)
+    return log
+
+
+def await_stored_bookmarks(topic: ChangingTopic) -> None:
+    """A reader notes its first commit in the catalog at once, and commits a quiet partition every 5 s."""
+    before = topic.broker.commits
+    eventually(lambda: topic.broker.commits > before + 1)
+
+
+def await_loss(topic: ChangingTopic) -> None:
+    eventually(lambda: topic.readers("state, lag, last_loss IS NOT NULL") == {("running", 0, True)}, 30)
+
+
+def test_a_short_cut_of_a_busy_log_is_noticed(topic: ChangingTopic) -> None:
+    log = read_from_start(topic)
+
+    def produce() -> None:
+        log.extend(topic.messages(10))
+        eventually(lambda: topic.broker.served == len(log))
+
+    for _ in range(2):  # The first commit wakes it up. The cut then falls between two checks.
+        committed = topic.broker.offsets[topic.table, 0]
+        while topic.broker.offsets[topic.table, 0] == committed:
+            produce()
+    produce()
+    produce()
+    topic.make(log := log[:-5] + topic.messages(15))
+    topic.await_commit(len(log))
+    await_loss(topic)
+    assert topic.count() + len(topic.aside()) >= len(log)
+
+
+@pytest.mark.parametrize("batch_size, place", [(None, IN_A_VALUE), (1, FORMAT_BYTE), (10, IN_A_VALUE)])
+def test_nothing_behind_a_damaged_batch_is_read(make_topic: Callable[..., ChangingTopic],
+                                                batch_size: int | None,
+                                                place: int) -> None:
+    topic = make_topic(batch_size)
+    topic.make([])
+    topic.subscribe("earliest")
+    topic.broker.damage[100] = place
+    topic.make(topic.messages(200))
+    eventually(lambda: topic.broker.offsets.get((topic.table, 0), (0,))[0] >= 100)
+    assert topic.broker.offsets[topic.table, 0][0] == topic.count() == 100
+    eventually(lambda: topic.readers("state, lag, last_loss") == {("failing", 100, None)})
+    topic.broker.damage.clear()
+    eventually(lambda: topic.count() == 200 and topic.readers("state, last_loss") == {("running", None)})
+
+
+def test_a_loss_is_stored_before_the_offset_passes_it(cluster: Cluster) -> None:
+    with closing(ChangingBroker(10)) as broker:
+        topic = ChangingTopic(cluster[0], broker)
+        log = read_from_start(topic)
+        [(address,)] = topic.readers("node")
+        reader = next(node for node in cluster.nodes if node.address == address)
+        topic.node = next(node for node in cluster.nodes if node is not reader)
+        broker.first[topic.table] = 180
+        log += topic.messages(100)
+        topic.await_commit(200)
+        reader.kill()
+        await_loss(topic)
+
+
+def test_retention_of_what_was_read_is_no_loss(topic: ChangingTopic) -> None:
+    log = read_from_start(topic)
+    topic.broker.first[topic.table] = 100
+    log += topic.messages(50)
+    topic.await_commit(150)
+    assert topic.count() == 150 and topic.readers("last_loss") == {(None,)}
+
+
+@pytest.mark.parametrize("watched", [True, False])
+def test_a_topic_that_is_made_anew_without_its_offsets_is_a_loss(topic: ChangingTopic, watched: bool) -> None:
+    read_from_start(topic, "latest")
+    await_stored_bookmarks(topic) if watched else topic.unsubscribe()
+    topic.broker.delete(topic.table)
+    if watched:
+        eventually(lambda: topic.readers("state") == {("failing",)})
+    topic.make(topic.messages(150))
+    if not watched:
+        topic.subscribe("latest")
+    await_loss(topic)
+    assert topic.count() == 250
+
+
+def test_a_change_is_noticed_before_any_message_was_read(topic: ChangingTopic) -> None:
+    topic.make(topic.messages(100))
+    topic.subscribe("latest")
+    topic.make(topic.messages(150))
+    await_loss(topic)
+    eventually(lambda: topic.count() == 150)
+
+
+def test_a_new_topic_that_has_deleted_up_to_the_old_offset_is_a_loss(topic: ChangingTopic) -> None:
+    topic.broker.keeps_offsets = False  # As if they went with the topic, just after each commit.
+    topic.make(topic.messages(100))
+    topic.subscribe("earliest")
+    eventually(lambda: topic.broker.commits > 1)
+    topic.broker.first[topic.table] = 100
+    topic.make(topic.messages(150))
+    await_loss(topic)
+
+
+def test_a_deleted_topic_does_not_stop_the_others(topic: ChangingTopic) -> None:
+    topic.broker.topics["other"] = [[]]
+    log: list[str] = []
+    topic.make(log)
+    topic.subscribe("earliest", others=", other")
+    log += topic.messages(10)
+    topic.await_commit(10)
+    await_stored_bookmarks(topic)
+    topic.broker.delete("other")
+    eventually(lambda: topic.readers("state") == {("failing",)})
+    log += topic.messages(10)
+    eventually(lambda: topic.count() == 20, 20)
+    eventually(lambda: "topic other" in str(topic.readers("error")))
+
+
+def test_a_topic_that_is_denied_does_not_stop_the_others(topic: ChangingTopic) -> None:
+    topic.broker.topics["other"] = [[]]
+    topic.make(log := topic.messages(10))
+    topic.subscribe("earliest", others=", other")
+    topic.await_commit(10)
+    await_stored_bookmarks(topic)
+    topic.broker.delete("other")
+    eventually(lambda: topic.readers("state") == {("failing",)})
+    topic.broker.missing_as = DENIED
+    topic.make(log[:5] + topic.messages(15))  # The reader starts again.
+    eventually(lambda: topic.count() + len(topic.aside()) >= 25, 30)
+    eventually(lambda: "topic other: Broker: Topic authorization failed" in str(topic.readers("error")))
+
+
+def test_a_slow_broker_is_read(topic: ChangingTopic) -> None:
+    log = read_from_start(topic)
+    topic.broker.seconds_per_answer = 4
+    log += topic.messages(50)
+    topic.await_commit(150)
+    assert topic.count() == 150 and topic.readers("last_loss") == {(None,)}
+
+
+@pytest.mark.xfail(reason="drivers-14: a second reading fetches past what it checks",
+                   raises=AssertionError, strict=False)
+def test_a_backlog_is_fetched_little_more_than_twice(make_topic: Callable[..., ChangingTopic]) -> None:
+    topic = make_topic(None)
+    topic.broker.seconds_per_answer = 0.02
+    topic.make(*([message.ljust(2000) for message in topic.messages(1500)] for _ in range(4)))
+    topic.subscribe("earliest")
+    eventually(lambda: [offset for offset, _ in topic.broker.offsets.values()] == [1500] * 4)
+    assert topic.broker.bytes_served < 2.1 * 4 * 1500 * 2034
+
+
+def test_a_fetch_leaves_room_to_be_decompressed(topic: ChangingTopic) -> None:
+    read_from_start(topic)
+    assert 0 < max(topic.broker.fetch_bytes_asked) <= 1 << 20  # A thousandth of the node's memory.
+
+
+def test_a_high_watermark_that_steps_back_is_no_loss(topic: ChangingTopic) -> None:
+    log = read_from_start(topic)
+    topic.broker.lagging_answers = 3
+    eventually(lambda: topic.broker.lagging_answers == 0)
+    log += topic.messages(10)
+    topic.await_commit(110)
+    assert topic.readers("last_loss") == {(None,)}
+
+
+def test_a_partition_behind_an_open_transaction_is_not_idle(topic: ChangingTopic) -> None:
+    held = topic.messages(10)
+    topic.broker.open_from[1] = 0
+    topic.make(topic.messages(100), held)
+    topic.node.sql(f"""CREATE SUBSCRIPTION {topic.table} CONNECTION 'bootstrap.servers={topic.broker.address}'
+                       PUBLICATION {topic.table}
+                       WITH (table = '{topic.table}', readers = 1, idle_after = '1 second')""")
+    topic.await_commit(100)
+    await_stored_bookmarks(topic)  # That takes longer than `idle_after`.
+    eventually(lambda: topic.readers("lag") == {(10,)}, 20)
+    assert topic.watermark() is None
+    topic.broker.open_from.clear()
+    eventually(lambda: topic.count() == 110)
+
+
+def test_a_reader_that_starts_again_leaves_a_silent_feed_alone(cluster: Cluster) -> None:
+    with closing(ChangingBroker(10)) as broker:
+        topic = ChangingTopic(cluster[0], broker)
+        topic.node.sql(f"ALTER TABLE {topic.table} SET (feed_timeout = '3 seconds')")
+        log: list[str] = []
+        topic.make(log, [])
+        topic.subscribe("earliest")
+        silent = f"SELECT 1 FROM millrace.feeds WHERE feed LIKE '%{topic.table}/1' AND state = 'silent'"
+
+        def times_out() -> bool:
+            log.extend(topic.messages(1))
+            return bool(topic.node.sql(silent))
+
+        eventually(times_out)
+        topic.node.sql(f"ALTER TABLE {topic.table} SET (feed_timeout = '1 hour')")
+        cluster.restart()
+        log += topic.messages(10)
+        topic.await_commit(len(log))
+        assert topic.node.sql(silent)

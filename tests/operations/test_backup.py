@@ -1,0 +1,328 @@
+"""Backing a cluster up, and restoring it into another."""
+
+import signal
+import subprocess
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from datetime import datetime, timedelta, timezone
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness.cluster import PROGRAM, Cluster, Node, eventually
+
+ANN = {"user": "ann", "password": "hers"}
+ROOT = {"user": "root", "password": "his"}
+
+
+def send(node: Node, rows: str) -> None:
+    reply = node.http("/v1/tables/t/records?on_error=aside&feed=f", "id,ts,note\n" + rows,
+                      {"Content-Type": "text/csv"})
+    assert reply.status in (200, 207), reply.body
+
+
+def create(node: Node, options: str = "") -> None:
+    node.sql("CREATE TABLE t (id bigint, ts timestamptz, note text, PRIMARY KEY (id, ts)) "
+             f"WITH (event_time = 'ts', lateness = '1 hour', partitions = 4 {options})")
+    node.sql("CREATE MATERIALIZED VIEW v AS SELECT window_end, count(*) AS n, sum(id) AS total "
+             "FROM TUMBLE(t, ts, INTERVAL '1 minute') GROUP BY window_start, window_end")
+
+
+def test_everything_comes_back_in_a_cluster_of_another_size(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    old = cluster[0]
+    old.sql("CREATE TABLE colours (name text PRIMARY KEY, hue int)")
+    old.sql("INSERT INTO colours VALUES ('red', 0), ('grey', NULL)")
+    create(old)
+    send(old, "".join(f"{row},2024-01-01T00:{row % 20:02}:00Z,{row % 7 or ''}\n" for row in range(200_000)))
+    old.sql("CALL seal('t', timestamptz '2024-01-01 00:10Z')")
+    send(old, "-1,2024-01-01T00:01:00Z,late\n15,2024-01-01T00:15:00Z,conflict\nnonsense,,\n")
+    old.sql("CREATE VIEW z AS SELECT * FROM v, colours; CREATE VIEW a AS SELECT sum(n), max(name) FROM z; "
+            "ALTER VIEW z RENAME TO y; ALTER TABLE colours ADD COLUMN n int")
+    old.sql("CREATE USER root PASSWORD 'his'")
+    old.sql("CREATE USER ann PASSWORD 'hers'; GRANT SELECT ON v, a TO ann", **ROOT)
+    (tmp_path / "password").write_text("his")
+    cluster[2].kill()
+    assert "--user" in cluster.run("backup", tmp_path / "backup", check=False).stderr
+    cluster.run("backup", tmp_path / "backup", "--user", "root", "--password-file", tmp_path / "password")
+
+    target = make_cluster(4)
+    target.form()
+    assert "200000 records, and 3 set aside" in target.run("restore", tmp_path / "backup").stdout
+    new = target[3]
+    for query in ["SELECT * FROM t ORDER BY id",
+                  "SELECT * FROM v ORDER BY window_end",
+                  "SELECT * FROM colours ORDER BY name",
+                  "SELECT id, note, aside_reason, aside_raw FROM t_aside ORDER BY aside_reason",
+                  "SELECT watermark FROM millrace.tables WHERE table_name = 't'"]:
+        assert new.sql(query, **ROOT) == old.sql(query, **ROOT), query
+    assert new.sql("SELECT count(*) FROM v WHERE window_status = 'final'", **ANN) == [(10,)]
+    assert new.sql("SELECT * FROM a", **ANN) == [(400_000, "red")]
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        new.sql("SELECT count(*) FROM t", **ANN)
+
+
+def test_records_come_back_as_they_were_judged_whatever_the_options_are_now(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    node = cluster[0]
+    create(node, ", retention = '1 day', max_ahead = '2 hours'")
+    now = datetime.now(timezone.utc)
+    send(node, "".join(f"{hours},{now + timedelta(hours=hours)},\n" for hours in (-48, 1, 3)))
+    node.sql("ALTER TABLE t RESET (retention); ALTER TABLE t SET (max_ahead = '1 minute')")
+    cluster.run("backup", tmp_path / "lowered")
+    node.sql("ALTER TABLE t SET (max_ahead = '1 day')")
+    cluster.run("backup", tmp_path / "raised")
+
+    target = make_cluster()
+    target.form()
+    for backup in "lowered", "raised":
+        target.run("restore", tmp_path / backup)
+        assert target[0].sql("SELECT id FROM t") == [(1,)]
+        assert target[0].sql("SELECT id, aside_reason FROM t_aside ORDER BY id") == [
+            (-48, "expired"), (3, "future")]
+        target[0].sql("DROP TABLE t CASCADE")
+
+
+def test_a_backup_under_writes_has_all_that_was_acknowledged_and_the_same_finals(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    node = cluster[0]
+    create(node, ", retention = '36500 days'")
+
+    def send_minute(minute: int) -> None:
+        hour, rest = divmod(minute, 60)
+        send(node, "".join(f"{row},2024-01-01T{hour:02}:{rest:02}:00Z,x\n" for row in range(100)))
+        node.sql(f"CALL seal('t', timestamptz '2024-01-01 {hour}:{rest}Z')")
+
+    for minute in range(5):
+        send_minute(minute)
+    with ThreadPoolExecutor() as pool:
+        backup = pool.submit(cluster.run, "backup", tmp_path)
+        for minute in range(5, 1440):
+            send_minute(minute)
+            if backup.done():
+                break
+        backup.result()
+
+    target = make_cluster()
+    target.form()
+    target.run("restore", tmp_path)
+    finals = "SELECT * FROM v WHERE window_status = 'final' ORDER BY window_end"
+    restored = target[0].sql(finals)
+    assert len(restored) >= 4 and restored == node.sql(finals)[:len(restored)]
+    assert target[0].sql("SELECT count(*) FROM t")[0][0] >= 500
+
+
+def test_a_window_that_an_earlier_retention_cut_into_does_not_come_back(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    node = cluster[0]
+    node.sql("CREATE TABLE t (id bigint, ts timestamptz, note text, PRIMARY KEY (id, ts)) "
+             "WITH (event_time = 'ts', partitions = 1)")
+    now = datetime.now(timezone.utc)
+    send(node, "".join(f"{age},{now - timedelta(seconds=age)},\n" for age in range(0, 7200, 10)))
+    node.sql("ALTER TABLE t SET (retention = '1 hour')")
+    eventually(lambda: node.sql("SELECT count(*) FROM t")[0][0] <= 360)
+    node.sql("ALTER TABLE t RESET (retention)")
+    node.sql("CREATE MATERIALIZED VIEW v AS SELECT window_end, count(*) AS n "
+             "FROM HOP(t, ts, INTERVAL '1 minute', INTERVAL '10 minutes') GROUP BY window_start, window_end")
+    node.sql(f"CALL seal('t', '{now - timedelta(minutes=1)}')")
+    cluster.run("backup", tmp_path)
+
+    target = make_cluster()
+    target.form()
+    target.run("restore", tmp_path)
+    assert target[0].sql("SELECT DISTINCT n FROM v WHERE window_status = 'final'") == [(60,)]
+
+
+def test_open_windows_keep_their_records_while_later_tables_are_restored(
+        cluster: Cluster, tmp_path: Path) -> None:
+    node = cluster[0]
+    for table in "a", "z":
+        node.sql(f"CREATE TABLE {table} (ts timestamptz PRIMARY KEY) WITH (event_time = ts, partitions = 1)")
+        node.sql(f"INSERT INTO {table} VALUES (now() - interval '1 hour')")
+    node.sql("CREATE MATERIALIZED VIEW v AS SELECT window_end, count(*) "
+             "FROM HOP(a, ts, INTERVAL '1 day', INTERVAL '2 days') GROUP BY 1")
+    node.sql("ALTER TABLE a SET (retention = '1 second')")
+    windows = node.sql("SELECT * FROM v")
+    (tmp_path / "lost+found").mkdir()
+    cluster.run("backup", tmp_path)
+    node.sql("DROP TABLE a, z CASCADE")
+
+    # The restore gets no further than z, however long one waits.
+    max(tmp_path.glob("*/*/records-0")).unlink()
+    assert "lacks its file" in cluster.run("restore", tmp_path, check=False).stderr
+    node.sql("INSERT INTO z VALUES (now() - interval '1 hour'); ALTER TABLE z SET (retention = '1 second')")
+    eventually(lambda: node.sql("SELECT count(*) FROM z") == [(0,)])
+    assert node.sql("SELECT count(*) FROM a") == [(1,)]
+    assert node.sql("SELECT * FROM v") == windows != []
+
+
+def test_no_table_counts_as_idle_until_the_restore_is_over(cluster: Cluster, tmp_path: Path) -> None:
+    def has_leapt(table: str) -> bool:
+        return (table,) in node.sql("SELECT table_name FROM millrace.tables WHERE watermark > '2025-01-01'")
+
+    node = cluster[0]
+    for table in "a", "z":
+        node.sql(f"CREATE TABLE {table} (ts timestamptz PRIMARY KEY) WITH (event_time = ts, partitions = 1)")
+        node.sql(f"INSERT INTO {table} VALUES ('2024-01-01Z'); CALL seal('{table}', '2024-01-02Z')")
+    with node.connect() as holder, holder.transaction():
+        holder.execute("SET millrace.feed = 'north'; INSERT INTO a VALUES ('2024-01-03Z')")
+        node.sql("ALTER TABLE a SET (idle_advance = '1 second')")
+        cluster.run("backup", tmp_path / "backup")
+    node.sql("DROP TABLE a, z")
+
+    # The restore gets no further than z, however long one waits.
+    missing = max(tmp_path.glob("backup/*/*/records-0"))
+    missing.rename(tmp_path / "missing")
+    assert "lacks its file" in cluster.run("restore", tmp_path / "backup", check=False).stderr
+    node.sql("CALL open_feed('z', 'north'); ALTER TABLE z SET (idle_advance = '2 seconds')")
+    eventually(lambda: has_leapt("z"))
+    assert not has_leapt("a")
+
+    node.sql("DROP TABLE a, z")
+    (tmp_path / "missing").rename(missing)
+    cluster.run("restore", tmp_path / "backup")
+    eventually(lambda: has_leapt("a"))
+
+
+def test_mistakes_and_damage_are_refused(cluster: Cluster, tmp_path: Path) -> None:
+    def complaint(command: str) -> str:
+        done = cluster.run(command, tmp_path, check=False)
+        assert done.returncode == 1
+        return done.stderr
+
+    create(cluster[0])
+    send(cluster[0], "1,2024-01-01T00:00:00Z,x\n")
+    assert "no finished backup" in complaint("restore")
+    cluster.run("backup", tmp_path)
+    assert "not empty" in complaint("backup")
+    assert "already has" in complaint("restore")
+
+    chunk = next(tmp_path.glob("*/*/records-0"))
+    chunk.write_bytes(chunk.read_bytes()[:-1])
+    cluster[0].sql("DROP TABLE t CASCADE")
+    assert "checksum" in complaint("restore")
+
+
+@pytest.mark.parametrize("extra", [0, 1], ids=["as many rows", "more rows"])
+def test_a_file_of_another_backup_is_refused(cluster: Cluster, tmp_path: Path, extra: int) -> None:
+    node = cluster[0]
+    create(node)
+    send(node, "".join(f"{row},2024-01-01T00:00:00Z,old\n" for row in range(100)))
+    cluster.run("backup", tmp_path / "mixed")
+    node.sql("DROP TABLE t CASCADE")
+    chunk = min((tmp_path / "mixed").glob("*/*/records-*"))
+    create(node)
+    send(node, "".join(f"{row},2024-01-01T00:00:00Z,new\n" for row in range(100 + 100 * extra)))
+    cluster.run("backup", tmp_path / "other")
+    node.sql("DROP TABLE t CASCADE")
+    [other] = (tmp_path / "other").glob(f"*/{chunk.parent.name}/{chunk.name}")
+    other.replace(chunk)
+
+    refused = cluster.run("restore", tmp_path / "mixed", check=False)
+    assert refused.returncode == 1 and "manifest" in refused.stderr
+    assert node.sql("SELECT count(*) FROM t WHERE note = 'new'") == [(0,)]
+
+
+def test_the_first_late_record_of_a_key_is_still_first_after_a_restore(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    create(cluster[0])
+    cluster[0].sql("CALL seal('t', timestamptz '2024-01-01 00:10Z')")
+    for version in range(7):
+        send(cluster[0], "".join(f"{row},2024-01-01T00:00:00Z,{version:0100}\n" for row in range(20_000)))
+    cluster.run("backup", tmp_path / "backup")
+    target = make_cluster()
+    target.form()
+    target.run("restore", tmp_path / "backup")
+    target[0].sql("CALL restate('t', '2024-01-01 00:00Z', '2024-01-01 00:01Z')")
+    assert target[0].sql("SELECT note, count(*) FROM t GROUP BY 1") == [("0" * 100, 20_000)]
+
+
+def test_a_backup_outlasts_the_drop_of_a_later_table(cluster: Cluster, tmp_path: Path) -> None:
+    for name in "a", "scratch":
+        cluster[0].sql(f"""CREATE TABLE {name} (id int, ts timestamptz, PRIMARY KEY (id, ts))
+                           WITH (event_time = 'ts', partitions = 2)""")
+    cluster[0].sql("INSERT INTO a SELECT generate_series(1, 2000000), '2020-01-01Z'")
+    with ThreadPoolExecutor(1) as pool:
+        backup = pool.submit(cluster.run, "backup", tmp_path / "backup", check=False)
+        eventually(lambda: backup.done() or any(tmp_path.glob("backup/*")))
+        cluster[0].sql("DROP TABLE scratch")
+    if backup.result().returncode != 0:
+        pytest.fail(backup.result().stderr)
+
+
+def test_a_backup_holds_what_has_taken_the_place_of_a_dropped_table(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    node = cluster[0]
+    node.sql("""CREATE TABLE a (id int, ts timestamptz, PRIMARY KEY (id, ts))
+                WITH (event_time = 'ts', partitions = 2)""")
+    node.sql("INSERT INTO a SELECT generate_series(1, 2000000), '2020-01-01Z'")
+    create(node)
+    send(node, "1,2024-01-01T00:00:00Z,old\n")
+    with ThreadPoolExecutor(1) as pool:
+        backup = pool.submit(cluster.run, "backup", tmp_path / "backup")
+        eventually(lambda: backup.done() or any(tmp_path.glob("backup/*")))
+        node.sql("DROP TABLE t CASCADE")
+        create(node)
+        send(node, "1,2024-01-01T00:00:00Z,new\n")
+    started_over = "starts over" in backup.result().stdout
+    assert len([path for path in (tmp_path / "backup").iterdir() if path.is_dir()]) == 2
+
+    target = make_cluster()
+    target.form()
+    target.run("restore", tmp_path / "backup")
+    assert target[0].sql("SELECT count(*) FROM a") == [(2000000,)]
+    assert target[0].sql("SELECT note FROM t") == [("new" if started_over else "old",)]
+
+
+def fill_and_damage(cluster: Cluster, damaged: list[Node]) -> None:
+    cluster[0].sql("""CREATE TABLE a (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))
+                      WITH (event_time = 'ts', partitions = 3)""")
+    cluster[0].sql("INSERT INTO a SELECT g, to_timestamp(0), md5(g::text) FROM generate_series(1, 200000) g")
+    eventually(lambda: all(list(node.data.glob(f"tables/*/{each}/*.component"))
+                           for node in damaged for each in range(3)), 180)
+    cluster.restart()   # The nodes forget what they have read.
+    eventually(lambda: cluster[0].sql(f"""SELECT 1 FROM millrace.replicas
+                                          WHERE role = 'leader' AND node = '{damaged[0].address}'"""))
+    for path in [path for node in damaged for path in node.data.rglob("*.component")]:
+        with suppress(FileNotFoundError), path.open("r+b") as file:   # It may have been merged just now.
+            file.seek(path.stat().st_size // 2)
+            file.write(b"\xff" * 16)
+
+
+def test_a_backup_turns_from_a_damaged_replica(cluster: Cluster, tmp_path: Path) -> None:
+    fill_and_damage(cluster, [cluster[0]])
+    assert "200000 records" in cluster.run("backup", tmp_path / "backup").stdout
+
+
+def test_a_backup_names_damage_that_every_copy_has(cluster: Cluster, tmp_path: Path) -> None:
+    fill_and_damage(cluster, cluster.nodes)
+    assert "damaged" in cluster.run("backup", tmp_path / "backup", check=False).stderr
+
+
+def test_a_backup_outlasts_all_the_nodes_that_it_began_with(cluster: Cluster, tmp_path: Path) -> None:
+    for name, rows in ("a", 500_000), ("b", 10):
+        cluster[0].sql(f"""CREATE TABLE {name} (id int, ts timestamptz, PRIMARY KEY (id, ts))
+                           WITH (event_time = 'ts', partitions = 1)""")
+        cluster[0].sql(f"INSERT INTO {name} SELECT generate_series(1, {rows}), '2020-01-01Z'")
+    founders = list(cluster.nodes)
+    cluster.await_health()
+    newcomers = [cluster.add_node() for _ in founders]
+    for node in newcomers:
+        node.kill()
+    with subprocess.Popen([PROGRAM, "backup", tmp_path / "backup", "--cluster", cluster.addresses], text=True,
+                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as backup:
+        while backup.poll() is None and not any(tmp_path.glob("backup/*")):
+            pass
+        backup.send_signal(signal.SIGSTOP)   # It stands for a long one.
+        try:
+            for node in newcomers:
+                node.start()
+            for node in founders:
+                eventually(lambda: not cluster.run("drain", node.address, "--remove", check=False).returncode)
+                node.kill()
+        finally:
+            backup.send_signal(signal.SIGCONT)
+        output = backup.communicate()[0]
+    assert backup.returncode == 0 and "a: 500000 records" in output and "b: 10 records" in output, output

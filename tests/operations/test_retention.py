@@ -1,0 +1,65 @@
+"""What holds a table's retention back, and what lets it go."""
+
+import psycopg
+import pytest
+
+from harness.cluster import Cluster, eventually
+from harness.meters import Meters, at, reading
+
+
+def test_only_present_views_hold_retention(cluster: Cluster) -> None:
+    node = cluster[0]
+    meters = Meters(node, ", retention = '2 seconds'", view=False)
+    meters.create_view("yearly", "TUMBLE({table}, ts, INTERVAL '365 days')")
+    node.sql(f"INSERT INTO {meters.table} (meter, ts) VALUES (1, now())")
+    node.sql(f"CALL seal('{meters.table}', now())")
+    held_by = "SELECT retention_held_by FROM millrace.tables"
+    eventually(lambda: node.sql("SELECT now() - max(ts) > '5 seconds' FROM " + meters.table) == [(True,)])
+    assert node.sql(held_by)[0][0].startswith("view yearly")
+
+    cluster[1].sql("DROP MATERIALIZED VIEW yearly")
+    with pytest.raises(psycopg.errors.DuplicateTable):
+        meters.create_view(meters.table, "TUMBLE({table}, ts, INTERVAL '365 days')")
+    eventually(lambda: meters.count() == 0)
+    assert node.sql(held_by) == [(None,)]
+
+
+def test_a_longer_retention_takes_older_records_but_none_that_it_may_have_deleted(cluster: Cluster) -> None:
+    node = cluster[0]
+    emptied, unused = Meters(node, view=False), Meters(node, view=False)
+    assert emptied.send(reading(1, 1), reading(1, 11)).status == 200
+    for meters in emptied, unused:
+        node.sql(f"ALTER TABLE {meters.table} SET (retention = '2 seconds')")
+        assert meters.send(reading(1, 21)).json()["aside"] == [{"row": 1, "reason": "expired"}]
+    for meters in emptied, unused:
+        eventually(lambda: meters.count() == 0 and meters.aside() == [])
+
+    node.sql(f"ALTER TABLE {emptied.table} SET (retention = '1 day')")
+    node.sql(f"ALTER TABLE {unused.table} RESET (retention)")
+    records = reading(1, 11), reading(1, 12), reading(1, 21)
+    assert unused.send(*records).json()["saved"] == 3
+    reply = emptied.send(*records).json()
+    assert (reply["saved"], reply["aside"]) == (2, [{"row": 1, "reason": "expired"}])
+
+    cluster.restart()
+    assert emptied.count() == 2
+    emptied.create_view(emptied.view, "TUMBLE({table}, ts, INTERVAL '10 seconds')")
+    node.sql(f"CALL seal('{emptied.table}', '{at(30)}')")
+    assert emptied.finals() == [(at(30), 1, 1)]
+
+
+def test_older_records_stay_though_the_clock_has_yet_to_hear_of_a_longer_retention(cluster: Cluster) -> None:
+    """The clock hears within a round, so it takes several tries to kill it sooner."""
+    node = cluster[0]
+    changes = ["SET (retention = '1 day')", "RESET (retention)"] * 5
+    tables = [Meters(node, ", retention = '2 seconds'", view=False) for _ in changes]
+    for meters in tables:
+        assert meters.send(reading(1, 0)).json()["aside"] == [{"row": 1, "reason": "expired"}]
+    eventually(lambda: all(meters.aside() == [] for meters in tables))
+
+    for meters, change in zip(tables, changes):
+        node.sql(f"ALTER TABLE {meters.table} {change}")
+        assert meters.send(reading(1, 0)).json()["saved"] == 1
+        cluster.restart()
+    assert node.sql("SELECT DISTINCT retained_from FROM millrace.tables") == [(None,)]
+    assert [meters.count() for meters in tables] == [1] * len(tables)

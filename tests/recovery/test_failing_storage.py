@@ -1,0 +1,164 @@
+"""One node's storage fails beside two sound replicas."""
+
+import shutil
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
+
+import psycopg
+import pytest
+
+from harness.cluster import Cluster, eventually
+from harness.meters import Meters, at, reading
+from harness.shims import set_disk
+
+
+def test_a_replica_whose_folder_is_gone_is_rebuilt(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--scrub-every", 2])
+    cluster.form()
+    meters = Meters(cluster[0], partitions=1)
+    body = "meter,ts,kw\n" + "".join(f"{meter},{at(1)},1\n" for meter in range(20000))
+    assert meters.post(body, "text/csv", feed="north", progress=at(60)).status == 200
+    eventually(lambda: all(list(node.data.glob("tables/*/0/*.component")) for node in cluster.nodes))
+    folder, = cluster[0].data.glob("tables/*/0")
+    shutil.rmtree(folder.rename(cluster.directory / "gone"))
+    eventually(lambda: list(folder.glob("*.component")))
+    cluster.await_health()
+    cluster[1].kill()
+    assert cluster[0].sql(f"SELECT count(*) FROM {meters.table}") == [(20000,)]
+
+
+def test_failing_flushes_on_one_node_stop_no_writes(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--memory", "256MiB"])
+    cluster[0].environment["LD_PRELOAD"] = str(cluster.compile_library("failing_flush.c"))
+    cluster.form()
+    cluster[1].sql("""CREATE TABLE t (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))
+                      WITH (event_time = 'ts', partitions = 6)""")
+    for second in range(0, 250, 10):
+        cluster[1].sql(f"""INSERT INTO t SELECT g, to_timestamp({second}),
+                                                md5(g || ' {second}') || repeat('x', 200)
+                           FROM generate_series(1, 100000) g""", options="-c statement_timeout=60s")
+    assert cluster[0].metric("millrace_lsm_failed_writes_total") > 0
+    assert cluster[1].sql("SELECT count(*) FROM t") == [(2_500_000,)]
+
+
+def test_hanging_flushes_on_one_node_stop_no_writes(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--memory", "256MiB"])
+    cluster[0].environment |= {"LD_PRELOAD": str(cluster.compile_library("failing_flush.c")), "HANG": "1"}
+    cluster.form()
+    cluster[1].sql("""CREATE TABLE t (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))
+                      WITH (event_time = 'ts', partitions = 6)""")
+    try:
+        for second in range(0, 250, 10):
+            cluster[1].sql(f"""INSERT INTO t
+                               SELECT g, to_timestamp({second}), md5(g || ' {second}') || repeat('x', 200)
+                               FROM generate_series(1, 100000) g""", options="-c statement_timeout=15s")
+    finally:
+        cluster[0].kill()
+
+
+def test_a_crash_after_a_flush_in_the_middle_of_a_replay(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--memory", "128MiB"])
+    leader, *heirs = cluster.nodes
+    leader.arguments[leader.arguments.index("--memory") + 1] = "2GiB"
+    cluster.form()
+    leader.sql("""CREATE TABLE t (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))
+                  WITH (event_time = 'ts', partitions = 1)""")
+    leader.sql("CALL open_feed('t', 'slow')")
+    cluster.await_health()
+    leader.sql("""INSERT INTO t SELECT g, to_timestamp(g % 100), md5(g::text) || repeat('x', 180)
+                  FROM generate_series(1, 600000) g""")
+    # The leader flushes these alone, so its checkpoint leaves all the others to the log.
+    leader.sql("INSERT INTO t SELECT g, to_timestamp(-g), '' FROM generate_series(600001, 900000) g")
+    eventually(lambda: all(node.metric("millrace_lsm_adoptions_total") for node in heirs))
+    leader.kill()
+    eventually(lambda: any(node.metric("millrace_lsm_replay_flushes_total") > 1 for node in heirs))
+    for node in heirs:
+        node.kill()
+    for node in heirs:
+        node.start()
+
+    def totals() -> object:
+        with suppress(psycopg.errors.CannotConnectNow):
+            return heirs[0].sql("SELECT count(*), sum(id) FROM t")
+        return None
+
+    assert eventually(totals) == [(900000, 900000 * 900001 // 2)]
+
+
+@pytest.mark.parametrize("select, writes", [
+    ("count(*), max(note) FROM t", True), ("id, note FROM t", True),
+    pytest.param("id, note FROM t", False, marks=pytest.mark.xfail(
+        reason="core-71: a node with nothing to log does not find that its disk hangs", strict=False)),
+    pytest.param("* FROM v", True, marks=pytest.mark.xfail(
+        reason="end-3: a reader's own pulls are not watched", strict=False))])
+def test_a_scan_leaves_a_node_whose_disk_hangs(make_cluster: Callable[..., Cluster], select: str,
+                                               writes: bool) -> None:
+    cluster = make_cluster()
+    sound, hung, stall = cluster[0], cluster[1], cluster.directory / "stall"
+    library = cluster.compile_library("hanging_disk.c")
+    hung.environment |= {"LD_PRELOAD": str(library), "STALL_FILE": str(stall)}
+    cluster.form()
+    for table in "t", "other":
+        sound.sql(f"""CREATE TABLE {table} (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))
+                      WITH (event_time = 'ts', partitions = 6)""")
+    sound.sql("INSERT INTO t SELECT g, to_timestamp(0), md5(g::text) FROM generate_series(1, 200000) g")
+    eventually(lambda: all(list(hung.data.glob(f"tables/*/{each}/*.component")) for each in range(6)), 180)
+    if select.endswith("FROM v"):
+        sound.sql("CALL seal('t', now())")
+        sound.sql("""CREATE MATERIALIZED VIEW v AS SELECT window_end, max(note)
+                     FROM TUMBLE(t, ts, '10 seconds') GROUP BY 1""")
+    expected = sorted(sound.sql(f"SELECT {select}"))
+    hung.restart()   # It forgets what it has read.
+    eventually(lambda: sound.sql(f"""SELECT count(*) FROM millrace.replicas WHERE table_name = 't'
+                                     AND role = 'leader' AND node = '{hung.address}'""") == [(2,)])
+    stall.touch()
+    with ThreadPoolExecutor() as pool:
+        scan = pool.submit(sound.sql, f"SELECT {select}", options="-c statement_timeout=25s")
+        while writes and not wait([scan], timeout=0.5).done:   # So that the node has to log.
+            with suppress(psycopg.OperationalError):
+                sound.sql("INSERT INTO other VALUES (1, now())")
+        assert sorted(scan.result()) == expected
+
+
+def test_dropping_a_table_on_slow_disks_stops_no_other(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--scrub-every", 2])
+    for node in cluster.nodes:
+        set_disk(node)
+    cluster.form()
+    old = Meters(cluster[0], view=False, partitions=64)
+    old.save(*(reading(meter, 1) for meter in range(2000)))
+    eventually(lambda: all(len(list(node.data.glob("tables/*/*/manifest"))) == 128 for node in cluster.nodes))
+    folders = [folder for node in cluster.nodes for folder in node.data.glob("tables/*")]
+    live = Meters(cluster[0], view=False, partitions=1)
+    live.save(reading(0, 1))
+    for node in cluster.nodes:
+        set_disk(node, sync_ms=200)
+    began = time.monotonic()
+    cluster[0].sql(f"DROP TABLE {old.table}")
+    live.save(reading(1, 1))
+    assert time.monotonic() - began < 20   # One sync for each of the trees would take longer.
+    for node in cluster.nodes:
+        set_disk(node)
+    eventually(lambda: not any(list(folder.glob("*")) for folder in folders))
+    eventually(lambda: not any(list(node.data.glob("trash/*")) for node in cluster.nodes))
+
+
+@pytest.mark.xfail(reason="end-6: each table is synced by itself, on the loop", strict=False)
+def test_dropping_many_tables_on_slow_disks_stops_no_other(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--scrub-every", 2])
+    for node in cluster.nodes:
+        set_disk(node)
+    cluster.form()
+    old = [Meters(cluster[0], view=False, partitions=1) for _ in range(40)]
+    for meters in old:
+        meters.save(reading(0, 1))
+    eventually(lambda: all(len(list(node.data.glob("tables/*/0/manifest"))) == 40 for node in cluster.nodes))
+    live = Meters(cluster[0], view=False, partitions=1)
+    for node in cluster.nodes:
+        set_disk(node, sync_ms=100)
+    began = time.monotonic()
+    cluster[0].sql("DROP TABLE " + ", ".join(meters.table for meters in old))
+    live.save(reading(1, 1))
+    assert time.monotonic() - began < 5

@@ -1,0 +1,49 @@
+"""One node's disk hangs for reads and syncs, while its event loop goes on answering."""
+
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+from hashlib import md5
+
+import psycopg
+
+from harness.cluster import Cluster, eventually
+from harness.meters import Meters, at, reading
+
+
+def test_finals_leave_a_node_whose_disk_hangs(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--threads", 2])
+    sound, hung, stall = cluster[0], cluster[1], cluster.directory / "stall"
+    library = cluster.compile_library("hanging_disk.c")
+    hung.environment |= {"LD_PRELOAD": str(library), "STALL_FILE": str(stall)}
+    cluster.form()
+    meters = Meters(sound, view=False, partitions=12)
+    old = [reading(meter, 1, note=md5(str(meter).encode()).hexdigest()) for meter in range(200000)]
+    meters.save(*old, feed="live", progress=at(100))
+    eventually(lambda: all(list(hung.data.glob(f"tables/*/{each}/*.component")) for each in range(12)), 180)
+    hung.restart()   # It forgets what it has read.
+    eventually(lambda: sound.sql(f"""SELECT count(*) FROM millrace.replicas
+                                     WHERE role = 'leader' AND node = '{hung.address}'
+                                     AND table_name = '{meters.table}'""") == [(4,)])
+    meters.create_view(meters.view, "TUMBLE({table}, ts, INTERVAL '10 seconds')")
+
+    def is_final(end: int) -> bool:
+        with suppress(psycopg.OperationalError):
+            return sound.sql(f"""SELECT count(*), sum(kw) FROM {meters.view}
+                                 WHERE window_end = '{at(end)}' AND window_status = 'final'""",
+                             options="-c statement_timeout=2s") == [(100, 100)]
+        return False
+
+    live = [reading(meter, second) for meter in range(100) for second in (115, 125, 135)]
+    meters.save(*live, feed="live", progress=at(126))
+    eventually(lambda: is_final(120))
+    with ThreadPoolExecutor() as pool:
+        try:
+            stall.touch()
+            pool.submit(meters.send, *old[::100], resend="true")   # Finding its keys takes every worker.
+            for end in 130, 140:
+                meters.save(feed="live", progress=at(end + 6))
+                eventually(partial(is_final, end), 25)
+        finally:
+            stall.unlink()

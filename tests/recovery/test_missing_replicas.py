@@ -1,0 +1,205 @@
+"""Reboots and moves beside a replica that is full, slow or missing, and what a replica cannot know."""
+
+import shutil
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import Cluster, Node, eventually
+from harness.meters import Meters, at, reading
+from harness.shims import set_disk
+
+PATIENCE = 10
+
+
+def known(reason: str, is_race: bool = False) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(reason=reason, raises=pytest.fail.Exception, strict=not is_race)
+
+
+@pytest.fixture
+def shimmed(make_cluster: Callable[..., Cluster]) -> Cluster:
+    cluster = make_cluster()
+    for node in cluster.nodes:
+        set_disk(node)
+    cluster.form()
+    return cluster
+
+
+def create(cluster: Cluster) -> Meters:
+    meters = Meters(cluster[0], view=False, partitions=1)
+    meters.save(reading(0, 1))
+    cluster.await_health()
+    return meters
+
+
+def leader_last(cluster: Cluster) -> list[Node]:
+    [(name,)] = eventually(lambda: cluster[0].sql("SELECT node FROM millrace.replicas WHERE role = 'leader'"))
+    return sorted(cluster.nodes, key=lambda node: node.address == name)
+
+
+def fill(node: Node) -> None:
+    set_disk(node, free_bytes=100 << 20)
+    eventually(lambda: node.metric("millrace_log_full"))
+
+
+def reboot(node: Node) -> None:
+    node.kill()
+    node.forget_witness()
+    node.start()
+
+
+def expect(what: str, check: Callable[[], bool], seconds: float = PATIENCE) -> None:
+    try:
+        eventually(check, seconds)
+    except AssertionError:
+        pytest.fail(f"not within {seconds} s: {what}")
+
+
+def expect_writes(meters: Meters, seconds: float = PATIENCE) -> None:
+    expect("a write is saved", lambda: meters.send(reading(99, 1)).status == 200, seconds)
+
+
+def test_writes_go_on_after_a_reboot_beside_a_full_disk(shimmed: Cluster) -> None:
+    meters = create(shimmed)
+    fill(shimmed[2])
+    meters.save(reading(1, 1))
+    reboot(shimmed[1])
+    meters.save(reading(2, 1))
+    set_disk(shimmed[2])
+    shimmed.await_health()
+    shimmed[0].kill()
+    meters.node = shimmed[2]
+    assert meters.count() == 3
+
+
+def test_writes_go_on_after_a_reboot_beside_a_slow_disk(shimmed: Cluster) -> None:
+    meters = create(shimmed)
+    slow, meters.node, leader = leader_last(shimmed)
+    set_disk(slow, sync_ms=3500)
+    meters.save(reading(1, 1))
+    reboot(leader)
+    # The vote, the term's first entry and the striking out each wait for the slow disk, for up to two syncs.
+    expect_writes(meters, 60)
+
+
+def test_two_full_nodes_can_be_drained(shimmed: Cluster) -> None:
+    meters = create(shimmed)
+    for node in shimmed.nodes[1:]:
+        fill(node)
+    for _ in range(2):
+        shimmed.add_node()
+    eventually(lambda: meters.node.sql("SELECT count(*) FROM millrace.nodes") == [(5,)])
+    for node in shimmed.nodes[1:3]:
+        assert shimmed.begin_drain(node)
+    meters.save(reading(1, 1))
+    shimmed.await_health()
+    held = meters.node.sql("SELECT node FROM millrace.replicas ORDER BY 1")
+    assert held == sorted((shimmed[number].address,) for number in (0, 3, 4)) and meters.count() == 2
+
+
+@known("K40: nothing tells a sound disk after a reboot from an old one")
+def test_writes_go_on_after_a_reboot_while_another_node_is_down(cluster: Cluster) -> None:
+    meters = create(cluster)
+    cluster[2].kill()
+    reboot(cluster[1])
+    expect_writes(meters, 5)
+
+
+@known("K6: nothing tells a machine that was rolled back with its memory from one that stood still")
+def test_a_machine_that_is_rolled_back_with_its_witness_loses_nothing(cluster: Cluster,
+                                                                      tmp_path: Path) -> None:
+    meters = create(cluster)
+    node = cluster[1]
+    node.kill()
+    shutil.copytree(node.data, tmp_path / "data")
+    witness = node.witness.read_bytes()
+    node.start()
+    cluster.await_health()
+    cluster[2].kill()
+    meters.save(reading(1, 1))
+
+    cluster[0].kill()
+    node.wipe()
+    shutil.move(tmp_path / "data", node.data)
+    node.witness.write_bytes(witness)
+    for each in node, cluster[2]:
+        each.start()
+    for _ in range(4):   # The group may rightly wait for node 0.
+        reply = node.http("/v1/sql", f"SELECT count(*) FROM {meters.table}")
+        if reply.status == 200 and reply.json()["rows"] != [[2]]:
+            pytest.fail("a saved record is missing")
+
+
+@known("K23: a replica cannot tell which of its last entries were acknowledged", is_race=True)
+def test_a_given_up_node_that_holds_nothing_acknowledged_rejoins_by_itself(cluster: Cluster) -> None:
+    meters = create(cluster)
+    *others, leader = leader_last(cluster)
+    meters.node = leader
+    meters.save(reading(1, 1))
+    for node in others:
+        node.pause()
+    assert meters.send(reading(2, 1)).status == 503
+    for node in leader, *others:
+        node.kill()
+    others[0].forget_witness()
+    for node in others:
+        node.start()
+    cluster.run("recover", "--accept-loss")
+    leader.start()
+    expect("the cluster is healthy", lambda: cluster.run("status", "--wait", 1, check=False).returncode == 0)
+
+
+def test_a_given_up_node_keeps_a_saved_record_that_its_disk_does_not_know_for_one(cluster: Cluster,
+                                                                                  tmp_path: Path) -> None:
+    """The three disks end up as in the test above."""
+    meters = create(cluster)
+    old, behind, leader = leader_last(cluster)
+    meters.node = leader
+    old.kill()
+    shutil.copytree(old.data, tmp_path / "old")
+    old.start()
+    cluster.await_health()
+    behind.kill()
+    meters.save(reading(1, 1))
+    leader.kill()
+    old.wipe()
+    shutil.move(tmp_path / "old", old.data)
+    for node in old, behind:
+        node.start()
+    cluster.run("recover", "--accept-loss")
+    leader.start()
+    eventually(lambda: f"partition 0 of {meters.table} has gone on without"
+               in cluster.run("recover", check=False).stdout, 30)
+
+
+def test_a_first_view_runs_on_two_nodes_though_a_later_table_was_dropped(cluster: Cluster) -> None:
+    meters, scratch = Meters(cluster[0], view=False), Meters(cluster[0], view=False)
+    scratch.save(*(reading(meter, 1) for meter in range(60)))
+    cluster.await_health()
+    cluster[0].sql(f"DROP TABLE {scratch.table}")
+    cluster.await_health()
+    cluster[2].kill()
+    meters.save(reading(1, 1))
+    meters.create_view(meters.view, "TUMBLE({table}, ts, INTERVAL '10 seconds')")
+    meters.save(progress=at(10))
+    finals = f"SELECT meter FROM {meters.view} WHERE window_status = 'final'"
+    eventually(lambda: cluster[0].http("/v1/sql", finals).json().get("rows") == [[1]], 30)
+
+
+@pytest.mark.xfail(reason="core-60: a query keeps its turn while it seeks a leader", raises=AssertionError)
+def test_many_reads_without_a_majority_are_refused_in_time(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(5)
+    cluster.form()
+    meters = Meters(cluster[0], view=False, partitions=10)
+    cluster.await_health()
+    holders = cluster[0].sql("SELECT node FROM millrace.replicas WHERE partition_id = 0")
+    for node in [node for node in cluster.nodes if (node.address,) in holders][1:]:
+        node.kill()
+    with ThreadPoolExecutor(48) as pool:
+        reads = [pool.submit(cluster[0].http, "/v1/sql", f"SELECT count(*) FROM {meters.table}")
+                 for _ in range(48)]
+        refused, _ = wait(reads, PATIENCE)
+        cluster[0].kill()
+    assert [read.result().status for read in refused] == [503] * 48

@@ -1,0 +1,186 @@
+"""Data that a release stored stays readable, and data from a newer release is refused."""
+
+import struct
+import time
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
+from datetime import timedelta
+from pathlib import Path
+
+import psycopg
+import pytest
+
+import stored_cluster as stored
+import stored_move
+import stored_struck
+from harness.checksum import crc32c
+from harness.cluster import Cluster, Node, eventually, millrace
+from stored_cluster import ADMIN, READER, Row
+
+NEWER = 1000
+
+
+@pytest.fixture(params=sorted(stored.ARCHIVES.glob("*.tar.xz")), ids=lambda archive: archive.name)
+def archive(request: pytest.FixtureRequest) -> Path:
+    return Path(request.param)
+
+
+@pytest.fixture
+def unpacked(archive: Path, tmp_path: Path) -> Iterator[Cluster]:
+    stored.unpack(archive, tmp_path)
+    cluster = stored.cluster_in(tmp_path)
+    yield cluster
+    cluster.close()
+
+
+def test_there_is_an_archive() -> None:
+    for folder in stored.ARCHIVES, stored.BACKUPS, stored_move.ARCHIVES:
+        assert list(folder.glob("*.tar.xz"))
+
+
+def expected_windows() -> list[Row]:
+    groups: dict[Row, list[Row]] = {}
+    for row in stored.RECORDS:
+        if row[3] and row[1] < stored.SEAL:
+            groups.setdefault((row[1].replace(second=0) + timedelta(minutes=1), row[2]), []).append(row)
+    return [(*key, len(rows), sum(row[5] for row in rows), max(row[10] for row in rows), "final")
+            for key, rows in sorted(groups.items())]
+
+
+def check_views_since_0_3(ask: Callable[[str], list[Row]]) -> None:
+    assert ask("SELECT count(*) FROM energy") == [(0,)]
+    assert ask("SELECT window_start, meter, wh FROM daily ORDER BY 1, 2") == [
+        (stored.START + timedelta(days=day), meter, meter)
+        for day, meters in enumerate(stored.METERS_BY_DAY) for meter in range(1, meters + 1)]
+    month, last = stored.START + timedelta(hours=5), stored.METERS_BY_DAY[0]
+    assert ask("SELECT * FROM monthly_top ORDER BY wh") == [
+        (month, meter, meter, "final") for meter in (last - 1, last)]
+    assert ask("SELECT n FROM counts WHERE window_status = 'final'") == [(sum(map(len, stored.MERGED)),)]
+    assert ask("SELECT * FROM named_sites ORDER BY 1") == [("north",), ("south",)]
+
+
+def check_whole(node: Node, archive: Path) -> None:
+    def ask(statement: str) -> list[Row]:
+        return node.sql(statement, **ADMIN)
+
+    assert ask("SELECT * FROM readings ORDER BY ts, id") == stored.RECORDS
+    assert ask("SELECT * FROM sites ORDER BY site") == stored.SITES
+    assert ask("SELECT watermark FROM millrace.tables WHERE table_name = 'readings'") == [(stored.SEAL,)]
+    assert ask("SELECT aside_reason, id, aside_raw FROM readings_aside ORDER BY 1") == [
+        ("conflict", 0, None), ("invalid", None, "nonsense,,"), ("late", 0, None)]
+
+    # A view that is older than shards is given some, and their mergers catch up.
+    eventually(lambda: not ask("SELECT 1 FROM millrace.views "
+                               "WHERE (merger <> '' AND final_through IS NOT NULL) IS NOT TRUE"))
+    finals = f"SELECT * FROM by_site WHERE window_end <= '{stored.SEAL}' ORDER BY window_end, site"
+    assert node.sql(finals, **READER) == expected_windows()
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        node.sql("SELECT * FROM readings", **READER)
+    with pytest.raises(psycopg.OperationalError):
+        node.sql("SELECT 1", user="ann", password="not hers")
+    if not archive.name.startswith(("0.1.", "0.2.")):
+        check_views_since_0_3(ask)
+
+    # Keys still hash to the partitions that hold them, so what is sent again is not stored again.
+    stored.send(node, stored.RECORDS[::50], **ADMIN)
+    ask(f"CALL restate('readings', '{stored.START}', '{stored.SEAL}')")
+    assert ask("SELECT count(*) FROM readings") == [(len(stored.RECORDS) + 1,)]
+
+
+def test_a_stored_cluster_opens_whole(unpacked: Cluster, archive: Path) -> None:
+    stored.resume(unpacked)
+    check_whole(unpacked[1], archive)
+
+
+@pytest.mark.parametrize("archive", sorted(stored.BACKUPS.glob("*.tar.xz")), ids=lambda path: path.name)
+def test_a_stored_backup_is_restored_whole(archive: Path, make_cluster: Callable[..., Cluster],
+                                           tmp_path: Path) -> None:
+    stored.unpack(archive, tmp_path)
+    cluster = make_cluster()
+    cluster.form()
+    names_no_feeds = archive.name.startswith(("0.1.", "0.2.", "0.3."))
+    assert ("CALL open_feed" in cluster.run("restore", tmp_path / "backup").stdout) == names_no_feeds
+    check_whole(cluster[1], archive)
+
+
+@pytest.mark.parametrize("archive", sorted(stored_move.ARCHIVES.glob("*.tar.xz")), ids=lambda path: path.name)
+def test_a_cluster_that_was_killed_during_a_move_opens_whole(archive: Path, tmp_path: Path) -> None:
+    stored.unpack(archive, tmp_path)
+    with closing(stored_move.cluster_in(tmp_path)) as cluster:
+        # The founders, which have let groups go, get the chance to elect leaders among themselves.
+        for node in cluster.nodes[:3]:
+            node.start()
+        time.sleep(3)
+        for node in cluster.nodes[3:]:
+            node.start()
+        cluster.await_health()
+        assert cluster[1].sql("SELECT * FROM t ORDER BY ts, id") == stored_move.RECORDS
+
+        cluster.run("drain", cluster[3].address, "--remove")
+        cluster[3].kill()
+        cluster.await_health()
+        cluster[4].wipe()
+        stored_move.send(cluster[1], 2)
+        cluster[1].sql(f"CALL seal('t', '{stored_move.SEAL}')")
+        finals = f"SELECT * FROM counts WHERE window_end <= '{stored_move.SEAL}' ORDER BY window_end"
+        assert cluster[2].sql(finals) == stored_move.FINALS
+
+
+@contextmanager
+def struck_by(release: str, directory: Path) -> Iterator[Node]:
+    stored.unpack(stored_struck.ARCHIVES / f"{release}.tar.xz", directory)
+    with closing(stored.cluster_in(directory, stored_struck.NODE_PORTS)) as cluster:
+        stored.resume(cluster)
+        yield cluster[0]
+
+
+@pytest.mark.xfail(reason="sql-33: a plan does not say whether 0.3.0 ran it", raises=pytest.fail.Exception)
+def test_a_final_of_0_2_that_prints_a_negative_zero_stays(tmp_path: Path) -> None:
+    with struck_by("0.2.0", tmp_path) as node:
+        [(printed,)] = eventually(lambda: node.sql(stored_struck.FINAL, **ADMIN))
+    if printed != stored_struck.ZERO:
+        pytest.fail(f"the final was {stored_struck.ZERO!r}, and is {printed!r}")
+
+
+@pytest.mark.xfail(reason="tools-23: 0.3.0 kept no trace of a dropped owner", raises=pytest.fail.Exception)
+def test_a_grant_ends_with_an_owner_that_0_3_dropped(tmp_path: Path) -> None:
+    with struck_by("0.3.0", tmp_path) as node, pytest.raises(psycopg.errors.InsufficientPrivilege):
+        node.sql("TABLE his", **READER)
+
+
+@pytest.mark.xfail(reason="tools-35: a backup of 0.3.0 does not name its feeds", raises=pytest.fail.Exception)
+def test_a_feed_that_was_open_at_a_backup_of_0_3_is_open_again(cluster: Cluster, tmp_path: Path) -> None:
+    stored.unpack(stored_struck.ARCHIVES / "0.3.0-backup.tar.xz", tmp_path)
+    cluster.run("restore", tmp_path / "backup")
+    if ("north",) not in cluster[0].sql("SELECT feed FROM millrace.feeds WHERE state = 'open'", **ADMIN):
+        pytest.fail("finals would not wait for it")
+
+
+def as_newer_document(old: bytes) -> bytes:
+    version = struct.pack("<I", NEWER)
+    return version + struct.pack("<I", crc32c(version + old[8:])) + old[8:]
+
+
+def as_newer_segment(old: bytes) -> bytes:
+    header = struct.pack("<I", NEWER) + old[8:40]
+    return struct.pack("<I", crc32c(header)) + header + old[40:]
+
+
+@pytest.mark.parametrize("pattern, rewrite", [
+    ("log/*-????????????????", as_newer_segment),
+    ("tables/*/0/manifest", as_newer_document),
+    ("tables/*/clock", as_newer_document),
+    ("catalog", as_newer_document),
+    ("catalog-replica", as_newer_document),
+])
+def test_a_newer_format_is_refused_and_left_alone(unpacked: Cluster, pattern: str,
+                                                  rewrite: Callable[[bytes], bytes]) -> None:
+    node = unpacked[0]
+    path = min(node.data.glob(pattern))
+    newer = rewrite(path.read_bytes())
+    path.write_bytes(newer)
+    components = sorted(node.data.rglob("*.component"))
+
+    done = millrace("node", *node.arguments, check=False, timeout=60)
+    assert done.returncode == 1 and f"has format {NEWER}" in done.stderr, done.stderr
+    assert path.read_bytes() == newer and sorted(node.data.rglob("*.component")) == components
