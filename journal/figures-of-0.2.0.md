@@ -1,7 +1,7 @@
 # Figures from before 0.3.0
 
 The manual gave these until 0.3.0. None was measured on that release, so they are kept here as they stood. They are of 0.2.0 and the commits before it.
-The manual still has the methods: [benchmark](../docs/benchmark.md), [jobs](../docs/jobs.md) and [scans](../docs/scans.md).
+The manual still has the methods: [benchmark](../docs/internals/benchmark.md), [jobs](../docs/internals/jobs.md) and [scans](../docs/reference/scans.md).
 
 ## The benchmark
 

@@ -1,6 +1,6 @@
 # A voter is a node and a lineage
 
-[docs/replication.md](../docs/replication.md#old-and-empty-disks) has the rule. This is how it was reached.
+[docs/replication.md](../docs/internals/replication.md#old-and-empty-disks) has the rule. This is how it was reached.
 
 ## The problem
 

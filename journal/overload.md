@@ -155,7 +155,7 @@ No. Their acknowledgements' p99 had gone from 65 ms to over 200 between two comm
 
 ## What is still missed
 
-[The manual](../docs/benchmark.md#overload) has the figures.
+[The manual](../docs/internals/benchmark.md#overload) has the figures.
 
 | miss | roofline | what is in the way |
 |---|---|---|
@@ -169,7 +169,7 @@ No. Their acknowledgements' p99 had gone from 65 ms to over 200 between two comm
 0.8M/s, but merges fell behind: 3,400 components and 29 GB after nine minutes, when it was stopped for want of disk, unchecked. A peak found in 40 s has paid for few flushes and no merge,
 and nothing slows writes for merges. A record's whole cost, about a microsecond there, is the roofline, so the steady peak was about what was offered.
 
-Never run: 15 minutes of an outage or hold with the full fleet, which need about 85 GB of disk, and a resend of hours. [The manual](../docs/benchmark.md#overload) has runs of 3 minutes. Their misses were not profiled.
+Never run: 15 minutes of an outage or hold with the full fleet, which need about 85 GB of disk, and a resend of hours. [The manual](../docs/internals/benchmark.md#overload) has runs of 3 minutes. Their misses were not profiled.
 
 ## A hold and a resend on one disk
 

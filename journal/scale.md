@@ -101,7 +101,7 @@ One node merged each grouping then.
 
 The machines were AMD EPYC virtual machines with 4 GiB a core, on shared hosts whose speeds differ by up to a factor of 2. Their
 network was a tunnel that uses their own cores, with a round trip of 2 ms. TLS and syncs were on. The load was
-[`millrace bench grid`](../docs/benchmark.md#on-many-machines), spread over other machines. **Each figure is from one run,** the runs were of several commits, and a delay is the worst
+[`millrace bench grid`](../docs/internals/benchmark.md#on-many-machines), spread over other machines. **Each figure is from one run,** the runs were of several commits, and a delay is the worst
 of the load machines'. "From due" means from the window's end plus the lateness.
 
 ### The utility's load
@@ -177,7 +177,7 @@ equals the number acknowledged; the rest were only compared between the two runs
 
 ## After the mergers were sharded
 
-[The manual](../docs/scale.md) has the figures. The cascade is gone: on 959 machines, five failures in turn moved the worst final from 1.7 to 2.1 s. What did not get better:
+[The manual](../docs/guide/scale.md) has the figures. The cascade is gone: on 959 machines, five failures in turn moved the worst final from 1.7 to 2.1 s. What did not get better:
 
 - **CPU on 80 machines.** The target was 3 cores. Three runs at ee9d03d took 7 to 9 between flushes, with acknowledgements' p99 near 65 ms. Two at 8aae501 took 11.4 and 10.7, with 270 and 210 ms.
   Between them lie admission by event time and probes of gatherers, but also an hour on shared hosts, and no control ran beside either. So a loss is likely, and not shown.

@@ -1,6 +1,6 @@
 # The whole-cluster simulation
 
-[docs/testing.md](../docs/testing.md#the-simulation) says what it does. A seed takes about 0.2 s of one core. Seeds below
+[docs/testing.md](../docs/internals/testing.md#the-simulation) says what it does. A seed takes about 0.2 s of one core. Seeds below
 repeat only on the code of their day, since any change reorders events.
 
 ## Bugs that it found

@@ -1,6 +1,6 @@
 # What the fixes of 0.4.0 cost
 
-[The benchmark's page](../docs/benchmark.md#results) has the release's figures. The fixes were timed only together, so no share of the cost is known for any one.
+[The benchmark's page](../docs/internals/benchmark.md#results) has the release's figures. The fixes were timed only together, so no share of the cost is known for any one.
 Most of it is in the views, most likely by the fix of [load-4](bugs/load-4-long-view-among-short.md). The last comparison gave 26%, and the two before it 12% and 15%.
 About half of that step is 0.3.0 running faster on that day. The few fixes after 03bd152 were not timed.
 

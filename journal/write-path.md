@@ -145,7 +145,7 @@ six rows, and a node's profile is flat: of 8,300 ns a record, 2,500 were system 
 | 0.2.0 | 2965137656 | 1,044,017 | 1,319,022 | 558.2 | 126.1 | 39.2 | 25.9 | 87.8 | 108.5 | 9.6 | 19.4, 38.3, 78.3 | 110.5, 116.3 | 1.62 |
 | 8aae501 | 2198904669 | 1,251,480 | 1,553,923 | 449.3 | 110.0 | 27.0 | 72.4 | 34.2 | 95.2 | 8.5 | 24.6, 46.2, 121.9 | 120.8, 130.7 | 1.47 |
 
-The medians give **1.14 times 0.2.0, against a target of 2.5.** ([The manual](../docs/benchmark.md#results) has the release's 1.25, whose further gain is in the last merges of a short run.) Of the 117 ns saved, 88 are the loop's, which is still 55% of the whole. Panes and
+The medians give **1.14 times 0.2.0, against a target of 2.5.** ([The manual](../docs/internals/benchmark.md#results) has the release's 1.25, whose further gain is in the last merges of a short run.) Of the 117 ns saved, 88 are the loop's, which is still 55% of the whole. Panes and
 revisions traded places, and their sum hardly moved. Acknowledgements got slower, by 7 ms at p99; these runs do not say why.
 In both releases 20 to 22 CPU-seconds came after the load ended, of 71 to 74 in all now and 83 to 85 before. ClickHouse was not run.
 

@@ -1,4 +1,4 @@
-// A backup's directory. See docs/formats/backup.md.
+// A backup's directory. See docs/internals/formats/backup.md.
 #pragma once
 
 #include "catalog/model/state.h"

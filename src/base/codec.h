@@ -18,7 +18,7 @@
 namespace millrace {
 
 // Numbers the sets of fields that stored structs have had. It rises with each release that adds one.
-inline constexpr uint32_t kLayout = 5;
+inline constexpr uint32_t kLayout = 6;
 
 // A field that takes no bytes. Those after it came with layout `kFirst`, and keep their defaults when an
 // older layout is read.

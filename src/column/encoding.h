@@ -1,4 +1,4 @@
-// The encoded form of a column's values, on the wire and on disk. See docs/formats/column.md.
+// The encoded form of a column's values, on the wire and on disk. See docs/internals/formats/column.md.
 #pragma once
 
 #include <variant>

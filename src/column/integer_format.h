@@ -1,4 +1,4 @@
-// What the encoder and the decoder of integers agree on. See docs/formats/column.md.
+// What the encoder and the decoder of integers agree on. See docs/internals/formats/column.md.
 #pragma once
 
 #include "column/bit_pack.h"

@@ -1,7 +1,7 @@
 // Frames: a few rows that their sender packs once, and that are then sent, logged and replicated as they are.
 //
 // A frame is often tens of rows, so unlike an encoded Batch it has no padding and names no types, and many
-// are unpacked in one go. See docs/formats/column.md.
+// are unpacked in one go. See docs/internals/formats/column.md.
 #pragma once
 
 #include "column/borrowed_row.h"

@@ -1,4 +1,4 @@
-// What the writer and the readers of frames agree on. See docs/formats/column.md.
+// What the writer and the readers of frames agree on. See docs/internals/formats/column.md.
 #pragma once
 
 #include <cstdint>

@@ -1,7 +1,7 @@
 // All of a node's Raft groups. They share one log, one message to each peer per turn, and one heartbeat.
 //
 // A disk may come back old or empty, so a voter is a node and a lineage, and a replica that leaves a group
-// leaves a floor behind. docs/replication.md has the rule.
+// leaves a floor behind. docs/internals/replication.md has the rule.
 #pragma once
 
 #include <memory>

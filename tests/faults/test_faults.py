@@ -1,4 +1,4 @@
-"""Every kind of fault, on real processes under load. docs/testing.md says how to run longer."""
+"""Every kind of fault, on real processes under load. docs/internals/testing.md says how to run longer."""
 
 import os
 import shutil

@@ -17,7 +17,7 @@ CHANGE = int(datetime(2025, 10, 26, 1, tzinfo=timezone.utc).timestamp())
 
 
 class Sender:
-    """Has a body of a random form, and follows docs/http.md."""
+    """Has a body of a random form, and follows docs/reference/http.md."""
 
     def __init__(self, meters: Meters, seed: int) -> None:
         self.meters = meters

@@ -1,4 +1,4 @@
-"""Runs the SQL of docs/recipes.md on a few meters, and checks every answer."""
+"""Runs the SQL of docs/guide/recipes.md on a few meters, and checks every answer."""
 
 import re
 from collections import Counter
@@ -9,7 +9,7 @@ from zoneinfo import ZoneInfo
 
 from harness.cluster import Cluster
 
-PAGE = Path(__file__).parents[2] / "docs" / "recipes.md"
+PAGE = Path(__file__).parents[2] / "docs/guide/recipes.md"
 MINUTE = timedelta(minutes=1)
 SILENT_MINUTES = {18: 80, 19: 30}
 

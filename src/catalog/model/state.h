@@ -94,7 +94,7 @@ struct ReferenceTable {
   std::optional<uint64_t> bytes;
 };
 
-// A Kafka subscription. See docs/formats/catalog.md for its options.
+// A Kafka subscription. See docs/internals/formats/catalog.md for its options.
 struct SourceDef {
   // These two hold passwords as they were given, and never leave the nodes.
   static constexpr const char* kConnection = "connection";

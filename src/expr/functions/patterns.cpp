@@ -211,7 +211,7 @@ class Regex {
   std::shared_ptr<const RE2> all_lazy_;  // If the shortest match is wanted.
 };
 
-// RE2 would also fold letters beyond ASCII, which the C collation does not; see docs/functions.md.
+// RE2 would also fold letters beyond ASCII, which the C collation does not; see docs/reference/functions.md.
 Expr ignoring_case(Expr pattern) { return call("||", moved(text("(?i)"), pattern)); }
 
 struct RegexFlags {

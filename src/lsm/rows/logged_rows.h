@@ -1,5 +1,5 @@
 // A tree's rows as a log entry holds them: either an encoded Batch, or the frames that they came in, beside a
-// list of the frames' rows that the tree did not take. See docs/formats/partition.md.
+// list of the frames' rows that the tree did not take. See docs/internals/formats/partition.md.
 #pragma once
 
 #include "lsm/rows/arrival.h"

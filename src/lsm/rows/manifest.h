@@ -1,4 +1,4 @@
-// What a tree stores about itself. See docs/formats/lsm.md.
+// What a tree stores about itself. See docs/internals/formats/lsm.md.
 #pragma once
 
 #include "base/time.h"

@@ -20,6 +20,9 @@ void TableOptions::encode(Buffer& out) const {
   encode(out, feed_timeout);
   encode(out, idle_advance);
   encode(out, open_column);
+  encode(out, allowed_lateness);
+  encode(out, frozen_before);
+  encode(out, zone);
 }
 
 TableOptions TableOptions::decode(Reader& in) {
@@ -31,6 +34,13 @@ TableOptions TableOptions::decode(Reader& in) {
   options.feed_timeout = decode<std::optional<Duration>>(in);
   options.idle_advance = decode<std::optional<Duration>>(in);
   options.open_column = decode<std::optional<uint32_t>>(in);
+  if (in.layout() < 6) {
+    options.allowed_lateness = 0s;
+    return options;
+  }
+  options.allowed_lateness = decode<std::optional<Duration>>(in);
+  options.frozen_before = decode<std::optional<Timestamp>>(in);
+  options.zone = decode<std::optional<std::string>>(in);
   return options;
 }
 

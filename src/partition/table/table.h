@@ -44,6 +44,10 @@ struct TableOptions {
   std::optional<uint32_t> open_column;
   // The catalog may have lost a longer retention, so nothing is deleted until one is set again.
   bool retention_in_doubt = false;
+  // How far behind the watermark a record is still saved. Without one, any that retention allows is.
+  std::optional<Duration> allowed_lateness = 0s;
+  std::optional<Timestamp> frozen_before;  // No record before this is saved.
+  std::optional<std::string> zone;         // Of event times that come without an offset.
 
   std::optional<Duration> deletes_after() const { return retention_in_doubt ? std::nullopt : retention; }
 

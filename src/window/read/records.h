@@ -1,4 +1,4 @@
-// A roll-up's windows as the records of a stream table. See docs/formats/window.md.
+// A roll-up's windows as the records of a stream table. See docs/internals/formats/window.md.
 #pragma once
 
 #include "window/definition/view.h"

@@ -1,4 +1,4 @@
-// The rule of docs/replication.md, as steps that can be taken in any order.
+// The rule of docs/internals/replication.md, as steps that can be taken in any order.
 //
 // A node that is down or cut off is one that takes no step. A request and its answer are one step, and what
 // is done with the answers is a later one. Any node that a leader feeds is a learner, and a leader may make
