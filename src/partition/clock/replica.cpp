@@ -101,9 +101,10 @@ Task<> ClockReplica::keep_time() {
 
     term.timekeeper.advance(*now);
     // On a full disk, a record that has changed would hold up those who need no change.
-    if (group_->group().has_room() && (!term.timekeeper.has_found_loss() || co_await report_loss()))
-      term.timekeeper.record_findings(*now);
-    term.timekeeper.note_restated(term.node_reports);
+    if (group_->group().has_room() &&
+        (!term.timekeeper.restatements().has_found_loss() || co_await report_loss()))
+      term.timekeeper.restatements().record_findings(*now);
+    term.timekeeper.restatements().note_restated(term.node_reports);
     ClockRecord record = term.timekeeper.record();
     record.version = std::max(record.version, committed_.version);
     const bool moves = record.marks != committed_.marks || record.event_time != committed_.event_time;
@@ -239,7 +240,7 @@ Task<FollowClock::Reply> ClockReplica::serve(FollowClock request) {
   term->node_reports.hear(request.report, runtime_.now());
   term->timekeeper.hear_of_node(request.report);
   if (request.known_version > committed_.version)
-    term->timekeeper.hear_of_later_reading(request.known_version);
+    term->timekeeper.restatements().hear_of_later_reading(request.known_version);
   for (const NodeReport& report : request.passed_on) {
     term->hear_options(report.views);
     term->node_reports.hear(report, runtime_.now());

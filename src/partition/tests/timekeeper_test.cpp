@@ -21,8 +21,8 @@ class TimekeeperTest : public testing::Test {
   }
   void hear(FeedReport report) {
     report.opens = report.active = true;
-    const Refusals refusals = keeper_.hear(report, moment_);
-    keeper_.advance(moment_);
+    const Refusals refusals = keeper_->hear(report, moment_);
+    keeper_->advance(moment_);
     if (!refusals.empty()) throw Error(refusals.begin()->second);
   }
   void send(const std::string& feed, std::vector<int64_t> seconds) {
@@ -33,20 +33,18 @@ class TimekeeperTest : public testing::Test {
     hear(report);
   }
   void state(const std::string& feed, int64_t seconds) { hear({.feed = feed, .stated = {at(seconds)}}); }
-  void perform(const ClockCommand::Action& action) { keeper_.perform(action, moment_); }
+  void perform(const ClockCommand::Action& action) { keeper_->perform(action, moment_); }
   void wait(Duration time) {
     for (; time > 0s; time -= 1s) {
       pass(1s);
-      keeper_.advance(moment_);
+      keeper_->advance(moment_);
     }
   }
-  void fail_over() {
-    keeper_ = Timekeeper(ClockRecord::from_saved(to_stored(keeper_.record())), moment_.now);
-  }
-  const ClockState& marks() const { return keeper_.record().marks; }
+  void fail_over() { keeper_.emplace(ClockRecord::from_saved(to_stored(keeper_->record())), moment_.now); }
+  const ClockState& marks() const { return keeper_->record().marks; }
 
   Moment moment_{.cluster_time = at(10'000), .options = {.lateness = 30s, .feed_timeout = 10s}};
-  Timekeeper keeper_{{}, {}};
+  std::optional<Timekeeper> keeper_{Timekeeper({}, {})};
 };
 
 TEST_F(TimekeeperTest, TheWatermarkIsTheLeastProgressAndNeverMovesBack) {
@@ -108,9 +106,9 @@ TEST_F(PassingAStalledRequest, ItIsMarkedAlsoWhileTheFeedIsBehindASeal) {
 TEST_F(TimekeeperTest, ALossGetsANumberThatNoPartitionHasLogged) {
   const NodeReports node_reports(1, moment_.now);
   const auto hear_of = [&](uint32_t logged) {
-    keeper_.hear_of_node({.last_restated = logged});
-    keeper_.advance(moment_);
-    keeper_.note_restated(node_reports);
+    keeper_->hear_of_node({.last_restated = logged});
+    keeper_->advance(moment_);
+    keeper_->restatements().note_restated(node_reports);
   };
   moment_.last_loss = 2;
   hear_of(10'000);
@@ -166,7 +164,7 @@ TEST_F(TimekeeperTest, DefaultProgressStandsStillWhileAPartitionHasNoMajority) {
   send("north", {100, 100, 100, 100, 100});
   EXPECT_EQ(marks().watermark, std::nullopt);
   moment_.partitions_available = true;
-  keeper_.advance(moment_);
+  keeper_->advance(moment_);
   EXPECT_EQ(marks().watermark, at(70));
 }
 
@@ -187,7 +185,7 @@ TEST_F(ClosingWhileAPartitionIsMissing, ALoadCountsOnceItIsBack) {
   load("north", 5, 100);
   wait(60s);
   EXPECT_EQ(marks().watermark, std::nullopt);
-  EXPECT_EQ(keeper_.record().feeds.at("north").progress, std::nullopt);
+  EXPECT_EQ(keeper_->record().feeds.at("north").progress, std::nullopt);
   bring_it_back();
   EXPECT_EQ(marks().watermark, at(70));
 }
@@ -418,7 +416,7 @@ TEST_F(TimekeeperTest, OverlappingWritesDoNotStopTheWatermark) {
 TEST_F(TimekeeperTest, WritesThatFollowEachOtherBetweenRoundsDoNotStopTheWatermark) {
   hear({.sender = 7, .running = {1}});
   state("north", 100);
-  keeper_.hear({.sender = 7}, moment_);
+  keeper_->hear({.sender = 7}, moment_);
   hear({.sender = 7, .running = {2}});
   EXPECT_EQ(marks().watermark, at(100));
 }
@@ -452,7 +450,7 @@ TEST_F(TimekeeperTest, IdleAdvanceWaitsForANamedFeedsRunningRequest) {
   moment_.options.idle_advance = 2s;
   hear({.feed = "load", .sender = 7, .running = {1}});
   for (int second = 0; second < 8; ++second) {
-    keeper_.hear({.feed = "load", .sender = 7, .running = {1}}, moment_);
+    keeper_->hear({.feed = "load", .sender = 7, .running = {1}}, moment_);
     wait(1s);
   }
   EXPECT_EQ(marks().watermark, std::nullopt);
@@ -464,8 +462,8 @@ TEST_F(TimekeeperTest, IdleAdvanceWaitsForANamedFeedsRunningRequest) {
 TEST_F(TimekeeperTest, ADelayedReportDoesNotReopenAClosedFeed) {
   state("north", 100);
   perform(ClockCommand::CloseFeed{"north"});
-  keeper_.hear({.feed = "north", .active = true}, moment_);
-  EXPECT_FALSE(keeper_.record().is_open("north"));
+  keeper_->hear({.feed = "north", .active = true}, moment_);
+  EXPECT_FALSE(keeper_->record().is_open("north"));
 }
 
 TEST_F(TimekeeperTest, ARunningUnnamedWriteHoldsTheWatermarkUntilTheTimeout) {
@@ -482,10 +480,10 @@ TEST_F(TimekeeperTest, ARunningUnnamedWriteHoldsTheWatermarkUntilTheTimeout) {
 TEST_F(TimekeeperTest, OnlyIdleAdvanceMovesASilentTable) {
   state("north", 100);
   pass(2min);
-  keeper_.advance(moment_);
+  keeper_->advance(moment_);
   EXPECT_EQ(marks().watermark, at(100));
   moment_.options.idle_advance = 1min;
-  keeper_.advance(moment_);
+  keeper_->advance(moment_);
   EXPECT_EQ(marks().watermark, moment_.cluster_time - 30s);
 }
 
@@ -510,7 +508,7 @@ TEST_F(TimekeeperTest, ARollupKeepsOnlyTheWindowsThatARestatementMayChange) {
 
   NodeReports node_reports(1, moment_.now);
   node_reports.hear({.leads = {0}, .restated = 1, .changed = {{at(3'000), at(3'001)}}}, moment_.now);
-  keeper_.note_restated(node_reports);
+  keeper_->restatements().note_restated(node_reports);
   EXPECT_EQ(expiring_later(), at(2'700));
   perform(ClockCommand::NoteSaved{2, {1, at(5'000)}});
   EXPECT_EQ(expiring_later(), at(4'700));
@@ -543,9 +541,9 @@ class LandmarksTest : public TimekeeperTest {
  protected:
   // How many restatements there are after it.
   size_t after(const NodeReport& report) {
-    keeper_.hear_of_node(report);
+    keeper_->hear_of_node(report);
     wait(1s);
-    keeper_.record_findings(moment_);
+    keeper_->restatements().record_findings(moment_);
     fail_over();
     return marks().recent_restatements.size();
   }
@@ -574,7 +572,7 @@ TEST_F(LandmarksTest, AClockThatIsBehindAPartitionRestatesEverythingOnce) {
   EXPECT_TRUE(marks().recent_restatements[0].is_precaution());
   NodeReports node_reports(1, moment_.now);
   node_reports.hear({.leads = {0}, .restated = marks().restatements_issued()}, moment_.now);
-  keeper_.note_restated(node_reports);
+  keeper_->restatements().note_restated(node_reports);
   EXPECT_EQ(after({.last_seal = at(20)}), 1);
 }
 
@@ -582,7 +580,7 @@ TEST_F(LandmarksTest, AClockThatIsBehindAPartitionRestatesEverythingOnce) {
 class UpgradedTimekeeperTest : public TimekeeperTest {
  protected:
   UpgradedTimekeeperTest() {
-    keeper_ = Timekeeper({.window_size_max = 1h}, moment_.now);
+    keeper_.emplace(ClockRecord{.window_size_max = 1h}, moment_.now);
     moment_.options = {.retention = 1min, .feed_timeout = std::nullopt};
     moment_.views = {1, "fast", 1s};
   }
@@ -601,7 +599,7 @@ TEST_F(UpgradedTimekeeperTest, ItKeepsWhatADroppedViewHadKeptUntilTheRetentionIs
   fail_over();
   moment_.views = {2};
   EXPECT_EQ(kept_later(), 1h + 20s);
-  EXPECT_THAT(keeper_.retention_held_by(moment_), testing::HasSubstr("until it is changed"));
+  EXPECT_THAT(keeper_->retention_held_by(moment_), testing::HasSubstr("until it is changed"));
   perform(ClockCommand::ForgetDroppedViews{});
   EXPECT_EQ(kept_later(), 1min);
 }
@@ -609,8 +607,8 @@ TEST_F(UpgradedTimekeeperTest, ItKeepsWhatADroppedViewHadKeptUntilTheRetentionIs
 TEST_F(UpgradedTimekeeperTest, ADroppedViewThatKeepsNothingIsForgotten) {
   moment_.options.retention = 2h;
   EXPECT_EQ(kept_later(), 2h);
-  EXPECT_EQ(keeper_.record().longest_view, "fast");
-  EXPECT_EQ(keeper_.record().window_size_max, 1s);
+  EXPECT_EQ(keeper_->record().longest_view, "fast");
+  EXPECT_EQ(keeper_->record().window_size_max, 1s);
 }
 
 TEST_F(TimekeeperTest, RetentionFollowsTheViewsOfTheNewestCatalog) {
@@ -625,24 +623,24 @@ TEST_F(TimekeeperTest, RetentionFollowsTheViewsOfTheNewestCatalog) {
   };
   moment_.views = {1, "hourly", 1h};
   EXPECT_EQ(edge_later(), moment_.cluster_time - 20s - 1h);
-  EXPECT_EQ(keeper_.retention_held_by(moment_), "view hourly");
+  EXPECT_EQ(keeper_->retention_held_by(moment_), "view hourly");
   EXPECT_TRUE(marks().sealing);
 
   // This node's options may be out of date too.
   const Timestamp held = marks().expiring_before;
-  keeper_.hear_of_node({.views = {3}});
-  keeper_.hear_of_node({.views = {2, "daily", 24h}});
+  keeper_->hear_of_node({.views = {3}});
+  keeper_->hear_of_node({.views = {2, "daily", 24h}});
   EXPECT_EQ(edge_later(), held);
 
   moment_.views = {3};
   EXPECT_EQ(edge_later(), moment_.cluster_time - 1min);
-  EXPECT_EQ(keeper_.retention_held_by(moment_), "");
+  EXPECT_EQ(keeper_->retention_held_by(moment_), "");
 
   moment_.views = {4, "load", 10s};
-  keeper_.advance(moment_);
-  EXPECT_EQ(keeper_.retention_held_by(moment_), "");
+  keeper_->advance(moment_);
+  EXPECT_EQ(keeper_->retention_held_by(moment_), "");
   pass(2min);
-  EXPECT_EQ(keeper_.retention_held_by(moment_), "view load, which waits for feed north");
+  EXPECT_EQ(keeper_->retention_held_by(moment_), "view load, which waits for feed north");
 }
 
 class ShortenedViewTest : public TimekeeperTest {
@@ -703,36 +701,36 @@ TEST_F(ShortenedViewTest, ItsDropFreesRetentionBesideAViewThatWasReplacedEarlier
 TEST_F(TimekeeperTest, TheCutoffMovesOnlyPastRecordsThatAreDeleted) {
   moment_.options.retention = 1'000s;
   pass(100s);
-  keeper_.advance(moment_);
-  keeper_.hear_of_node({});
+  keeper_->advance(moment_);
+  keeper_->hear_of_node({});
   EXPECT_EQ(marks().cutoff, kBeginningOfTime);
-  keeper_.hear_of_node({.expiring_end = at(2'000)});
+  keeper_->hear_of_node({.expiring_end = at(2'000)});
   EXPECT_EQ(marks().cutoff, at(2'000));
 
   // Reports that were on their way take nothing that a longer retention, or a new view, needs.
   moment_.options.retention = 5'100s;
-  keeper_.advance(moment_);
-  keeper_.hear_of_node({.expiring_end = at(9'000)});
+  keeper_->advance(moment_);
+  keeper_->hear_of_node({.expiring_end = at(9'000)});
   EXPECT_EQ(marks().cutoff, at(5'000));
   pass(100s);
-  keeper_.advance(moment_);
+  keeper_->advance(moment_);
   perform(ClockCommand::FollowViews{{1, "daily", 24h}});
-  keeper_.hear_of_node({.views = {1}, .expiring_end = at(9'000)});
+  keeper_->hear_of_node({.views = {1}, .expiring_end = at(9'000)});
   EXPECT_EQ(marks().cutoff, at(5'000));
 }
 
 TEST_F(TimekeeperTest, OnlyNodesWithTheNewestEpochMoveTheCutoff) {
   moment_.options.retention = 1'000s;
   pass(100s);
-  keeper_.advance(moment_);
-  keeper_.hear_of_node({.views = {2}, .epoch = 1, .expiring_end = at(2'000)});
-  keeper_.hear_of_node({.views = {1}, .epoch = 0, .expiring_end = at(9'000)});
+  keeper_->advance(moment_);
+  keeper_->hear_of_node({.views = {2}, .epoch = 1, .expiring_end = at(2'000)});
+  keeper_->hear_of_node({.views = {1}, .epoch = 0, .expiring_end = at(9'000)});
   EXPECT_EQ(marks().cutoff, at(2'000));
   EXPECT_EQ(marks().retention_epoch, 1);
 
   // Other changes to the catalog may come faster than reports do.
-  keeper_.hear_of_node({.views = {4}, .epoch = 1});
-  keeper_.hear_of_node({.views = {3}, .epoch = 1, .expiring_end = at(3'000)});
+  keeper_->hear_of_node({.views = {4}, .epoch = 1});
+  keeper_->hear_of_node({.views = {3}, .epoch = 1, .expiring_end = at(3'000)});
   EXPECT_EQ(marks().cutoff, at(3'000));
 }
 
@@ -743,10 +741,10 @@ TEST_F(TimekeeperTest, OldRestatementsAreFoldedIntoOne) {
     perform(ClockCommand::Restate{{}, number});
     node_reports.hear({.leads = {0}, .restated = number, .changed = {{at(2 * number), at(2 * number + 1)}}},
                       moment_.now);
-    keeper_.note_restated(node_reports);
+    keeper_->restatements().note_restated(node_reports);
   }
   EXPECT_EQ(marks().restatements_done(), 1'000);
-  EXPECT_EQ(marks().recent_restatements.size(), 2 * Timekeeper::kRestatementsMax);
+  EXPECT_EQ(marks().recent_restatements.size(), 2 * Restatements::kRestatementsMax);
   for (uint32_t number = 1; number <= 1'000; ++number) {
     EXPECT_THAT(
         marks().restatement_after(number - 1).changed,
@@ -762,9 +760,9 @@ TEST_F(TimekeeperTest, AnOldCursorIsNotTakenToHaveMissedMuchOlderRestatements) {
     perform(ClockCommand::Restate{{}, number});
     node_reports.hear({.leads = {0}, .restated = number, .changed = {{at(2 * number), at(2 * number + 1)}}},
                       moment_.now);
-    keeper_.note_restated(node_reports);
+    keeper_->restatements().note_restated(node_reports);
   }
-  for (uint32_t had = 1'000 - Timekeeper::kRestatementsMax; had < 1'000; ++had)
+  for (uint32_t had = 1'000 - Restatements::kRestatementsMax; had < 1'000; ++had)
     EXPECT_EQ(marks().restatement_after(had).changed.front().begin, at(2 * (had + 1)));
   for (const uint32_t age : {40, 150, 400})
     EXPECT_GT(marks().restatement_after(1'000 - age).changed.front().begin, at(2 * (1'000 - age * 3 / 2)))
@@ -778,7 +776,7 @@ TEST_F(TimekeeperTest, SubscribersGetTimeForWindowsThatAreRestatedAsTheyAreAbout
   const auto run_for = [&](Duration time) {
     for (; time > 0s; time -= 1s) {
       pass(1s);
-      keeper_.advance(moment_);
+      keeper_->advance(moment_);
     }
   };
   run_for(30s);
@@ -787,7 +785,7 @@ TEST_F(TimekeeperTest, SubscribersGetTimeForWindowsThatAreRestatedAsTheyAreAbout
   perform(ClockCommand::Restate{{}, 1});
   NodeReports node_reports(1, moment_.now);
   node_reports.hear({.leads = {0}, .restated = 1, .changed = {{edge + 10s, edge + 11s}}}, moment_.now);
-  keeper_.note_restated(node_reports);
+  keeper_->restatements().note_restated(node_reports);
   run_for(15s);
   EXPECT_EQ(marks().expiring_before, edge);
   run_for(15s);
@@ -801,7 +799,7 @@ TEST_F(TimekeeperTest, ALossCoversAllThatTheSurvivorsHadNotLogged) {
     perform(ClockCommand::Restate{{}, number});
     node_reports.hear({.leads = {0}, .restated = number, .changed = {{at(10 * number), at(10 * number + 1)}}},
                       moment_.now);
-    keeper_.note_restated(node_reports);
+    keeper_->restatements().note_restated(node_reports);
   }
   perform(ClockCommand::Lose{.seal = at(4'000), .restated = 1, .token = 3});
   EXPECT_EQ(marks().restatements_done(), 2);
@@ -813,7 +811,7 @@ TEST_F(TimekeeperTest, RetentionWaitsAnHourAfterTheClockLeapsAhead) {
   moment_.options.retention = 1'000s;
   const auto edge_after = [&](Duration time) {
     pass(time);
-    keeper_.advance(moment_);
+    keeper_->advance(moment_);
     return marks().expiring_before;
   };
   EXPECT_EQ(edge_after(100s), at(9'100));
@@ -835,7 +833,7 @@ TEST_F(TimekeeperTest, FailoversNeitherShortenNorRestartTheWaitAfterALeap) {
     wait(1min);
   }
   EXPECT_EQ(marks().expiring_before, at(9'100));
-  EXPECT_EQ(keeper_.retention_held_by(moment_), "a leap of the cluster's clock");
+  EXPECT_EQ(keeper_->retention_held_by(moment_), "a leap of the cluster's clock");
   wait(2min);
   EXPECT_GT(marks().expiring_before, at(9'100) + 24h);
 }
@@ -868,9 +866,9 @@ TEST_F(TimekeeperTest, OnlyARequestThatBeganAfterTheCloseOpensAFeedAgain) {
   perform(ClockCommand::CloseFeed{"north"});
   pass(100ms);
   hear({.feed = "north", .opened_ago = 200ms});
-  EXPECT_FALSE(keeper_.record().is_open("north"));
+  EXPECT_FALSE(keeper_->record().is_open("north"));
   hear({.feed = "north", .opened_ago = 50ms});
-  EXPECT_TRUE(keeper_.record().is_open("north"));
+  EXPECT_TRUE(keeper_->record().is_open("north"));
 }
 
 TEST_F(TimekeeperTest, RetentionMovesThoughTheClockKeepsFailingOver) {
@@ -886,8 +884,8 @@ TEST_F(TimekeeperTest, RetentionMovesThoughTheClockKeepsFailingOver) {
 }
 
 TEST_F(TimekeeperTest, AClockThatHasLostItsCutoffTakesThePartitions) {
-  keeper_.hear_of_node({.cutoff = at(2'000)});
-  keeper_.hear_of_node({.cutoff = at(1'000)});
+  keeper_->hear_of_node({.cutoff = at(2'000)});
+  keeper_->hear_of_node({.cutoff = at(1'000)});
   EXPECT_EQ(marks().cutoff, at(2'000));
 }
 

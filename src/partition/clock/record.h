@@ -1,0 +1,89 @@
+// What the parts of a table clock share: its replicated state, and the circumstances of one step.
+#pragma once
+
+#include <map>
+
+#include "partition/clock/holds.h"
+
+namespace millrace::partition {
+
+// All that a table clock replicates. Each log entry replaces it whole.
+struct ClockRecord {
+  enum class FeedState : uint8_t { kOpen, kSilent, kClosed };
+
+  struct Feed {
+    FeedState state = FeedState::kOpen;
+    std::optional<Timestamp> progress;
+    Since<5> since_5;
+    bool is_retired = false;  // It was closed by RetireFeeds.
+
+    bool operator==(const Feed&) const = default;
+  };
+
+  uint64_t version = 1;
+  ClockState marks;
+  std::optional<Timestamp> event_time;
+  std::map<std::string, Feed> feeds;
+  std::optional<Feed> unnamed;  // From the first unnamed write.
+  Duration window_size_max{};
+  uint64_t restate_token = 0;
+
+  Since<2> since_2;
+  // With `window_size_max`, the newest ViewDemands heard.
+  uint64_t catalog_version = 0;
+  std::string longest_view;
+  consensus::Term last_loss = 0;  // The last of Moment's that `marks` tell of.
+
+  Since<3> since_3;
+  HoldingSenders holding_senders;
+  // With a retention: about the last time that was believed, and for how long a leap from it has been
+  // doubted.
+  std::optional<Timestamp> believed_time;
+  Duration doubted_for{};
+  // A watermark, and for how long in all, between faults, the windows that it closed could be published.
+  std::optional<Timestamp> publishing;
+  Duration publishing_for{};
+  Timestamp outlived_before = kBeginningOfTime;  // See ClockCommand::NoteOutlived.
+  // How far the feeds had come when one was closed. A write under way may have kept the watermark from there.
+  std::optional<Timestamp> reached_by_closed;
+
+  Since<4> since_4;
+  LossDetector landmarks;
+  // The subscribers of a view whose windows became shorter have yet to read those since their last final. So
+  // its old size still holds retention back, until the windows through that time have been published.
+  Duration replaced_size{};
+  Timestamp replaced_size_until = kBeginningOfTime;
+
+  static ClockRecord from_saved(Bytes saved);
+
+  // Up to 0.2.0, `window_size_max` never fell. Its user may have come to rely on the records that this kept.
+  bool keeps_for_dropped_view() const { return longest_view.empty() && window_size_max > Duration::zero(); }
+  bool is_open(const std::string& feed) const;
+  bool holds_watermark(const Feed& feed) const {
+    return feed.state == FeedState::kOpen && feed.progress <= marks.watermark;
+  }
+  std::vector<FeedStatus> feed_status() const;
+  bool operator==(const ClockRecord&) const = default;
+};
+
+// The circumstances of one step.
+struct Moment {
+  Instant now;
+  Timestamp cluster_time;
+  TableOptions options;
+  bool partitions_available = true;
+  Timestamp sealed_through = kEndOfTime;  // See NodeReports.
+  bool time_is_sure = true;
+  bool time_may_be_ahead = false;  // See ClusterTime, also for the next.
+  Duration time_doubt{};
+  ViewDemands views;                 // From the same catalog as the retention in `options`.
+  consensus::Term last_loss = 0;     // In which the clock's own group gave replicas up.
+  bool saves_windows = false;        // The table is a roll-up's.
+  bool catalog_is_confirmed = true;  // Since this node began to lead the clock.
+  bool disks_are_full = false;       // For some partition.
+};
+
+// Refuses a time that is well ahead of the cluster's clock. `what` names it in the error.
+Result<Timestamp> not_ahead(Timestamp time, const Moment& moment, std::string_view what);
+
+}  // namespace millrace::partition

@@ -1,0 +1,323 @@
+#include "partition/clock/watermark.h"
+
+#include <algorithm>
+
+namespace millrace::partition {
+namespace {
+
+using FeedState = ClockRecord::FeedState;
+
+// The newest holds may not have been replicated, so a new leader gives senders this long to renew them.
+constexpr Duration kHoldRenewal = 600ms;
+
+// An empty time is before every other, so std::max never moves back and std::min waits for a first word.
+void raise(std::optional<Timestamp>& time, std::optional<Timestamp> to) { time = std::max(time, to); }
+
+bool has_median(std::span<const Timestamp> times) { return times.size() >= TimeSample::kRecordsMin; }
+
+TimeSample sample_of(std::span<const Timestamp> times) {
+  TimeSample sample;
+  for (const Timestamp time : times) sample.points.push_back({time, 1});
+  return sample;
+}
+
+}  // namespace
+
+Watermark::Watermark(ClockRecord& record, Instant now)
+    : record_(record),
+      holds_renewed_at_(record_.unnamed ? now + kHoldRenewal : now),
+      holds_(record_.holding_senders, now),
+      delivered_at_(now) {}
+
+void Watermark::advance(const Moment& moment) {
+  holds_.expire(moment.now, moment.options.feed_timeout);
+  record_.holding_senders = holds_.senders();
+  follow_feeds(moment);
+}
+
+Refusals Watermark::hear(const FeedReport& report, const Moment& moment) {
+  // A report can be overtaken by the close that follows its requests.
+  if (const auto closed = closed_at_.find(report.feed);
+      closed != closed_at_.end() && moment.now - report.opened_ago < closed->second)
+    return {};
+  if (report.feed.empty() || moment.options.idle_advance)
+    holds_.hear(report, moment.now, record_.marks.watermark,
+                report.feed.empty() ? least_progress() : std::nullopt);
+  if (report.feed.empty()) {
+    if (!record_.unnamed) record_.unnamed = ClockRecord::Feed{};
+  } else if (const auto known = record_.feeds.find(report.feed);
+             !report.opens && known != record_.feeds.end()) {
+    const FeedState state = known->second.state;
+    if (state == FeedState::kClosed || (state == FeedState::kSilent && !report.active)) return {};
+  }
+  if (!report.feed.empty()) open(report.feed);
+  Activity& activity = activity_[report.feed];
+
+  if (report.active || report.opens) {
+    note_delivery(moment);
+    activity.delivery_at_last_word = delivery_;
+  }
+  if (!report.times.empty() && (!report.repeats || activity.last_second.empty())) {
+    activity.last_second.emplace_back(moment.now, report.times);
+    while (moment.now - activity.last_second.front().first > 1s) activity.last_second.pop_front();
+    activity.last_records.add({.latest = report.times.latest});
+    with_new_times_.insert(report.feed);
+    if (report.incomplete_through) activity.passed_stalled_at = moment.now;
+  }
+  raise(record_.event_time, std::min(report.event_time, {moment.cluster_time}));
+  if (report.caught_up_ago && !moment.time_may_be_ahead) {
+    const Timestamp arrival = moment.cluster_time - std::max(*report.caught_up_ago, Duration::zero());
+    raise_progress(report.feed, arrival - moment.options.lateness, report.incomplete_through);
+    raise(record_.event_time, arrival);
+  }
+  Refusals refusals;
+  for (const Timestamp stated : report.stated) {
+    if (const Result<Timestamp> allowed = not_ahead(stated, moment, "the stated progress")) {
+      raise_progress(report.feed, stated, report.incomplete_through);
+    } else {
+      refusals.emplace(stated, allowed.error());
+    }
+  }
+  // The next write may begin before the next round, and so may the one after it.
+  if (was_held_ && report.feed.empty() && holds_.limited(kEndOfTime)) follow_feeds(moment);
+  return refusals;
+}
+
+// Every step of progress that passes a stalled request is marked here, so the mark ends where that does.
+void Watermark::raise_progress(const std::string& name, Timestamp to,
+                               std::optional<Timestamp> incomplete_through) {
+  if (incomplete_through && !name.empty()) extend_absence(name, std::min(to, *incomplete_through));
+  raise((name.empty() ? *record_.unnamed : record_.feeds.at(name)).progress, to);
+}
+
+void Watermark::follow_median(const std::string& name, Timestamp median, const Moment& moment) {
+  const Activity& activity = activity_.at(name);
+  const bool passes_stalled = activity.passed_stalled_at >= activity.last_second.front().first;
+  raise_progress(name, median - moment.options.lateness,
+                 passes_stalled ? std::optional(kEndOfTime) : std::nullopt);
+}
+
+void Watermark::open(const std::string& name) {
+  if (!record_.feeds.contains(name) && record_.feeds.size() >= kFeedsMax) {
+    std::erase_if(record_.feeds, [](const auto& feed) { return feed.second.state == FeedState::kClosed; });
+    closed_at_.clear();
+    if (record_.feeds.size() >= kFeedsMax) {
+      throw Error(sqlstate::kLimitExceeded, "a table may have {} feeds that are not closed", kFeedsMax);
+    }
+  }
+  const auto [place, is_new] = record_.feeds.try_emplace(name);
+  ClockRecord::Feed& feed = place->second;
+  if (!is_new && feed.state == FeedState::kOpen) return;
+
+  end_absences_of(name);
+  // What a closed feed promised ended with it. A silent one takes up where it left off.
+  if (feed.state == FeedState::kClosed) feed.progress.reset();
+  feed.state = FeedState::kOpen;
+  closed_at_.erase(name);
+  raise(feed.progress, record_.marks.watermark);
+  activity_[name] = {.delivery_at_last_word = delivery_};
+  with_new_times_.erase(name);
+}
+
+// Where the feed, or else the watermark, has come, so no window that is final already gains a name.
+Timestamp Watermark::absent_after(const std::string& name) const {
+  return std::max(record_.feeds.at(name).progress, record_.marks.watermark).value_or(kBeginningOfTime);
+}
+
+void Watermark::add_absences(const std::vector<std::string>& names, Timestamp through) {
+  if (names.empty()) return;
+  std::vector<Absence>& absences = record_.marks.absences;
+  std::set<std::string> absent;
+  for (const Absence& absence : absences) {
+    if (absence.through == kEndOfTime) absent.insert(absence.feed);
+  }
+  for (const std::string& name : names) {
+    const Timestamp after = absent_after(name);
+    // An absence without an end may get one before `through`.
+    if (after < through && (through < kEndOfTime || !absent.contains(name)))
+      absences.push_back({name, after, through});
+  }
+  if (absences.size() <= kAbsencesMax) return;
+  std::ranges::sort(absences, std::greater(), &Absence::through);
+  absences.resize(kAbsencesMax);
+}
+
+void Watermark::extend_absence(const std::string& name, Timestamp through) {
+  const Timestamp after = absent_after(name);
+  for (Absence& absence : record_.marks.absences) {
+    if (absence.feed != name || absence.after > after || absence.through < after ||
+        absence.through == kEndOfTime)
+      continue;
+    absence.through = std::max(absence.through, through);
+    return;
+  }
+  add_absences({name}, through);
+}
+
+void Watermark::end_absences(const std::function<bool(const Absence&)>& is_back) {
+  const Timestamp watermark = record_.marks.watermark.value_or(kBeginningOfTime);
+  std::vector<Absence>& absences = record_.marks.absences;
+  for (Absence& absence : absences) {
+    if (absence.through > watermark && is_back(absence)) absence.through = watermark;
+  }
+  std::erase_if(absences, [](const Absence& absence) { return absence.through <= absence.after; });
+}
+
+// Unless the feed was retired, one that has its end already is of a stalled request, and stays.
+void Watermark::end_absences_of(const std::string& name) {
+  const bool was_retired = std::exchange(record_.feeds.at(name).is_retired, false);
+  end_absences([&](const Absence& absence) {
+    return absence.feed == name && (was_retired || absence.through == kEndOfTime);
+  });
+}
+
+void Watermark::move_watermark(std::optional<Timestamp> to) {
+  if (to <= record_.marks.watermark) return;
+  // One that has its end already is of a stalled request, which the feed's progress does not make up for.
+  end_absences([&](const Absence& absence) {
+    return absence.through == kEndOfTime && record_.is_open(absence.feed) &&
+           record_.feeds.at(absence.feed).progress >= record_.marks.watermark;
+  });
+  std::vector<std::string> passed;
+  for (const auto& [name, feed] : record_.feeds) {
+    if (feed.state == FeedState::kOpen && feed.progress < to) passed.push_back(name);
+  }
+  add_absences(passed);
+  record_.marks.watermark = to;
+}
+
+void Watermark::note_delivery(const Moment& moment) {
+  const Duration gap = moment.now - std::exchange(delivered_at_, moment.now);
+  if (!moment.partitions_available || !moment.options.feed_timeout) return;
+  // A long gap means that nobody was delivering. It still counts a little, or a feed that died beside a
+  // sparse one would be waited for without end.
+  const Duration timeout = *moment.options.feed_timeout;
+  delivery_ += gap <= std::max<Duration>(timeout / 5, 1200ms) ? gap : timeout / 20;
+}
+
+void Watermark::apply(const ClockCommand::OpenFeed& command, const Moment& /*moment*/) { open(command.feed); }
+
+void Watermark::apply(const ClockCommand::CloseFeed& command, const Moment& moment) {
+  if (!record_.feeds.contains(command.feed))
+    throw Error(sqlstate::kInvalidParameter, "the table has no feed \"{}\"", command.feed);
+  if (moment.partitions_available) {
+    if (take_small_load(command.feed, moment)) advance(moment);
+  } else {
+    defer_last_median(command.feed, moment);
+  }
+  if (record_.is_open(command.feed)) raise(record_.reached_by_closed, least_progress());
+  close(command.feed, moment.now);
+  end_absences_of(command.feed);
+}
+
+void Watermark::apply(const ClockCommand::RetireFeeds& command, const Moment& moment) {
+  std::set<std::string> retired;
+  for (const std::string& name : command.feeds) {
+    const auto known = record_.feeds.find(name);
+    if (known == record_.feeds.end() || known->second.state == FeedState::kClosed) continue;
+    close(name, moment.now);
+    known->second.is_retired = true;
+    retired.insert(name);
+  }
+  if (retired.empty()) return;
+  end_absences([&](const Absence& absence) { return retired.contains(absence.feed); });
+  // Other feeds may now take the watermark over records that these had yet to send.
+  add_absences({retired.begin(), retired.end()}, record_.event_time.value_or(kBeginningOfTime));
+  // Earlier senders must not.
+  record_.reached_by_closed.reset();
+  deferred_by_closed_.reset();
+  if (record_.unnamed)
+    record_.unnamed->progress = std::min(record_.unnamed->progress, record_.marks.watermark);
+}
+
+void Watermark::apply(const ClockCommand::Seal& command, const Moment& moment) {
+  move_watermark(or_throw(not_ahead(command.through, moment, "the time to seal")));
+  record_.marks.sealing = true;
+}
+
+void Watermark::close(const std::string& name, Instant now) {
+  closed_at_[name] = now;
+  record_.feeds.at(name).state = FeedState::kClosed;
+  activity_.erase(name);
+  with_new_times_.erase(name);
+}
+
+// A load with too few records for a median of its own takes one together with the loads before it.
+bool Watermark::take_small_load(const std::string& name, const Moment& moment) {
+  const std::vector<Timestamp> own = activity_[name].last_records.latest;
+  last_loaded_.add({.latest = own});
+  if (own.empty() || has_median(own) || !has_median(last_loaded_.latest)) return false;
+  const Timestamp median =
+      std::min({sample_of(last_loaded_.latest).median(), std::ranges::max(own), moment.cluster_time});
+  follow_median(name, median, moment);
+  return true;
+}
+
+// Notes how far a closing feed would have taken the watermark, if no partition were missing.
+void Watermark::defer_last_median(const std::string& name, const Moment& moment) {
+  std::optional<Timestamp>& progress = record_.feeds.at(name).progress;
+  const std::optional<Timestamp> standing = progress;
+  if (with_new_times_.contains(name)) take_median(name, moment);
+  take_small_load(name, moment);
+  if (record_.is_open(name)) raise(deferred_by_closed_, least_progress());
+  progress = standing;
+}
+
+void Watermark::follow_feeds(const Moment& moment) {
+  was_held_ = !holds_.limited(kEndOfTime);
+  std::optional<Timestamp> watermark;
+  if (moment.partitions_available) {
+    raise(record_.reached_by_closed, std::exchange(deferred_by_closed_, std::nullopt));
+    for (const std::string& name : std::exchange(with_new_times_, {})) take_median(name, moment);
+    give_up_on_silent_feeds(moment);
+    const std::optional<Duration> idle_advance = moment.options.idle_advance;
+    if (idle_advance && !moment.time_may_be_ahead && moment.now - delivered_at_ >= *idle_advance &&
+        !holds_.any_named()) {
+      watermark = floor_to(moment.cluster_time - moment.options.lateness, 500ms);
+    }
+  }
+  raise(watermark, least_progress());
+  if (moment.now >= holds_renewed_at_) move_watermark(holds_.limited(watermark));
+  waits_for_writes_ = std::max(holds_.limited(watermark), record_.marks.watermark) < watermark;
+}
+
+void Watermark::take_median(const std::string& name, const Moment& moment) {
+  const Activity& activity = activity_.at(name);
+  TimeSample times;
+  for (const auto& [heard_at, sample] : activity.last_second) times.add(sample);
+  if (times.records() < TimeSample::kRecordsMin - 0.5) times = sample_of(activity.last_records.latest);
+  if (times.empty()) return;
+  const Timestamp median = std::min(times.median(), moment.cluster_time);
+  raise(record_.event_time, median);
+  if (times.records() < TimeSample::kRecordsMin - 0.5) return;
+  follow_median(name, median, moment);
+}
+
+void Watermark::give_up_on_silent_feeds(const Moment& moment) {
+  if (!moment.options.feed_timeout || delivery_ - delivery_at_oldest_word_ <= *moment.options.feed_timeout)
+    return;
+  delivery_at_oldest_word_ = delivery_;
+  std::vector<std::string> silent;
+  for (auto& [name, feed] : record_.feeds) {
+    if (feed.state != FeedState::kOpen) continue;
+    if (const Duration word = activity_[name].delivery_at_last_word;
+        delivery_ - word <= *moment.options.feed_timeout) {
+      delivery_at_oldest_word_ = std::min(delivery_at_oldest_word_, word);
+      continue;
+    }
+    feed.state = FeedState::kSilent;
+    silent.push_back(name);
+  }
+  add_absences(silent);
+}
+
+std::optional<Timestamp> Watermark::least_progress() const {
+  std::optional<Timestamp> least = kEndOfTime;
+  for (const auto& [name, feed] : record_.feeds) {
+    if (feed.state == FeedState::kOpen) least = std::min(least, feed.progress);
+  }
+  if (least != kEndOfTime) return least;
+  return std::max(record_.reached_by_closed, record_.unnamed ? record_.unnamed->progress : std::nullopt);
+}
+
+}  // namespace millrace::partition

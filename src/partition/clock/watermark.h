@@ -1,0 +1,73 @@
+// From feeds' reports to the watermark: the feeds' progress, and the stretches crossed without them.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "partition/clock/record.h"
+
+namespace millrace::partition {
+
+// A part of Timekeeper, which describes the calls that they share.
+class Watermark {
+ public:
+  static constexpr size_t kFeedsMax = 20'000;
+  static constexpr size_t kAbsencesMax = 4'000;
+
+  Watermark(ClockRecord& record, Instant now);
+
+  Refusals hear(const FeedReport& report, const Moment& moment);
+  void advance(const Moment& moment);
+  bool waits_for_writes() const { return waits_for_writes_; }
+
+  void apply(const ClockCommand::OpenFeed& command, const Moment& moment);
+  void apply(const ClockCommand::CloseFeed& command, const Moment& moment);
+  void apply(const ClockCommand::RetireFeeds& command, const Moment& moment);
+  void apply(const ClockCommand::Seal& command, const Moment& moment);
+
+ private:
+  // What has been heard of one feed in this term.
+  struct Activity {
+    std::deque<std::pair<Instant, TimeSample>> last_second;
+    TimeSample last_records;
+    Duration delivery_at_last_word{};          // delivery_ when it was last heard.
+    std::optional<Instant> passed_stalled_at;  // When times last came from beyond a stalled request.
+  };
+
+  void open(const std::string& name);
+  void raise_progress(const std::string& name, Timestamp to, std::optional<Timestamp> incomplete_through);
+  void follow_median(const std::string& name, Timestamp median, const Moment& moment);
+  void close(const std::string& name, Instant now);
+  bool take_small_load(const std::string& name, const Moment& moment);
+  void defer_last_median(const std::string& name, const Moment& moment);
+  void follow_feeds(const Moment& moment);
+  void move_watermark(std::optional<Timestamp> to);
+  void add_absences(const std::vector<std::string>& names, Timestamp through = kEndOfTime);
+  void extend_absence(const std::string& name, Timestamp through);
+  Timestamp absent_after(const std::string& name) const;
+  void end_absences(const std::function<bool(const Absence&)>& is_back);
+  void end_absences_of(const std::string& name);
+  void note_delivery(const Moment& moment);
+  void take_median(const std::string& name, const Moment& moment);
+  void give_up_on_silent_feeds(const Moment& moment);
+  std::optional<Timestamp> least_progress() const;
+
+  ClockRecord& record_;
+  Instant holds_renewed_at_;
+  std::map<std::string, Activity> activity_;
+  std::set<std::string> with_new_times_;
+  std::map<std::string, Instant> closed_at_;
+  Holds holds_;
+  bool was_held_ = false;  // When the watermark last tried to move.
+  bool waits_for_writes_ = false;
+  TimeSample last_loaded_;  // The last records of feeds that have closed.
+  // What the record's `reached_by_closed` rises to, once no partition is missing.
+  std::optional<Timestamp> deferred_by_closed_;
+
+  // The time in this term during which feeds were delivering and could be heard. Silence is measured in it.
+  Duration delivery_{};
+  Instant delivered_at_;
+  Duration delivery_at_oldest_word_{};  // At most that of any open feed, which spares looking at each.
+};
+
+}  // namespace millrace::partition
