@@ -19,8 +19,8 @@ include(cmake/precompile.cmake)
 include(cmake/layer.cmake)
 
 # In the order of their dependencies: each layer uses only those before it.
-set(layers base runtime sim_runtime column format expr consensus lsm partition catalog feed client window query backup
-           server kafka node cluster_sim grid cli)
+set(layers base runtime sim_runtime column format expr consensus lsm partition catalog feed client window query upgrade
+           backup server kafka node cluster_sim grid cli)
 foreach(layer IN LISTS layers)
   add_subdirectory(src/${layer})
 endforeach()

@@ -1,1 +1,1 @@
-millrace_layer(backup USES millrace_catalog millrace_feed millrace_window TEST_USES millrace_sim_runtime)
+millrace_layer(backup USES millrace_catalog millrace_feed millrace_window millrace_upgrade TEST_USES millrace_sim_runtime)

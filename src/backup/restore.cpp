@@ -6,6 +6,7 @@
 #include "column/flags.h"
 #include "feed/client.h"
 #include "partition/clock/client.h"
+#include "upgrade/catalog.h"
 #include "window/definition/demands.h"
 #include "window/definition/marks.h"
 #include "window/read/records.h"
@@ -302,7 +303,8 @@ Task<> restore_users(const Target& target, const catalog::State& original) {
 Task<> restore(Rpc& rpc, std::vector<Address> seeds, Report report, bool with_subscriptions) {
   const std::optional<Bytes> document = read_document(rpc.runtime().disk(), kManifestPath, kFormatVersion);
   if (!document) throw Error(sqlstate::kInvalidParameter, "the directory holds no finished backup");
-  const auto manifest = from_stored<Manifest>(*document);
+  auto manifest = from_stored<Manifest>(*document);
+  manifest.catalog = upgrade::converted(std::move(manifest.catalog));
   const catalog::State& original = manifest.catalog;
 
   const Target target{rpc, std::move(seeds), report};

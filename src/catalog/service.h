@@ -6,14 +6,6 @@
 
 namespace millrace::catalog {
 
-// Users have a space of names of their own.
-struct Name {
-  std::string text;
-  bool is_user = false;
-
-  auto operator<=>(const Name&) const = default;
-};
-
 // The copy is kept on disk and follows the catalog's group, so it stays usable while that group is down.
 class Service {
  public:

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "consensus/snapshots.h"
+#include "upgrade/catalog.h"
 #include "window/definition/demands.h"
 #include "window/merging/pane_files.h"
 
@@ -22,7 +23,7 @@ Runtime& without_scraps(Runtime& runtime) {
 Storage::Storage(Runtime& runtime, const Options& options)
     : rpc(without_scraps(runtime)),
       groups(rpc, options.log),
-      catalog(rpc, groups, options.catalog),
+      catalog(rpc, groups, options.catalog, upgrade::converted),
       scheduler(runtime, options.trees),
       router(
           rpc,

@@ -14,12 +14,6 @@ using partition::Relocation;
 using partition::Replicas;
 using partition::TableDef;
 
-template <class Def>
-void put(ByName<Def>& defs, Def def) {
-  const std::string name = def.name;
-  defs[name] = std::make_shared<const Def>(std::move(def));
-}
-
 // A copy to edit and put() back.
 template <class Def, class Key>
 Def existing_table(const ByName<Def>& defs, const Key& key) {

@@ -121,6 +121,12 @@ inline constexpr size_t kSqlNameBytesMax = 63;
 template <class Def>
 using ByName = std::map<std::string, std::shared_ptr<const Def>, std::less<>>;
 
+template <class Def>
+void put(ByName<Def>& defs, Def def) {
+  const std::string name = def.name;
+  defs[name] = std::make_shared<const Def>(std::move(def));
+}
+
 // Null if there is none.
 template <class Def>
 std::shared_ptr<const Def> find(const ByName<Def>& defs, std::string_view name) {
@@ -147,6 +153,22 @@ struct Loss {
   bool operator==(const Loss&) const = default;
 };
 
+// Users have a space of names of their own.
+struct Name {
+  std::string text;
+  bool is_user = false;
+
+  auto operator<=>(const Name&) const = default;
+};
+
+// What a change that took names away still owes, since nodes that have not heard of it go by the old ones.
+// See catalog/access/tombstones.h.
+struct Tombstone {
+  std::set<Name> names;
+  std::vector<partition::TablePtr> dropped;
+  std::set<partition::TableId> fenced;  // Those that remain, and whose epoch rose.
+};
+
 // Immutable once shared, so any thread may read it. Tables, reference tables and views share one space of
 // names. Ids start at 1 and are never reused.
 struct State {
@@ -167,6 +189,9 @@ struct State {
   ByName<PlainView> plain_views;
   Since<3> since_3;
   std::vector<Loss> losses;  // In order.
+  Since<6> since_6;
+  uint32_t layout = 0;  // That it was founded in, or has been converted to. Zero for any before 6.
+  std::map<uint64_t, Tombstone> tombstones;  // By the version of their change.
 
   const NodeDef* find_node(const Address& address) const;
   // Of the nodes that have announced one.

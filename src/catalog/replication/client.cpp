@@ -83,7 +83,7 @@ Task<Result<State>> ask_in_turn(Rpc& rpc, const std::vector<Address>& seeds, Dur
 
 State first_state(const std::vector<Inquire::Reply>& founders, const std::optional<User>& admin,
                   uint64_t id) {
-  State state{.cluster = id | 1, .version = 1};
+  State state{.cluster = id | 1, .version = 1, .layout = kLayout};
   for (const Inquire::Reply& founder : founders) {
     if (state.find_node(founder.node.address)) {
       throw Error(sqlstate::kInvalidParameter, "node {} is named twice", founder.node.address);

@@ -25,10 +25,11 @@ consensus::GroupOptions options_in(const State& state) {
 }  // namespace
 
 CatalogReplica::CatalogReplica(Rpc& rpc, consensus::Host& groups, Copy& copy, Announcer& announcer,
-                               const State& state)
+                               Upgrade upgrade, const State& state)
     : rpc_(rpc),
       copy_(copy),
       announcer_(announcer),
+      upgrade_(std::move(upgrade)),
       group_(groups, kGroup, options_in(state), kPath, *this) {}
 
 bool CatalogReplica::must_hold(consensus::Host& groups, const State& state, const Address& self) {
@@ -197,10 +198,23 @@ Task<> CatalogReplica::catch_up() {
   if (was_behind) hear_of_loss(group().term());
 }
 
+// Nothing else is logged meanwhile, since this replica does not count as leading yet.
+Task<> CatalogReplica::upgrade() {
+  spdlog::info("converting the catalog to layout {}", kLayout);
+  State next = upgrade_(*stored_.state);
+  ++next.version;
+  const Command whole = std::make_shared<const State>(std::move(next));
+  if (!co_await group_.propose(to_stored(whole))) co_await sleep(rpc_.runtime(), 100ms);
+}
+
 Task<> CatalogReplica::lead() {
   for (uint64_t sent = copy_.newest()->version;;) {
     co_await catch_up();
     if (!has_resumed()) continue;
+    if (!is_upgraded()) {
+      co_await upgrade();
+      continue;
+    }
     if (sent == copy_.newest()->version) {
       co_await copy_.advanced().wait();
       continue;

@@ -13,7 +13,11 @@ class CatalogReplica : private consensus::SmallMachine {
   static constexpr consensus::GroupId kGroup{kKeepers, 0};
   using Verdict = Result<std::optional<Error>>;
 
-  CatalogReplica(Rpc& rpc, consensus::Host& groups, Copy& copy, Announcer& announcer, const State& state);
+  // Brings a state of an earlier layout to kLayout.
+  using Upgrade = std::function<State(State)>;
+
+  CatalogReplica(Rpc& rpc, consensus::Host& groups, Copy& copy, Announcer& announcer, Upgrade upgrade,
+                 const State& state);
 
   // As partition::must_hold().
   static bool must_hold(consensus::Host& groups, const State& state, const Address& self);
@@ -21,7 +25,7 @@ class CatalogReplica : private consensus::SmallMachine {
   static void erase(consensus::Host& groups);
 
   consensus::Group& group() const { return group_.group(); }
-  bool leading() const { return group().leading() && is_current() && has_resumed(); }
+  bool leading() const { return group().leading() && is_current() && has_resumed() && is_upgraded(); }
 
   // Returns the refusal of the change, if there is one. Fails if this replica does not lead.
   Task<Verdict> propose(Proposal proposal);
@@ -59,6 +63,7 @@ class CatalogReplica : private consensus::SmallMachine {
   void on_leading(bool leading) override;
 
   bool is_current() const { return stored_.state && stored_.state->version >= copy_.newest()->version; }
+  bool is_upgraded() const { return stored_.state->layout == kLayout; }
   // The term of a loss that the state does not allow for yet.
   std::optional<consensus::Term> pending_loss() const;
   // How far the state must skip for a rival's nodes to take it.
@@ -70,11 +75,13 @@ class CatalogReplica : private consensus::SmallMachine {
   bool is_superseded() const;
   Task<> gather_copies();
   Task<> catch_up();
+  Task<> upgrade();
   Task<> lead();
 
   Rpc& rpc_;
   Copy& copy_;
   Announcer& announcer_;
+  Upgrade upgrade_;
   Stored stored_;
   consensus::Term proven_loss_ = 0;
   std::map<uint64_t, Pending> pending_;  // By id.

@@ -38,11 +38,13 @@ State without_plain_secrets(State state) {
 
 }  // namespace
 
-ReplicatedService::ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceOptions options)
+ReplicatedService::ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceOptions options,
+                                     CatalogReplica::Upgrade upgrade)
     : rpc_(rpc),
       runtime_(rpc.runtime()),
       groups_(groups),
       options_(std::move(options)),
+      upgrade_(std::move(upgrade)),
       changes_(runtime_),
       copy_(runtime_, groups.options().file_age_max, [this](StatePtr state) { publish(std::move(state)); }),
       announcer_(rpc, [this](const Announcement& announcement) { hear(announcement); }),
@@ -103,7 +105,8 @@ void ReplicatedService::publish(StatePtr state) {
   if (state->cluster != 0) record_identity(state->cluster);
   try {
     if (CatalogReplica::must_hold(groups_, *state, rpc_.self())) {
-      if (!keeper_) keeper_ = std::make_unique<CatalogReplica>(rpc_, groups_, copy_, announcer_, *state);
+      if (!keeper_)
+        keeper_ = std::make_unique<CatalogReplica>(rpc_, groups_, copy_, announcer_, upgrade_, *state);
       keeper_->group().set_voters(state->keepers);
     } else if (keeper_ || has_synced_) {  // It may have stopped being one while it was down.
       rebalancer_.reset();

@@ -26,7 +26,8 @@ class ReplicatedService final : public Service {
   // Called with each new state before anything else can see it, and with state() already showing it.
   using Observer = std::function<void(const State&)>;
 
-  ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceOptions options);
+  ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceOptions options,
+                    CatalogReplica::Upgrade upgrade);
   // Calls `observer` with the state on disk, and begins to follow the cluster.
   void start(Observer observer);
 
@@ -94,6 +95,7 @@ class ReplicatedService final : public Service {
   Runtime& runtime_;
   consensus::Host& groups_;
   ServiceOptions options_;
+  CatalogReplica::Upgrade upgrade_;
   Observer observer_;
   StatePtr state_;
   Signal changes_;

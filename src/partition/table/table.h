@@ -89,6 +89,10 @@ struct Rollup {
   uint32_t view = 0;
   std::optional<Duration> retention;  // The view's.
   bool is_restored = false;           // It began with windows whose records were gone.
+  Since<6> since_6;
+  // When its query last came to mean something else. Windows whose records were gone by then are as they
+  // were.
+  std::optional<Timestamp> meaning_changed_at;
 };
 
 struct TableDef {
@@ -113,6 +117,14 @@ struct TableDef {
   std::vector<ShardDef> shards;        // None until its first view. Adding some leaves `version` alone.
   uint32_t former_shard_count = 0;     // Before it last gained any.
   std::optional<Rollup> rollup;
+
+  Since<6> since_6;
+  uint64_t moves = 0;  // How many of its versions changed only its placement.
+  // Rises when a view's query comes to mean something else, as by new rules for a time zone. The clock then
+  // restates all time.
+  uint32_t meaning = 0;
+
+  uint64_t definition_version() const { return version - moves; }
 
   const Replicas& replicas(PartitionId partition) const {
     if (is_shard_group(partition)) return shards.at(shard_index(partition)).replicas;

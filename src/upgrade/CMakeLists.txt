@@ -1,0 +1,1 @@
+millrace_layer(upgrade USES millrace_catalog millrace_window millrace_query)
