@@ -161,13 +161,13 @@ def unpack(archive: Path, directory: Path) -> None:
         packed.extractall(directory)
 
 
-def kill_and_pack(cluster: Cluster, folder: Path, suffix: str = "") -> None:
+def kill_and_pack(cluster: Cluster, folder: Path, suffix: str = "", *others: Path) -> None:
     for node in cluster.nodes:
         if node.process:
             node.pause()
     for node in cluster.nodes:
         node.kill()
-    pack([node.data for node in cluster.nodes], archive_in(folder, suffix))
+    pack([*(node.data for node in cluster.nodes), *others], archive_in(folder, suffix))
 
 
 def run_as_admin(cluster: Cluster, command: str, *arguments: object) -> None:

@@ -1,0 +1,55 @@
+"""What a release left unfinished, or held for later, is still seen to after the upgrade."""
+
+from datetime import timedelta
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness.cluster import Cluster, eventually
+from stored_cluster import READER, START
+from stored_states import ADMIN, METERS, SEAL, note, opened
+
+
+def start(cluster: Cluster, *arguments: object) -> None:
+    for node in cluster.nodes:
+        node.start()
+    cluster.run("status", "--wait", 120, *arguments)
+
+
+def test_an_unfinished_restatement_is_finished(tmp_path: Path) -> None:
+    with opened("0.4.0", "restating", tmp_path) as cluster:
+        start(cluster)
+        for view in "counts", "saved":
+            read = f"SELECT n, window_status FROM {view} ORDER BY window_end"
+            eventually(lambda: cluster[0].sql(read) == [(2 * METERS, "restated")] * 2 + [(METERS, "final")])
+        third = START + timedelta(minutes=2)
+        assert cluster[0].sql(f"SELECT count(*), min(ts) > '{third}' FROM t_aside") == [(METERS, True)]
+        cluster[0].sql(f"CALL restate('t', '{third}', '{SEAL}')")
+        assert cluster[1].sql("SELECT n FROM counts") == [(2 * METERS,)] * 3
+
+
+def test_records_that_were_held_for_a_dropped_view_stay(tmp_path: Path) -> None:
+    with opened("0.4.0", "holding_records", tmp_path) as cluster:
+        start(cluster)
+        assert cluster[0].sql("SELECT count(*) FROM t") == [(METERS,)]
+        finals = "SELECT n, missing_feeds FROM counts WHERE window_status = 'final'"
+        assert cluster[0].sql(finals) == [(METERS, "north")]
+
+
+def test_logins_and_subscriptions_stay_under_the_old_secret(tmp_path: Path) -> None:
+    with opened("0.4.0", "with_logins", tmp_path) as cluster:
+        start(cluster, "--secret-file", note(cluster, "secret"))
+        assert eventually(lambda: cluster[0].sql("SELECT count(*) FROM millrace.subscriptions", **ADMIN)
+                          == [(1,)])
+        assert cluster[0].sql("SELECT 1", **READER) == [(1,)]
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            cluster[0].sql("TABLE his", **READER)
+
+
+def test_the_survivor_of_a_recovery_keeps_its_records(tmp_path: Path) -> None:
+    with opened("0.4.0", "given_up", tmp_path) as cluster:
+        cluster[0].start()
+        read = "SELECT extract(second FROM ts)::int, count(*) FROM t GROUP BY 1 ORDER BY 1"
+        eventually(lambda: cluster[0].http("/v1/sql", read).status == 200)
+        assert cluster[0].sql(read) == [(0, METERS), (2, METERS)]
