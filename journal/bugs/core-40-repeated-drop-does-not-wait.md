@@ -18,3 +18,4 @@
   but the work was not finished in time for a change of format. A test that removes the dead nodes to free the name hung in `drain --remove`, with three replicas to move, for a cause that
   was not found. A drop also took two versions of the catalog, where `OthersSeeATransactionWholeOrNotAtAll` expects one. The archives, the simulation and `recover` were not run with it.
 - **Test.** test_a_removal_that_is_repeated_waits_again, which failed before. test_a_drop_that_is_repeated_after_a_restart_waits_again is expected to fail.
+- **Since.** It is mended, and its test passes: see [tombstones](../tombstones.md).

@@ -1,4 +1,4 @@
-# A transaction that alters a table fails while its replicas move (open)
+# A transaction that alters a table fails while its replicas move
 
 - **Found by** a model tester of the core. 0.3.0 has it too.
 - **How it showed.** 18 of 20 transactions ended in `40001` at `COMMIT` after a node was added.
@@ -6,3 +6,4 @@
 - **Fix.** None was tried. It needs a second version in the catalog.
 - **Cost.** None.
 - **Test.** `test_a_move_does_not_fail_a_transaction_that_alters_the_table`, an expected failure.
+- **Since.** It is mended, and its test passes: see [tombstones](../tombstones.md).

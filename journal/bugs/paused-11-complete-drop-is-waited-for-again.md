@@ -5,3 +5,4 @@
 - **Cause.** Those nodes remember the removal for an hour, and get no word that it is complete. So they ask the dropped table's replicas. One that caught up on several drops at once asks for all.
 - **Fix.** It needs unfinished drops to be stored in the catalog, as does the rest of core-40, whose file describes an attempt that was not finished. Undoing that change would lose records again.
 - **Test.** `test_a_drop_that_a_node_has_missed_is_not_waited_for_again` is expected to fail.
+- **Since.** It is mended, and its test passes: see [tombstones](../tombstones.md).

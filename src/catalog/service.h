@@ -19,7 +19,8 @@ class Service {
   // Returns once state() shows the change, which is made at most once, and no request can get past it. After
   // kUnavailable it may or may not have been made.
   virtual Task<Result<>> change(Change change) = 0;
-  // For a statement that finds a name gone: waits as the change() that took it away did, if that was lately.
+  // For a statement that finds nothing to do: waits until any change that took the name away holds on all
+  // nodes.
   virtual Task<Result<>> await_removal_of(Name /*name*/) { co_return {}; }
   // Returns once state() shows every change that any node finished before this call. Costs one round trip,
   // shared between concurrent callers. Fails with kUnavailable within two seconds if the catalog's group is

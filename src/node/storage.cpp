@@ -81,9 +81,11 @@ void Storage::follow(const catalog::State& state) {
   for (const auto& [name, table] : state.tables) tables_[table->id] = table;
   const std::set<partition::TableId> shelved = follow_leftovers(state);
   partitions.shelve(shelved);
+  std::set<partition::TableId> dropped;
   for (const auto& [id, table] : before) {
-    if (!tables_.contains(id) && !shelved.contains(id)) partitions.drop(id);
+    if (!tables_.contains(id) && !shelved.contains(id)) dropped.insert(id);
   }
+  partitions.drop(dropped);
   std::vector<Address> nodes;
   for (const catalog::NodeDef& node : state.nodes) {
     if (node.state != catalog::NodeState::kLost) nodes.push_back(node.address);

@@ -145,7 +145,6 @@ def test_dropping_a_table_on_slow_disks_stops_no_other(make_cluster: Callable[..
     eventually(lambda: not any(list(node.data.glob("trash/*")) for node in cluster.nodes))
 
 
-@pytest.mark.xfail(reason="end-6: each table is synced by itself, on the loop", strict=False)
 def test_dropping_many_tables_on_slow_disks_stops_no_other(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(arguments=["--scrub-every", 2])
     for node in cluster.nodes:

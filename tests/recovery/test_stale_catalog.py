@@ -201,8 +201,6 @@ def test_an_insert_into_a_table_that_was_made_anew_can_be_repeated(cluster: Clus
         copy.write_row((1, "2026-01-05T10:00:05Z"))
 
 
-@pytest.mark.xfail(reason="core-40: removals are remembered only in memory", raises=pytest.fail.Exception,
-                   strict=True)
 def test_a_drop_that_is_repeated_after_a_restart_waits_again(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(6)
     cluster.form()
@@ -217,8 +215,32 @@ def test_a_drop_that_is_repeated_after_a_restart_waits_again(make_cluster: Calla
         cluster[0].sql("DROP TABLE IF EXISTS t")
 
 
-@pytest.mark.xfail(reason="paused-11: a node that was down does not hear that the drop is complete",
-                   raises=psycopg.errors.CannotConnectNow, strict=False)
+@pytest.mark.parametrize("fate", ["return", "are removed"])
+def test_a_dropped_name_is_free_once_the_nodes_that_missed_the_drop(make_cluster: Callable[..., Cluster],
+                                                                    fate: str) -> None:
+    cluster = make_cluster(6)
+    cluster.form()
+    cluster[0].sql(CLOSED)
+    cluster.await_health()
+    for node in cluster.nodes[3:5]:
+        node.kill()
+    assert "the change is made" in cluster[0].http("/v1/sql", "DROP TABLE t").body.decode()
+    with pytest.raises(psycopg.errors.CannotConnectNow, match='earlier DROP or RENAME of "t"'):
+        cluster[1].sql("CREATE TABLE t (id int)")
+    assert cluster[1].http("/v1/sql", "TABLE t").status == 404
+
+    if fate == "return":
+        # Nobody repeats the drop, so the catalog's leader has to see it through.
+        version = cluster[1].metric("millrace_catalog_version")
+        for node in cluster.nodes[3:5]:
+            node.start()
+        eventually(lambda: cluster[1].metric("millrace_catalog_version") > version)
+    else:
+        for node in cluster.nodes[3:5]:
+            cluster.run("drain", node.address, "--remove", timeout=120)
+    cluster[1].sql("CREATE TABLE t (id int)")
+
+
 def test_a_drop_that_a_node_has_missed_is_not_waited_for_again(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(6)
     cluster.form()

@@ -125,8 +125,6 @@ def test_concurrent_changes_all_count(node: Node, shared_cluster: Cluster) -> No
     assert node.sql("SELECT count(*), max(length(district)) FROM topo") == [(32, 35)]
 
 
-@pytest.mark.xfail(reason="core-75: a move raises the table's version",
-                   raises=psycopg.errors.SerializationFailure)
 def test_a_move_does_not_fail_a_transaction_that_alters_the_table(cluster: Cluster) -> None:
     cluster[0].sql("""CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
                       WITH (event_time = 'ts', partitions = 8)""")

@@ -1,10 +1,10 @@
 #include "catalog/access/fence.h"
 
-#include "catalog/model/shards.h"
-
 #include <algorithm>
 #include <set>
 
+#include "catalog/access/tombstones.h"
+#include "catalog/model/shards.h"
 #include "catalog/protocol.h"
 #include "partition/clock/client.h"
 #include "partition/routing/protocol.h"
@@ -16,10 +16,6 @@ using partition::PartitionId;
 using partition::TableDef;
 
 constexpr Duration kPatience = 8s;
-// A node that has missed the word of a removal's end must ask, which fails if the partitions have gone down
-// since.
-constexpr Duration kRemovalKeptFor = 1h;
-constexpr size_t kRemovalsMax = 256;
 
 bool logs_in_alike(const User& before, const User& after) {
   return before.incarnation == after.incarnation && before.verifier == after.verifier;
@@ -120,11 +116,6 @@ Task<> await_hearing(Rpc& rpc, partition::TablePtr table, std::vector<PartitionI
   if (!co_await ended) throw unfinished(*table, left);
 }
 
-// A replica that knows of the removal is gone, and one replica alone commits nothing.
-Task<> await_removal(Rpc& rpc, const partition::TablePtr& table, std::shared_ptr<const State> state) {
-  return await_hearing(rpc, table, table->partition_ids(), std::move(state));
-}
-
 // Those with a view whose name no longer stands for the same query.
 std::set<uint32_t> tables_of_changed_views(const State& before, const State& after) {
   std::set<uint32_t> tables;
@@ -184,6 +175,7 @@ Result<State> replayed(const State& before, Bytes logged_change) {
   if (!after || in.layout() == 1) return after;
   raise_epochs(before, change, in.layout(), *after);
   if (after->views != before.views) add_first_shards(*after);
+  if (in.layout() >= 6) add_tombstone(before, *after);
   return after;
 }
 
@@ -206,10 +198,7 @@ Task<Result<>> await_fences(partition::Router& router, std::shared_ptr<const Sta
   std::vector<Task<>> fences;
   for (const auto& [name, old] : before->tables) {
     const partition::TablePtr table = find(after->tables, old->id);
-    if (!table) {
-      fences.push_back(await_removal(router.rpc(), old, after));
-      continue;
-    }
+    if (!table) continue;
     if (table->epoch > old->epoch) fences.push_back(await_epoch(router, old, table));
     if (!moves_watermark_alike(old->options, table->options))
       fences.push_back(await_hearing(router.rpc(), table, {partition::kClock}, after));
@@ -217,72 +206,18 @@ Task<Result<>> await_fences(partition::Router& router, std::shared_ptr<const Sta
   co_return co_await await_all(router.runtime(), std::move(fences));
 }
 
-Removed removed_between(const State& before, const State& after) {
-  std::set<Name> names;
-  const auto collect = [&](const auto& old_defs, const auto& defs, auto identity, bool is_user) {
-    if (old_defs == defs) return;
-    for (const auto& [name, old] : old_defs) {
-      const auto def = find(defs, name);
-      if (!def || (*def).*identity != (*old).*identity) names.insert({name, is_user});
-    }
-  };
-  collect(before.tables, after.tables, &TableDef::id, false);
-  collect(before.views, after.views, &ViewDef::id, false);
-  collect(before.users, after.users, &User::incarnation, true);
-  return {before.version, after.version, std::move(names)};
-}
-
-void Removals::note(const State& before, const State& after) {
-  Removal removal{before.version, after.version, router_.runtime().now() + kRemovalKeptFor,
-                  removed_between(before, after).names};
-  if (removal.names.empty()) return;
-  for (const auto& [name, old] : before.tables) {
-    const partition::TablePtr table = find(after.tables, name);
-    if (table && table->id == old->id) {
-      if (table->epoch > old->epoch) removal.fenced.insert(old->id);
-    } else if (!old->rollup) {
-      removal.dropped.push_back(old);
-    }
-  }
-  if (removals_.size() == kRemovalsMax) removals_.pop_front();
-  removals_.push_back(std::move(removal));
-}
-
-Task<Result<>> Removals::await(std::set<Name> names, std::shared_ptr<const State> state, Lease& lease) {
-  const Instant now = router_.runtime().now();
-  std::erase_if(removals_, [&](const Removal& removal) { return removal.forgotten_at < now; });
-  std::set<uint64_t> versions;
-  std::set<partition::TableId> fenced;
+Task<Result<>> await_fences(partition::Router& router, const Tombstone& tombstone,
+                            std::shared_ptr<const State> state) {
   std::vector<Task<>> fences;
-  for (Removal& removal : removals_) {
-    if (std::ranges::none_of(names, [&](const Name& name) { return removal.names.contains(name); })) continue;
-    removal.forgotten_at = now + kRemovalKeptFor;
-    versions.insert(removal.version);
-    fenced.insert(removal.fenced.begin(), removal.fenced.end());
-    for (const partition::TablePtr& table : removal.dropped)
-      fences.push_back(await_removal(router_.rpc(), table, state));
-  }
-  for (const partition::TableId id : fenced) {
+  fences.reserve(tombstone.dropped.size() + tombstone.fenced.size());
+  // A replica that knows of the drop is gone, and one replica alone commits nothing.
+  for (const partition::TablePtr& table : tombstone.dropped)
+    fences.push_back(await_hearing(router.rpc(), table, table->partition_ids(), state));
+  for (const partition::TableId id : tombstone.fenced) {
     if (const partition::TablePtr table = find(state->tables, id))
-      fences.push_back(await_epoch(router_, table, table));
+      fences.push_back(await_epoch(router, table, table));
   }
-  const Result<> outcome = co_await await_all(router_.runtime(), std::move(fences));
-  if (!outcome || versions.empty()) co_return outcome;
-  if (std::ranges::any_of(names, &Name::is_user)) co_await lease.outlast_others(state);
-  std::erase_if(removals_, [&](const Removal& each) { return versions.contains(each.version); });
-  co_return outcome;
-}
-
-bool Removals::remembers(const Name& name) const {
-  return std::ranges::any_of(removals_, [&](const Removal& removal) { return removal.names.contains(name); });
-}
-
-void Removals::forget(const Removed& removed) {
-  for (Removal& removal : removals_) {
-    if (removal.after >= removed.through || removal.version <= removed.after) continue;
-    for (const Name& name : removed.names) removal.names.erase(name);
-  }
-  std::erase_if(removals_, [](const Removal& removal) { return removal.names.empty(); });
+  co_return co_await await_all(router.runtime(), std::move(fences));
 }
 
 }  // namespace millrace::catalog

@@ -22,9 +22,12 @@ Def existing_table(const ByName<Def>& defs, const Key& key) {
   return *found;
 }
 
+uint64_t definition_version(const TableDef& table) { return table.definition_version(); }
+uint64_t definition_version(const ReferenceTable& table) { return table.version; }
+
 template <class Def>
 void check_unchanged(const Def& current, const Def& edited) {
-  if (current.version == edited.version) return;
+  if (definition_version(current) == definition_version(edited)) return;
   throw Error(sqlstate::kChangedMeanwhile, "table \"{}\" was changed by another statement", current.name);
 }
 
@@ -415,6 +418,17 @@ void apply_change(State& state, const Release& release) {
               });
 }
 
+void count_move(State& state, partition::TableId id) {
+  if (id == kKeepers) return;
+  TableDef table = existing_table(state.tables, id);
+  ++table.moves;
+  put(state.tables, std::move(table));
+}
+
+void apply_change(State& state, const ClearTombstones& clear) {
+  for (const uint64_t version : clear.versions) state.tombstones.erase(version);
+}
+
 // A relation that has been dropped fails the steps that need it.
 void check_authority(const State& state, const Together& together) {
   const auto& [actor, rights] = *together.authority;
@@ -524,6 +538,9 @@ Result<State> changed(State state, const Change& change, uint32_t layout) {
     if (layout < 3) return state;
     remember_lost_owners(before, change, state);
     if (const auto* together = std::get_if<Together>(&change)) check_room(before, *together, state);
+    if (layout < 6) return state;
+    if (const auto* relocate = std::get_if<Relocate>(&change)) count_move(state, relocate->table);
+    if (const auto* release = std::get_if<Release>(&change)) count_move(state, release->table);
     return state;
   } catch (const Error& error) {
     return std::unexpected(error);

@@ -24,7 +24,7 @@ struct CreateTable {
   uint32_t partitions = 0;
 };
 
-// `table` is an edited copy of the current definition, with its version untouched.
+// `table` is an edited copy of the current definition, with its version and moves untouched.
 struct AlterTable {
   partition::TableDef table;
   Since<3> since_3;
@@ -197,6 +197,11 @@ struct AddUsers {
   std::vector<User> users;
 };
 
+// By their versions. Those that are gone already are passed over.
+struct ClearTombstones {
+  std::set<uint64_t> versions;
+};
+
 // What a transaction can do. Stored by position: add new kinds at the end.
 using Step = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
                           CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
@@ -234,7 +239,7 @@ struct Together {
 using Change = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
                             CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
                             Grant, PutNode, SetNodeState, RemoveNode, Relocate, Release, AddUsers, Together,
-                            AddShards, PutPlainView, NoteReading, GiveUpNodes>;
+                            AddShards, PutPlainView, NoteReading, GiveUpNodes, ClearTombstones>;
 
 // The change itself, or those of its steps, if of this kind.
 template <class Kind>

@@ -22,6 +22,7 @@ State public_part(const State& state) {
   State shown = state;
   shown.users.clear();
   shown.sources.clear();
+  shown.tombstones.clear();
   shown.reference_tables.clear();
   return shown;
 }
@@ -77,8 +78,7 @@ void ReplicatedService::start(Observer observer) {
   handlers_.push_back(rpc_.listen<FloorsDue>([this](const Address& /*from*/, const FloorsDue& due) {
     if (rebalancer_) rebalancer_->hear_floors_due(due.groups);
   }));
-  handlers_.push_back(rpc_.listen<Removed>(
-      [this](const Address& /*from*/, const Removed& removed) { tasks_.spawn(forget_in_turn(removed)); }));
+  tasks_.spawn(tombstones_.sweep([this] { return keeper_ && keeper_->leading(); }));
   tasks_.spawn(keep_in_touch());
   tasks_.spawn(keep_asking_silent_nodes());
   tasks_.spawn(keep_identity_young());
@@ -100,7 +100,6 @@ void ReplicatedService::publish(StatePtr state) {
     left_behind_in_ = term;
     was_member_ = false;  // Its joining may be among what was lost.
   }
-  removals_.note(*state_, *state);
   state_ = state;
   if (state->cluster != 0) record_identity(state->cluster);
   try {
@@ -238,35 +237,20 @@ Task<> ReplicatedService::repeat_lost_changes() {
 
 Task<Result<>> ReplicatedService::change(Change change) {
   if (state_->cluster == 0) co_return fail(sqlstate::kUnavailable, "this node belongs to no cluster yet");
+  const Result<> is_free = co_await tombstones_.await_named(names_given_by(change));
+  if (!is_free) co_return is_free;
   const StatePtr before = state_;
-  const Result<> made = co_await consult(Proposal{runtime_.random(), std::move(change)}, kChangePatience);
+  const Result<> made = co_await consult(Proposal{runtime_.random(), change}, kChangePatience);
   if (!made) co_return made;
   const StatePtr after = state_;
   Result<> fenced = co_await await_fences(router_, before, after);
   if (!fenced) co_return fenced;
-  const Removed removed = removed_between(*before, *after);
-  // A repeat that finds the user gone waits only while the removal is remembered.
-  const bool removes_user = std::ranges::any_of(removed.names, &Name::is_user);
-  if (removes_user) co_await lease_.outlast_others(after);
-  removals_.forget(removed);
-  // What it has dropped may have been made by a try that dropped another of that name.
-  fenced = co_await removals_.await(removed.names, after, lease_);
+  fenced = co_await tombstones_.await_left_by(change, before->version);
   if (!fenced) co_return fenced;
-  // Until then a partition could still renew a lease.
-  if (!removes_user && may_take_a_right(*before, *after)) co_await lease_.outlast_others(after);
-  if (removed.names.empty()) co_return {};
-  for (const NodeDef& node : after->nodes) rpc_.send(node.address, removed);
+  // Until now a partition could still renew a lease. A dropped user's tombstone has outlasted them already.
+  if (steps_of_kind<DropUser>(change).empty() && may_take_a_right(*before, *after))
+    co_await lease_.outlast_others(after);
   co_return {};
-}
-
-Task<> ReplicatedService::forget_in_turn(Removed removed) {
-  while (state_->version < removed.through) co_await changes_.wait();
-  removals_.forget(removed);
-}
-
-Task<Result<>> ReplicatedService::await_removal_of(Name name) {
-  if (!removals_.remembers(name)) co_return {};
-  co_return co_await removals_.await({name}, state_, lease_);
 }
 
 Task<Result<>> ReplicatedService::sync() {

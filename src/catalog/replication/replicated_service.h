@@ -2,7 +2,7 @@
 #pragma once
 
 #include "catalog/access/fence.h"
-#include "catalog/access/lease.h"
+#include "catalog/access/tombstones.h"
 #include "catalog/balance/rebalancer.h"
 #include "catalog/replication/identity.h"
 #include "catalog/replication/replica.h"
@@ -34,7 +34,7 @@ class ReplicatedService final : public Service {
   StatePtr state() const override { return state_; }
   Signal& changes() override { return changes_; }
   Task<Result<>> change(Change change) override;
-  Task<Result<>> await_removal_of(Name name) override;
+  Task<Result<>> await_removal_of(Name name) override { return tombstones_.await_named({std::move(name)}); }
   Task<Result<>> sync() override;
   Task<> sync_if_out_of_touch() override;
   Task<Result<>> confirm_rights(std::span<const uint32_t> relations) override {
@@ -73,7 +73,6 @@ class ReplicatedService final : public Service {
   Task<> compare_copies(Address node);
   Task<> announce_self();
   Task<> repeat_lost_changes();
-  Task<> forget_in_turn(Removed removed);
   Task<> run_syncs();
   Task<Result<>> consult(std::optional<Proposal> proposal, Duration patience);
   Address next_to_ask();
@@ -125,7 +124,7 @@ class ReplicatedService final : public Service {
   std::vector<Future<Result<>>> sync_waiters_;
 
   Lease lease_{router_, *this};
-  Removals removals_{router_};
+  Tombstones tombstones_{router_, *this, lease_};
   std::vector<std::shared_ptr<void>> handlers_;
   TaskScope tasks_;
 };

@@ -18,10 +18,13 @@ class TrashBatch {
 
   // Returns the directory's new path.
   std::string bury(const std::string& directory);
+  // Deletes a small file, or a directory whose trees have been buried. One sync then covers all that it held.
+  void remove(const std::string& path);
 
  private:
   Runtime& runtime_;
-  std::set<std::string> parents_;  // Of those that were moved.
+  std::set<std::string> parents_;  // Of those that were moved or deleted.
+  bool has_trash_ = false;
 };
 
 }  // namespace millrace::lsm

@@ -51,16 +51,11 @@ void ClockReplica::follow_table(TablePtr table) {
   group_->group().set_voters(table_->clock);
 }
 
-void ClockReplica::destroy() {
+void ClockReplica::destroy(lsm::TrashBatch& trash) {
   on_leading(false);
   group_.reset();
   groups_.drop(group_id(table_->id, kClock));
-  try {
-    runtime_.disk().remove(paths_of(table_->id, kClock).front());
-    runtime_.disk().sync_directory(directory_of(table_->id));
-  } catch (const Error& error) {
-    spdlog::warn("cannot delete a dropped clock: {}", error.message());
-  }
+  trash.remove(paths_of(table_->id, kClock).front());
 }
 
 Bytes ClockReplica::apply(consensus::LogIndex /*index*/, Bytes command) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "consensus/small_group.h"
+#include "lsm/disk/trash_batch.h"
 #include "partition/clock/timekeeper.h"
 
 namespace millrace::partition {
@@ -18,7 +19,7 @@ class ClockReplica : private consensus::SmallMachine {
   void follow_table(TablePtr table);
   void follow_views(ViewDemands views) { views_ = std::move(views); }
   // Stops the replica, and deletes its log and file.
-  void destroy();
+  void destroy(lsm::TrashBatch& trash);
 
   Task<ReportFeed::Reply> serve(ReportFeed request);
   Task<FollowClock::Reply> serve(FollowClock request);

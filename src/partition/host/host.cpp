@@ -4,6 +4,7 @@
 
 #include "base/handle.h"
 #include "partition/host/hosted_table.h"
+#include "partition/table/placement.h"
 
 namespace millrace::partition {
 namespace {
@@ -84,15 +85,24 @@ void Host::update(TablePtr table) {
 
 void Host::follow_views(TableId table, ViewDemands views) { find(table)->follow_views(std::move(views)); }
 
-void Host::drop(TableId table) {
-  if (const auto hosted = tables_.extract(table)) hosted.mapped()->destroy();
-  groups_.forget_if([&](consensus::GroupId id) { return id.table == table; });
-  orphan_cleaner_.sweep(table);
+void Host::drop(const std::set<TableId>& tables) {
+  if (tables.empty()) return;
+  {
+    lsm::TrashBatch trash(router_.runtime());
+    for (const TableId table : tables) {
+      const auto hosted = tables_.extract(table);
+      if (!hosted) continue;
+      hosted.mapped()->destroy(trash);
+      trash.remove(directory_of(table));
+    }
+  }
+  groups_.forget_if([&](consensus::GroupId id) { return tables.contains(id.table); });
+  for (const TableId table : tables) orphan_cleaner_.sweep(table);
 }
 
 void Host::shelve(std::set<TableId> tables) {
   for (const TableId table : std::exchange(shelved_, std::move(tables))) {
-    if (!shelved_.contains(table)) drop(table);
+    if (!shelved_.contains(table)) drop({table});
   }
   for (const TableId table : shelved_) {
     if (const auto hosted = tables_.extract(table)) hosted.mapped()->shelve();

@@ -43,7 +43,7 @@ class Host {
   // Those whose wall clocks count, in an order that is the same on every node.
   void follow_nodes(std::vector<Address> nodes) { poll_.follow_nodes(std::move(nodes)); }
   // Deletes all that this node holds of a table.
-  void drop(TableId table);
+  void drop(const std::set<TableId>& tables);
   // Closes these tables' replicas, and keeps their records. A table that a later call leaves out is dropped.
   void shelve(std::set<TableId> tables);
 

@@ -61,7 +61,8 @@ void HostedTable::update(TablePtr table) {
   }
 
   if (!must_hold(groups_, *table, kClock, self)) {
-    if (clock_replica_) std::exchange(clock_replica_, nullptr)->destroy();
+    lsm::TrashBatch trash(context_.runtime);
+    if (clock_replica_) std::exchange(clock_replica_, nullptr)->destroy(trash);
   } else if (clock_replica_) {
     clock_replica_->follow_table(table);
   } else {
@@ -95,13 +96,10 @@ void HostedTable::follow_views(ViewDemands views) {
   if (clock_replica_) clock_replica_->follow_views(views_);
 }
 
-void HostedTable::destroy() {
+void HostedTable::destroy(lsm::TrashBatch& trash) {
   tasks_.cancel();
-  {
-    lsm::TrashBatch trash(context_.runtime);
-    for (const auto& [id, replica] : std::exchange(replicas_, {})) replica->destroy(trash);
-  }
-  if (clock_replica_) std::exchange(clock_replica_, nullptr)->destroy();
+  for (const auto& [id, replica] : std::exchange(replicas_, {})) replica->destroy(trash);
+  if (clock_replica_) std::exchange(clock_replica_, nullptr)->destroy(trash);
   for (const std::shared_ptr<ShardGroup>& group : std::exchange(shard_groups_, {})) {
     if (group) group->destroy();
   }
@@ -110,7 +108,8 @@ void HostedTable::destroy() {
 
 void HostedTable::shelve() {
   for (const auto& [id, replica] : std::exchange(replicas_, {})) replica->close();
-  destroy();
+  lsm::TrashBatch trash(context_.runtime);
+  destroy(trash);
 }
 
 HostedTable::~HostedTable() {

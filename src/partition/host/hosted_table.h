@@ -33,7 +33,7 @@ class HostedTable {
   // Opens and deletes replicas to match `table`.
   void update(TablePtr table);
   void follow_views(ViewDemands views);
-  void destroy();
+  void destroy(lsm::TrashBatch& trash);
   // As destroy(), but the partitions' logs and files stay.
   void shelve();
 

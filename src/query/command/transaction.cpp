@@ -1,5 +1,6 @@
 // Transactions. Changes to the catalog and to reference tables wait in the session's draft until COMMIT.
 // Records are saved at once.
+#include "catalog/access/tombstones.h"
 #include "query/command/rowset.h"
 #include "query/command/writer.h"
 #include "query/parse/errors.h"
@@ -293,6 +294,11 @@ Session::Transaction Session::transaction() const {
 Task<> change_catalog(SessionState& session, const Environment& environment, std::vector<catalog::Step> steps,
                       std::string_view tolerated) {
   session.check_may_change();
+  // This may repeat a statement that dropped the name, gave it anew and then failed.
+  if (!tolerated.empty()) {
+    for (const catalog::Name& name : catalog::names_given_by(catalog::Together{steps}))
+      or_throw(co_await session.engine.catalog.await_removal_of(name));
+  }
   try {
     session.draft.add(environment.catalog, std::move(steps), {session.author(), environment.rights_used});
   } catch (const Error& error) {

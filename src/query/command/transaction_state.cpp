@@ -270,8 +270,10 @@ Task<partition::TablePtr> TransactionState::save_alteration(partition::TablePtr 
   if (!before) throw dropped_meanwhile(table->name);
   const auto alters = [&](const auto& edit) { return alteration_of(table->id, edit->step) != nullptr; };
   catalog::AlterTable alter{*table};
-  alter.table.version =
-      alteration_of(table->id, (*std::ranges::find_if(edits_, alters))->step)->table.version;
+  const partition::TableDef& earliest =
+      alteration_of(table->id, (*std::ranges::find_if(edits_, alters))->step)->table;
+  alter.table.version = earliest.version;
+  alter.table.moves = earliest.moves;
   const std::optional<Duration> retention = table->options.retention;
   const bool shortens = retention && (!before->options.retention || retention < before->options.retention);
   if (shortens) {

@@ -72,7 +72,9 @@ TEST_F(CatalogTest, OthersSeeATransactionWholeOrNotAtAll) {
               ElementsAre("north | 0"));
   const uint64_t version = cluster[0].catalog.state()->version;
   run(0, {"COMMIT"});
-  EXPECT_EQ(cluster[0].catalog.state()->version, version + 1);
+  // The second version only clears the view's tombstone.
+  EXPECT_EQ(cluster[0].catalog.state()->version, version + 2);
+  EXPECT_TRUE(cluster[0].catalog.state()->tombstones.empty());
   EXPECT_THAT(cluster.sql("SELECT district FROM topo", 1), ElementsAre("south"));
   EXPECT_THAT(cluster.sql("TABLE v", 1), fails_with("42P01"));
 }
