@@ -68,19 +68,15 @@ class TableSaver {
     runtime_.disk().make_directory(directory);
     SavedPartition& saved = saved_.partitions[partition] = {};
 
-    const uint32_t restatements = marks_.restatements_issued();
     ReadChunk request{.table = table_->id,
                       .partition = partition,
-                      .level = {.confirmed = true, .restated = restatements},
+                      .level = {.confirmed = true},
                       .columns = static_cast<uint32_t>(table_->schema.size()),
                       .reading = runtime_.random()};
     for (;; ++request.step) {
       const Result<ReadChunk::Reply> chunk = co_await router_.rpc().call(node, request, kChunkTimeout);
       if (!chunk) co_return std::unexpected(chunk.error());
       if (!chunk->redirected.empty()) co_return chunk->redirected;
-      if (chunk->header.restated != restatements || chunk->header.restating) {
-        throw Error(sqlstate::kCancelled, "table {} was restated during the backup", table_->name);
-      }
       if (const Timestamp seal = chunk->header.seal; seal < marks_.seal())
         saved_.watermark = seal == kBeginningOfTime ? std::nullopt : std::min(saved_.watermark, {seal});
       saved_.cutoff = std::max(saved_.cutoff, chunk->header.cutoff);

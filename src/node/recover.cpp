@@ -331,9 +331,6 @@ Task<> start_new_groups(Client& client, std::span<const Stuck> waiting, const ca
 Task<> await_losses(Client& client, const catalog::State& state, std::span<const Stuck> stuck) {
   partition::Router router(client.rpc,
                            [&](partition::TableId id) { return catalog::find(state.tables, id); });
-  const auto is_running = [](const partition::Restatement& one) {
-    return one.cause == partition::Restatement::Cause::kLoss && !one.done;
-  };
   const Instant deadline = client.runtime.now() + kResumeWait;
   for (const partition::TablePtr& table : std::views::values(state.tables)) {
     if (std::ranges::none_of(stuck, [&](const Stuck& group) { return group.group.table == table->id; }))
@@ -341,7 +338,7 @@ Task<> await_losses(Client& client, const catalog::State& state, std::span<const
     try {
       for (; client.runtime.now() < deadline; co_await sleep(client.runtime, kPollInterval)) {
         const partition::ClockReading reading = co_await partition::read_clock(router, table->id);
-        if (std::ranges::none_of(reading.marks.recent_restatements, is_running)) break;
+        if (!reading.marks.restatements.has_unfinished_loss()) break;
       }
     } catch (const Error&) {
       continue;  // It was dropped, or its clock is out of reach. The loss needs nothing more from here.

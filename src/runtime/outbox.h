@@ -14,7 +14,7 @@ struct FrameHeader {
   static constexpr uint32_t kBytesMax = 256 << 10;
 
   std::array<char, 3> protocol = {'M', 'R', 'C'};
-  char version = '5';
+  char version = '6';
   uint32_t left : 31 = 0;  // Of the message, from this frame on.
   uint32_t lane : 1 = 0;
   uint32_t checksum = 0;  // CRC-32C of the frame's bytes, from seed(). Zero under TLS, which has its own.

@@ -65,17 +65,20 @@ Error unfinished(const TableDef& table, std::span<const PartitionId> partitions)
 }
 
 // A statement that is repeated changes no option, yet may have to wait as its first try did.
-bool may_change_retention(const TableDef& before, const TableDef& after) {
-  return before.options.retention != after.options.retention ||
-         (before.version != after.version && before.options == after.options &&
-          before.schema.size() == after.schema.size());
+bool may_be_repeated(const TableDef& before, const TableDef& after) {
+  return before.version != after.version && before.options == after.options &&
+         before.schema.size() == after.schema.size();
 }
 
 Task<> await_epoch(partition::Router& router, partition::TablePtr old, partition::TablePtr table) {
   const auto await = std::bind_front(partition::await_level, std::ref(router), table->id);
   if (const auto left = co_await await(partition::ReadLevel{.epoch = table->epoch}, kPatience); !left.empty())
     throw unfinished(*table, left);
-  if (!may_change_retention(*old, *table)) co_return;
+  // Reads of such a table's views look for no changes that are pending.
+  if (table->options.allowed_lateness == 0s &&
+      (old->options.allowed_lateness != 0s || may_be_repeated(*old, *table)))
+    co_await partition::await_restatement(router, table->id);
+  if (old->options.retention == table->options.retention && !may_be_repeated(*old, *table)) co_return;
   if (!(co_await await(partition::ReadLevel{.retention_epoch = table->epoch}, kPatience)).empty())
     throw unfinished(*table, std::array{partition::kClock});
   if (old->options.retention != table->options.retention)
@@ -139,7 +142,9 @@ void raise_epochs(const State& before, const Change& change, uint32_t layout, St
         old->schema.size() == table->schema.size() && old->options.open_column == table->options.open_column;
     const bool judges_alike = old->options.retention == table->options.retention &&
                               old->options.retention_in_doubt == table->options.retention_in_doubt &&
-                              old->options.max_ahead == table->options.max_ahead;
+                              old->options.max_ahead == table->options.max_ahead &&
+                              old->options.allowed_lateness == table->options.allowed_lateness &&
+                              old->options.frozen_before == table->options.frozen_before;
     const bool allows_alike = !rights.contains(kEveryRelation) && !rights.contains(table->id);
     if (reads_alike && judges_alike && allows_alike && !repeats_alteration(change, *old, *table)) continue;
     const auto raised = std::make_shared<TableDef>(*table);

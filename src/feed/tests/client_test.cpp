@@ -225,9 +225,7 @@ TEST_F(FeedTest, AClockThatGivesUpReplicasTellsOfTheLossByItself) {
   const consensus::AcceptLoss accept{{table_->id, partition::kClock}, {"a:1"}};
   ASSERT_TRUE(world_.run(router_->rpc().call("a:1", accept, 4s)));
   for (int restarts = 0; restarts < 2; ++restarts) {
-    EXPECT_THAT(
-        clock().marks.recent_restatements,
-        ElementsAre(testing::Field(&partition::Restatement::cause, partition::Restatement::Cause::kLoss)));
+    EXPECT_EQ(clock().marks.restatements.losses.size(), 1);
     world_.machine("a:1").kill();
     start(world_.machine("a:1"));
   }
@@ -438,8 +436,9 @@ TEST_F(FeedTest, RestatingMovesTheFirstLateRecordOfEachKey) {
   world_.run(partition::restate(*router_, 1, {at(0), at(50)}));
   EXPECT_EQ(stored(), 2);
   EXPECT_THAT(aside_reasons(), UnorderedElementsAre("conflict", "late"));
-  EXPECT_THAT(clock().marks.recent_restatements.at(0).changed,
-              ElementsAre(TimeRange{at(10), at(10) + 1us}, TimeRange{at(20), at(20) + 1us}));
+  EXPECT_THAT(clock().marks.restatements.changes.after(0),
+              ElementsAre(partition::Change{{at(10), at(10) + 1us}, at(100)},
+                          partition::Change{{at(20), at(20) + 1us}, at(100)}));
 
   EXPECT_THAT(write({{1, 10, 1}, {4, 30}}), ElementsAre(kDuplicate, kLate));
   EXPECT_THAT(aside_reasons(), UnorderedElementsAre("conflict", "late", "late"));

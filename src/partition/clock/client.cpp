@@ -78,20 +78,45 @@ Task<> note_outlived(Router& router, TableId saved_in, Timestamp before) {
   co_await command(router, saved_in, ClockCommand::NoteOutlived{before});
 }
 
+Task<> await_restatement(Router& router, TableId table) {
+  Runtime& runtime = router.runtime();
+  // One that is under way may have been logged before the changes were.
+  const ClockCommand::Restate next{(co_await read_clock(router, table)).marks.restatements_issued() + 1};
+  for (const Instant deadline = runtime.now() + 2 * kPatience;; co_await sleep(runtime, 50ms)) {
+    const ClockReading reading = (co_await command(router, table, next)).reading;
+    if (reading.marks.restatements_done() >= next.number) co_return;
+    if (runtime.now() < deadline) continue;
+    throw Error(sqlstate::kUnavailable, "{}; subscribers will get the changes when that is over",
+                reading.unavailable.empty()
+                    ? "a partition takes no writes"
+                    : unreachable(*router.table(table), reading.unavailable).message());
+  }
+}
+
 Task<> restate(Router& router, TableId table, TimeRange period) {
   if (period.begin >= period.end) throw Error(sqlstate::kInvalidParameter, "the period to restate is empty");
-  const ClockCommand::Restate restate{period, router.runtime().random()};
-  ClockReading reading = (co_await command(router, table, restate)).reading;
-  const uint32_t number = reading.marks.restatements_issued();
-  for (Instant whole_at = router.runtime().now(); reading.marks.restatements_done() < number;) {
-    if (reading.unavailable.empty()) whole_at = router.runtime().now();
-    if (router.runtime().now() - whole_at > kPatience) {
-      throw Error(sqlstate::kUnavailable, "{}; the restatement will finish when that is back",
-                  unreachable(*router.table(table), reading.unavailable).message());
-    }
-    co_await sleep(router.runtime(), 50ms);
-    reading = co_await read_clock(router, table);
+  if (period.begin < router.table(table)->options.frozen_before)
+    throw Error(sqlstate::kInvalidParameter, "the period to restate begins before the table's frozen_before");
+  // From now on, the clock takes any loss to have reached behind the seal.
+  co_await command(router, table, ClockCommand::Restate{1});
+
+  const uint64_t token = router.runtime().random();
+  std::vector<PartitionId> unfinished = router.table(table)->partition_ids();
+  const auto attempt = [&](Address node, std::vector<PartitionId> partitions) -> Task<Result<Redirects>> {
+    const Result<RestatePeriod::Reply> reply = co_await router.rpc().call(
+        std::move(node), RestatePeriod{table, std::move(partitions), period, token}, kPatience);
+    if (!reply) co_return std::unexpected(reply.error());
+    unfinished.insert(unfinished.end(), reply->running.begin(), reply->running.end());
+    co_return reply->redirected;
+  };
+  while (!unfinished.empty()) {
+    const std::vector<PartitionId> missing =
+        co_await scatter(router, table, std::exchange(unfinished, {}), kPatience, attempt);
+    if (missing.empty()) continue;
+    throw Error(sqlstate::kUnavailable, "{}; call restate again when that is back",
+                unreachable(*router.table(table), missing).message());
   }
+  co_await await_restatement(router, table);
 }
 
 Task<> announce_loss(Router& router, TableId table, std::map<PartitionId, Replicas> survivors) {
@@ -111,20 +136,17 @@ Task<> announce_loss(Router& router, TableId table, std::map<PartitionId, Replic
   ClockCommand::Lose lose{.token = router.runtime().random()};
   for (const PartitionId partition : std::views::keys(survivors)) {
     if (kept[partition].empty()) kept[partition].emplace_back();
-    for (const PartitionState& header : kept[partition]) {
-      lose.seal = std::min(lose.seal, header.seal);
-      lose.restated = std::min(lose.restated, header.restated);
-    }
+    for (const PartitionState& header : kept[partition]) lose.seal = std::min(lose.seal, header.seal);
   }
   co_await command(router, table, lose);
 }
 
 Task<> announce_loss(Router& router, TableId table, PartitionState kept) {
-  co_await command(router, table, ClockCommand::Lose{kept.seal, kept.restated, router.runtime().random()});
+  co_await command(router, table, ClockCommand::Lose{kept.seal, router.runtime().random()});
 }
 
 Task<> announce_lost_windows(Router& router, TableId table) {
-  co_await command(router, table, ClockCommand::Lose{kBeginningOfTime, 0, router.runtime().random(), true});
+  co_await command(router, table, ClockCommand::Lose{kBeginningOfTime, router.runtime().random(), true});
 }
 
 void check_feed_name(std::string_view feed) {

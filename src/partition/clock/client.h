@@ -44,7 +44,9 @@ Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows 
 // again.
 Task<> note_outlived(Router& router, TableId saved_in, Timestamp before);
 
-// Moves the period's late records into the table, and returns once every partition has done so.
+// Returns once a restatement has numbered every change that was acknowledged before the call.
+Task<> await_restatement(Router& router, TableId table);
+// Saves the period's late records that were set aside, and then awaits their restatement.
 Task<> restate(Router& router, TableId table, TimeRange period);
 
 // Call before letting partitions carry on with only their `survivors`, and after letting the clock do so. No

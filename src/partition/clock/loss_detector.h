@@ -16,8 +16,7 @@ struct Leading {
   consensus::Term last_loss = 0;            // The last that was announced.
   consensus::LogIndex inherited = 0;        // No command of an earlier term lies after this.
   consensus::LogIndex last_command = 0;     // One that it has applied, or zero.
-  Timestamp first_seal = kBeginningOfTime;  // This and the next are from its header, when it took over.
-  uint32_t first_restated = 0;
+  Timestamp first_seal = kBeginningOfTime;  // From its header, when it took over.
 };
 
 struct LossDetector {

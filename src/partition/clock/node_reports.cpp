@@ -23,14 +23,15 @@ void NodeReports::hear(const NodeReport& report, Instant now) {
   if (!report.slowdowns.empty()) slowed_[report.node] = {now, report.slowdowns};
   for (const PartitionId id : report.leads) {
     if (id >= partitions_.size()) continue;
-    partitions_[id] = {now, std::max(partitions_[id].restated, report.restated), report.seal, report.is_full};
+    partitions_[id] = {now, std::max(partitions_[id].restated, report.restated), report.seal,
+                       report.unchanged_before, report.has_pending};
   }
   if (report.leads.empty()) return;
   if (!changed_.contains(report.restated))
     changed_.erase(changed_.begin(), changed_.lower_bound(restated_by_all()));
-  std::vector<TimeRange>& changed = changed_[report.restated];
+  std::vector<Change>& changed = changed_[report.restated];
   changed.insert(changed.end(), report.changed.begin(), report.changed.end());
-  coalesce(changed);
+  coalesce(changed, RestatementLog::kLimits.changes_per_entry);
 }
 
 void NodeReports::hear_clocks(std::vector<Timestamp> times, Instant now) {
@@ -101,7 +102,11 @@ Timestamp NodeReports::sealed_through() const {
   return std::ranges::min(partitions_, {}, &Partition::seal).seal;
 }
 
-bool NodeReports::is_any_full() const { return std::ranges::any_of(partitions_, &Partition::is_full); }
+Timestamp NodeReports::unchanged_before() const {
+  return std::ranges::min(partitions_, {}, &Partition::unchanged_before).unchanged_before;
+}
+
+bool NodeReports::has_pending() const { return std::ranges::any_of(partitions_, &Partition::has_pending); }
 
 std::vector<Slowdown> NodeReports::slowdowns(Instant now) const {
   std::map<std::string, Slowdown> by_feed;
@@ -121,10 +126,10 @@ uint32_t NodeReports::restated_by_all() const {
   return std::ranges::min(partitions_, {}, &Partition::restated).restated;
 }
 
-std::optional<std::vector<TimeRange>> NodeReports::finished(uint32_t restatement) const {
+std::optional<std::vector<Change>> NodeReports::finished(uint32_t restatement) const {
   if (restated_by_all() < restatement) return std::nullopt;
   // Partitions are beyond it only if the clock has lost its last states.
-  return changed_.contains(restatement) ? changed_.at(restatement) : std::vector<TimeRange>{{}};
+  return changed_.contains(restatement) ? changed_.at(restatement) : std::vector<Change>{{{}, kEndOfTime}};
 }
 
 }  // namespace millrace::partition

@@ -36,10 +36,14 @@ class NodeReports {
   std::vector<PartitionId> unavailable(Instant now) const;
   // Every partition is known to have logged a seal this late.
   Timestamp sealed_through() const;
-  // Whether one takes no records, for lack of disk.
-  bool is_any_full() const;
-  // If every partition has finished the restatement with this number, the times that it changed.
-  std::optional<std::vector<TimeRange>> finished(uint32_t restatement) const;
+  // No partition has a change before this that the clock lacks, or will get one.
+  Timestamp unchanged_before() const;
+  // Whether some partition has changes that no restatement has numbered.
+  bool has_pending() const;
+  // The last restatement that every partition is known to have logged.
+  uint32_t restated_by_all() const;
+  // If every partition has logged the restatement with this number, what it changed.
+  std::optional<std::vector<Change>> finished(uint32_t restatement) const;
   // As in ClockReading.
   std::vector<Slowdown> slowdowns(Instant now) const;
 
@@ -53,7 +57,8 @@ class NodeReports {
     Instant led_at;
     uint32_t restated;
     Timestamp seal = kBeginningOfTime;
-    bool is_full = false;
+    Timestamp unchanged_before = kBeginningOfTime;
+    bool has_pending = false;
   };
   struct Slowed {
     Instant heard_at;
@@ -61,7 +66,6 @@ class NodeReports {
   };
 
   std::optional<ClusterTime> weigh_clocks(Instant now, size_t clocks) const;
-  uint32_t restated_by_all() const;
 
   Instant start_;
   std::map<Address, Node> nodes_;
@@ -70,7 +74,7 @@ class NodeReports {
   std::vector<Timestamp> polled_;
   mutable std::optional<std::pair<Instant, ClusterTime>> last_weighed_;
   std::vector<Partition> partitions_;
-  std::map<uint32_t, std::vector<TimeRange>> changed_;
+  std::map<uint32_t, std::vector<Change>> changed_;
   std::map<Address, Slowed> slowed_;
 };
 

@@ -56,8 +56,11 @@ struct NodeReport {
   // The cluster's time when it was last sure, carried forward on this node's steady clock.
   std::optional<Timestamp> remembered_time;
   std::vector<PartitionId> leads;
-  uint32_t restated = 0;           // The last restatement that all of `leads` have finished.
-  std::vector<TimeRange> changed;  // By that restatement.
+  uint32_t restated = 0;        // The last restatement that all of `leads` have logged.
+  std::vector<Change> changed;  // By that restatement.
+  bool has_pending = false;     // One of them has changes that no restatement has numbered.
+  // They take no record before this, and have no change before it that the clock lacks.
+  Timestamp unchanged_before = kEndOfTime;
   ViewDemands views;
   Epoch epoch = 0;  // The table's, in the same catalog as `views`.
   // Just past the newest record of `leads` that is to be deleted, or a little later.
@@ -68,7 +71,6 @@ struct NodeReport {
   uint32_t last_restated = 0;
   std::vector<Leading> logs;  // Of `leads`.
   std::vector<Slowdown> slowdowns;
-  bool is_full = false;  // One of `leads` takes no records, for lack of disk.
 };
 
 struct ReportFeed {
@@ -123,17 +125,16 @@ struct ClockCommand {
   struct Seal {
     Timestamp through;
   };
+  // Issues the next restatement now, unless one is under way or `number` has been issued.
   struct Restate {
-    TimeRange period;
-    uint64_t token;  // Tells a retry from a second call.
+    uint32_t number;
   };
   struct Expire {
     Timestamp before;
   };
-  // Some partitions are about to go back to an earlier state, which had logged at least these.
+  // Some partitions are about to go back to an earlier state, which had logged at least this seal.
   struct Lose {
     Timestamp seal = kEndOfTime;
-    uint32_t restated = UINT32_MAX;
     uint64_t token = 0;
     bool of_saved_windows = false;  // It is a roll-up's partitions that do, and no record is lost.
   };

@@ -3,6 +3,7 @@
 
 #include "base/codec.h"
 #include "partition/admission/slowdown.h"
+#include "partition/clock/restatement_log.h"
 #include "partition/clock/rollups.h"
 #include "partition/table/table.h"
 
@@ -18,38 +19,6 @@ struct Absence {
   bool operator==(const Absence&) const = default;
 };
 
-// A change to the records before the watermark. They run one at a time, and each partition logs each.
-struct Restatement {
-  // These numbers are stored.
-  enum class Cause : uint8_t {
-    kLateRecords,  // CALL restate
-    kLoss,         // millrace recover --accept-loss
-  };
-
-  TimeRange period;  // Whose late records it moves into the table.
-  // The watermark when it was issued: windows that end later had no final to replace.
-  Timestamp watermark;
-  // Whether every partition has logged it.
-  bool done = false;
-  // Once done: a few ranges, in order, that cover the times of all the records moved or lost.
-  std::vector<TimeRange> changed;
-
-  Since<2> since_2;
-  uint32_t number = 0;  // Rises from 1, with gaps.
-  Cause cause = Cause::kLateRecords;
-
-  Since<4> since_4;
-  // Records before this were gone or going when it was issued, and so were their windows.
-  Timestamp retained_from = kBeginningOfTime;
-
-  // The empty `period` of a loss of the clock's own state, or of saved windows. No record is known to be
-  // gone, but a restatement of any time may be.
-  static constexpr TimeRange kForgotten{kBeginningOfTime, kBeginningOfTime};
-  bool is_precaution() const { return cause == Cause::kLoss && period == kForgotten; }
-
-  bool operator==(const Restatement&) const = default;
-};
-
 // What a table's views ask of its clock, going by one version of the catalog.
 struct ViewDemands {
   uint64_t catalog_version = 0;
@@ -63,9 +32,6 @@ struct ViewDemands {
   std::optional<TableOptions> options;  // For a clock's leader whose own catalog is older.
 };
 
-// Sorts `ranges` and joins the closest until at most 64 are left.
-void coalesce(std::vector<TimeRange>& ranges);
-
 // The committed state of a table's time. Nothing in it moves back, unless a loss is accepted.
 struct ClockState {
   std::optional<Timestamp> watermark;
@@ -75,8 +41,7 @@ struct ClockState {
   // retention can take any record which is not perhaps a resend of one of those.
   Timestamp cutoff = kBeginningOfTime;
   std::vector<Absence> absences;
-  // Oldest first. The first also stands for those that have been forgotten.
-  std::vector<Restatement> recent_restatements;
+  RestatementLog restatements;
 
   Since<2> since_2;
   // Records before this are to be deleted. It alone goes back, when a longer retention or view needs them.
@@ -88,13 +53,8 @@ struct ClockState {
 
   // What partitions log as their seal.
   Timestamp seal() const { return sealing ? watermark.value_or(kBeginningOfTime) : kBeginningOfTime; }
-  // Each is the number of the last such, or 0.
-  uint32_t restatements_issued() const;
-  uint32_t restatements_done() const;
-  // What comes next for a reader that has followed the restatements through `number`. There must be one.
-  const Restatement& restatement_after(uint32_t number) const;
-  // The first that is not done, or null.
-  const Restatement* running_restatement() const;
+  uint32_t restatements_issued() const { return restatements.issued; }
+  uint32_t restatements_done() const { return restatements.done; }
   // The feeds that were not waited for in some part of a final window.
   std::vector<std::string> missing_feeds(TimeRange window) const;
 

@@ -10,14 +10,7 @@ constexpr Duration kSkewTolerated = 1s;
 
 }  // namespace
 
-ClockRecord ClockRecord::from_saved(Bytes saved) {
-  auto record = from_stored<ClockRecord>(std::move(saved));
-  // In layout 1 a restatement's number is its place in the list.
-  for (uint32_t place = 1; Restatement& restatement : record.marks.recent_restatements) {
-    restatement.number = std::max(restatement.number, place++);
-  }
-  return record;
-}
+ClockRecord ClockRecord::from_saved(Bytes saved) { return from_stored<ClockRecord>(std::move(saved)); }
 
 bool ClockRecord::is_open(const std::string& feed) const {
   if (feed.empty()) return unnamed.has_value();

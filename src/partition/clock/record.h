@@ -76,11 +76,11 @@ struct Moment {
   bool time_is_sure = true;
   bool time_may_be_ahead = false;  // See ClusterTime, also for the next.
   Duration time_doubt{};
-  ViewDemands views;                 // From the same catalog as the retention in `options`.
-  consensus::Term last_loss = 0;     // In which the clock's own group gave replicas up.
-  bool saves_windows = false;        // The table is a roll-up's.
-  bool catalog_is_confirmed = true;  // Since this node began to lead the clock.
-  bool disks_are_full = false;       // For some partition.
+  ViewDemands views;                        // From the same catalog as the retention in `options`.
+  consensus::Term last_loss = 0;            // In which the clock's own group gave replicas up.
+  bool saves_windows = false;               // The table is a roll-up's.
+  bool catalog_is_confirmed = true;         // Since this node began to lead the clock.
+  Timestamp unchanged_before = kEndOfTime;  // See NodeReports.
 };
 
 // Refuses a time that is well ahead of the cluster's clock. `what` names it in the error.

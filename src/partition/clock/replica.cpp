@@ -99,7 +99,7 @@ Task<> ClockReplica::keep_time() {
     if (group_->group().has_room() &&
         (!term.timekeeper.restatements().has_found_loss() || co_await report_loss()))
       term.timekeeper.restatements().record_findings(*now);
-    term.timekeeper.restatements().note_restated(term.node_reports);
+    term.timekeeper.restatements().follow_partitions(term.node_reports, now->now);
     ClockRecord record = term.timekeeper.record();
     record.version = std::max(record.version, committed_.version);
     const bool moves = record.marks != committed_.marks || record.event_time != committed_.event_time;
@@ -184,7 +184,7 @@ std::optional<Moment> ClockReplica::moment() const {
                 .last_loss = group_->group().members().last_loss,
                 .saves_windows = table_->rollup.has_value(),
                 .catalog_is_confirmed = groups_.voters_current_at() >= term_->began_at,
-                .disks_are_full = term_->node_reports.is_any_full()};
+                .unchanged_before = term_->node_reports.unchanged_before()};
 }
 
 Task<std::optional<Moment>> ClockReplica::await_moment(std::shared_ptr<Term> term) {
@@ -242,8 +242,12 @@ Task<FollowClock::Reply> ClockReplica::serve(FollowClock request) {
     term->timekeeper.hear_of_node(report);
   }
   if (!knew_time || !knew_options) progress_.notify();
+  if (term->timekeeper.restatements().can_go_on(term->node_reports, runtime_.now()) &&
+      !std::exchange(term->has_news, true))
+    news_.notify();
 
-  const bool restating = committed_.marks.running_restatement() != nullptr;
+  // Its next report will say that its partitions have logged the restatement.
+  const bool restating = request.report.restated < committed_.marks.restatements_issued();
   const Instant deadline = runtime_.now() + (restating ? 50ms : kFollowPeriod);
   while (term == term_ && committed_.version == request.known_version &&
          co_await changed_.wait_until(deadline)) {

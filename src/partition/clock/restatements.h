@@ -9,8 +9,9 @@ namespace millrace::partition {
 // A part of Timekeeper, which describes the calls that they share.
 class Restatements {
  public:
-  // Of those that are done, and likewise of those that wait.
-  static constexpr size_t kRestatementsMax = 32;
+  // While records keep changing, a restatement is issued this often.
+  static constexpr Duration kPeriod = 2s;
+  static constexpr size_t kLossesMax = 32;
 
   Restatements(ClockRecord& record, Instant now);
 
@@ -26,24 +27,29 @@ class Restatements {
   // Restates what that may have changed, and now and then notes how far the partitions have come.
   void record_findings(const Moment& moment);
 
-  // Marks the running restatement done, if every partition has finished it.
-  void note_restated(const NodeReports& node_reports);
+  // Marks the running restatement done if every partition has logged it, and issues the next if it is due.
+  void follow_partitions(const NodeReports& node_reports, Instant now);
+  // Whether that would do anything.
+  bool can_go_on(const NodeReports& node_reports, Instant now) const;
 
   void apply(const ClockCommand::Restate& command, const Moment& moment);
   void apply(const ClockCommand::Lose& command, const Moment& moment);
 
  private:
-  void add_loss(Timestamp seal, uint32_t restated, const Moment& moment);
-  void add_precaution(const Moment& moment);
+  RestatementLog& log() const { return record_.marks.restatements; }
+  void issue(Instant now);
+  void finish(std::vector<Change> changes);
+  void add_loss(Timestamp seal, bool is_precaution, const Moment& moment);
+  void add_precaution(const Moment& moment) { add_loss(kBeginningOfTime, true, moment); }
   bool is_taking_precaution() const;
 
   ClockRecord& record_;
   LossDetector landmarks_;  // Ahead of the record's.
   Instant landmarks_recorded_at_;
-  std::optional<ClockCommand::Lose> partitions_lost_;
+  std::optional<Timestamp> partitions_lost_;  // The least seal that they went back to.
   bool has_gone_back_ = false;
-  // Of restatements that this clock issued and forgot. Beyond those that were logged, some may have waited.
-  uint32_t numbers_lost_through_ = 0;
+  uint32_t numbers_lost_through_ = 0;  // Of restatements that this clock issued and forgot.
+  Instant next_due_at_;
 };
 
 }  // namespace millrace::partition

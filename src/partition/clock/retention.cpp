@@ -13,16 +13,15 @@ constexpr Duration kBrokenPublishingTime = 90s;
 
 // Where the records begin that the roll-ups may need, to save restated windows. Those may be waiting for the
 // room that earlier records take.
-Timestamp needed_for_restatements_from(const ClockState& marks) {
-  Timestamp from = kEndOfTime;
-  for (const Restatement& restatement : marks.recent_restatements) {
-    if (marks.rollups.behind(restatement.number) == nullptr) continue;
-    if (restatement.cause == Restatement::Cause::kLoss) return kBeginningOfTime;
-    // Which windows of its period it changes is known only when it is done.
-    if (!restatement.done) from = std::min(from, restatement.period.begin);
-    for (const TimeRange changed : restatement.changed) from = std::min(from, changed.begin);
+Timestamp needed_for_restatements_from(const ClockState& marks, const Moment& moment) {
+  const RestatementLog& log = marks.restatements;
+  Timestamp from = moment.unchanged_before;
+  for (const ChangeHistory::Entry& entry : log.changes.entries) {
+    if (marks.rollups.behind(entry.last) != nullptr) from = std::min(from, entry.changes.front().times.begin);
   }
-  return marks.rollups.needed_from(std::max(from, kBeginningOfTime));
+  if (!log.losses.empty() && marks.rollups.behind(log.losses.back().number) != nullptr)
+    return kBeginningOfTime;
+  return marks.rollups.needed_from(from);
 }
 
 }  // namespace
@@ -169,11 +168,10 @@ Timestamp Retention::published_through(const Moment& moment, Duration step) {
 
 // The earliest time whose restated windows there has not been time to publish. Call it once a step.
 Timestamp Retention::lately_restated_from(const Moment& moment) {
-  while (restatements_seen_ < record_.marks.restatements_done()) {
-    const Restatement& next = record_.marks.restatement_after(restatements_seen_);
-    restatements_seen_ = next.number;
-    if (!next.changed.empty()) lately_restated_.emplace_back(moment.now, next.changed.front().begin);
-  }
+  const RestatementLog& log = record_.marks.restatements;
+  if (restatements_seen_ < log.done)
+    lately_restated_.emplace_back(moment.now,
+                                  log.changes.earliest_after(std::exchange(restatements_seen_, log.done)));
   std::erase_if(lately_restated_, [&](const auto& one) { return moment.now - one.first >= kPublishingTime; });
   return lately_restated_.empty() ? kEndOfTime : std::ranges::min(std::views::values(lately_restated_));
 }
@@ -186,8 +184,8 @@ void Retention::advance(const Moment& moment) {
   due = marks.rollups.needed_from(due);
   // A window is saved only once, so it stays while its records do: a longer retention could yet want it.
   if (moment.saves_windows) due = std::min(due, record_.outlived_before);
-  if (marks.rollups.behind(marks.restatements_issued()) != nullptr)
-    due = std::min(due, std::max(marks.expiring_before, needed_for_restatements_from(marks)));
+  if (marks.rollups.longest() != nullptr)
+    due = std::min(due, std::max(marks.expiring_before, needed_for_restatements_from(marks, moment)));
   if (due < marks.expiring_before) marks.expiring_before = std::max(floor_to(due, 1s), kBeginningOfTime);
 
   if (moment.time_may_be_ahead || !believe_time(moment)) return;

@@ -26,6 +26,7 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
           [&scheduler] { return scheduler.is_stuck(); },
           [this](TableId table) { return finals_are_late_ && finals_are_late_(table); }),
       group_commit_(router.runtime()),
+      change_logs_(std::make_shared<ChangeLogPool>(router.runtime().memory())),
       poll_(router.rpc()),
       totals_(router.runtime().metrics()),
       orphan_cleaner_(groups, shelved_) {
@@ -46,6 +47,11 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
   handlers_.push_back(
       rpc.serve<ReadHeaders>([this](Caller /*caller*/, ReadHeaders request) -> Task<ReadHeaders::Reply> {
         co_return headers(request);
+      }));
+  handlers_.push_back(rpc.serve<RestatePeriod>(
+      [this](Caller /*caller*/, RestatePeriod request) -> Task<RestatePeriod::Reply> {
+        const std::shared_ptr<HostedTable> table = find(request.table);
+        co_return co_await table->restate(std::move(request));
       }));
   serve_clock<ReportFeed>();
   serve_clock<FollowClock>();
@@ -78,7 +84,7 @@ void Host::update(TablePtr table) {
   if (hosted && hosted->table() == table) return;
   if (!hosted)
     hosted = std::make_shared<HostedTable>(router_, groups_, scheduler_, transport_, admission_queue_,
-                                           group_commit_, poll_, totals_, table);
+                                           group_commit_, change_logs_, poll_, totals_, table);
   hosted->update(table);
   orphan_cleaner_.sweep(table->id);
 }

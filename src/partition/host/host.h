@@ -84,6 +84,7 @@ class Host {
   FeedScheduler::FinalsAreLate finals_are_late_;
   AdmissionQueue admission_queue_;
   GroupCommit group_commit_;
+  std::shared_ptr<ChangeLogPool> change_logs_;
   ClockPoll poll_;
   OutcomeTotals totals_;
   std::set<TableId> shelved_;

@@ -24,12 +24,13 @@ constexpr size_t kNarrowRowBytes = 256;
 
 HostedTable::HostedTable(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler,
                          lsm::ComponentTransport& transport, AdmissionQueue& admission_queue,
-                         GroupCommit& group_commit, ClockPoll& poll, OutcomeTotals& totals, TablePtr table)
+                         GroupCommit& group_commit, std::shared_ptr<ChangeLogPool> change_logs,
+                         ClockPoll& poll, OutcomeTotals& totals, TablePtr table)
     : router_(router),
       groups_(groups),
       poll_(poll),
-      context_{router.runtime(), router,       scheduler,       transport,
-               admission_queue,  group_commit, std::move(table)},
+      context_{router.runtime(),       router,          scheduler, transport, admission_queue, group_commit,
+               std::move(change_logs), std::move(table)},
       totals_(totals) {}
 
 const std::shared_ptr<ClockFollower>& HostedTable::clock() {
@@ -88,6 +89,7 @@ void HostedTable::update(TablePtr table) {
 }
 
 void HostedTable::follow_views(ViewDemands views) {
+  context_.window_size = views.window_size;
   context_.window_ends = std::exchange(views.window_ends, {});
   context_.saves_windows_of = views.saves_windows_of;
   views_ = std::move(views);
@@ -148,10 +150,13 @@ NodeReport HostedTable::describe() const {
   for (const auto& [id, replica] : replicas_) {
     if (replica->leader() == nullptr || !replica->group().has_majority()) continue;
     report.leads.push_back(id);
-    report.is_full |= !context_.scheduler.has_disk_room() || replica->group().lives_on_reserve();
     const PartitionState& header = replica->store().header();
     report.restated = std::min(report.restated, header.restated);
-    report.changed.insert(report.changed.end(), header.changed.begin(), header.changed.end());
+    if (header.restated > 0)
+      std::ranges::copy(header.changes.after(header.restated - 1, header.restated),
+                        std::back_inserter(report.changed));
+    report.has_pending |= header.has_pending();
+    report.unchanged_before = std::min(report.unchanged_before, replica->leader()->unchanged_before());
     report.cutoff = std::max(report.cutoff, header.cutoff);
     report.seal = std::min(report.seal, header.seal);
     report.last_seal = std::max(report.last_seal, header.seal);
@@ -162,7 +167,7 @@ NodeReport HostedTable::describe() const {
       report.expiring_end = std::max(report.expiring_end, expiring->end);
   }
   // The next restatement starts only when the clock has heard all of this one, so a mix is never used.
-  coalesce(report.changed);
+  coalesce(report.changed, RestatementLog::kLimits.changes_per_entry);
   return report;
 }
 
@@ -251,6 +256,24 @@ void HostedTable::submit(const std::shared_ptr<Write>& write, std::span<const Pa
   for (uint32_t frame = 0; frame < partitions.size(); ++frame) {
     if (Leader* leader = leader_of(partitions[frame])) leader->submit(Part::whole(write, frame, now));
   }
+}
+
+Task<RestatePeriod::Reply> HostedTable::restate(RestatePeriod request) {
+  RestatePeriod::Reply reply;
+  const Instant deadline = context_.runtime.now() + kReadWaitMax;
+  const auto restate_one = [&](size_t i) -> Task<> {
+    const PartitionId partition = request.partitions[i];
+    std::optional<bool> has_ended;
+    if (const auto found = replicas_.find(partition); found != replicas_.end()) {
+      const std::shared_ptr<Replica> replica = found->second;
+      has_ended = co_await replica->restate(request.period, request.token, deadline);
+    }
+    if (!has_ended) reply.redirected.push_back(redirect(partition));
+    if (has_ended == false) reply.running.push_back(partition);
+  };
+  co_await for_each_index(context_.runtime, request.partitions.size(), request.partitions.size(),
+                          restate_one);
+  co_return reply;
 }
 
 Task<Views> HostedTable::read(std::vector<PartitionId> partitions, ReadLevel level) {

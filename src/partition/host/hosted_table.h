@@ -18,7 +18,8 @@ class HostedTable {
 
   HostedTable(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler,
               lsm::ComponentTransport& transport, AdmissionQueue& admission_queue, GroupCommit& group_commit,
-              ClockPoll& poll, OutcomeTotals& totals, TablePtr table);
+              std::shared_ptr<ChangeLogPool> change_logs, ClockPoll& poll, OutcomeTotals& totals,
+              TablePtr table);
   ~HostedTable();
 
   const TablePtr& table() const { return context_.table; }
@@ -39,6 +40,7 @@ class HostedTable {
 
   Task<WriteRows::Reply> write(WriteRows request, const Address& sender, bool is_trusted);
   Task<Views> read(std::vector<PartitionId> partitions, ReadLevel level);
+  Task<RestatePeriod::Reply> restate(RestatePeriod request);
   Redirect redirect(PartitionId partition) const;
   Redirects not_led(std::vector<PartitionId> partitions) const;
 

@@ -12,6 +12,10 @@ using lsm::Verdict;
 constexpr Duration kWaitMax = 2s;
 constexpr Duration kSearchedWaitMax = 30s;
 constexpr size_t kEntryBytesMax = 16 << 20;
+// The history is part of the header, which many entries carry.
+constexpr ChangeHistory::Limits kChangeLimits{.changes_per_entry = 16, .changes = 48};
+// Panes are sealed up to a slide ahead of their windows, and mergers may be behind.
+constexpr Duration kSealingMargin = 1min;
 
 Part take_unknown(Part& part) {
   const auto verdicts =
@@ -81,8 +85,13 @@ void Leader::submit(Part part) {
 void Leader::follow_clock() {
   const ClockState& marks = context_.clock->reading().marks;
   follow_retention(marks);
-  if (!header_.changed.empty() && marks.restatements_done() >= header_.restated)
-    amend([](PartitionState& header) { header.changed.clear(); });  // The clock has them now.
+  if (marks.restatements_issued() > header_.restated) {
+    amend([&](PartitionState& header) {
+      header.changes.renumber(header.restated, marks.restatements_issued());
+      header.restated = marks.restatements_issued();
+      if (!marks.restatements.losses.empty()) header.last_loss = marks.restatements.losses.back().number;
+    });
+  }
   if (marks.seal() <= header_.seal && marks.cutoff <= header_.cutoff &&
       marks.expiring_before <= header_.expiring_before)
     return;
@@ -135,6 +144,29 @@ Timestamp Leader::expired_before(Timestamp now) const {
                    header_.retention ? now - *header_.retention : kBeginningOfTime});
 }
 
+Timestamp Leader::late_before(const Write& write) const {
+  const TableOptions& options = context_.table->options;
+  const bool is_limited = options.allowed_lateness && !write.restated && header_.seal > kBeginningOfTime;
+  return std::max(options.frozen_before.value_or(kBeginningOfTime),
+                  is_limited ? header_.seal - *options.allowed_lateness : kBeginningOfTime);
+}
+
+Timestamp Leader::unchanged_before() const {
+  const uint32_t known = context_.clock->reading().marks.restatements_done();
+  return std::min(header_.changes.earliest_after(known), expired_before(context_.clock->now()));
+}
+
+// Returns Entry::changes.
+Bytes Leader::note_changes(const LateRows& late) {
+  if (late.empty()) return {};
+  header_.changes.add(header_.restated + 1, late.changes(), kChangeLimits);
+  header_changed_ = true;
+  const bool has_views = context_.window_size > 0s;
+  const Timestamp needed_from = has_views ? header_.seal - context_.window_size - kSealingMargin : kEndOfTime;
+  return to_bytes(late.logged(++header_.change_count, store_.records().shape().types, needed_from,
+                              has_views && !store_.change_log().is_half_full()));
+}
+
 void Leader::propose() {
   beat_requested_ = false;
   store_.records().prefetch();
@@ -154,6 +186,7 @@ void Leader::propose() {
   Proposal proposal{group_.next_index()};
   const Bytes records = admit(proposal.index, taken, limits);
   std::optional<AsideWriter> aside;
+  LateRows late(header_.seal);
   proposal.pending_outcome_sets.reserve(taken.size());
   for (Part& part : taken) {
     search_later(take_unknown(part));
@@ -163,6 +196,7 @@ void Leader::propose() {
         aside.emplace(*context_.table, std::max(now, header_.aside_cutoff()), header_.last_aside_at);
       set_aside(part, *aside);
     }
+    late.add(part);
     proposal.pending_outcome_sets.emplace_back(std::move(part));
   }
   if (!waiting_.empty()) {
@@ -178,10 +212,12 @@ void Leader::propose() {
     return;
   }
 
+  proposal.entry.changes = note_changes(late);
   // Even if every row is a duplicate there is an entry, so that only a majority can answer.
   if (std::exchange(header_changed_, false) || aside) proposal.entry.header = to_stored(header_);
   if (aside) proposal.entry.aside = to_bytes(aside->finish());
-  group_.propose(to_bytes(Entry{proposal.entry.header, records, proposal.entry.aside}));
+  group_.propose(
+      to_bytes(Entry{proposal.entry.header, records, proposal.entry.aside, proposal.entry.changes}));
   proposals_.push_back(std::move(proposal));
 }
 
@@ -214,8 +250,8 @@ Bytes Leader::admit(consensus::LogIndex index, std::span<const Part> parts, cons
     }
     if (part.searched)
       undecided.split_off([&](uint32_t row) { return write.verdicts[row] != Verdict::kAbsent; });
-    const Timestamp seal = write.restated ? kBeginningOfTime : header_.seal;
-    const lsm::AdmitRules rules{{std::max(seal, limits.expired_before), limits.future_from}, part.searched};
+    const lsm::AdmitRules rules{{std::max(late_before(write), limits.expired_before), limits.future_from},
+                                part.searched};
     offers.push_back({&write.rows, part.frame, undecided.rows, rules, write.verdicts});
   }
   return store_.records().admit(index, offers);
@@ -251,7 +287,7 @@ void Leader::commit(consensus::LogIndex index) {
   invariant(!proposals_.empty() && proposals_.front().index == index, "a leader applies what it proposed");
   Proposal proposal = std::move(proposals_.front());
   proposals_.pop_front();
-  store_.commit(index, proposal.entry);
+  store_.commit(index, proposal.entry, context_.runtime.now());
   for (PendingOutcomes& pending_outcomes : proposal.pending_outcome_sets) pending_outcomes.keep();
 }
 

@@ -8,6 +8,7 @@
 #include "partition/admission/group_commit.h"
 #include "partition/clock/follower.h"
 #include "partition/replica/aside.h"
+#include "partition/replica/late_rows.h"
 #include "partition/replica/store.h"
 #include "partition/replica/write.h"
 
@@ -21,12 +22,14 @@ struct TableContext {
   lsm::ComponentTransport& transport;
   AdmissionQueue& admission_queue;
   GroupCommit& group_commit;
+  std::shared_ptr<ChangeLogPool> change_logs;
   TablePtr table;
   std::shared_ptr<ClockFollower> clock;
   // Slices before this have been offered for flushing, so records there are likely to need a search.
   Timestamp settled_before = kBeginningOfTime;
+  Duration window_size{};  // This and the next two are as in ViewDemands.
   WindowEnds window_ends;
-  TableId saves_windows_of = 0;  // As in ViewDemands.
+  TableId saves_windows_of = 0;
 };
 
 // Destroying it answers every waiting row as unacknowledged, and takes back the rows that it staged.
@@ -36,7 +39,7 @@ class Leader {
   ~Leader();
 
   void submit(Part part);
-  // Logs the clock's seal and cutoff, if they have moved.
+  // Logs the clock's seal, cutoff and restatement, if they have moved.
   void follow_clock();
   // Logs the table's epoch and retention, if they have changed.
   void follow_table();
@@ -44,6 +47,8 @@ class Leader {
   void amend(const std::function<void(PartitionState&)>& change);
   // Applies the oldest entry that this leader proposed, and answers the rows that rest on it.
   void commit(consensus::LogIndex index);
+  // As in NodeReport.
+  Timestamp unchanged_before() const;
 
  private:
   struct Proposal {
@@ -63,7 +68,9 @@ class Leader {
   void follow_retention(const ClockState& marks);
   void request_beat();
   Timestamp expired_before(Timestamp now) const;
+  Timestamp late_before(const Write& write) const;
   void propose();
+  Bytes note_changes(const LateRows& late);
   std::vector<Part> take_waiting();
   Bytes admit(consensus::LogIndex index, std::span<const Part> parts, const Limits& limits);
   // Turns verdicts into outcomes. Returns false if any row is to be set aside.

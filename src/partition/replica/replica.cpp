@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/spill_space.h"
 #include "partition/clock/client.h"
 #include "partition/replica/restate.h"
 
@@ -12,7 +13,7 @@ Replica::Replica(TableContext& context, consensus::Host& groups, PartitionId par
       groups_(groups),
       partition_(partition),
       id_(group_id(context.table->id, partition)),
-      store_(context.scheduler, paths_of(context.table->id, partition), *context.table,
+      store_(context.scheduler, paths_of(context.table->id, partition), *context.table, context.change_logs,
              [this](const Error& damage) {
                if (group_ != nullptr) group_->rebuild(damage.message());
              }),
@@ -55,12 +56,8 @@ void Replica::follow_clock() {
   // A full follower is sent no entries while the others have room, so only the clock tells it the cutoff.
   if (!leader_ && !installing_ && !context_.scheduler.has_disk_room())
     store_.expire_before(context_.clock->reading().marks.cutoff);
-  if (!leader_) return;
-  leader_->follow_clock();
-  const Restatement* const running = context_.clock->reading().marks.running_restatement();
-  if (running != nullptr && running->number > store_.header().restated && restatement_.size() == 0) {
-    restatement_.spawn(restate(running->number, running->period));
-  }
+  store_.change_log().trim(context_.runtime.now());
+  if (leader_) leader_->follow_clock();
 }
 
 // Voters stand for election in their order, so the others are unlikely to need their entries' rows.
@@ -87,13 +84,41 @@ void Replica::follow_settling() {
   if (!installing_) store_.records().flush_before(context_.settled_before);
 }
 
-Task<> Replica::restate(uint32_t number, TimeRange period) {
-  try {
-    co_await restate_partition(context_, partition_, *leader_, store_, changed_, number, period);
-  } catch (const Error& error) {
-    spdlog::warn("restating partition {} of {} failed, and will be tried again: {}", partition_,
-                 context_.table->name, error.message());
+Task<std::optional<bool>> Replica::restate(TimeRange period, uint64_t token, Instant deadline) {
+  while (leader_) {
+    const auto ended =
+        std::ranges::find_if(restated_calls_, [&](const auto& call) { return call.first == token; });
+    if (ended != restated_calls_.end()) {
+      or_throw(ended->second);
+      co_return true;
+    }
+    if (!context_.scheduler.has_disk_room() || group_->lives_on_reserve())
+      throw Error(SpillSpace::kDiskFull, "the table's disks are too full for a restatement");
+    if (!is_restating_) start_restating(period, token);
+    if (!co_await changed_.wait_until(deadline)) co_return false;
   }
+  co_return std::nullopt;
+}
+
+void Replica::start_restating(TimeRange period, std::optional<uint64_t> token) {
+  is_restating_ = true;
+  restatement_.spawn(run_restating(period, token));
+}
+
+Task<> Replica::run_restating(TimeRange period, std::optional<uint64_t> token) {
+  constexpr size_t kCallsKept = 64;
+  Result<> outcome;
+  try {
+    co_await restate_partition(context_, partition_, *leader_, store_, changed_, period);
+  } catch (const Error& error) {
+    spdlog::warn("restating partition {} of {} failed: {}", partition_, context_.table->name,
+                 error.message());
+    outcome = std::unexpected(error);
+  }
+  is_restating_ = false;
+  if (token) restated_calls_.emplace_back(*token, std::move(outcome));
+  if (restated_calls_.size() > kCallsKept) restated_calls_.erase(restated_calls_.begin());
+  changed_.notify();
 }
 
 Task<std::optional<Snapshot>> Replica::read(ReadLevel level, Instant deadline) {
@@ -116,13 +141,15 @@ void Replica::apply(consensus::LogIndex index, Bytes command) {
     leader_->commit(index);
     leading_.last_command = index;
   } else {
-    store_.follow(index, from_bytes<Entry>(std::move(command)));
+    store_.follow(index, from_bytes<Entry>(std::move(command)), context_.runtime.now());
   }
   changed_.notify();
 }
 
 void Replica::on_leading(bool leading) {
   restatement_.cancel();
+  is_restating_ = false;
+  restated_calls_.clear();
   taking_over_.cancel();
   leader_.reset();
   if (leading) taking_over_.spawn(take_over());
@@ -157,9 +184,10 @@ Task<> Replica::take_over() {
     co_return;  // The replica is being rebuilt, and another will lead.
   }
   leading_.first_seal = store_.header().seal;
-  leading_.first_restated = store_.header().restated;
   leader_ = std::make_unique<Leader>(context_, *group_, store_);
   follow_clock();
+  if (const std::optional<TimeRange> period = store_.header().restating)
+    start_restating(*period, std::nullopt);
   changed_.notify();
   co_await catch_up_with_epoch();
 }

@@ -27,6 +27,10 @@ class Replica : private consensus::StateMachine {
   // Empty if this replica does not lead, or does not reach `level` by `deadline`.
   Task<std::optional<Snapshot>> read(ReadLevel level, Instant deadline);
 
+  // Runs this partition's share of the CALL restate that `token` names, after any other's. Returns whether it
+  // has ended by `deadline`; it goes on if not. Empty if this replica does not lead.
+  Task<std::optional<bool>> restate(TimeRange period, uint64_t token, Instant deadline);
+
   // Stops the replica, which then leads nothing and whose reads end, and deletes its log and files.
   void destroy(lsm::TrashBatch& trash);
   // Stops it, and leaves its log and files.
@@ -51,7 +55,8 @@ class Replica : private consensus::StateMachine {
   Task<> announce_own_loss();
   Task<> take_over();
   Task<> catch_up_with_epoch();
-  Task<> restate(uint32_t number, TimeRange period);
+  void start_restating(TimeRange period, std::optional<uint64_t> token);
+  Task<> run_restating(TimeRange period, std::optional<uint64_t> token);
 
   TableContext& context_;
   consensus::Host& groups_;
@@ -64,6 +69,8 @@ class Replica : private consensus::StateMachine {
   std::unique_ptr<Leader> leader_;
   Leading leading_;
   Instant loss_announced_until_ = Instant::min();
+  bool is_restating_ = false;
+  std::vector<std::pair<uint64_t, Result<>>> restated_calls_;  // The latest to have ended here, by token.
   TaskScope announcing_;
   TaskScope taking_over_;
   TaskScope restatement_;

@@ -20,8 +20,6 @@ struct Target {
   TableContext& context;
   PartitionId partition;
   Leader& leader;
-  std::vector<TimeRange>& changed;
-  bool was_interrupted;
 };
 
 Task<> save(Target target, Batch late, Column matchings, std::string feed) {
@@ -49,13 +47,7 @@ Task<> save(Target target, Batch late, Column matchings, std::string feed) {
     const std::vector<Outcome> outcomes = (co_await answer).of_rows;
     Rows unanswered;
     for (size_t i = 0; i < rows.size(); ++i) {
-      const Timestamp time = timestamp(late.columns[table->event_time].as<int64_t>()[rows[i]]);
-      if (outcomes[i] == Outcome::kUnacknowledged) {
-        unanswered.push_back(rows[i]);
-      } else if (outcomes[i] != Outcome::kExpired || target.was_interrupted) {
-        // A try that was interrupted may have moved what is now a duplicate, or too old to be looked up.
-        target.changed.push_back({time, time + 1us});
-      }
+      if (outcomes[i] == Outcome::kUnacknowledged) unanswered.push_back(rows[i]);
     }
     rows = std::move(unanswered);
     if (!rows.empty()) co_await sleep(runtime, kRetryPause);
@@ -98,8 +90,7 @@ Task<> save(Target target, LateRecords late) {
 }  // namespace
 
 Task<> restate_partition(TableContext& context, PartitionId partition, Leader& leader, const Store& store,
-                         Signal& applied, uint32_t number, TimeRange period) {
-  const bool was_interrupted = store.header().restating.has_value();
+                         Signal& applied, TimeRange period) {
   leader.amend([&](PartitionState& header) { header.restating = period; });
   while (store.header().restating != period) co_await applied.wait();
 
@@ -107,31 +98,29 @@ Task<> restate_partition(TableContext& context, PartitionId partition, Leader& l
   const Snapshot view = store.view(partition);
   MemoryCharge charge(context.runtime.memory());
   charge.set(4 * kChunkBytes);
-  std::vector<TimeRange> changed;
+  bool has_moved = false;
   for (Timestamp from = kBeginningOfTime; from != kEndOfTime;) {
     LateRecords late = co_await offload(context.runtime, Priority::kScan, [=] {
       return read_late_records(*table, view, period, from, kChunkBytes);
     });
     from = late.rest_from;
-    co_await save({context, partition, leader, changed, was_interrupted}, std::move(late));
-    coalesce(changed);
+    has_moved |= late.records.rows > 0;
+    co_await save({context, partition, leader}, std::move(late));
   }
 
   // So that it takes the place of the earlier ones, or the header would grow with each.
   TimeRange emptied = period;
-  if (!changed.empty() && !view.header.moved.empty()) {
+  if (has_moved && !view.header.moved.empty()) {
     emptied = co_await offload(context.runtime, Priority::kScan,
                                [=] { return widened_to_late_records(*table, view, period); });
   }
   leader.amend([&](PartitionState& header) {
     header.restating.reset();
-    header.restated = number;
-    header.changed = changed;
-    if (changed.empty()) return;
+    if (!has_moved) return;
     std::erase_if(header.moved, [&](const Moved& moved) { return lsm::covers(emptied, moved.period); });
     header.moved.push_back({emptied, view.header.last_aside_at});
   });
-  while (store.header().restated != number) co_await applied.wait();
+  while (store.header().restating) co_await applied.wait();
 }
 
 }  // namespace millrace::partition

@@ -5,10 +5,10 @@
 
 namespace millrace::partition {
 
-// Moves the late records of `period` into the table, the first for each key, and logs restatement `number`
-// as finished. A new leader starts it afresh, and finds the records already moved to be duplicates. `applied`
-// is notified whenever `store` applies an entry. Throws if the rows set aside cannot be read.
+// Writes the late records of `period` that were set aside, the first for each key. A new leader starts it
+// afresh, and finds the records already moved to be duplicates. `applied` is notified whenever `store`
+// applies an entry. Throws if the rows set aside cannot be read.
 Task<> restate_partition(TableContext& context, PartitionId partition, Leader& leader, const Store& store,
-                         Signal& applied, uint32_t number, TimeRange period);
+                         Signal& applied, TimeRange period);
 
 }  // namespace millrace::partition

@@ -21,16 +21,25 @@ lsm::SameRecord same_record_in(const TableDef& table) {
 
 }  // namespace
 
+// Up to layout 5, an entry ends before its changes.
+Entry Entry::decode(Reader& in) {
+  using millrace::decode;
+  return {decode<Bytes>(in), decode<Bytes>(in), decode<Bytes>(in),
+          in.remaining() > 0 ? decode<Bytes>(in) : Bytes()};
+}
+
 Store::Store(lsm::Scheduler& scheduler, const std::vector<std::string>& directories, const TableDef& table,
-             const lsm::OnDamage& on_damage)
+             std::shared_ptr<ChangeLogPool> change_logs, const lsm::OnDamage& on_damage)
     : records_(scheduler, directories[0],
                {types_of(table.schema), table.key, table.event_time, same_record_in(table)}, on_damage),
-      aside_(scheduler, directories[1], aside_shape(table), on_damage) {
+      aside_(scheduler, directories[1], aside_shape(table), on_damage),
+      change_log_(std::move(change_logs)) {
   adopt(records_.note());
 }
 
 Snapshot Store::view(PartitionId partition) const {
-  return {partition, records_.position(), header_, records_.snapshot(), aside_.snapshot()};
+  return {partition,           records_.position(), header_,
+          records_.snapshot(), aside_.snapshot(),   change_log_.through(header_.change_count)};
 }
 
 void Store::widen(const TableDef& table) {
@@ -50,18 +59,20 @@ Task<> Store::catch_up() {
   expire_before(records_.cutoff());  // It may have copied a manifest whose cutoff was never logged.
 }
 
-void Store::commit(lsm::Position position, const Entry& entry) {
+void Store::commit(lsm::Position position, const Entry& entry, Instant now) {
   records_.commit(position, entry.header.empty() ? records_.note() : entry.header);
   aside_.commit_encoded(position, entry.aside.view());
   if (!entry.header.empty()) adopt(records_.note());
+  if (!entry.changes.empty()) change_log_.add(from_bytes<LoggedChanges>(entry.changes), now);
 }
 
-void Store::follow(lsm::Position position, const Entry& entry) {
+void Store::follow(lsm::Position position, const Entry& entry, Instant now) {
   // The header is kept, and would pin the whole message.
   records_.defer(position, entry.records.view(),
                  entry.header.empty() ? records_.note() : Bytes::copy_of(entry.header.view()));
   aside_.defer(position, entry.aside.view());
   if (!entry.header.empty()) adopt(records_.note());
+  if (!entry.changes.empty()) change_log_.add(from_bytes<LoggedChanges>(entry.changes), now);
 }
 
 void Store::adopt(const Bytes& header) {
@@ -106,6 +117,7 @@ Task<> Store::install(consensus::ReceivedSnapshot snapshot) {
   co_await records_.install(meta.records, {snapshot.paths.begin(), aside_paths});
   co_await aside_.install(meta.aside, {aside_paths, snapshot.paths.end()});
   header_ = {};
+  change_log_.clear();
   adopt(records_.note());
   // A report of damage is lost on a replica that is being rebuilt already.
   if (damaged()) throw Error(sqlstate::kDamaged, "more damage was found while the snapshot was installed");

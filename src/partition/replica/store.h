@@ -13,16 +13,20 @@ struct Entry {
   // Each is as in lsm/rows/logged_rows.h, or nothing. Followers leave them encoded.
   Bytes records;
   Bytes aside;
+  Bytes changes;  // LoggedChanges, or nothing.
+
+  static Entry decode(Reader& in);
 };
 
 class Store {
  public:
   Store(lsm::Scheduler& scheduler, const std::vector<std::string>& directories, const TableDef& table,
-        const lsm::OnDamage& on_damage);
+        std::shared_ptr<ChangeLogPool> change_logs, const lsm::OnDamage& on_damage);
 
   lsm::Tree& records() { return records_; }
   const lsm::Tree& records() const { return records_; }
   const PartitionState& header() const { return header_; }
+  ChangeLog& change_log() { return change_log_; }
   bool damaged() const { return records_.damaged() || aside_.damaged(); }
   Snapshot view(PartitionId partition) const;
 
@@ -32,8 +36,8 @@ class Store {
   void mirror(lsm::ComponentTransport& transport, const lsm::Source& source);
   Task<> catch_up();
   // For the leader, which has staged the entry's records already.
-  void commit(lsm::Position position, const Entry& entry);
-  void follow(lsm::Position position, const Entry& entry);
+  void commit(lsm::Position position, const Entry& entry, Instant now);
+  void follow(lsm::Position position, const Entry& entry, Instant now);
   // Takes on a cutoff that the table's clock has committed, ahead of the log.
   void expire_before(Timestamp cutoff);
 
@@ -51,6 +55,7 @@ class Store {
   lsm::Tree records_;
   lsm::Tree aside_;
   PartitionState header_;
+  ChangeLog change_log_;
 };
 
 }  // namespace millrace::partition

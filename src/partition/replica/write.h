@@ -30,7 +30,7 @@ struct Write {
   format::Spellings spellings;
   std::optional<Outcome> aside_as;  // As in WriteRows.
   Epoch epoch;                      // The oldest under which it was parsed or authorised.
-  bool restated = false;            // They are late records, which the seal does not keep out.
+  bool restated = false;            // By CALL restate, so allowed_lateness does not keep them out.
   Timestamp earliest = kEndOfTime;  // Of the rows that are to be judged.
   size_t entry_bytes_per_row;       // Beyond its frame, at worst.
   size_t entry_bytes_of_spellings;

@@ -60,6 +60,23 @@ struct CheckLeading {
   Permission permission() const { return {Right::kWrite, table}; }
 };
 
+// Has partitions save the late records of a period that they have set aside, and waits a little for that.
+struct RestatePeriod {
+  struct Reply {
+    std::vector<PartitionId> running;  // Ask these again, with the same token.
+    Redirects redirected;
+  };
+
+  static constexpr std::string_view kName = "partition.restate";
+
+  TableId table;
+  std::vector<PartitionId> partitions;
+  TimeRange period;
+  uint64_t token;
+
+  Permission permission() const { return {Right::kAdmin, table}; }
+};
+
 // Throws unless `rows` could be records of `table`.
 void check_records(const TableDef& table, const Batch& rows);
 

@@ -2,11 +2,12 @@
 #pragma once
 
 #include "lsm/snapshot.h"
+#include "partition/routing/change_log.h"
 #include "partition/routing/router.h"
 
 namespace millrace::partition {
 
-// The late records that a restatement took out of the aside table.
+// The late records that CALL restate took out of the aside table.
 struct Moved {
   TimeRange period;
   Timestamp set_aside_through;
@@ -16,14 +17,14 @@ struct Moved {
 
 // A partition's state apart from its rows. A log entry that changes it carries it whole.
 struct PartitionState {
-  // No record before this is added any more, except by a restatement.
+  // A record that is saved before this is a change: panes of its time may be sealed already.
   Timestamp seal = kBeginningOfTime;
   // Records before this are past retention. Some may still be stored, so readers must leave them out.
   Timestamp cutoff = kBeginningOfTime;
-  // The number of the last finished restatement.
+  // The number of the last restatement that it has logged.
   uint32_t restated = 0;
-  std::vector<TimeRange> changed;  // By that restatement.
-  // The period of the next one, while it is under way and only some of its records are in.
+  Retired<std::vector<TimeRange>, 6> changed;
+  // The period whose late records CALL restate is moving in. A new leader goes on with that.
   std::optional<TimeRange> restating;
   // The newest aside_at. Each row set aside gets a later one than the row before it.
   Timestamp last_aside_at = kBeginningOfTime;
@@ -38,6 +39,12 @@ struct PartitionState {
   std::optional<Duration> retention;
   Epoch retention_epoch = 0;  // The last whose retention both the clock and this partition have taken on.
 
+  Since<6> since_6;
+  ChangeHistory changes;      // Those that are pending have the number after `restated`.
+  uint64_t change_count = 0;  // Of the entries that have had any.
+  uint32_t last_loss = 0;     // The number of the last loss among the restatements that it has logged.
+
+  bool has_pending() const { return changes.earliest_after(restated) < kEndOfTime; }
   // As `cutoff`, for the rows set aside, by their aside_at.
   Timestamp aside_cutoff() const { return std::max(cutoff, expiring_before); }
   bool operator==(const PartitionState&) const = default;
@@ -48,7 +55,7 @@ struct ReadLevel {
   bool confirmed = false;
   // Waits until the partition has logged a seal at least this late.
   Timestamp sealed_through = kBeginningOfTime;
-  // Waits until the partition has finished the restatement with this number.
+  // Waits until the partition has logged the restatement with this number.
   uint32_t restated = 0;
   // Waits until the partition has logged this epoch.
   Epoch epoch = 0;
@@ -63,6 +70,7 @@ struct Snapshot {
   PartitionState header;
   lsm::Snapshot records;
   lsm::Snapshot aside;  // Read it with AsideReader (partition/replica/aside.h).
+  ChangeLog::Reader change_log;
   // The last term in which its group gave replicas up. Only Host::read() gives it.
   consensus::Term last_loss = 0;
 };

@@ -41,6 +41,17 @@ class TimekeeperTest : public testing::Test {
     }
   }
   void fail_over() { keeper_.emplace(ClockRecord::from_saved(to_stored(keeper_->record())), moment_.now); }
+  // Issues a restatement, which the one partition logs.
+  void restate(TimeRange changed) {
+    perform(ClockCommand::Restate{UINT32_MAX});
+    finish_restatement({{changed, marks().seal()}});
+  }
+  void finish_restatement(std::vector<Change> changed = {}) {
+    NodeReports node_reports(1, moment_.now);
+    node_reports.hear({.leads = {0}, .restated = marks().restatements_issued(), .changed = changed},
+                      moment_.now);
+    keeper_->restatements().follow_partitions(node_reports, moment_.now);
+  }
   const ClockState& marks() const { return keeper_->record().marks; }
 
   Moment moment_{.cluster_time = at(10'000), .options = {.lateness = 30s, .feed_timeout = 10s}};
@@ -108,20 +119,19 @@ TEST_F(TimekeeperTest, ALossGetsANumberThatNoPartitionHasLogged) {
   const auto hear_of = [&](uint32_t logged) {
     keeper_->hear_of_node({.last_restated = logged});
     keeper_->advance(moment_);
-    keeper_->restatements().note_restated(node_reports);
+    keeper_->restatements().follow_partitions(node_reports, moment_.now);
   };
   moment_.last_loss = 2;
   hear_of(10'000);
-  EXPECT_GT(marks().running_restatement()->number, 10'000);
+  EXPECT_GT(marks().restatements_issued(), 10'000);
 
-  perform(ClockCommand::Restate{{at(0), at(1)}, 1});
   hear_of(20'000);  // From a partition that had no leader until now.
-  ASSERT_EQ(marks().recent_restatements.size(), 2);
-  EXPECT_GT(marks().running_restatement()->number, 20'000);
-  EXPECT_GT(marks().restatements_issued(), marks().running_restatement()->number);
+  ASSERT_EQ(marks().restatements.losses.size(), 1);
+  EXPECT_GT(marks().restatements.losses[0].number, 20'000);
+  EXPECT_EQ(marks().restatements_issued(), marks().restatements.losses[0].number);
 
   const ClockState before = marks();
-  hear_of(marks().running_restatement()->number);
+  hear_of(marks().restatements_issued());
   EXPECT_EQ(marks(), before);
 }
 
@@ -502,13 +512,12 @@ TEST_F(TimekeeperTest, ARollupKeepsOnlyTheWindowsThatARestatementMayChange) {
   moment_.views = {1, "load", 5min, {{.view = 1, .saved_in = 2, .window_size = 5min}}};
   state("north", 5'000);
   perform(ClockCommand::NoteSaved{2, {0, at(5'000)}});
-  perform(ClockCommand::Restate{{at(2'000), at(4'000)}, 1});
+  moment_.unchanged_before = at(2'000);
   moment_.options.retention = 1min;
   EXPECT_EQ(expiring_later(), at(1'700));
 
-  NodeReports node_reports(1, moment_.now);
-  node_reports.hear({.leads = {0}, .restated = 1, .changed = {{at(3'000), at(3'001)}}}, moment_.now);
-  keeper_->restatements().note_restated(node_reports);
+  restate({at(3'000), at(3'001)});
+  moment_.unchanged_before = kEndOfTime;
   EXPECT_EQ(expiring_later(), at(2'700));
   perform(ClockCommand::NoteSaved{2, {1, at(5'000)}});
   EXPECT_EQ(expiring_later(), at(4'700));
@@ -539,23 +548,24 @@ TEST_F(TimekeeperTest, NothingExpiresUntilTheLeaderHasConfirmedTheCatalog) {
 
 class LandmarksTest : public TimekeeperTest {
  protected:
-  // How many restatements there are after it.
+  // How many losses there are after it.
   size_t after(const NodeReport& report) {
     keeper_->hear_of_node(report);
     wait(1s);
     keeper_->restatements().record_findings(moment_);
     fail_over();
-    return marks().recent_restatements.size();
+    return marks().restatements.losses.size();
   }
 };
 
 TEST_F(LandmarksTest, APartitionThatTakesOverBeforeACommittedCommandIsRestatedOnce) {
+  moment_.options.allowed_lateness = 0s;
   EXPECT_EQ(after({.logs = {{.partition = 1, .term = 1, .last_command = 9}}}), 0);
   EXPECT_EQ(after({.logs = {{.partition = 1, .term = 2, .inherited = 9}}}), 0);
   EXPECT_EQ(after({.logs = {{.partition = 1, .term = 1, .last_command = 5}}}), 0);
   const Leading behind{.partition = 1, .term = 3, .inherited = 8, .last_command = 20, .first_seal = at(7)};
   ASSERT_EQ(after({.logs = {behind}}), 1);
-  EXPECT_THAT(marks().recent_restatements[0].changed, ElementsAre(TimeRange{.begin = at(7)}));
+  EXPECT_EQ(marks().restatements.losses[0].from, at(7));
   EXPECT_EQ(after({.logs = {behind}}), 1);
 }
 
@@ -569,10 +579,8 @@ TEST_F(LandmarksTest, AClockThatIsBehindAPartitionRestatesEverythingOnce) {
   perform(ClockCommand::Seal{at(10)});
   EXPECT_EQ(after({.last_seal = at(10)}), 0);
   ASSERT_EQ(after({.last_seal = at(20)}), 1);
-  EXPECT_TRUE(marks().recent_restatements[0].is_precaution());
-  NodeReports node_reports(1, moment_.now);
-  node_reports.hear({.leads = {0}, .restated = marks().restatements_issued()}, moment_.now);
-  keeper_->restatements().note_restated(node_reports);
+  EXPECT_TRUE(marks().restatements.losses[0].is_precaution);
+  finish_restatement();
   EXPECT_EQ(after({.last_seal = at(20)}), 1);
 }
 
@@ -734,39 +742,20 @@ TEST_F(TimekeeperTest, OnlyNodesWithTheNewestEpochMoveTheCutoff) {
   EXPECT_EQ(marks().cutoff, at(3'000));
 }
 
-TEST_F(TimekeeperTest, OldRestatementsAreFoldedIntoOne) {
-  perform(ClockCommand::Seal{at(5'000)});
-  NodeReports node_reports(1, moment_.now);
-  for (uint32_t number = 1; number <= 1'000; ++number) {
-    perform(ClockCommand::Restate{{}, number});
-    node_reports.hear({.leads = {0}, .restated = number, .changed = {{at(2 * number), at(2 * number + 1)}}},
-                      moment_.now);
-    keeper_->restatements().note_restated(node_reports);
-  }
-  EXPECT_EQ(marks().restatements_done(), 1'000);
-  EXPECT_EQ(marks().recent_restatements.size(), 2 * Restatements::kRestatementsMax);
-  for (uint32_t number = 1; number <= 1'000; ++number) {
-    EXPECT_THAT(
-        marks().restatement_after(number - 1).changed,
-        testing::Contains(testing::Truly([&](TimeRange range) { return range.contains(at(2 * number)); })));
-  }
-  EXPECT_THAT(marks().restatement_after(999).changed, ElementsAre(TimeRange{at(2'000), at(2'001)}));
-}
-
-TEST_F(TimekeeperTest, AnOldCursorIsNotTakenToHaveMissedMuchOlderRestatements) {
-  perform(ClockCommand::Seal{at(5'000)});
-  NodeReports node_reports(1, moment_.now);
-  for (uint32_t number = 1; number <= 1'000; ++number) {
-    perform(ClockCommand::Restate{{}, number});
-    node_reports.hear({.leads = {0}, .restated = number, .changed = {{at(2 * number), at(2 * number + 1)}}},
-                      moment_.now);
-    keeper_->restatements().note_restated(node_reports);
-  }
-  for (uint32_t had = 1'000 - Restatements::kRestatementsMax; had < 1'000; ++had)
-    EXPECT_EQ(marks().restatement_after(had).changed.front().begin, at(2 * (had + 1)));
-  for (const uint32_t age : {40, 150, 400})
-    EXPECT_GT(marks().restatement_after(1'000 - age).changed.front().begin, at(2 * (1'000 - age * 3 / 2)))
-        << age;
+TEST_F(TimekeeperTest, PendingChangesAreRestatedUnaskedButNotWithoutAPause) {
+  NodeReports node_reports(2, moment_.now);
+  const auto hear = [&](PartitionId partition, uint32_t restated, bool has_pending) {
+    node_reports.hear({.leads = {partition}, .restated = restated, .has_pending = has_pending}, moment_.now);
+    keeper_->restatements().follow_partitions(node_reports, moment_.now);
+    return std::pair(marks().restatements_issued(), marks().restatements_done());
+  };
+  EXPECT_THAT(hear(0, 0, false), testing::Pair(0, 0));
+  EXPECT_THAT(hear(0, 0, true), testing::Pair(1, 0));
+  EXPECT_THAT(hear(0, 1, true), testing::Pair(1, 0));
+  EXPECT_THAT(hear(1, 1, false), testing::Pair(1, 1));
+  EXPECT_THAT(hear(0, 1, true), testing::Pair(1, 1));
+  pass(Restatements::kPeriod);
+  EXPECT_THAT(hear(0, 1, true), testing::Pair(2, 1));
 }
 
 TEST_F(TimekeeperTest, SubscribersGetTimeForWindowsThatAreRestatedAsTheyAreAboutToExpire) {
@@ -782,29 +771,28 @@ TEST_F(TimekeeperTest, SubscribersGetTimeForWindowsThatAreRestatedAsTheyAreAbout
   run_for(30s);
   const Timestamp edge = marks().expiring_before;
   ASSERT_GT(edge, at(9'900));
-  perform(ClockCommand::Restate{{}, 1});
-  NodeReports node_reports(1, moment_.now);
-  node_reports.hear({.leads = {0}, .restated = 1, .changed = {{edge + 10s, edge + 11s}}}, moment_.now);
-  keeper_->restatements().note_restated(node_reports);
+  restate({edge + 10s, edge + 11s});
   run_for(15s);
   EXPECT_EQ(marks().expiring_before, edge);
   run_for(15s);
   EXPECT_GT(marks().expiring_before, edge + 11s);
 }
 
-TEST_F(TimekeeperTest, ALossCoversAllThatTheSurvivorsHadNotLogged) {
-  perform(ClockCommand::Seal{at(5'000)});
-  NodeReports node_reports(1, moment_.now);
-  for (uint32_t number = 1; number <= 2; ++number) {
-    perform(ClockCommand::Restate{{}, number});
-    node_reports.hear({.leads = {0}, .restated = number, .changed = {{at(10 * number), at(10 * number + 1)}}},
-                      moment_.now);
-    keeper_->restatements().note_restated(node_reports);
-  }
-  perform(ClockCommand::Lose{.seal = at(4'000), .restated = 1, .token = 3});
-  EXPECT_EQ(marks().restatements_done(), 2);
-  EXPECT_THAT(marks().running_restatement()->changed,
-              ElementsAre(TimeRange{at(20), at(21)}, TimeRange{at(4'000)}));
+TEST_F(TimekeeperTest, ALossReachesBehindTheSealOnlyWhereLateRecordsMayHaveBeenSaved) {
+  const auto lost_from = [&](std::optional<Duration> allowed_lateness, bool was_restated) {
+    keeper_.emplace(ClockRecord(), moment_.now);
+    moment_.options.allowed_lateness = allowed_lateness;
+    perform(ClockCommand::Seal{at(5'000)});
+    if (was_restated) restate({at(10), at(11)});
+    const uint32_t before = marks().restatements_done();
+    perform(ClockCommand::Lose{.seal = at(4'000), .token = 3});
+    EXPECT_TRUE(marks().restatements.has_unfinished_loss());
+    finish_restatement();
+    return marks().restatements.changes.earliest_after(before);
+  };
+  EXPECT_EQ(lost_from(0s, false), at(4'000));
+  EXPECT_EQ(lost_from(0s, true), kBeginningOfTime);
+  EXPECT_EQ(lost_from(std::nullopt, false), kBeginningOfTime);
 }
 
 TEST_F(TimekeeperTest, RetentionWaitsAnHourAfterTheClockLeapsAhead) {

@@ -81,6 +81,16 @@ uint32_t column_of_type(const Schema& schema, const Option& option, Type type) {
   return column;
 }
 
+// It outlives the session, so it cannot depend on that one's zone.
+Timestamp frozen_time_of(std::string_view text) {
+  const int64_t time = format::parse_timestamp(text);
+  if (time != format::parse_timestamp(text, {.zone = absl::FixedTimeZone(3600)})) {
+    throw Error(sqlstate::kInvalidParameter,
+                "frozen_before needs an offset or a zone, as in '2027-01-01 00:00 Europe/Berlin'");
+  }
+  return std::clamp(timestamp(time), kBeginningOfTime, kEndOfTime);
+}
+
 // Without a value, the option returns to its default.
 void set_option(TableDef& table, const Option& option) {
   const TableOptions defaults;
@@ -94,6 +104,12 @@ void set_option(TableDef& table, const Option& option) {
   };
   if (option.name == "lateness") {
     options.lateness = option.value ? duration_of(option) : defaults.lateness;
+  } else if (option.name == "allowed_lateness") {
+    options.allowed_lateness = !option.value               ? defaults.allowed_lateness
+                               : option.value == "forever" ? std::nullopt
+                                                           : std::optional(duration_of(option));
+  } else if (option.name == "frozen_before") {
+    options.frozen_before = option.value ? std::optional(frozen_time_of(*option.value)) : std::nullopt;
   } else if (option.name == "max_ahead") {
     options.max_ahead = option.value ? duration_of(option) : defaults.max_ahead;
   } else if (option.name == "retention") {
@@ -112,7 +128,7 @@ void set_option(TableDef& table, const Option& option) {
     throw Error(sqlstate::kInvalidParameter,
                 "unrecognized table option \"{}\"; there are event_time, lateness, retention, partitions, "
                 "open_column, "
-                "max_ahead, feed_timeout and idle_advance",
+                "allowed_lateness, frozen_before, max_ahead, feed_timeout and idle_advance",
                 option.name);
   }
 }

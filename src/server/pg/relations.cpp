@@ -24,6 +24,12 @@ std::string options_of(const partition::TableDef& table) {
     text += fmt::format(", {}={}", name, interval.view());
   };
   add("lateness", table.options.lateness);
+  add("allowed_lateness", table.options.allowed_lateness);
+  if (const std::optional<Timestamp> frozen = table.options.frozen_before) {
+    Buffer time;
+    format::print_timestamp(time, micros(*frozen));
+    text += fmt::format(", frozen_before={}", time.view());
+  }
   add("max_ahead", table.options.max_ahead);
   add("retention", table.options.retention);
   add("feed_timeout", table.options.feed_timeout);

@@ -11,7 +11,6 @@ namespace millrace::window {
 namespace {
 
 using partition::ClockState;
-using partition::Restatement;
 using partition::SavedWindows;
 
 constexpr Duration kReviewEvery = 500ms;
@@ -103,20 +102,20 @@ class Savers::Saver {
 
   Task<> save_restated(const ClockState& marks) {
     SavedWindows next{marks.restatements_done(), saved_.through};
-    std::vector<TimeRange> changed;
+    std::vector<partition::Change> changed_ends;
+    for (const partition::Change& change : marks.restatements.changes.after(saved_.restated))
+      changed_ends.push_back({{change.times.begin + 1us, ends_after_record(change.times.end - 1us)}});
     bool after_loss = false;
-    for (uint32_t number = saved_.restated; number < next.restated;) {
-      const Restatement& restatement = marks.restatement_after(number);
-      number = restatement.number;
-      for (const TimeRange records : restatement.changed)
-        changed.push_back({records.begin + 1us, ends_after_record(records.end - 1us)});
-      if (restatement.cause != Restatement::Cause::kLoss) continue;
+    for (const partition::Loss& loss : marks.restatements.losses_after(saved_.restated)) {
+      if (loss.number > next.restated) break;
       // It may have opened windows again.
       after_loss = true;
-      next.through = std::min(next.through, restatement.watermark);
-      changed.push_back({.begin = restatement.watermark + 1us});
+      next.through = std::min(next.through, loss.watermark);
+      changed_ends.push_back({{.begin = loss.watermark + 1us}});
     }
-    partition::coalesce(changed);
+    partition::coalesce(changed_ends);
+    std::vector<TimeRange> changed;
+    std::ranges::transform(changed_ends, std::back_inserter(changed), &partition::Change::times);
 
     WindowWriter writer(context_, feeds_, view_, saved_in_, head_revision(next.restated));
     for (const TimeRange range : changed) {

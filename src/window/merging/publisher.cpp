@@ -42,7 +42,7 @@ std::vector<SharedBinding> bindings_of(std::span<const Served* const> views) {
 }  // namespace
 
 bool pass_over(ResultLog& result_log, const Windows& windows, const partition::ClockState& marks) {
-  const Timestamp closed = settled_through(windows, marks);
+  const Timestamp closed = closed_through(windows, marks.seal());
   const uint32_t restated = marks.restatements_done();
   if (std::pair(restated, closed) <= std::pair(result_log.restated(), result_log.through())) return false;
   result_log.skip_to(closed, restated);
@@ -108,7 +108,7 @@ Task<> Publisher::publish_finals(PaneSnapshot holding, partition::ClockState mar
 Task<> Publisher::publish_finals(const PaneSnapshot& holding, const partition::ClockState& marks,
                                  std::span<const Served> all) {
   const Windows& windows = view_of(all[0]).windows;
-  const Timestamp settled = settled_through(windows, marks);
+  const Timestamp settled = closed_through(windows, marks.seal());
   const Timestamp closed = std::min(closed_through(windows, holding.sealed.end), settled);
   const Timestamp unheld = std::min(holding.unheld_through(windows), settled);
   Timestamp through = closed;

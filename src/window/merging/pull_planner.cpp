@@ -45,15 +45,6 @@ Timestamp seal_end(const PaneSet& set, Timestamp from, Timestamp target, Duratio
   return cut > from ? cut : end;
 }
 
-// Ends `range` before the first pane that an unfinished restatement may change.
-Timestamp before_restating(const PaneSet& set, TimeRange range, const partition::ClockState& marks) {
-  for (const partition::Restatement& restatement : marks.recent_restatements) {
-    if (!restatement.done && !is_empty(range) && restatement.period.overlaps(range))
-      range.end = sealable(set, std::max(restatement.period.begin, range.begin));
-  }
-  return range.end;
-}
-
 size_t cells_in(const PanesFound& found) {
   size_t cells = 0;
   for (const PackedPane& pane : found.panes) cells += pane.cell_count;
@@ -235,9 +226,8 @@ Edit PullPlanner::follow_restatements(Progress& progress, const partition::Clock
   if (kept.end > marks.seal())
     kept.end = marks.seal() == kBeginningOfTime ? kBeginningOfTime : set.between_edges(marks.seal()).begin;
   const Timestamp needed = needed_once_sealed(set, kept.end);
-  while (progress.restated < marks.restatements_done()) {
-    const partition::Restatement& restatement = marks.restatement_after(progress.restated);
-    for (const TimeRange changed : restatement.changed) {
+  if (progress.restated < marks.restatements_done()) {
+    for (const auto& [changed, seal] : marks.restatements.changes.after(progress.restated)) {
       if (changed.begin < needed)
         kept.begin =
             std::max(kept.begin, changed.end < needed ? set.between_edges(changed.end - 1us).end : needed);
@@ -245,9 +235,9 @@ Edit PullPlanner::follow_restatements(Progress& progress, const partition::Clock
         kept.end = changed.begin > needed ? set.between_edges(changed.begin).begin : needed;
     }
     // The cells that lost records had made needless are gone too.
-    if (restatement.cause == partition::Restatement::Cause::kLoss && set.can_be_thinned())
+    if (!marks.restatements.losses_after(progress.restated).empty() && set.can_be_thinned())
       kept = {needed, needed};
-    progress.restated = restatement.number;
+    progress.restated = marks.restatements_done();
   }
   progress.sealed_through = kept.end;
   progress.seal_span = kSealSpan;
@@ -263,7 +253,6 @@ void PullPlanner::start_seal(Lane lane, std::span<Progress* const> sets, const M
              shard_,
              {.restated = marks.restatements_done()},
              lane == Lane::kBacklog ? Priority::kScan : Priority::kPane}};
-  pull.terms.restated_max = marks.restatements_issued();
   for (Progress* const one : sets) {
     Progress& progress = *one;
     const Lane own = progress.phase != Phase::kLive ? Lane::kBacklog
@@ -272,7 +261,7 @@ void PullPlanner::start_seal(Lane lane, std::span<Progress* const> sets, const M
     const bool is_at_work = progress.phase != Phase::kRestoring && progress.phase != Phase::kSuspended;
     if (own != lane || !is_at_work || progress.sealing_by || !is_in_step(progress.restated, marks)) continue;
     const Timestamp closed = sealable(*progress.set, marks.seal());
-    const Timestamp target = before_restating(*progress.set, {progress.sealed_through, closed}, marks);
+    const Timestamp target = closed;
     if (target <= progress.sealed_through) continue;
     progress.sealing_by = next_round();
     progress.seal_target = closed;

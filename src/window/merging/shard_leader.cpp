@@ -486,8 +486,7 @@ ShardLeader::Readiness ShardLeader::readiness(const ReadWindows& request, RoundI
   const bool is_hopeless = !merger_.missing().empty();
   const Windows& windows = members_.at(request.view).view->windows;
   if (merger_.phase(id) == PullPlanner::Phase::kRestoring || holding.restated < request.restated ||
-      !is_in_step(holding.restated, marks()) || marks().seal() < request.watermark ||
-      last_restatement_sparing(windows.covered_by(request.ends), marks()) != marks().restatements_issued())
+      !is_in_step(holding.restated, marks()) || marks().seal() < request.watermark)
     return is_hopeless ? Readiness::kNoPanes : Readiness::kNotYet;
 
   const Timestamp last = windows.last_ending_by(request.ends.end - 1us).end;
@@ -645,11 +644,11 @@ Task<std::optional<DescribeShard::Answer>> ShardLeader::answer(Address /*node*/,
     if (is_unserved(member)) {
       const Windows& windows = member.view->windows;
       standing.final_through =
-          std::min(closed_through(windows, confirmed_seal_), settled_through(windows, marks()));
+          std::min(closed_through(windows, confirmed_seal_), closed_through(windows, marks().seal()));
     } else if (phase == PullPlanner::Phase::kLive || phase == PullPlanner::Phase::kCaughtUp) {
       const Windows& windows = member.view->windows;
       standing.final_through =
-          std::min(closed_through(windows, set->holding.sealed.end), settled_through(windows, marks()));
+          std::min(closed_through(windows, set->holding.sealed.end), closed_through(windows, marks().seal()));
     }
   }
   answer.gatherers = gatherers_of(context_.router, *context_.router.table(table_), shard_);

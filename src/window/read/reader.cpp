@@ -291,10 +291,7 @@ Task<WindowReader::Stretch> WindowReader::take_saved(TimeRange ends) {
 
 // Such a loss may have taken windows that `clock_` calls saved.
 bool WindowReader::has_new_loss(const partition::ClockState& marks) const {
-  return std::ranges::any_of(marks.recent_restatements, [&](const partition::Restatement& restatement) {
-    return restatement.cause == partition::Restatement::Cause::kLoss &&
-           restatement.number > clock_.marks.restatements_issued();
-  });
+  return !marks.restatements.losses_after(clock_.marks.restatements_issued()).empty();
 }
 
 // A loss is announced before its partition answers again, so the clock now knows of any that the last answer

@@ -100,9 +100,6 @@ Task<TimeRange> Recomputation::skip_empty(TimeRange ends, Timestamp watermark) {
 
 Task<Chunk> Recomputation::take(TimeRange ends, partition::ClockState marks) {
   const Windows& windows = view_->windows;
-  for (const partition::Restatement& restatement : marks.recent_restatements) {
-    if (!is_empty(intersection(ends, held_by(restatement, windows, marks.seal())))) throw restating(*view_);
-  }
   // Panes that were pulled while they were open may lack records.
   if (std::exchange(watermark_, marks.seal()) != marks.seal()) workspace_ = nullptr;
   if (std::exchange(should_skip_, false)) ends = co_await skip_empty(ends, marks.seal());
@@ -401,26 +398,6 @@ Task<> Recomputation::load(TimeRange needed, const partition::ClockState& marks)
   }
 }
 
-// Whether its records were, until this call, as the restatements through restated_ had left them. Partitions
-// run only those that the clock has issued, so a reading of now has them all.
-Task<bool> Recomputation::was_spared(TimeRange part) const {
-  std::optional<uint32_t> issued;
-  for (const Instant deadline = context_.runtime.now() + kPatience; context_.runtime.now() < deadline;
-       co_await sleep(context_.runtime, 50ms)) {
-    partition::ClockState marks;
-    try {
-      marks = (co_await context_.clock_reads->get(view_->table())).marks;
-    } catch (const Error& error) {
-      if (!error.is(sqlstate::kUnavailable)) throw;
-      break;
-    }
-    if (is_changed_after(restated_, part, marks)) break;
-    if (!issued) issued = marks.restatements_issued();
-    if (last_restatement_sparing(part, marks) >= *issued) co_return true;
-  }
-  co_return false;
-}
-
 // Nothing if it is too much.
 Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(SharedPaneSet set, TimeRange part,
                                                                       const partition::ClockState& marks) {
@@ -433,15 +410,10 @@ Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(SharedPane
   Pulled pulled;
   do {
     request.terms.is_apart = is_slow_;
-    request.terms.restated_max = meets_restatements_ ? UINT32_MAX : last_restatement_sparing(part, marks);
     pulled = co_await pull(context_, request, without(table->partition_ids(), missing_), kPatience);
-  } while ((pulled.sets[0].is_slow && !std::exchange(is_slow_, true)) ||
-           (!pulled.is_consistent && !std::exchange(meets_restatements_, true)));
+  } while (pulled.sets[0].is_slow && !std::exchange(is_slow_, true));
   leave_out(pulled.missing);
-  if (!pulled.is_consistent || (meets_restatements_ && !co_await was_spared(part))) {
-    meets_restatements_ = false;
-    throw restating(*view_);
-  }
+  if (!pulled.is_consistent) throw restating(*view_);
   if (pulled.cutoff > part.begin)
     throw Error(kClockMoved, "retention has passed part of view \"{}\"", view_->def->name);
   if (pulled.sets[0].error) throw Error(*pulled.sets[0].error);

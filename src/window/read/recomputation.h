@@ -70,7 +70,6 @@ class Recomputation {
   Task<> load(TimeRange needed, const partition::ClockState& marks);
   Task<std::optional<std::vector<PackedPane>>> pull_part(SharedPaneSet set, TimeRange part,
                                                          const partition::ClockState& marks);
-  Task<bool> was_spared(TimeRange part) const;
   void leave_out(std::vector<partition::PartitionId> missing);
 
   const Context& context_;
@@ -92,8 +91,7 @@ class Recomputation {
   Ranking::Progress ranked_;  // The same for a top.
   bool should_skip_ = true;
   bool is_slow_ = false;
-  bool meets_restatements_ = false;  // That its marks do not know of.
-  Duration chunk_span_;              // Of window ends. It grows for as long as the panes stay small.
+  Duration chunk_span_;  // Of window ends. It grows for as long as the panes stay small.
   Duration pull_span_ = kEndOfTime - Timestamp();
   Charge charge_;
 };

@@ -111,11 +111,13 @@ Task<PaneCache::Reading> PaneCache::read(const PullPanes& request, PullPanes::Re
     reply.cutoff = std::max(reply.cutoff, header.cutoff);
     // Open panes take in restated records like any others, and are dropped when the restatement is done.
     if (terms.purpose == Purpose::kRefresh) continue;
-    const auto is_restating = [&](const PanesWanted& set) {
-      return header.restating && header.restating->overlaps(set.range);
-    };
-    reply.is_consistent &= header.restated <= std::max(terms.level.restated, terms.restated_max) &&
-                           std::ranges::none_of(request.sets, is_restating);
+    // A change behind the range that is sealed may belong to the same windows.
+    for (const partition::Change& change : header.changes.after(terms.level.restated)) {
+      reply.is_consistent &=
+          terms.purpose != Purpose::kSeal && std::ranges::none_of(request.sets, [&](const PanesWanted& set) {
+            return change.times.overlaps(set.range);
+          });
+    }
   }
   co_return {asked_at, std::move(views.served)};
 }

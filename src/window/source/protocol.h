@@ -64,9 +64,7 @@ struct PullTerms {
   Priority priority = Priority::kPane;
   Duration age_max{};  // A refresh may lack the records that are younger than this.
   std::vector<PaneSetId>
-      kept_sets;  // With a refresh: all that the merger has, in order. Others need no filling.
-  // Partitions may also have finished the restatements through this one, which spare the ranges.
-  uint32_t restated_max = 0;
+      kept_sets;          // With a refresh: all that the merger has, in order. Others need no filling.
   bool is_apart = false;  // The pull is of one set, whose expressions may take any time.
 };
 

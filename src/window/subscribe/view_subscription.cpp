@@ -162,12 +162,8 @@ Task<> ViewSubscription::follow_restatements() {
   }
   if (!restating_ || checked_through_ < channel_->result_log().restated()) {
     const partition::ClockState marks = (co_await latest_clock_reading(context_, view_->table())).marks;
-    lossless_through_ = cursor_.restated;
-    for (const partition::Restatement& restatement : marks.recent_restatements) {
-      if (restatement.number <= cursor_.restated) continue;
-      if (!restatement.done || restatement.cause == partition::Restatement::Cause::kLoss) break;
-      lossless_through_ = restatement.number;
-    }
+    lossless_through_ = marks.restatements.losses_after(cursor_.restated).empty() ? marks.restatements_done()
+                                                                                  : cursor_.restated;
     checked_through_ = marks.restatements_done();
     if (!restating_) begin_restatement(marks);
   }
@@ -178,16 +174,23 @@ Task<> ViewSubscription::follow_restatements() {
 void ViewSubscription::begin_restatement(const partition::ClockState& marks) {
   if (marks.restatements_done() <= cursor_.restated)
     throw Error(sqlstate::kUnavailable, "the table's clock is behind");
-  const partition::Restatement& restatement = marks.restatement_after(cursor_.restated);
-  // Where it had got to in a restatement that has since been folded into this one is of no use.
-  if (cursor_.restated + 1 < restatement.number)
-    cursor_ = {cursor_.view, cursor_.through, restatement.number - 1};
+  const partition::RestatementLog& log = marks.restatements;
+  Restatement restatement{log.done, log.changes.after(cursor_.restated),
+                          log.changes.retained_from_after(cursor_.restated)};
+  for (const partition::Loss& loss : log.losses_after(cursor_.restated)) {
+    if (loss.number > log.done) break;
+    if (!restatement.loss) restatement.loss = loss;
+    restatement.loss->watermark = std::min(restatement.loss->watermark, loss.watermark);
+    restatement.loss->is_precaution &= loss.is_precaution;
+  }
+  // Where it had got to in a restatement that this one includes is of no use.
+  if (cursor_.restated + 1 < restatement.number) cursor_ = {cursor_.view, cursor_.through, cursor_.restated};
   if (!overtaking_from_) overtaking_from_ = context_.runtime.now() + kTurn;
   restating_ = Restating{restatement.number};
   restating_tasks_.spawn(run_restatement(restatement));
 }
 
-Task<> ViewSubscription::run_restatement(partition::Restatement restatement) {
+Task<> ViewSubscription::run_restatement(Restatement restatement) {
   Result<> outcome;
   try {
     co_await send_restated(std::move(restatement));
@@ -227,15 +230,16 @@ Task<> ViewSubscription::send_history(Timestamp through) {
   if (co_await send_all(cursor_.through, through, terms, retained_from_, cursor_after)) advance(through);
 }
 
-Task<> ViewSubscription::send_restated(partition::Restatement restatement) {
-  const bool is_loss = restatement.cause == partition::Restatement::Cause::kLoss;
-  const Timestamp last = std::min(cursor_.through, restatement.watermark);
+Task<> ViewSubscription::send_restated(Restatement restatement) {
+  const bool is_loss = restatement.loss.has_value();
+  const Timestamp last = std::min(cursor_.through, is_loss ? restatement.loss->watermark : kEndOfTime);
   const Timestamp retained_from =
       is_loss ? kEndOfTime : std::max(restatable_from_, restatement.retained_from);
-  const Timestamp first = restatement.is_precaution() ? began_after_ : kBeginningOfTime;
-  for (const TimeRange changed : restatement.changed) {
-    const TimeRange ends{std::max({changed.begin, cursor_.restating_through, first}) + 1us,
-                         std::min(view_->windows.last_starting_by(changed.end - 1us).end, last) + 1us};
+  const Timestamp first = is_loss && restatement.loss->is_precaution ? began_after_ : kBeginningOfTime;
+  for (const auto& [changed, seal] : restatement.changes) {
+    const TimeRange ends{
+        std::max({changed.begin, cursor_.restating_through, first}) + 1us,
+        std::min({view_->windows.last_starting_by(changed.end - 1us).end, last, seal}) + 1us};
     if (is_empty(ends)) continue;
     History::Terms terms{restatement.number};
     if (is_loss) terms.including_empty = worth_announcing(ends);
@@ -246,7 +250,7 @@ Task<> ViewSubscription::send_restated(partition::Restatement restatement) {
                               retained_from, cursor_after))
       co_await outbox_.wait_for_room();
   }
-  if (is_loss) co_await withdraw_after(restatement.watermark);
+  if (is_loss) co_await withdraw_after(restatement.loss->watermark);
 }
 
 TimeRange ViewSubscription::worth_announcing(TimeRange ends) const {

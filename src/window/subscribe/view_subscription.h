@@ -32,6 +32,14 @@ class ViewSubscription {
 
   enum class Posted : uint8_t { kNothing, kPart, kEnd };  // Of a window.
 
+  // All that it lacks, through the restatement with this number.
+  struct Restatement {
+    uint32_t number;
+    std::vector<partition::Change> changes;
+    Timestamp retained_from;
+    std::optional<partition::Loss> loss;
+  };
+
   struct Restating {
     uint32_t number = 0;
     std::optional<Result<>> outcome;
@@ -49,12 +57,12 @@ class ViewSubscription {
   Task<bool> step();
   Task<> follow_restatements();
   void begin_restatement(const partition::ClockState& marks);
-  Task<> run_restatement(partition::Restatement restatement);
+  Task<> run_restatement(Restatement restatement);
   bool can_overtake() const;
   Cursor cursor_after_final(Timestamp end) const;
   Task<> send_live(SharedWindowVersion final);
   Task<> send_history(Timestamp through);
-  Task<> send_restated(partition::Restatement restatement);
+  Task<> send_restated(Restatement restatement);
   // Those of the windows that end in `ends` which are sent after a loss even if they are empty.
   TimeRange worth_announcing(TimeRange ends) const;
   Task<> withdraw_after(Timestamp watermark);

@@ -345,8 +345,6 @@ TEST_F(Deliveries, AWindowWithoutPanesWaitsForARestatementThatWaitsForAnother) {
   write({}, start + 1h);
   const partition::ClockState marks = world->run(partition::read_clock(*router, table->id)).marks;
   ASSERT_EQ(marks.seal(), start + 1h);
-  ASSERT_EQ(marks.restatements_issued(), 12);
-  ASSERT_LT(marks.restatements_done(), 11);
   world->run_for(60s);
   EXPECT_EQ(told[view.def->id].closed()[start + 1h], Lines{"2|||"});
 }

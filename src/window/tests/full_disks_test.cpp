@@ -71,7 +71,7 @@ TEST_F(FullDisks, ARestatementEndsThoughDisksFillOnceItIsTaken) {
   for (const size_t node : others) start(node);
   world->run_for(2min);
   const partition::ClockState marks = world->run(partition::read_clock(*router, table->id)).marks;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(marks.running_restatement(), nullptr), "running_restatement");
+  EXPECT_EQ(marks.restatements_done(), marks.restatements_issued());
 }
 
 }  // namespace

@@ -107,34 +107,17 @@ TEST_F(Decisions, ItLeapsOnlyOverWindowsThatNobodyWaitsFor) {
   EXPECT_EQ(effects.rounds.at(0).pull.sets.at(0).range, (TimeRange{kStart, kStart + 1min}));
 }
 
-TEST_F(Decisions, NothingIsSealedWhileARestatementRuns) {
+TEST_F(Decisions, NoSealWaitsForARestatement) {
   add({1min, 10s}, kStart);
   clock.marks.watermark = kStart + 10s;
-  clock.marks.recent_restatements.push_back({.watermark = kStart, .number = 1});
-  EXPECT_FALSE(step().contains(Lane::kFinals));
-  clock.marks.recent_restatements[0].done = true;
-  clock.marks.recent_restatements[0].changed = {{kStart - 25s, kStart - 24s}};
-  EXPECT_EQ(step().at(Lane::kFinals).pull.sets.at(0).range, (TimeRange{kStart - 30s, kStart + 10s}));
-}
-
-TEST_F(Decisions, ARestatementHoldsOnlyThePanesOfItsPeriod) {
-  add({1min, 10s}, kStart);
-  clock.marks.watermark = kStart + 40s;
-  clock.marks.recent_restatements = {
-      {.period = {kStart - 1h, kStart}, .watermark = kStart, .number = 1},
-      {.period = {kStart + 25s, kStart + 1h}, .watermark = kStart, .number = 2}};
-  const PullPlanner::Round round = step().at(Lane::kFinals);
-  EXPECT_EQ(round.pull.sets.at(0).range, (TimeRange{kStart, kStart + 20s}));
-  EXPECT_EQ(round.pull.terms.restated_max, 2);
-  answer(round, {});
-  EXPECT_FALSE(step().contains(Lane::kFinals));
+  clock.marks.restatements.issued = 1;
+  EXPECT_TRUE(step().contains(Lane::kFinals));
 }
 
 TEST_F(Decisions, NothingIsSealedWhileALossIsUnfinished) {
   add({1min, 10s}, kStart);
   clock.marks.watermark = kStart + 10s;
-  clock.marks.recent_restatements.push_back(
-      {.period = {kEndOfTime, kEndOfTime}, .number = 1, .cause = partition::Restatement::Cause::kLoss});
+  clock.marks.restatements = {.issued = 1, .losses = {{.number = 1}}};
   EXPECT_FALSE(step().contains(Lane::kFinals));
 }
 

@@ -1,0 +1,20 @@
+#include "partition/clock/restatement_log.h"
+
+#include <algorithm>
+
+#include "partition/clock/layout_5.h"
+
+namespace millrace::partition {
+
+std::span<const Loss> RestatementLog::losses_after(uint32_t number) const {
+  return {std::ranges::upper_bound(losses, number, {}, &Loss::number), losses.end()};
+}
+
+RestatementLog RestatementLog::decode(Reader& in) {
+  using millrace::decode;
+  if (in.layout() < 6) return decode_listed_restatements(in);
+  return {decode<uint32_t>(in), decode<uint32_t>(in), decode<ChangeHistory>(in),
+          decode<std::vector<Loss>>(in)};
+}
+
+}  // namespace millrace::partition

@@ -1,0 +1,42 @@
+// The numbered changes to a table's records behind its watermark.
+#pragma once
+
+#include "base/codec.h"
+#include "partition/table/changes.h"
+
+namespace millrace::partition {
+
+// A restatement that follows an accepted loss. Nobody knows what that took, so it covers all that it may
+// have.
+struct Loss {
+  uint32_t number = 0;
+  Timestamp watermark;  // When it was issued. Windows that end later have no final, or none any more.
+  Timestamp from;       // Records before this are as they were.
+  // It is a loss of the clock's own state, or of saved windows. No record is known to be gone, but a
+  // restatement of any time may be.
+  bool is_precaution = false;
+
+  bool operator==(const Loss&) const = default;
+};
+
+// A restatement moves no rows. The clock issues a number, and each partition logs it, which gives that number
+// to the changes that it has had since the last. Whatever is labelled with a number has all the changes
+// through that one, and perhaps some later ones.
+struct RestatementLog {
+  static constexpr ChangeHistory::Limits kLimits{.changes_per_entry = 64, .changes = 512};
+
+  // The losses after `number`, oldest first, whether or not they are done.
+  std::span<const Loss> losses_after(uint32_t number) const;
+  bool has_unfinished_loss() const { return !losses_after(done).empty(); }
+
+  static RestatementLog decode(Reader& in);
+  bool operator==(const RestatementLog&) const = default;
+
+  // Numbers rise from 1, with gaps.
+  uint32_t issued = 0;
+  uint32_t done = 0;         // The last that every partition has logged.
+  ChangeHistory changes;     // Of those that are done, losses included.
+  std::vector<Loss> losses;  // Oldest first. The first also stands for those that have been forgotten.
+};
+
+}  // namespace millrace::partition

@@ -1,0 +1,35 @@
+// Finds the rows of a log entry that are saved behind the seal.
+#pragma once
+
+#include "partition/replica/write.h"
+#include "partition/routing/change_log.h"
+
+namespace millrace::partition {
+
+class LateRows {
+ public:
+  explicit LateRows(Timestamp seal) : seal_(seal) {}
+
+  // The part's rows have their outcomes. Its Write must outlive this.
+  void add(const Part& part);
+  bool empty() const { return rows_.empty(); }
+
+  std::vector<Change> changes() const;
+  // Rows before `needed_from` are in no window that has yet to close. They are only marked if they are a bulk
+  // load, or if there is no `room_for_older`.
+  LoggedChanges logged(uint64_t count, std::span<const Type> types, Timestamp needed_from,
+                       bool room_for_older) const;
+
+ private:
+  struct Row {
+    const Write* write;
+    uint32_t frame;
+    uint32_t number;  // In the frame.
+    Timestamp time;
+  };
+
+  Timestamp seal_;
+  std::vector<Row> rows_;
+};
+
+}  // namespace millrace::partition

@@ -1,0 +1,76 @@
+#include "partition/routing/change_log.h"
+
+#include "base/codec.h"
+
+namespace millrace::partition {
+
+Batch LoggedChanges::decode_rows(std::span<const Type> types) const {
+  auto batch = from_bytes<Batch>(rows);
+  while (batch.columns.size() < types.size())
+    batch.columns.push_back(Column::all_null(types[batch.columns.size()], batch.rows));
+  return batch;
+}
+
+std::optional<ChangedRows> ChangeLog::Reader::after(uint64_t count, TimeRange wanted) const {
+  if (count == through_) return ChangedRows();
+  if (count > through_ || !shared_) return std::nullopt;
+  const std::scoped_lock lock(shared_->mutex);
+  const std::deque<Kept>& entries = shared_->entries;
+  if (entries.empty() || entries.front().changes.count > count + 1 || entries.back().changes.count < through_)
+    return std::nullopt;
+
+  ChangedRows found;
+  for (uint64_t next = count + 1; next <= through_; ++next) {
+    const LoggedChanges& changes = entries[next - entries.front().changes.count].changes;
+    if (!changes.rows.empty() && changes.extent.overlaps(wanted)) found.logged.push_back(changes);
+    for (const TimeRange times : changes.marked) {
+      if (times.overlaps(wanted)) found.marked.push_back(times);
+    }
+  }
+  return found;
+}
+
+void ChangeLog::add(LoggedChanges changes, Instant now) {
+  if (shared_ && shared_->entries.back().changes.count + 1 != changes.count) clear();
+  if (!shared_) shared_ = std::make_shared<Shared>();
+  changes.rows = Bytes::copy_of(changes.rows.view());  // Or it would pin the whole entry.
+  Kept kept{std::move(changes), now};
+  set_bytes(bytes_ + kept.bytes());
+  {
+    const std::scoped_lock lock(shared_->mutex);
+    shared_->entries.push_back(std::move(kept));
+  }
+  trim(now);
+}
+
+void ChangeLog::trim(Instant now) {
+  while (shared_ && (now - shared_->entries.front().at > kKeptFor || is_beyond(pool_->bytes_max))) {
+    if (shared_->entries.size() == 1) return clear();
+    set_bytes(bytes_ - shared_->entries.front().bytes());
+    const std::scoped_lock lock(shared_->mutex);
+    shared_->entries.pop_front();
+  }
+}
+
+void ChangeLog::clear() {
+  shared_.reset();
+  set_bytes(0);
+}
+
+ChangeLog::Reader ChangeLog::through(uint64_t count) const {
+  Reader reader;
+  reader.shared_ = shared_;
+  reader.through_ = count;
+  return reader;
+}
+
+bool ChangeLog::is_beyond(size_t pool_bytes) const {
+  return pool_->charge.bytes() > pool_bytes && bytes_ * pool_->logs > pool_bytes;
+}
+
+void ChangeLog::set_bytes(size_t bytes) {
+  pool_->logs += static_cast<size_t>(bytes > 0) - static_cast<size_t>(bytes_ > 0);
+  pool_->charge.set(pool_->charge.bytes() + bytes - std::exchange(bytes_, bytes));
+}
+
+}  // namespace millrace::partition

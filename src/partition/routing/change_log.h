@@ -1,0 +1,100 @@
+// The rows that a partition has lately saved behind its seal, so that panes can take them in without a scan.
+//
+// Every replica keeps one in memory, so a new leader has it too. It is only a shortcut: the rows are in the
+// tree like any others, and PartitionState::changes has their times.
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "base/memory.h"
+#include "column/column.h"
+#include "partition/table/changes.h"
+
+namespace millrace::partition {
+
+// The changes of one log entry.
+struct LoggedChanges {
+  // The rows, with NULL in the columns of `types` that have been added since. Not for the event loop.
+  Batch decode_rows(std::span<const Type> types) const;
+
+  uint64_t count = 0;  // PartitionState::change_count after it.
+  Timestamp seal;
+  TimeRange extent;               // Of `rows`.
+  Bytes rows;                     // An encoded Batch, or nothing.
+  std::vector<TimeRange> marked;  // The times of rows that are left out, as those of a bulk load are.
+};
+
+struct ChangedRows {
+  std::vector<LoggedChanges> logged;  // Oldest first. Each has rows, perhaps also outside the wanted time.
+  std::vector<TimeRange> marked;      // Panes of these times must be read again from the records.
+};
+
+// The memory that a node's change logs share. Use it only on the event loop.
+struct ChangeLogPool {
+  explicit ChangeLogPool(MemoryBudget& memory) : bytes_max(memory.limit_bytes() / 32), charge(memory) {}
+
+  size_t bytes_max;
+  MemoryCharge charge;
+  size_t logs = 0;  // That hold anything.
+};
+
+class ChangeLog {
+  struct Shared;
+
+ public:
+  // Several restatements and a failover.
+  static constexpr Duration kKeptFor = 1min;
+
+  // The log as of one snapshot. Safe on any thread.
+  class Reader {
+   public:
+    // The changes to `wanted` by the entries after that PartitionState::change_count. Nothing if the log does
+    // not reach back that far.
+    std::optional<ChangedRows> after(uint64_t count, TimeRange wanted = {}) const;
+
+   private:
+    friend class ChangeLog;
+
+    std::shared_ptr<Shared> shared_;
+    uint64_t through_ = 0;
+  };
+
+  explicit ChangeLog(std::shared_ptr<ChangeLogPool> pool) : pool_(std::move(pool)) {}
+  ChangeLog(const ChangeLog&) = delete;
+  ~ChangeLog() { clear(); }
+
+  // If `changes` does not follow the last one, those before it are forgotten.
+  void add(LoggedChanges changes, Instant now);
+  // Forgets what is old, and what is beyond this log's share of a full pool.
+  void trim(Instant now);
+  void clear();
+
+  // The other half is kept for the rows that live windows need.
+  bool is_half_full() const { return is_beyond(pool_->bytes_max / 2); }
+  Reader through(uint64_t count) const;
+
+ private:
+  struct Kept {
+    size_t bytes() const {
+      return sizeof(Kept) + changes.rows.size() + changes.marked.size() * sizeof(TimeRange);
+    }
+
+    LoggedChanges changes;
+    Instant at;
+  };
+
+  struct Shared {
+    std::mutex mutex;
+    std::deque<Kept> entries;  // With consecutive counts. Only the event loop changes them.
+  };
+
+  bool is_beyond(size_t pool_bytes) const;
+  void set_bytes(size_t bytes);
+
+  std::shared_ptr<ChangeLogPool> pool_;
+  std::shared_ptr<Shared> shared_;  // Null while it is empty.
+  size_t bytes_ = 0;
+};
+
+}  // namespace millrace::partition

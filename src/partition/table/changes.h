@@ -1,0 +1,63 @@
+// Which times have had records added behind the seal, and in which restatement.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/time.h"
+
+namespace millrace::partition {
+
+struct Change {
+  // A window's first final has every record that was logged before the seal passed its end.
+  bool alters_final(TimeRange window) const { return window.end <= seal && times.overlaps(window); }
+
+  TimeRange times;
+  Timestamp seal;  // The latest under which records of `times` changed.
+
+  auto operator<=>(const Change&) const = default;
+};
+
+// Sorts `changes`, joins those that touch, and then the closest until at most `count_max` are left.
+void coalesce(std::vector<Change>& changes, size_t count_max = SIZE_MAX);
+
+// It is exact while the changes are few. After that, older restatements are folded together, so an answer may
+// cover more than was asked for, but never less.
+struct ChangeHistory {
+  struct Limits {
+    size_t changes_per_entry;
+    size_t changes;
+  };
+
+  // Of the restatements from `first` through `last`.
+  struct Entry {
+    uint32_t first;
+    uint32_t last;
+    std::vector<Change> changes;
+    // Records before this were gone or going when the first was done, and so were their windows.
+    Timestamp retained_from;
+
+    bool operator==(const Entry&) const = default;
+  };
+
+  // What the restatements after `number`, and through `through`, have changed. Sorted, and disjoint.
+  std::vector<Change> after(uint32_t number, uint32_t through = UINT32_MAX) const;
+  // The earliest time among those, or kEndOfTime.
+  Timestamp earliest_after(uint32_t number) const;
+  // The least Entry::retained_from among those.
+  Timestamp retained_from_after(uint32_t number) const;
+  // Whether any restatement has changed the final of `window`.
+  bool alters_final(TimeRange window) const;
+
+  // `number` is no lower than any before it. The newest two entries are never folded.
+  void add(uint32_t number, std::span<const Change> changes, Limits limits,
+           Timestamp retained_from = kBeginningOfTime);
+  // Gives the changes that were added after `last` to restatement `number`.
+  void renumber(uint32_t last, uint32_t number);
+
+  bool operator==(const ChangeHistory&) const = default;
+
+  std::vector<Entry> entries;  // Oldest first.
+};
+
+}  // namespace millrace::partition
