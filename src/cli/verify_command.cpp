@@ -16,7 +16,10 @@ struct Options {
 
 int report(const std::string& view, const window::Verification& result) {
   for (const TimeRange& window : result.wrong) fmt::print("WRONG  {}\n", describe_window(window));
-  if (result.windows == 0) {
+  if (result.changing > 0)
+    fmt::print("{}: {} windows were not checked, since late records kept changing them\n", view,
+               result.changing);
+  if (result.windows + result.changing == 0) {
     fmt::print("{}: there is no final window to check\n", view);
   } else {
     fmt::print("{}: {} of {} final windows ({} rows) match a recomputation from stored records\n", view,

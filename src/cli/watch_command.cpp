@@ -45,7 +45,9 @@ class Printer {
  public:
   void print(const window::Event& event) {
     if (event.type == window::Event::Type::kProgress) return print_progress(event);
-    fmt::print("{}  {}", describe_window(event.window), name_of(event.status));
+    const bool is_window = event.type == window::Event::Type::kWindow;
+    fmt::print("{}  {}", describe_window(event.window), is_window ? name_of(event.status) : "changed");
+    if (event.restatement) fmt::print(", restatement {}{}", *event.restatement, event.whole ? ", whole" : "");
     if (!event.missing_feeds.empty()) fmt::print(", without feed {}", fmt::join(event.missing_feeds, ", "));
     if (event.error) fmt::print(": {}", event.error->message());
     fmt::print("\n");
@@ -70,8 +72,8 @@ class Printer {
 int watch(const Options& options) {
   const std::optional<Timestamp> from = parse_time_option(options.from);
   ViewClient client(options.client, options.view);
-  server::WatchRequest request{0,    false,        client.view().id, options.emit == "final", options.after,
-                               from, options.where};
+  server::WatchRequest request{
+      0, false, client.view().id, window::parse_emit(options.emit), options.after, from, options.where};
   Printer printer;
   std::vector<window::EventPtr>
       parts;  // A window is printed once it is whole, so a failover repeats nothing.
@@ -106,8 +108,10 @@ int watch(const Options& options) {
 const Command kCommand("watch", "Follow a view's results", [](CLI::App& app) -> Command::Action {
   const auto options = std::make_shared<Options>();
   app.add_option("view", options->view, "The view to follow")->required();
-  app.add_option("--emit", options->emit, "Provisional results too, or only finals")
-      ->check(CLI::IsMember({"all", "final"}))
+  app.add_option("--emit", options->emit,
+                 "all: provisional results too; final: whole closed windows; changes: finals, then their "
+                 "changed rows")
+      ->check(CLI::IsMember({"all", "final", "changes"}))
       ->capture_default_str();
   app.add_option("--from", options->from, "Start with the first window that ends after this time");
   app.add_option("--after", options->after, "Start just after this cursor")->expected(1);

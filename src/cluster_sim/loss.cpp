@@ -155,7 +155,8 @@ class Loss {
   }
 
   Task<> listen(Listener& listener, node::Node& node, const sim::Machine& machine, window::ViewPtr view) {
-    window::SubscribeRequest request{.views = {view}, .finals_only = true, .from = kBeforeAllWindows};
+    window::SubscribeRequest request{
+        .views = {view}, .emit = window::Emit::kFinal, .from = kBeforeAllWindows};
     if (!listener.cursor.empty()) request.after = {listener.cursor};
     WindowRows rows;
     try {

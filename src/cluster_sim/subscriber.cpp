@@ -40,7 +40,9 @@ void Subscriber::tick() {
 Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uint64_t seat) {
   if (seat != seat_.number()) co_return;
   sim::Machine& machine = stage_.nodes.machine(at);
-  window::SubscribeRequest request{.views = {view}, .finals_only = finals_only_, .from = kBeforeAllWindows};
+  window::SubscribeRequest request{.views = {view},
+                                   .emit = finals_only_ ? window::Emit::kFinal : window::Emit::kAll,
+                                   .from = kBeforeAllWindows};
   if (cursor_.empty()) {
     latest_.clear();
     final_through_ = kBeginningOfTime;

@@ -26,7 +26,7 @@ Task<WatchRequest::Reply> RemoteViews::watch(Caller caller, WatchRequest request
     throw Error(sqlstate::kUnavailable, "the subscription has lapsed");
   } else {
     window::SubscribeRequest wanted{
-        {co_await find_view(request.view)}, request.finals_only, request.after, request.from, true};
+        {co_await find_view(request.view)}, request.emit, request.after, request.from, true};
     wanted.is_reading = [this, client = caller.address] {
       return services_.runtime.network().queued_bytes(client) > 0;
     };

@@ -17,7 +17,7 @@ struct WatchRequest {
   uint64_t id = 0;
   bool continues = false;  // An earlier call with this id has been answered.
   uint32_t view = 0;
-  bool finals_only = false;
+  window::Emit emit = window::Emit::kAll;
   std::vector<std::string> after;
   std::optional<Timestamp> from;
   std::optional<std::string> where;

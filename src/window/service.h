@@ -25,7 +25,7 @@ using ReadingTest = std::function<bool()>;
 
 struct SubscribeRequest {
   std::vector<ViewPtr> views;
-  bool finals_only = false;
+  Emit emit = Emit::kAll;
   std::vector<std::string> after;  // Cursors, at most one a view. They override `from`.
   std::optional<Timestamp> from;   // Start with the first window that ends after this.
   bool json = false;               // Fill in Event::json.
@@ -104,6 +104,7 @@ struct Verification {
   int64_t windows = 0;
   int64_t rows = 0;
   std::vector<TimeRange> wrong;
+  int64_t changing = 0;  // Left out of `windows`, since late records changed them during every try.
 };
 
 // Follows the catalog, so a view starts and stops by being created and dropped there. Call

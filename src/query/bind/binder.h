@@ -94,9 +94,14 @@ Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema
 // assignments it serves for DELETE.
 Plan bind_update(Binder& binder, const PgQuery__RangeVar& table, Nodes assignments, const Node* where);
 
+// Those that go into a view's plan, and leave its results as they are.
+struct ViewOptions {
+  std::optional<Duration> revise_every;
+  std::optional<Duration> restate_within;
+};
 // The view has no id or name yet.
 catalog::ViewDef bind_view(Binder& binder, const Node& select, Nodes column_names,
-                           std::optional<Duration> revise_every);
+                           const ViewOptions& options);
 
 // A condition on the columns of a view, which can use nothing else.
 Statement parse_row_filter(std::string_view condition);

@@ -219,10 +219,8 @@ Relation bind_subscription(Binder& binder, const PgQuery__FuncCall& call, const 
   refuse_if(catalog::is_draft_id(view->plan_id()),
             "subscribing to a view before its transaction has committed");
 
-  const std::string emit = text_argument(binder, args[1]).value_or("all");
-  if (emit != "all" && emit != "final")
-    throw Error(sqlstate::kInvalidParameter, "emit must be 'final' or 'all'");
-  window::SubscribeRequest request{.views = {view}, .finals_only = emit == "final"};
+  window::SubscribeRequest request{
+      .views = {view}, .emit = window::parse_emit(text_argument(binder, args[1]).value_or("all"))};
   if (std::optional<std::string> cursor = text_argument(binder, args[2]))
     request.after.push_back(std::move(*cursor));
   const std::optional<Expr> since =
@@ -232,7 +230,15 @@ Relation bind_subscription(Binder& binder, const PgQuery__FuncCall& call, const 
   binder.subscribes = true;
   const Opaque source{"a subscription to " + name,
                       [request](Run& run) { return open_subscription(run, request); }, true};
-  return named(Plan(source, subscription_columns(*view)), "subscribe", alias);
+  Relation rows = named(Plan(source, subscription_columns(*view)), "subscribe", alias);
+  // A statement's columns are described before its parameters have values, so only a literal can add to `*`.
+  const bool shows_changes =
+      request.emit == window::Emit::kChanges && is(args[1], PG_QUERY__NODE__NODE_A_CONST);
+  for (Scope::Name& column : std::span(rows.scope.names).last(kChangeColumns + kEdgeColumns))
+    column.is_hidden = true;
+  for (Scope::Name& column : std::span(rows.scope.names).last(kChangeColumns))
+    column.is_hidden = !shows_changes;
+  return rows;
 }
 
 }  // namespace

@@ -179,7 +179,7 @@ ViewPlan as_view(Binder& binder, const Plan& plan) {
 }  // namespace
 
 catalog::ViewDef bind_view(Binder& binder, const Node& select, Nodes column_names,
-                           std::optional<Duration> revise_every) {
+                           const ViewOptions& options) {
   binder.environment.context.now.reset();
   binder.environment.parameters.emplace();
   Query query = bind_query(binder, select);
@@ -190,7 +190,8 @@ catalog::ViewDef bind_view(Binder& binder, const Node& select, Nodes column_name
       throw Error(code::kDuplicateColumn, "column \"{}\" specified more than once", name);
   }
   ViewPlan plan = as_view(binder, query.plan);
-  plan.revise_every = revise_every;
+  plan.revise_every = options.revise_every;
+  plan.restate_within = options.restate_within;
   const partition::TableDef& table = *std::get<TableScan>(query.plan.source).table;
   const catalog::ViewDef view{.table = table.id, .columns = query.columns(), .plan = to_bytes(plan)};
   return *window::compile(std::make_shared<catalog::ViewDef>(view), table)->def;

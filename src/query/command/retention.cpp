@@ -49,7 +49,7 @@ std::optional<std::string> declared_retention(const catalog::ViewDef& view) {
 
 }  // namespace
 
-std::optional<Duration> retention_of(const Option& option) {
+std::optional<Duration> length_of(const Option& option) {
   if (option.value.value_or("").empty())
     throw Error(sqlstate::kInvalidParameter, "option \"{}\" needs a value", option.name);
   if (option.value == "never" || option.value == "forever") return std::nullopt;
@@ -57,7 +57,11 @@ std::optional<Duration> retention_of(const Option& option) {
   const int64_t months = std::exchange(interval.months, 0);
   interval.days = static_cast<int32_t>(
       std::clamp<int64_t>(interval.days + months / 12 * 366 + months % 12 * 31, INT32_MIN, INT32_MAX));
-  const Duration length = duration_of(interval, option.name);
+  return duration_of(interval, option.name);
+}
+
+std::optional<Duration> retention_of(const Option& option) {
+  const std::optional<Duration> length = length_of(option);
   if (length == 0s) throw Error(sqlstate::kInvalidParameter, "{} must be longer than zero", option.name);
   return length;
 }

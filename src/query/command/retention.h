@@ -6,6 +6,8 @@
 namespace millrace::query {
 
 // Nothing for 'forever'. A year counts as 366 days and a month as 31, so that neither comes out short.
+std::optional<Duration> length_of(const Option& option);
+// The same, but not zero.
 std::optional<Duration> retention_of(const Option& option);
 
 // The step that gives `view` a retention. It may be a view that the steps before it create.

@@ -66,6 +66,7 @@ Bytes widened_plan(const catalog::ViewDef& view, uint32_t table_columns) {
   for (expr::State& state : plan.states) for_each_expr(state, widen);
   plan.table_columns = table_columns;
   plan.revise_every.reset();
+  plan.restate_within.reset();
   window::keep_first_meanings(plan);
   if (plan.top)
     std::ranges::transform(plan.top->partition, plan.top->partition.begin(), expr::grouping_order);
@@ -83,11 +84,14 @@ bool repeats_rollup(const catalog::State& state, const catalog::ViewDef& view) {
 }
 
 // Its query stays the one that was stored, with that release's meanings.
-std::optional<catalog::ReplaceView> with_new_revise_every(const catalog::ViewDef& old,
-                                                          const catalog::ViewDef& repeated) {
+std::optional<catalog::ReplaceView> with_new_options(const catalog::ViewDef& old,
+                                                     const catalog::ViewDef& repeated) {
   window::ViewPlan plan = window::parse_plan(old.plan);
-  const std::optional<Duration> revise_every = window::parse_plan(repeated.plan).revise_every;
-  if (std::exchange(plan.revise_every, revise_every) == revise_every) return std::nullopt;
+  const window::ViewPlan wanted = window::parse_plan(repeated.plan);
+  if (plan.revise_every == wanted.revise_every && plan.restate_within == wanted.restate_within)
+    return std::nullopt;
+  plan.revise_every = wanted.revise_every;
+  plan.restate_within = wanted.restate_within;
   catalog::ReplaceView replace{.view = old, .keeps_results = true};
   replace.view.plan = to_bytes(plan);
   replace.view.sql = repeated.sql;
@@ -99,17 +103,19 @@ std::optional<catalog::ReplaceView> with_new_revise_every(const catalog::ViewDef
 catalog::ViewDef define_view(Binder& binder, const PgQuery__CreateTableAsStmt& create) {
   refuse_if(create.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW, "CREATE TABLE AS");
   refuse_if(create.into->skip_data, "WITH NO DATA");
-  std::optional<Duration> revise_every;
+  ViewOptions options;
   for (const Option& option : options_of(MILLRACE_LIST(*create.into, options))) {
     if (option.name == "revise_every") {
-      revise_every = duration_of(option);
+      options.revise_every = duration_of(option);
+    } else if (option.name == "restate_within") {
+      options.restate_within = length_of(option).value_or(kEndOfTime - Timestamp());
     } else if (option.name != "retention") {
       throw Error(sqlstate::kInvalidParameter,
-                  "unrecognized view option \"{}\"; there are retention and revise_every", option.name);
+                  "unrecognized view option \"{}\"; there are restate_within, retention and revise_every",
+                  option.name);
     }
   }
-  catalog::ViewDef view =
-      bind_view(binder, *create.query, MILLRACE_LIST(*create.into, col_names), revise_every);
+  catalog::ViewDef view = bind_view(binder, *create.query, MILLRACE_LIST(*create.into, col_names), options);
   // Whoever may read a plain view need have no right on its table.
   for (const auto& [id, name] : binder.environment.relations_used)
     refuse_if(binder.environment.catalog->plain_views.contains(name),
@@ -138,7 +144,7 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
     steps.emplace_back(catalog::ReplaceView{view});
   } else {
     const catalog::ViewDef& old = *environment.catalog->views.at(view.name);
-    if (auto replace = with_new_revise_every(old, view)) steps.emplace_back(std::move(*replace));
+    if (auto replace = with_new_options(old, view)) steps.emplace_back(std::move(*replace));
     if (const auto kept = window::old_meanings(old.plan); !kept.empty()) {
       session.warn(Error(code::kWarning,
                          "view \"{}\" has saved windows, so it keeps an earlier release's meanings of {}; "

@@ -34,7 +34,7 @@ Task<window::SubscribeRequest> subscription_of(const Call& call) {
   const Request& request = call.request;
   request.allow_parameters({"view", "emit", "after", "from", "where"});
   window::SubscribeRequest wanted{
-      .finals_only = request.chooses("emit", "all", "final"),
+      .emit = window::parse_emit(request.parameter("emit").value_or("all")),
       .after = request.parameter_list("after"),
       .json = true,
       .is_reading = [&call] { return call.connection.socket().has_sent_within(window::kStall); }};
@@ -131,7 +131,8 @@ class Subscriber {
   // view ahead of retention. Ids are too long to come with each.
   bool needs_id(const window::Event& event, const std::string& suffix) {
     const bool is_first = cursors_.insert_or_assign(event.view->id, event.cursor + suffix).second;
-    return is_first || event.type == window::Event::Type::kWindow || call_.services.runtime.now() >= id_due_;
+    return is_first || event.type != window::Event::Type::kProgress ||
+           call_.services.runtime.now() >= id_due_;
   }
 
   // An id holds the newest cursor of every view.

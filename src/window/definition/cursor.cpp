@@ -34,21 +34,33 @@ Cursor Cursor::parse(std::string_view whole) {
       absl::StrSplit(std::string(text.substr(0, std::min<size_t>(mark, 100))), '.');
   Cursor cursor;
   const bool is_valid =
-      parts.size() >= 3 && parts.size() <= 5 && read_number(parts[0], cursor.view) &&
+      parts.size() >= 3 && parts.size() <= 6 && read_number(parts[0], cursor.view) &&
       read_time(parts[1], cursor.through) && read_number(parts[2], cursor.restated) &&
       (parts.size() == 3 || read_time(parts[3], cursor.restating_through)) &&
       (parts.size() < 5 || read_time(parts[4], cursor.claims_from)) &&
+      (parts.size() < 6 || read_number(parts[5], cursor.restating)) &&
       (mark == std::string_view::npos || read_number(text.substr(mark + 1), cursor.cluster, 16)) &&
       (text == whole || read_time(whole.substr(text.size() + 1), cursor.began_after));
   if (!is_valid) throw Error(sqlstate::kInvalidParameter, "\"{}\" is not a cursor", whole.substr(0, 100));
+  if (mark == std::string_view::npos) {
+    throw Error(sqlstate::kInvalidParameter,
+                "cursor \"{}\" is from before 0.4.0, and does not say which cluster it belongs to; subscribe "
+                "from the end of its last window instead",
+                whole.substr(0, 100));
+  }
+  // A cursor of 0.4.0 does not say which restatement it was in, so that one is sent again from its start.
+  if (cursor.restating <= cursor.restated) {
+    cursor.restating = 0;
+    cursor.restating_through = kBeginningOfTime;
+  }
   return cursor;
 }
 
 std::string Cursor::to_string() const {
   std::string text = fmt::format("{}.{}.{}", view, time_text(through), restated);
-  if (std::max(restating_through, claims_from) != kBeginningOfTime)
-    text += "." + time_text(restating_through);
-  if (claims_from != kBeginningOfTime) text += "." + time_text(claims_from);
+  if (restating != 0 || claims_from != kBeginningOfTime)
+    text += fmt::format(".{}.{}", time_text(restating_through), time_text(claims_from));
+  if (restating != 0) text += fmt::format(".{}", restating);
   return fmt::format("{}_{:x}{}", text, cluster,
                      began_after == kBeginningOfTime ? "" : suffix_for(began_after));
 }

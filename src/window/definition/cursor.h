@@ -15,10 +15,11 @@ struct Cursor {
 
   uint32_t view = 0;                     // Its id.
   Timestamp through = kBeginningOfTime;  // The subscriber has the finals that end by this,
-  uint32_t restated = 0;                 // and what this many restatements replaced,
-  // and what the next restatement replaced among the windows that end by this.
+  uint32_t restated = 0;                 // with the changes of the restatements through this one.
+  // Among the windows that end by `restating_through`, it has the changes through `restating` too.
   Timestamp restating_through = kBeginningOfTime;
-  uint64_t cluster = 0;  // Whose view it is. Zero in a cursor from before 0.4.0.
+  uint32_t restating = 0;
+  uint64_t cluster = 0;  // Whose view it is.
   // It has no claim to later windows that start before this: retention had cut into them when it began.
   Timestamp claims_from = kBeginningOfTime;
 

@@ -13,6 +13,13 @@ std::string_view name_of(Status status) {
   return kNames[static_cast<size_t>(status)];
 }
 
+Emit parse_emit(std::string_view name) {
+  if (name == "all") return Emit::kAll;
+  if (name == "final") return Emit::kFinal;
+  if (name == "changes") return Emit::kChanges;
+  throw Error(sqlstate::kInvalidParameter, R"(emit must be "all", "final" or "changes", not "{}")", name);
+}
+
 Rows order_of(const Batch& keys) {
   std::vector<SortKey> columns;
   columns.reserve(keys.columns.size());
@@ -20,11 +27,11 @@ Rows order_of(const Batch& keys) {
   return sorted_rows(keys, columns);
 }
 
-// The cursor is a window's last field.
+// The cursor is a message's last field.
 std::array<std::string_view, 3> json_pieces(const Event& event, std::string_view suffix) {
   constexpr std::string_view kEnd = "\"}\n";
   const std::string_view json = event.json.view();
-  if (suffix.empty() || event.type != Event::Type::kWindow || json.empty()) return {json};
+  if (suffix.empty() || event.type == Event::Type::kProgress || json.empty()) return {json};
   return {json.substr(0, json.size() - kEnd.size()), suffix, kEnd};
 }
 

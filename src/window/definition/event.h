@@ -29,9 +29,20 @@ struct WindowResult {
 // The order of a closed window's rows.
 Rows order_of(const Batch& keys);
 
+// What a subscriber asks to be sent.
+enum class Emit : uint8_t {
+  kAll,      // Provisional revisions, finals, and changed windows whole.
+  kFinal,    // The same without the revisions.
+  kChanges,  // Finals, and then only their rows that change.
+};
+
+// Throws kInvalidParameter.
+Emit parse_emit(std::string_view name);
+
 // One message of a subscription. Subscribers on one node share it.
 struct Event {
-  enum class Type : uint8_t { kWindow, kProgress };
+  // kChanged says that windows inside a period may have changed, and has none of their rows.
+  enum class Type : uint8_t { kWindow, kProgress, kChanged };
 
   // A window with more rows comes in several events.
   static constexpr size_t kRowsMax = 8192;
@@ -39,12 +50,15 @@ struct Event {
   Type type = Type::kWindow;
   std::shared_ptr<const catalog::ViewDef> view;
 
-  // kWindow
+  std::optional<uint32_t> restatement;  // Under Emit::kChanges. It never falls in one subscription.
+
+  // kWindow. kChanged has only `window`, which is its period, and `cursor`.
   TimeRange window;
   Status status = Status::kFinal;
   uint32_t revision = 0;  // Rises within a window, for one subscription.
   Batch rows;             // The view's columns, without window_status. May lack columns if it has no rows.
   Batch removed;          // Likewise: the last rows published for groups that have left.
+  bool whole = false;     // The window is closed, and its rows replace all that came for it before.
   std::vector<std::string> missing_feeds;
   bool more = false;
   std::string cursor;  // Empty while `more`. kProgress has one too, once the start is known, but not in JSON.

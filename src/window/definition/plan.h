@@ -56,6 +56,9 @@ struct ViewPlan {
   std::optional<Duration> revise_every;
   Since<2> since_2;
   std::optional<Top> top;
+  Since<6> since_6;
+  // How far behind the watermark subscribers are sent the windows that change. By default 360 slides.
+  std::optional<Duration> restate_within;
 };
 
 // Visits the expressions that are evaluated on records.

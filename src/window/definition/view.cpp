@@ -160,6 +160,11 @@ View::View(std::shared_ptr<const catalog::ViewDef> def_in, ViewPlan plan_in, con
   }
 }
 
+Duration View::restate_within() const {
+  constexpr int kDefaultSlides = 360;
+  return plan.restate_within.value_or(kDefaultSlides * plan.window.slide);
+}
+
 Duration View::revise_every() const {
   return plan.revise_every.value_or(std::clamp<Duration>(plan.window.slide, 1s, 10s));
 }

@@ -31,6 +31,7 @@ struct View {
   ViewId id() const { return ViewId{def->plan_id()}; }
   partition::TableId table() const { return def->table; }
   Duration revise_every() const;
+  Duration restate_within() const;
   // What readers get, once all the shards of an assembled window are together.
   WindowResult finished(WindowResult whole) const {
     return ranking ? ranking->decide(std::move(whole)) : whole;

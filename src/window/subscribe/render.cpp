@@ -201,6 +201,7 @@ void make_events(const View& view, const std::optional<expr::Evaluator>& filter,
                 .revision = delivery.revision,
                 .rows = part_of(changes.changed, first, count),
                 .removed = part_of(changes.removed, first, count),
+                .whole = is_closed(result.status),
                 .missing_feeds = result.missing_feeds,
                 .more = (delivery.more && !result.error) || first + count < rows,
                 .error = result.error};

@@ -5,14 +5,15 @@ namespace millrace::window {
 Subscriber::Subscriber(const Context& context, Channels& channels, Backlog& backlog,
                        const SubscribeRequest& request)
     : outbox_(context.runtime, backlog, request.is_reading) {
+  if (request.emit == Emit::kChanges) throw Error(sqlstate::kUnsupported, "emit=changes is not supported");
   std::map<uint32_t, ViewSubscription::Options> options;
   for (const ViewPtr& view : request.views)
-    options[view->id] = {request.finals_only, request.json, {}, request.from};
+    options[view->id] = {request.emit != Emit::kAll, request.json, {}, request.from};
   for (const auto& [view, filter] : request.filters) options.at(view).filter = filter;
   if (options.empty()) throw Error(sqlstate::kInvalidParameter, "name a view to subscribe to");
   for (const std::string& text : request.after) {
     Cursor cursor = Cursor::parse(text);
-    if (cursor.cluster != 0 && cursor.cluster != context.catalog.state()->cluster)
+    if (cursor.cluster != context.catalog.state()->cluster)
       throw Error(sqlstate::kInvalidParameter, "cursor \"{}\" belongs to another cluster", text);
     const auto found = options.find(cursor.view);
     if (found == options.end())

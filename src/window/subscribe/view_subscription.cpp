@@ -210,7 +210,7 @@ bool ViewSubscription::can_overtake() const {
 }
 
 Cursor ViewSubscription::cursor_after_final(Timestamp end) const {
-  return {cursor_.view, end, cursor_.restated, cursor_.restating_through};
+  return {cursor_.view, end, cursor_.restated, cursor_.restating_through, cursor_.restating};
 }
 
 Task<> ViewSubscription::send_live(SharedWindowVersion final) {

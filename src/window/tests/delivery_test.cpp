@@ -97,6 +97,40 @@ TEST_F(Deliveries, ACursorOfAnotherClusterIsRefused) {
   ASSERT_EQ(cursor.cluster, catalog->state()->cluster);
   cursor.cluster = 2;
   EXPECT_THROW(resume(), Error);
+  cursor.cluster = 0;
+  EXPECT_THROW(resume(), Error);
+}
+
+TEST(Cursors, OneWithoutAClusterIsRefused) {
+  EXPECT_THAT(
+      [] { Cursor::parse("2.1767214810000000.0"); },
+      testing::Throws<Error>(testing::Property(&Error::message, testing::HasSubstr("which cluster"))));
+}
+
+TEST(Cursors, OneOfTheLastReleaseBeginsItsRestatementAgain) {
+  EXPECT_EQ(Cursor::parse("2.90.7.50.10_ab~5"),
+            (Cursor{2, timestamp(90), 7, kBeginningOfTime, 0, 0xab, timestamp(10), timestamp(5)}));
+}
+
+TEST(Cursors, AnyTextIsRefusedOrMeansWhatItIsWrittenAs) {
+  constexpr std::string_view kLetters = "0123456789..._~-af ";
+  sim::Random random(1);
+  const std::string good = Cursor{2, timestamp(90), 7, timestamp(50), 9, 0xab, timestamp(10)}.to_string();
+  int taken = 0;
+  for (int round = 0; round < 20'000; ++round) {
+    std::string text = good;
+    for (uint64_t edits = random.below(4); edits > 0; --edits)
+      text.replace(random.below(text.size()), random.below(3), random.below(3),
+                   kLetters[random.below(kLetters.size())]);
+    try {
+      const Cursor cursor = Cursor::parse(text);
+      EXPECT_EQ(Cursor::parse(cursor.to_string()), cursor) << text;
+      ++taken;
+    } catch (const Error& error) {
+      EXPECT_TRUE(error.is(sqlstate::kInvalidParameter)) << text;
+    }
+  }
+  EXPECT_GT(taken, 5000);
 }
 
 TEST_F(Deliveries, ASubscriberThatMissedARestatementIsToldThatItsWindowIsGone) {
@@ -191,7 +225,7 @@ TEST_F(Deliveries, ASubscriberOutlastsAReplacementWhoseFirstWindowIsCut) {
   const TestView& view = create({.window = {10s, 10s}});
   write(std::vector<Record>{{1, kHour}, {1, kHour + 20min}}, kHour + 30min);
   const std::unique_ptr<Subscription> subscription =
-      nodes[1].windows->subscribe({.views = {view.def}, .finals_only = true, .from = kBeginningOfTime});
+      nodes[1].windows->subscribe({.views = {view.def}, .emit = Emit::kFinal, .from = kBeginningOfTime});
   const auto await_final = [&](Timestamp end) {
     for (int turn = 0; turn < 100; ++turn) {
       for (const EventPtr& event : world->run(subscription->next())) {
@@ -278,7 +312,7 @@ TEST_F(Deliveries, TheCursorOfAQuietViewsLastFinalOutlastsRetention) {
   form();
   const TestView& view = create(
       {.window = {10s, 10s}, .terms = {{compare("district", "=", "1"), [](auto&&...) { return true; }}}});
-  subscribe(0, {.views = {view.def}, .finals_only = true, .from = kHour});
+  subscribe(0, {.views = {view.def}, .emit = Emit::kFinal, .from = kHour});
   write(std::vector<Record>{{1, kHour, 1}, {1, kHour + 10min}, {1, kHour + 1h}}, kHour + 2h);
   world->run_for(10s);
   world->run(partition::expire(*router, table->id, kHour + 30min));
@@ -308,7 +342,10 @@ TEST_P(HealedAfterSeconds, AReaderWithOldMarksDoesNotTakeDeletedWindowsForEmpty)
   world->run(partition::expire(*router, table->id, kHour + 1min));
   world->run_for(5s);
   world->schedule(GetParam() * 1s, [&] { world->heal(); });
-  subscribe(home, {.views = {view.def}, .after = {fmt::format("{}.{}.0", view.def->id, micros(kHour))}});
+  subscribe(home,
+            {.views = {view.def},
+             .after = {Cursor{.view = view.def->id, .through = kHour, .cluster = catalog->state()->cluster}
+                           .to_string()}});
   expect_retired();
 }
 
@@ -387,7 +424,7 @@ TEST_F(Deliveries, AViewWithoutPanesIsNotReportedFinalWhileAPartitionHasNoMajori
 
 TEST_F(Deliveries, APagedWindowEndsAsFailedWhereTheFilterFails) {
   const TestView& view = form_with_large_view();
-  SubscribeRequest request{.views = {view.def}, .finals_only = true};
+  SubscribeRequest request{.views = {view.def}, .emit = Emit::kFinal};
   const expr::Expr quotient = expr::call("/", {expr::number("1"), expr::column(3, expr::kBigint)});
   request.filters[view.def->id] = expr::call(">", {quotient, expr::number("0")});
   subscribe(0, request);
@@ -415,7 +452,7 @@ TEST_F(Deliveries, LookupsInALargeOpenWindowLeaveRoomForItsFinal) {
     // Some readers leave after their first page.
     EXPECT_FALSE(read(0, {.view = view.def, .in_parts = true}, lookup <= 20 ? SIZE_MAX : 1).empty());
   }
-  subscribe(0, {.views = {view.def}, .finals_only = true});
+  subscribe(0, {.views = {view.def}, .emit = Emit::kFinal});
   write({}, kHour + 10s);
   expect_finals(view);
   EXPECT_EQ(metric("window_pane_sets_suspended_total") + metric("window_open_panes_dropped_total"), 0);
@@ -424,14 +461,14 @@ TEST_F(Deliveries, LookupsInALargeOpenWindowLeaveRoomForItsFinal) {
 TEST_F(Deliveries, ALargeFinalComesLongAfterItsMergerHasLetGoOfIt) {
   const TestView& view = form_with_large_view();
   const std::unique_ptr<Subscription> first =
-      nodes[0].windows->subscribe({.views = {view.def}, .finals_only = true});
+      nodes[0].windows->subscribe({.views = {view.def}, .emit = Emit::kFinal});
   write({}, kHour + 10s);
   for (const Timestamp time : {kHour + 1min, kHour + 2min}) {
     world->run_for(20s);
     write({}, time);
   }
   world->run_for(20s);
-  subscribe(0, {.views = {view.def}, .finals_only = true, .from = kHour});
+  subscribe(0, {.views = {view.def}, .emit = Emit::kFinal, .from = kHour});
   world->run_for(10s);
   expect_finals(view);
 }
@@ -442,10 +479,10 @@ TEST_F(Deliveries, SubscribersThatStallInALargeWindowKeepNobodyFromHistory) {
   write({}, kHour + 10s);
   write({}, kHour + 30s);
   world->run_for(3s);
-  const SubscribeRequest history{.views = {large.def}, .finals_only = true, .from = kHour};
+  const SubscribeRequest history{.views = {large.def}, .emit = Emit::kFinal, .from = kHour};
   const std::array stalled = {nodes[0].windows->subscribe(history), nodes[0].windows->subscribe(history)};
   world->run_for(3s);
-  subscribe(0, {.views = {small.def}, .finals_only = true, .from = kHour});
+  subscribe(0, {.views = {small.def}, .emit = Emit::kFinal, .from = kHour});
   expect_finals(small);
 }
 

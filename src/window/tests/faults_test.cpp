@@ -351,7 +351,7 @@ TEST_F(Faults, ALargeClusterCombinesPanesOnTheWay) {
   form(140);
   const TestView& view = create({.window = {20s, 10s}, .keys = {"district"}});
   SubscribeRequest request = all_views();
-  request.finals_only = true;
+  request.emit = Emit::kFinal;
   subscribe(0, request);
   feed_for(30s, 400);
   expect_finals(view);

@@ -10,7 +10,7 @@ class Filters : public ClusterTest {
  protected:
   SubscribeRequest finals_of_meter(int meter) const {
     SubscribeRequest request = all_views();
-    request.finals_only = true;
+    request.emit = Emit::kFinal;
     request.filters[views[0].def->id] =
         expr::call("=", {expr::column(0, expr::kBigint), expr::number(std::to_string(meter))});
     return request;

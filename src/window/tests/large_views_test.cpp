@@ -31,7 +31,7 @@ TEST_F(LargeViews, AWindowTooLargeToSendAtOnceComesInPagesAndInOrderThoughItsMer
   const size_t merger = merger_of(view.def);
   const size_t home = (merger + 1) % 4;
   SubscribeRequest request = all_views();
-  request.finals_only = true;
+  request.emit = Emit::kFinal;
   is_reading = false;
   subscribe(home, request);
   write_meters(120'000, {kStart - 20s, kStart - 10s});
@@ -60,7 +60,7 @@ TEST_F(LargeViews, AWindowThatTakesLongToSendDelaysNoOtherViewOfItsNode) {
   const TestView& small = create({.window = {10s, 10s}, .keys = {"district"}});
   write({}, kStart - 20s);
   const size_t home = (merger_of(large.def) + 1) % 4;
-  for (const TestView& view : views) subscribe(home, {.views = {view.def}, .finals_only = true});
+  for (const TestView& view : views) subscribe(home, {.views = {view.def}, .emit = Emit::kFinal});
   write_meters(120'000, {kStart - 20s, kStart - 10s});
   world->run_for(20s);
   write({}, kStart - 10s);
@@ -90,7 +90,7 @@ TEST_F(LargeViews, ATableGainsShardsUntilItsMergersHoldAViewThatNoNodeCould) {
   const TestView& small = create({.window = {10s, 10s}, .keys = {"district"}});
   const TestView& alarm = create({.window = {1min, 10s}, .keys = {"meter"}, .skipped = 1});
   SubscribeRequest request = all_views();
-  request.finals_only = true;
+  request.emit = Emit::kFinal;
   request.from = kStart - 1h;
   subscribe(0, request);
   const size_t before = shard_count();
@@ -133,7 +133,7 @@ TEST_F(LargeViews, AnHourOfLatestReadingsTakesAFewCellsForEachMeterAndOutlivesIt
   const ViewPtr view = create(def);
   const Timestamp begin = kStart - 2h;
   write({}, begin);
-  subscribe(0, {.views = {view}, .finals_only = true, .from = begin});
+  subscribe(0, {.views = {view}, .emit = Emit::kFinal, .from = begin});
 
   // One meter in a hundred falls silent, each at a minute of its own, and each has one peak.
   const auto last_minute = [](int64_t meter) { return meter % 100 == 0 ? meter / 100 : kMinutes; };

@@ -106,7 +106,7 @@ TEST_F(Restatements, LiveFinalsOvertakeOneThatTakesLongToSend) {
   const TestView& view = create({.window = {1s, 1s}});
   write({}, kStart);
   const std::unique_ptr<Subscription> first =
-      nodes[0].windows->subscribe({.views = {view.def}, .finals_only = true, .from = kStart});
+      nodes[0].windows->subscribe({.views = {view.def}, .emit = Emit::kFinal, .from = kStart});
   Told& subscriber = told[view.def->id];
   const auto read_for_a_second = [&] {
     for (const EventPtr& event : world->run(first->next())) subscriber.take(*event, 0);
@@ -125,7 +125,7 @@ TEST_F(Restatements, LiveFinalsOvertakeOneThatTakesLongToSend) {
   }
   EXPECT_LT(subscriber.closed().size(), late.size());
 
-  subscribe(1, {.views = {view.def}, .finals_only = true, .after = {subscriber.cursor}});
+  subscribe(1, {.views = {view.def}, .emit = Emit::kFinal, .after = {subscriber.cursor}});
   world->run_for(20s);
   expect_finals(view);
 }
@@ -138,7 +138,7 @@ TEST_F(Restatements, OneThatTakesLongToFindItsFirstWindowArrivesBesideLiveFinals
                                         return record.district == 1;
                                       }}}});
   write({}, kStart);
-  subscribe(0, {.views = {view.def}, .finals_only = true, .from = kStart});
+  subscribe(0, {.views = {view.def}, .emit = Emit::kFinal, .from = kStart});
   world->run_for(3s);
   std::vector<Record> late(60);
   for (Timestamp time = kStart - 61h; Record& record : late) record.time = time += 1h;
@@ -166,7 +166,7 @@ TEST_F(Restatements, ThoseOfOtherPeriodsDoNotKeepALargeWindowFromBeingRecomputed
     while (true) co_await partition::restate(*router, table->id, {kStart - 2h, kStart - 1h});
   };
   for (int caller = 0; caller < 4; ++caller) restating.spawn(restate_often());
-  subscribe(0, {.views = {view.def}, .finals_only = true, .from = kBeginningOfTime});
+  subscribe(0, {.views = {view.def}, .emit = Emit::kFinal, .from = kBeginningOfTime});
   world->run_for(30s);
   expect_finals(view);
 }
@@ -182,7 +182,7 @@ TEST_P(InterruptedAfterMilliseconds, ARecordThatIsTooOldAtTheSecondTryIsRestated
   const Timestamp edge = kStart - 1h + 30s;
   write(std::vector<Record>{{1, edge}}, kStart - 1min);
   write(std::vector<Record>{{2, edge}}, {});
-  subscribe(0, {.views = {view.def}, .finals_only = true, .from = kBeginningOfTime});
+  subscribe(0, {.views = {view.def}, .emit = Emit::kFinal, .from = kBeginningOfTime});
   expect_finals(view);
 
   for (const Node& node : nodes) node.machine->disk_faults.latency = 5ms;
@@ -193,7 +193,7 @@ TEST_P(InterruptedAfterMilliseconds, ARecordThatIsTooOldAtTheSecondTryIsRestated
   for (const Node& node : nodes) node.machine->kill();
   world->run_for(1min);
   for (size_t node = 0; node < nodes.size(); ++node) start(node);
-  subscribe(0, {.views = {view.def}, .finals_only = true, .after = {told[view.def->id].cursor}});
+  subscribe(0, {.views = {view.def}, .emit = Emit::kFinal, .after = {told[view.def->id].cursor}});
   world->run_for(20s);
   EXPECT_EQ(told[view.def->id].closed().at(edge + 10s), lines_of(read(1, {.view = view.def}).at(0).rows));
 }

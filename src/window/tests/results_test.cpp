@@ -247,13 +247,13 @@ TEST_F(Results, SlowSubscribersAtDifferentWindowsStayWithinTheMemoryAndDelayNoFi
   subscribe(
       0,
       {.views = {view.def},
-       .finals_only = true,
+       .emit = Emit::kFinal,
        .json = true,
        .filters = {{view.def->id, expr::call(">=", {expr::column(1, expr::kBigint), expr::number("0")})}}});
   std::vector<std::unique_ptr<Subscription>> slow(40);
   for (Timestamp time = kStart - 1h; std::unique_ptr<Subscription>& subscription : slow) {
     subscription = nodes[0].windows->subscribe(
-        {.views = {view.def}, .finals_only = true, .from = time, .json = true, .is_reading = [] {
+        {.views = {view.def}, .emit = Emit::kFinal, .from = time, .json = true, .is_reading = [] {
            return true;
          }});
     std::vector<Record> some(5000, {.time = time});
@@ -284,7 +284,7 @@ TEST_F(Results, WithNoRoomOnDiskFilteredFinalsGoAsSoonAsThereIsMemory) {
         expr::call("<>", {expr::column(0, expr::kBigint), expr::number(std::to_string(number))});
     const std::unique_ptr<Subscription> subscription =
         nodes[0].windows->subscribe({.views = {view.def},
-                                     .finals_only = true,
+                                     .emit = Emit::kFinal,
                                      .from = kStart - 1min,
                                      .json = true,
                                      .filters = {{view.def->id, filter}}});
@@ -357,7 +357,7 @@ TEST_F(Results, ARestatementRepublishesJustTheWindowsThatItChanges) {
   form();
   const TestView& view = create({.window = {20s, 10s}, .keys = {"district"}});
   SubscribeRequest request = all_views();
-  request.finals_only = true;
+  request.emit = Emit::kFinal;
   subscribe(0, request);
   feed_for(80s);
   expect_finals(view);
@@ -462,7 +462,7 @@ TEST_F(Results, AWindowThatWasTooLargeForMemoryLeavesTheDiskOnceItIsSent) {
     }
   }
   write({}, kStart);
-  subscribe(0, {.views = {view.def}, .finals_only = true, .from = kBeginningOfTime});
+  subscribe(0, {.views = {view.def}, .emit = Emit::kFinal, .from = kBeginningOfTime});
   int64_t most_bytes = 0;
   ASSERT_TRUE(world->run_until(
       [&] {

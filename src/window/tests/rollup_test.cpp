@@ -204,7 +204,7 @@ TEST_F(Rollups, LargeWindowsAreSavedAndReadInPages) {
   const std::map<Timestamp, Lines> expected = view.model.results(records, {.end = start + 11s});
   EXPECT_EQ(finals(0, view, {.ends = {.end = start + 11s}}), expected);
   EXPECT_GT(read(1, {.view = view.def, .ends = {.end = start + 11s}, .in_parts = true}).size(), 1);
-  subscribe(2, {.views = {view.def}, .finals_only = true, .from = start});
+  subscribe(2, {.views = {view.def}, .emit = Emit::kFinal, .from = start});
   world->run_for(10s);
   expect_finals(view);
 }

@@ -77,7 +77,7 @@ TEST_F(TopViews, ASubscriberGetsMoreTiesThanFitInMemory) {
   form(3, 1, {}, size_t{8} << 20);
   const TestView& view =
       create({.window = {10s, 10s}, .keys = {"meter"}, .top = {{1, Top::Ties::kShareRank}}});
-  subscribe(0, {.views = {view.def}, .finals_only = true, .from = kBeginningOfTime});
+  subscribe(0, {.views = {view.def}, .emit = Emit::kFinal, .from = kBeginningOfTime});
   std::vector<Record> some(2000, {.time = kStart - 15s});
   for (int64_t meter = 0; meter < 96'000; write(some, {})) {
     for (Record& record : some) record.meter = meter++;

@@ -26,6 +26,9 @@ std::unique_ptr<Stream> open_shared(Run& run, const Shared& shared);
 // Gives the windows in order: the view's columns, then window_status and missing_feeds.
 std::unique_ptr<Stream> open_view(Run& run, window::ReadRequest request);
 
+// Its columns end with the window's edges, and then with `restatement` and `whole`.
+inline constexpr size_t kEdgeColumns = 2;
+inline constexpr size_t kChangeColumns = 2;
 Schema subscription_columns(const catalog::ViewDef& view);
 std::unique_ptr<Stream> open_subscription(Run& run, window::SubscribeRequest request);
 

@@ -103,7 +103,7 @@ class SubscriptionStream : public Stream {
       co_await run_.rights->check();
       window::hide_records(events, *run_.rights);
       for (const window::EventPtr& event : events) {
-        if (event->type == window::Event::Type::kWindow) add(*event);
+        if (event->type != window::Event::Type::kProgress) add(*event);
       }
     }
     Batch rows = std::move(ready_.front());
@@ -113,11 +113,10 @@ class SubscriptionStream : public Stream {
 
  private:
   void add(const window::Event& event) {
-    if (event.error && is_closed(event.status))
+    if (event.type == window::Event::Type::kChanged || (event.error && is_closed(event.status)))
       return add_rows(event, window_alone(event.window), false, true);
     // Only a row can say that the rows which were sent for this window no longer hold.
-    if (is_closed(event.status) && event.rows.rows == 0)
-      return add_rows(event, window_alone(event.window), true, true);
+    if (event.whole && event.rows.rows == 0) return add_rows(event, window_alone(event.window), true, true);
     add_rows(event, event.removed, true, event.rows.rows == 0);
     add_rows(event, event.rows, false, true);
   }
@@ -136,7 +135,8 @@ class SubscriptionStream : public Stream {
   void add_rows(const window::Event& event, Batch rows, bool removed, bool ends_event) {
     if (rows.rows == 0) return;
     rows.columns.resize(outputs_.size());  // The view may have been replaced by one with more.
-    add_constant(rows, expr::text(name_of(event.status)));
+    add_constant(rows,
+                 expr::text(event.type == window::Event::Type::kChanged ? "changed" : name_of(event.status)));
     add_constant(rows, expr::constant(expr::kBigint, int64_t{event.revision}));
     add_constant(rows, expr::boolean(removed));
     add_constant(rows, listed(event.missing_feeds));
@@ -148,6 +148,11 @@ class SubscriptionStream : public Stream {
         expr::repeat(text_or_null(ends_event ? event.cursor + subscription_->cursor_suffix(event) : "")), 0,
         1);
     rows.columns.push_back(cursors.view());
+    for (const Timestamp edge : {event.window.begin, event.window.end})
+      add_constant(rows, expr::constant(expr::kTimestamp, micros(edge)));
+    add_constant(rows, event.restatement ? expr::constant(expr::kBigint, int64_t{*event.restatement})
+                                         : expr::null(expr::kBigint));
+    add_constant(rows, expr::boolean(event.whole));
     ready_.push_back(std::move(rows));
   }
 
@@ -171,7 +176,11 @@ Schema subscription_columns(const catalog::ViewDef& view) {
                                  {"removed", expr::kBoolean},
                                  {"missing_feeds", expr::kText},
                                  {"error", expr::kText},
-                                 {"cursor", expr::kText}});
+                                 {"cursor", expr::kText},
+                                 {"window_start", expr::kTimestamp},
+                                 {"window_end", expr::kTimestamp},
+                                 {"restatement", expr::kBigint},
+                                 {"whole", expr::kBoolean}});
   return columns;
 }
 
