@@ -219,12 +219,14 @@ class Feeder {
     co_await end_request();
   }
 
+  format::ReadOptions read_options() const {
+    return server::read_options_for(*read_under_, options_.values, options_.conventions);
+  }
+
   Task<> send(std::shared_ptr<const Input> input, bool endless) {
-    format::ReadOptions reading = server::read_options_for(*read_under_);
+    format::ReadOptions reading = read_options();
     reading.syntax = kSyntaxes.at(options_.format);
     reading.keep_invalid = options_.on_error == "aside";
-    reading.values = options_.values;
-    reading.conventions = options_.conventions;
     reading.read_again = input->read_again();
     reading.may_be_cut = !reading.read_again;
     reading.make_spool_file = [] { return std::make_unique<TemporaryFile>(); };
@@ -267,8 +269,7 @@ class Feeder {
   void begin_request() {
     request_began_ = client_.runtime.now();
     upload_.emplace(client_.runtime,
-                    feeds_.begin(read_under_, options_.name,
-                                 {.named_fields = options_.values, .conventions = options_.conventions},
+                    feeds_.begin(read_under_, options_.name, server::terms_for(read_options()),
                                  options_.resend ? feed::Purpose::kResend : feed::Purpose::kDeliver),
                     [this](std::span<const Outcome> outcomes) { tally_.add(outcomes); });
   }
@@ -304,9 +305,7 @@ class Feeder {
          tally_[Outcome::kDuplicate], tally_.set_aside(), seconds());
     std::ignore = std::fflush(stdout);
     if (tally_.set_aside() == 0) return;
-    tell(stderr, "{}; see {}_aside{}\n", tally_.describe_aside(), options_.table,
-         tally_[Outcome::kConflict] > 0 ? format::advise_on_conflicts(options_.values, options_.conventions)
-                                        : "");
+    tell(stderr, "{}; see {}_aside\n", tally_.describe_aside(), options_.table);
   }
 
   const Options& options_;

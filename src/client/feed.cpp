@@ -45,7 +45,7 @@ class Feed::Impl {
         runtime_(runtime_options(options_)),
         table_(rpc_, options_.cluster),
         definition_(runtime_.run(open(table))),
-        rows_(*definition_),
+        rows_(*definition_, options_.zone),
         loop_([this] { runtime_.run(); }) {}
 
   ~Impl() { runtime_.stop(); }
@@ -57,7 +57,6 @@ class Feed::Impl {
   }
 
   Counts flush() {
-    rows_.end_load();
     if (!rows_.empty()) start(send(rows_.take()));
     await_down_to(0);
     const feed::Tally tally = std::exchange(tally_, {});
@@ -78,6 +77,7 @@ class Feed::Impl {
  private:
   Task<partition::TablePtr> open(std::string table) {
     partition::check_feed_name(name_);
+    if (!options_.zone.empty()) format::parse_load_zone(options_.zone);  // Before the feed holds anything.
     co_await table_.open(std::move(table));
     if (!options_.resend) co_await partition::open_feed(table_.router(), table_.definition()->id, name_);
     co_return table_.definition();
@@ -85,7 +85,7 @@ class Feed::Impl {
 
   Task<> send(Batch records) {
     if (broken_) throw Error(sqlstate::kUnavailable, "earlier records are unacknowledged");
-    feed::Request request = feeds_.begin(definition_, name_, {},
+    feed::Request request = feeds_.begin(definition_, name_, {.takes_table_zone = options_.zone.empty()},
                                          options_.resend ? feed::Purpose::kResend : feed::Purpose::kDeliver);
     tally_.add(co_await request.write(std::move(records), options_.patience));
     if (const uint64_t rows = request.tally()[Outcome::kUnacknowledged]; rows > 0)

@@ -32,6 +32,9 @@ struct Options {
   // For records that were sent before. The feed is then neither opened nor closed, holds no watermark, and
   // has no progress to advance().
   bool resend = false;
+  // Of times that are given as text without an offset, such as "Europe/Berlin". By default the table's. With
+  // neither, add() refuses such an event time.
+  std::string zone;
 };
 
 struct Counts {

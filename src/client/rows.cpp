@@ -3,7 +3,7 @@
 #include <absl/time/time.h>
 #include <fmt/format.h>
 
-#include "column/kernels.h"
+#include "format/readers/local_times.h"
 #include "format/readers/record_reader.h"
 
 namespace millrace::client {
@@ -11,7 +11,6 @@ namespace {
 
 constexpr size_t kBatchRows = 16384;
 constexpr size_t kBatchTextBytes = size_t{2} << 20;
-constexpr size_t kUnzonedKeysMax = 900'000;
 
 // Within the years 1 to 9999. Others are left for the parser to judge.
 constexpr TimeRange kUsualTimes{timestamp(-62'135'596'800'000'000), timestamp(253'402'300'800'000'000)};
@@ -52,11 +51,15 @@ bool append_directly(const Value& value, ColumnBuilder& out) {
 
 }  // namespace
 
-Rows::Rows(const partition::TableDef& table)
-    : schema_(table.schema),
-      key_(table.key.begin(), table.key.end()),
-      event_time_(table.event_time),
-      batch_(types_of(schema_)) {
+Rows::Rows(const partition::TableDef& table, std::string_view zone)
+    : schema_(table.schema), batch_(types_of(schema_)) {
+  if (!zone.empty()) {
+    values_.zone = format::parse_load_zone(zone);
+  } else if (table.options.zone) {
+    values_.zone = format::find_zone(*table.options.zone);
+  } else {
+    needs_offset_ = table.event_time;
+  }
   for (const uint32_t column : table.key) schema_[column].not_null = true;
   for (const Type type : types_of(schema_)) parsers_.emplace_back(type);
 }
@@ -74,28 +77,7 @@ void Rows::add(std::span<const Value> record) {
       throw Error(error.code(), "column \"{}\": {}", schema_[column].name, error.message());
     }
   }
-  try {
-    check_unzoned_key(record);
-  } catch (const Error&) {
-    for (size_t column = 0; column < schema_.size(); ++column)
-      batch_[column].truncate(batch_[column].size() - 1);
-    throw;
-  }
   text_bytes_ += text_bytes;
-}
-
-void Rows::check_unzoned_key(std::span<const Value> record) {
-  const auto* text =
-      event_time_ < record.size() ? std::get_if<std::string_view>(&record[event_time_]) : nullptr;
-  if (text == nullptr ||
-      !format::UnzonedTimes::is_watched(*text, format::parse_timestamp(*text, values_), values_))
-    return;
-  BatchBuilder row(types_of(schema_));
-  for (size_t column = 0; column < schema_.size(); ++column)
-    append(column, column < record.size() ? record[column] : Value(), row[column]);
-  if (!unzoned_keys_) unzoned_keys_.emplace(kUnzonedKeysMax);
-  if (!unzoned_keys_->add(hash_rows(row.view(), key_).front()))
-    throw format::UnzonedTimes::repeated_key(*text, "; write the times with their offsets");
 }
 
 bool Rows::full() const { return batch_.size() >= kBatchRows || text_bytes_ >= kBatchTextBytes; }
@@ -112,6 +94,7 @@ void Rows::append(size_t column, const Value& value, ColumnBuilder& out) {
   } else if (const auto* text = std::get_if<std::string_view>(&value)) {
     if (out.type().id != TypeId::kTimestamp) return parsers_[column].append(*text, out);
     const int64_t time = format::parse_timestamp(*text, values_);
+    if (column == needs_offset_ && format::needs_zone(*text, values_)) throw format::MissingZone(*text);
     format::refuse_unclear_time(*text, values_);
     out.add(time);
   } else if (!append_directly(value, out)) {

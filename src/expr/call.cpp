@@ -138,12 +138,6 @@ std::optional<Expr> evaluate_if_cheap(const Expr& call) {
   }
 }
 
-bool has_time_of_day(const Expr& time_template) {
-  if (!time_template.is_constant() || time_template.is_null()) return false;
-  const std::string fields = absl::AsciiStrToUpper(std::string(*time_template.value));
-  return fields.contains("HH") || fields.contains("SSSS");
-}
-
 }  // namespace
 
 void no_such_function(std::string_view name, std::span<const Expr> args) {
@@ -216,11 +210,15 @@ Expr call(std::string_view name, std::vector<Expr> args, const Context& context)
   const Overload& overload = choose_overload(name, *overloads, args);
   for (size_t i = 0; i < args.size(); ++i)
     args[i] = convert_to(std::move(args[i]), overload.parameters[i], context);
+  if (context.lacks_zone && overload.zoned && (name == "to_timestamp" || name == "make_timestamptz")) {
+    return with_zone_check(context, [&](const Context& in) {
+      std::vector<Expr> copies;
+      std::ranges::transform(args, std::back_inserter(copies), duplicate);
+      return call(name, std::move(copies), in);
+    });
+  }
   if (context.refuses_unclear_times && overload.zoned) {
     if (name == "make_timestamptz") return cast(call("make_timestamp", std::move(args)), kTimestamp, context);
-    if (name == "to_timestamp" && context.unzoned && has_time_of_day(args[1])) {
-      return noting_unzoned(context, [&](const Context& plain) { return call(name, args, plain); });
-    }
     if (name == "to_timestamp") name = "clear to_timestamp";
   }
   if (overload.zoned) args.push_back(text(context.zone));

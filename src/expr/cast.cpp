@@ -3,7 +3,6 @@
 #include "expr/errors.h"
 #include "expr/evaluator.h"
 #include "expr/resolve.h"
-#include "format/readers/local_times.h"
 
 namespace millrace::expr {
 namespace {
@@ -49,14 +48,13 @@ Type common_numeric_type(std::span<const Expr> values) {
 
 }  // namespace
 
-Expr noting_unzoned(Context context, const std::function<Expr(const Context&)>& read) {
-  const std::shared_ptr<Unzoned> noted = std::move(context.unzoned);
+Expr with_zone_check(Context context, const std::function<Expr(const Context&)>& read) {
+  context.lacks_zone = false;
   Expr time = read(context);
-  if (!time.is_constant() || time.is_null() || !format::UnzonedTimes::is_watched(time.as<int64_t>()))
-    return time;
   context.zone = "<+01>-01";
-  if (read(context) != time) noted->times.insert(time.as<int64_t>());
-  return time;
+  Expr elsewhere = read(context);
+  if (time == elsewhere) return time;
+  return make_call(std::string(kZoneCheck), kTimestamp, moved(time, elsewhere));
 }
 
 bool converts_implicitly(Type from, Type to) { return allowed(from, to) == Allowed::kImplicitly; }
@@ -70,11 +68,8 @@ bool widens(Type from, Type to) {
 }
 
 Expr convert(Expr value, Type to, const Context& context) {
-  if (context.unzoned && to == kTimestamp && value.is_constant() && !value.is_null() &&
-      ((value.type == kText && value.value->contains(':')) || value.type.id == TypeId::kLocalTimestamp))
-    return noting_unzoned(context, [&](const Context& plain) { return convert(value, to, plain); });
-  if (context.unzoned && to == kTimestamp && value.type.id == TypeId::kLocalTimestamp && !value.is_constant())
-    context.unzoned->may_be_any = true;
+  if (context.lacks_zone && to == kTimestamp && value.type != kTimestamp)
+    return with_zone_check(context, [&](const Context& in) { return convert(duplicate(value), to, in); });
   const bool untyped = std::exchange(value.untyped, false);
   if (value.type == to) return value;
   if (value.is_null()) return null(to);

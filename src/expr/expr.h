@@ -75,11 +75,8 @@ struct Expr {
   std::strong_ordering operator<=>(const Expr&) const;
 };
 
-// The times that were taken for UTC for want of a zone, of those that some zone has twice.
-struct Unzoned {
-  std::set<int64_t> times;
-  bool may_be_any = false;  // A column of local timestamps is converted.
-};
+// A call of two readings of one local time, in different zones. It gives the first, and fails if they differ.
+inline constexpr std::string_view kZoneCheck = "in any zone";
 
 // What a session contributes to the meaning of an expression.
 struct Context {
@@ -90,7 +87,8 @@ struct Context {
   Duration into_transaction{};  // From `now` until the statement began.
   // For values that can never be corrected: no local time that the zone has twice, or never, is converted.
   bool refuses_unclear_times = false;
-  std::shared_ptr<Unzoned> unzoned;  // If set, conversions add to it.
+  // Nobody has said what `zone` is, so whatever becomes a timestamptz by it is wrapped in a kZoneCheck.
+  bool lacks_zone = false;
 };
 
 Expr column(uint32_t index, Type type);

@@ -15,9 +15,8 @@ Expr fold(Expr call);
 // Converts to exactly `to`, without asking whether SQL allows that here.
 Expr convert(Expr value, Type to, const Context& context = {});
 
-// The time that `read` gives, which is added to `context.unzoned` if it is a constant that depends on the
-// zone.
-Expr noting_unzoned(Context context, const std::function<Expr(const Context&)>& read);
+// The time that `read` gives, within a kZoneCheck unless it is known to be the same in any zone.
+Expr with_zone_check(Context context, const std::function<Expr(const Context&)>& read);
 
 // Converts to the type with this id. A numeric keeps a fixed scale if it can.
 Expr convert_to(Expr value, TypeId to, const Context& context = {});

@@ -24,7 +24,13 @@ Task<std::vector<Outcome>> Sender::send(Shipment write, Instant deadline, Origin
 }
 
 Shipment Sender::as_of_now(Shipment write, Origin origin) const {
-  if (terms_.authorise || terms_.named_fields) write.epoch = current_->epoch;
+  const std::optional<std::string>& zone = read_under_->options.zone;
+  const bool goes_by_zone = terms_.takes_table_zone && zone;
+  if (goes_by_zone && zone != current_->options.zone) {
+    throw Error(sqlstate::kUnavailable,
+                "the zone of \"{}\" changed while this input was read; send the rest again", current_->name);
+  }
+  if (terms_.authorise || terms_.named_fields || goes_by_zone) write.epoch = current_->epoch;
   write.is_restored = terms_.is_restored;
   if (!terms_.named_fields) return write;
   if (current_->options.open_column && !write.unparsed()) write.reading = reading_of(origin).pack();

@@ -15,6 +15,8 @@ struct Terms {
   format::Conventions conventions;    // Likewise.
   bool is_restored = false;           // As in WriteRows.
   std::optional<Instant> arrived_at;  // If that may be long before the request begins.
+  // The sender has given no zone. If the table's changes, the request fails rather than go by the old one.
+  bool takes_table_zone = false;
 };
 
 // What only the reader knows of some rows.

@@ -41,6 +41,8 @@ int64_t parse_loaded_timestamp(std::string_view text, const Options& options);
 std::optional<int64_t> parse_iso_timestamp(std::string_view text, const absl::TimeZone& zone);
 // The zone that a timestamp names, as in "2027-01-05 10:00 Europe/Berlin", unless it says what the offset is.
 std::optional<absl::TimeZone> zone_named_in(std::string_view text, DateOrder order);
+// Whether a valid timestamp has neither an offset nor a zone, and is no number of seconds.
+bool needs_zone(std::string_view text, const Options& options);
 // False for a timestamp that is only a date. It must be no number of seconds.
 bool has_time_of_day(std::string_view text, DateOrder order);
 // A timestamp without time zone: any zone in the text is ignored.

@@ -59,6 +59,7 @@ class DateTimeText {
   }
 
   const std::optional<absl::TimeZone>& zone() const { return zone_; }
+  bool says_where() const { return offset_ || zone_; }
   bool has_time() const { return has(kTime); }
   int64_t local_micros() const { return days() * kMicrosPerDay + time_ + fraction_; }
 
@@ -481,6 +482,14 @@ std::optional<absl::TimeZone> zone_named_in(std::string_view text, DateOrder ord
       parse_iso_timestamp(text, absl::UTCTimeZone()) || is_number(trim(text)))
     return std::nullopt;
   return DateTimeText(text, "timestamp with time zone", order).zone();
+}
+
+bool needs_zone(std::string_view text, const Options& options) {
+  constexpr size_t kSecondsEnd = 19;
+  if (parse_iso_timestamp(text, absl::UTCTimeZone()))
+    return text.find_first_of("Z+-", kSecondsEnd) == std::string_view::npos;
+  if (options.epoch != EpochUnit::kNone && is_number(trim(text))) return false;
+  return !DateTimeText(text, "timestamp with time zone", options.date_order).says_where();
 }
 
 bool has_time_of_day(std::string_view text, DateOrder order) {

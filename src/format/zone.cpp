@@ -141,6 +141,18 @@ std::optional<absl::TimeZone> try_find_zone(std::string_view name) {
   return posix_offset(key).transform(absl::FixedTimeZone);
 }
 
+void refuse_bare_offset(std::string_view name) {
+  const std::string_view text = trim(name);
+  if (std::ranges::none_of(text, is_digit) ||
+      text.find_first_not_of("+-0123456789:. ") != std::string_view::npos)
+    return;
+  throw Error(
+      sqlstate::kInvalidParameter,
+      "the zone \"{}\" is a bare offset, which is west of Greenwich in SQL and east of it to a loader; "
+      "give a name, such as 'Australia/Brisbane', or 'Etc/GMT-10' for ten hours east all year",
+      excerpt(name));
+}
+
 bool is_listed_zone(std::string_view name) {
   const Abbreviation* known = find_abbreviation(name);
   return lower(name) != "utc" && (load_zone(lower(name)) || (known != nullptr && !known->offset));

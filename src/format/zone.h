@@ -17,6 +17,9 @@ absl::TimeZone find_zone(std::string_view name);
 std::string zone_name(const absl::TimeZone& zone);
 // Nothing if it is no name. Throws only for a valid one that is not supported.
 std::optional<absl::TimeZone> try_find_zone(std::string_view name);
+// For a zone that is stored with a definition. Throws kInvalidParameter at a bare offset such as "+10:00",
+// which is west of Greenwich in SQL and east of it to a loader.
+void refuse_bare_offset(std::string_view name);
 // Whether the time zone database decides what it means.
 bool is_listed_zone(std::string_view name);
 

@@ -5,6 +5,7 @@
 #include "column/builder.h"
 #include "format/printable.h"
 #include "format/readers/byte_order_mark.h"
+#include "format/readers/local_times.h"
 #include "format/scan.h"
 
 namespace millrace::kafka {
@@ -42,7 +43,7 @@ class Decoder {
     const Bytes lines = std::exchange(lines_, {}).share();
     try {
       read(lines, format::Syntax::kNdjson);
-    } catch (const Error&) {  // One of them is not a single record.
+    } catch (const Error&) {  // One of them is not a single record, or cannot be read without the others.
       for (const auto line : std::views::split(format::trim(lines.view()), '\n'))
         read_alone(std::string_view(line));
     }
@@ -54,6 +55,8 @@ class Decoder {
       if (!text.starts_with('{') && !text.starts_with('['))
         throw Error(sqlstate::kInvalidText, "the message is not a JSON object or array");
       read(Bytes::copy_of(text), format::Syntax::kJson);
+    } catch (const format::MissingZone&) {
+      throw;
     } catch (const Error& error) {
       reject_whole(payload, error);
     }
@@ -62,12 +65,15 @@ class Decoder {
   // Adds nothing if it throws.
   void read(const Bytes& text, format::Syntax syntax) {
     options_.syntax = syntax;
-    options_.is_one_message = syntax == format::Syntax::kJson;
     format::RecordReader reader(options_);
     reader.push(text);
     reader.finish();
     std::vector<format::Records> runs;
     while (std::optional<format::Records> run = reader.next()) runs.push_back(std::move(*run));
+    // Which messages are polled together is chance, and a producer may repeat one. So their order proves
+    // nothing about an hour that comes twice.
+    if (syntax == format::Syntax::kNdjson && std::ranges::any_of(runs, &format::Records::rest_on_others))
+      throw Error(sqlstate::kInvalidText, "messages must be read one by one");
     std::optional<Error> of_a_long_one;  // Whose raw text may be cut.
     for (format::Records& run : runs) {
       decoded_.spellings.append(run.spellings, records_.size());

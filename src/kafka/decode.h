@@ -13,7 +13,7 @@ struct Decoded {
 };
 
 // A message is a JSON object, several on separate lines, or an array of them. Whatever else it holds is
-// invalid, and never changes how another message is read.
+// invalid, and never changes how another message is read. Throws format::MissingZone.
 Decoded decode(std::span<const std::string> payloads, format::ReadOptions options);
 
 }  // namespace millrace::kafka

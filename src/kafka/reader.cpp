@@ -6,6 +6,8 @@
 #include <ranges>
 #include <thread>
 
+#include "base/handle.h"
+#include "format/readers/local_times.h"
 #include "partition/clock/client.h"
 #include "server/record_stream.h"
 #include "server/running.h"
@@ -259,18 +261,32 @@ Task<> Reader::fetch(Load& load) {
   for (const auto& [partition, messages] : polled) co_await note_polled(partition, messages);
   std::erase_if(polled, [](const auto& entry) { return !entry.second.next_offset; });
   load.confirmed = co_await check_trails();
-  // Taken after the wait, so that a message may use a column that was added meanwhile.
-  load.table = router_.table(table_);
-  format::ReadOptions options = server::read_options_for(*load.table);
-  options.values = settings_.values;
   if (polled.empty()) co_return;
-  load.parcels = co_await offload(runtime_, Priority::kIntake, [polled = std::move(polled), options] {
-    std::vector<Parcel> parcels;
-    parcels.reserve(polled.size());
-    for (const auto& [partition, messages] : polled)
-      parcels.push_back({partition, decode(messages.payloads, options), *messages.next_offset});
-    return parcels;
-  });
+  const auto messages = std::make_shared<const decltype(polled)>(std::move(polled));
+  const auto clearing = on_release([this] { awaited_.clear(); });
+  while (true) {
+    // Taken after the wait, so that a message may use a column that was added meanwhile.
+    load.table = router_.table(table_);
+    const format::ReadOptions options =
+        server::read_options_for(*load.table, settings_.values, settings_.conventions);
+    load.terms = server::terms_for(options);
+    try {
+      load.parcels = co_await offload(runtime_, Priority::kIntake, [messages, options] {
+        std::vector<Parcel> parcels;
+        parcels.reserve(messages->size());
+        for (const auto& [partition, some] : *messages)
+          parcels.push_back({partition, decode(some.payloads, options), *some.next_offset});
+        return parcels;
+      });
+      co_return;
+    } catch (const format::MissingZone& refusal) {
+      // Setting the message aside would only be followed by the whole topic. Meanwhile watch() keeps the
+      // feeds open.
+      awaited_ = fmt::format("waiting for a zone: {}", refusal.message());
+      note_health(awaited_);
+    }
+    while (!router_.table(table_)->options.zone) co_await catalog_.changes().wait_for(kWatchPeriod);
+  }
 }
 
 Task<> Reader::resume_stopped() {
@@ -376,19 +392,18 @@ Task<std::set<TopicPartition>> Reader::expired_among(std::vector<TopicPartition>
 Task<> Reader::deliver(Load load) {
   std::vector<Task<>> deliveries;
   deliveries.reserve(load.parcels.size());
-  for (Parcel& parcel : load.parcels) deliveries.push_back(deliver(load.table, std::move(parcel)));
+  for (Parcel& parcel : load.parcels) deliveries.push_back(deliver(load, std::move(parcel)));
   co_await when_all(runtime_, std::move(deliveries));
   consumer_->commit(load.confirmed);
   for (const auto& [partition, bookmark] : load.confirmed) replaced_.erase(partition);
 }
 
-Task<> Reader::deliver(partition::TablePtr table, Parcel parcel) {
+Task<> Reader::deliver(const Load& load, Parcel parcel) {
   Position& position = positions_.at(parcel.partition);
   auto& [records, spellings, invalid, last_cause] = parcel.decoded;
   if (records.rows > 0 || !invalid.empty()) {
     position.last_message_at = runtime_.now();
-    feed::Request request =
-        feeds_.begin(std::move(table), feed_of(parcel.partition), {.named_fields = settings_.values});
+    feed::Request request = feeds_.begin(load.table, feed_of(parcel.partition), load.terms);
     if (!invalid.empty()) {
       status_.last_invalid = fmt::format("{}: {}", feed_of(parcel.partition), last_cause);
       co_await request.write_invalid(std::move(invalid), feed::Request::kForever, true);
@@ -413,7 +428,7 @@ Task<> Reader::keep_watching() {
       complaint = std::move(latest);
     if (error) status_.lag.reset();
     if (error && error->is(kNoSuchPartition) && !discovered_.empty()) throw Error(*error);
-    std::string trouble = missing_topic_;
+    std::string trouble = awaited_.empty() ? missing_topic_ : awaited_;
     for (const auto& [partition, position] : positions_) {
       if (trouble.empty()) trouble = position.trouble;
     }
@@ -532,7 +547,7 @@ bool Reader::is_mine(const TopicPartition& partition) const {
 }
 
 std::string Reader::feed_of(const TopicPartition& partition) const {
-  return fmt::format("{}{}/{}", feed_prefix(subscription_), partition.topic, partition.number);
+  return feed_prefix(subscription_, partition.topic) + std::to_string(partition.number);
 }
 
 }  // namespace millrace::kafka

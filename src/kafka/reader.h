@@ -41,6 +41,7 @@ class Reader {
 
   struct Load {
     partition::TablePtr table;  // The definition that the records follow.
+    feed::Terms terms;
     std::vector<Parcel> parcels;
     Bookmarks confirmed;  // To be committed once this load and those before it are saved.
   };
@@ -63,7 +64,7 @@ class Reader {
   Task<Bookmarks> check_trails();
   Task<std::set<TopicPartition>> expired_among(std::vector<TopicPartition> changed);
   Task<> deliver(Load load);
-  Task<> deliver(partition::TablePtr table, Parcel parcel);
+  Task<> deliver(const Load& load, Parcel parcel);
 
   Task<> keep_watching();
   Task<> watch();
@@ -99,6 +100,7 @@ class Reader {
   std::set<TopicPartition> committed_;   // By this reader, whether or not the catalog knows.
   int64_t slowness_ = 1;
   std::string missing_topic_;
+  std::string awaited_;  // Why what has been fetched cannot be read yet.
   std::map<TopicPartition, Position> positions_;
   ReaderStatus status_;
   TaskScope tasks_;

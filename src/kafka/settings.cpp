@@ -15,14 +15,15 @@ namespace millrace::kafka {
 namespace {
 
 constexpr int64_t kReadersMax = 64;
+constexpr size_t kTopicBytesMax = 249;
 
-std::vector<std::string> topics_of(const std::string& subscription, const std::string& list) {
+std::vector<std::string> topics_of(const std::string& list) {
   const auto is_legal = [](char c) { return absl::ascii_isalnum(c) || c == '.' || c == '_' || c == '-'; };
   std::vector<std::string> topics = absl::StrSplit(list, ',');
   for (const std::string& topic : topics) {
-    if (topic.empty() || !std::ranges::all_of(topic, is_legal)) refuse("\"{}\" cannot name a topic", topic);
+    if (topic.empty() || topic.size() > kTopicBytesMax || !std::ranges::all_of(topic, is_legal))
+      refuse("\"{}\" cannot name a topic", topic);
     if (std::ranges::count(topics, topic) > 1) refuse("the topic \"{}\" is named twice", topic);
-    partition::check_feed_name(feed_prefix(subscription) + topic + "/999999");
   }
   return topics;
 }
@@ -45,10 +46,14 @@ std::optional<Duration> idle_after_of(std::string_view text) {
 
 void prepare(catalog::SourceDef& source, const catalog::State& state, const std::optional<Vault>& vault) {
   if (source.name.contains('/')) refuse("a subscription's name cannot hold a slash");
+  partition::check_feed_name(source.name);
   const std::string connection = source.options.extract(catalog::SourceDef::kConnection).mapped();
   for (const auto& [name, value] : source.options) {
-    if (name != "topics" && name != "readers" && name != "idle_after" && name != "epoch")
-      refuse("unrecognized subscription option \"{}\"; there are table, readers, idle_after and epoch", name);
+    if (name != "topics" && name != "readers" && name != "idle_after" && name != "epoch" && name != "zone")
+      refuse(
+          "unrecognized subscription option \"{}\"; there are table, topic, readers, idle_after, epoch and "
+          "zone",
+          name);
   }
   settings_of(source, state);
   Properties properties = parse_connection(connection);
@@ -56,8 +61,20 @@ void prepare(catalog::SourceDef& source, const catalog::State& state, const std:
   store_connection(std::move(properties), vault, source);
 }
 
+// A topic's name may be longer than a feed's. Then its end gives way to a checksum, after a character that no
+// topic has.
+std::string feed_prefix(std::string_view subscription, std::string_view topic) {
+  constexpr size_t kBytesMax = partition::kFeedNameBytesMax - std::string_view("/999999").size();
+  std::string name = fmt::format("{}/{}", subscription, topic);
+  if (name.size() > kBytesMax) {
+    const std::string end = fmt::format("~{:08x}", checksum(topic));
+    name = name.substr(0, kBytesMax - end.size()) + end;
+  }
+  return name + '/';
+}
+
 bool is_feed_of(std::string_view feed, std::string_view subscription, const std::string& topic) {
-  const std::string prefix = feed_prefix(subscription) + topic + '/';
+  const std::string prefix = feed_prefix(subscription, topic);
   constexpr uint32_t kPartitionsMax = 100'000;  // librdkafka takes no topic with more.
   uint32_t number = 0;
   if (feed.starts_with(prefix))
@@ -66,12 +83,13 @@ bool is_feed_of(std::string_view feed, std::string_view subscription, const std:
 }
 
 Settings settings_of(const catalog::SourceDef& source, const catalog::State& state) {
-  Settings settings;
+  Settings settings{.conventions = {.names_zone = source.options.contains("zone")}};
   for (const auto& [name, value] : source.options) {
-    if (name == "topics") settings.topics = topics_of(source.name, value);
+    if (name == "topics") settings.topics = topics_of(value);
     if (name == "readers") settings.readers = readers_of(value);
     if (name == "idle_after") settings.idle_after = idle_after_of(value);
     if (name == "epoch") settings.values.epoch = format::parse_epoch_unit(value);
+    if (name == "zone") settings.values.zone = format::parse_load_zone(value);
   }
   settings.readers =
       std::min<size_t>(settings.readers, catalog::find(state.tables, source.table)->partitions.size());

@@ -1,7 +1,7 @@
 // What the options of CREATE SUBSCRIPTION mean.
 #pragma once
 
-#include "format/options.h"
+#include "format/readers/conventions.h"
 #include "kafka/connection.h"
 
 namespace millrace::kafka {
@@ -13,6 +13,7 @@ struct Settings {
   // By default it never does, and times out as any silent feed.
   std::optional<Duration> idle_after;
   format::Options values;
+  format::Conventions conventions;
 };
 
 // Checks a new subscription, and gives its options the form that the catalog stores. Throws
@@ -22,8 +23,8 @@ void prepare(catalog::SourceDef& source, const catalog::State& state, const std:
 // `state` has the source's table.
 Settings settings_of(const catalog::SourceDef& source, const catalog::State& state);
 
-// All of a subscription's feeds have names that start with this.
-inline std::string feed_prefix(std::string_view subscription) { return std::string(subscription) + '/'; }
+// The feed of one of a topic's partitions is named by this and the partition's number.
+std::string feed_prefix(std::string_view subscription, std::string_view topic);
 // Whether it is the feed of one of the topic's partitions. Other senders' names may start in the same way.
 bool is_feed_of(std::string_view feed, std::string_view subscription, const std::string& topic);
 

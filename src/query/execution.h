@@ -1,8 +1,6 @@
 // A running statement, as a wire protocol sees it.
 #pragma once
 
-#include <set>
-
 #include <optional>
 #include <string>
 #include <vector>
@@ -26,6 +24,8 @@ struct CopyOptions {
   std::string table;
   std::vector<uint32_t> key;  // Of a stream table, by place among the fields.
   std::optional<size_t> event_time;
+  // The session's, or else the table's. Nothing if neither has one.
+  std::optional<std::string> zone;
 };
 
 // Destroying it cancels the statement. After an exception, or after destroying a task that it returned, only
@@ -53,8 +53,6 @@ class Execution {
   // the user may no longer have them, which goes for those that next() has given and are unsent too.
   virtual Task<> resume();
 
-  // For an INSERT that runs as a COPY: the event times that were taken for UTC. See expr::Unzoned.
-  virtual void watch_unzoned(const std::set<int64_t>& /*times*/) {}
   // Waits while too much is unacknowledged.
   virtual Task<> write(Batch rows);
   // Sets aside input that could not be parsed. Only under Session::sets_invalid_aside().

@@ -4,6 +4,7 @@
 
 #include "base/stoppable.h"
 #include "expr/evaluator.h"
+#include "format/readers/local_times.h"
 #include "query/command/contention.h"
 #include "query/command/retention.h"
 #include "query/command/rowset.h"
@@ -165,6 +166,7 @@ Task<Prepared> describe(SessionState& session, Statement statement, ParameterTyp
     prepared.columns = std::move(bound->command.columns);
     prepared.rows_per_execution = bound->command.rows_per_execution;
     prepared.inserts_records = bound->command.inserts_records;
+    prepared.takes_table_zone = bound->command.takes_table_zone;
     prepared.stored_parameters = bound->command.stored_parameters;
     if (bound->binder.environment.context.refuses_unclear_times) {
       for (size_t i = 0; i < prepared.parameter_types.size(); ++i) prepared.stored_parameters.insert(i);
@@ -189,6 +191,16 @@ Task<ExecutionPtr> run_prepare(SessionState& session, Statement statement) {
   co_return completed("PREPARE");
 }
 
+// See Prepared::takes_table_zone.
+Column argument_of(Binder& binder, const Node& node, Type type) try {
+  return expr::repeat(*binder.constant(node, type, "EXECUTE"));
+} catch (const format::MissingZone&) {
+  Binder in_utc{binder.environment};
+  in_utc.environment.context.lacks_zone = false;
+  const Expr value = *in_utc.constant(node, type, "EXECUTE");
+  return expr::repeat(type == expr::kTimestamp ? expr::cast(value, expr::kLocalTimestamp) : value);
+}
+
 Task<ExecutionPtr> run_execute(SessionState& session, Statement statement) {
   const PgQuery__ExecuteStmt& execute = *statement.tree().execute_stmt;
   Environment environment = environment_of(session);
@@ -199,25 +211,19 @@ Task<ExecutionPtr> run_execute(SessionState& session, Statement statement) {
     throw Error(code::kSyntax, "wrong number of parameters for prepared statement \"{}\"", execute.name);
   }
   if (prepared.statement.text().empty()) co_return completed("EXECUTE");
-  const auto unzoned = std::make_shared<UnzonedParameters>();
-  const auto evaluate = [environment, statement, unzoned, types = prepared.parameter_types,
+  environment.context.lacks_zone = prepared.takes_table_zone && !session.settings.has_zone();
+  const auto evaluate = [environment, statement, types = prepared.parameter_types,
                          stored = prepared.stored_parameters] {
     Binder binder{environment};
-    expr::Context& context = binder.environment.context;
     std::vector<Column> values;
     for (const Node* node : MILLRACE_LIST(*statement.tree().execute_stmt, params)) {
-      context.refuses_unclear_times = stored.contains(values.size());
-      const bool is_watched = context.refuses_unclear_times && context.zone == "UTC";
-      context.unzoned = is_watched ? std::make_shared<expr::Unzoned>() : nullptr;
-      values.push_back(expr::repeat(*binder.constant(*node, types[values.size()], "EXECUTE")));
-      if (!is_watched) continue;
-      for (const int64_t time : context.unzoned->times) unzoned->emplace(values.size() - 1, time);
+      binder.environment.context.refuses_unclear_times = stored.contains(values.size());
+      values.push_back(argument_of(binder, *node, types[values.size()]));
     }
     return values;
   };
   std::vector<Column> parameters =
       co_await compute_here_if_short(session.engine.runtime(), Priority::kIntake, evaluate);
-  prepared.unzoned_parameters = *unzoned;
   co_return co_await run(session, prepared, {std::move(parameters)});
 }
 
@@ -225,7 +231,7 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
   Environment environment = environment_of(session);
   environment.set_parameters(sets.front());
   environment.array_parameters = prepared.array_parameters;
-  environment.unzoned_parameters = prepared.unzoned_parameters;
+  environment.parameter_types.assign(prepared.parameter_types.begin(), prepared.parameter_types.end());
   if (sets.size() > 1) environment.parameter_sets = std::move(sets);
   const std::shared_ptr<Bound> bound = co_await bind(session, std::move(environment), prepared.statement);
   check_columns(prepared, bound->command.columns.value_or(Schema()));
@@ -251,7 +257,6 @@ Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets s
       if (!error.is(sqlstate::kChangedMeanwhile) || !session.draft.empty() ||
           session.engine.catalog.state() == before || contention.is_over())
         throw;
-      session.forget_unzoned_keys();
     }
   }
 }
@@ -342,6 +347,8 @@ const Schema* Session::cursor_columns(const std::string& name) const {
 }
 std::vector<Error> Session::take_warnings() { return std::exchange(state_->warnings, {}); }
 void Session::check_login() const { state_->check_login(); }
+bool Session::has_zone() const { return state_->settings.has_zone(); }
+
 std::string Session::show(std::string_view name) const { return state_->settings.show(name); }
 bool Session::sets_invalid_aside() const { return state_->settings.expects_aside(); }
 

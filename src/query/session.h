@@ -22,8 +22,6 @@ class Service;
 // The parameters that are arrays, from 0, with the types of their elements. Their values are text, written as
 // in format/array.h.
 using ArrayParameters = std::map<uint32_t, Type>;
-// Parameters, from 0, each with a value of it that was taken for UTC for want of a zone. See expr::Unzoned.
-using UnzonedParameters = std::set<std::pair<size_t, int64_t>>;
 
 // A statement whose names and types have been checked. Running it plans it again, against the catalog of
 // that moment.
@@ -36,8 +34,10 @@ struct Prepared {
   ArrayParameters array_parameters;
   std::vector<uint32_t> declared_oids;  // For the wire protocol's own use.
   bool inserts_records = false;
-  std::set<size_t> stored_parameters;    // From 0. An unclear time in these is refused: see expr::Context.
-  UnzonedParameters unzoned_parameters;  // Among the values that this copy is to run with.
+  std::set<size_t> stored_parameters;  // From 0. An unclear time in these is refused: see expr::Context.
+  // While the session has no zone, the table's counts. So a timestamptz parameter that has no offset is to be
+  // given as a timestamp without time zone.
+  bool takes_table_zone = false;
 };
 
 // Lives on the event loop, and runs one call at a time, though several Executions may be open. Every failure
@@ -131,6 +131,8 @@ class Session {
   // The settings that PostgreSQL reports in ParameterStatus, such as TimeZone, that changed since the last
   // call. At first, all of them.
   std::map<std::string, std::string> take_changed_settings();
+  // Whether TimeZone has been set, or was in the startup packet.
+  bool has_zone() const;
   // Whether millrace.on_error is 'aside'.
   bool sets_invalid_aside() const;
 

@@ -24,6 +24,8 @@ class Settings {
   std::map<std::string, std::string> all(bool only_reported = false) const;
   static std::string spelling(std::string_view name);
 
+  // Whether the client has said what its zone is, even if that is UTC.
+  bool has_zone() const { return values_.contains("TimeZone") || defaults_.contains("TimeZone"); }
   bool allows_incomplete() const { return show("millrace.allow_incomplete") == "on"; }
   bool expects_aside() const { return show("millrace.on_error") == "aside"; }
   bool resends() const { return show("millrace.resend") == "on"; }

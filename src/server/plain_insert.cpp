@@ -28,14 +28,18 @@ class Inserted final : public query::Execution {
 // a COPY, and throws at anything else.
 class TupleReader {
  public:
-  TupleReader(std::string_view text, const Schema& columns, std::optional<size_t> event_time,
+  // `needs_offset` is the event time's column, if no zone has been given.
+  TupleReader(std::string_view text, const Schema& columns, std::optional<size_t> needs_offset,
               const format::Options& options)
-      : rest_(text), columns_(columns), event_time_(event_time), options_(options), rows_(types_of(columns)) {
+      : rest_(text),
+        columns_(columns),
+        needs_offset_(needs_offset),
+        options_(options),
+        rows_(types_of(columns)) {
     for (const Field& column : columns) parsers_.emplace_back(column.type, options);
   }
 
-  // Also gives the event times that are watched. See format::UnzonedTimes.
-  std::pair<Batch, std::set<int64_t>> read() {
+  Batch read() {
     do {
       for (size_t column = 0; column < columns_.size(); ++column) {
         require(take(column == 0 ? "(" : ","));
@@ -45,7 +49,7 @@ class TupleReader {
     } while (take(","));
     take(";");
     require(format::trim(rest_).empty());
-    return {rows_.view(), std::move(unzoned_times_)};
+    return rows_.view();
   }
 
  private:
@@ -85,8 +89,7 @@ class TupleReader {
   int64_t read_time(std::string_view text, size_t column) {
     const int64_t time = format::parse_timestamp(text, options_);
     format::refuse_unclear_time(text, options_);
-    if (column == event_time_ && format::UnzonedTimes::is_watched(text, time, options_))
-      unzoned_times_.insert(time);
+    require(column != needs_offset_ || !format::needs_zone(text, options_));
     return time;
   }
 
@@ -117,12 +120,11 @@ class TupleReader {
 
   std::string_view rest_;
   const Schema& columns_;
-  std::optional<size_t> event_time_;
+  std::optional<size_t> needs_offset_;
   const format::Options& options_;
   std::vector<format::ValueParser> parsers_;
   BatchBuilder rows_;
   std::string string_;
-  std::set<int64_t> unzoned_times_;
 };
 
 }  // namespace
@@ -139,19 +141,19 @@ Task<std::unique_ptr<query::Execution>> try_plain_insert(Runtime& runtime, query
 
   std::unique_ptr<query::Execution> copy;
   Batch rows;
-  std::set<int64_t> unzoned_times;
   try {
     copy = co_await session.execute(query::Statement::parse(fmt::format("COPY {} FROM STDIN", target)).at(0));
-    std::tie(rows, unzoned_times) = co_await offload(
+    const query::CopyOptions& given = copy->copy_options();
+    rows = co_await offload(
         runtime, Priority::kIntake,
-        [text = std::string(tuples), columns = copy->columns(), event_time = copy->copy_options().event_time,
-         options = query::format_options(session.show("TimeZone"), session.show("DateStyle"))] {
-          return TupleReader(text, columns, event_time, options).read();
+        [text = std::string(tuples), columns = copy->columns(),
+         needs_offset = given.zone ? std::nullopt : given.event_time,
+         options = query::format_options(given.zone.value_or("UTC"), session.show("DateStyle"))] {
+          return TupleReader(text, columns, needs_offset, options).read();
         });
   } catch (const Error&) {
     co_return nullptr;
   }
-  copy->watch_unzoned(unzoned_times);
   co_await copy->write(std::move(rows));
   co_await copy->finish();
   co_return std::make_unique<Inserted>("INSERT 0" + copy->tag().substr(std::strlen("COPY")));

@@ -107,13 +107,24 @@ void RecordStream::stop_awaiting_checksums() {
   source_gave_way_ = true;
 }
 
-format::ReadOptions read_options_for(const partition::TableDef& table) {
+format::ReadOptions read_options_for(const partition::TableDef& table, format::Options values,
+                                     format::Conventions conventions) {
+  if (!conventions.names_zone && table.options.zone) values.zone = format::find_zone(*table.options.zone);
   format::ReadOptions options{.schema = table.schema,
                               .open_column = table.options.open_column,
                               .key = table.key,
-                              .event_time = table.event_time};
+                              .event_time = table.event_time,
+                              .values = values,
+                              .lacks_zone = !conventions.names_zone && !table.options.zone,
+                              .conventions = std::move(conventions)};
   for (const uint32_t column : table.key) options.schema[column].not_null = true;
   return options;
+}
+
+feed::Terms terms_for(const format::ReadOptions& options) {
+  return {.named_fields = options.values,
+          .conventions = options.conventions,
+          .takes_table_zone = !options.conventions.names_zone};
 }
 
 format::MakeSpoolFile spool_files_of(const query::Service& queries) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/async.h"
+#include "feed/sender.h"
 #include "format/readers/record_reader.h"
 #include "partition/table/table.h"
 #include "server/input_charge.h"
@@ -55,8 +56,11 @@ class RecordStream {
   bool ended_ = false;
 };
 
-// For records that name their fields, and go to `table`.
-format::ReadOptions read_options_for(const partition::TableDef& table);
+// For records that name their fields, and go to `table`. Its zone counts unless the sender has named one.
+format::ReadOptions read_options_for(const partition::TableDef& table, format::Options values,
+                                     format::Conventions conventions);
+// The terms of a request whose records are read in that way.
+feed::Terms terms_for(const format::ReadOptions& options);
 
 // On a node, input waits where queries spill.
 format::MakeSpoolFile spool_files_of(const query::Service& queries);

@@ -78,7 +78,7 @@ public class Jdbc {
   static void longBatches(Connection connection, String table, OffsetDateTime start) throws SQLException {
     Statement plain = connection.createStatement();
     plain.execute("CREATE TABLE " + table + " (meter int, ts timestamptz, PRIMARY KEY (meter, ts)) WITH (event_time = 'ts')");
-    plain.execute("SET TIME ZONE 'UTC'");
+    plain.execute("SET TIME ZONE 'Europe/Berlin'");
     PreparedStatement insert = connection.prepareStatement("INSERT INTO " + table + " VALUES (?, ?)");
     for (int row = 0; row < 1200; ++row) {
       insert.setInt(1, row % 600);
@@ -92,6 +92,7 @@ public class Jdbc {
       outcome = refusal.getSQLState();
     }
     expect("22007", outcome);
+    plain.execute("SET TIME ZONE 'UTC'");
 
     plain.execute("CALL seal('" + table + "', '2025-11-01')");
     for (String source : List.of("VALUES (?, ?)", "SELECT ?, ?", "VALUES (?, ?); -- a comment")) {

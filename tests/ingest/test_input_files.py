@@ -93,21 +93,6 @@ def test_an_export_loads_once_each_error_has_been_heeded(load: Load, meters: Met
                                           ("2026-10-25 01:30:00+00", 0.4), ("2026-10-25 02:30:00+00", None)]
 
 
-def test_without_a_zone_an_hour_that_comes_twice_is_refused(load: Load, meters: Meters) -> None:
-    twice = "7,2026-10-25 02:30\n" * 2
-    assert "zone" in str(load(f"meter,ts\n{twice}"))
-    assert load(f"meter,ts\n{twice}", ("zone", "UTC")) is None
-    with meters.node.connect() as connection:
-        def copy() -> None:
-            with connection.cursor().copy(f"COPY {meters.table} (meter, ts) FROM STDIN CSV") as rows:
-                rows.write(twice)
-
-        with pytest.raises(psycopg.errors.InvalidDatetimeFormat, match="SET TIME ZONE"):
-            copy()
-        connection.execute("SET TIME ZONE 'Etc/UTC'")
-        copy()
-
-
 def test_copy_keeps_both_readings_of_an_hour_that_comes_twice(meters: Meters) -> None:
     with meters.node.connect() as connection:
         connection.execute("SET TIME ZONE 'Europe/Berlin'")

@@ -91,7 +91,7 @@ def test_a_request_of_nothing_but_wrong_clocks_closes_no_window(cluster: Cluster
     time.sleep(1.1)  # Progress is the median of a second.
     meters.send(*(reading(9, 1e6 + second) for second in range(5)), feed=feed)
     with cluster[1].connect(options=f"-c millrace.feed={feed} -c millrace.on_error=aside") as connection:
-        connection.execute(f"INSERT INTO {meters.table} SELECT n, '2090-01-01' FROM generate_series(1, 9) n")
+        connection.execute(f"INSERT INTO {meters.table} SELECT n, '2090-01-01Z' FROM generate_series(1,9) n")
     assert meters.watermark() == at(-5)
     assert meters.send(reading(0, 1), feed=feed).status == 200
 

@@ -288,3 +288,43 @@ def test_a_restored_subscription_catches_up_and_its_password_needs_the_secret(
     topic.node.sql(f"DROP TABLE {topic.table} CASCADE")
     other.run("restore", tmp_path / "backup", *login)
     eventually(lambda: "another --secret-file" in str(topic.readers("error")))
+
+
+def test_a_time_without_a_zone_is_waited_at_until_the_table_has_one(shared_cluster: Cluster,
+                                                                    broker: Broker) -> None:
+    topic = Topic(shared_cluster[0], broker, partitions=1)
+    broker.produce(topic.table, 0, ['{"meter": 1, "ts": "2025-07-01 12:00:00"}'])
+    topic.subscribe(", readers = 1")
+    eventually(lambda: "waiting for a zone" in str(topic.readers("error")))
+    assert topic.count() == 0 and topic.aside() == [] and set(topic.feeds().values()) == {"open"}
+    topic.node.sql(f"ALTER TABLE {topic.table} SET (zone = 'Europe/Berlin')")
+    eventually(lambda: topic.readers("state, saved, set_aside") == [("running", 1, 0)])
+    assert topic.node.sql(f"SELECT ts::text FROM {topic.table}") == [("2025-07-01 10:00:00+00",)]
+
+
+def test_a_subscriptions_zone_comes_before_the_tables(shared_cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(shared_cluster[0], broker, partitions=1, options=", zone = 'Europe/Berlin'")
+    broker.produce(topic.table, 0, ['{"meter": 1, "ts": "2025-07-01 12:00:00"}'])
+    topic.subscribe(", zone = 'Asia/Tokyo'")
+    eventually(lambda: topic.node.sql(f"SELECT ts::text FROM {topic.table}") == [("2025-07-01 03:00:00+00",)])
+
+
+def test_a_topics_name_is_not_cut_short(shared_cluster: Cluster, broker: Broker) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    names = ["t" * 63, "t" * 248 + "a", "t" * 248 + "b"]
+    for meter, name in enumerate(names):
+        broker.create_topic(name, 1)
+        broker.produce(name, 0, [json.dumps(reading(meter, 0))])
+
+    def subscribe_to(publication: str, options: str = "") -> None:
+        meters.node.sql(f"""CREATE SUBSCRIPTION {meters.table} CONNECTION 'bootstrap.servers={broker.address}'
+                            PUBLICATION {publication} WITH (table = '{meters.table}' {options})""")
+
+    for publication in names[1], f'"{names[0]}.v2"':
+        with pytest.raises(psycopg.errors.NameTooLong, match="topic = "):
+            subscribe_to(publication)
+    for meter, name in enumerate(names):
+        subscribe_to(name) if meter == 0 else subscribe_to("any_name", f", topic = '{name}'")
+        eventually(lambda: meters.node.sql(f"SELECT 1 FROM {meters.table} WHERE meter = {meter}"))
+        meters.node.sql(f"DROP SUBSCRIPTION {meters.table}")
+    assert len(meters.node.sql(f"SELECT feed FROM millrace.feeds WHERE table_name = '{meters.table}'")) == 3

@@ -97,7 +97,7 @@ def test_compressed_bodies_with_large_windows(small: Cluster) -> None:
 
 def test_a_body_that_finds_no_room_is_not_taken_for_saved(small: Cluster) -> None:
     body = subprocess.check_output(["zstd", "--long=25"], input=HEADER + next(bodies(0, 20_000)))
-    rows = b"".join(b"%d,2024-01-01,1,%s\n" % (row, os.urandom(500).hex().encode()) for row in range(8000))
+    rows = b"".join(b"%d,2024-01-01Z,1,%s\n" % (row, os.urandom(500).hex().encode()) for row in range(8000))
     steady = subprocess.check_output(["zstd", "--long=25"], input=HEADER + rows)
     head = b"POST /v1/tables/t/records HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9999999\r\n\r\n"
     with socket.create_connection(("127.0.0.1", small[0].http_port)) as slow, ThreadPoolExecutor(1) as pool:
@@ -113,7 +113,7 @@ def test_a_body_that_finds_no_room_is_not_taken_for_saved(small: Cluster) -> Non
 
 
 def test_bodies_of_invalid_rows(small: Cluster) -> None:
-    body = HEADER + b"x\n1,2024-01-01,1,\n" * 300_000
+    body = HEADER + b"x\n1,2024-01-01Z,1,\n" * 300_000
     side_by_side(8, lambda _: post_for_a_while(small[0], [body], "on_error=aside"))
     assert post_for_a_while(small[0], [body], "on_error=aside") == 1
     assert_within_limit(small)

@@ -326,3 +326,12 @@ def test_a_backup_outlasts_all_the_nodes_that_it_began_with(cluster: Cluster, tm
             backup.send_signal(signal.SIGCONT)
         output = backup.communicate()[0]
     assert backup.returncode == 0 and "a: 500000 records" in output and "b: 10 records" in output, output
+
+
+@pytest.mark.parametrize("command", ["backup", "restore"])
+@pytest.mark.parametrize("scheme", ["s3", "gs", "https", "file"])
+def test_a_url_is_not_taken_for_a_directory(shared_cluster: Cluster, tmp_path: Path, command: str,
+                                            scheme: str) -> None:
+    done = shared_cluster.run(command, f"{scheme}://lake/x", cwd=tmp_path, check=False)
+    assert done.returncode != 0 and f"{scheme}:// is not supported" in done.stderr
+    assert list(tmp_path.iterdir()) == []

@@ -20,7 +20,7 @@ def loaded(make_cluster: Callable[..., Cluster]) -> Cluster:
     cluster.form()
     cluster[0].sql("""CREATE TABLE t (id bigint, ts timestamptz, n int, PRIMARY KEY (id, ts))
                       WITH (event_time = 'ts', partitions = 48)""")
-    cluster[0].sql(f"INSERT INTO t SELECT i, '2025-06-01', i % 1000 FROM generate_series(1, {ROWS}) i")
+    cluster[0].sql(f"INSERT INTO t SELECT i, '2025-06-01Z', i % 1000 FROM generate_series(1, {ROWS}) i")
     return cluster
 
 
@@ -113,7 +113,7 @@ def test_a_large_join_names_the_table_that_lacks_a_majority(make_cluster: Callab
     pair = next(pair for pair in combinations(cluster.nodes[::-1], 2) if 0 < len(set(struck_by(pair))) < 4)
     broken, sound = struck_by(pair)[0], min(set("abcd") - set(struck_by(pair)))
     for table, rows in (sound, 1000), (broken, 1_200_000):
-        cluster[0].sql(f"""INSERT INTO {table} SELECT i, '2026-01-01', md5(i::text)
+        cluster[0].sql(f"""INSERT INTO {table} SELECT i, '2026-01-01Z', md5(i::text)
                            FROM generate_series(1, {rows}) i""")
     for node in pair:
         node.kill()

@@ -89,7 +89,7 @@ def test_a_sum_beyond_its_type_is_exact_or_fails_only_its_own_window(node: Node)
 
 
 def test_one_instant_is_the_same_in_every_spelling_and_format(node: Node) -> None:
-    meters = Meters(node, view=False)
+    meters = Meters(node, ", zone = 'UTC'", view=False)
     spellings = ["2024-03-01T10:00:00.125Z", "2024-03-01 10:00:00.125Z", "2024-03-01t10:00:00.125000z",
                  "2024-03-01 10:00:00.125", "2024-03-01T11:00:00.125+01:00", "2024-03-01 15:30:00.1250+0530",
                  "2024-02-29 23:00:00.125000000-11", "2024-03-01 10:00:00.125 UTC"]

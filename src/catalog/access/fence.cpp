@@ -138,8 +138,9 @@ void raise_epochs(const State& before, const Change& change, uint32_t layout, St
     const partition::TablePtr old =
         table->rollup ? find(before.tables, table->id) : find(before.tables, name);
     if (!old || old->id != table->id) continue;
-    const bool reads_alike =
-        old->schema.size() == table->schema.size() && old->options.open_column == table->options.open_column;
+    const bool reads_alike = old->schema.size() == table->schema.size() &&
+                             old->options.open_column == table->options.open_column &&
+                             old->options.zone == table->options.zone;
     const bool judges_alike = old->options.retention == table->options.retention &&
                               old->options.retention_in_doubt == table->options.retention_in_doubt &&
                               old->options.max_ahead == table->options.max_ahead &&

@@ -20,7 +20,7 @@ class RowsTest : public testing::Test {
     rows_.add(std::vector<Value>{meter, time, seen});
   }
 
-  Rows rows_{table()};
+  Rows rows_{table(), ""};
 };
 
 TEST_F(RowsTest, RefusesATimeThatItsZoneHasTwiceOrSkips) {
@@ -32,18 +32,18 @@ TEST_F(RowsTest, RefusesATimeThatItsZoneHasTwiceOrSkips) {
   EXPECT_EQ(rows_.take().rows, 1);
 }
 
-TEST_F(RowsTest, RefusesAKeyWithoutAZoneThatComesTwiceInAnAutumnNight) {
-  add(int64_t{1}, "2026-10-25 02:00");
-  EXPECT_EQ(rows_.take().rows, 1);
-  add(int64_t{2}, "2026-10-25 02:00");
-  EXPECT_THROW(add(std::string_view("1"), "2026-10-25 02:00:00"), Error);
-  for (int pass = 0; pass < 2; ++pass) {
-    add(int64_t{1}, "2026-10-25 02:00Z");
-    add(int64_t{1}, "2026-07-25 02:00");
+TEST_F(RowsTest, AnEventTimeGoesByTheFeedsZoneAndThenByTheTables) {
+  EXPECT_THROW(add(int64_t{1}, "1970-01-02 00:00"), Error);
+  EXPECT_TRUE(rows_.empty());
+  add(int64_t{1}, "1970-01-02 00:00Z", std::string_view("1970-01-02 00:00"));
+
+  partition::TableDef zoned = table();
+  zoned.options.zone = "Europe/Berlin";
+  for (const auto& [zone, since_epoch] : {std::pair("", 23h), std::pair("Asia/Tokyo", 15h)}) {
+    rows_ = Rows(zoned, zone);
+    add(int64_t{1}, "1970-01-02 00:00");
+    EXPECT_EQ(Duration(rows_.take().columns[1].as<int64_t>()[0]), since_epoch);
   }
-  rows_.end_load();
-  add(int64_t{1}, "2026-10-25 02:00");
-  EXPECT_EQ(rows_.take().rows, 6);
 }
 
 }  // namespace

@@ -257,6 +257,11 @@ void add_conversions(Registry& registry) {
     };
   });
   registry.add_generic("clear time", clear_time);
+  define(registry, std::string(kZoneCheck), [](Timestamp in_utc, Timestamp elsewhere) {
+    if (in_utc == elsewhere) return in_utc;
+    throw format::MissingZone(
+        absl::FormatTime("%Y-%m-%d %H:%M:%E*S", absl::FromUnixMicros(micros(in_utc)), absl::UTCTimeZone()));
+  });
   registry.add_generic("cast", prepare_cast).can_fail = [](const Expr& call) {
     const Type from = call.args[0].type;
     return !widens(from, call.type) && call.type != kText && !(is_fixed(from) && is_float(call.type));

@@ -125,17 +125,11 @@ Cells::Cells(const ReadOptions& options)
       cells_(block_rows_ * width_) {
   readers_.reserve(width_);
   for (const Field& field : options.schema) readers_.push_back({ValueParser(field.type, options.values)});
-  if (!options.event_time) return;
-  const Conventions& conventions = options.conventions;
-  if (options.values.zone != absl::UTCTimeZone()) {
-    local_times_.emplace(options.values, conventions);
-    for (size_t column = 0; column < width_; ++column) {
-      if (column != options.event_time && options.schema[column].type.id == TypeId::kTimestamp)
-        other_time_columns_.push_back(column);
-    }
-  } else if (options.syntax >= Syntax::kCopyCsv || options.is_one_message ||
-             (conventions.spelling != Conventions::Spelling::kHasNoOptions && !conventions.names_zone)) {
-    unzoned_times_.emplace(options.values, conventions);
+  if (!options.event_time || options.values.zone == absl::UTCTimeZone()) return;
+  local_times_.emplace(options.values, options.conventions);
+  for (size_t column = 0; column < width_; ++column) {
+    if (column != options.event_time && options.schema[column].type.id == TypeId::kTimestamp)
+      other_time_columns_.push_back(column);
   }
 }
 
@@ -296,10 +290,8 @@ void Cells::parse(std::string_view cell, size_t row, size_t column) {
     const int64_t time =
         is_copy ? parse_timestamp(cell, options_.values) : parse_loaded_timestamp(cell, options_.values);
     if (options_.event_time) refuse_unclear_time_of_other_zone(cell, options_.values, options_.conventions);
-    const bool is_event_time = column == options_.event_time;
-    const auto series = [&] { return series_of(row); };
-    if (is_event_time && unzoned_times_) unzoned_times_->check(cell, time, series);
-    if (local_times_) local_times_->check_exists(cell, time, !is_event_time);
+    if (lacks_zone(column) && needs_zone(cell, options_.values)) throw MissingZone(cell);
+    if (local_times_) local_times_->check_exists(cell, time, column != options_.event_time);
     out.add(time);
   } else {
     // Data frames write whole numbers as 101.0 once their column has a gap.
@@ -315,18 +307,13 @@ void Cells::parse(std::string_view cell, size_t row, size_t column) {
     if (options_.schema[column].not_null)
       faults_.try_emplace(row,
                           Fault{Error("23502", "the value is missing, and the column is NOT NULL"), column});
+  } catch (const MissingZone& cause) {
+    faults_.try_emplace(row, Fault{cause, column, true});
   } catch (const Error& cause) {
     const std::string advice = advice_on(cell, options_.schema[column].type, options_);
     faults_.try_emplace(row, Fault{Error(cause.code(), "{}{}", cause.message(), advice), column});
   }
   builder_[column].add_null();
-}
-
-// To the general way. The times that have been read are all of one day, and name the same zone or none.
-void Cells::leave_watched_times(CellColumn cells, PlainValues& values) const {
-  const size_t first = std::countr_one(values.unread);
-  if (first >= rows_ || !UnzonedTimes::is_on_such_a_day(values.of_row[first])) return;
-  if (is_local_time(cells[first], options_.values)) values.unread = UINT64_MAX;
 }
 
 // False if the type has no plain reader.
@@ -343,8 +330,7 @@ bool Cells::read_plain(size_t column, PlainValues& values) const {
   } else if (type.id == TypeId::kDouble) {
     read_plain_doubles(cells, values);
   } else if (type.id == TypeId::kTimestamp) {
-    read_plain_timestamps(cells, options_.values.zone, values);
-    if (unzoned_times_ && column == options_.event_time) leave_watched_times(cells, values);
+    read_plain_timestamps(cells, options_.values.zone == absl::UTCTimeZone() && !lacks_zone(column), values);
   } else {
     return false;
   }
@@ -471,14 +457,8 @@ void Cells::convert_block() {
   if (step_growth_ - growth_before > kGrowthBytesMax) block_rows_ = 1;  // So that steps end in time.
   if (local_times_ && rows_ > 0 && options_.syntax != Syntax::kCopyBinary) observe_local_times();
   for (const auto& [row, fault] : faults_) {
-    // Alone, the second row with a key would pass as a duplicate.
-    if (unzoned_times_ && fault.column == options_.event_time) rest_on_others();
+    if (fault.lacks_zone) throw MissingZone(located(row, fault));
     if (!options_.keep_invalid) throw located(row, fault);
-    if (fault.column == options_.event_time && unzoned_times_ && unzoned_times_->misses_repeats()) {
-      throw Error(fault.cause.code(),
-                  "{}; it cannot be set aside, since there are too many rows to find all such",
-                  located(row, fault).message());
-    }
     if (may_hide_records(row, fault)) {
       throw Error(fault.cause.code(), "{}; it cannot be set aside, since other records may have run into it",
                   located(row, fault).message());

@@ -35,8 +35,7 @@ class Cells {
   const FieldNames& names() const { return names_; }
   // What it holds from one step to the next.
   size_t remembered_bytes() const {
-    return (local_times_ ? local_times_->memory_bytes() : 0) +
-           (unzoned_times_ ? unzoned_times_->memory_bytes() : 0) + other_times_.memory_bytes();
+    return (local_times_ ? local_times_->memory_bytes() : 0) + other_times_.memory_bytes();
   }
   // Null unless event times are in a zone other than UTC.
   LocalTimes* local_times() { return local_times_ ? &*local_times_ : nullptr; }
@@ -140,6 +139,7 @@ class Cells {
   struct Fault {
     Error cause;
     std::optional<size_t> column;
+    bool lacks_zone = false;
   };
 
   // What is known of one column's values.
@@ -157,13 +157,13 @@ class Cells {
   void observe_other_times(size_t row, std::optional<int64_t> event_time);
   Doubt located(size_t row, size_t column, Doubt doubt) const;
   void convert_column(size_t column);
-  void leave_watched_times(CellColumn cells, PlainValues& values) const;
   bool read_plain(size_t column, PlainValues& values) const;
   template <class Slot>
   void add_values(size_t column, const PlainValues& plain);
   void add_strings(size_t column, const KnownStrings& known);
   void convert_cell(size_t row, size_t column);
   std::string written_out(std::string_view cell, size_t row, size_t column);
+  bool lacks_zone(size_t column) const { return options_.lacks_zone && column == options_.event_time; }
   void parse(std::string_view cell, size_t row, size_t column);
   uint64_t series_of(size_t row) const;
   bool may_hide_records(size_t row, const Fault& fault) const;
@@ -174,8 +174,7 @@ class Cells {
   size_t block_rows_;
   std::vector<Reader> readers_;
   FieldNames names_{options_.schema, options_.conventions};
-  std::optional<LocalTimes> local_times_;      // Unless the zone is UTC.
-  std::optional<UnzonedTimes> unzoned_times_;  // If a zone could have been given, and was not.
+  std::optional<LocalTimes> local_times_;  // Unless the zone is UTC.
   std::vector<size_t> other_time_columns_;
   OtherTimes other_times_{options_.values, options_.conventions};
   std::vector<Doubt> other_doubts_;

@@ -15,24 +15,9 @@ using Text = std::string_view;
   throw Error(sqlstate::kInvalidParameter, "{} must be {}, not \"{}\"", option, expected, excerpt(value));
 }
 
-// An offset means what it would at the end of a timestamp. PostgreSQL's "UTC+2" counts the other way.
 void set_zone(Text value, Options& values, Conventions& conventions) {
+  values.zone = parse_load_zone(value);
   conventions.names_zone = true;
-  constexpr Text kExpected = "a name such as Europe/Berlin, or an offset such as +01:00 (in a URL, %2B01:00)";
-  if (const std::optional<int> offset = parse_utc_offset(value)) {
-    values.zone = absl::FixedTimeZone(*offset);
-    return;
-  }
-  if (!value.contains('/') && std::ranges::any_of(value, is_digit)) refuse("the zone", kExpected, value);
-  // "IST" is three zones, and "PST" is meant with summer time or without. These few leave no doubt.
-  constexpr Text kClear[] = {"utc", "uct", "ut", "gmt", "z", "zulu", "wet", "cet", "met", "eet"};
-  if (find_abbreviation(value) != nullptr && std::ranges::count(kClear, lower(value)) == 0) {
-    throw Error(sqlstate::kInvalidParameter,
-                "the zone \"{}\" is unclear, since an abbreviation may stand for several zones, or for one "
-                "season; give {}",
-                value, kExpected);
-  }
-  values.zone = find_zone(value);
 }
 
 void set_skip_lines(Text value, Options&, Conventions& conventions) {
@@ -65,7 +50,7 @@ void set_decimal(Text value, Options&, Conventions& conventions) {
 }
 
 constexpr InputOption kOptions[] = {
-    {"zone", "ZONE", "The zone of times that name none, such as Europe/Berlin. By default UTC", false,
+    {"zone", "ZONE", "The zone of times that name none, such as Europe/Berlin. By default the table's", false,
      set_zone},
     {"date_order", "dmy|mdy|ymd", "For dates such as 03/04/2027", false,
      [](Text value, Options& values, Conventions&) { values.date_order = parse_date_order(value); }},
@@ -87,6 +72,22 @@ constexpr InputOption kOptions[] = {
 }  // namespace
 
 std::span<const InputOption> input_options() { return kOptions; }
+
+// PostgreSQL's "UTC+2" counts the other way than an offset does, and so is refused.
+absl::TimeZone parse_load_zone(Text text) {
+  constexpr Text kExpected = "a name such as Europe/Berlin, or an offset such as +01:00 (in a URL, %2B01:00)";
+  if (const std::optional<int> offset = parse_utc_offset(text)) return absl::FixedTimeZone(*offset);
+  if (!text.contains('/') && std::ranges::any_of(text, is_digit)) refuse("the zone", kExpected, text);
+  // "IST" is three zones, and "PST" is meant with summer time or without. These few leave no doubt.
+  constexpr Text kClear[] = {"utc", "uct", "ut", "gmt", "z", "zulu", "wet", "cet", "met", "eet"};
+  if (find_abbreviation(text) != nullptr && std::ranges::count(kClear, lower(text)) == 0) {
+    throw Error(sqlstate::kInvalidParameter,
+                "the zone \"{}\" is unclear, since an abbreviation may stand for several zones, or for one "
+                "season; give {}",
+                text, kExpected);
+  }
+  return find_zone(text);
+}
 
 std::string flag_for(Text option) {
   std::string flag = fmt::format("--{}", option);
@@ -110,11 +111,6 @@ std::string Conventions::quote(Text text) const {
     quoted += is_plain ? std::string(1, c) : fmt::format("%{:02X}", byte);
   }
   return quoted;
-}
-
-std::string advise_on_conflicts(const Options& values, const Conventions& conventions) {
-  if (values.zone != absl::UTCTimeZone()) return "";
-  return conventions.advise("if these are local times in the hour that comes twice", "zone", "ZONE");
 }
 
 }  // namespace millrace::format

@@ -27,7 +27,7 @@ struct Conventions {
   std::vector<std::string> ignored_fields;
   std::vector<std::string> null_words;
   bool decimal_comma = false;
-  bool names_zone = false;
+  bool names_zone = false;  // It then takes the place of the table's.
 
   // The end of a message, such as "; if it is a date, give --date-order dmy". Empty if there are no options.
   std::string advise(std::string_view condition, std::string_view option, std::string_view value) const;
@@ -46,10 +46,11 @@ struct InputOption {
 
 std::span<const InputOption> input_options();
 
+// The zone that a sender gives: a name, or an offset, which is east of Greenwich as it is in a timestamp.
+// Throws kInvalidParameter, also at an abbreviation that could mean several things.
+absl::TimeZone parse_load_zone(std::string_view text);
+
 // "--date-order" for "date_order".
 std::string flag_for(std::string_view option);
-
-// For a load in which some rows were conflicts. Empty if a zone was given.
-std::string advise_on_conflicts(const Options& values, const Conventions& conventions);
 
 }  // namespace millrace::format

@@ -1,10 +1,5 @@
 #include "format/readers/local_times.h"
 
-#include <absl/strings/str_split.h>
-#include <xxhash.h>
-
-#include <algorithm>
-
 #include "base/time.h"
 #include "format/parse.h"
 #include "format/scan.h"
@@ -26,62 +21,18 @@ std::optional<absl::Time> wall_time(std::string_view text, Options values) {
   return absl::FromUnixMicros(micros);
 }
 
-// One for each way in which clocks have been put back since 2015.
-constexpr const char* kZonesThatChange =
-    "Africa/Cairo Africa/Casablanca Africa/Juba Africa/Khartoum Africa/Sao_Tome Africa/Windhoek "
-    "America/Asuncion America/Ciudad_Juarez America/Grand_Turk America/Havana America/Metlakatla "
-    "America/Mexico_City America/Montevideo America/New_York America/Nuuk America/Santiago "
-    "America/Sao_Paulo America/Scoresbysund Asia/Almaty Asia/Amman Asia/Baku Asia/Beirut Asia/Damascus "
-    "Asia/Gaza Asia/Jerusalem Asia/Pyongyang Asia/Tehran Asia/Ulaanbaatar Atlantic/Azores "
-    "Australia/Lord_Howe Australia/Sydney Europe/Athens Europe/Berlin Europe/Chisinau Europe/Istanbul "
-    "Europe/London Europe/Moscow Europe/Volgograd Pacific/Apia Pacific/Chatham Pacific/Easter Pacific/Fiji "
-    "Pacific/Norfolk Pacific/Tongatapu";
-
-// The times on the wall, as if in UTC, that come twice somewhere. Each span is its end and then its start,
-// which are both within it, since the ends of intervals come twice too. They are in order and apart.
-std::vector<std::pair<int64_t, int64_t>> list_repeated_times() {
-  const auto micros_of = [](absl::CivilSecond wall) {
-    return (wall - absl::CivilSecond(1970)) * kMicrosPerSecond;
-  };
-  std::vector<std::pair<int64_t, int64_t>> spans;
-  for (const absl::string_view name : absl::StrSplit(kZonesThatChange, ' ')) {
-    const absl::TimeZone zone = try_find_zone({name.data(), name.size()}).value_or(absl::UTCTimeZone());
-    absl::TimeZone::CivilTransition next;
-    for (absl::Time from = absl::UnixEpoch(); zone.NextTransition(from, &next) && next.to.year() < 2100;
-         from = zone.At(next.to).trans) {
-      if (next.to < next.from) spans.emplace_back(micros_of(next.to), micros_of(next.from));
-    }
-  }
-  std::ranges::sort(spans);
-  std::vector<std::pair<int64_t, int64_t>> merged;
-  for (const auto [start, end] : spans) {
-    if (merged.empty() || start > merged.back().first) merged.emplace_back(end, start);
-    merged.back().first = std::max(merged.back().first, end);
-  }
-  return merged;
-}
-
-// The last Sunday of October, and the first of November and of April. Their small hours are watched whole.
-bool is_a_usual_day(int64_t micros) {
-  using namespace std::chrono;
-  const sys_days day = floor<days>(timestamp(micros));
-  if (weekday(day) != Sunday) return false;
-  const year_month_day date(day);
-  return date.month() == October ? date.day() >= 25d
-                                 : (date.month() == November || date.month() == April) && date.day() <= 7d;
-}
-
-bool has_repeated_time(int64_t from, int64_t through) {
-  static const std::vector<std::pair<int64_t, int64_t>> kSpans = list_repeated_times();
-  const auto span = std::ranges::lower_bound(kSpans, from, {}, &std::pair<int64_t, int64_t>::first);
-  return span != kSpans.end() && span->second <= through;
-}
-
 }  // namespace
 
 bool is_local_time(std::string_view text, const Options& values) {
   return wall_time(text, values).has_value();
 }
+
+MissingZone::MissingZone(std::string_view time)
+    : Error(kInvalidDatetime,
+            "the event time \"{}\" has no offset, so its zone must be given: by the load (--zone, or the "
+            "option zone), the session (SET TimeZone = 'UTC') or the table (ALTER TABLE ... SET (zone = "
+            "'UTC'))",
+            excerpt(time)) {}
 
 void refuse_unclear_time(absl::Time wall, const absl::TimeZone& zone) {
   const absl::CivilSecond time = absl::ToCivilSecond(wall, absl::UTCTimeZone());
@@ -211,46 +162,6 @@ Result<int64_t> LocalTimes::place(const Doubt& doubt, int64_t micros) {
               "together, in order and without repeats, or write its times with their offsets{}",
               absl::FormatTime("%Y-%m-%d %H:%M:%E*S", absl::FromUnixMicros(micros), values_.zone),
               zone_name(values_.zone), conventions_.advise("for one of the two alone", "zone", "+HH:MM"));
-}
-
-bool UnzonedTimes::is_on_such_a_day(int64_t time) {
-  const int64_t day = micros(floor_to(timestamp(time), 24h));
-  return is_a_usual_day(time) || has_repeated_time(day, day + kMicrosPerDay - 1);
-}
-
-bool UnzonedTimes::is_watched(int64_t micros) {
-  const Duration time_of_day = timestamp(micros) - floor_to(timestamp(micros), 24h);
-  const bool is_usual = time_of_day >= 1h && time_of_day <= 4h && is_a_usual_day(micros);
-  return is_usual || has_repeated_time(micros, micros);
-}
-
-bool UnzonedTimes::is_watched(std::string_view text, int64_t micros, const Options& values) {
-  return values.zone == absl::UTCTimeZone() && is_watched(micros) && is_local_time(text, values);
-}
-
-Error UnzonedTimes::repeated_key(std::string_view time, std::string_view advice) {
-  return {kInvalidDatetime, "the key with \"{}\" comes twice, in a night when clocks go back{}",
-          excerpt(time),
-          advice.empty() ? "; write the times with their offsets or, in SQL, SET TIME ZONE to that of the "
-                           "times, which may be 'Etc/UTC'"
-                         : advice};
-}
-
-void UnzonedTimes::check(std::string_view text, int64_t micros, absl::FunctionRef<uint64_t()> series) {
-  if (!is_watched(text, micros, values_)) return;
-  if (seen_.add(XXH3_64bits_withSeed(&micros, sizeof micros, series()))) return;
-  misses_repeats_ = !seen_.is_whole();
-  throw repeated_key(text, conventions_.advise("if it is local time", "zone", "ZONE") +
-                               conventions_.advise("if not", "zone", "UTC"));
-}
-
-bool KeySample::add(uint64_t key) {
-  if ((key & unsampled_) != 0) return true;
-  if (!seen_.insert(key).second) return false;
-  if (seen_.size() < keys_max_) return true;
-  unsampled_ = 2 * unsampled_ + 1;
-  absl::erase_if(seen_, [&](uint64_t seen) { return (seen & unsampled_) != 0; });
-  return true;
 }
 
 }  // namespace millrace::format

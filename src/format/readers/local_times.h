@@ -16,6 +16,13 @@ namespace millrace::format {
 // Whether a valid timestamp has a time of day, and names no zone but that of `values`.
 bool is_local_time(std::string_view text, const Options& values);
 
+// The refusal of an event time that has no offset, and for which nobody has said where it is. Taking it for
+// UTC would shift local times, and make the second pass of a repeated hour look like a resend of the first.
+struct MissingZone : Error {
+  explicit MissingZone(std::string_view time);
+  explicit MissingZone(Error reworded) : Error(std::move(reworded)) {}
+};
+
 // These throw at a local time that the zone has twice or never, for values that have no neighbours to place
 // them.
 void refuse_unclear_time(absl::Time wall, const absl::TimeZone& zone);
@@ -108,49 +115,6 @@ class LocalTimes {
   // runs backwards.
   absl::flat_hash_set<uint64_t> past_;
   std::vector<Doubt> doubts_;
-};
-
-// The hashes of keys that have come. Of more than a limit it keeps a sample.
-class KeySample {
- public:
-  explicit KeySample(size_t keys_max) : keys_max_(keys_max) {}
-
-  // False if the key is known to have come before.
-  bool add(uint64_t key);
-  bool is_whole() const { return unsampled_ == 0; }
-  size_t memory_bytes() const { return seen_.capacity() * (sizeof(uint64_t) + 1); }
-
- private:
-  size_t keys_max_;
-  absl::flat_hash_set<uint64_t> seen_;
-  uint64_t unsampled_ = 0;  // Those with any of these bits are not kept.
-};
-
-// Watches input that was given no zone, and so counts as UTC, for the sign that it is in local time: a key
-// that comes twice at a time that some country has twice.
-class UnzonedTimes {
- public:
-  UnzonedTimes(const Options& values, const Conventions& conventions)
-      : values_(values), conventions_(conventions) {}
-
-  static bool is_on_such_a_day(int64_t time);
-  static bool is_watched(int64_t micros);
-  // And was taken for UTC for want of a zone. `text` was parsed as `micros`.
-  static bool is_watched(std::string_view text, int64_t micros, const Options& values);
-  static Error repeated_key(std::string_view time, std::string_view advice = {});
-  // Throws if the series has had this time before. `text` was parsed as `micros`, and `series` gives a hash.
-  void check(std::string_view text, int64_t micros, absl::FunctionRef<uint64_t()> series);
-
-  // Whether a key has come twice, in an input so large that only a sample of it is watched.
-  bool misses_repeats() const { return misses_repeats_; }
-
-  size_t memory_bytes() const { return seen_.memory_bytes(); }
-
- private:
-  const Options& values_;
-  const Conventions& conventions_;
-  KeySample seen_{1'800'000};
-  bool misses_repeats_ = false;
 };
 
 }  // namespace millrace::format

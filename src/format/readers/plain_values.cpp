@@ -159,11 +159,11 @@ class Day {
  public:
   static constexpr size_t kWords = 5;
 
-  static std::optional<Day> of(std::string_view text, const absl::TimeZone& zone) {
+  static std::optional<Day> of(std::string_view text, bool local_is_utc) {
     const int64_t zone_bytes =
         std::ssize(text) - static_cast<int64_t>(find_any(text, kSecondsEnd, 'Z', '+', '-'));
-    if (zone_bytes == 0 && zone != absl::UTCTimeZone()) return std::nullopt;
-    const std::optional<int64_t> micros = parse_iso_timestamp(text, zone);
+    if (zone_bytes == 0 && !local_is_utc) return std::nullopt;
+    const std::optional<int64_t> micros = parse_iso_timestamp(text, absl::UTCTimeZone());
     if (!micros) return std::nullopt;
     // After a dash, what is no zone's offset may be the end of a span.
     const int offset = parse_utc_offset(text.substr(text.size() - zone_bytes)).value_or(0);
@@ -245,10 +245,10 @@ void read_plain_doubles(CellColumn cells, PlainValues& out) {
   });
 }
 
-void read_plain_timestamps(CellColumn cells, const absl::TimeZone& zone, PlainValues& out) {
+void read_plain_timestamps(CellColumn cells, bool local_is_utc, PlainValues& out) {
   size_t first = 0;
   while (first < cells.rows && cells[first].empty()) ++first;
-  const std::optional<Day> day = first < cells.rows ? Day::of(cells[first], zone) : std::nullopt;
+  const std::optional<Day> day = first < cells.rows ? Day::of(cells[first], local_is_utc) : std::nullopt;
   out.unread = UINT64_MAX;
   if (!day) return;
   vectorized([cells, day = *day, &out] {

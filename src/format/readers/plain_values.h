@@ -34,8 +34,8 @@ void read_plain_numerics(CellColumn cells, size_t precision, size_t scale, Plain
 // Likewise. The values are the doubles' bits.
 void read_plain_doubles(CellColumn cells, PlainValues& out);
 // "YYYY-MM-DD HH:MM:SS[.ffffff]ZONE", with the date and the zone of the first. Local times are left alone
-// unless `zone` is UTC: another's rules may change within a day.
-void read_plain_timestamps(CellColumn cells, const absl::TimeZone& zone, PlainValues& out);
+// unless `local_is_utc`: another zone's rules may change within a day.
+void read_plain_timestamps(CellColumn cells, bool local_is_utc, PlainValues& out);
 
 // The codes that a column's builder gave to some short strings.
 class KnownStrings {

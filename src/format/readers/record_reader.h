@@ -44,11 +44,12 @@ struct ReadOptions {
   std::vector<uint32_t> key;
   std::optional<size_t> event_time;
   Options values;
+  // Whether nobody has said what `values.zone` is. An event time that needs it then stops the reading with
+  // MissingZone, even if invalid records are kept: the rest would go the same way.
+  bool lacks_zone = false;
   Conventions conventions;  // Not for the COPY syntaxes.
   // Whether reading goes on after an invalid record.
   bool keep_invalid = false;
-  // For a way in that has no options: whether the input was sent as one, so that a key in it is no resend.
-  bool is_one_message = false;
   // Whether the input would also end if its writer were killed, so that only a line end shows a row to be
   // whole.
   bool may_be_cut = false;

@@ -367,56 +367,20 @@ TEST(LocalTimes, AnHourThatComesTwiceIsTwoHours) {
             R"(1:["a","2026-10-25T01:00:00Z",null])");
 }
 
-TEST(LocalTimes, WithoutAZoneAnHourThatComesTwiceIsNoDuplicate) {
-  const auto twice = [](std::string_view time, const Given& given = {}) {
-    return read(told(given), fmt::format("meter,ts\na,{0}\nb,{0}\na,{0}\n", time));
+TEST(LocalTimes, WithoutAZoneAnEventTimeNeedsItsOffset) {
+  ReadOptions options = keeping(told({{"epoch", "s"}}));
+  options.lacks_zone = true;
+  const auto after_a_good_row = [&](std::string_view time) {
+    return read(options, fmt::format("meter,ts\na,2026-07-01T02:15:00Z\nb,{}\n", time));
   };
-  for (const std::string_view time : {"2026-10-25 02:15", "2026-10-25 02:15:00", "2026-11-01T01:00:00",
-                                      "2027-04-04 03:00:00.5", "25 Oct 2026 04:00"}) {
-    EXPECT_THAT(twice(time), AllOf(HasSubstr("line 4"), HasSubstr("--zone ZONE"))) << time;
-    EXPECT_THAT(twice(time, {{"zone", "UTC"}}), HasSubstr("3:[")) << time;
-  }
   for (const std::string_view time :
-       {"2026-10-25T02:15:00Z", "2026-10-25 02:15+01", "2026-10-25 05:00:00", "2026-10-18 02:15:00"})
-    EXPECT_THAT(twice(time), HasSubstr("3:[")) << time;
-
-  std::string hour;
-  for (int meter = 0; meter < 450'000; ++meter) hour += fmt::format("{},2026-10-25 02:00:00\n", meter);
-  EXPECT_THAT(read(told({}), "meter,ts\n" + hour + hour), HasSubstr("--zone ZONE"));
-}
-
-TEST(LocalTimes, WithoutAZoneEveryCountrysNightIsWatched) {
-  const std::filesystem::path root = "/usr/share/zoneinfo";
-  std::set<absl::CivilSecond> repeated;
-  for (const auto& file : std::filesystem::recursive_directory_iterator(root)) {
-    const std::string name = file.path().lexically_relative(root);
-    if (std::isupper(name.front()) == 0 || name.starts_with("Antarctica") || file.is_directory()) continue;
-    const absl::TimeZone zone = find_zone(name);
-    absl::TimeZone::CivilTransition next;
-    for (absl::Time from = zone.At(absl::CivilSecond(2020)).pre;
-         zone.NextTransition(from, &next) && next.to.year() < 2025; from = zone.At(next.to).trans) {
-      if (next.to < next.from) repeated.insert({next.to, next.from - 1});
-    }
-  }
-  ASSERT_GT(repeated.size(), 100);
-  for (const absl::CivilSecond time : repeated) {
-    const std::string input = fmt::format("meter,ts\na,{0}\na,{0}\n", absl::FormatCivilTime(time));
-    EXPECT_THAT(read_in_pieces(told({}), input, input.size()), HasSubstr("--zone ZONE")) << time;
-  }
-}
-
-TEST(LocalTimes, WithoutAZoneNoRepeatOfAHugeInputIsADuplicate) {
-  const auto valid_rows = [](int meters) {
-    std::string hour;
-    for (int meter = 0; meter < meters; ++meter) hour += fmt::format("{},2026-10-25 02:00:00\n", meter);
-    RecordReader reader(keeping(told({})));
-    reader.push(Bytes::copy_of("meter,ts\n" + hour + hour.substr(0, 20'000)));
-    size_t rows = 0;
-    while (const std::optional<Records> records = reader.next()) rows += records->batch.rows;
-    return rows;
-  };
-  EXPECT_EQ(valid_rows(250'000), 250'000);
-  EXPECT_THROW(valid_rows(1'850'000), Error);
+       {"2026-07-01 02:15", "2026-07-01T02:15:00", "2026-07-01 02:15:00.5", "1 Jul 2026 04:00", "2026-07-01"})
+    EXPECT_THAT(after_a_good_row(time), AllOf(HasSubstr("line 3"), HasSubstr("has no offset"))) << time;
+  for (const std::string_view time :
+       {"2026-07-01T02:15:00.5Z", "2026-07-01 02:15+01", "2026-07-01Z", "1782872100", "2026-07-01 02:15 CEST",
+        "2026-07-01 02:15 Europe/Berlin"})
+    EXPECT_THAT(after_a_good_row(time), HasSubstr("2:[")) << time;
+  EXPECT_THAT(read(options, "meter,ts\na,2026-07-01 02:15:00\n"), HasSubstr("has no offset"));
 }
 
 TEST(Conventions, ASpanOfTimeIsNoOffset) {

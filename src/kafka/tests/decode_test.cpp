@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <gmock/gmock.h>
 
+#include "format/readers/local_times.h"
 #include "format/scan.h"
 
 namespace millrace::kafka {
@@ -27,13 +28,25 @@ TEST(Decode, EveryShapeOfMessageKeepsItsPlace) {
   EXPECT_THAT(decoded.invalid, ElementsAre());
 }
 
-TEST(Decode, AKeyOfTheRepeatedHourMayComeInTwoMessagesButNotTwiceInOne) {
-  const format::ReadOptions options{.schema = {{"ts", {TypeId::kTimestamp}}}, .key = {0}, .event_time = 0};
-  const std::string record = R"({"ts": "2025-10-26 02:30:00"})";
-  EXPECT_EQ(decode(std::vector{record, record}, options).records.rows, 2);
-  const Decoded one = decode(std::vector{fmt::format("[{0}, {0}]", record)}, options);
-  EXPECT_EQ(one.records.rows, 1);
-  EXPECT_THAT(one.invalid, ElementsAre(record));
+TEST(Decode, ATimeThatLacksItsZoneIsNotSetAside) {
+  const format::ReadOptions options{
+      .schema = {{"ts", {TypeId::kTimestamp}}}, .key = {0}, .event_time = 0, .lacks_zone = true};
+  for (const std::string message : {R"({"ts": "2025-07-01 12:00:00"})", R"([{"ts": "2025-07-01"}])"})
+    EXPECT_THROW(decode(std::vector{message}, options), format::MissingZone);
+}
+
+TEST(Decode, TheRepeatedHourIsPlacedWithinAMessageButNotAcrossMessages) {
+  const format::ReadOptions options{.schema = {{"ts", {TypeId::kTimestamp}}},
+                                    .key = {0},
+                                    .event_time = 0,
+                                    .values = {.zone = format::find_zone("Europe/Berlin")}};
+  std::vector<std::string> records;
+  for (const char* time : {"01:30", "02:00", "02:30", "02:00", "02:30", "03:30"})
+    records.push_back(fmt::format(R"({{"ts": "2025-10-26 {}"}})", time));
+  EXPECT_EQ(decode(std::vector{absl::StrJoin(records, "\n")}, options).records.rows, 6);
+  const Decoded apart = decode(records, options);
+  EXPECT_EQ(apart.records.rows, 2);
+  EXPECT_EQ(apart.invalid.size(), 4);
 }
 
 TEST(Decode, ABadMessageSpoilsNoOther) {

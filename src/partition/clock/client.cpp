@@ -150,11 +150,11 @@ Task<> announce_lost_windows(Router& router, TableId table) {
 }
 
 void check_feed_name(std::string_view feed) {
-  constexpr size_t kBytesMax = 200;
   const auto is_control = [](char c) { return static_cast<unsigned char>(c) < ' '; };
-  if (feed.size() > kBytesMax || std::ranges::any_of(feed, is_control) || !simdjson::validate_utf8(feed)) {
+  if (feed.size() > kFeedNameBytesMax || std::ranges::any_of(feed, is_control) ||
+      !simdjson::validate_utf8(feed)) {
     throw Error(sqlstate::kInvalidParameter, "a feed's name must be printable UTF-8 of at most {} bytes",
-                kBytesMax);
+                kFeedNameBytesMax);
   }
 }
 

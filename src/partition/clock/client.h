@@ -15,6 +15,7 @@ Task<std::vector<FeedStatus>> list_feeds(Router& router, TableId table);
 // It needs only the right to write.
 Task<bool> is_feed_open(Router& router, TableId table, std::string feed);
 
+inline constexpr size_t kFeedNameBytesMax = 200;
 // Throws unless `feed` may name a feed.
 void check_feed_name(std::string_view feed);
 

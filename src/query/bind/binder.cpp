@@ -84,7 +84,7 @@ Query bind_query(Binder& binder, const Node& select) {
 }
 
 Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema& table,
-                 std::optional<uint32_t> event_time, const expr::Context& storing) {
+                 const expr::Context& storing) {
   refuse_if(!insert.select_stmt, "DEFAULT VALUES");
   std::vector<std::string> names;
   for (const Node* node : MILLRACE_LIST(insert, cols)) {
@@ -94,10 +94,7 @@ Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema
   const std::vector<uint32_t> columns = listed_columns(table, names);
   std::vector<Type> types;
   types.reserve(columns.size());
-  for (const uint32_t column : columns) {
-    if (column == event_time) binder.event_time_place = types.size();
-    types.push_back(table[column].type);
-  }
+  for (const uint32_t column : columns) types.push_back(table[column].type);
 
   Level level{.binder = binder};
   bind_with(level, insert.with_clause, insert.base);
@@ -109,12 +106,8 @@ Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema
 
   Project whole;
   for (const Field& field : table) whole.values.push_back(expr::null(field.type));
-  expr::Context unwatched = storing;
-  unwatched.unzoned.reset();
-  for (size_t i = 0; i < rows.values.size(); ++i) {
-    whole.values[columns[i]] =
-        expr::assign(std::move(rows.values[i]), types[i], columns[i] == event_time ? storing : unwatched);
-  }
+  for (size_t i = 0; i < rows.values.size(); ++i)
+    whole.values[columns[i]] = expr::assign(std::move(rows.values[i]), types[i], storing);
   rows.plan.add(std::move(whole));
   if (binder.subscribes) check_subscriptions(rows.plan, false);
   binder.infer_parameters(rows.plan);

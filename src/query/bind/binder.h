@@ -27,8 +27,7 @@ struct Environment {
   std::optional<std::vector<Expr>> parameters;
   // For an INSERT that is run for several sets of parameters: all of them.
   std::vector<std::vector<Column>> parameter_sets;
-  UnzonedParameters unzoned_parameters;
-  // While it is described: their types, as far as they are known.
+  // Their types. While it is described, only as far as they are known.
   std::vector<std::optional<Type>> parameter_types;
   ArrayParameters array_parameters;
   // The relations that require() has let the user read or administer.
@@ -67,7 +66,6 @@ struct Binder {
   size_t copied_nodes = 0;
   size_t untyped_parameter_uses = 0;
   size_t depth_in_views = 0;
-  std::optional<size_t> event_time_place;  // Among the values that an INSERT lists.
   bool reads_records = false;
   bool subscribes = false;
   bool hides_rows = false;  // It reads a view over something that the user may not read.
@@ -85,10 +83,9 @@ struct Query {
 
 Query bind_query(Binder& binder, const Node& select);
 
-// The rows that an INSERT writes, with all of the table's columns. Only the event time adds to
-// `storing.unzoned`.
+// The rows that an INSERT writes, with all of the table's columns. `storing` converts values to their types.
 Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema& table,
-                 std::optional<uint32_t> event_time, const expr::Context& storing);
+                 const expr::Context& storing);
 
 // A reference table's rows as an UPDATE leaves them, then whether each met the WHERE clause. Without
 // assignments it serves for DELETE.

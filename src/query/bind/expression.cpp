@@ -50,13 +50,7 @@ Expr bind_parameter(Binder& binder, int32_t number) {
   if (number < 1 || std::cmp_greater(number, count)) {
     throw Error(code::kUndefinedParameter, "there is no parameter ${}", number);
   }
-  if (environment.parameters) {
-    const Expr& value = (*environment.parameters)[number - 1];
-    if (environment.context.unzoned && value.type == expr::kTimestamp && !value.is_null() &&
-        environment.unzoned_parameters.contains({number - 1, value.as<int64_t>()}))
-      environment.context.unzoned->times.insert(value.as<int64_t>());
-    return value;
-  }
+  if (environment.parameters) return (*environment.parameters)[number - 1];
   std::vector<std::optional<Type>>& types = environment.parameter_types;
   types.resize(std::max<size_t>(types.size(), number));
   if (!types[number - 1]) ++binder.untyped_parameter_uses;

@@ -30,18 +30,10 @@ std::vector<Type> common_types(const std::vector<std::vector<Expr>>& rows, std::
 }
 
 Query bind_values(Level& level, Nodes lists, std::span<const Type> wanted) {
-  // Of the values that an INSERT lists, only the event time is watched for want of a zone.
-  std::shared_ptr<expr::Unzoned>& unzoned = level.binder.environment.context.unzoned;
-  const std::shared_ptr<expr::Unzoned> noted = unzoned;
-  const auto restoring = on_release([&] { unzoned = noted; });
-  const auto turn_to = [&](size_t place) {
-    unzoned = wanted.empty() || place == level.binder.event_time_place ? noted : nullptr;
-  };
   Values values;
   for (const Node* list : lists) {
     std::vector<Expr>& row = values.rows.emplace_back();
     for (const Node* item : items_of(*list)) {
-      turn_to(row.size());
       const bool is_default = !wanted.empty() && is(item, PG_QUERY__NODE__NODE_SET_TO_DEFAULT);
       row.push_back(is_default ? expr::null() : bind_expr(level, *item, {"VALUES"}));
     }
@@ -53,10 +45,7 @@ Query bind_values(Level& level, Nodes lists, std::span<const Type> wanted) {
   const std::vector<Type> types = wanted.size() >= width ? std::vector(wanted.begin(), wanted.begin() + width)
                                                          : common_types(values.rows, "VALUES");
   for (std::vector<Expr>& row : values.rows) {
-    for (size_t i = 0; i < width; ++i) {
-      turn_to(i);
-      row[i] = expr::assign(std::move(row[i]), types[i], level.context());
-    }
+    for (size_t i = 0; i < width; ++i) row[i] = expr::assign(std::move(row[i]), types[i], level.context());
   }
   Query query{Plan(std::move(values), unnamed(types))};
   for (const Field& field : query.plan.source_columns) query.names.push_back(field.name);

@@ -1,6 +1,7 @@
 // What a FROM clause can name: tables, views, and functions that give rows.
 #include <fmt/ranges.h>
 
+#include "format/zone.h"
 #include "query/bind/level.h"
 #include "query/bind/stored_query.h"
 #include "query/bind/window_spec.h"
@@ -191,6 +192,7 @@ Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, co
   const std::optional<Interval> offset =
       args[5] ? interval_argument(binder, *args[5], "the offset of a window") : Interval{};
   const std::string zone = text_argument(binder, args[4]).value_or("");
+  if (!is_in_stored_view(level)) format::refuse_bare_offset(zone);
   // Any windows will do for describing a statement whose parameters have no values yet.
   rows.plan.add(Hop{time->value, slide && size && offset ? window_spec(*size, *slide, zone, *offset)
                                                          : window::WindowSpec{1s, 1s}});

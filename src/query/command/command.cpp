@@ -87,7 +87,7 @@ Command bind_command(Binder& binder, const Statement& statement) {
     case PG_QUERY__NODE__NODE_DROP_STMT:
       return definition(binder, *node.drop_stmt, drop_relations);
     case PG_QUERY__NODE__NODE_CREATE_SUBSCRIPTION_STMT:
-      return definition(binder, *node.create_subscription_stmt, create_source);
+      return definition(binder, statement, create_source);
     case PG_QUERY__NODE__NODE_DROP_SUBSCRIPTION_STMT:
       return definition(binder, *node.drop_subscription_stmt, drop_source);
     case PG_QUERY__NODE__NODE_CREATE_ROLE_STMT:

@@ -1,7 +1,6 @@
 // Statements, between being bound and being run.
 #pragma once
 
-#include "format/readers/local_times.h"
 #include "query/bind/binder.h"
 #include "query/command/activity.h"
 #include "query/command/transaction_state.h"
@@ -51,8 +50,7 @@ struct Session::State {
     Timestamp began;
     uint64_t cursors_declared = 0;  // Before it.
     bool has_queried = false;
-    bool begins_anew = false;                       // See Session::prolong_group().
-    std::optional<format::KeySample> unzoned_keys;  // See check_unzoned_keys().
+    bool begins_anew = false;  // See Session::prolong_group().
   };
 
   // What a transaction leaves the settings as.
@@ -76,10 +74,6 @@ struct Session::State {
   void check_may_change() const;
   // Records have been saved, or may be. From here on, ROLLBACK fails.
   void note_write();
-  // Something has failed, so what the transaction has written may be sent again.
-  void forget_unzoned_keys() {
-    if (current) current->unzoned_keys.reset();
-  }
   bool in_transaction() const { return block || grouping; }
   // Call as each statement starts, or is prepared.
   void note_statement();
@@ -132,6 +126,7 @@ struct Command {
   std::optional<size_t> rows_per_execution;
   bool inserts_records = false;
   std::set<size_t> stored_parameters;
+  bool takes_table_zone = false;
 };
 
 // A command that has ended.
@@ -165,8 +160,7 @@ Task<std::string> alter_table(SessionState& session, Binder& binder, const PgQue
 Task<std::string> create_view(SessionState& session, Binder& binder, const Statement& statement);
 Task<std::string> drop_relations(SessionState& session, Binder& binder, const PgQuery__DropStmt& drop);
 Task<std::string> rename_view(SessionState& session, Binder& binder, const PgQuery__RenameStmt& rename);
-Task<std::string> create_source(SessionState& session, Binder& binder,
-                                const PgQuery__CreateSubscriptionStmt& create);
+Task<std::string> create_source(SessionState& session, Binder& binder, const Statement& statement);
 Task<std::string> drop_source(SessionState& session, Binder& binder,
                               const PgQuery__DropSubscriptionStmt& drop);
 Task<std::string> create_user(SessionState& session, Binder& binder, const PgQuery__CreateRoleStmt& create);

@@ -78,8 +78,6 @@ class CopyIn : public Execution {
   const CopyOptions& copy_options() const override { return options_; }
   std::string tag() const override { return fmt::format("COPY {}", count_); }
 
-  void watch_unzoned(const std::set<int64_t>& times) override { unzoned_.times = times; }
-
   // The columns that are not listed take their width as NULLs, so a wide table gets the rows in parts.
   Task<> write(Batch rows) override {
     constexpr size_t kNullBytesMax = 1 << 20;
@@ -99,7 +97,6 @@ class CopyIn : public Execution {
       whole.columns.push_back(given == listed_.end() ? Column::all_null(table_[column].type, rows.rows)
                                                      : std::move(rows.columns[given - listed_.begin()]));
     }
-    check_unzoned_keys(session_, target_, unzoned_, whole);
     return in_time(writer_->write(std::move(whole)));
   }
 
@@ -120,7 +117,6 @@ class CopyIn : public Execution {
   std::optional<Instant> deadline_;
   Target target_;
   const Schema& table_;
-  expr::Unzoned unzoned_;
   std::vector<uint32_t> listed_;
   Schema columns_;
   CopyOptions options_;
@@ -133,6 +129,11 @@ Task<ExecutionPtr> copy_in(SessionState& session, Target target, std::vector<uin
   for (uint32_t field = 0; target.stream && field < listed.size(); ++field) {
     if (std::ranges::count(target.stream->key, listed[field]) > 0) options.key.push_back(field);
     if (listed[field] == target.stream->event_time) options.event_time = field;
+  }
+  if (session.settings.has_zone()) {
+    options.zone = session.settings.show("TimeZone");
+  } else if (target.stream) {
+    options.zone = target.stream->options.zone;
   }
   std::unique_ptr<Writer> writer = co_await open_writer(session, target);
   co_return std::make_unique<CopyIn>(session, std::move(writer), target, std::move(listed),

@@ -1,6 +1,7 @@
 // Creating Kafka subscriptions, and dropping and renaming things.
 #include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
+#include <re2/re2.h>
 
 #include "query/command/command.h"
 #include "query/parse/errors.h"
@@ -35,6 +36,18 @@ std::optional<uint32_t> owned_relation(SessionState& session, const Environment&
     throw Error(code::kWrongObjectType, "\"{}\" is not a {}", name, kind_name(kind));
   environment.require(Right::kOwn, *id, name);
   return id;
+}
+
+// The parser cuts an identifier short without a word, and the rest may name another topic.
+void refuse_if_cut(const std::string& name, const std::string& statement) {
+  if (name.size() < catalog::kSqlNameBytesMax) return;
+  const std::string quoted = RE2::QuoteMeta(name);
+  if (RE2::PartialMatch(statement, "(?i)" + quoted) &&
+      !RE2::PartialMatch(statement, "(?i)" + quoted + R"([\w.$-])"))
+    return;
+  throw Error("42622",
+              "a name in PUBLICATION can have {} bytes; give a longer topic's as WITH (topic = '...')",
+              catalog::kSqlNameBytesMax);
 }
 
 }  // namespace
@@ -79,8 +92,8 @@ Task<std::string> rename_view(SessionState& session, Binder& binder, const PgQue
   co_return "ALTER " + absl::AsciiStrToUpper(kind_name(rename.rename_type));
 }
 
-Task<std::string> create_source(SessionState& session, Binder& binder,
-                                const PgQuery__CreateSubscriptionStmt& create) {
+Task<std::string> create_source(SessionState& session, Binder& binder, const Statement& statement) {
+  const PgQuery__CreateSubscriptionStmt& create = *statement.tree().create_subscription_stmt;
   binder.environment.require(Right::kAdmin);
   catalog::SourceDef source{.name = create.subname};
   for (const auto& [name, value] : options_of(MILLRACE_LIST(create, options)))
@@ -89,8 +102,15 @@ Task<std::string> create_source(SessionState& session, Binder& binder,
   if (!table) throw Error(sqlstate::kInvalidParameter, "a subscription needs WITH (table = '...')");
   source.table = stream_table(*binder.environment.catalog, table.mapped())->id;
   source.options["connection"] = create.conninfo;
-  source.options["topics"] =
-      fmt::format("{}", fmt::join(strings_of(MILLRACE_LIST(create, publication)), ","));
+  const std::vector<std::string> names = strings_of(MILLRACE_LIST(create, publication));
+  if (const auto topic = source.options.extract("topic")) {
+    if (names.size() > 1)
+      throw Error(sqlstate::kInvalidParameter, "with the option topic, PUBLICATION takes only one name");
+    source.options["topics"] = topic.mapped();
+  } else {
+    for (const std::string& name : names) refuse_if_cut(name, std::string(statement.text()));
+    source.options["topics"] = fmt::format("{}", fmt::join(names, ","));
+  }
   if (session.engine.check_source) session.engine.check_source(source, *binder.environment.catalog);
   co_await change_catalog(session, binder.environment, {catalog::CreateSource{std::move(source)}});
   co_return "CREATE SUBSCRIPTION";

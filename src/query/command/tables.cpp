@@ -1,6 +1,7 @@
 // CREATE TABLE and ALTER TABLE.
 #include "column/builder.h"
 #include "format/parse.h"
+#include "format/readers/conventions.h"
 #include "query/command/command.h"
 #include "query/command/open_fields.h"
 #include "query/command/reference_table.h"
@@ -84,11 +85,18 @@ uint32_t column_of_type(const Schema& schema, const Option& option, Type type) {
 // It outlives the session, so it cannot depend on that one's zone.
 Timestamp frozen_time_of(std::string_view text) {
   const int64_t time = format::parse_timestamp(text);
-  if (time != format::parse_timestamp(text, {.zone = absl::FixedTimeZone(3600)})) {
+  if (format::needs_zone(text, {})) {
     throw Error(sqlstate::kInvalidParameter,
                 "frozen_before needs an offset or a zone, as in '2027-01-01 00:00 Europe/Berlin'");
   }
   return std::clamp(timestamp(time), kBeginningOfTime, kEndOfTime);
+}
+
+// It must mean the same to SQL and to a loader.
+std::string table_zone(const std::string& name) {
+  format::refuse_bare_offset(name);
+  format::parse_load_zone(name);
+  return name;
 }
 
 // Without a value, the option returns to its default.
@@ -122,14 +130,16 @@ void set_option(TableDef& table, const Option& option) {
   } else if (option.name == "open_column") {
     options.open_column =
         option.value ? std::optional(column_of_type(table.schema, option, expr::kJsonb)) : std::nullopt;
+  } else if (option.name == "zone") {
+    options.zone = option.value.transform(table_zone);
   } else if (option.name == "event_time" || option.name == "partitions") {
     unsupported(fmt::format("changing a table's {}", option.name));
   } else {
-    throw Error(sqlstate::kInvalidParameter,
-                "unrecognized table option \"{}\"; there are event_time, lateness, retention, partitions, "
-                "open_column, "
-                "allowed_lateness, frozen_before, max_ahead, feed_timeout and idle_advance",
-                option.name);
+    throw Error(
+        sqlstate::kInvalidParameter,
+        "unrecognized table option \"{}\"; there are event_time, lateness, retention, partitions, "
+        "open_column, zone, allowed_lateness, frozen_before, max_ahead, feed_timeout and idle_advance",
+        option.name);
   }
 }
 

@@ -269,7 +269,6 @@ void Session::note_failure() {
     const bool goes_on = block->writes > 0 && state_->draft.empty() && block->health != Health::kAborted;
     block->health = goes_on ? Health::kImpaired : Health::kAborted;
     block->has_failed = true;
-    state_->forget_unzoned_keys();
     if (!block->savepoints.empty() && !state_->pending_progress.empty())
       block->savepoints.back().progress_before_failure = std::exchange(state_->pending_progress, {});
   } else {

@@ -9,6 +9,7 @@
 #include "query/command/writer.h"
 #include "query/exec/core/page.h"
 #include "query/parse/errors.h"
+#include "query/plan/zone_checks.h"
 
 namespace millrace::query {
 namespace {
@@ -24,8 +25,7 @@ bool reads(Plan& plan, partition::TableId table) {
   return found;
 }
 
-Task<ExecutionPtr> insert_rows(SessionState& session, Target target, Plan plan, PlanTraits traits,
-                               expr::Unzoned unzoned) {
+Task<ExecutionPtr> insert_rows(SessionState& session, Target target, Plan plan, PlanTraits traits) {
   Runtime& runtime = session.engine.runtime();
   // Each scan takes its snapshot when it starts, and again after a failure. So none may start after a write.
   const bool reads_first = target.stream && reads(plan, target.stream->id);
@@ -37,7 +37,6 @@ Task<ExecutionPtr> insert_rows(SessionState& session, Target target, Plan plan, 
   const std::unique_ptr<Writer> writer = co_await open_writer(session, target, order);
   Pages pages;
   while (std::optional<Batch> batch = co_await rows.next()) {
-    check_unzoned_keys(session, target, unzoned, *batch);
     if (reads_first) {
       pages.push_back(co_await keep(runtime, rows.run().memory, std::move(*batch)));
     } else {
@@ -48,9 +47,8 @@ Task<ExecutionPtr> insert_rows(SessionState& session, Target target, Plan plan, 
   co_return completed(fmt::format("INSERT 0 {}", co_await writer->finish()));
 }
 
-Task<ExecutionPtr> insert_batch(SessionState& session, Target target, Batch rows, expr::Unzoned unzoned) {
+Task<ExecutionPtr> insert_batch(SessionState& session, Target target, Batch rows) {
   const std::unique_ptr<Writer> writer = co_await open_writer(session, target);
-  check_unzoned_keys(session, target, unzoned, rows);
   co_await writer->write(std::move(rows));
   co_return completed(fmt::format("INSERT 0 {}", co_await writer->finish()));
 }
@@ -76,15 +74,15 @@ std::optional<Batch> parameters_as_rows(const Environment& environment, const Pg
   for (size_t i = 0; i < values.size(); ++i) {
     const size_t parameter = values[i]->param_ref->number - 1;
     ColumnBuilder given(sets.front()[parameter].type);
+    const bool awaits_zone =
+        given.type() == expr::kLocalTimestamp && environment.parameter_types[parameter] == expr::kTimestamp;
+    if (awaits_zone && table[columns[i]].type != expr::kTimestamp) return std::nullopt;
     for (const std::vector<Column>& set : sets) {
       if (set[parameter].type != given.type()) return std::nullopt;
       given.append(set[parameter], 0, 1);
     }
     expr::Context context = environment.context;
-    if (context.unzoned && columns[i] != target.stream->event_time) context.unzoned.reset();
-    for (const auto& [index, time] : environment.unzoned_parameters) {
-      if (context.unzoned && index == parameter) context.unzoned->times.insert(time);
-    }
+    context.lacks_zone = context.lacks_zone && columns[i] == target.stream->event_time;
     const Expr converted = expr::assign(expr::column(0, given.type()), table[columns[i]].type, context);
     rows.columns[columns[i]] = expr::Evaluator(converted).evaluate({{given.view()}, rows.rows});
   }
@@ -99,25 +97,32 @@ std::optional<size_t> count_plain_values(const PgQuery__InsertStmt& insert, cons
   return rows;
 }
 
-// Adds those that an INSERT's SELECT lists as they are. The event time's is added to `storing.unzoned`.
-void note_listed_parameters(const Binder& binder, const PgQuery__SelectStmt& select,
-                            const expr::Context& storing, std::set<size_t>& listed) {
+// Adds those that an INSERT's SELECT lists as they are.
+void note_listed_parameters(const PgQuery__SelectStmt& select, std::set<size_t>& listed) {
   for (const PgQuery__SelectStmt* side : {select.larg, select.rarg}) {
-    if (side != nullptr) note_listed_parameters(binder, *side, storing, listed);
+    if (side != nullptr) note_listed_parameters(*side, listed);
   }
-  const Nodes targets = MILLRACE_LIST(select, target_list);
-  bool follows_star = false;  // Then its place is not known here.
-  for (size_t place = 0; place < targets.size(); ++place) {
-    const Node* value = targets[place]->res_target->val;
-    follows_star |= is(value, PG_QUERY__NODE__NODE_COLUMN_REF) &&
-                    is(MILLRACE_LIST(*value->column_ref, fields).back(), PG_QUERY__NODE__NODE_A_STAR);
-    if (!is(value, PG_QUERY__NODE__NODE_PARAM_REF)) continue;
-    const size_t parameter = value->param_ref->number - 1;
-    listed.insert(parameter);
-    for (const auto& [index, time] : binder.environment.unzoned_parameters) {
-      if (storing.unzoned && index == parameter && (follows_star || place == binder.event_time_place))
-        storing.unzoned->times.insert(time);
-    }
+  for (const Node* target : MILLRACE_LIST(select, target_list)) {
+    const Node* value = target->res_target->val;
+    if (is(value, PG_QUERY__NODE__NODE_PARAM_REF)) listed.insert(value->param_ref->number - 1);
+  }
+}
+
+// A statement that writes to a table runs in that table's zone, unless the session has one of its own.
+void take_zone_of(const partition::TableDef& table, Environment& environment) {
+  if (!environment.settings.has_zone() && table.options.zone) environment.context.zone = *table.options.zone;
+}
+
+// Converts the parameters that have waited for the zone: see Prepared::takes_table_zone. Those that are
+// `listed` are stored as they are.
+void place_local_parameters(Environment& environment, const std::set<size_t>& listed = {}) {
+  if (!environment.parameters) return;
+  for (size_t i = 0; i < environment.parameter_types.size(); ++i) {
+    Expr& value = (*environment.parameters)[i];
+    if (value.type != expr::kLocalTimestamp || environment.parameter_types[i] != expr::kTimestamp) continue;
+    expr::Context context = environment.context;
+    context.refuses_unclear_times |= listed.contains(i);
+    value = expr::cast(std::move(value), expr::kTimestamp, context);
   }
 }
 
@@ -248,42 +253,47 @@ Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
   refuse_if(insert.on_conflict_clause, "ON CONFLICT");
   refuse_if(insert.n_returning_list > 0, "RETURNING");
   const Target target(binder, *insert.relation);
-  expr::Context storing = binder.environment.context;
+  Environment& environment = binder.environment;
+  std::set<size_t> listed;
+  if (target.stream) {
+    take_zone_of(*target.stream, environment);
+    environment.context.lacks_zone =
+        environment.parameters && !environment.settings.has_zone() && !target.stream->options.zone;
+    if (insert.select_stmt) note_listed_parameters(*insert.select_stmt->select_stmt, listed);
+  }
+  expr::Context storing = environment.context;
   storing.refuses_unclear_times = target.stream != nullptr;
-  const auto unzoned = std::make_shared<expr::Unzoned>();
-  if (target.stream && storing.zone == "UTC") storing.unzoned = unzoned;
-  const std::optional<uint32_t> event_time =
-      target.stream ? std::optional(target.stream->event_time) : std::nullopt;
   // Drivers add casts to the values that they list. In a query, a cast is the user's own choice.
   if (insert.select_stmt && insert.select_stmt->select_stmt->n_values_lists > 0)
-    binder.environment.context = storing;
-  Plan plan = bind_insert(binder, insert, target.columns(), event_time, storing);
-  const std::optional<size_t> rows = count_plain_values(insert, plan);
-  std::set<size_t> listed;
-  if (target.stream) note_listed_parameters(binder, *insert.select_stmt->select_stmt, storing, listed);
-  if (std::optional<Batch> batch = parameters_as_rows(binder.environment, insert, target)) {
-    return {{},
-            [target, batch = std::move(*batch), unzoned](SessionState& session) {
-              return insert_batch(session, target, batch, *unzoned);
-            },
-            rows,
-            target.stream != nullptr};
+    environment.context = storing;
+  const auto bind_rows = [&] {
+    place_local_parameters(environment, listed);
+    Plan plan = bind_insert(binder, insert, target.columns(), storing);
+    if (storing.lacks_zone) keep_zone_checks_of(target.stream->event_time, plan);
+    return plan;
+  };
+  Plan plan = bind_rows();
+  Command command{.rows_per_execution = count_plain_values(insert, plan),
+                  .inserts_records = target.stream != nullptr,
+                  .stored_parameters = listed,
+                  .takes_table_zone = target.stream != nullptr};
+  if (std::optional<Batch> batch = parameters_as_rows(environment, insert, target)) {
+    command.run = [target, batch = std::move(*batch)](SessionState& session) {
+      return insert_batch(session, target, batch);
+    };
+    return command;
   }
-  for (size_t set = 1; set < binder.environment.parameter_sets.size(); ++set) {
-    binder.environment.set_parameters(binder.environment.parameter_sets[set]);
+  for (size_t set = 1; set < environment.parameter_sets.size(); ++set) {
+    environment.set_parameters(environment.parameter_sets[set]);
     binder.copied_nodes = 0;
-    Plan more = bind_insert(binder, insert, target.columns(), event_time, storing);
+    Plan more = bind_rows();
     std::ranges::move(std::get<Values>(more.source).rows,
                       std::back_inserter(std::get<Values>(plan.source).rows));
   }
-  return {
-      {},
-      [target, plan = std::move(plan), traits = PlanTraits(binder), unzoned](SessionState& session) mutable {
-        return insert_rows(session, target, std::move(plan), traits, *unzoned);
-      },
-      rows,
-      target.stream != nullptr,
-      std::move(listed)};
+  command.run = [target, plan = std::move(plan), traits = PlanTraits(binder)](SessionState& session) mutable {
+    return insert_rows(session, target, std::move(plan), traits);
+  };
+  return command;
 }
 
 Command update_command(Binder& binder, const PgQuery__UpdateStmt& update) {
@@ -322,19 +332,19 @@ Command call_command(Binder& binder, const PgQuery__CallStmt& call) {
   }
   // Neither a seal nor a restatement can be undone.
   binder.environment.context.refuses_unclear_times = true;
-  std::vector<Expr> args;
-  for (const Node* node : nodes) {
-    const Type type = args.empty() ? expr::kText : procedure.types[args.size() - 1];
-    args.push_back(binder.constant(*node, type, "CALL").value_or(expr::null()));
-  }
+  std::vector<Expr> args{binder.constant(*nodes[0], expr::kText, "CALL").value_or(expr::null())};
   partition::TablePtr table;
   if (!args.front().is_null()) {
     table = stream_table(*binder.environment.catalog, *args.front().value);
     binder.environment.require(procedure.right, table->id, table->name);
+    take_zone_of(*table, binder.environment);
   }
-  return {{}, [table, &procedure, args](SessionState& session) {
-            return call_procedure(session, table, procedure, args);
-          }};
+  place_local_parameters(binder.environment);
+  for (const Type type : procedure.types)
+    args.push_back(binder.constant(*nodes[args.size()], type, "CALL").value_or(expr::null()));
+  return {.run = [table, &procedure,
+                  args](SessionState& session) { return call_procedure(session, table, procedure, args); },
+          .takes_table_zone = true};
 }
 
 }  // namespace millrace::query

@@ -1,9 +1,6 @@
 #include "query/command/writer.h"
 
-#include <xxhash.h>
-
 #include "column/builder.h"
-#include "column/kernels.h"
 #include "query/command/reference_table.h"
 #include "query/parse/errors.h"
 
@@ -15,7 +12,6 @@ using partition::Outcome;
 // Long enough to ride out a failover.
 constexpr Duration kPatience = 8s;
 constexpr size_t kWritesInFlightMax = 8;
-constexpr size_t kUnzonedKeysMax = 900'000;
 
 class StreamWriter : public Writer {
  public:
@@ -24,7 +20,8 @@ class StreamWriter : public Writer {
         writes_max_(order == RowOrder::kListed ? 1 : kWritesInFlightMax),
         feed_(session.settings.show("millrace.feed")),
         request_(session.engine.feeds.begin(
-            std::move(table), feed_, {.authorise = [this] { authorise(); }},
+            std::move(table), feed_,
+            {.authorise = [this] { authorise(); }, .takes_table_zone = !session.settings.has_zone()},
             session.settings.resends() ? feed::Purpose::kResend : feed::Purpose::kDeliver)),
         ended_one_(session.engine.runtime()) {}
 
@@ -162,28 +159,6 @@ Task<> hold_watermark(SessionState& session, partition::TablePtr table) {
 }
 
 }  // namespace
-
-void check_unzoned_keys(SessionState& session, const Target& target, const expr::Unzoned& unzoned,
-                        const Batch& rows) {
-  if (unzoned.times.empty() && !unzoned.may_be_any) return;
-  const partition::TableDef& table = *target.stream;
-  std::optional<format::KeySample>& seen = session.current->unzoned_keys;
-  std::vector<uint64_t> keys;
-  const Column& times = rows.columns[table.event_time];
-  for (size_t row = 0; row < rows.rows; ++row) {
-    if (times.is_null(row)) continue;
-    const int64_t time = times.as<int64_t>()[row];
-    if (!(unzoned.may_be_any ? format::UnzonedTimes::is_watched(time) : unzoned.times.contains(time)))
-      continue;
-    if (keys.empty()) keys = hash_rows(rows, table.key);
-    if (!seen) seen.emplace(kUnzonedKeysMax);
-    // A resend is compared only with itself.
-    const std::array<uint64_t, 3> key{keys[row], table.id, session.settings.resends()};
-    if (seen->add(XXH3_64bits(key.data(), sizeof key))) continue;
-    throw format::UnzonedTimes::repeated_key(
-        absl::FormatTime("%Y-%m-%d %H:%M:%E*S", absl::FromUnixMicros(time), absl::UTCTimeZone()));
-  }
-}
 
 Task<> report_progress(SessionState& session) {
   for (auto& [feed, pending] : std::exchange(session.pending_progress, {})) {

@@ -35,10 +35,6 @@ enum class RowOrder : uint8_t { kListed, kAny };
 
 Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target,
                                           RowOrder order = RowOrder::kListed);
-// As format::UnzonedTimes, for the INSERTs of one transaction: a driver sends one load as many statements.
-// `unzoned` is of the event times of `rows`, which have all of the table's columns.
-void check_unzoned_keys(SessionState& session, const Target& target, const expr::Unzoned& unzoned,
-                        const Batch& rows);
 // A transaction's writes move their feeds' progress only when this is called. So one that fails part way can
 // be sent again.
 Task<> report_progress(SessionState& session);

@@ -104,7 +104,7 @@ TEST(Distribution, FieldsOfJsonbReadTheSameFromMemoryAndFromDisk) {
       "CREATE TABLE t (id int, ts timestamptz, extra jsonb, PRIMARY KEY (id, ts)) WITH (event_time = ts, "
       "partitions = 1)");
   cluster.sql(
-      R"(INSERT INTO t SELECT i, '2025-12-01', ('{"n": ' || i || ', "k": {"é": ' || i % 3 || '}, "r' || i || '": 1}')::jsonb
+      R"(INSERT INTO t SELECT i, '2025-12-01Z', ('{"n": ' || i || ', "k": {"é": ' || i % 3 || '}, "r' || i || '": 1}')::jsonb
                  FROM generate_series(1, 900) i)");
   const std::string query =
       R"(SELECT extra -> 'k' ->> 'é', sum((extra ->> 'n')::int), count(extra -> 'r8'), max(extra::text), count(step)

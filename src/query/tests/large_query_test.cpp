@@ -28,7 +28,7 @@ class LargeQueries : public SqlCluster {
     }
     for (int day = 0; day < 3; ++day) {
       sql(fmt::format(
-          R"(INSERT INTO t SELECT i % 500, timestamptz '2025-12-01' + {0} * interval '1 day' + i * interval '1 ms',
+          R"(INSERT INTO t SELECT i % 500, timestamptz '2025-12-01Z' + {0} * interval '1 day' + i * interval '1 ms',
                            nullif(i * 7 % 1500, 3), md5((i % 900)::text) FROM generate_series({0} * {1} + 1, {0} * {1} + {1}) i)",
           day, kRows / 3));
     }

@@ -62,6 +62,7 @@ void check(SqlCluster& cluster, const fs::path& script) {
 
 TEST_P(Script, GivesTheWrittenOutcomes) {
   SqlCluster cluster;
+  cluster[0].session.set("TimeZone", "UTC", true);  // As a startup packet would.
   check(cluster, kScripts / GetParam());
 }
 
@@ -114,6 +115,7 @@ TEST_P(Script, GarbledNeverCrashes) {
     std::ranges::move(tokens_of(script), std::back_inserter(donors));
   std::mt19937_64 random(GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1);
   SqlCluster cluster;
+  cluster[0].session.set("TimeZone", "UTC", true);
   for (const Lines& statement : tokens_of(GetParam())) {
     for (int round = 0; round < 12; ++round) {
       const std::string sql =

@@ -6,6 +6,7 @@
 #include "format/parse.h"
 #include "format/print.h"
 #include "format/readers/local_times.h"
+#include "format/scan.h"
 #include "server/http/body_writer.h"
 #include "server/http/call.h"
 #include "server/record_stream.h"
@@ -42,13 +43,15 @@ std::optional<Syntax> syntax_of(const Request& request) {
   return std::nullopt;
 }
 
-void take_input_options(const Request& request, format::ReadOptions& options) {
-  options.conventions.spelling = format::Conventions::Spelling::kParameter;
+format::ReadOptions read_options_of(const Request& request, const partition::TableDef& table) {
+  format::Options values;
+  format::Conventions conventions{.spelling = format::Conventions::Spelling::kParameter};
   for (const format::InputOption& option : format::input_options()) {
     if (!option.repeats && !request.parameter(option.name)) continue;
     for (const std::string& value : request.parameter_list(option.name))
-      option.set(value, options.values, options.conventions);
+      option.set(value, values, conventions);
   }
+  return read_options_for(table, values, std::move(conventions));
 }
 
 feed::Progress progress_of(const Request& request, const format::Options& options) {
@@ -156,17 +159,13 @@ class RecordsCall {
               feed::Purpose purpose)
       : call_(call),
         expects_aside_(options.keep_invalid),
-        advice_on_conflicts_(format::advise_on_conflicts(options.values, options.conventions)),
         table_(std::move(table)),
         stream_(call.services.runtime, options, std::bind_front(&Connection::read_body, &call.connection),
                 [this] { return upload_.note_wait(); }),
-        upload_(
-            call.services.runtime,
-            call.services.feeds.begin(table_, call.request.parameter("feed").value_or(""),
-                                      {[this] { call_.require(Right::kWrite, table_->id, table_->name); },
-                                       options.values, options.conventions, false, call.request.arrived_at},
-                                      purpose),
-            [this](std::span<const Outcome> outcomes) { unsaved_.add(outcomes); }) {}
+        upload_(call.services.runtime,
+                call.services.feeds.begin(table_, call.request.parameter("feed").value_or(""),
+                                          terms_of(options), purpose),
+                [this](std::span<const Outcome> outcomes) { unsaved_.add(outcomes); }) {}
 
   Task<> run(feed::Progress progress) {
     if (const std::optional<Error> error = co_await failure_of(load())) {
@@ -191,14 +190,19 @@ class RecordsCall {
       response = response_for(*error);
     } else if (!error && tally.set_aside() > 0) {
       response.status = expects_aside_ ? 207 : 422;
-      if (!expects_aside_)
-        error = Error("22000", "{}{}", tally.describe_aside(),
-                      tally[Outcome::kConflict] > 0 ? advice_on_conflicts_ : "");
+      if (!expects_aside_) error = Error("22000", "{}", tally.describe_aside());
     }
     co_await reply(std::move(response), std::move(error));
   }
 
  private:
+  feed::Terms terms_of(const format::ReadOptions& options) const {
+    feed::Terms terms = terms_for(options);
+    terms.authorise = [this] { call_.require(Right::kWrite, table_->id, table_->name); };
+    terms.arrived_at = call_.request.arrived_at;
+    return terms;
+  }
+
   Task<> load() {
     // The first rows have already waited for as long as the catalog took.
     for (Duration waited = std::min(call_.services.runtime.now() - call_.arrived_at, kPatience - kMoment);;
@@ -221,7 +225,9 @@ class RecordsCall {
 
   // A refusal that rests on the catalog stands only if the catalog confirms it.
   Task<Error> confirmed(Error error) const {
-    if (!error.is(feed::kUnknownField) && !error.is(sqlstate::kUndefinedTable)) co_return error;
+    const bool may_lack_zone = error.is(format::kInvalidDatetime) && !table_->options.zone;
+    if (!error.is(feed::kUnknownField) && !error.is(sqlstate::kUndefinedTable) && !may_lack_zone)
+      co_return error;
     if (const Result<> synced = co_await call_.services.catalog.sync(); !synced) co_return synced.error();
     const partition::TablePtr now = catalog::find(call_.services.catalog.state()->tables, table_->name);
     if (!now || (now->id == table_->id && now->epoch == table_->epoch)) co_return error;
@@ -281,7 +287,6 @@ class RecordsCall {
 
   const Call& call_;
   bool expects_aside_;
-  std::string advice_on_conflicts_;
   bool body_accounted_for_ = false;  // Every row has an outcome, so the unacknowledged ones can be listed.
   bool all_unacknowledged_ = false;
   Instant reply_due_ = call_.arrived_at + kReplyTime;
@@ -309,11 +314,10 @@ Task<> post_records(const Call& call, std::string table_name) {
         {.status = 415});
   }
 
-  format::ReadOptions options = read_options_for(*table);
+  format::ReadOptions options = read_options_of(request, *table);
   options.syntax = *syntax;
   options.keep_invalid = request.chooses("on_error", "error", "aside");
   options.make_spool_file = spool_files_of(call.services.queries);
-  take_input_options(request, options);
   const feed::Progress progress = progress_of(request, options.values);
   const bool resends = request.chooses("resend", "false", "true");
   if (resends) feed::check_resend(progress);

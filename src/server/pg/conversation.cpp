@@ -1,5 +1,6 @@
 #include "server/pg/conversation.h"
 
+#include "format/parse.h"
 #include "format/readers/local_times.h"
 #include "query/parse/errors.h"
 #include "server/parse_sql.h"
@@ -255,13 +256,11 @@ Task<> Conversation::bind(Message message) {
       const std::string_view value = message.bytes(size);
       bound.parameters.push_back(parse_parameter(value, formats.binary(index), types[index],
                                                  declared_oid(bound.prepared, index), options));
-      if (bound.prepared.stored_parameters.contains(index) && types[index].id == TypeId::kTimestamp &&
-          !formats.binary(index)) {
-        format::refuse_unclear_time(value, options);
-        const int64_t time = bound.parameters.back().as<int64_t>()[0];
-        if (format::UnzonedTimes::is_watched(value, time, options))
-          bound.prepared.unzoned_parameters.emplace(index, time);
-      }
+      if (types[index].id != TypeId::kTimestamp || formats.binary(index)) continue;
+      if (bound.prepared.stored_parameters.contains(index)) format::refuse_unclear_time(value, options);
+      // It has been read as UTC, so its number is the time on the wall.
+      if (bound.prepared.takes_table_zone && !session_.has_zone() && format::needs_zone(value, options))
+        bound.parameters.back().type = {TypeId::kLocalTimestamp};
     }
   }
   std::vector<int16_t> result_codes = read_list<int16_t>(message);

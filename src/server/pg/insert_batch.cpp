@@ -11,7 +11,6 @@ bool InsertBatch::accepts(const Portal& portal) const {
 
 void InsertBatch::add(Portal& portal) {
   if (empty()) prepared_ = portal.prepared;
-  prepared_.unzoned_parameters.merge(portal.prepared.unzoned_parameters);
   parameters_.push_back(std::move(portal.parameters));
   answer_offsets_.push_back(wire_.out().size());
 }
