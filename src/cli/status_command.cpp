@@ -67,9 +67,10 @@ std::string describe(const partition::ClockReading& reading) {
   std::string text = "no watermark yet";
   if (const std::optional<Timestamp> watermark = reading.marks.watermark) {
     text = fmt::format(
-        "watermark {:%F %T} UTC, {} s behind the clock",
-        fmt::gmtime(std::chrono::floor<std::chrono::seconds>(*watermark).time_since_epoch().count()),
-        (reading.now - *watermark) / 1s);
+        "watermark {:%F %T} UTC",
+        fmt::gmtime(std::chrono::floor<std::chrono::seconds>(*watermark).time_since_epoch().count()));
+    if (reading.time.is_known())
+      text += fmt::format(", {} s behind the clock", (reading.time.earliest - *watermark) / 1s);
   }
   if (!reading.holding_feeds.empty())
     text += fmt::format(", held by feed {}", fmt::join(reading.holding_feeds, ", "));

@@ -343,6 +343,11 @@ void Faults::skew_clock(size_t /*node*/) {
   const Duration error = stage_.random.between(1s, stage_.random.chance(0.5) ? 1min : 48h);
   machine(bad_clock_).clock_offset = stage_.random.chance(0.5) ? error : -error;
   afflict(bad_clock_, [this] { machine(bad_clock_).clock_offset = {}; });
+  // Once it has restarted, it remembers no better time.
+  if (stage_.random.chance(0.5) && stage_.nodes.node(bad_clock_) != nullptr) {
+    machine(bad_clock_).kill();
+    afflict(bad_clock_, [] {}, 100ms);
+  }
 }
 
 }  // namespace millrace::simulation

@@ -188,6 +188,9 @@ void Feeds::make_readings(Feed& feed) {
     if (stage_.model.offer(reading, straggles || stage_.scenario.feed_timeout))
       feed.unanswered.push_back(reading);
   }
+  if (random.chance(0.1))
+    feed.unanswered.push_back({{Scenario::kFuture + (now - Scenario::kFirstEventTime),
+                                static_cast<int32_t>(random.below(stage_.scenario.meters))}});
   feed.made_through = now;
 }
 

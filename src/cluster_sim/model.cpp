@@ -33,6 +33,11 @@ void Model::note_saved(const Key& key, Record& record) {
 }
 
 void Model::on_outcome(const Reading& reading, Outcome outcome) {
+  if (reading.key.time >= Scenario::kFuture) {
+    require(outcome == Outcome::kFuture || outcome == Outcome::kUnacknowledged,
+            "{} is from the future, and got the outcome {}", show(reading.key), name_of(outcome));
+    return;
+  }
   Record& record = records_.at(reading.key);
   const auto allowed = [&] {
     if (outcome == Outcome::kUnacknowledged) return true;

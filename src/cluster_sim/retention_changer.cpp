@@ -34,8 +34,9 @@ void RetentionChanger::note_slowest_clock() {
     };
     // Any other node judges no record, and asking would make it follow the clock.
     if (!table || std::ranges::none_of(table->partition_ids(), holds)) continue;
-    const Timestamp now = node->partitions.clock(table->id)->now();
-    for (auto& [id, slowest] : slowest_clock_during_) slowest = std::min(slowest, now);
+    const partition::ClusterTime time = node->partitions.clock(table->id)->time();
+    if (!time.is_known()) continue;
+    for (auto& [id, slowest] : slowest_clock_during_) slowest = std::min(slowest, time.earliest);
   }
 }
 

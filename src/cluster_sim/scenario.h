@@ -30,6 +30,8 @@ struct Scenario {
   // Event time starts this far behind the wall clock, and runs faster.
   static constexpr Duration kHeadStart = 20min;
   static constexpr Timestamp kFirstEventTime = sim::World::kStart - kHeadStart;
+  // Beyond max_ahead throughout a run, but not for most of the clocks that are wrong by hours.
+  static constexpr Timestamp kFuture = sim::World::kStart + 2h;
   // How far behind its feed's progress a straggler may be.
   static constexpr Duration kStragglerAge = 8s;
 

@@ -30,8 +30,8 @@ Duration watermark_lag(Storage& node) {
     if (group == nullptr || !group->leading()) continue;
     const std::shared_ptr<partition::ClockFollower> clock = node.partitions.clock(table->id);
     const partition::ClockState& marks = clock->reading().marks;
-    if (marks.sealing && marks.watermark)
-      worst = std::max(worst, clock->now() - table->options.lateness - *marks.watermark);
+    if (marks.sealing && marks.watermark && clock->time().is_known())
+      worst = std::max(worst, clock->time().earliest - table->options.lateness - *marks.watermark);
   }
   return worst;
 }

@@ -6,9 +6,13 @@ import math
 from bisect import bisect_left, bisect_right
 from collections import Counter
 
-from .history import FEED_TIMEOUT_S, MAX_AHEAD_MS, Count, NamedWrite, TableRead, Write
+from .history import FEED_TIMEOUT_S, MAX_AHEAD_MS, Count, NamedWrite, Record, TableRead, Write
 from .ledger import Ledger
 from .verdict import Verdict
+
+
+def is_future(record: Record, at: float) -> bool:
+    return record.ts > at * 1000 + MAX_AHEAD_MS
 
 
 def check_table(ledger: Ledger, verdict: Verdict) -> None:
@@ -19,7 +23,10 @@ def check_table(ledger: Ledger, verdict: Verdict) -> None:
         if fate.restated < math.inf:
             verdict.expect("1: restate moves late records", record.key in ledger.table, record, fate)
     copies = Counter(record.key for record in ledger.stored.records)
+    ended = max((write.end for write in ledger.writes), default=math.inf)
     for record in ledger.table.values():
+        verdict.expect("6: no record from the future is stored",
+                       not is_future(record, min(ledger.fates[record].acknowledged, ended)), record)
         verdict.expect("2: a key is stored once", copies[record.key] == 1, record)
         verdict.expect("2: a stored record was sent, and not set aside",
                        ledger.fates[record].possible < math.inf, record, ledger.fates[record])

@@ -7,6 +7,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from typing import Any
 
+from .check_records import is_future
 from .history import Progress, Subscription, View, ViewRead, Window
 from .ledger import Ledger, Rise, window_ends
 from .schema import AGGREGATES
@@ -38,7 +39,8 @@ def differences(ledger: Ledger, view: View, window_end: int, rows: list[list[Any
 
 def check_view_reads(ledger: Ledger, verdict: Verdict) -> None:
     """A window must be there once an acknowledged record is within one slide of its end, or later."""
-    event_time = Rise((fate.acknowledged, record.ts) for record, fate in ledger.fates.items())
+    event_time = Rise((fate.acknowledged, record.ts) for record, fate in ledger.fates.items()
+                      if not is_future(record, fate.acknowledged))
     for read in ledger.history.all(ViewRead):
         view = ledger.views[read.view]
         got = {end: (status, rows) for end, status, rows in read.windows}

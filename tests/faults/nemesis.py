@@ -18,7 +18,7 @@ from .victims import Victims
 
 PROCESS_FAULTS = ["kill", "reboot", "pause", "kill_all", "reboot_all", "kill_two", "pause_two", "depose"]
 NETWORK_FAULTS = ["isolate", "mute", "deafen", "cut_link", "cut_one_way", "isolate_all", "delay"]
-CLOCK_FAULTS = ["wrong_clock", "jumping_clock"]
+CLOCK_FAULTS = ["wrong_clock", "jumping_clock", "start_with_wrong_clock"]
 DISK_FAULTS = ["empty_disk", "old_disk", "old_disk_and_reboot", "flip_log", "flip_component", "flip_manifest",
                "amnesia", "old_machine"]
 FORGETTING = ["empty_disk", "old_disk", "old_disk_and_reboot", "old_machine"]
@@ -163,6 +163,8 @@ class Nemesis:
             return self.cut(cuts[fault.name])
         if fault.name == "depose":
             return self.deposed(node, outward | inward)
+        if fault.name == "start_with_wrong_clock":
+            return self.started_with_wrong_clock(fault, node)
         if fault.name in CLOCK_FAULTS:
             return self.shifted(fault, node)
         if fault.name in ("amnesia", "old_machine"):
@@ -243,13 +245,22 @@ class Nemesis:
     @contextmanager
     def shifted(self, fault: Fault, node: int) -> Iterator[None]:
         shifts = [self.random.choice([-1, 1]) * self.random.choice([3, 60, 3600, 400 * 86400])
-                  for _ in range(1 if fault.name == "wrong_clock" else 6)]
+                  for _ in range(6 if fault.name == "jumping_clock" else 1)]
         fault.nodes, fault.detail = [], f"node {node} by {shifts} s"
         for shift in shifts:
             self.victims.set_shim(node, "clock_shift_s", shift)
             time.sleep(0.3)
         yield
         self.victims.set_shim(node, "clock_shift_s", 0)
+
+    @contextmanager
+    def started_with_wrong_clock(self, fault: Fault, node: int) -> Iterator[None]:
+        """The node remembers no better time."""
+        with self.shifted(fault, node):
+            fault.nodes = [node]
+            with self.watched(self.down([node], reboot=False)):
+                time.sleep(1)
+            yield
 
     @contextmanager
     def ailing_disk(self, fault: Fault, node: int, setting: str, value: int) -> Iterator[None]:

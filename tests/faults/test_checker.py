@@ -87,6 +87,8 @@ def test_an_honest_history_passes() -> None:
     ("5: a reference table has what was committed", change("audit", debits=[2], credits=[2])),
     ("5: a reference table has what was committed", add(Audit(112.0, 112.1, 2, 0, [1], [1]))),
     ("5: a node that is cut off", add(Isolation(110.9, 111.2, 1))),
+    ("6: no record from the future is stored",
+     change("stored", records=[A, B, C, LATE, Record(4, 800_000, 0, 7)])),
     ("1: restate moves late records", change("stored", records=[A, B, C])),
     ("1: a record set aside is kept", change("stored", records=[A, B, C])),
     ("1: a record is set aside for a true reason", change("late", records=[A])),

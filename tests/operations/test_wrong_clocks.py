@@ -1,6 +1,9 @@
-"""Wall clocks that are wrong delete nothing early, whatever restarts."""
+"""Wall clocks that are wrong delete nothing early, save nothing from the future and hide nothing."""
 
+import time
 from collections.abc import Callable
+from datetime import datetime, timedelta, timezone
+from typing import Any
 
 from harness.cluster import Cluster, Node, eventually
 from harness.shims import form_with_shims, set_shims
@@ -69,7 +72,7 @@ def test_fast_clocks_on_all_of_a_small_tables_nodes_delete_nothing(
     assert right[-1].sql("SELECT count(*) FROM t") == [(100,)]
 
 
-def test_the_wait_after_a_leap_outlasts_restarts(make_cluster: Callable[..., Cluster]) -> None:
+def test_retention_ignores_a_leap_until_a_record_confirms_it(make_cluster: Callable[..., Cluster]) -> None:
     cluster = form_with_records(make_cluster())
     set_shims(cluster.nodes, "clock_shift_s", 2 * 86_400)
     for _ in range(2):
@@ -77,3 +80,60 @@ def test_the_wait_after_a_leap_outlasts_restarts(make_cluster: Callable[..., Clu
                    == [("a leap of the cluster's clock",)], 20)
         assert cluster[0].sql("SELECT count(*) FROM t") == [(100,)]
         cluster.restart()
+    cluster[0].sql("INSERT INTO t VALUES (0, now())")
+    eventually(lambda: cluster[0].sql("SELECT count(*) FROM t") == [(1,)], 60)
+
+
+def create_with_view(cluster: Cluster, partitions: int) -> None:
+    cluster[0].sql(f"""CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
+                       WITH (event_time = 'ts', partitions = {partitions});
+                       CREATE MATERIALIZED VIEW v AS
+                       SELECT window_end, count(*) AS n FROM TUMBLE(t, ts, '1 second') GROUP BY 1""")
+    cluster.await_health()
+
+
+def send(node: Node, seconds_ahead: int) -> dict[str, Any]:
+    ts = (datetime.now(timezone.utc) + timedelta(seconds=seconds_ahead)).isoformat()
+    rows = "".join(f'{{"id": {key}, "ts": "{ts}"}}\n' for key in range(100))
+    return dict(node.http("/v1/tables/t/records?feed=f&on_error=aside", rows).json())
+
+
+def test_a_view_shows_saved_records_that_are_ahead(cluster: Cluster) -> None:
+    create_with_view(cluster, 3)
+    assert [send(cluster[0], seconds)["saved"] for seconds in (0, 5, 500)] == [100] * 3
+    assert cluster[1].sql("SELECT sum(n) FROM v") == [(300,)]
+
+
+def test_one_slow_clock_of_two_hides_no_record(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    form_with_shims(cluster)
+    create_with_view(cluster, 3)
+    for node in cluster.nodes:
+        node.kill()
+    set_shims([cluster[0]], "clock_shift_s", -60)
+    for node in cluster.nodes[:2]:
+        node.start()
+    eventually(lambda: send(cluster[1], 0).get("saved") == 100)
+    for node in cluster.nodes[:2]:
+        assert node.sql("SELECT sum(n) FROM v") == node.sql("SELECT count(*) FROM t")
+
+
+def test_fast_clocks_that_are_all_that_is_up_save_nothing(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(5)
+    form_with_shims(cluster)
+    create_with_view(cluster, 1)
+    held = cluster[0].sql("SELECT node FROM millrace.replicas WHERE table_name = 't'")
+    fast = [node for node in cluster.nodes if (node.address,) in held][:2]
+    for node in cluster.nodes:
+        node.kill()
+    set_shims(fast, "clock_shift_s", 400 * 86_400)
+    for node in fast:
+        node.start()
+    eventually(lambda: fast[0].sql("SELECT count(*) FROM t") == [(0,)])
+    assert not send(fast[0], 7 * 86_400).get("saved")
+
+    for node in cluster.nodes:
+        if node not in fast:
+            node.start()
+    eventually(lambda: send(fast[0], 0).get("saved") == 100)
+    assert fast[0].sql(f"SELECT count(*) FROM t WHERE ts > to_timestamp({time.time() + 600})") == [(0,)]

@@ -11,43 +11,15 @@ constexpr Duration kHeadWaitMax = 2500ms;
 }  // namespace
 
 ClockFollower::ClockFollower(Router& router, TableId table, Describe describe)
-    : router_(router),
-      table_(table),
-      describe_(std::move(describe)),
-      started_at_(router.runtime().now()),
-      changed_(router.runtime()) {
+    : router_(router), table_(table), describe_(std::move(describe)), changed_(router.runtime()) {
   tasks_.spawn(follow());
 }
 
 bool ClockFollower::in_touch() const { return heard_at_ && router_.runtime().now() - *heard_at_ < 2s; }
 
-std::optional<Timestamp> ClockFollower::sure_time() const {
-  if (!sure_time_at_start_) return std::nullopt;
-  return *sure_time_at_start_ + (router_.runtime().now() - started_at_);
-}
-
-Timestamp ClockFollower::now() const {
-  const Runtime& runtime = router_.runtime();
-  return sure_time().value_or(heard_at_ ? reading_.now + (runtime.now() - *heard_at_) : runtime.wall_time());
-}
-
-bool ClockFollower::is_starting() const { return !heard_at_ && router_.runtime().now() - started_at_ < 1s; }
-
 void ClockFollower::stop() {
   tasks_.cancel();
   changed_.notify();
-}
-
-// A reading that was held up on its way looks like a clock set back, and would make good records `future`. So
-// a step back is believed only when it lasts.
-void ClockFollower::set_time(Timestamp time) {
-  const Instant now = router_.runtime().now();
-  if (sure_time() > time + 1s) {
-    if (!behind_since_) behind_since_ = now;
-    if (now - *behind_since_ < 3s) return;
-  }
-  behind_since_.reset();
-  sure_time_at_start_ = time - (now - started_at_);
 }
 
 std::optional<PartitionId> ClockFollower::head() {
@@ -68,7 +40,8 @@ FollowClock ClockFollower::make_request() {
   FollowClock request{table_, describe_(), reading_.version};
   request.report.node = router_.rpc().self();
   request.report.wall_time = router_.runtime().wall_time();
-  request.report.remembered_time = sure_time();
+  if (const ClusterTime known = time(); known.is_sure()) request.report.remembered_time = known.earliest;
+  asked_at_ = router_.runtime().now();
   for (auto& [node, held] : std::exchange(to_pass_on_, {})) {
     NodeReport& report = request.passed_on.emplace_back(std::move(held.second));
     const Duration waited = router_.runtime().now() - held.first;
@@ -99,7 +72,7 @@ Task<FollowHead::Reply> ClockFollower::serve(FollowHead request) {
     has_news = in_touch() && reading_.version >= follow.known_version;
   }
   ClockReading reading = reading_;
-  reading.now += router_.runtime().now() - *heard_at_;
+  reading.time = time();
   co_return {std::move(reading)};
 }
 
@@ -111,8 +84,9 @@ Task<> ClockFollower::follow() {
       while (std::optional<ClockReading> reading = co_await next_reading()) {
         if (reading->version < reading_.version) break;  // From a deposed leader.
         reading_ = std::move(*reading);
+        // The answer was sent at some moment since the question, and may have been held up for all the rest.
+        time_ = time().updated_by(reading_.time.after(0s, runtime.now() - asked_at_));
         heard_at_ = runtime.now();
-        if (reading_.now_is_sure) set_time(reading_.now);
         changed_.notify();
       }
     } catch (const Error&) {

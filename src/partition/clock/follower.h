@@ -20,12 +20,8 @@ class ClockFollower {
   Signal& changed() { return changed_; }
   // False while the clock has not answered lately, as when it has no majority.
   bool in_touch() const;
-  // The cluster's clock when it was last sure, carried forward. Empty if it never was.
-  std::optional<Timestamp> sure_time() const;
-  // That, or else the best guess.
-  Timestamp now() const;
-  // True for the first moments, in which sure_time() is worth waiting for.
-  bool is_starting() const;
+  // What the clock's answers say of the present time. It is unknown before the first, and outlasts the clock.
+  ClusterTime time() const { return time_.after(router_.runtime().now() - heard_at_.value_or(Instant())); }
 
   // For when the table is dropped while others still hold this.
   void stop();
@@ -39,16 +35,14 @@ class ClockFollower {
   FollowClock make_request();
   // The agent to follow, if not the clock's leader.
   std::optional<PartitionId> head();
-  void set_time(Timestamp time);
 
   Router& router_;
   TableId table_;
   Describe describe_;
   ClockReading reading_;
-  Instant started_at_;
+  Instant asked_at_;
   std::optional<Instant> heard_at_;
-  std::optional<Timestamp> sure_time_at_start_;
-  std::optional<Instant> behind_since_;
+  ClusterTime time_;  // At `heard_at_`.
   Instant is_head_until_;
   std::map<Address, std::pair<Instant, NodeReport>> to_pass_on_;  // With when each came.
   Signal changed_;

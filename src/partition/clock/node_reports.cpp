@@ -7,7 +7,6 @@ namespace {
 
 // Nodes report about twice a second.
 constexpr Duration kReportLifetime = 1500ms;
-constexpr Duration kAgreement = 1s;
 // Many clocks are too much work for each request.
 constexpr Duration kWeighingPeriod = 100ms;
 
@@ -40,15 +39,11 @@ void NodeReports::hear_clocks(std::vector<Timestamp> times, Instant now) {
 }
 
 std::optional<ClusterTime> NodeReports::cluster_time(Instant now, size_t clocks) const {
-  if (std::max(nodes_.size(), polled_.size()) > kFewNodes && last_weighed_ &&
-      now - last_weighed_->first < kWeighingPeriod) {
-    ClusterTime cluster = last_weighed_->second;
-    cluster.time += now - last_weighed_->first;
-    return cluster;
-  }
-  const std::optional<ClusterTime> cluster = weigh_clocks(now, clocks);
-  if (cluster) last_weighed_ = {now, *cluster};
-  return cluster;
+  if (std::max(nodes_.size(), polled_.size()) > kFewNodes && weighed_ && now - weighed_at_ < kWeighingPeriod)
+    return weighed_->after(now - weighed_at_);
+  weighed_at_ = now;
+  weighed_ = weigh_clocks(now, clocks);
+  return weighed_;
 }
 
 std::optional<ClusterTime> NodeReports::weigh_clocks(Instant now, size_t clocks) const {
@@ -66,27 +61,18 @@ std::optional<ClusterTime> NodeReports::weigh_clocks(Instant now, size_t clocks)
   std::ranges::sort(times);
 
   if (times.size() < (clocks == 1 ? 1 : 2)) return std::nullopt;
+  fastest_ = times.back();
   const size_t last = times.size() - 1;
   const size_t wrong_max = (std::max(clocks, times.size()) - 1) / 2;
-  const bool remembers = remembered != kEndOfTime;
-  ClusterTime cluster{times[last / 2]};
-  if (last >= wrong_max) {
-    // A right clock shows no less than the one, and a right clock no more than the other.
-    const Timestamp earliest = times[std::min(last / 2, last - wrong_max)];
-    const Timestamp latest = times[std::max(last / 2, wrong_max)];
-    cluster.time = earliest;
-    if (latest - earliest > kAgreement) {
-      // What the nodes remember stands in for the clocks that are missing.
-      cluster.sure = remembers;
-      if (remembers) cluster.time = std::clamp(remembered, earliest, latest);
-    }
-  } else if (remembers) {
-    if (std::chrono::abs(cluster.time - remembered) > kAgreement) cluster.time = remembered;
-  } else {
-    if (now - start_ < kReportLifetime) return std::nullopt;
-    cluster = {.time = times.front(), .sure = false, .may_be_ahead = true};
-  }
-  cluster.doubt = std::max(times.back(), cluster.time) - cluster.time;
+  const auto exactly = [](Timestamp time) { return ClusterTime{time, time}; };
+  ClusterTime cluster;
+  // A right clock shows no less than the one, and a right clock no more than the other.
+  if (last >= wrong_max)
+    cluster = {times[std::min(last / 2, last - wrong_max)], times[std::max(last / 2, wrong_max)]};
+  if (cluster.is_sure()) return exactly(cluster.earliest);
+  // What the nodes remember stands in for the clocks that are missing.
+  if (remembered != kEndOfTime) return exactly(std::clamp(remembered, cluster.earliest, cluster.latest));
+  if (!cluster.is_known() && now - start_ < kReportLifetime) return std::nullopt;
   return cluster;
 }
 

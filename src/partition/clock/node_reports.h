@@ -8,15 +8,6 @@
 
 namespace millrace::partition {
 
-struct ClusterTime {
-  Timestamp time;
-  // How far the latest clock is ahead of it. Reports that were held up on their way make `time` too early.
-  Duration doubt{};
-  bool sure = true;
-  // So few clocks were heard that all of them may be wrong.
-  bool may_be_ahead = false;
-};
-
 class NodeReports {
  public:
   // In a cluster of up to so many, every node tells every table's clock the time. Others need a ClockPoll.
@@ -29,10 +20,11 @@ class NodeReports {
   // Of the whole cluster. They stand in for those of the nodes that report, if they are more.
   void hear_clocks(std::vector<Timestamp> times, Instant now);
 
-  // The lower median of the `clocks` that should report. Those that have not may be the right ones, so wrong
-  // clocks on a minority cannot put it ahead, whichever are heard first. Empty until two have reported,
-  // unless there is only one.
+  // The lower median of the `clocks` that should report. Those that have not may be the right ones, so it is
+  // wider or unknown while they could change it. Empty while more are worth waiting for.
   std::optional<ClusterTime> cluster_time(Instant now, size_t clocks = 3) const;
+  // Reports that were held up on their way make the cluster's time too early, but seldom all of them.
+  Timestamp fastest_clock(Instant now) const { return fastest_ + (now - weighed_at_); }
   std::vector<PartitionId> unavailable(Instant now) const;
   // Every partition is known to have logged a seal this late.
   Timestamp sealed_through() const;
@@ -72,7 +64,9 @@ class NodeReports {
   Instant swept_at_;
   Instant polled_at_;
   std::vector<Timestamp> polled_;
-  mutable std::optional<std::pair<Instant, ClusterTime>> last_weighed_;
+  mutable Instant weighed_at_;
+  mutable std::optional<ClusterTime> weighed_;
+  mutable Timestamp fastest_;
   std::vector<Partition> partitions_;
   std::map<uint32_t, std::vector<Change>> changed_;
   std::map<Address, Slowed> slowed_;

@@ -3,6 +3,7 @@
 
 #include "base/codec.h"
 #include "partition/admission/slowdown.h"
+#include "partition/clock/cluster_time.h"
 #include "partition/clock/restatement_log.h"
 #include "partition/clock/rollups.h"
 #include "partition/table/table.h"
@@ -66,10 +67,7 @@ struct ClockReading {
   ClockState marks;
   // How far the feeds have come: the greatest of their median event times.
   std::optional<Timestamp> event_time;
-  // The cluster's clock: the median of the nodes' wall clocks.
-  Timestamp now;
-  // False while the only two clocks disagree and nothing tells which is right. `now` is then the earlier.
-  bool now_is_sure = false;
+  ClusterTime time;  // When the reading was sent.
   // The first few named feeds whose progress is the watermark, or which have none yet.
   std::vector<std::string> holding_feeds;
   // What keeps records that are past the table's retention, such as "view daily". Empty if nothing does.

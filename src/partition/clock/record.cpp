@@ -30,6 +30,8 @@ std::vector<FeedStatus> ClockRecord::feed_status() const {
 }
 
 Result<Timestamp> not_ahead(Timestamp time, const Moment& moment, std::string_view what) {
+  if (!moment.knows_time())
+    return fail(sqlstate::kUnavailable, "too few nodes are up to tell whether {} is in the future", what);
   const Duration ahead = std::max(time, moment.cluster_time) - moment.cluster_time;
   if (ahead <= kSkewTolerated) return time;
   // If some node's clock allows it, the fault may be the cluster's, and pass.

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/retired.h"
 #include "partition/clock/holds.h"
 
 namespace millrace::partition {
@@ -36,10 +37,8 @@ struct ClockRecord {
 
   Since<3> since_3;
   HoldingSenders holding_senders;
-  // With a retention: about the last time that was believed, and for how long a leap from it has been
-  // doubted.
-  std::optional<Timestamp> believed_time;
-  Duration doubted_for{};
+  std::optional<Timestamp> believed_time;  // With a retention: see ConfirmedTime.
+  Retired<Duration, 6> doubted_for;
   // A watermark, and for how long in all, between faults, the windows that it closed could be published.
   std::optional<Timestamp> publishing;
   Duration publishing_for{};
@@ -69,18 +68,19 @@ struct ClockRecord {
 // The circumstances of one step.
 struct Moment {
   Instant now;
-  Timestamp cluster_time;
+  Timestamp cluster_time;  // ClusterTime::earliest, so kBeginningOfTime if it is not known.
   TableOptions options;
   bool partitions_available = true;
   Timestamp sealed_through = kEndOfTime;  // See NodeReports.
   bool time_is_sure = true;
-  bool time_may_be_ahead = false;  // See ClusterTime, also for the next.
-  Duration time_doubt{};
+  Duration time_doubt{};                    // How far the fastest clock is ahead of `cluster_time`.
   ViewDemands views;                        // From the same catalog as the retention in `options`.
   consensus::Term last_loss = 0;            // In which the clock's own group gave replicas up.
   bool saves_windows = false;               // The table is a roll-up's.
   bool catalog_is_confirmed = true;         // Since this node began to lead the clock.
   Timestamp unchanged_before = kEndOfTime;  // See NodeReports.
+
+  bool knows_time() const { return cluster_time > kBeginningOfTime; }
 };
 
 // Refuses a time that is well ahead of the cluster's clock. `what` names it in the error.

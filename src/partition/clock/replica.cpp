@@ -172,19 +172,19 @@ std::optional<Moment> ClockReplica::moment() const {
   const Instant now = runtime_.now();
   const std::optional<ClusterTime> time = term_->node_reports.cluster_time(now, clocks_expected());
   if (!time || !knows_options()) return std::nullopt;
-  return Moment{.now = now,
-                .cluster_time = time->time,
-                .options = options(),
-                .partitions_available = term_->node_reports.unavailable(now).empty(),
-                .sealed_through = term_->node_reports.sealed_through(),
-                .time_is_sure = time->sure,
-                .time_may_be_ahead = time->may_be_ahead,
-                .time_doubt = time->doubt,
-                .views = views_,
-                .last_loss = group_->group().members().last_loss,
-                .saves_windows = table_->rollup.has_value(),
-                .catalog_is_confirmed = groups_.voters_current_at() >= term_->began_at,
-                .unchanged_before = term_->node_reports.unchanged_before()};
+  return Moment{
+      .now = now,
+      .cluster_time = time->earliest,
+      .options = options(),
+      .partitions_available = term_->node_reports.unavailable(now).empty(),
+      .sealed_through = term_->node_reports.sealed_through(),
+      .time_is_sure = time->is_sure(),
+      .time_doubt = std::max(term_->node_reports.fastest_clock(now), time->earliest) - time->earliest,
+      .views = views_,
+      .last_loss = group_->group().members().last_loss,
+      .saves_windows = table_->rollup.has_value(),
+      .catalog_is_confirmed = groups_.voters_current_at() >= term_->began_at,
+      .unchanged_before = term_->node_reports.unchanged_before()};
 }
 
 Task<std::optional<Moment>> ClockReplica::await_moment(std::shared_ptr<Term> term) {
@@ -196,8 +196,9 @@ Task<std::optional<Moment>> ClockReplica::await_moment(std::shared_ptr<Term> ter
 }
 
 ClockReading ClockReplica::reading(const Moment& moment) const {
-  ClockReading reading{committed_.version, committed_.marks, committed_.event_time, moment.cluster_time,
-                       moment.time_is_sure};
+  ClockReading reading{
+      committed_.version, committed_.marks, committed_.event_time,
+      term_->node_reports.cluster_time(runtime_.now(), clocks_expected()).value_or(ClusterTime{})};
   if (term_->timekeeper.waits_for_writes()) reading.holding_feeds.emplace_back(kWrites);
   for (const auto& [name, feed] : committed_.feeds) {
     if (committed_.holds_watermark(feed)) reading.holding_feeds.push_back(name);

@@ -27,10 +27,10 @@ Timestamp needed_for_restatements_from(const ClockState& marks, const Moment& mo
 }  // namespace
 
 Retention::Retention(ClockRecord& record, Instant now)
-    : record_(record), expired_at_(now), restatements_seen_(record_.marks.restatements_done()) {
-  // Nothing tells how long the clock had no leader, so a long outage is taken for a leap too.
-  if (record_.believed_time) believed_ = {now - record_.doubted_for, *record_.believed_time};
-}
+    : record_(record),
+      expired_at_(now),
+      time_(record.believed_time, now),
+      restatements_seen_(record_.marks.restatements_done()) {}
 
 void Retention::hear_of_node(const NodeReport& report) {
   follow_views(report.views);
@@ -93,36 +93,12 @@ void Retention::apply(const ClockCommand::Expire& command, const Moment& moment)
       std::max(record_.marks.cutoff, or_throw(not_ahead(command.before, moment, "the retention cutoff")));
 }
 
-// What retention deletes cannot be brought back, and most clocks may share one bad source. So when the
-// cluster's clock leaps ahead, there is time to set it right first.
-bool Retention::doubts_time(const Moment& moment) const {
-  constexpr Duration kLeapMin = 10min;
-  constexpr Duration kDoubtMax = 1h;
-  const Duration since = believed_ ? moment.now - believed_->first : kDoubtMax;
-  return since < kDoubtMax && moment.cluster_time - believed_->second > since + kLeapMin;
-}
-
-// The record has it coarsely, or every round would be a log entry.
-bool Retention::believe_time(const Moment& moment) {
-  const bool believes = !doubts_time(moment);
-  if (believes && moment.time_is_sure) {
-    believed_ = {moment.now, moment.cluster_time};
-  } else if (believes && believed_) {
-    // A time that is not sure may be far behind, and the true one would then look like a leap.
-    believed_ = {moment.now, believed_->second + (moment.now - believed_->first)};
-  }
-  const bool matters = moment.options.retention && believed_;
-  record_.believed_time = matters ? std::optional(floor_to(believed_->second, 1min)) : std::nullopt;
-  record_.doubted_for = matters ? (moment.now - believed_->first) / 5s * 5s : 0s;
-  return believes;
-}
-
 std::string Retention::held_by(const Moment& moment) const {
   if (!moment.options.retention) return {};
   if (moment.options.retention_in_doubt) return "an accepted loss of the catalog, until it is set again";
   if (!moment.catalog_is_confirmed && moment.now - expired_at_ > 5s) return "the catalog, until it answers";
-  if (moment.time_may_be_ahead) return "too few nodes to tell the time";
-  if (doubts_time(moment)) return "a leap of the cluster's clock";
+  if (!moment.knows_time()) return "too few nodes to tell the time";
+  if (time_.at(moment) < moment.cluster_time) return "a leap of the cluster's clock";
   if (record_.keeps_for_dropped_view()) return "a view that 0.2.0 or earlier dropped, until it is changed";
   if (record_.longest_view.empty()) return {};
   const Timestamp due = moment.cluster_time - *moment.options.retention;
@@ -178,8 +154,10 @@ Timestamp Retention::lately_restated_from(const Moment& moment) {
 
 void Retention::advance(const Moment& moment) {
   if (!moment.partitions_available) recent_watermarks_.clear();
+  time_.advance(moment);
+  record_.believed_time = moment.options.retention ? time_.to_record() : std::nullopt;
   const std::optional<Duration> retention = moment.options.deletes_after();
-  Timestamp due = retention ? moment.cluster_time - *retention : kBeginningOfTime;
+  Timestamp due = retention && moment.knows_time() ? time_.at(moment) - *retention : kBeginningOfTime;
   ClockState& marks = record_.marks;
   due = marks.rollups.needed_from(due);
   // A window is saved only once, so it stays while its records do: a longer retention could yet want it.
@@ -188,7 +166,6 @@ void Retention::advance(const Moment& moment) {
     due = std::min(due, std::max(marks.expiring_before, needed_for_restatements_from(marks, moment)));
   if (due < marks.expiring_before) marks.expiring_before = std::max(floor_to(due, 1s), kBeginningOfTime);
 
-  if (moment.time_may_be_ahead || !believe_time(moment)) return;
   // A newer catalog than this node has may have lengthened the retention.
   if (!retention || moment.views.catalog_version < record_.catalog_version) return;
   // So may one that this clock has lost all word of, with its replicas' disks.

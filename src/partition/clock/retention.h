@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "partition/clock/confirmed_time.h"
 #include "partition/clock/record.h"
 
 namespace millrace::partition {
@@ -12,6 +13,7 @@ class Retention {
  public:
   Retention(ClockRecord& record, Instant now);
 
+  void hear(const FeedReport& report) { time_.hear(report); }
   void hear_of_node(const NodeReport& report);
   void follow_views(const ViewDemands& views);
   void review_dropped_view(const Moment& moment);
@@ -35,16 +37,13 @@ class Retention {
 
  private:
   void raise_cutoff(Timestamp cutoff);
-  bool doubts_time(const Moment& moment) const;
-  bool believe_time(const Moment& moment);
   Timestamp published_through(const Moment& moment, Duration step);
   Timestamp lately_restated_from(const Moment& moment);
 
   ClockRecord& record_;
   bool forgets_dropped_view_ = false;
   Instant expired_at_;
-  // The last reading of the cluster's clock that was not doubted, and when it was taken.
-  std::optional<std::pair<Instant, Timestamp>> believed_;
+  ConfirmedTime time_;
   std::deque<std::pair<Instant, Timestamp>> recent_watermarks_;
   uint32_t restatements_seen_;
   std::vector<std::pair<Instant, Timestamp>> lately_restated_;

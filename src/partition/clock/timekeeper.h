@@ -17,7 +17,10 @@ class Timekeeper {
   Restatements& restatements() { return restatements_; }
 
   // Both throw Error on a request that is refused whole.
-  Refusals hear(const FeedReport& report, const Moment& moment) { return watermark_.hear(report, moment); }
+  Refusals hear(const FeedReport& report, const Moment& moment) {
+    retention_.hear(report);
+    return watermark_.hear(report, moment);
+  }
   void perform(const ClockCommand::Action& action, const Moment& moment);
 
   void hear_of_node(const NodeReport& report);

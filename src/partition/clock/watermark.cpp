@@ -64,8 +64,8 @@ Refusals Watermark::hear(const FeedReport& report, const Moment& moment) {
     with_new_times_.insert(report.feed);
     if (report.incomplete_through) activity.passed_stalled_at = moment.now;
   }
-  raise(record_.event_time, std::min(report.event_time, {moment.cluster_time}));
-  if (report.caught_up_ago && !moment.time_may_be_ahead) {
+  if (moment.knows_time()) raise(record_.event_time, std::min(report.event_time, {moment.cluster_time}));
+  if (report.caught_up_ago && moment.knows_time()) {
     const Timestamp arrival = moment.cluster_time - std::max(*report.caught_up_ago, Duration::zero());
     raise_progress(report.feed, arrival - moment.options.lateness, report.incomplete_through);
     raise(record_.event_time, arrival);
@@ -246,7 +246,8 @@ void Watermark::close(const std::string& name, Instant now) {
 bool Watermark::take_small_load(const std::string& name, const Moment& moment) {
   const std::vector<Timestamp> own = activity_[name].last_records.latest;
   last_loaded_.add({.latest = own});
-  if (own.empty() || has_median(own) || !has_median(last_loaded_.latest)) return false;
+  if (!moment.knows_time() || own.empty() || has_median(own) || !has_median(last_loaded_.latest))
+    return false;
   const Timestamp median =
       std::min({sample_of(last_loaded_.latest).median(), std::ranges::max(own), moment.cluster_time});
   follow_median(name, median, moment);
@@ -271,7 +272,7 @@ void Watermark::follow_feeds(const Moment& moment) {
     for (const std::string& name : std::exchange(with_new_times_, {})) take_median(name, moment);
     give_up_on_silent_feeds(moment);
     const std::optional<Duration> idle_advance = moment.options.idle_advance;
-    if (idle_advance && !moment.time_may_be_ahead && moment.now - delivered_at_ >= *idle_advance &&
+    if (idle_advance && moment.knows_time() && moment.now - delivered_at_ >= *idle_advance &&
         !holds_.any_named()) {
       watermark = floor_to(moment.cluster_time - moment.options.lateness, 500ms);
     }
@@ -286,7 +287,7 @@ void Watermark::take_median(const std::string& name, const Moment& moment) {
   TimeSample times;
   for (const auto& [heard_at, sample] : activity.last_second) times.add(sample);
   if (times.records() < TimeSample::kRecordsMin - 0.5) times = sample_of(activity.last_records.latest);
-  if (times.empty()) return;
+  if (times.empty() || !moment.knows_time()) return;
   const Timestamp median = std::min(times.median(), moment.cluster_time);
   raise(record_.event_time, median);
   if (times.records() < TimeSample::kRecordsMin - 0.5) return;

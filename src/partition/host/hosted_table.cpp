@@ -138,7 +138,8 @@ Redirects HostedTable::redirects(std::vector<PartitionId> partitions) const {
 Timestamp HostedTable::expiring_before() const {
   const std::optional<Duration> retention = table()->options.deletes_after();
   if (!context_.clock || !retention) return kBeginningOfTime;
-  return std::min(context_.clock->reading().marks.expiring_before, context_.clock->now() - *retention);
+  return std::clamp(context_.clock->time().earliest - *retention, kBeginningOfTime,
+                    context_.clock->reading().marks.expiring_before);
 }
 
 NodeReport HostedTable::describe() const {

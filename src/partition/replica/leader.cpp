@@ -153,7 +153,7 @@ Timestamp Leader::late_before(const Write& write) const {
 
 Timestamp Leader::unchanged_before() const {
   const uint32_t known = context_.clock->reading().marks.restatements_done();
-  return std::min(header_.changes.earliest_after(known), expired_before(context_.clock->now()));
+  return std::min(header_.changes.earliest_after(known), expired_before(context_.clock->time().earliest));
 }
 
 // Returns Entry::changes.
@@ -172,15 +172,15 @@ void Leader::propose() {
   store_.records().prefetch();
   if (!group_.leading()) return;
 
-  const Timestamp now = context_.clock->now();
-  const Limits limits{context_.clock->sure_time().has_value(), expired_before(now),
-                      now + context_.table->options.max_ahead + 1us};
+  const ClusterTime time = context_.clock->time();
+  const Timestamp now = time.earliest;
+  const Duration ahead = context_.table->options.max_ahead + 1us;
+  const Limits limits{expired_before(now), time.earliest + ahead, time.latest + ahead};
   // After a loss was accepted, the log may end before the trees do. They would take new rows at those
   // positions for ones that they hold, so entries without rows fill the gap.
   const bool in_gap = group_.next_index() <= store_.seen_through();
   if (in_gap) amend([](PartitionState& /*unchanged*/) {});
-  const bool can_take =
-      !in_gap && context_.scheduler.has_room() && group_.has_room() && !context_.clock->is_starting();
+  const bool can_take = !in_gap && context_.scheduler.has_room() && group_.has_room() && time.is_known();
 
   std::vector<Part> taken = can_take ? take_waiting() : std::vector<Part>();
   Proposal proposal{group_.next_index()};
@@ -250,7 +250,7 @@ Bytes Leader::admit(consensus::LogIndex index, std::span<const Part> parts, cons
     }
     if (part.searched)
       undecided.split_off([&](uint32_t row) { return write.verdicts[row] != Verdict::kAbsent; });
-    const lsm::AdmitRules rules{{std::max(late_before(write), limits.expired_before), limits.future_from},
+    const lsm::AdmitRules rules{{std::max(late_before(write), limits.expired_before), limits.saved_before},
                                 part.searched};
     offers.push_back({&write.rows, part.frame, undecided.rows, rules, write.verdicts});
   }
@@ -271,8 +271,9 @@ bool Leader::decide(const Part& part, const Limits& limits) {
       return Outcome::kSaved;
     if (verdict == Verdict::kSame) return Outcome::kDuplicate;
     const Timestamp time = timestamp(write.rows.times()[row]);
-    const bool within_limits = time >= limits.expired_before && time < limits.future_from;
-    if (verdict == Verdict::kAbsent && !within_limits && !limits.sure) return Outcome::kUnacknowledged;
+    const bool within_limits = time >= limits.expired_before && time < limits.saved_before;
+    if (verdict == Verdict::kAbsent && time >= limits.saved_before && time < limits.future_from)
+      return Outcome::kUnacknowledged;
     all_kept = false;
     if (verdict == Verdict::kDifferent) return Outcome::kConflict;
     if (within_limits) return Outcome::kLate;

@@ -59,9 +59,9 @@ class Leader {
 
   // What the rows of one entry are judged against.
   struct Limits {
-    // If not, the time may be one wrong clock's, and rows outside the limits are left for a retry.
-    bool sure;
     Timestamp expired_before;
+    // Records from the one to the other may or may not be from the future, and are left for a retry.
+    Timestamp saved_before;
     Timestamp future_from;
   };
 

@@ -795,35 +795,35 @@ TEST_F(TimekeeperTest, ALossReachesBehindTheSealOnlyWhereLateRecordsMayHaveBeenS
   EXPECT_EQ(lost_from(std::nullopt, false), kBeginningOfTime);
 }
 
-TEST_F(TimekeeperTest, RetentionWaitsAnHourAfterTheClockLeapsAhead) {
+TEST_F(TimekeeperTest, RetentionIgnoresALeapOfTheClockForAsLongAsItLasts) {
   moment_.options.retention = 1'000s;
-  const auto edge_after = [&](Duration time) {
-    pass(time);
-    keeper_->advance(moment_);
-    return marks().expiring_before;
-  };
-  EXPECT_EQ(edge_after(100s), at(9'100));
-  moment_.cluster_time += 24h;
-  EXPECT_EQ(edge_after(100s), at(9'100));
-  moment_.cluster_time -= 24h;
-  EXPECT_EQ(edge_after(100s), at(9'300));
-  moment_.cluster_time += 24h;
-  EXPECT_EQ(edge_after(59min), at(9'300));
-  EXPECT_EQ(edge_after(1min), at(9'300) + 25h);
+  wait(100s);
+  moment_.cluster_time += 24h * 400;
+  for (int hour = 0; hour < 3; ++hour) {
+    fail_over();
+    hear({.feed = "north", .caught_up_ago = 0s});
+    wait(1h);
+  }
+  EXPECT_LE(marks().expiring_before, at(9'100) + 3h);
+  EXPECT_GT(marks().expiring_before, at(9'100) + 3h - 4min);
+  EXPECT_EQ(keeper_->retention_held_by(moment_), "a leap of the cluster's clock");
+  moment_.cluster_time -= 24h * 400;
+  wait(10s);
+  EXPECT_EQ(marks().expiring_before, at(9'110) + 3h);
 }
 
-TEST_F(TimekeeperTest, FailoversNeitherShortenNorRestartTheWaitAfterALeap) {
+TEST_F(TimekeeperTest, SavedRecordsConfirmALeapAsFarAsTheirOwnTime) {
   moment_.options.retention = 1'000s;
   wait(100s);
   moment_.cluster_time += 24h;
-  for (int minute = 0; minute < 59; ++minute) {
-    fail_over();
-    wait(1min);
-  }
-  EXPECT_EQ(marks().expiring_before, at(9'100));
-  EXPECT_EQ(keeper_->retention_held_by(moment_), "a leap of the cluster's clock");
-  wait(2min);
-  EXPECT_GT(marks().expiring_before, at(9'100) + 24h);
+  hear({.feed = "north", .event_time = at(10'000) + 12h});
+  wait(100s);
+  EXPECT_GE(marks().expiring_before, at(9'000) + 12h);
+  EXPECT_LE(marks().expiring_before, at(9'100) + 12h);
+  hear({.feed = "north", .event_time = moment_.cluster_time - 1min});
+  wait(100s);
+  EXPECT_EQ(marks().expiring_before, at(9'300) + 24h);
+  EXPECT_EQ(keeper_->retention_held_by(moment_), "");
 }
 
 TEST_F(TimekeeperTest, TheEndOfADoubtAboutASlowClockIsNoLeap) {
@@ -839,12 +839,16 @@ TEST_F(TimekeeperTest, TheEndOfADoubtAboutASlowClockIsNoLeap) {
   EXPECT_EQ(marks().expiring_before, at(9'130));
 }
 
-TEST_F(TimekeeperTest, NothingGoesByATimeThatMayBeAhead) {
+TEST_F(TimekeeperTest, NothingGoesByATimeThatIsNotKnown) {
   moment_.options.retention = 1min;
   moment_.options.idle_advance = 1s;
-  moment_.time_may_be_ahead = true;
-  hear({.feed = "north", .caught_up_ago = 0s});
-  wait(1min);
+  moment_.cluster_time = kBeginningOfTime;
+  moment_.time_is_sure = false;
+  const Refusals refusals =
+      keeper_->hear({.feed = "north", .stated = {at(100)}, .caught_up_ago = 0s}, moment_);
+  EXPECT_TRUE(refusals.at(at(100)).is(sqlstate::kUnavailable));
+  moment_.now += 1min;
+  keeper_->advance(moment_);
   EXPECT_EQ(marks().watermark, std::nullopt);
   EXPECT_EQ(marks().expiring_before, kBeginningOfTime);
 }
@@ -877,17 +881,24 @@ TEST_F(TimekeeperTest, AClockThatHasLostItsCutoffTakesThePartitions) {
   EXPECT_EQ(marks().cutoff, at(2'000));
 }
 
+TEST(ClusterTimeTest, AnAnswerThatWasHeldUpSetsNothingBackButClocksThatWereSetDo) {
+  const ClusterTime known{at(100), at(101)};
+  EXPECT_EQ(known.updated_by(ClusterTime{at(70), at(70)}.after(0s, 31s)), known);
+  EXPECT_EQ(known.updated_by(ClusterTime{}.after(5s)), known);
+  EXPECT_EQ(known.updated_by({at(70), at(71)}), (ClusterTime{at(70), at(71)}));
+}
+
 TEST(NodeReportsTest, OneWrongClockCannotPutTheClustersTimeAhead) {
   const Instant now;
   NodeReports node_reports(1, now);
   node_reports.hear({"a", at(9'999)}, now);
   EXPECT_EQ(node_reports.cluster_time(now), std::nullopt);
   node_reports.hear({"b", at(100)}, now);
-  EXPECT_EQ(node_reports.cluster_time(now)->time, at(100));
-  EXPECT_FALSE(node_reports.cluster_time(now)->sure);
+  EXPECT_EQ(node_reports.cluster_time(now)->earliest, at(100));
+  EXPECT_EQ(node_reports.cluster_time(now)->latest, at(9'999));
   node_reports.hear({"c", at(102)}, now);
-  EXPECT_EQ(node_reports.cluster_time(now)->time, at(102));
-  EXPECT_TRUE(node_reports.cluster_time(now)->sure);
+  EXPECT_EQ(node_reports.cluster_time(now)->earliest, at(102));
+  EXPECT_TRUE(node_reports.cluster_time(now)->is_sure());
 }
 
 TEST(NodeReportsTest, AFastMinorityThatIsHeardFirstCannotPutTheTimeAhead) {
@@ -896,14 +907,14 @@ TEST(NodeReportsTest, AFastMinorityThatIsHeardFirstCannotPutTheTimeAhead) {
   node_reports.hear({"a", at(400)}, now);
   node_reports.hear({"b", at(400)}, now);
   EXPECT_EQ(node_reports.cluster_time(now, 5), std::nullopt);
-  EXPECT_TRUE(node_reports.cluster_time(now + 2s, 5)->may_be_ahead);
+  EXPECT_EQ(node_reports.cluster_time(now + 2s, 5), ClusterTime{});
   node_reports.hear({"b", at(400), at(100)}, now);
-  EXPECT_EQ(node_reports.cluster_time(now, 5)->time, at(100));
+  EXPECT_EQ(node_reports.cluster_time(now, 5)->earliest, at(100));
   for (const Address node : {"c", "d", "e"}) {
     node_reports.hear({"b", at(400)}, now);
     node_reports.hear({node, at(100)}, now);
-    EXPECT_EQ(node_reports.cluster_time(now, 5)->time, at(100));
-    EXPECT_EQ(node_reports.cluster_time(now, 5)->sure, node == "e");
+    EXPECT_EQ(node_reports.cluster_time(now, 5)->earliest, at(100));
+    EXPECT_EQ(node_reports.cluster_time(now, 5)->is_sure(), node == "e");
   }
 }
 
@@ -912,8 +923,8 @@ TEST(NodeReportsTest, EveryClockOfALargeClusterCounts) {
   NodeReports node_reports(1, now);
   for (int node = 0; node < 81; ++node)
     node_reports.hear({std::to_string(node), at(node < 40 ? 400 : 100)}, now);
-  EXPECT_EQ(node_reports.cluster_time(now, 81)->time, at(100));
-  EXPECT_EQ(node_reports.cluster_time(now + 10ms, 81)->time, at(100) + 10ms);
+  EXPECT_EQ(node_reports.cluster_time(now, 81)->earliest, at(100));
+  EXPECT_EQ(node_reports.cluster_time(now + 10ms, 81)->earliest, at(100) + 10ms);
 }
 
 TEST(NodeReportsTest, WhatNodesRememberDecidesBetweenTwoClocks) {
@@ -921,8 +932,8 @@ TEST(NodeReportsTest, WhatNodesRememberDecidesBetweenTwoClocks) {
   NodeReports node_reports(1, now);
   node_reports.hear({"a", at(100), at(9'000)}, now);
   node_reports.hear({"b", at(9'000), at(9'000)}, now);
-  EXPECT_EQ(node_reports.cluster_time(now)->time, at(9'000));
-  EXPECT_TRUE(node_reports.cluster_time(now)->sure);
+  EXPECT_EQ(node_reports.cluster_time(now)->earliest, at(9'000));
+  EXPECT_TRUE(node_reports.cluster_time(now)->is_sure());
 }
 
 }  // namespace

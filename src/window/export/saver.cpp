@@ -139,8 +139,8 @@ class Savers::Saver {
   Task<TimeRange> surely_unexpired(TimeRange ends, const ClockState& marks) const {
     const std::optional<Duration> retention = context_.router.table(view_->table())->options.retention;
     if (!retention || marks.cutoff > kBeginningOfTime || ends.begin > kUsableTime.begin) co_return ends;
-    const Timestamp due =
-        std::max(context_.partitions.clock(view_->table())->now() - *retention, kUsableTime.begin);
+    const Timestamp due = std::clamp(context_.partitions.clock(view_->table())->time().latest - *retention,
+                                     kUsableTime.begin, kUsableTime.end);
     Recomputation table(context_, view_, {});
     const std::optional<TimeRange> left = co_await table.find_records({kUsableTime.begin, due});
     co_return intersection(ends, {.begin = first_whole_end(view_->windows, left ? left->begin : due)});

@@ -101,7 +101,8 @@ PullPlanner::Moment ShardLeader::moment() const {
   const size_t nodes = context_.catalog.state()->nodes.size();
   return {now,
           clock_->reading(),
-          {clock_->now().time_since_epoch() - now.time_since_epoch(), std::max<Duration>(10ms, 1ms * nodes)}};
+          {clock_->time().earliest.time_since_epoch() - now.time_since_epoch(),
+           std::max<Duration>(10ms, 1ms * nodes)}};
 }
 
 void ShardLeader::wake() {

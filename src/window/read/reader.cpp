@@ -172,14 +172,12 @@ void WindowReader::find_sources() {
   ends.begin = retired.end;
 }
 
-// Open windows are read as far as subscribers get them, and far enough to show each record that is not from
-// the future.
+// Open windows are read as far as subscribers get them, and far enough to show each saved record.
 Task<> WindowReader::begin() {
   co_await read_marks();
   TimeRange& ends = request_.ends;
   if (is_empty(ends) || view_->windows.trimmed(ends).end <= clock_.marks.seal() + 1us) co_return;
-  const Timestamp now = std::max(clock_.now, context_.runtime.wall_time());
-  const std::optional<TimeRange> records = co_await recomputation_.find_records({.end = now + 1us});
+  const std::optional<TimeRange> records = co_await recomputation_.find_records({.end = kUsableTime.end});
   const Timestamp reached = std::max({clock_.marks.seal(), clock_.event_time.value_or(kBeginningOfTime),
                                       records ? records->end - 1us : kBeginningOfTime});
   ends.end = std::min(ends.end, view_->windows.first_ending_after(reached).end + 1us);

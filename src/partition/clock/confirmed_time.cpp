@@ -1,0 +1,37 @@
+#include "partition/clock/confirmed_time.h"
+
+namespace millrace::partition {
+namespace {
+
+// More than a failover and the record's rounding can lose.
+constexpr Duration kLeapMin = 10min;
+
+}  // namespace
+
+// Medians, so that a few records from wrong clocks confirm nothing.
+void ConfirmedTime::hear(const FeedReport& report) {
+  if (!report.times.empty()) newest_saved_ = std::max(newest_saved_, auto(report.times).median());
+  newest_saved_ = std::max(newest_saved_, report.event_time.value_or(kBeginningOfTime));
+}
+
+std::optional<Timestamp> ConfirmedTime::carried_to(Instant now) const {
+  return time_.transform([&](Timestamp time) { return time + std::max(now - at_, Duration::zero()); });
+}
+
+Timestamp ConfirmedTime::at(const Moment& moment) const {
+  const Timestamp confirmed = std::max(carried_to(moment.now).value_or(kEndOfTime), newest_saved_);
+  return moment.cluster_time > confirmed + kLeapMin ? confirmed : moment.cluster_time;
+}
+
+void ConfirmedTime::advance(const Moment& moment) {
+  // A time that is not sure may be far behind, and the true one would then look like a leap.
+  time_ = moment.time_is_sure ? at(moment) : carried_to(moment.now);
+  at_ = moment.now;
+  newest_saved_ = kBeginningOfTime;
+}
+
+std::optional<Timestamp> ConfirmedTime::to_record() const {
+  return time_.transform([](Timestamp time) { return floor_to(time, 1min); });
+}
+
+}  // namespace millrace::partition
