@@ -28,6 +28,14 @@ inline Timestamp closed_through(const Windows& windows, Timestamp watermark) {
   return watermark == kBeginningOfTime ? watermark : windows.last_ending_by(watermark).end;
 }
 
+// The number of the last loss among the restatements through `restated`, or zero.
+inline uint32_t last_loss(uint32_t restated, const partition::ClockState& marks) {
+  uint32_t last = 0;
+  for (const partition::Loss& loss : marks.restatements.losses)
+    last = loss.number <= restated ? loss.number : last;
+  return last;
+}
+
 // Whether panes with that many restatements can give finals. Nobody knows what a loss takes until it is done.
 inline bool is_in_step(uint32_t restated, const partition::ClockState& marks) {
   return restated == marks.restatements_done() && !marks.restatements.has_unfinished_loss();

@@ -13,8 +13,8 @@ inline constexpr Duration kWaitMax = 2s;
 // Silence ends a call long before this.
 inline constexpr Duration kAnswerTimeMax = 10min;
 
-// The partitions are no longer as a reader's marks say, because of a restatement or retention, or the table
-// has other shards. Newer marks will do.
+// The partitions are no longer as a reader's marks say, because of a loss or retention, or the table has
+// other shards. Newer marks will do.
 inline constexpr std::string_view kClockMoved = "40001";
 
 // Names one of a table's mergers or, without a shard, the combiner of the caller's branch.
@@ -69,8 +69,12 @@ struct ReadWindows {
   uint32_t windows_max;
   // What the reader knows of the clock. Windows are final or not as of this.
   Timestamp watermark;
-  uint32_t restated;
+  uint32_t restated;  // The windows have at least the changes through this restatement.
   Duration patience;  // With a shard that has no merger.
+  // They are also to have every change that was acknowledged before this request, which takes a pull.
+  bool has_pending = false;
+  // Later RowChanges are then also worked out against the versions of this answer.
+  bool is_for_subscriber = false;
 };
 
 // One page of a merger's piece of a large window. It is refused with kClockMoved if that is no longer to be

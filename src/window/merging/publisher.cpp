@@ -44,8 +44,12 @@ std::vector<SharedBinding> bindings_of(std::span<const Served* const> views) {
 bool pass_over(ResultLog& result_log, const Windows& windows, const partition::ClockState& marks) {
   const Timestamp closed = closed_through(windows, marks.seal());
   const uint32_t restated = marks.restatements_done();
-  if (std::pair(restated, closed) <= std::pair(result_log.restated(), result_log.through())) return false;
-  result_log.skip_to(closed, restated);
+  const uint32_t loss = last_loss(restated, marks);
+  if (std::pair(loss, closed) < std::pair(result_log.last_loss(), result_log.through())) return false;
+  if (closed == result_log.through() && restated <= result_log.restated()) return false;
+  result_log.skip_to(closed, loss);
+  result_log.narrow_cover({.exact_after = restated});
+  result_log.restate(restated);
   return true;
 }
 
@@ -116,7 +120,10 @@ Task<> Publisher::publish_finals(const PaneSnapshot& holding, const partition::C
     ResultLog& result_log = view.outlet->result_log;
     if (result_log.restated() > holding.restated) continue;
     if (result_log.restated() < holding.restated || result_log.through() < unheld) {
-      result_log.skip_to(std::clamp(result_log.through(), unheld, settled), holding.restated);
+      result_log.skip_to(std::clamp(result_log.through(), unheld, settled),
+                         last_loss(holding.restated, marks));
+      result_log.narrow_cover({.exact_after = holding.restated});
+      result_log.restate(holding.restated);
       log_set_.announce();
     }
     through = std::min(through, result_log.through());

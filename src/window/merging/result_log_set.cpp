@@ -27,6 +27,10 @@ bool Outlet::wants_revisions() const {
   return !crowded_until && std::ranges::any_of(std::views::values(audiences), &Audience::wants_revisions);
 }
 
+bool Outlet::wants_changes() const {
+  return std::ranges::any_of(std::views::values(audiences), &Audience::wants_changes);
+}
+
 int64_t Outlet::subscribers() const {
   int64_t count = 0;
   for (const auto& [node, audience] : audiences) count += audience.subscribers;
@@ -39,14 +43,15 @@ ResultLogSet::ResultLogSet(const Context& context, std::function<void()> on_dema
 SharedOutlet ResultLogSet::follow(const Address& node, const Seen& seen, Instant until) {
   SharedOutlet& outlet = outlets_[seen.view];
   if (!outlet)
-    outlet = std::make_shared<Outlet>(ResultLog(seen.through, seen.restated, context_.runtime.random() / 2),
-                                      Signal(context_.runtime));
+    outlet = std::make_shared<Outlet>(
+        ResultLog(seen.through, seen.restated, seen.last_loss, context_.runtime.random() / 2),
+        Signal(context_.runtime));
   if (tasks_.size() == 0) tasks_.spawn(tend());
-  const Outlet::Audience audience{seen.subscribers, seen.provisional.has_value(), until};
+  const Outlet::Audience audience{seen.subscribers, seen.provisional.has_value(), seen.wants_changes, until};
   const auto [place, is_new] = outlet->audiences.try_emplace(node, audience);
   const Outlet::Audience before = std::exchange(place->second, audience);
   if (is_new || before.subscribers != audience.subscribers ||
-      before.wants_revisions != audience.wants_revisions)
+      before.wants_revisions != audience.wants_revisions || before.wants_changes != audience.wants_changes)
     on_demand_();
   return outlet;
 }
@@ -101,7 +106,7 @@ std::vector<ResultDelta> ResultLogSet::news_for(std::span<const Seen> views) con
       result_log->add_revisions(*seen, news, kRevisionsBytes - bytes);
       bytes = others + news.bytes();
     }
-    if (is_new(news, seen->through, seen->restated)) all.push_back(std::move(news));
+    if (is_new(news, *seen)) all.push_back(std::move(news));
   }
   return all;
 }

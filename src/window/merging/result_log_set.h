@@ -11,10 +11,12 @@ struct Outlet {
   struct Audience {
     int64_t subscribers = 0;
     bool wants_revisions = false;
+    bool wants_changes = false;
     Instant until = Instant::max();
   };
 
   bool wants_revisions() const;
+  bool wants_changes() const;
   int64_t subscribers() const;
 
   ResultLog result_log;

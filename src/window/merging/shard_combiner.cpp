@@ -17,6 +17,7 @@ ResultDelta with_rows(const View& view, ResultDelta news) {
   for (SharedWindowVersion& window_version : news.finals) window_version = decoded(view, *window_version);
   for (SharedWindowVersion& window_version : news.provisional)
     window_version = decoded(view, *window_version);
+  for (SharedRowChanges& changes : news.changes) changes = decoded(view, *changes);
   return news;
 }
 
@@ -114,7 +115,8 @@ void ShardCombiner::choose_sources() {
 void ShardCombiner::follow_demand() {
   std::erase_if(parts_, [&](const auto& parts) { return !log_set_.outlets().contains(parts.first); });
   for (const auto& [id, outlet] : log_set_.outlets()) {
-    const ResultLog start(outlet->result_log.through(), outlet->result_log.restated());
+    const ResultLog& whole = outlet->result_log;
+    const ResultLog start(whole.through(), whole.restated(), whole.last_loss());
     Parts& parts = parts_.try_emplace(id, std::vector(sources_.size(), start)).first->second;
     // What was dropped while nobody wanted it must be joined again.
     if (!outlet->wants_revisions() || outlet->result_log.provisional().empty()) parts.joined.clear();
@@ -133,8 +135,8 @@ Follow ShardCombiner::request_to(size_t source) const {
   for (const auto& [id, parts] : parts_) {
     const auto outlet = log_set_.outlets().find(id);
     if (outlet == log_set_.outlets().end()) continue;
-    Seen& seen =
-        request.interest.views.emplace_back(parts.copies[source].seen(id, outlet->second->wants_revisions()));
+    Seen& seen = request.interest.views.emplace_back(
+        parts.copies[source].seen(id, outlet->second->wants_revisions(), outlet->second->wants_changes()));
     seen.subscribers = outlet->second->subscribers();
   }
   return request;
@@ -209,7 +211,7 @@ Task<> ShardCombiner::join_changed() {
     if (audience_ == For::kThisNode && !views.emplace(id, context_.views.find(id)).first->second) continue;
     const ResultLog& whole = outlet->second->result_log;
     ResultDelta news = join(id, parts->second, whole);
-    if (is_new(news, whole.through(), whole.restated())) all.push_back(std::move(news));
+    if (is_new(news, whole.seen(id, false, false))) all.push_back(std::move(news));
   }
   if (all.empty()) co_return;
   if (audience_ == For::kBranch) {
@@ -251,14 +253,16 @@ void ShardCombiner::apply(ResultDelta news) {
 
 // A window is joined when every shard has passed it.
 ResultDelta ShardCombiner::join(ViewId view, Parts& parts, const ResultLog& whole) {
-  ResultDelta news{view, kBeginningOfTime, kEndOfTime, parts.copies[0].restated()};
+  ResultDelta news{view, kBeginningOfTime, kEndOfTime, UINT32_MAX, parts.copies[0].last_loss()};
   for (const ResultLog& copy : parts.copies) {
-    if (copy.restated() != news.restated) return {view, kBeginningOfTime, kBeginningOfTime};
+    if (copy.last_loss() != news.last_loss) return {view, kBeginningOfTime, kBeginningOfTime};
+    news.restated = std::min(news.restated, copy.restated());
+    news.cover.narrow({copy.exact_after(), copy.covered_after()});
     news.from = std::max(news.from, copy.from());
     news.through = std::min(news.through, copy.through());
     news.revised_from = std::max(news.revised_from, copy.revised_from());
   }
-  if (news.restated == whole.restated()) news.from = std::max(news.from, whole.through());
+  if (news.last_loss == whole.last_loss()) news.from = std::max(news.from, whole.through());
   news.from = std::min(news.from, news.through);
 
   std::map<Timestamp, std::vector<SharedWindowVersion>> finals;
@@ -272,6 +276,10 @@ ResultDelta ShardCombiner::join(ViewId view, Parts& parts, const ResultLog& whol
     copy.drop_finals_through(news.through);
   }
   for (const auto& [end, shards] : finals) news.finals.push_back(joined(shards));
+  std::vector<std::vector<SharedRowChanges>> changes;
+  changes.reserve(parts.copies.size());
+  for (ResultLog& copy : parts.copies) changes.push_back(copy.take_changes(news.restated));
+  news.changes = joined(changes);
   join_revisions(parts, news);
   return news;
 }
@@ -290,7 +298,9 @@ void ShardCombiner::join_revisions(Parts& parts, ResultDelta& news) {
     }
     std::vector<Basis>& last = parts.joined[end];
     if (shards.size() < parts.copies.size() || bases == last) continue;
-    const bool agree = std::ranges::count(bases, bases[0]) == std::ssize(bases);
+    const bool agree = std::ranges::all_of(bases, [&](const Basis& basis) {
+      return basis.records == bases[0].records && basis.is_whole == bases[0].is_whole;
+    });
     if (!agree && !last.empty() && !std::ranges::equal(bases, last, std::not_equal_to())) continue;
     last = std::move(bases);
     news.provisional.push_back(joined(shards));

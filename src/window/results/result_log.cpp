@@ -17,12 +17,14 @@ size_t ResultDelta::bytes() const {
   size_t bytes = 0;
   for (const SharedWindowVersion& window_version : finals) bytes += bytes_to_send(*window_version);
   for (const SharedWindowVersion& window_version : provisional) bytes += bytes_to_send(*window_version);
+  for (const SharedRowChanges& some : changes) bytes += some->bytes();
   return bytes;
 }
 
-bool is_new(const ResultDelta& news, Timestamp through, uint32_t restated) {
-  return news.restated > restated ||
-         (news.restated == restated && (news.through > through || !news.provisional.empty()));
+bool is_new(const ResultDelta& news, const Seen& seen) {
+  if (news.last_loss != seen.last_loss) return news.last_loss > seen.last_loss;
+  return news.through > seen.through || news.restated > seen.restated || !news.provisional.empty() ||
+         !news.changes.empty();
 }
 
 SharedWindowVersion ResultLog::final_after(Timestamp end) const {
@@ -31,11 +33,43 @@ SharedWindowVersion ResultLog::final_after(Timestamp end) const {
   return found == finals_.end() ? nullptr : found->window_version;
 }
 
-void ResultLog::skip_to(Timestamp through, uint32_t restated) {
-  invariant(restated >= restated_, "a bulletin never forgets a restatement");
-  if (std::exchange(restated_, restated) < restated) {
+SharedRowChanges ResultLog::next_changes(uint32_t restated, Stamp& place) const {
+  for (auto next = std::ranges::upper_bound(changes_, place, {}, &Changes::stamp); next != changes_.end();
+       ++next) {
+    place = next->stamp;
+    if (next->changes->last > restated) return next->changes;
+  }
+  return nullptr;
+}
+
+void ResultLog::add_changes(SharedRowChanges changes, Instant now) {
+  const size_t bytes = changes->bytes();
+  changes_bytes_ += bytes;
+  changes_.push_back({std::move(changes), ++last_changes_stamp_, now, bytes});
+}
+
+SharedRowChanges ResultLog::take_oldest_changes() {
+  Changes oldest = std::move(changes_.front());
+  changes_.pop_front();
+  changes_bytes_ -= oldest.bytes;
+  return std::move(oldest.changes);
+}
+
+std::vector<SharedRowChanges> ResultLog::take_changes(uint32_t number) {
+  std::vector<SharedRowChanges> taken;
+  while (!changes_.empty() && changes_.front().changes->number <= number)
+    taken.push_back(take_oldest_changes());
+  return taken;
+}
+
+void ResultLog::skip_to(Timestamp through, uint32_t last_loss) {
+  invariant(last_loss >= last_loss_, "a result log never forgets a loss");
+  if (std::exchange(last_loss_, last_loss) < last_loss) {
     through_ = through;
     copied_through_ = 0;
+    cover_ = {.exact_after = std::max(cover_.exact_after, last_loss)};
+    while (!changes_.empty()) narrow_cover({take_oldest_changes()->last});
+    restate(last_loss);
   }
   advance(through);
   from_ = through_;
@@ -96,15 +130,42 @@ void ResultLog::drop_finals_through(Timestamp end) {
 void ResultLog::trim(Instant added_by, size_t bytes_max) {
   while (finals_.size() > 1 && finals_.front().added <= added_by && final_bytes_ > bytes_max)
     drop_oldest_final();
+  while (!changes_.empty() && changes_.front().added <= added_by && changes_bytes_ > bytes_max)
+    narrow_cover({take_oldest_changes()->last});
 }
 
-Seen ResultLog::seen(ViewId view, bool wants_provisional) const {
-  return {view, through_, restated_, wants_provisional ? std::optional(copied_through_) : std::nullopt};
+Seen ResultLog::seen(ViewId view, bool wants_provisional, bool wants_changes) const {
+  return {.view = view,
+          .through = through_,
+          .restated = restated_,
+          .last_loss = last_loss_,
+          .provisional = wants_provisional ? std::optional(copied_through_) : std::nullopt,
+          .wants_changes = wants_changes,
+          .changes = changes_copied_through_};
+}
+
+void ResultLog::add_changes_for(const Seen& seen, ResultDelta& news, size_t bytes_max) const {
+  news.cover = cover_;
+  Stamp place = seen.changes > last_changes_stamp_ ? 0 : seen.changes;
+  for (size_t bytes = 0; const SharedRowChanges next = next_changes(seen.restated, place);) {
+    if (!seen.wants_changes) {
+      news.cover.narrow({next->last});
+      continue;
+    }
+    if (bytes > bytes_max && next->number > news.changes.back()->number) {
+      news.restated = std::min(news.restated, next->number - 1);
+      return;
+    }
+    bytes += news.changes.emplace_back(next)->bytes();
+    news.changes_stamp = place;
+  }
+  news.changes_stamp = last_changes_stamp_;
 }
 
 ResultDelta ResultLog::finals_for(const Seen& seen, size_t bytes_max) const {
-  ResultDelta news{seen.view, restated_ > seen.restated ? from_ : std::max(from_, seen.through), through_,
-                   restated_};
+  ResultDelta news{seen.view, last_loss_ > seen.last_loss ? from_ : std::max(from_, seen.through), through_,
+                   restated_, last_loss_};
+  add_changes_for(seen, news, bytes_max);
   news.revised_from = revised_from_;
   size_t bytes = 0;
   for (SharedWindowVersion next = final_after(news.from); next; next = final_after(end_of(next))) {
@@ -134,8 +195,12 @@ void ResultLog::add_revisions(const Seen& seen, ResultDelta& news, size_t bytes_
 }
 
 void ResultLog::apply(ResultDelta news, Instant now) {
-  if (news.restated < restated_) return;
-  if (news.restated > restated_ || news.from > through_) skip_to(news.from, news.restated);
+  if (news.last_loss < last_loss_) return;
+  if (news.last_loss > last_loss_ || news.from > through_) skip_to(news.from, news.last_loss);
+  for (SharedRowChanges& changes : news.changes) add_changes(std::move(changes), now);
+  changes_copied_through_ = news.changes_stamp;
+  narrow_cover(news.cover);
+  restate(news.restated);
   for (SharedWindowVersion& window_version : news.finals) add_final(std::move(window_version), now);
   advance(news.through);
   stop_revising_before(news.revised_from);

@@ -66,7 +66,7 @@ SharedWindowVersion encoded(WindowResult result, Basis basis, size_t piece_bytes
 
 SharedWindowVersion joined(std::span<const SharedWindowVersion> shards) {
   if (shards.size() == 1) return shards[0];
-  WindowVersion all;
+  WindowVersion all{.basis = {.restated = UINT32_MAX}};
   for (const SharedWindowVersion& shard : shards) {
     // Shards that read open panes at different moments may disagree on which windows have records.
     if (!shard) {
@@ -74,8 +74,9 @@ SharedWindowVersion joined(std::span<const SharedWindowVersion> shards) {
       continue;
     }
     all.result.window = shard->result.window;
-    all.basis = {all.basis.records + shard->basis.records, shard->basis.restated,
-                 all.basis.is_whole && shard->basis.is_whole};
+    all.basis = {all.basis.records + shard->basis.records,
+                 std::min(all.basis.restated, shard->basis.restated),
+                 all.basis.is_whole && shard->basis.is_whole, all.basis.changes + shard->basis.changes};
     all.pieces.insert(all.pieces.end(), shard->pieces.begin(), shard->pieces.end());
   }
   return std::make_shared<WindowVersion>(std::move(all));

@@ -7,11 +7,13 @@
 
 namespace millrace::window {
 
-// What a result was computed from. Between restatements records are only ever added, so their count tells.
+// What a result was computed from. Two versions of a window that have the same rows may differ in this, but
+// two that have the same basis have the same rows.
 struct Basis {
   uint64_t records = 0;
-  uint32_t restated = 0;
-  bool is_whole = true;  // Whether every partition answered.
+  uint32_t restated = 0;  // It has every change of the restatements through this one, and perhaps later ones.
+  bool is_whole = true;   // Whether every partition answered.
+  uint64_t changes = 0;   // The sum of its panes' PackedPane::changes.
 
   auto operator<=>(const Basis&) const = default;
 };

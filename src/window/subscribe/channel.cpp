@@ -30,7 +30,9 @@ Channel::Channel(const Context& context, SharedView view, std::shared_ptr<ShardC
   Timestamp before = closed_through(view_->windows, std::max(closed - 1us, kBeginningOfTime));
   if (cursor && cursor->restated == marks.restatements_done() && cursor->through >= before - kResumedSpanMax)
     before = std::min(before, cursor->through);
-  outlet_ = combiner_->log_set().follow({}, {view_->id(), before, marks.restatements_done()}, Instant::max());
+  const uint32_t restated = marks.restatements_done();
+  outlet_ = combiner_->log_set().follow({}, {view_->id(), before, restated, last_loss(restated, marks)},
+                                        Instant::max());
   if (view_->depends_on_window) tasks_.spawn(revise_here());
 }
 
