@@ -6,12 +6,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <filesystem>
-
 #include "catalog/replication/remote_table.h"
 #include "cli/client.h"
 #include "cli/command.h"
-#include "cli/name_claim.h"
 #include "cli/tell.h"
 #include "cli/temporary_file.h"
 #include "partition/clock/client.h"
@@ -38,8 +35,6 @@ struct Options {
   std::string on_error = "error";
   bool hold = false;
   bool keep_open = false;
-  // That a named, live pipe has ended does not say that its sender is done.
-  bool may_restart = false;
   bool resend = false;
   ClientOptions client;
 };
@@ -99,24 +94,9 @@ std::optional<uint64_t> size_of(const std::string& path) {
   return S_ISREG(status.st_mode) ? std::optional<uint64_t>(status.st_size) : std::nullopt;
 }
 
-bool is_standard_input(const std::string& path) { return path == "-" || path == "/dev/stdin"; }
-
-// As a shell gives for <(xzcat FILE). Other processes have the same path for other data.
+// As a shell gives for <(xzcat FILE).
 bool is_descriptor(const std::string& path) {
   return path.starts_with("/dev/fd/") || path.starts_with("/proc/self/fd/");
-}
-
-// The same files get the same name, so that running a failed load again takes over the feed that it left
-// open.
-std::string default_feed_name(const std::vector<std::string>& files) {
-  std::array<char, 256> host{};
-  ::gethostname(host.data(), host.size() - 1);
-  uint32_t id = checksum(host.data());
-  for (const std::string& file : files) {
-    const bool is_own = is_standard_input(file) || is_descriptor(file);
-    id = checksum(is_own ? std::to_string(::getpid()) : std::filesystem::absolute(file).string(), id);
-  }
-  return fmt::format("load-{:08x}", id);
 }
 
 bool is_live(const Options& options) {
@@ -136,29 +116,33 @@ class Feeder {
   // Returns the exit status.
   Task<int> run() {
     co_await table_.open(options_.table);
-    client_.runtime.on_interrupt([this] { exit_interrupted(); });
+    client_.runtime.on_interrupt([this] { interruption_.spawn(exit_interrupted()); });
     if (::isatty(STDERR_FILENO) != 0) background_.spawn(show_progress());
 
     const std::optional<Error> error = co_await server::failure_of(send_all());
     const bool all_answered = !upload_ || !co_await server::failure_of(upload_->drain());
+    co_await stop_if_interrupted();
     background_.cancel();
     print_summary();
     if (error) {
       const bool holds = co_await settle_feed_after(*error, all_answered && tally_[Outcome::kSaved] == 0);
       throw Error(error->code(), "{}{}", error->message(), holds ? how_to_release() : "");
     }
-    if (!options_.keep_open && !options_.may_restart && !options_.resend)
+    // That a live pipe has ended does not say that its sender is done.
+    if (!options_.resend && (always_closes() || (!options_.keep_open && !is_live_)))
       co_await tell_clock(&Feeder::close_feed);
     co_return tally_.set_aside() > 0 && options_.on_error != "aside" ? 1 : 0;
   }
 
  private:
-  enum class Feed : uint8_t { kUntouched, kOpened, kTakenOver };
+  // What the feed was before this load.
+  enum class Feed : uint8_t { kUntouched, kNew, kKnown, kOpen };
 
   // A stream's requests end this often, so that its progress moves.
   static constexpr Duration kRequestTime = 500ms;
   // A compressed pipe that keeps its reader waiting for longer is taken to have no end.
   static constexpr Duration kChecksumPatience = 10s;
+  static constexpr Duration kWaitToClose = 3s;  // After an interrupt.
   static constexpr uint64_t kCausesMax = 10;
 
   // Waits for a majority, as records do.
@@ -173,23 +157,33 @@ class Feeder {
   }
 
   Task<> open_feed() {
-    const bool was_open = co_await partition::is_feed_open(table_.router(), read_under_->id, options_.name);
+    partition::Router& router = table_.router();
     // A try that failed may have opened it all the same.
-    if (feed_ == Feed::kUntouched) feed_ = was_open ? Feed::kTakenOver : Feed::kOpened;
-    co_await partition::open_feed(table_.router(), read_under_->id, options_.name);
+    if (feed_ == Feed::kUntouched) {
+      const std::string state = co_await partition::feed_state(router, read_under_->id, name_);
+      feed_ = state.empty() ? Feed::kNew : state == "open" ? Feed::kOpen : Feed::kKnown;
+    }
+    if (!options_.name.empty()) co_return co_await partition::open_feed(router, read_under_->id, name_);
+    co_await partition::lease_feed(router, read_under_->id, name_);
+    background_.spawn(partition::keep_lease(router, read_under_->id, name_));
   }
 
-  Task<> close_feed() { return partition::close_feed(table_.router(), read_under_->id, options_.name); }
+  Task<> close_feed() { return partition::close_feed(table_.router(), read_under_->id, name_); }
 
-  // The watermark should wait only for a load that is partly in, which may be an earlier run's. Returns
-  // whether it does.
+  // The watermark waits only for a name that is known to return.
+  bool always_closes() const {
+    return options_.name.empty() || (is_live_ && feed_ == Feed::kNew && !options_.keep_open);
+  }
+
+  // Returns whether the feed stays open, as it does for a load that is partly in, or may be an earlier run's.
   Task<bool> settle_feed_after(Error error, bool saved_nothing) {
     if (feed_ == Feed::kUntouched || error.is(sqlstate::kUndefinedTable)) co_return false;
-    if (feed_ == Feed::kTakenOver || !saved_nothing || options_.keep_open) co_return true;
+    if (!always_closes() && (feed_ == Feed::kOpen || !saved_nothing || options_.keep_open)) co_return true;
     co_return (co_await server::failure_of(close_feed())).has_value();
   }
 
   std::string how_to_release() const {
+    if (options_.name.empty()) return "";  // Its lease runs out.
     const auto quoted = [](const std::string& text) { return absl::StrReplaceAll(text, {{"'", "''"}}); };
     return fmt::format(
         "\nThe feed {} stays open and holds the watermark of {}, so finals wait. To finish the load, send it "
@@ -199,19 +193,30 @@ class Feeder {
   }
 
   // Rows may be in flight, and the cluster may be what the user got tired of waiting for.
-  [[noreturn]] void exit_interrupted() const {
-    constexpr int kInterrupted = 130;
-    print_summary();
-    tell(stderr, "millrace: interrupted{}\n", feed_ == Feed::kUntouched ? "" : how_to_release());
-    std::_Exit(kInterrupted);
+  Task<> exit_interrupted() {
+    const auto exit = [this](bool holds) {
+      constexpr int kInterrupted = 130;
+      print_summary();
+      tell(stderr, "millrace: interrupted{}\n", holds ? how_to_release() : "");
+      std::_Exit(kInterrupted);
+    };
+    const Timer patience = client_.runtime.after(kWaitToClose, [&] { exit(true); });
+    exit(co_await settle_feed_after(Error(sqlstate::kIo, "interrupted"), false));
+  }
+
+  // A request that began after an interrupt would open the feed again.
+  Task<> stop_if_interrupted() const {
+    while (interruption_.size() > 0) co_await sleep(client_.runtime, kWaitToClose);
   }
 
   Task<> send_all() {
     read_under_ = table_.definition();
-    partition::check_feed_name(options_.name);
+    partition::check_feed_name(name_);
     if (!options_.resend) co_await tell_clock(&Feeder::open_feed);
     for (const std::string& file : options_.files) {
-      const auto input = std::make_shared<const Input>(file);
+      // A named pipe opens only once it has a writer, and the lease must be kept meanwhile.
+      const auto open = [file] { return std::make_shared<const Input>(file); };
+      const auto input = co_await offload(client_.runtime, Priority::kIntake, open);
       if (const auto error = co_await server::failure_of(send(input, is_live_))) {
         throw Error(error->code(), "{}: {}", input->name(), error->message());
       }
@@ -237,7 +242,7 @@ class Feeder {
         if (++causes_ <= kCausesMax)
           tell(stderr, "{}{}: {}\n", erase_line(), input->name(), invalid.cause.message());
       }
-      if (!upload_) begin_request();
+      if (!upload_) co_await begin_request();
       co_await upload_->add(std::move(*records), feed::Request::kForever);
     }
   }
@@ -247,7 +252,8 @@ class Feeder {
     if (!stream.awaits_checksum()) awaited_checksum_ = {};
     while (true) {
       if (endless && client_.runtime.now() - request_began_ >= kRequestTime) co_await end_request();
-      if (stream.holds_records() && !upload_) begin_request();  // Or the feed would be taken for silent.
+      if (stream.holds_records() && !upload_)
+        co_await begin_request();  // Or the feed would be taken for silent.
       if (awaited_checksum_ >= kChecksumPatience) {
         tell(stderr,
              "{}{}: its checksum is long in coming, so rows are saved unchecked; --hold waits for it\n",
@@ -266,10 +272,11 @@ class Feeder {
     }
   }
 
-  void begin_request() {
+  Task<> begin_request() {
+    co_await stop_if_interrupted();
     request_began_ = client_.runtime.now();
     upload_.emplace(client_.runtime,
-                    feeds_.begin(read_under_, options_.name, server::terms_for(read_options()),
+                    feeds_.begin(read_under_, name_, server::terms_for(read_options()),
                                  options_.resend ? feed::Purpose::kResend : feed::Purpose::kDeliver),
                     [this](std::span<const Outcome> outcomes) { tally_.add(outcomes); });
   }
@@ -310,6 +317,9 @@ class Feeder {
 
   const Options& options_;
   Client& client_;
+  // Two loads that shared a feed would move its progress, and close it, under each other.
+  std::string name_ =
+      options_.name.empty() ? fmt::format("load-{:016x}", client_.runtime.random()) : options_.name;
   bool is_live_ = is_live(options_);
   catalog::RemoteTable table_{client_.rpc, client_.seeds};
   partition::TablePtr read_under_;
@@ -324,17 +334,11 @@ class Feeder {
   uint64_t causes_ = 0;
   feed::Tally tally_;
   TaskScope background_;
+  TaskScope interruption_;
 };
 
 int run_feed(Options options) {
   if (options.files.empty()) options.files = {"-"};
-  options.may_restart = !options.name.empty() && is_live(options);
-  std::optional<NameClaim> claim;
-  if (options.name.empty()) {
-    options.name = default_feed_name(options.files);
-    // Two loads that shared a feed would move its progress, and close it, under each other.
-    if (!options.resend) options.name = claim.emplace(options.table, options.name).name();
-  }
   Client client(options.client);
   Feeder feeder(options, client);
   return client.runtime.run(feeder.run());
@@ -369,7 +373,7 @@ const Command kCommand(
           "files", options->files,
           "CSV with a header, NDJSON or JSON; plain, gzip or zstd. None, or -, for standard input");
       app.add_option("--name", options->name,
-                     "The feed's name. By default one is made from the files' paths");
+                     "The feed's name. Without one, the feed ends with this command");
       app.add_option("--format", options->format, "For input that is not what it starts like")
           ->check(CLI::IsMember(kSyntaxes))
           ->capture_default_str();
@@ -380,8 +384,9 @@ const Command kCommand(
       app.add_flag("--hold", options->hold,
                    "Hold progress until a pipe ends, as for a file that is not in time order");
       app.add_flag("--keep-open", options->keep_open,
-                   "Leave the feed open, so that the watermark waits for its next load. A live pipe with "
-                   "--name always does");
+                   "Leave the feed open, so that the watermark waits for its next load. A live pipe does if "
+                   "the table knew its name")
+          ->needs("--name");
       app.add_flag("--resend", options->resend,
                    "For records that were sent before: open no feed, so that the watermark does not wait")
           ->excludes("--hold", "--keep-open");

@@ -9,18 +9,6 @@
 #include "partition/routing/protocol.h"
 
 namespace millrace::feed {
-namespace {
-
-// The median that a table's clock goes by, if there are records enough.
-std::optional<Timestamp> reach_of(partition::TimeSample times) {
-  constexpr size_t kRecordsMin = partition::TimeSample::kRecordsMin;
-  if (times.records() >= kRecordsMin - 0.5) return times.median();
-  if (times.latest.size() < kRecordsMin) return std::nullopt;
-  std::ranges::sort(times.latest);
-  return times.latest[kRecordsMin / 2];
-}
-
-}  // namespace
 
 void check_resend(Progress progress) {
   if (progress.is_stated()) throw Error(sqlstate::kInvalidParameter, "a resend cannot state progress");
@@ -43,15 +31,6 @@ std::string Tally::describe_aside() const {
   }
   return fmt::format("{} {} set aside ({})", set_aside(), set_aside() == 1 ? "row was" : "rows were",
                      fmt::join(reasons, ", "));
-}
-
-void PendingProgress::weigh() {
-  partition::TimeSample all;
-  for (const auto& [at, times] : last_second_) {
-    all.add(times);
-    all.latest = times.latest;
-  }
-  if (reach_of(all) >= reach_of(furthest_)) furthest_ = std::move(all);
 }
 
 Request::Request(std::shared_ptr<ProgressReporter> reporter, partition::TablePtr table, Terms terms,
@@ -111,7 +90,9 @@ Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> asid
   tally_.add(outcomes);
   if (!number_ || aside_as) co_return outcomes;
   reporter->note_outcomes(*number_, times, outcomes);
-  // Not the others, or one stale record that every request repeats would stop the watermark.
+  // Where late records are saved, stragglers in every request would only keep finals back.
+  if (!table_->options.allowed_lateness) co_return outcomes;
+  // Only saved ones count, or one stale record that every request repeats would stop the watermark.
   int64_t earliest = micros(earliest_saved_);
   for (size_t row = 0; row < outcomes.size(); ++row) {
     if (outcomes[row] == Outcome::kSaved) earliest = std::min(earliest, times[row]);
@@ -126,36 +107,15 @@ void Request::keep_hold(size_t rows) {
   if (rows == 0 && !is_stream_) reporter_->renew_hold(*number_);
 }
 
-Task<> Request::hold() { return reporter_->announce(number_.value()); }
-
 std::shared_ptr<void> Request::note_wait() {
   if (!number_) return nullptr;
   return std::make_shared<std::pair<std::shared_ptr<ProgressReporter>, std::shared_ptr<void>>>(
       reporter_, reporter_->note_write(*number_));
 }
 
-void Request::hold_for(const Request& other) { reporter_->hold_from(number_.value(), other.earliest_saved_); }
-
 bool Request::is_overdue() const {
   const std::optional<Duration> timeout = table_->options.feed_timeout;
   return timeout && reporter_->age_of(number_.value()) > *timeout;
-}
-
-// It keeps what the clock would have gone by: the second that came furthest, and the last few records of all.
-void Request::leave_progress_to(PendingProgress& pending) {
-  const partition::TimeSample own = number_ ? reporter_->take_times(*number_) : partition::TimeSample();
-  if (own.empty()) return;
-  auto& kept = pending.last_second_;
-  partition::TimeSample times;
-  if (!kept.empty()) times.latest = kept.back().second.latest;
-  times.add(own);
-  const Instant now = reporter_->router().runtime().now();
-  if (!kept.empty() && now - kept.front().first > 1s && pending.weighed_at_ <= kept.front().first) {
-    pending.weigh();
-    pending.weighed_at_ = now;
-  }
-  kept.emplace_back(now, std::move(times));
-  while (now - kept.front().first > 1s) kept.pop_front();
 }
 
 Task<> Request::finish(Progress progress) {
@@ -179,19 +139,14 @@ Request Client::begin(partition::TablePtr table, const std::string& feed, Terms 
   return {std::move(reporter), std::move(table), std::move(terms), purpose};
 }
 
-Task<> Client::report(partition::TableId table, std::string feed, PendingProgress pending) {
-  pending.weigh();
-  if (pending.furthest_.empty()) co_return;
-  const std::shared_ptr<ProgressReporter> reporter = reporter_of(table, feed);
-  co_await reporter->report(std::move(pending.furthest_));
-}
-
 std::shared_ptr<ProgressReporter> Client::reporter_of(partition::TableId table, const std::string& feed) {
   const auto key = std::pair(table, feed);
   if (!reporters_.contains(key)) {
     partition::check_feed_name(feed);
     if (reporters_.size() >= sweep_at_) {
-      std::erase_if(reporters_, [](const auto& reporter) { return reporter.second->idle(); });
+      // A Transaction may have one that is idle, and report through it later.
+      std::erase_if(reporters_,
+                    [](const auto& known) { return known.second.use_count() == 1 && known.second->idle(); });
       sweep_at_ = 2 * reporters_.size() + 64;
     }
     reporters_[key] = std::make_shared<ProgressReporter>(router_, table, feed);

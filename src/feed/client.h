@@ -3,10 +3,8 @@
 #pragma once
 
 #include <array>
-#include <deque>
 
 #include "feed/sender.h"
-#include "partition/clock/sample.h"
 
 namespace millrace::feed {
 
@@ -54,20 +52,6 @@ struct Tally {
 
 class ProgressReporter;
 
-// What ended requests of a feed say of its progress, kept back until the load that they are part of is whole.
-class PendingProgress {
- private:
-  friend class Request;
-  friend class Client;
-
-  // Keeps the latest second as `furthest_`, unless an earlier one came further.
-  void weigh();
-
-  std::deque<std::pair<Instant, partition::TimeSample>> last_second_;
-  partition::TimeSample furthest_;
-  Instant weighed_at_ = Instant::min();
-};
-
 // One request of a feed: any number of writes, then finish(). Unless it resends, it holds the watermark while
 // it lives. Progress counts only once every earlier request that this Client made for the feed has ended, so
 // many may be in flight.
@@ -97,16 +81,8 @@ class Request {
   // as a backup has them, and travel in place of spellings.
   Task<std::vector<Outcome>> write_aside(Batch records, Outcome reason, Duration patience, Column matchings);
 
-  // For a request that is to hold the watermark without writing: returns once it does. It must be no resend.
-  Task<> hold();
   // While the result lives, neither it nor its feed is taken for silent: its input is being kept waiting.
   [[nodiscard]] std::shared_ptr<void> note_wait();
-  // Makes it hold the watermark behind the records that another request has saved so far.
-  void hold_for(const Request& other);
-  // Whether it is older than the table's feed_timeout. It must be no resend.
-  bool is_overdue() const;
-  // Call just before finish(), which then moves no progress. Client::report() does.
-  void leave_progress_to(PendingProgress& pending);
 
   // Of all writes so far.
   const Tally& tally() const { return tally_; }
@@ -118,6 +94,7 @@ class Request {
 
  private:
   friend class Client;
+  friend class Transaction;
 
   Request(std::shared_ptr<ProgressReporter> reporter, partition::TablePtr table, Terms terms,
           Purpose purpose);
@@ -125,6 +102,7 @@ class Request {
   Task<std::vector<Outcome>> send(Batch rows, std::optional<Outcome> aside_as, Duration patience,
                                   Origin origin = {}, format::Spellings spellings = {});
   void keep_hold(size_t rows);
+  bool is_overdue() const;
 
   std::shared_ptr<ProgressReporter> reporter_;  // Null once finished.
   partition::TablePtr table_;
@@ -148,9 +126,6 @@ class Client {
   // name is longer than 200 bytes or is not printable UTF-8.
   Request begin(partition::TablePtr table, const std::string& feed, Terms terms = {},
                 Purpose purpose = Purpose::kDeliver);
-
-  // Moves the feed's progress, unless the feed has been closed.
-  Task<> report(partition::TableId table, std::string feed, PendingProgress pending);
 
   // Tells the clocks, if that is quick, that this process is about to stop. They then wait for its requests
   // only as long as it takes their senders to begin again elsewhere.

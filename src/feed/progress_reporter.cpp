@@ -93,13 +93,20 @@ partition::TimeSample ProgressReporter::take_times(uint64_t request) {
   return account.overtakes ? partition::TimeSample() : std::exchange(account.times, {});
 }
 
-Task<> ProgressReporter::report(partition::TimeSample times) {
-  const std::optional<Duration> timeout = router_.table(table_)->options.feed_timeout;
+uint64_t ProgressReporter::begin_report(partition::TimeSample times, std::optional<Duration> timeout) {
   accounts_[++last_number_] = {
       .began_at = runtime_.now(), .began_after = watched_, .times = std::move(times)};
   wake();
   pass_stalled(last_number_, timeout);
-  co_await finish(last_number_, {});
+  return last_number_;
+}
+
+Task<> ProgressReporter::report(partition::TimeSample times, std::optional<Duration> timeout) {
+  co_await finish(begin_report(std::move(times), timeout), {});
+}
+
+void ProgressReporter::report_later(partition::TimeSample times, std::optional<Duration> timeout) {
+  end(begin_report(std::move(times), timeout), {});
 }
 
 void ProgressReporter::pass_stalled(uint64_t request, std::optional<Duration> timeout) {
@@ -112,7 +119,7 @@ void ProgressReporter::pass_stalled(uint64_t request, std::optional<Duration> ti
   }
 }
 
-Task<> ProgressReporter::finish(uint64_t request, Progress progress) {
+std::pair<Future<bool>, Future<Result<>>> ProgressReporter::end(uint64_t request, Progress progress) {
   const Future<bool> counts(runtime_);
   const Future<Result<>> heard(runtime_);
   accounts_.at(request).progress = progress;
@@ -120,7 +127,11 @@ Task<> ProgressReporter::finish(uint64_t request, Progress progress) {
   accounts_.at(request).heard = heard;
   next_.active = true;
   release_finished();
+  return {counts, heard};
+}
 
+Task<> ProgressReporter::finish(uint64_t request, Progress progress) {
+  const auto [counts, heard] = end(request, progress);
   // A sender that states its progress may have nothing more to send, so it is told if that was not recorded.
   const bool stated = progress.is_stated();
   if (!stated && !counts.ready()) co_return;  // It is reported when those before it end.

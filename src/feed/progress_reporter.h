@@ -36,8 +36,10 @@ class ProgressReporter {
   // goes on without them until they write again, and finals say so.
   void pass_stalled(uint64_t request, std::optional<Duration> timeout);
   Task<> finish(uint64_t request, Progress progress);
-  // As a request that ends with such records, but it does not open the feed.
-  Task<> report(partition::TimeSample times);
+  // As a request that ends with such records, but it does not open the feed. See pass_stalled().
+  Task<> report(partition::TimeSample times, std::optional<Duration> timeout);
+  // The same, without waiting for the clock.
+  void report_later(partition::TimeSample times, std::optional<Duration> timeout);
   // Ends a request that has rows without an outcome.
   void abandon(uint64_t request);
   // As Client::leave().
@@ -75,6 +77,9 @@ class ProgressReporter {
   bool named() const { return !feed().empty(); }
   // Whether a request had better leave its progress to the next periodic report.
   bool is_streaming() const;
+  uint64_t begin_report(partition::TimeSample times, std::optional<Duration> timeout);
+  // Returns the account's `counts` and `heard`.
+  std::pair<Future<bool>, Future<Result<>>> end(uint64_t request, Progress progress);
   void release_finished();
   void release(Account& account);
   void add_waiter(Waiter waiter);

@@ -77,8 +77,6 @@ class Session {
   void prolong_group();
   // Call for every error that the client is sent, wherever it arose. It undoes the transaction's changes.
   void note_failure();
-  // The client has said goodbye. Records that it has written need no commit, so their progress counts.
-  Task<> leave();
 
   // Rises when a commit begins, and falls again if that is known to have made nothing. While it is higher
   // than when a call began, the call's own outcome is the only true one: a cancel or a timeout must wait for

@@ -14,6 +14,8 @@ import pytest
 from harness.cluster import Cluster, eventually
 from harness.meters import START, Meters, at, ndjson, next_with, reading, subscribe
 
+STRICT = ", allowed_lateness = '0'"
+
 
 def test_the_last_window_of_a_quiet_stream_closes_under_idle_advance(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], ", idle_advance = '1 second'")
@@ -53,7 +55,7 @@ def test_empty_partitions_hold_no_window_but_one_without_a_majority_does(
 
 
 def test_a_slow_feed_is_not_taken_for_a_silent_one(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], ", feed_timeout = '2 seconds'")
+    meters = Meters(shared_cluster[0], ", feed_timeout = '2 seconds'" + STRICT)
     meters.node.sql(f"CALL open_feed('{meters.table}', 'slow')")
 
     def trickle() -> Iterator[bytes]:
@@ -71,7 +73,7 @@ def test_a_slow_feed_is_not_taken_for_a_silent_one(shared_cluster: Cluster) -> N
 
 
 def test_records_from_wrong_clocks_make_no_others_late(cluster: Cluster) -> None:
-    meters = Meters(cluster[0])
+    meters = Meters(cluster[0], STRICT)
     now = (datetime.now(timezone.utc) - START).total_seconds()
     for second in 0, 10:
         wrong = [reading(8, now + 7200), reading(9, now + second)]
@@ -86,7 +88,7 @@ def test_records_from_wrong_clocks_make_no_others_late(cluster: Cluster) -> None
 
 @pytest.mark.parametrize("feed", ["north", ""])
 def test_a_request_of_nothing_but_wrong_clocks_closes_no_window(cluster: Cluster, feed: str) -> None:
-    meters = Meters(cluster[0])
+    meters = Meters(cluster[0], STRICT)
     meters.send(*(reading(meter, 0) for meter in range(5)), feed=feed)
     time.sleep(1.1)  # Progress is the median of a second.
     meters.send(*(reading(9, 1e6 + second) for second in range(5)), feed=feed)
@@ -110,7 +112,7 @@ def test_a_tardy_record_revises_its_window_and_a_late_one_is_reported(shared_clu
     def counted_late() -> int:
         return sum(node.metric('millrace_records_total{outcome="late"}') for node in shared_cluster.nodes)
 
-    meters = Meters(shared_cluster[0])
+    meters = Meters(shared_cluster[0], STRICT)
     meters.node.sql(f"ALTER TABLE {meters.table} SET (lateness = '30 seconds')")
     late_before = counted_late()
     with subscribe(meters.node, view=meters.view, since=at(0)) as messages:

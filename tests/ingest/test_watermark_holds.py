@@ -1,6 +1,7 @@
 """A sender that does nothing odd never has its records turn late, nor keeps windows from closing."""
 
 import os
+import socket
 import subprocess
 import time
 from collections.abc import Callable
@@ -13,6 +14,10 @@ import pytest
 
 from harness.cluster import PROGRAM, Cluster, eventually
 from harness.meters import Meters, at, ndjson, reading
+
+# Such a table shows every record that the watermark passes, by setting it aside.
+STRICT = ", allowed_lateness = '0'"
+FORGIVING = ", allowed_lateness = 'forever'"
 
 
 def start_feed(cluster: Cluster, meters: Meters, *arguments: object) -> subprocess.Popen[bytes]:
@@ -38,7 +43,7 @@ def is_held(meters: Meters) -> bool:
 @pytest.mark.parametrize("in_block", [False, True])
 def test_a_batch_holds_the_watermark_until_it_ends(shared_cluster: Cluster, feed: str,
                                                    in_block: bool) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = Meters(shared_cluster[0], STRICT)
     insert = f"INSERT INTO {meters.table} (meter, ts, kw) VALUES (%s, %s, 1)".encode()
     with meters.node.connect() as connection:
         connection.execute(f"SET millrace.feed = '{feed}'".encode())
@@ -53,7 +58,7 @@ def test_a_batch_holds_the_watermark_until_it_ends(shared_cluster: Cluster, feed
 
 @pytest.mark.parametrize("ending", ["ROLLBACK", None])
 def test_an_undone_transaction_lets_the_watermark_go(shared_cluster: Cluster, ending: str | None) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = Meters(shared_cluster[0], STRICT)
     with meters.node.connect() as connection:
         connection.execute("BEGIN")
         connection.execute(f"INSERT INTO {meters.table} (meter, ts) VALUES (1, '{at(0)}')".encode())
@@ -71,7 +76,7 @@ def test_an_undone_transaction_lets_the_watermark_go(shared_cluster: Cluster, en
 @pytest.mark.parametrize("fault", ["row", "row in a block", "rollback"])
 def test_a_batch_that_fails_part_way_can_be_sent_again(shared_cluster: Cluster, feed: str,
                                                        fault: str) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = Meters(shared_cluster[0], STRICT)
     insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (%s, %s)".encode()
     rows = [(meter, at(10 * step)) for meter in range(12) for step in range(101)]
     with meters.node.connect(options=f"-c millrace.feed={feed}") as connection:
@@ -88,23 +93,50 @@ def test_a_batch_that_fails_part_way_can_be_sent_again(shared_cluster: Cluster, 
     assert meters.count() == len(rows) and meters.aside() == []
 
 
-@pytest.mark.parametrize("ending", ["goodbye", "close_feed", "conflict", "timeout"])
-def test_a_transaction_that_cannot_wait_for_its_commit_moves_its_feed(shared_cluster: Cluster,
-                                                                      ending: str) -> None:
-    meters = Meters(shared_cluster[0], ", feed_timeout = '1 second'" if ending == "timeout" else "")
+@pytest.mark.parametrize("ending", ["close_feed", "conflict"])
+def test_a_commit_counts_after_a_close_or_rows_set_aside(shared_cluster: Cluster, ending: str) -> None:
+    meters = Meters(shared_cluster[0], STRICT)
     insert = f"INSERT INTO {meters.table} SELECT g, '{at(55)}', 1 FROM generate_series(1, 5) g"
     with closing(meters.node.connect(options="-c millrace.feed=north")) as connection:
         connection.execute(f"BEGIN; {insert}".encode())
         if ending == "close_feed":
             connection.execute(f"CALL close_feed('{meters.table}', 'north'); COMMIT".encode())
             assert feeds(meters) == [("north", "closed")]
-        elif ending == "conflict":
+        else:
             with pytest.raises(psycopg.DataError):
                 connection.execute(insert.replace(", 1 FROM", ", 2 FROM").encode())
             connection.execute("COMMIT")
-        elif ending == "timeout":
-            eventually(lambda: connection.execute(insert.encode()) and meters.watermark())
     eventually(lambda: meters.watermark() == at(50))
+
+
+@pytest.mark.parametrize("feed", ["", "north"])
+@pytest.mark.parametrize("ending", ["goodbye", "lost connection", "rollback", "error", "timeout"])
+def test_where_late_records_are_saved_a_transaction_counts_however_it_ends(shared_cluster: Cluster, feed: str,
+                                                                           ending: str) -> None:
+    meters = Meters(shared_cluster[0], FORGIVING + ", feed_timeout = '1 second'" * (ending == "timeout"))
+    with closing(meters.node.connect(autocommit=False, options=f"-c millrace.feed={feed}")) as connection:
+        connection.execute(insert_five(meters, 55))
+        if ending == "goodbye":
+            connection.close()
+        elif ending == "lost connection":
+            with socket.socket(fileno=os.dup(connection.fileno())) as line:
+                line.shutdown(socket.SHUT_RDWR)
+        elif ending == "rollback":
+            with pytest.raises(psycopg.Error, match="cannot undo"):
+                connection.rollback()
+        elif ending == "error":
+            fail_a_read(connection)
+            connection.commit()
+        eventually(lambda: meters.watermark() == at(50))
+    assert meters.send(reading(9, 1)).json()["saved"] == 1
+
+
+def test_a_goodbye_is_no_commit(shared_cluster: Cluster) -> None:
+    """A pooler says goodbye for a client that has vanished."""
+    meters = Meters(shared_cluster[0], STRICT)
+    with closing(meters.node.connect(autocommit=False)) as connection:
+        connection.execute(insert_five(meters, 55))
+    assert takes_an_early_row(meters)
 
 
 def insert_five(meters: Meters, second: int) -> bytes:
@@ -112,7 +144,7 @@ def insert_five(meters: Meters, second: int) -> bytes:
 
 
 def test_a_transaction_that_ends_with_older_rows_moves_its_feed(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = Meters(shared_cluster[0], STRICT)
     with meters.node.connect(autocommit=False) as connection:
         for second in 25, 55, 35:
             time.sleep(1.1)  # A median is of one second's records.
@@ -123,7 +155,7 @@ def test_a_transaction_that_ends_with_older_rows_moves_its_feed(shared_cluster: 
 
 @pytest.mark.parametrize("is_undone", [False, True])
 def test_a_failure_that_is_undone_costs_no_progress(shared_cluster: Cluster, is_undone: bool) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = Meters(shared_cluster[0], STRICT)
     with meters.node.connect(autocommit=False) as connection:
         connection.execute(insert_five(meters, 55))
         connection.execute("SAVEPOINT a; SAVEPOINT b")
@@ -143,21 +175,8 @@ def takes_an_early_row(meters: Meters) -> bool:
     return meters.watermark() is None and meters.send(reading(9, 1)).json()["saved"] == 1
 
 
-def test_a_load_that_fails_twice_in_a_savepoint_can_be_sent_again(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0])
-    with meters.node.connect(autocommit=False) as connection:
-        connection.execute(insert_five(meters, 55))
-        fail_a_read(connection)
-        connection.commit()
-        connection.execute("SAVEPOINT a")
-        connection.execute(insert_five(meters, 55))
-        fail_a_read(connection)
-        connection.execute("ROLLBACK TO a")
-    assert takes_an_early_row(meters)
-
-
 def test_a_load_that_is_left_after_an_undone_failure_can_be_sent_again(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = Meters(shared_cluster[0], STRICT)
     with closing(meters.node.connect(autocommit=False)) as connection:
         connection.execute(insert_five(meters, 55))
         connection.execute("SAVEPOINT a")
@@ -166,20 +185,18 @@ def test_a_load_that_is_left_after_an_undone_failure_can_be_sent_again(shared_cl
     assert takes_an_early_row(meters)
 
 
-@pytest.mark.xfail(reason="undone-2: progress is not kept apart by savepoint", raises=AssertionError)
 def test_undoing_a_duplicate_costs_no_earlier_progress(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = Meters(shared_cluster[0], STRICT)
     with meters.node.connect(autocommit=False) as connection:
         connection.execute(insert_five(meters, 55))
         connection.execute("SAVEPOINT a")
         connection.execute(insert_five(meters, 55))
         connection.execute("ROLLBACK TO a")
-    eventually(meters.watermark, 3)
+    eventually(lambda: meters.watermark() == at(50))
 
 
-@pytest.mark.xfail(reason="last-3: it looks like a sender that skips its bad rows", raises=AssertionError)
 def test_a_load_that_commits_in_spite_of_an_error_can_be_sent_again(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = Meters(shared_cluster[0], STRICT)
     with meters.node.connect(autocommit=False) as connection:
         connection.execute(insert_five(meters, 25))
         fail_a_read(connection)
@@ -187,29 +204,18 @@ def test_a_load_that_commits_in_spite_of_an_error_can_be_sent_again(shared_clust
     assert takes_an_early_row(meters)
 
 
-@pytest.mark.xfail(reason="later-3: only a write looks at the transaction's age", raises=AssertionError)
-def test_a_transaction_that_stays_idle_moves_its_feed(shared_cluster: Cluster) -> None:
-    for _ in range(3):  # On a busy machine, the write itself may outlast the timeout.
-        meters = Meters(shared_cluster[0], ", feed_timeout = '1 second'")
-        with meters.node.connect(autocommit=False) as connection:
-            connection.execute(insert_five(meters, 55))
-            eventually(meters.watermark, 3)
-
-
-@pytest.mark.xfail(reason="later-4: it looks like a part of a longer batch", raises=AssertionError)
 def test_a_batch_of_255_counts_though_the_next_has_a_wrong_value(shared_cluster: Cluster) -> None:
-    for _ in range(2):  # After a long pause, the next is not taken for its sequel.
-        meters = Meters(shared_cluster[0])
-        insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (%s, %s)".encode()
-        with meters.node.connect() as connection:
-            connection.cursor().executemany(insert, [(meter, at(55)) for meter in range(255)])
-            with pytest.raises(psycopg.DataError):
-                connection.execute(insert, [1, "junk"])
-        eventually(meters.watermark, 3)
+    meters = Meters(shared_cluster[0], FORGIVING)
+    insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (%s, %s)".encode()
+    with meters.node.connect() as connection:
+        connection.cursor().executemany(insert, [(meter, at(55)) for meter in range(255)])
+        with pytest.raises(psycopg.DataError):
+            connection.execute(insert, [1, "junk"])
+    eventually(lambda: meters.watermark() == at(50))
 
 
 def test_a_batch_that_only_looks_like_a_part_of_one_ends(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = Meters(shared_cluster[0], STRICT)
     insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (%s, now())".encode()
     with meters.node.connect() as connection:
         for _ in range(3):
@@ -219,7 +225,7 @@ def test_a_batch_that_only_looks_like_a_part_of_one_ends(shared_cluster: Cluster
 
 
 def test_such_a_batch_counts_though_the_next_statement_is_wrong(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = Meters(shared_cluster[0], STRICT)
     insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (%s, %s)".encode()
     with meters.node.connect() as connection:
         connection.cursor().executemany(insert, [(meter, at(55)) for meter in range(255)])
@@ -229,7 +235,7 @@ def test_such_a_batch_counts_though_the_next_statement_is_wrong(shared_cluster: 
 
 
 def test_two_loads_from_the_same_descriptor_have_a_feed_each(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = Meters(shared_cluster[0], STRICT)
     with start_feed(shared_cluster, meters, "/dev/fd/0") as slow:
         assert slow.stdin
         slow.stdin.write(readings(10))
@@ -241,7 +247,7 @@ def test_two_loads_from_the_same_descriptor_have_a_feed_each(shared_cluster: Clu
 
 
 def test_a_named_pipe_is_live(shared_cluster: Cluster, tmp_path: Path) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = Meters(shared_cluster[0], STRICT)
     os.mkfifo(tmp_path / "pipe")
     with start_feed(shared_cluster, meters, tmp_path / "pipe"), open(tmp_path / "pipe", "wb", 0) as pipe:
         pipe.write(readings(100))
@@ -249,8 +255,10 @@ def test_a_named_pipe_is_live(shared_cluster: Cluster, tmp_path: Path) -> None:
 
 
 def test_a_named_live_feed_is_waited_for_while_its_sender_restarts(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0])
-    shared_cluster.run("feed", meters.table, "--name", "south", input=readings(10).decode())
+    meters = Meters(shared_cluster[0], STRICT)
+    for state in "closed", "open":  # The first time, nothing says that the name will return.
+        shared_cluster.run("feed", meters.table, "--name", "south", input=readings(10).decode())
+        assert feeds(meters) == [("south", state)]
     meters.send(feed="north", progress=at(500))
     shared_cluster.run("feed", meters.table, "--name", "south", "--hold", input=readings(20).decode())
     assert meters.count() == 10 and feeds(meters) == [("north", "open"), ("south", "closed")]
@@ -274,7 +282,7 @@ def test_a_restored_table_waits_for_the_feeds_that_were_open(make_cluster: Calla
 
 
 def test_overlapping_transactions_hold_the_watermark_behind_their_records(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = Meters(shared_cluster[0], STRICT)
     insert = f"""INSERT INTO {meters.table} (meter, ts)
                  SELECT %s, timestamptz '{at(0)}' + generate_series(0, 100) * interval '1 second'""".encode()
     with meters.node.connect() as one, meters.node.connect() as other:
@@ -291,10 +299,8 @@ def test_overlapping_transactions_hold_the_watermark_behind_their_records(shared
     eventually(lambda: meters.watermark() == at(45))
 
 
-@pytest.mark.xfail(reason="clients-11: a long chain of writes must give way, or finals stop",
-                   raises=AssertionError, strict=True)
 def test_the_last_of_a_long_chain_of_writes_may_go_back_in_time(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = Meters(shared_cluster[0], FORGIVING)
     insert = f"INSERT INTO {meters.table} (meter, ts) SELECT generate_series(1, 5), %s::timestamptz".encode()
     with meters.node.connect() as one, meters.node.connect() as other:
         one.execute("BEGIN")
@@ -305,12 +311,13 @@ def test_the_last_of_a_long_chain_of_writes_may_go_back_in_time(shared_cluster: 
             one.execute("COMMIT")
             meters.watermark()  # Waits for a round of the clock.
             one, other = other, one
-        assert meters.watermark() is None
+        assert meters.watermark() is not None
         one.execute(insert, [at(0)])
+    assert (meters.count(), meters.aside()) == (45, [])
 
 
 def test_a_transaction_is_shown_to_hold_the_watermark(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = Meters(shared_cluster[0], STRICT)
     holders = f"""SELECT feed, state FROM millrace.feeds
                   WHERE table_name = '{meters.table}' AND holds_watermark"""
     with meters.node.connect() as connection:
@@ -337,9 +344,8 @@ def test_a_stopped_node_does_not_leave_its_transactions_holding(cluster: Cluster
         node.kill()
 
 
-@pytest.mark.xfail(reason="K45: the rest of a failed load may yet come", raises=AssertionError)
 def test_a_load_that_fails_part_way_does_not_hold_finals(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = Meters(shared_cluster[0], STRICT)
     with start_feed(shared_cluster, meters, "--hold") as load:
         assert load.stdin
         load.stdin.write(readings(10))
@@ -349,16 +355,15 @@ def test_a_load_that_fails_part_way_does_not_hold_finals(shared_cluster: Cluster
     assert meters.watermark() == at(500)
 
 
-@pytest.mark.xfail(reason="inputs-5: a named pipe's sender may be restarting", raises=AssertionError)
 def test_pipes_whose_names_never_return_do_not_hold_finals(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = Meters(shared_cluster[0], STRICT)
     for second in (10, 500):
         shared_cluster.run("feed", meters.table, "--name", f"job-{second}", input=readings(second).decode())
     assert meters.watermark() == at(495)
 
 
 def test_a_load_on_a_slow_line_is_not_taken_for_idle(shared_cluster: Cluster, tmp_path: Path) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = Meters(shared_cluster[0], STRICT)
     rows = (f"{meter},{at(0)},{os.urandom(500).hex()}\n" for meter in range(3000))
     (tmp_path / "rows").write_text("".join(["meter,ts,note\n", *rows]))
     command = [PROGRAM, "feed", meters.table, tmp_path / "rows", "--cluster", shared_cluster.addresses]
@@ -370,7 +375,7 @@ def test_a_load_on_a_slow_line_is_not_taken_for_idle(shared_cluster: Cluster, tm
 
 
 def test_a_load_on_a_slow_line_outlasts_the_node_of_its_clock(cluster: Cluster, tmp_path: Path) -> None:
-    meters = Meters(cluster[1])
+    meters = Meters(cluster[1], STRICT)
     rows = (f"{meter},{at(0)},{os.urandom(500).hex()}\n" for meter in range(3000))
     (tmp_path / "rows").write_text("".join(["meter,ts,note\n", *rows]))
     command = [PROGRAM, "feed", meters.table, tmp_path / "rows", "--cluster", cluster.addresses]
@@ -391,23 +396,23 @@ def start_load(stack: ExitStack, cluster: Cluster, meters: Meters,
     return load, stack.enter_context(path.open("wb", buffering=0))
 
 
-@pytest.mark.xfail(reason="named-1: a load takes the first name that is free", raises=AssertionError)
-def test_a_load_that_failed_beside_another_is_taken_over(shared_cluster: Cluster, tmp_path: Path) -> None:
-    meters = Meters(shared_cluster[0])
+def test_a_load_that_is_interrupted_beside_another_closes_its_own_feed(shared_cluster: Cluster,
+                                                                       tmp_path: Path) -> None:
+    meters = Meters(shared_cluster[0], STRICT)
     with ExitStack() as stack:
         _, first_rows = start_load(stack, shared_cluster, meters, tmp_path / "export")
         second, second_rows = start_load(stack, shared_cluster, meters, tmp_path / "export")
         second_rows.write(readings(0))
         eventually(meters.count)
-        second.kill()
+        second.terminate()
+        assert second.wait(60) == 130
+        eventually(lambda: sorted(str(state) for _, state in feeds(meters)) == ["closed", "open"], 60)
         first_rows.write(readings(0))
-    with ExitStack() as stack:
-        start_load(stack, shared_cluster, meters, tmp_path / "export")[1].write(readings(0))
     assert {state for _, state in feeds(meters)} == {"closed"}
 
 
 def test_overlapping_loads_of_one_path_have_a_feed_each(shared_cluster: Cluster, tmp_path: Path) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = Meters(shared_cluster[0], STRICT)
     with ExitStack() as stack:
         first, first_rows = start_load(stack, shared_cluster, meters, tmp_path / "export")
         second, second_rows = start_load(stack, shared_cluster, meters, tmp_path / "export")

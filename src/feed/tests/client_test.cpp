@@ -368,9 +368,9 @@ TEST_F(FeedTest, ARequestThatWasKeptWaitingDoesNotUndoALaterClose) {
   Request request = client_->begin(table_, "north", {.arrived_at = arrived_at});
   EXPECT_THAT(world_.run(request.write(batch_of(*table_, all_meters(0)), 4s)), Each(kDuplicate));
   world_.run(request.finish());
-  EXPECT_FALSE(world_.run(partition::is_feed_open(*router_, 1, "north")));
+  EXPECT_EQ(world_.run(partition::feed_state(*router_, 1, "north")), "closed");
   write(all_meters(1));
-  EXPECT_TRUE(world_.run(partition::is_feed_open(*router_, 1, "north")));
+  EXPECT_EQ(world_.run(partition::feed_state(*router_, 1, "north")), "open");
 }
 
 TEST_F(FeedTest, ProgressWaitsForEarlierRequests) {

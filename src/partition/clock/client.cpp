@@ -29,16 +29,33 @@ Task<std::vector<FeedStatus>> list_feeds(Router& router, TableId table) {
   co_return (co_await command(router, table, ClockCommand::Read{})).feeds;
 }
 
-Task<bool> is_feed_open(Router& router, TableId table, std::string feed) {
+Task<std::string> feed_state(Router& router, TableId table, std::string feed) {
   const ClockCommand::Answer answer = co_await command(router, table, ClockCommand::Read{Right::kWrite});
-  co_return std::ranges::any_of(
-      answer.feeds, [&](const FeedStatus& status) { return status.feed == feed && status.state == "open"; });
+  const auto known = std::ranges::find(answer.feeds, feed, &FeedStatus::feed);
+  co_return known == answer.feeds.end() ? "" : known->state;
 }
 
 Task<> open_feed(Router& router, TableId table, std::string feed) {
   check_feed_name(feed);
   if (feed.empty()) throw Error(sqlstate::kInvalidParameter, "a feed's name cannot be empty");
   co_await command(router, table, ClockCommand::OpenFeed{std::move(feed)});
+}
+
+Task<> lease_feed(Router& router, TableId table, std::string feed) {
+  co_await command(router, table, ClockCommand::OpenFeed{.feed = std::move(feed), .is_leased = true});
+}
+
+Task<> keep_lease(Router& router, TableId table, std::string feed) {
+  constexpr Duration kRenewal = 3s;
+  const ReportFeed nothing_new{table, {.feed = std::move(feed), .sender = router.runtime().random()}};
+  try {
+    while (true) {
+      co_await sleep(router.runtime(), kRenewal);
+      std::ignore = co_await ask_clock(router, table, kPatience, [&] { return ReportFeed(nothing_new); });
+    }
+  } catch (const Error&) {
+    co_return;  // The sender's writes fail likewise, and say why.
+  }
 }
 
 Task<> close_feed(Router& router, TableId table, std::string feed) {

@@ -12,14 +12,18 @@ namespace millrace::partition {
 // A reading that includes all progress reported before the call.
 Task<ClockReading> read_clock(Router& router, TableId table);
 Task<std::vector<FeedStatus>> list_feeds(Router& router, TableId table);
-// It needs only the right to write.
-Task<bool> is_feed_open(Router& router, TableId table, std::string feed);
+// As in FeedStatus, or empty if the table knows no such feed. It needs only the right to write.
+Task<std::string> feed_state(Router& router, TableId table, std::string feed);
 
 inline constexpr size_t kFeedNameBytesMax = 200;
 // Throws unless `feed` may name a feed.
 void check_feed_name(std::string_view feed);
 
 Task<> open_feed(Router& router, TableId table, std::string feed);
+// Opens a feed that ends with its sender: the clock retires it once keep_lease() has not been heard for 30 s.
+Task<> lease_feed(Router& router, TableId table, std::string feed);
+// Never returns, unless the table is gone. It does not keep the feed from turning silent.
+Task<> keep_lease(Router& router, TableId table, std::string feed);
 Task<> close_feed(Router& router, TableId table, std::string feed);
 // Closes them in one step, for senders that were stopped with records perhaps left to send.
 Task<> retire_feeds(Router& router, TableId table, std::vector<std::string> feeds);

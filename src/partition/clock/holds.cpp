@@ -12,9 +12,6 @@ constexpr Duration kPatience = 3s;
 constexpr Duration kLongRequest = 2s;
 constexpr Duration kLongPatience = 30s;
 
-// The depth from which a write gives way.
-constexpr uint64_t kYieldingDepth = 4;
-
 }  // namespace
 
 auto Holds::in_force(bool named) const {
@@ -24,7 +21,7 @@ auto Holds::in_force(bool named) const {
          std::views::filter([](const Hold& hold) { return !hold.expired; });
 }
 
-Holds::Holds(const HoldingSenders& senders, Instant now) {
+Holds::Holds(const HoldingSenders& senders, Instant now) : term_began_at_(now) {
   for (const auto& [id, patience] : senders) senders_[id] = {now, patience, false, {{0, Hold{now}}}};
 }
 
@@ -34,17 +31,15 @@ void Holds::hear(const FeedReport& report, Instant now, std::optional<Timestamp>
     senders_.erase(report.sender);
     return;
   }
-  uint64_t depth = 0;
-  for (const Hold& hold : in_force(false))
-    depth = depth == 0 ? hold.depth + 1 : std::min(depth, hold.depth + 1);
-
   Sender& sender = senders_[report.sender];
   const auto known = std::exchange(sender, {now, kPatience, !report.feed.empty()}).holds;
   for (const uint64_t request : report.running) {
     // A new leader goes by the age, or each failover would begin the timeout again.
     const Duration age = report.ages.contains(request) ? report.ages.at(request) : Duration();
+    // It does not know where the feeds were when a write began under the last one.
+    const std::optional<Timestamp> limit = now - age < term_began_at_ ? std::nullopt : progress;
     Hold& hold = sender.holds[request] =
-        known.contains(request) ? known.at(request) : Hold{sender.named ? now : now - age, depth, progress};
+        known.contains(request) ? known.at(request) : Hold{sender.named ? now : now - age, limit};
     if (std::max(age, now - hold.began_at) >= kLongRequest && !report.leaving)
       sender.patience = kLongPatience;
     if (report.renewed_ago.contains(request)) hold.began_at = now - report.renewed_ago.at(request);
@@ -76,10 +71,7 @@ HoldingSenders Holds::senders() const {
 bool Holds::any_named() const { return std::ranges::distance(in_force(true)) > 0; }
 
 std::optional<Timestamp> Holds::limited(std::optional<Timestamp> watermark) const {
-  for (const Hold& hold : in_force(false)) {
-    if (hold.depth < kYieldingDepth) return std::nullopt;
-    watermark = std::min(watermark, hold.limit);
-  }
+  for (const Hold& hold : in_force(false)) watermark = std::min(watermark, hold.limit);
   return watermark;
 }
 

@@ -8,9 +8,8 @@ namespace millrace::partition {
 // For each sender that has a write under way, how long it may go unheard.
 using HoldingSenders = std::map<uint64_t, Duration>;
 
-// A write keeps the watermark where it is. Only in a long run of overlapping writes, which would keep it
-// there for good, does a write let it come as far as the feeds had when it began, and not past its own
-// records.
+// A running write keeps the watermark where the feeds were when it began, and behind FeedReport::earliest. So
+// writes that overlap without a break do not stop it.
 class Holds {
  public:
   // `senders` are those that the last leader waited for. Each holds the watermark until it reports.
@@ -30,9 +29,7 @@ class Holds {
  private:
   struct Hold {
     Instant began_at;
-    // 0 if no other write ran when it began, and otherwise one more than the least of theirs.
-    uint64_t depth = 0;
-    std::optional<Timestamp> limit;  // Counts only at some depth.
+    std::optional<Timestamp> limit;  // Without one, the watermark stays where it is.
     bool expired = false;
   };
   struct Sender {
@@ -45,6 +42,7 @@ class Holds {
   // Of the senders that are named, or of those that are not.
   auto in_force(bool named) const;
 
+  Instant term_began_at_;
   std::map<uint64_t, Sender> senders_;
 };
 

@@ -21,9 +21,9 @@ struct FeedReport {
   Duration opened_ago{};  // Since the sender's latest request began.
   // The sender has written, or is waiting for the cluster to take a write.
   bool active = false;
-  bool leaving = false;  // Its process is about to stop, so a silence is no pause.
-  // The requests under way, by the sender's numbers, and the earliest record that each has saved.
-  std::vector<uint64_t> running;
+  bool leaving = false;           // Its process is about to stop, so a silence is no pause.
+  std::vector<uint64_t> running;  // The requests under way, by the sender's numbers.
+  // The earliest record that each has saved, on a table that sets late records aside.
   std::map<uint64_t, Timestamp> earliest;
   std::map<uint64_t, Duration> ages;
   // Of those whose input had to be held back: how long ago that last happened. The timeout runs from then.
@@ -111,6 +111,7 @@ struct ClockCommand {
   };
   struct OpenFeed {
     std::string feed;
+    bool is_leased = false;  // See lease_feed().
   };
   struct CloseFeed {
     std::string feed;

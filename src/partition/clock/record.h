@@ -16,7 +16,9 @@ struct ClockRecord {
     FeedState state = FeedState::kOpen;
     std::optional<Timestamp> progress;
     Since<5> since_5;
-    bool is_retired = false;  // It was closed by RetireFeeds.
+    bool is_retired = false;  // It was closed by RetireFeeds, or its lease ran out.
+    Since<6> since_6;
+    bool is_leased = false;  // See lease_feed().
 
     bool operator==(const Feed&) const = default;
   };
@@ -52,6 +54,10 @@ struct ClockRecord {
   // its old size still holds retention back, until the windows through that time have been published.
   Duration replaced_size{};
   Timestamp replaced_size_until = kBeginningOfTime;
+
+  Since<6> since_6;
+  // What `reached_by_closed` rises to, once no partition is missing.
+  std::optional<Timestamp> deferred_by_closed;
 
   static ClockRecord from_saved(Bytes saved);
 

@@ -9,6 +9,8 @@ using FeedState = ClockRecord::FeedState;
 
 // The newest holds may not have been replicated, so a new leader gives senders this long to renew them.
 constexpr Duration kHoldRenewal = 600ms;
+// Longer than a delayed report can take, which would open a forgotten feed anew.
+constexpr Duration kClosedLeaseKept = 10min;
 
 // An empty time is before every other, so std::max never moves back and std::min waits for a first word.
 void raise(std::optional<Timestamp>& time, std::optional<Timestamp> to) { time = std::max(time, to); }
@@ -21,21 +23,52 @@ TimeSample sample_of(std::span<const Timestamp> times) {
   return sample;
 }
 
+// No window loses a name by this, but those between two merged absences gain one.
+void merge_old(std::vector<Absence>& absences) {
+  constexpr size_t kKept = Watermark::kAbsencesMax / 2;
+  const auto has_end = [](const Absence& absence) { return absence.through != kEndOfTime; };
+  const size_t ended = std::ranges::count_if(absences, has_end);
+  if (ended <= Watermark::kAbsencesMax) return;
+  std::ranges::sort(absences, std::greater(), &Absence::through);
+  const std::span old = std::span(absences).last(ended - kKept);
+  const auto names = std::views::transform(old, &Absence::feed);
+  const bool keeps_names = std::set(names.begin(), names.end()).size() <= kKept / 2;
+  std::map<std::string, Absence> merged;
+  for (Absence& absence : old) {
+    if (!keeps_names) absence.feed = Watermark::kOtherFeeds;
+    Absence& latest = merged.try_emplace(absence.feed, absence).first->second;
+    latest.after = std::min(latest.after, absence.after);
+  }
+  absences.resize(absences.size() - old.size());
+  std::ranges::move(std::views::values(merged), std::back_inserter(absences));
+}
+
 }  // namespace
 
 Watermark::Watermark(ClockRecord& record, Instant now)
     : record_(record),
       holds_renewed_at_(record_.unnamed ? now + kHoldRenewal : now),
       holds_(record_.holding_senders, now),
-      delivered_at_(now) {}
+      delivered_at_(now) {
+  for (const auto& [name, feed] : record_.feeds) {
+    if (feed.is_leased && feed.state != FeedState::kClosed) lease_renewed_at_[name] = now;
+  }
+}
 
 void Watermark::advance(const Moment& moment) {
   holds_.expire(moment.now, moment.options.feed_timeout);
   record_.holding_senders = holds_.senders();
+  end_leases(moment.now);
   follow_feeds(moment);
 }
 
 Refusals Watermark::hear(const FeedReport& report, const Moment& moment) {
+  if (const auto lease = lease_renewed_at_.find(report.feed); lease != lease_renewed_at_.end())
+    lease->second = moment.now;
+  // The sender was only paused or cut off.
+  if (const auto known = record_.feeds.find(report.feed);
+      report.active && known != record_.feeds.end() && known->second.is_leased && known->second.is_retired)
+    open(report.feed, moment.now);
   // A report can be overtaken by the close that follows its requests.
   if (const auto closed = closed_at_.find(report.feed);
       closed != closed_at_.end() && moment.now - report.opened_ago < closed->second)
@@ -50,7 +83,7 @@ Refusals Watermark::hear(const FeedReport& report, const Moment& moment) {
     const FeedState state = known->second.state;
     if (state == FeedState::kClosed || (state == FeedState::kSilent && !report.active)) return {};
   }
-  if (!report.feed.empty()) open(report.feed);
+  if (!report.feed.empty()) open(report.feed, moment.now);
   Activity& activity = activity_[report.feed];
 
   if (report.active || report.opens) {
@@ -78,8 +111,6 @@ Refusals Watermark::hear(const FeedReport& report, const Moment& moment) {
       refusals.emplace(stated, allowed.error());
     }
   }
-  // The next write may begin before the next round, and so may the one after it.
-  if (was_held_ && report.feed.empty() && holds_.limited(kEndOfTime)) follow_feeds(moment);
   return refusals;
 }
 
@@ -97,7 +128,7 @@ void Watermark::follow_median(const std::string& name, Timestamp median, const M
                  passes_stalled ? std::optional(kEndOfTime) : std::nullopt);
 }
 
-void Watermark::open(const std::string& name) {
+void Watermark::open(const std::string& name, Instant now) {
   if (!record_.feeds.contains(name) && record_.feeds.size() >= kFeedsMax) {
     std::erase_if(record_.feeds, [](const auto& feed) { return feed.second.state == FeedState::kClosed; });
     closed_at_.clear();
@@ -107,6 +138,7 @@ void Watermark::open(const std::string& name) {
   }
   const auto [place, is_new] = record_.feeds.try_emplace(name);
   ClockRecord::Feed& feed = place->second;
+  if (feed.is_leased) lease_renewed_at_[name] = now;
   if (!is_new && feed.state == FeedState::kOpen) return;
 
   end_absences_of(name);
@@ -137,9 +169,7 @@ void Watermark::add_absences(const std::vector<std::string>& names, Timestamp th
     if (after < through && (through < kEndOfTime || !absent.contains(name)))
       absences.push_back({name, after, through});
   }
-  if (absences.size() <= kAbsencesMax) return;
-  std::ranges::sort(absences, std::greater(), &Absence::through);
-  absences.resize(kAbsencesMax);
+  merge_old(absences);
 }
 
 void Watermark::extend_absence(const std::string& name, Timestamp through) {
@@ -195,7 +225,32 @@ void Watermark::note_delivery(const Moment& moment) {
   delivery_ += gap <= std::max<Duration>(timeout / 5, 1200ms) ? gap : timeout / 20;
 }
 
-void Watermark::apply(const ClockCommand::OpenFeed& command, const Moment& /*moment*/) { open(command.feed); }
+void Watermark::apply(const ClockCommand::OpenFeed& command, const Moment& moment) {
+  open(command.feed, moment.now);
+  if (!command.is_leased) return;
+  record_.feeds.at(command.feed).is_leased = true;
+  lease_renewed_at_[command.feed] = moment.now;
+  forget_old_leases(moment.now);
+}
+
+// Their names never return, and every entry of the clock's log would carry them.
+void Watermark::forget_old_leases(Instant now) {
+  std::erase_if(record_.feeds, [&](const auto& named) {
+    const auto& [name, feed] = named;
+    if (!feed.is_leased || feed.state != FeedState::kClosed) return false;
+    if (now - closed_at_.try_emplace(name, now).first->second < kClosedLeaseKept) return false;
+    closed_at_.erase(name);
+    return true;
+  });
+}
+
+void Watermark::end_leases(Instant now) {
+  std::vector<std::string> lapsed;
+  for (const auto& [name, renewed_at] : lease_renewed_at_) {
+    if (now - renewed_at > kLease) lapsed.push_back(name);
+  }
+  retire(lapsed, now);
+}
 
 void Watermark::apply(const ClockCommand::CloseFeed& command, const Moment& moment) {
   if (!record_.feeds.contains(command.feed))
@@ -210,22 +265,28 @@ void Watermark::apply(const ClockCommand::CloseFeed& command, const Moment& mome
   end_absences_of(command.feed);
 }
 
-void Watermark::apply(const ClockCommand::RetireFeeds& command, const Moment& moment) {
+// Returns whether any was not closed yet.
+bool Watermark::retire(const std::vector<std::string>& names, Instant now) {
   std::set<std::string> retired;
-  for (const std::string& name : command.feeds) {
+  for (const std::string& name : names) {
     const auto known = record_.feeds.find(name);
     if (known == record_.feeds.end() || known->second.state == FeedState::kClosed) continue;
-    close(name, moment.now);
+    close(name, now);
     known->second.is_retired = true;
     retired.insert(name);
   }
-  if (retired.empty()) return;
+  if (retired.empty()) return false;
   end_absences([&](const Absence& absence) { return retired.contains(absence.feed); });
   // Other feeds may now take the watermark over records that these had yet to send.
   add_absences({retired.begin(), retired.end()}, record_.event_time.value_or(kBeginningOfTime));
-  // Earlier senders must not.
+  return true;
+}
+
+void Watermark::apply(const ClockCommand::RetireFeeds& command, const Moment& moment) {
+  if (!retire(command.feeds, moment.now)) return;
+  // Earlier senders must not take the watermark over what these had yet to send.
   record_.reached_by_closed.reset();
-  deferred_by_closed_.reset();
+  record_.deferred_by_closed.reset();
   if (record_.unnamed)
     record_.unnamed->progress = std::min(record_.unnamed->progress, record_.marks.watermark);
 }
@@ -237,6 +298,7 @@ void Watermark::apply(const ClockCommand::Seal& command, const Moment& moment) {
 
 void Watermark::close(const std::string& name, Instant now) {
   closed_at_[name] = now;
+  lease_renewed_at_.erase(name);
   record_.feeds.at(name).state = FeedState::kClosed;
   activity_.erase(name);
   with_new_times_.erase(name);
@@ -260,15 +322,14 @@ void Watermark::defer_last_median(const std::string& name, const Moment& moment)
   const std::optional<Timestamp> standing = progress;
   if (with_new_times_.contains(name)) take_median(name, moment);
   take_small_load(name, moment);
-  if (record_.is_open(name)) raise(deferred_by_closed_, least_progress());
+  if (record_.is_open(name)) raise(record_.deferred_by_closed, least_progress());
   progress = standing;
 }
 
 void Watermark::follow_feeds(const Moment& moment) {
-  was_held_ = !holds_.limited(kEndOfTime);
   std::optional<Timestamp> watermark;
   if (moment.partitions_available) {
-    raise(record_.reached_by_closed, std::exchange(deferred_by_closed_, std::nullopt));
+    raise(record_.reached_by_closed, std::exchange(record_.deferred_by_closed, std::nullopt));
     for (const std::string& name : std::exchange(with_new_times_, {})) take_median(name, moment);
     give_up_on_silent_feeds(moment);
     const std::optional<Duration> idle_advance = moment.options.idle_advance;

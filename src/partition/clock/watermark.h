@@ -12,7 +12,11 @@ namespace millrace::partition {
 class Watermark {
  public:
   static constexpr size_t kFeedsMax = 20'000;
+  // Of those that have an end. Beyond that, the older half are merged.
   static constexpr size_t kAbsencesMax = 4'000;
+  // The name in an absence that stands for many feeds.
+  static constexpr std::string_view kOtherFeeds = "(other feeds)";
+  static constexpr Duration kLease = 30s;
 
   Watermark(ClockRecord& record, Instant now);
 
@@ -34,10 +38,13 @@ class Watermark {
     std::optional<Instant> passed_stalled_at;  // When times last came from beyond a stalled request.
   };
 
-  void open(const std::string& name);
+  void open(const std::string& name, Instant now);
   void raise_progress(const std::string& name, Timestamp to, std::optional<Timestamp> incomplete_through);
   void follow_median(const std::string& name, Timestamp median, const Moment& moment);
   void close(const std::string& name, Instant now);
+  bool retire(const std::vector<std::string>& names, Instant now);
+  void end_leases(Instant now);
+  void forget_old_leases(Instant now);
   bool take_small_load(const std::string& name, const Moment& moment);
   void defer_last_median(const std::string& name, const Moment& moment);
   void follow_feeds(const Moment& moment);
@@ -57,12 +64,10 @@ class Watermark {
   std::map<std::string, Activity> activity_;
   std::set<std::string> with_new_times_;
   std::map<std::string, Instant> closed_at_;
+  std::map<std::string, Instant> lease_renewed_at_;  // Of the leased feeds that are not closed.
   Holds holds_;
-  bool was_held_ = false;  // When the watermark last tried to move.
   bool waits_for_writes_ = false;
   TimeSample last_loaded_;  // The last records of feeds that have closed.
-  // What the record's `reached_by_closed` rises to, once no partition is missing.
-  std::optional<Timestamp> deferred_by_closed_;
 
   // The time in this term during which feeds were delivering and could be heard. Silence is measured in it.
   Duration delivery_{};

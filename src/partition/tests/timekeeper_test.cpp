@@ -242,12 +242,11 @@ TEST_F(ClosingWhileAPartitionIsMissing, AStalledRequestThatItPassedIsMarked) {
   EXPECT_THAT(marks().absences, ElementsAre(Absence{"north", at(100), at(170)}));
 }
 
-// Expected to fail (core-73): progress that waits for a partition is not in the clock's record.
 TEST_F(ClosingWhileAPartitionIsMissing, ALoadCountsAfterAFailoverToo) {
   load("north", 5, 100);
   fail_over();
   bring_it_back();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(marks().watermark, at(70)), "watermark");
+  EXPECT_EQ(marks().watermark, at(70));
 }
 
 TEST_F(TimekeeperTest, ASilentFeedIsGivenUpOnlyWhileOthersDeliver) {
@@ -380,7 +379,7 @@ TEST_F(TimekeeperTest, ARunningWriteHoldsTheWatermarkAcrossAFailoverAndAPause) {
   state("north", 200);
   fail_over();
   wait(10s);
-  hear({.sender = 7, .running = {1}});
+  hear({.sender = 7, .running = {1}, .ages = {{1, 14s}}});
   wait(1s);
   EXPECT_EQ(marks().watermark, at(100));
   hear({.sender = 7});
@@ -395,16 +394,68 @@ TEST_F(TimekeeperTest, AShortWriteWhoseSenderHasDiedSoonHoldsNothing) {
   EXPECT_EQ(marks().watermark, at(200));
 }
 
-TEST_F(TimekeeperTest, AWriteThatBeginsWhileAnotherHoldsTheWatermarkHoldsItThere) {
+TEST_F(TimekeeperTest, AWriteKeepsTheWatermarkWhereTheFeedsWereWhenItBegan) {
   state("north", 100);
   hear({.sender = 1, .running = {1}});
+  state("north", 500);
+  hear({.sender = 2, .running = {1}});
   state("north", 900);
-  hear({.sender = 2, .running = {1}, .earliest = {{1, at(950)}}});
-  hear({.sender = 1});
   EXPECT_EQ(marks().watermark, at(100));
+  hear({.sender = 1});
+  EXPECT_EQ(marks().watermark, at(500));
+  hear({.sender = 2});
+  EXPECT_EQ(marks().watermark, at(900));
 }
 
-TEST_F(TimekeeperTest, ALongChainOfWritesLetsTheWatermarkComeOnlyToTheirRecords) {
+TEST_F(TimekeeperTest, ALeasedFeedEndsWithItsSenderAndFinalsSaySo) {
+  moment_.options.feed_timeout = 5min;
+  state("north", 100);
+  perform(ClockCommand::OpenFeed{.feed = "load", .is_leased = true});
+  send("north", std::vector<int64_t>(5, 930));
+  for (int renewals = 0; renewals < 5; ++renewals, wait(20s)) keeper_->hear({.feed = "load"}, moment_);
+  fail_over();
+  wait(Watermark::kLease);
+  EXPECT_EQ(marks().watermark, at(100));
+  wait(1s);
+  EXPECT_EQ(marks().watermark, at(900));
+  EXPECT_THAT(marks().missing_feeds({at(100), at(110)}), ElementsAre("load"));
+  EXPECT_THAT(marks().missing_feeds({at(930), at(940)}), IsEmpty());
+
+  keeper_->hear({.feed = "load", .opened_ago = 1h, .active = true}, moment_);
+  EXPECT_TRUE(keeper_->record().is_open("load"));
+}
+
+TEST_F(TimekeeperTest, LeasedFeedsThatHaveEndedAreForgotten) {
+  for (int load = 0; load < 100; ++load, pass(1min)) {
+    perform(ClockCommand::OpenFeed{.feed = std::to_string(load), .is_leased = true});
+    perform(ClockCommand::CloseFeed{std::to_string(load)});
+  }
+  EXPECT_EQ(keeper_->record().feeds.size(), 10);
+}
+
+TEST_F(TimekeeperTest, NoWindowLosesItsMarkHoweverManyAbsencesFollow) {
+  constexpr int64_t kAbsences = 3 * Watermark::kAbsencesMax / 2;
+  moment_.cluster_time = at(1'000'000);
+  for (const int64_t feeds : {3, 1'500}) {
+    keeper_.emplace(ClockRecord{}, moment_.now);
+    perform(ClockCommand::OpenFeed{"holder"});
+    for (int64_t i = 0; i < kAbsences; ++i) {
+      const std::string feed = std::to_string(i % feeds);
+      keeper_->hear({.feed = feed, .opens = true, .stated = {at(10 * i)}}, moment_);
+      keeper_->hear({.feed = feed, .stated = {at(10 * i + 1)}, .incomplete_through = kEndOfTime}, moment_);
+    }
+    EXPECT_LE(marks().absences.size(), Watermark::kAbsencesMax);
+    for (int64_t i = 0; i < kAbsences; i += 7) {
+      const std::vector<std::string> named = marks().missing_feeds({at(10 * i), at(10 * i + 1)});
+      const bool may_be_merged =
+          feeds > 3 && i < kAbsences / 2 && std::ranges::count(named, Watermark::kOtherFeeds) > 0;
+      if (!may_be_merged) ASSERT_THAT(named, testing::Contains(std::to_string(i % feeds))) << i;
+    }
+    EXPECT_EQ(marks().missing_feeds({at(10 * kAbsences - 10), kEndOfTime}).size(), 1);
+  }
+}
+
+TEST_F(TimekeeperTest, OverlappingWritesLetTheWatermarkComeOnlyToTheirRecords) {
   state("north", 100);
   for (uint64_t request = 0; request < 10; ++request) {
     hear({.sender = 7,

@@ -1,6 +1,7 @@
 // Statements, between being bound and being run.
 #pragma once
 
+#include "feed/transaction.h"
 #include "query/bind/binder.h"
 #include "query/command/activity.h"
 #include "query/command/transaction_state.h"
@@ -13,8 +14,6 @@ using ExecutionPtr = std::unique_ptr<Execution>;
 struct Cursor;
 
 struct Session::State {
-  using ProgressByFeed = std::map<std::pair<partition::TableId, std::string>, feed::PendingProgress>;
-
   // A BEGIN that has not ended.
   struct Block {
     enum class Health : uint8_t {
@@ -34,13 +33,13 @@ struct Session::State {
       uint64_t writes = 0;
       Health health = Health::kSound;
       uint64_t cursors_declared = 0;
-      uint64_t loads = 0;
-      ProgressByFeed progress_before_failure;
+      bool is_whole = true;
     };
 
     uint64_t writes = 0;
-    uint64_t loads = 0;  // Statements that left progress pending, also those whose rows were all duplicates.
-    bool has_failed = false;  // Even if that was undone.
+    // No statement has failed, but for rows that it set aside. Otherwise COMMIT is no commit of the load.
+    bool is_whole = true;
+    bool fails_for_aside = false;  // The statement that is failing now does.
     Health health = Health::kSound;
     std::vector<Savepoint> savepoints;
   };
@@ -106,10 +105,8 @@ struct Session::State {
   Portals* portals = nullptr;
   uint64_t cursors_declared = 0;
   uint64_t commits = 0;  // See Session::commits().
-  // On the watermarks of the tables that the transaction has written to. See hold_watermark().
-  std::map<partition::TableId, feed::Request> holds;
-  // Of the feeds that it has written through. See report_progress().
-  ProgressByFeed pending_progress;
+  // Of the tables that the transaction has written to. See hold_watermark().
+  std::map<partition::TableId, feed::Transaction> holds;
   std::vector<Error> warnings;
   Activity activity;
   std::function<void(Interrupt)> interrupt = [](Interrupt) {};

@@ -2,7 +2,6 @@
 // Records are saved at once.
 #include "catalog/access/tombstones.h"
 #include "query/command/rowset.h"
-#include "query/command/writer.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -51,7 +50,7 @@ Settings roll_back_settings(SessionState& session) {
 }
 
 Task<> commit_with_settings(SessionState& session) {
-  if (!session.holds.empty()) co_await release_watermarks(session);
+  for (auto& [table, hold] : std::exchange(session.holds, {})) co_await hold.commit();
   if (!session.settings_after) co_return co_await session.commit();
   Settings settings = roll_back_settings(session);
   co_await session.commit();
@@ -64,7 +63,6 @@ std::string roll_back(SessionState& session) {
   session.take_draft();
   session.close_cursors_since(end_transaction(session));
   session.holds.clear();
-  session.pending_progress.clear();
   if (block && block->writes > 0) throw cannot_undo();
   return "ROLLBACK";
 }
@@ -81,7 +79,8 @@ Task<> commit_transaction(SessionState& session) {
 
 Task<std::string> commit(SessionState& session) {
   if (session.block && session.block->health == Health::kAborted) co_return roll_back(session);
-  leave_block(session);
+  if (const std::optional<Block> block = leave_block(session); block && !block->is_whole)
+    session.holds.clear();
   co_await commit_transaction(session);
   co_return "COMMIT";
 }
@@ -94,7 +93,7 @@ std::string run_savepoint(SessionState& session, const PgQuery__TransactionStmt&
     if (block.savepoints.size() >= kSavepointsMax)
       throw Error(sqlstate::kLimitExceeded, "a transaction can have at most {} savepoints", kSavepointsMax);
     block.savepoints.push_back({name, session.draft, session.settings, session.settings_after->commit,
-                                block.writes, block.health, session.cursors_declared, block.loads});
+                                block.writes, block.health, session.cursors_declared, block.is_whole});
     return "SAVEPOINT";
   }
   const auto found =
@@ -111,12 +110,7 @@ std::string run_savepoint(SessionState& session, const PgQuery__TransactionStmt&
   session.settings = found->settings;
   session.settings_after->commit = found->settings_at_commit;
   block.health = found->health;
-  for (Block::Savepoint& undone : std::span(found.base() - 1, block.savepoints.end())) {
-    if (!undone.progress_before_failure.empty())
-      session.pending_progress = std::exchange(undone.progress_before_failure, {});
-  }
-  // A load that is left half done will be sent again.
-  if (std::exchange(found->loads, block.loads) != block.loads) session.pending_progress.clear();
+  block.is_whole = found->is_whole;
   block.savepoints.erase(found.base(), block.savepoints.end());
   return "ROLLBACK";
 }
@@ -268,21 +262,13 @@ void Session::note_failure() {
   if (std::optional<Block>& block = state_->block) {
     const bool goes_on = block->writes > 0 && state_->draft.empty() && block->health != Health::kAborted;
     block->health = goes_on ? Health::kImpaired : Health::kAborted;
-    block->has_failed = true;
-    if (!block->savepoints.empty() && !state_->pending_progress.empty())
-      block->savepoints.back().progress_before_failure = std::exchange(state_->pending_progress, {});
+    if (!std::exchange(block->fails_for_aside, false)) block->is_whole = false;
   } else {
     state_->close_cursors_since(end_transaction(*state_));
     roll_back_settings(*state_);
     state_->holds.clear();
   }
-  state_->pending_progress.clear();
   state_->take_draft();
-}
-
-Task<> Session::leave() {
-  if (state_->block && state_->block->has_failed) state_->pending_progress.clear();
-  return report_progress(*state_);
 }
 
 Session::Transaction Session::transaction() const {

@@ -209,7 +209,10 @@ Task<ExecutionPtr> call_procedure(SessionState& session, partition::TablePtr tab
     throw Error(code::kNullNotAllowed, "the arguments of {} must not be null", procedure.name);
   }
   table = co_await ready_for_records(session, table);
-  co_await report_progress(session);  // A feed that is closed takes none.
+  // A feed that is closed takes no progress, so it could not wait for the commit.
+  if (const auto hold = session.holds.find(table->id);
+      hold != session.holds.end() && procedure.name == "close_feed")
+    co_await hold->second.report();
   bool is_refused = false;
   const auto noting = on_release([&] {
     if (!is_refused) session.note_write();

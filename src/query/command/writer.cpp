@@ -40,27 +40,28 @@ class StreamWriter : public Writer {
 
   Task<uint64_t> finish() override {
     co_await wait_for_fewer_than(1);
-    const partition::TableId table = request_.table()->id;
     const feed::Tally& tally = request_.tally();
-    const auto hold = session_.holds.find(table);
-    const bool is_held = hold != session_.holds.end();
-    // Or a sender that never commits, or has a late row in each batch, would stop the watermark for good.
-    const bool reports = is_held && (hold->second.is_overdue() ||
-                                     (tally.set_aside() > 0 && !session_.settings.expects_aside()));
-    if (is_held) request_.leave_progress_to(session_.pending_progress[{table, feed_}]);
-    if (is_held && session_.block) ++session_.block->loads;
+    if (feed::Transaction* whole = transaction()) whole->take_progress(request_);
     co_await request_.finish();
-    if (reports) co_await report_progress(session_);
     const uint64_t saved = tally[Outcome::kSaved] + tally[Outcome::kDuplicate];
     if (tally.set_aside() == 0) co_return saved;
     const std::string report =
         fmt::format("{}; {} saved. See {}_aside", tally.describe_aside(), saved, request_.table()->name);
-    if (!session_.settings.expects_aside()) throw Error(code::kDataException, "{}", report);
+    if (!session_.settings.expects_aside()) {
+      if (session_.block) session_.block->fails_for_aside = true;
+      throw Error(code::kDataException, "{}", report);
+    }
     session_.warn(Error(code::kWarning, "{}", report));
     co_return saved;
   }
 
  private:
+  // Null unless the statement is a part of one.
+  feed::Transaction* transaction() const {
+    const auto hold = session_.holds.find(request_.table()->id);
+    return hold == session_.holds.end() ? nullptr : &hold->second;
+  }
+
   void authorise() const {
     const partition::TableDef& table = *request_.table();
     session_.check_login();
@@ -76,8 +77,7 @@ class StreamWriter : public Writer {
   Task<> follow(Task<std::vector<Outcome>> write) {
     try {
       co_await write;
-      if (const auto hold = session_.holds.find(request_.table()->id); hold != session_.holds.end())
-        hold->second.hold_for(request_);
+      if (feed::Transaction* whole = transaction()) whole->note_write(request_);
       if (request_.tally()[Outcome::kSaved] + request_.tally()[Outcome::kUnacknowledged] > 0)
         session_.note_write();
     } catch (...) {
@@ -152,34 +152,11 @@ class ReferenceWriter : public Writer {
 // A driver sends one load as many statements. If each moved the watermark, it would make the next one late.
 Task<> hold_watermark(SessionState& session, partition::TablePtr table) {
   if (!session.in_transaction() || session.settings.resends() || session.holds.contains(table->id)) co_return;
-  feed::Request& request =
-      session.holds.emplace(table->id, session.engine.feeds.begin(table, "")).first->second;
-  // An unnamed write's own first report tells of it.
-  if (!session.settings.show("millrace.feed").empty()) co_await request.hold();
+  feed::Transaction& hold = session.holds.try_emplace(table->id, session.engine.feeds, table).first->second;
+  if (!session.settings.show("millrace.feed").empty()) co_await hold.announce();
 }
 
 }  // namespace
-
-Task<> report_progress(SessionState& session) {
-  for (auto& [feed, pending] : std::exchange(session.pending_progress, {})) {
-    try {
-      co_await session.engine.feeds.report(feed.first, feed.second, std::move(pending));
-    } catch (const Error&) {
-      continue;  // The table is gone.
-    }
-  }
-}
-
-Task<> release_watermarks(SessionState& session) {
-  co_await report_progress(session);
-  for (auto& [table, request] : std::exchange(session.holds, {})) {
-    try {
-      co_await request.finish({feed::Progress::Kind::kUnchanged});
-    } catch (const Error&) {
-      continue;  // The table is gone, or the hold lapses by itself. Neither fails the transaction.
-    }
-  }
-}
 
 Target::Target(Binder& binder, const PgQuery__RangeVar& relation, Right right)
     : catalog(binder.environment.catalog) {

@@ -35,11 +35,6 @@ enum class RowOrder : uint8_t { kListed, kAny };
 
 Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target,
                                           RowOrder order = RowOrder::kListed);
-// A transaction's writes move their feeds' progress only when this is called. So one that fails part way can
-// be sent again.
-Task<> report_progress(SessionState& session);
-// A transaction holds the watermark of each table that it writes to. Call this when it ends.
-Task<> release_watermarks(SessionState& session);
 
 // Records are saved at once, so first this saves what the transaction has changed of their table's
 // definition.

@@ -89,7 +89,10 @@ Task<> Conversation::converse() {
   while (true) {
     const Message message = co_await next_message();
     const char type = message.type();
-    if (type == kTerminate) co_return co_await session_.leave();
+    if (type == kTerminate) {
+      if (parts_.awaits_next) co_await end_batch();  // Its Sync was a commit.
+      co_return;
+    }
     session_.check_login();
     if (!kKnown.contains(type))
       throw Error(sqlstate::kProtocolViolation, "invalid frontend message type {}", int{type});
