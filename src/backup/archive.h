@@ -36,7 +36,7 @@ struct SavedTable {
   }
 };
 
-// See partition::ClockRecord::keeps_for_dropped_view().
+// See partition::ClockRecord::dropped_size. A restore adds each to its table's retention.
 struct DroppedViews {
   // They end a manifest, and the earliest manifests of layout 3 end before them.
   static DroppedViews decode(Reader& in) {

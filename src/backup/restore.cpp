@@ -75,7 +75,6 @@ class TableRestorer {
     co_await restore_views();
     partition::TableOptions never_idle = original_.options;
     never_idle.idle_advance.reset();
-    co_await restore_dropped_view(never_idle);
     co_await set_options(never_idle);
 
     feed::Request aside = feeds_.begin(table_, kFeed, {.is_restored = true});
@@ -130,15 +129,6 @@ class TableRestorer {
     co_await partition::expire(router_, table_->id, saved_.cutoff);
     target_.report(fmt::format("Table {}: {} records", original_.name,
                                request.tally()[Outcome::kSaved] + request.tally()[Outcome::kDuplicate]));
-  }
-
-  // The clock keeps such records only under a retention, which must not delete them first.
-  Task<> restore_dropped_view(partition::TableOptions options) {
-    const auto dropped = manifest_.dropped_views.window_sizes.find(original_.id);
-    if (dropped == manifest_.dropped_views.window_sizes.end()) co_return;
-    options.retention_in_doubt = true;
-    co_await set_options(options);
-    co_await partition::keep_for_dropped_view(router_, table_->id, dropped->second);
   }
 
   Task<> refresh() {
@@ -298,6 +288,19 @@ Task<> restore_users(const Target& target, const catalog::State& original) {
   co_await target.change({std::move(add)});
 }
 
+void keep_for_dropped_views(Manifest& manifest, const Report& report) {
+  for (const auto& [id, size] : manifest.dropped_views.window_sizes) {
+    const partition::TablePtr saved = catalog::find(manifest.catalog.tables, id);
+    if (!saved || !saved->options.retention) continue;
+    partition::TableDef table = *saved;
+    *table.options.retention += size + table.options.lateness;
+    report(
+        fmt::format("Table {}: its retention is now {} s, to keep what it kept for a view that was dropped",
+                    table.name, *table.options.retention / 1s));
+    catalog::put(manifest.catalog.tables, std::move(table));
+  }
+}
+
 }  // namespace
 
 Task<> restore(Rpc& rpc, std::vector<Address> seeds, Report report, bool with_subscriptions) {
@@ -305,6 +308,7 @@ Task<> restore(Rpc& rpc, std::vector<Address> seeds, Report report, bool with_su
   if (!document) throw Error(sqlstate::kInvalidParameter, "the directory holds no finished backup");
   auto manifest = from_stored<Manifest>(*document);
   manifest.catalog = upgrade::converted(std::move(manifest.catalog));
+  keep_for_dropped_views(manifest, report);
   const catalog::State& original = manifest.catalog;
 
   const Target target{rpc, std::move(seeds), report};

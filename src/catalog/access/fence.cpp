@@ -81,8 +81,6 @@ Task<> await_epoch(partition::Router& router, partition::TablePtr old, partition
   if (old->options.retention == table->options.retention && !may_be_repeated(*old, *table)) co_return;
   if (!(co_await await(partition::ReadLevel{.retention_epoch = table->epoch}, kPatience)).empty())
     throw unfinished(*table, std::array{partition::kClock});
-  if (old->options.retention != table->options.retention)
-    co_await partition::forget_dropped_views(router, table->id);
 }
 
 // Until at most one replica of each group that is `left` has yet to hear of `state`, or none but those

@@ -167,7 +167,9 @@ void check_table(const State& state, uint32_t id) {
 
 void apply_change(State& state, CreateView create) {
   check_table(state, create.view.table);
-  create.view.replacement = 0;  // One that is restored may have had it.
+  // One that is restored may have had these.
+  create.view.replacement = 0;
+  create.view.former_size = 0s;
   add_relation(state, state.views, std::move(create.view));
 }
 

@@ -59,6 +59,8 @@ struct ViewDef {
   Since<3> since_3;
   std::vector<Author> authors;
   bool retention_was_reset = false;  // So `sql` may name a retention that it rightly lacks.
+  Since<6> since_6;
+  Duration former_size{};  // The longest window of the plans that it has replaced.
 };
 
 // A query with a name, which runs whenever it is read.

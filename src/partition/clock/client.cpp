@@ -79,14 +79,6 @@ Task<> expire(Router& router, TableId table, Timestamp before) {
   co_await command(router, table, ClockCommand::Expire{before});
 }
 
-Task<> forget_dropped_views(Router& router, TableId table) {
-  co_await command(router, table, ClockCommand::ForgetDroppedViews{});
-}
-
-Task<> keep_for_dropped_view(Router& router, TableId table, Duration window_size) {
-  co_await command(router, table, ClockCommand::KeepForDroppedView{window_size});
-}
-
 Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows saved) {
   co_await command(router, table, ClockCommand::NoteSaved{saved_in, saved});
 }

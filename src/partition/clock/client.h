@@ -38,11 +38,6 @@ Task<> seal(Router& router, TableId table, Timestamp through);
 // Moves the retention cutoff by hand: older records go, and views stop answering for their windows.
 Task<> expire(Router& router, TableId table, Timestamp before);
 
-// Lets retention take what 0.2.0 kept for views that are gone.
-Task<> forget_dropped_views(Router& router, TableId table);
-// Has a restored table keep what its original did for such a view. The table must have its retention.
-Task<> keep_for_dropped_view(Router& router, TableId table, Duration window_size);
-
 // Lets retention take the records of the windows that a roll-up has saved.
 Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows saved);
 // Lets retention take the saved windows that end before `before`, since their records could not give them

@@ -18,6 +18,7 @@ void NodeReports::hear(const NodeReport& report, Instant now) {
     std::erase_if(nodes_, [&](const auto& known) { return now - known.second.heard_at > kReportLifetime; });
   }
   nodes_[report.node] = {now, report.wall_time, report.remembered_time};
+  for (const auto& [shard, through] : report.merged) merged_[shard] = through;
   slowed_.erase(report.node);
   if (!report.slowdowns.empty()) slowed_[report.node] = {now, report.slowdowns};
   for (const PartitionId id : report.leads) {
@@ -82,6 +83,13 @@ std::vector<PartitionId> NodeReports::unavailable(Instant now) const {
     if (now - partitions_[id].led_at > kReportLifetime) ids.push_back(id);
   }
   return ids;
+}
+
+Timestamp NodeReports::merged_through(size_t shards) const {
+  Timestamp through = kEndOfTime;
+  for (uint32_t shard = 0; shard < shards; ++shard)
+    through = std::min(through, merged_.contains(shard) ? merged_.at(shard) : kBeginningOfTime);
+  return through;
 }
 
 Timestamp NodeReports::sealed_through() const {

@@ -28,6 +28,8 @@ class NodeReports {
   std::vector<PartitionId> unavailable(Instant now) const;
   // Every partition is known to have logged a seal this late.
   Timestamp sealed_through() const;
+  // The mergers of all `shards` are known to have the panes of every window that ends by this.
+  Timestamp merged_through(size_t shards) const;
   // No partition has a change before this that the clock lacks, or will get one.
   Timestamp unchanged_before() const;
   // Whether some partition has changes that no restatement has numbered.
@@ -69,6 +71,7 @@ class NodeReports {
   mutable Timestamp fastest_;
   std::vector<Partition> partitions_;
   std::map<uint32_t, std::vector<Change>> changed_;
+  std::map<uint32_t, Timestamp> merged_;
   std::map<Address, Slowed> slowed_;
 };
 

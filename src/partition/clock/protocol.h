@@ -69,7 +69,8 @@ struct NodeReport {
   Timestamp seal = kEndOfTime;             // The earliest.
   Timestamp last_seal = kBeginningOfTime;  // The latest, and likewise the next.
   uint32_t last_restated = 0;
-  std::vector<Leading> logs;  // Of `leads`.
+  std::vector<Leading> logs;             // Of `leads`.
+  std::map<uint32_t, Timestamp> merged;  // By the shards that it merges. See ShardGroup::merged_through.
   std::vector<Slowdown> slowdowns;
 };
 
@@ -147,12 +148,8 @@ struct ClockCommand {
   struct NoteOutlived {
     Timestamp before;
   };
-  struct ForgetDroppedViews {};  // See ClockRecord::keeps_for_dropped_view().
-  struct KeepForDroppedView {
-    Duration window_size;
-  };
   using Action = std::variant<Read, OpenFeed, CloseFeed, RetireFeeds, FollowViews, Seal, Restate, Expire,
-                              Lose, NoteSaved, NoteOutlived, ForgetDroppedViews, KeepForDroppedView>;
+                              Lose, NoteSaved, NoteOutlived>;
 
   struct Answer {
     ClockReading reading;

@@ -20,6 +20,15 @@ struct Absence {
   bool operator==(const Absence&) const = default;
 };
 
+// A view that had longer windows under an earlier plan.
+struct ShortenedView {
+  uint32_t view = 0;
+  uint32_t plan = 0;  // The id of its present one.
+  Duration former_size{};
+
+  bool operator==(const ShortenedView&) const = default;
+};
+
 // What a table's views ask of its clock, going by one version of the catalog.
 struct ViewDemands {
   uint64_t catalog_version = 0;
@@ -29,7 +38,7 @@ struct ViewDemands {
   size_t nodes = 0;  // Of the cluster, without those that are lost.
   WindowEnds window_ends;
   TableId saves_windows_of = 0;  // If the table is a roll-up's, the one that has the records.
-  std::vector<std::string> replaced_views;
+  std::vector<ShortenedView> shortened;
   std::optional<TableOptions> options;  // For a clock's leader whose own catalog is older.
 };
 
@@ -72,7 +81,7 @@ struct ClockReading {
   std::vector<std::string> holding_feeds;
   // What keeps records that are past the table's retention, such as "view daily". Empty if nothing does.
   std::string retention_held_by;
-  Duration kept_for_dropped_view{};  // The length of its windows. See ClockRecord::keeps_for_dropped_view().
+  Duration kept_for_dropped_view{};  // See ClockRecord::dropped_size.
   // Partitions for which no node has lately claimed to lead a majority.
   std::vector<PartitionId> unavailable;
   // Only for those who asked, and not for followers: each feed's longest wait at any node, the longest first.

@@ -10,7 +10,14 @@ constexpr Duration kSkewTolerated = 1s;
 
 }  // namespace
 
-ClockRecord ClockRecord::from_saved(Bytes saved) { return from_stored<ClockRecord>(std::move(saved)); }
+ClockRecord ClockRecord::from_saved(Bytes saved) {
+  auto record = from_stored<ClockRecord>(std::move(saved));
+  // Two holds of earlier releases, which have fields of their own now.
+  if (record.longest_view.empty()) record.dropped_size += std::exchange(record.window_size_max, 0s);
+  if (const auto [size, until] = std::exchange(record.old_hold, {0s, kBeginningOfTime}); size > 0s)
+    record.shortened.push_back({{.former_size = size}, until});
+  return record;
+}
 
 bool ClockRecord::is_open(const std::string& feed) const {
   if (feed.empty()) return unnamed.has_value();

@@ -8,6 +8,15 @@
 
 namespace millrace::partition {
 
+// The subscribers of a view whose windows became shorter have yet to read those since their last final. So
+// its former size holds retention back, until the windows through `until` have been published.
+struct ViewHold {
+  ShortenedView of;
+  Timestamp until;  // kBeginningOfTime once they have.
+
+  bool operator==(const ViewHold&) const = default;
+};
+
 // All that a table clock replicates. Each log entry replaces it whole.
 struct ClockRecord {
   enum class FeedState : uint8_t { kOpen, kSilent, kClosed };
@@ -41,28 +50,29 @@ struct ClockRecord {
   HoldingSenders holding_senders;
   std::optional<Timestamp> believed_time;  // With a retention: see ConfirmedTime.
   Retired<Duration, 6> doubted_for;
-  // A watermark, and for how long in all, between faults, the windows that it closed could be published.
-  std::optional<Timestamp> publishing;
-  Duration publishing_for{};
+  Retired<std::pair<std::optional<Timestamp>, Duration>, 6> publishing;
   Timestamp outlived_before = kBeginningOfTime;  // See ClockCommand::NoteOutlived.
   // How far the feeds had come when one was closed. A write under way may have kept the watermark from there.
   std::optional<Timestamp> reached_by_closed;
 
   Since<4> since_4;
   LossDetector landmarks;
-  // The subscribers of a view whose windows became shorter have yet to read those since their last final. So
-  // its old size still holds retention back, until the windows through that time have been published.
-  Duration replaced_size{};
-  Timestamp replaced_size_until = kBeginningOfTime;
+  // Before layout 6, `shortened` as one hold. from_saved() takes it over.
+  std::pair<Duration, Timestamp> old_hold{0s, kBeginningOfTime};
 
   Since<6> since_6;
   // What `reached_by_closed` rises to, once no partition is missing.
   std::optional<Timestamp> deferred_by_closed;
+  // How far the mergers have lately said that they are, and how long ago. Oldest first.
+  std::vector<std::pair<Timestamp, Duration>> published;
+  std::vector<ViewHold> shortened;
+  // Up to 0.2.0 a table kept records for the longest view that it ever had. Its user may rely on those, so it
+  // goes on for as long as it has the retention that it was first seen with.
+  Duration dropped_size{};
+  std::optional<Duration> dropped_under;
 
   static ClockRecord from_saved(Bytes saved);
 
-  // Up to 0.2.0, `window_size_max` never fell. Its user may have come to rely on the records that this kept.
-  bool keeps_for_dropped_view() const { return longest_view.empty() && window_size_max > Duration::zero(); }
   bool is_open(const std::string& feed) const;
   bool holds_watermark(const Feed& feed) const {
     return feed.state == FeedState::kOpen && feed.progress <= marks.watermark;
@@ -77,7 +87,8 @@ struct Moment {
   Timestamp cluster_time;  // ClusterTime::earliest, so kBeginningOfTime if it is not known.
   TableOptions options;
   bool partitions_available = true;
-  Timestamp sealed_through = kEndOfTime;  // See NodeReports.
+  Timestamp sealed_through = kEndOfTime;  // See NodeReports, also for the next.
+  Timestamp merged_through = kEndOfTime;
   bool time_is_sure = true;
   Duration time_doubt{};                    // How far the fastest clock is ahead of `cluster_time`.
   ViewDemands views;                        // From the same catalog as the retention in `options`.

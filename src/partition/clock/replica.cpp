@@ -178,6 +178,7 @@ std::optional<Moment> ClockReplica::moment() const {
       .options = options(),
       .partitions_available = term_->node_reports.unavailable(now).empty(),
       .sealed_through = term_->node_reports.sealed_through(),
+      .merged_through = term_->node_reports.merged_through(table_->shards.size()),
       .time_is_sure = time->is_sure(),
       .time_doubt = std::max(term_->node_reports.fastest_clock(now), time->earliest) - time->earliest,
       .views = views_,
@@ -205,7 +206,7 @@ ClockReading ClockReplica::reading(const Moment& moment) const {
     if (reading.holding_feeds.size() == kHoldingFeedsNamed) break;
   }
   reading.retention_held_by = term_->timekeeper.retention_held_by(moment);
-  if (committed_.keeps_for_dropped_view()) reading.kept_for_dropped_view = committed_.window_size_max;
+  reading.kept_for_dropped_view = committed_.dropped_size;
   if (!moment.partitions_available) reading.unavailable = term_->node_reports.unavailable(moment.now);
   return reading;
 }

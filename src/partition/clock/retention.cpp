@@ -5,11 +5,9 @@
 namespace millrace::partition {
 namespace {
 
-// Retention keeps out of a window for this long after the watermark has passed it, so that its final can be
-// computed even across a failover.
+// Subscribers leave no trace in the cluster, so nothing says when all have had a final. They get this long
+// after the mergers, not counting the time in which a partition is missing.
 constexpr Duration kPublishingTime = 20s;
-// Or for this long in all, if faults keep cutting that time short.
-constexpr Duration kBrokenPublishingTime = 90s;
 
 // Where the records begin that the roll-ups may need, to save restated windows. Those may be waiting for the
 // room that earlier records take.
@@ -54,38 +52,47 @@ void Retention::follow_views(const ViewDemands& views) {
   if (views.catalog_version <= record_.catalog_version) return;
   if (views.window_size > record_.window_size_max) record_.marks.expiring_before = kBeginningOfTime;
   record_.catalog_version = views.catalog_version;
-  if (views.window_size < record_.window_size_max && record_.marks.watermark &&
-      std::ranges::count(views.replaced_views, record_.longest_view) > 0) {
-    record_.replaced_size = std::max(record_.replaced_size, record_.window_size_max);
-    record_.replaced_size_until = *record_.marks.watermark + std::min<Duration>(record_.replaced_size, 1h);
-  }
-  if (views.replaced_views.empty()) record_.replaced_size = {};
-  if (!record_.keeps_for_dropped_view() || views.window_size >= record_.window_size_max) {
-    record_.longest_view = views.longest_view;
-    record_.window_size_max = views.window_size;
-  }
+  record_.longest_view = views.longest_view;
+  record_.window_size_max = views.window_size;
+  follow_shortened(views.shortened);
   ClockState& marks = record_.marks;
   if (!views.longest_view.empty()) marks.sealing = true;
   marks.rollups.follow(views.rollups, marks.cutoff);
   marks.expiring_before = std::min(marks.expiring_before, marks.rollups.needed_from(kEndOfTime));
 }
 
-void Retention::review_dropped_view(const Moment& moment) {
-  if (!record_.keeps_for_dropped_view() || moment.views.catalog_version < record_.catalog_version) return;
-  const std::optional<Duration> retention = moment.options.retention;
-  const bool keeps_records =
-      retention && (!moment.time_is_sure ||
-                    record_.marks.watermark < moment.cluster_time - *retention + record_.window_size_max);
-  if (keeps_records && !forgets_dropped_view_) return;
-  record_.longest_view = moment.views.longest_view;
-  record_.window_size_max = moment.views.window_size;
+void Retention::follow_shortened(const std::vector<ShortenedView>& views) {
+  const std::vector<ViewHold> known = std::exchange(record_.shortened, {});
+  const std::optional<Timestamp> watermark = record_.marks.watermark;
+  for (const ShortenedView& view : views) {
+    const auto hold = std::ranges::find(known, view, &ViewHold::of);
+    const Timestamp until =
+        watermark ? *watermark + std::min<Duration>(view.former_size, 1h) : kBeginningOfTime;
+    record_.shortened.push_back({view, hold != known.end() ? hold->until : until});
+  }
+  // One from before layout 6 knows no view.
+  std::ranges::copy_if(known, std::back_inserter(record_.shortened), [](const ViewHold& hold) {
+    return hold.of.view == 0 && hold.until > kBeginningOfTime;
+  });
 }
 
-void Retention::apply(const ClockCommand::KeepForDroppedView& command, const Moment& /*moment*/) {
-  if (command.window_size <= record_.window_size_max) return;
-  record_.longest_view.clear();
-  record_.window_size_max = command.window_size;
-  forgets_dropped_view_ = false;
+Duration Retention::former_size() const {
+  Duration size{};
+  for (const ViewHold& hold : record_.shortened) {
+    if (hold.until > kBeginningOfTime) size = std::max(size, hold.of.former_size);
+  }
+  return size;
+}
+
+void Retention::review_dropped_view(const Moment& moment) {
+  if (record_.dropped_size == 0s || moment.views.catalog_version < record_.catalog_version) return;
+  const std::optional<Duration> retention = moment.options.retention;
+  if (!record_.dropped_under) record_.dropped_under = retention;
+  const bool keeps_records =
+      retention && retention == record_.dropped_under && record_.dropped_size > record_.window_size_max &&
+      (!moment.time_is_sure ||
+       record_.marks.watermark < moment.cluster_time - *retention + record_.dropped_size);
+  if (!keeps_records) record_.dropped_size = 0s;
 }
 
 void Retention::apply(const ClockCommand::Expire& command, const Moment& moment) {
@@ -99,7 +106,7 @@ std::string Retention::held_by(const Moment& moment) const {
   if (!moment.catalog_is_confirmed && moment.now - expired_at_ > 5s) return "the catalog, until it answers";
   if (!moment.knows_time()) return "too few nodes to tell the time";
   if (time_.at(moment) < moment.cluster_time) return "a leap of the cluster's clock";
-  if (record_.keeps_for_dropped_view()) return "a view that 0.2.0 or earlier dropped, until it is changed";
+  if (record_.dropped_size > 0s) return "a view that 0.2.0 or earlier dropped, until it is changed";
   if (record_.longest_view.empty()) return {};
   const Timestamp due = moment.cluster_time - *moment.options.retention;
   const std::optional<Timestamp> watermark = record_.marks.watermark;
@@ -107,8 +114,9 @@ std::string Retention::held_by(const Moment& moment) const {
   if (const RollupMark* behind =
           rollups.behind(record_.marks.restatements_issued(), watermark >= due ? due : kBeginningOfTime))
     return fmt::format("view {}, which has yet to save its windows", behind->name);
-  if (record_.replaced_size > record_.window_size_max && watermark < due + record_.replaced_size)
+  if (former_size() > record_.window_size_max && watermark < due + former_size())
     return "a view whose windows were lately made shorter";
+  if (watermark >= due && moment.merged_through < due) return "a view whose finals are behind";
   if (watermark >= due + record_.window_size_max)
     return rollups.longest() != nullptr ? "view " + rollups.longest()->name : "";
   std::string view = "view " + record_.longest_view;
@@ -121,25 +129,19 @@ std::string Retention::held_by(const Moment& moment) const {
          (feed == record_.feeds.end() ? "the watermark" : "feed " + feed->first);
 }
 
-// A watermark whose finals there has been time to publish. Call it once a `step`.
+// A watermark whose finals the subscribers have had time to get. `step` has passed since the last call.
 Timestamp Retention::published_through(const Moment& moment, Duration step) {
-  std::optional<Timestamp> watermark = record_.marks.watermark;
+  auto& lately = record_.published;
+  for (Duration& age : std::views::values(lately)) age += moment.partitions_available ? step : 0s;
+  Timestamp through = std::min(record_.marks.watermark.value_or(kBeginningOfTime), moment.merged_through);
   // A partition on a full disk has a leader, and still may log no seal.
-  if (moment.sealed_through < record_.marks.seal()) watermark = moment.sealed_through;
-  if (watermark) recent_watermarks_.emplace_back(moment.now, *watermark);
-  Timestamp published = kBeginningOfTime;
-  while (!recent_watermarks_.empty() && moment.now - recent_watermarks_.front().first >= kPublishingTime) {
-    published = recent_watermarks_.front().second;
-    recent_watermarks_.pop_front();
-  }
-  if (moment.partitions_available) record_.publishing_for += step;
-  if (record_.publishing_for >= kBrokenPublishingTime)
-    published = std::max(published, record_.publishing.value_or(published));
-  if (record_.publishing <= published) {
-    record_.publishing = watermark;
-    record_.publishing_for = {};
-  }
-  return published;
+  if (moment.sealed_through < record_.marks.seal()) through = std::min(through, moment.sealed_through);
+  if (lately.empty() || (through > lately.back().first && lately.back().second > 0s))
+    lately.emplace_back(through, 0s);
+  while (lately.size() > 1 && lately[1].second >= kPublishingTime) lately.erase(lately.begin());
+  // Or an idle table's record would change with every step.
+  lately.front().second = std::min(lately.front().second, kPublishingTime);
+  return lately.front().second == kPublishingTime ? lately.front().first : kBeginningOfTime;
 }
 
 // The earliest time whose restated windows there has not been time to publish. Call it once a step.
@@ -153,7 +155,7 @@ Timestamp Retention::lately_restated_from(const Moment& moment) {
 }
 
 void Retention::advance(const Moment& moment) {
-  if (!moment.partitions_available) recent_watermarks_.clear();
+  review_dropped_view(moment);
   time_.advance(moment);
   record_.believed_time = moment.options.retention ? time_.to_record() : std::nullopt;
   const std::optional<Duration> retention = moment.options.deletes_after();
@@ -170,15 +172,18 @@ void Retention::advance(const Moment& moment) {
   if (!retention || moment.views.catalog_version < record_.catalog_version) return;
   // So may one that this clock has lost all word of, with its replicas' disks.
   if (!moment.catalog_is_confirmed) return;
-  const Duration step = std::clamp<Duration>(*retention / 20, 1s, 10s);
-  if (moment.now - expired_at_ < step) return;
+  const Duration step = moment.now - expired_at_;
+  if (step < std::clamp<Duration>(*retention / 20, 1s, 10s)) return;
   expired_at_ = moment.now;
 
-  if (record_.window_size_max > Duration::zero()) {
-    const Timestamp published = published_through(moment, step);
-    if (published >= record_.replaced_size_until) record_.replaced_size = {};
-    due = std::min(due, std::min(published, lately_restated_from(moment)) -
-                            std::max(record_.window_size_max, record_.replaced_size));
+  if (const Duration size = std::max(record_.window_size_max, record_.dropped_size); size > 0s) {
+    const Timestamp published = published_through(moment, std::min<Duration>(step, kPublishingTime / 2));
+    for (ViewHold& hold : record_.shortened) {
+      if (published >= hold.until) hold.until = kBeginningOfTime;
+    }
+    due = std::min(due, std::min(published, lately_restated_from(moment)) - std::max(size, former_size()));
+  } else {
+    record_.published.clear();
   }
   if (due > marks.expiring_before) marks.expiring_before = std::max(marks.expiring_before, floor_to(due, 1s));
 }

@@ -1,7 +1,6 @@
-// Which of a table's records are to be deleted, and which its views still need.
+// Which of a table's records are to be deleted. Retention waits for what its consumers report: the
+// partitions' seals, the mergers' panes and the roll-ups' saved windows.
 #pragma once
-
-#include <deque>
 
 #include "partition/clock/confirmed_time.h"
 #include "partition/clock/record.h"
@@ -16,7 +15,6 @@ class Retention {
   void hear(const FeedReport& report) { time_.hear(report); }
   void hear_of_node(const NodeReport& report);
   void follow_views(const ViewDemands& views);
-  void review_dropped_view(const Moment& moment);
   void advance(const Moment& moment);
   std::string held_by(const Moment& moment) const;
 
@@ -29,22 +27,19 @@ class Retention {
   void apply(const ClockCommand::NoteOutlived& command, const Moment& /*moment*/) {
     record_.outlived_before = std::max(record_.outlived_before, command.before);
   }
-  void apply(const ClockCommand::ForgetDroppedViews& /*command*/, const Moment& /*moment*/) {
-    forgets_dropped_view_ = true;
-  }
-  void apply(const ClockCommand::KeepForDroppedView& command, const Moment& moment);
   void apply(const ClockCommand::Expire& command, const Moment& moment);
 
  private:
   void raise_cutoff(Timestamp cutoff);
+  void follow_shortened(const std::vector<ShortenedView>& views);
+  void review_dropped_view(const Moment& moment);
+  Duration former_size() const;
   Timestamp published_through(const Moment& moment, Duration step);
   Timestamp lately_restated_from(const Moment& moment);
 
   ClockRecord& record_;
-  bool forgets_dropped_view_ = false;
   Instant expired_at_;
   ConfirmedTime time_;
-  std::deque<std::pair<Instant, Timestamp>> recent_watermarks_;
   uint32_t restatements_seen_;
   std::vector<std::pair<Instant, Timestamp>> lately_restated_;
 };

@@ -32,7 +32,6 @@ void Timekeeper::hear_of_node(const NodeReport& report) {
 void Timekeeper::advance(const Moment& moment) {
   restatements_.advance(moment);
   retention_.follow_views(moment.views);
-  retention_.review_dropped_view(moment);
   watermark_.advance(moment);
   retention_.advance(moment);
 }

@@ -147,6 +147,10 @@ NodeReport HostedTable::describe() const {
                     .views = views_,
                     .epoch = table()->epoch,
                     .slowdowns = context_.admission_queue.slowdowns(table()->id)};
+  for (uint32_t shard = 0; shard < shard_groups_.size(); ++shard) {
+    const std::shared_ptr<ShardGroup>& group = shard_groups_[shard];
+    if (group && group->merged_through) report.merged[shard] = *group->merged_through;
+  }
   const Timestamp edge = expiring_before();
   for (const auto& [id, replica] : replicas_) {
     if (replica->leader() == nullptr || !replica->group().has_majority()) continue;

@@ -25,6 +25,10 @@ class ShardGroup : private consensus::SmallMachine {
   const Bytes& note() const { return note_; }
   Task<Result<>> write_note(Bytes note);
 
+  // Set by the merger while this replica leads: it has the panes of every window that ends by this. Retention
+  // waits for it.
+  std::optional<Timestamp> merged_through;
+
  private:
   Bytes apply(consensus::LogIndex index, Bytes command) override;
   Bytes save() const override { return note_; }

@@ -1,7 +1,6 @@
 #include "partition/clock/timekeeper.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "sim_runtime/random.h"
 
@@ -639,7 +638,7 @@ TEST_F(LandmarksTest, AClockThatIsBehindAPartitionRestatesEverythingOnce) {
 class UpgradedTimekeeperTest : public TimekeeperTest {
  protected:
   UpgradedTimekeeperTest() {
-    keeper_.emplace(ClockRecord{.window_size_max = 1h}, moment_.now);
+    keeper_.emplace(ClockRecord::from_saved(to_stored(ClockRecord{.window_size_max = 1h})), moment_.now);
     moment_.options = {.retention = 1min, .feed_timeout = std::nullopt};
     moment_.views = {1, "fast", 1s};
   }
@@ -659,15 +658,14 @@ TEST_F(UpgradedTimekeeperTest, ItKeepsWhatADroppedViewHadKeptUntilTheRetentionIs
   moment_.views = {2};
   EXPECT_EQ(kept_later(), 1h + 20s);
   EXPECT_THAT(keeper_->retention_held_by(moment_), testing::HasSubstr("until it is changed"));
-  perform(ClockCommand::ForgetDroppedViews{});
-  EXPECT_EQ(kept_later(), 1min);
+  moment_.options.retention = 50s;
+  EXPECT_EQ(kept_later(), 50s);
 }
 
 TEST_F(UpgradedTimekeeperTest, ADroppedViewThatKeepsNothingIsForgotten) {
   moment_.options.retention = 2h;
   EXPECT_EQ(kept_later(), 2h);
-  EXPECT_EQ(keeper_->record().longest_view, "fast");
-  EXPECT_EQ(keeper_->record().window_size_max, 1s);
+  EXPECT_EQ(keeper_->record().dropped_size, 0s);
 }
 
 TEST_F(TimekeeperTest, RetentionFollowsTheViewsOfTheNewestCatalog) {
@@ -706,7 +704,7 @@ class ShortenedViewTest : public TimekeeperTest {
  protected:
   ShortenedViewTest() {
     moment_.options = {.retention = 1min, .feed_timeout = std::nullopt};
-    kept_under({.longest_view = "shortened", .window_size = 1h, .replaced_views = {"other"}});
+    kept_under({.longest_view = "long", .window_size = 1h});
   }
 
   Duration kept_under(ViewDemands views) {
@@ -719,42 +717,37 @@ class ShortenedViewTest : public TimekeeperTest {
     return moment_.cluster_time - marks().expiring_before;
   }
 
-  bool holds_with(std::vector<std::string> replaced) {
-    return kept_under({.longest_view = "short", .window_size = 1s, .replaced_views = std::move(replaced)}) >
-           1h;
+  Duration kept_with(std::vector<ShortenedView> shortened) {
+    return kept_under({.longest_view = "any name", .window_size = 1s, .shortened = std::move(shortened)});
   }
 };
 
-TEST_F(ShortenedViewTest, ItHoldsRetentionUnderAnyNameUntilItIsDropped) {
-  EXPECT_TRUE(holds_with({"other", "shortened"}));
-  EXPECT_TRUE(holds_with({"other", "renamed"}));
+TEST_F(ShortenedViewTest, EachHoldsRetentionByItsFormerSizeUntilItIsDropped) {
+  EXPECT_EQ(kept_with({{1, 11, 1h}, {2, 12, 30min}}), 1h + 20s);
   fail_over();
-  EXPECT_TRUE(holds_with({"other", "renamed"}));
-  EXPECT_FALSE(holds_with({}));
+  EXPECT_EQ(kept_with({{1, 11, 1h}, {2, 12, 30min}}), 1h + 20s);
+  EXPECT_EQ(kept_with({{2, 12, 30min}}), 30min + 20s);
+  EXPECT_EQ(kept_with({}), 1min);
 }
 
-TEST_F(ShortenedViewTest, ItMayTakeTheNameOfADroppedView) {
-  EXPECT_TRUE(holds_with({"other", "shortened"}));
-  EXPECT_TRUE(holds_with({"shortened"}));
-  EXPECT_TRUE(holds_with({"other"}));
+TEST_F(ShortenedViewTest, AHoldEndsAfterOneFormerWindowAndOnlyANewPlanBringsItBack) {
+  EXPECT_EQ(kept_with({{1, 11, 10min}}), 10min + 20s);
+  pass(10min);
+  EXPECT_EQ(kept_with({{1, 11, 10min}}), 1min);
+  EXPECT_EQ(kept_with({{1, 11, 10min}}), 1min);
+  EXPECT_EQ(kept_with({{1, 12, 10min}}), 1min + 40s);
 }
 
-// The clock cannot tell this from the next test's case, nor from a drop and a rename in one step.
-TEST_F(ShortenedViewTest, ItsDropFreesNothingThatAViewShortenedBeforeItNeeds) {
-  kept_under({.longest_view = "shortened", .window_size = 1h, .replaced_views = {"other", "second longest"}});
-  EXPECT_TRUE(holds_with({"other", "second longest", "shortened"}));
-  EXPECT_TRUE(holds_with({"other", "second longest"}));
-}
-
-// Expected to fail (last-2): the clock knows its longest view only by name.
-TEST_F(ShortenedViewTest, ItHoldsRetentionIfItIsRenamedInTheSameStep) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(holds_with({"other", "renamed"})), "holds_with");
-}
-
-// Expected to fail (beside-3): the clock does not know which of the replaced views were shortened.
-TEST_F(ShortenedViewTest, ItsDropFreesRetentionBesideAViewThatWasReplacedEarlier) {
-  EXPECT_TRUE(holds_with({"other", "shortened"}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(holds_with({"other"})), "holds_with");
+TEST_F(TimekeeperTest, RetentionWaitsForTheMergersHoweverLongTheyTake) {
+  moment_.options.retention = 1min;
+  moment_.views = {1, "load", 5min};
+  moment_.merged_through = at(9'000);
+  for (int i = 0; i < 60; ++i, pass(10s)) hear({.feed = "north", .stated = {moment_.cluster_time}});
+  EXPECT_EQ(marks().expiring_before, at(8'700));
+  EXPECT_EQ(keeper_->retention_held_by(moment_), "a view whose finals are behind");
+  moment_.merged_through = at(10'000);
+  wait(30s);
+  EXPECT_EQ(marks().expiring_before, at(9'700));
 }
 
 TEST_F(TimekeeperTest, TheCutoffMovesOnlyPastRecordsThatAreDeleted) {
@@ -919,7 +912,7 @@ TEST_F(TimekeeperTest, RetentionMovesThoughTheClockKeepsFailingOver) {
   moment_.views = {1, "load", 10s};
   state("north", 1'000);
   for (int round = 0; round < 10; ++round) {
-    EXPECT_TRUE(round > 5 || marks().expiring_before < at(0));
+    EXPECT_EQ(marks().expiring_before < at(0), round < 2);
     fail_over();
     wait(15s);
   }

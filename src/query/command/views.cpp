@@ -141,6 +141,7 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
     steps = with_owner(environment, catalog::CreateView{view});
   } else if (!repeats_rollup(*environment.catalog, view)) {
     view.authors = authors_of_replacement(environment, view.id);
+    view.former_size = window::former_size_after(*environment.catalog->views.at(view.name));
     steps.emplace_back(catalog::ReplaceView{view});
   } else {
     const catalog::ViewDef& old = *environment.catalog->views.at(view.name);

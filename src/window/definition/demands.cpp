@@ -50,7 +50,8 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
     if (size > demands[view->table].window_size) demands[view->table] = {state.version, name, size};
   }
   for (const auto& [name, view] : state.views) {
-    if (view->replacement != 0) demands[view->table].replaced_views.push_back(name);
+    if (view->former_size > 0s && view->former_size > window_size_of(*view))
+      demands[view->table].shortened.push_back({view->id, view->plan_id(), view->former_size});
   }
   for (const auto& [name, table] : state.tables) {
     if (!table->rollup) continue;
@@ -64,6 +65,10 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
   for (const auto& [name, table] : state.tables) demands[table->id].options = table->options;
   for (auto& [table, views] : demands) views.nodes = state.nodes.size() - lost;
   return demands;
+}
+
+Duration former_size_after(const catalog::ViewDef& old) {
+  return std::max(old.former_size, window_size_of(old));
 }
 
 Task<> announce_views(partition::Router& router, const catalog::State& state, partition::TableId table) {

@@ -10,6 +10,9 @@ namespace millrace::window {
 // For every stream table.
 std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::State& state);
 
+// The ViewDef::former_size of a view that replaces `old`.
+Duration former_size_after(const catalog::ViewDef& old);
+
 // Call after creating a view, with a catalog that has it. On return the table has late records, and retention
 // keeps out of the view's unfinished windows. A clock that cannot be reached hears later.
 Task<> announce_views(partition::Router& router, const catalog::State& state, partition::TableId table);

@@ -24,7 +24,7 @@ ShardHost::ShardHost(const Context& context) : context_(context) {
                    [this](const Caller&, CopyPanes request) { return answer_copy(std::move(request)); })};
   tasks_.spawn(run());
   tasks_.spawn(clear_shelves());
-  tasks_.spawn(keep_gauge());
+  tasks_.spawn(report_progress());
 }
 
 ShardHost::~ShardHost() {
@@ -57,13 +57,14 @@ void ShardHost::follow_catalog() {
   for (const auto& [key, replica] : before) replica->stop();
 }
 
-Task<> ShardHost::keep_gauge() {
+Task<> ShardHost::report_progress() {
   for (;; co_await sleep(context_.runtime, 1s)) {
     Duration most{};
     for (const auto& [key, replica] : replicas_) {
-      if (const std::shared_ptr<ShardLeader> shard_leader =
-              replica->shard_leader({key.second, replica->shard_count()}))
-        most = std::max(most, shard_leader->finals_behind());
+      const std::shared_ptr<ShardLeader> shard_leader =
+          replica->shard_leader({key.second, replica->shard_count()});
+      replica->group()->merged_through = shard_leader ? shard_leader->merged_through() : std::nullopt;
+      if (shard_leader) most = std::max(most, shard_leader->finals_behind());
     }
     context_.runtime.metrics()["finals_behind_seconds"] = most / 1s;
   }

@@ -30,7 +30,7 @@ class ShardHost {
   Task<> run();
   void follow_catalog();
   Task<> clear_shelves();
-  Task<> keep_gauge();
+  Task<> report_progress();
   std::shared_ptr<ShardReplica> find(partition::TableId table, uint32_t index) const;
   Address leader_of(partition::TableId table, uint32_t index) const;
   Task<GetLayout::Reply> answer_layout(GetLayout request) const;

@@ -618,6 +618,20 @@ Duration ShardLeader::finals_behind() const {
   return most;
 }
 
+std::optional<Timestamp> ShardLeader::merged_through() const {
+  Timestamp through = marks().seal();
+  for (const auto& [id, member] : members_) {
+    const SharedSet set = set_of(id);
+    if (!set) continue;
+    const PullPlanner::Phase phase = merger_.phase(set->set->id);
+    if (phase == PullPlanner::Phase::kRestoring) return std::nullopt;
+    // A suspended set may never get further, and would keep the records for good.
+    if (phase == PullPlanner::Phase::kSuspended || set->holding.sealed.end == kBeginningOfTime) continue;
+    through = std::min(through, member.view->windows.first_ending_after(set->holding.sealed.end).end - 1us);
+  }
+  return through;
+}
+
 bool ShardLeader::finals_are_late() const {
   if (recent_seals_.empty() || !clock_->reading().unavailable.empty()) return false;
   const auto [heard_at, seal] = recent_seals_.front();

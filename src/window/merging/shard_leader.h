@@ -42,6 +42,8 @@ class ShardLeader {
   void nudge(const Address& node) { log_set_.nudge(node); }
   // How far the watermark is past the end of the first window that is not yet final.
   Duration finals_behind() const;
+  // As in ShardGroup. Nothing while panes are being restored.
+  std::optional<Timestamp> merged_through() const;
   // Whether a subscriber has long waited for a final that needs only work, and not a partition's leader.
   bool finals_are_late() const;
 

@@ -45,6 +45,7 @@ class Deliveries : public ClusterTest {
   ViewPtr replace(const TestView& view, const ModelView& model) {
     catalog::ViewDef def = model.def(view.def->name, table->id);
     def.id = view.def->id;
+    def.former_size = former_size_after(*view.def);
     or_throw(world->run(catalog->change(catalog::Together{{catalog::ReplaceView{def}}})));
     world->run(announce_views(*router, *catalog->state(), table->id));
     return catalog::find(catalog->state()->views, def.id);
@@ -291,7 +292,6 @@ TEST_F(Deliveries, ACursorOutlastsAShorterReplacementThatFreesRetention) {
   EXPECT_GT(world->run(partition::read_clock(*router, table->id)).marks.cutoff, world->wall_time() - 2min);
 }
 
-// Expected to fail (beside-4): the clock holds retention only for a shortened view that was the longest.
 TEST_F(Deliveries, ACursorOutlastsAShorterReplacementAndTheDropOfALongerView) {
   form(3, 1, {.retention = 1min});
   const TestView& view = create({.window = {10min, 10min}});
@@ -303,8 +303,7 @@ TEST_F(Deliveries, ACursorOutlastsAShorterReplacementAndTheDropOfALongerView) {
   feed_for(2min, 2);
   subscribe(1, {.views = {shorter}, .after = {cursor}});
   world->run_for(10s);
-  const std::string code = subscription_error ? std::string(subscription_error->code()) : "ok";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, "ok"), "72000");
+  EXPECT_FALSE(subscription_error);
 }
 
 // Expected to fail (core-28): only progress has a newer cursor, and SQL and lines of JSON leave that out.
