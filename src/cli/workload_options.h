@@ -18,6 +18,10 @@ inline void add_workload_options(CLI::App& app, grid::WorkloadOptions& workload)
   add("--feeds", workload.feeds, "How many senders share them, unevenly")->check(CLI::Range(1, 10'000));
   add("--delayed-percent", workload.delayed_percent, "Records out of order")->check(CLI::Range(0.0, 20.0));
   add("--resent-percent", workload.resent_percent, "Records sent twice")->check(CLI::Range(0.0, 50.0));
+  add("--late-percent", workload.late_percent, "Records that come behind the watermark")
+      ->check(CLI::Range(0.0, 20.0));
+  add("--late-seconds", workload.late_seconds, "How far behind it they come, at most")
+      ->check(CLI::Range(1, 43'200));
   add("--extra-columns", workload.shape.extra_columns, "More bigint columns")->check(CLI::Range(0, 500));
   app.add_flag("--text-key", workload.shape.text_key, "Make meter_id text")->group("Workload");
   app.add_flag("--long-key", workload.shape.long_key, "Start the key with feeder_id and transformer_id")

@@ -96,6 +96,7 @@ class Checker {
     const auto found = finals.by_end.find(end);
     const bool arrived = found != finals.by_end.end();
     if (arrived) ++view.finals_seen;
+    if (finals.changed.contains(end)) return {};
     if (!finals.sampled(end)) {
       return !arrived && !query.having && view.totals->has_records(end - query.size, end) ? "no final came"
                                                                                           : "";

@@ -6,13 +6,15 @@
 
 namespace millrace::grid {
 
-// The finals of one view, as one subscriber received them.
+// One subscriber's last word on each window of a view: its final, or the latest restatement.
 struct Finals {
   std::string view;
   Query query;
   // The rows of one window in this many are kept and compared. The others only have to arrive.
   int64_t sample_every = 1;
   std::map<int64_t, Answer> by_end;
+  // The ends of the windows whose last word was that they had changed, without their rows.
+  std::set<int64_t> changed;
 
   bool sampled(int64_t end) const;
 };

@@ -187,8 +187,12 @@ void resend_native(const Target& target, int64_t event_time, Delays& acknowledge
     for (int64_t from = workload.begin; from < event_time; from += step) {
       std::vector<Delivery> deliveries;
       for (int feed = 0; feed < workload.feeds; ++feed) {
-        for (const ReadingId id : target.workload.due_between(feed, from, std::min(from + step, event_time)))
-          deliveries.push_back({id, true});
+        for (const ReadingId id :
+             target.workload.due_between(feed, from, std::min(from + step, event_time))) {
+          // A late one may not have been sent yet.
+          if (target.workload.sendings(id).first < id.due + workload.lateness)
+            deliveries.push_back({id, true});
+        }
       }
       Batch batch = make_batch(target.workload, native.table->schema, deliveries);
       co_await sender.start(std::move(batch),

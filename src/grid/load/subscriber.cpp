@@ -57,6 +57,11 @@ void Subscriber::on_message(simdjson::dom::element message) {
     if (!message["final_through"].is_null()) advance(stream, time_of(message["final_through"]));
     return;
   }
+  const bool has_late = target_.workload.options().late_percent > 0;
+  if (message["type"].get_string().value() == "changed") {
+    if (!has_late) listener_.wrong.add(simdjson::minify(message));
+    return on_changed(stream, message);
+  }
   if (listener_.on_window) listener_.on_window(message);
   const std::string_view status = message["status"];
   const auto rows = static_cast<int64_t>(message["rows"].get_array().size());
@@ -64,7 +69,8 @@ void Subscriber::on_message(simdjson::dom::element message) {
     listener_.provisional_rows += rows;
   } else {
     listener_.final_rows += rows;
-    if (status != "final") listener_.wrong.add(simdjson::minify(message).substr(0, 400));
+    if (status != "final" && !(has_late && status == "restated"))
+      listener_.wrong.add(simdjson::minify(message).substr(0, 400));
     on_final(stream, message);
   }
   if (std::string_view cursor; message["cursor"].get(cursor) == simdjson::SUCCESS && !cursor.empty())
@@ -79,13 +85,29 @@ void Subscriber::on_final(Stream& stream, simdjson::dom::element message) {
   if (listener_.keeps_finals && stream.finals.sampled(end)) read_rows(stream, message);
   if (message["more"].get_bool().value()) return;
 
-  listener_.on_final(end);
   if (end - time_of(message["window_start"]) != stream.finals.query.size) complain("it has the wrong start");
-  if (end <= stream.final_through)
-    complain("its final came after all through " + time_text(stream.final_through));
+  if (message["status"].get_string().value() == "restated" && end <= stream.final_through) {
+    listener_.last_restated_at = now();
+  } else {
+    listener_.on_final(end);
+    if (end <= stream.final_through)
+      complain("its final came after all through " + time_text(stream.final_through));
+  }
   Answer whole = std::exchange(stream.partial, {});
-  if (listener_.keeps_finals) stream.finals.by_end.emplace(end, std::move(whole));
+  if (listener_.keeps_finals) stream.finals.by_end[end] = std::move(whole);
+  stream.finals.changed.erase(end);
   advance(stream, end);
+}
+
+void Subscriber::on_changed(Stream& stream, simdjson::dom::element message) {
+  listener_.last_restated_at = now();
+  if (!listener_.keeps_finals) return;
+  const Query& query = stream.finals.query;
+  const int64_t first =
+      std::max(time_of(message["window_start"]) + query.size, target_.workload.options().begin - kJitterMax);
+  const int64_t last = std::min(time_of(message["window_end"]), stream.final_through);
+  for (int64_t end = (first + query.slide - 1) / query.slide * query.slide; end <= last; end += query.slide)
+    stream.finals.changed.insert(end);
 }
 
 void Subscriber::read_rows(Stream& stream, simdjson::dom::element message) {

@@ -16,6 +16,7 @@ struct Listener {
   std::atomic<int64_t> final_rows = 0;
   std::atomic<int64_t> provisional_rows = 0;
   std::atomic<int64_t> resumptions = 0;
+  std::atomic<Instant> last_restated_at = Instant::min();
 };
 
 class Subscriber {
@@ -46,6 +47,7 @@ class Subscriber {
   std::string url() const;
   void on_message(simdjson::dom::element message);
   void on_final(Stream& stream, simdjson::dom::element message);
+  void on_changed(Stream& stream, simdjson::dom::element message);
   void read_rows(Stream& stream, simdjson::dom::element message);
   void advance(Stream& stream, int64_t final_through);
 

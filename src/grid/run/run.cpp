@@ -104,7 +104,11 @@ std::vector<int> Run::own_share_of(int count) const {
 void Run::create_schema() {
   stage(fmt::format("Creating the table {} and {} views", options_.table, views_.size()));
   const WorkloadOptions& workload = workload_.options();
-  http_.sql(create_table_sql(options_.table, workload, options_.table_options));
+  // Readings from clocks that are days behind are to be set aside, and no others.
+  const int64_t allowed = workload.late_percent > 0 ? workload.late_seconds + kHour / kSecond : 0;
+  const std::string more = fmt::format("allowed_lateness = '{} seconds'{}{}", allowed,
+                                       options_.table_options.empty() ? "" : ", ", options_.table_options);
+  http_.sql(create_table_sql(options_.table, workload, more));
   // So that readings from clocks that are days behind are late from the first moment, as on a running system.
   http_.sql(
       fmt::format("CALL seal('{}', timestamptz '{}')", options_.table, time_text(workload.begin - kMinute)));
@@ -234,6 +238,13 @@ void Run::drain() {
   // Whatever has not come by then is reported as missing.
   wait_until([&] { return std::ranges::all_of(subscribers_, &Subscriber::complete); }, 120s);
   observers_.stop();
+  if (workload_.options().late_percent > 0) {
+    // A changed window is sent whole at most every 30 s, and nothing says which was the last.
+    constexpr Duration kQuiet = 40s;
+    stage("Waiting for the last restatements");
+    const Instant began = now();
+    wait_until([&] { return now() > std::max(began, listener_.last_restated_at.load()) + kQuiet; }, 5min);
+  }
   results_.settled = monitor_.recent();
 }
 

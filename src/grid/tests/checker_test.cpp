@@ -70,6 +70,28 @@ TEST_F(CheckerTest, AcceptsRightAnswers) {
   EXPECT_EQ(surprises_.count(), 0);
 }
 
+TEST_F(CheckerTest, SkipsOnlyAWindowThatWasSaidToHaveChanged) {
+  deliver();
+  finals_.by_end[kBegin + kMinute].values[7] += 1;
+  finals_.changed = {kBegin + kMinute + kSlide};
+  EXPECT_EQ(check().size(), 1);
+  finals_.changed = {kBegin + kMinute};
+  EXPECT_THAT(check(), ElementsAre());
+  EXPECT_EQ(verdict_.windows_checked, 9);
+}
+
+TEST(LateReadings, ComeInTheirShareAndWithinTheirBound) {
+  const Workload workload(
+      {.meters = 100'000, .feeds = 1, .late_percent = 2, .late_seconds = 600, .end = kHour});
+  std::vector<int64_t> delays;
+  for (const ReadingId id : workload.due_between(0, 0, kReportPeriod)) {
+    const int64_t behind = workload.sendings(id).first - id.due - workload.options().lateness;
+    if (behind >= 0) delays.push_back(behind / kSecond);
+  }
+  EXPECT_NEAR(delays.size(), 2'000, 200);
+  EXPECT_THAT(std::ranges::max(delays), testing::AllOf(testing::Gt(590), testing::Lt(600)));
+}
+
 TEST_F(CheckerTest, FindsOneWattTooMany) {
   deliver();
   finals_.by_end[kBegin + kMinute].values[7] += 0.001;

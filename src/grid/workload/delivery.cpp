@@ -1,6 +1,7 @@
 #include "grid/workload/delivery.h"
 
 #include <algorithm>
+#include <optional>
 
 namespace millrace::grid {
 namespace {
@@ -61,8 +62,13 @@ Workload::Sendings Workload::sendings(ReadingId id) const {
   constexpr int64_t kResentWithin = 5 * kSecond;
   Dice dice(~options_.seed + id.meter, id.due);
   const bool delayed = dice.percent(options_.delayed_percent);
-  const int64_t first = id.due + (delayed ? dice.below(options_.lateness - kJitterMax) : 0);
-  return {first, dice.percent(options_.resent_percent) ? first + dice.below(kResentWithin) : INT64_MAX};
+  int64_t first = id.due + (delayed ? dice.below(options_.lateness - kJitterMax) : 0);
+  const std::optional<int64_t> again_after = dice.percent(options_.resent_percent)
+                                                 ? std::optional<int64_t>(dice.below(kResentWithin))
+                                                 : std::nullopt;
+  if (options_.late_percent > 0 && dice.percent(options_.late_percent))
+    first = id.due + options_.lateness + dice.below(options_.late_seconds * 1000) * kMillisecond;
+  return {first, again_after ? first + *again_after : INT64_MAX};
 }
 
 FeedQueue::FeedQueue(const Workload& workload, int feed, int64_t tick)

@@ -15,6 +15,10 @@ struct WorkloadOptions {
   int64_t lateness = 30 * kSecond;  // The table's, and how old a delayed reading can get.
   double delayed_percent = 5;
   double resent_percent = 1;
+  // These come after the watermark has passed them, up to `late_seconds` more than `lateness` after their
+  // time.
+  double late_percent = 0;
+  int64_t late_seconds = 3600;
   bool hot_group = false;
   // One feed in eight has a single meter, which reports as often as all of that feed's meters would have.
   bool hot_keys = false;
