@@ -24,12 +24,15 @@ inline constexpr uint32_t kEveryRelation = 0;
 struct Permission {
   Right right = Right::kLogin;
   uint32_t relation = kEveryRelation;  // The id of a table or view.
-  bool in_emergency = false;  // It holds even if the node cannot make sure that its users are current.
+  // The node must first make sure that its users are current. Writes are fenced by their partitions instead.
+  bool needs_confirmation = right == Right::kRead || right == Right::kAdmin;
 };
 
 struct Credentials {
   std::string user;
   std::string password;
+  // In place of those: the client asks to count as a node, by the cluster's secret or by the nodes' account.
+  bool is_operator = false;
 };
 
 }  // namespace millrace

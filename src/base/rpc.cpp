@@ -606,12 +606,13 @@ void Rpc::set_gate(Gate gate, Confirm confirm) {
   confirm_ = std::move(confirm);
 }
 
-Task<> Rpc::confirm(Address from, Permission permission) {
+Task<> Rpc::confirm(Caller caller, Permission permission) {
   if (!confirm_) co_return;
-  co_await confirm_(permission);
+  co_await confirm_(caller.user, permission);
   // A client whose link has broken meanwhile has no credentials, and would pass for a node.
-  if (!runtime_.network().credentials(from)) throw Error(sqlstate::kUnavailable, "the client has left");
-  or_throw(pass_gate(from, permission));
+  if (!runtime_.network().credentials(caller.address))
+    throw Error(sqlstate::kUnavailable, "the client has left");
+  or_throw(pass_gate(caller.address, permission));
 }
 
 Result<std::string> Rpc::pass_gate(const Address& from, std::optional<Permission> permission) {

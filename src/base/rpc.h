@@ -53,7 +53,7 @@ class Rpc {
                          [this, handler = std::move(handler)](Address from, Bytes body) -> Task<Encoded> {
                            auto [caller, request] = admit<Request>(std::move(from), std::move(body));
                            if (const auto permission = to_confirm(caller, request))
-                             co_await confirm(caller.address, *permission);
+                             co_await confirm(caller, *permission);
                            const typename Request::Reply reply =
                                co_await handler(std::move(caller), std::move(request));
                            co_return encoded(reply);
@@ -98,8 +98,8 @@ class Rpc {
   // Judges each message from a client, and returns the user's name. No permission means "only for nodes".
   // Without a gate, clients may do all that nodes may.
   using Gate = std::function<Result<std::string>(const Credentials&, std::optional<Permission>)>;
-  // Returns once the gate's judgement of a request to read or to administer cannot be out of date, or throws.
-  using Confirm = std::function<Task<>(Permission)>;
+  // Returns once the gate's judgement of a user's request cannot be out of date, or throws.
+  using Confirm = std::function<Task<>(std::string user, Permission)>;
   void set_gate(Gate gate, Confirm confirm = {});
 
   // What messages carry of a cluster's id. Zero stands for no cluster.
@@ -176,9 +176,7 @@ class Rpc {
   template <class Request>
   static std::optional<Permission> to_confirm(const Caller& caller, const Request& request) {
     if constexpr (requires { request.permission(); }) {
-      const Right right = request.permission().right;
-      if (!caller.user.empty() && (right == Right::kRead || right == Right::kAdmin))
-        return request.permission();
+      if (!caller.user.empty() && request.permission().needs_confirmation) return request.permission();
     }
     return std::nullopt;
   }
@@ -191,7 +189,7 @@ class Rpc {
   }
 
   Result<std::string> pass_gate(const Address& from, std::optional<Permission> permission);
-  Task<> confirm(Address from, Permission permission);
+  Task<> confirm(Caller caller, Permission permission);
   Task<Result<Bytes>> call_encoded(Address to, Frame frame, Duration timeout);
   void send_encoded(const Address& to, Frame frame, Pieces tail);
   std::shared_ptr<void> serve_encoded(uint32_t method, Lane lane,

@@ -85,14 +85,14 @@ struct FloorsDue {
   std::vector<consensus::GroupId> groups;
 };
 
-// The parts of the state that clients may see.
+// The part of the state that the caller may see: see visible_to().
 struct Describe {
   static constexpr std::string_view kName = "catalog.describe";
   using Reply = State;
 
   bool whole = false;  // All of it, for a backup. Fails if the catalog has no majority.
 
-  Permission permission() const { return {whole ? Right::kAdmin : Right::kLogin}; }
+  Permission permission() const { return {whole ? Right::kAdmin : Right::kLogin, kEveryRelation, true}; }
 };
 
 // A change that an operator makes without SQL.
@@ -101,7 +101,7 @@ struct Administer {
   using Reply = std::monostate;
 
   std::variant<SetNodeState, RemoveNode, CreateTable, AlterTable, CreateReferenceTable, CreateView, AddUsers,
-               CreateSource, PutPlainView, GiveUpNodes>
+               CreateSource, PutPlainView, GiveUpNodes, SetLocked>
       change;
 
   Permission permission() const { return {Right::kAdmin}; }

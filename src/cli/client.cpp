@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "cli/secret.h"
 #include "runtime/descriptor.h"
 #include "runtime/endpoint.h"
 
@@ -24,14 +25,14 @@ void ClientOptions::add_to(CLI::App& app) {
 }
 
 NetworkOptions ClientOptions::network() const {
-  NetworkOptions options{.credentials = {.user = user}};
+  NetworkOptions options{.credentials = {.user = user, .is_operator = as_operator}};
   if (!password_file.empty()) {
     options.credentials.password = read_secret(password_file);
   } else if (const char* password = std::getenv("MILLRACE_PASSWORD")) {
     options.credentials.password = password;
   }
   if (!secret_file.empty()) {
-    options.tls = Authority(read_secret(secret_file)).node_context();
+    options.tls = Authority(read_cluster_secret(secret_file), "").node_context();
   } else if (!ca_file.empty()) {
     options.tls = client_context(ca_file);
   }

@@ -14,6 +14,7 @@ struct ClientOptions {
   std::string password_file;
   std::string ca_file;
   std::string secret_file;
+  bool as_operator = false;  // For the commands that must work while no login can be confirmed.
 
   void add_to(CLI::App& app);
   // For another SystemRuntime, on a thread of its own. Throws Error if a file cannot be read.

@@ -7,7 +7,9 @@
 #include "catalog/replication/client.h"
 #include "cli/client.h"
 #include "cli/command.h"
+#include "cli/secret.h"
 #include "runtime/descriptor.h"
+#include "server/access.h"
 
 namespace millrace::cli {
 namespace {
@@ -34,27 +36,29 @@ std::optional<std::string> admin_password(const Options& options) {
   return password;
 }
 
-// Written first, so that a path which cannot be written stops the command before it has done anything.
-TlsContext write_authority(const Options& options) {
-  const Authority authority(read_secret(options.secret_file));
-  if (!(std::ofstream(options.ca_file) << authority.certificate() << std::flush))
-    throw_io_error("write", options.ca_file);
-  return authority.node_context();
+void write_certificate(const Authority& authority, const std::string& path) {
+  if (!(std::ofstream(path) << authority.certificate() << std::flush)) throw_io_error("write", path);
 }
 
 int init(const Options& options) {
   const std::optional<std::string> password = admin_password(options);
-  SystemRuntime runtime({.network = {.tls = options.secret_file.empty() ? nullptr : write_authority(options),
+  // A cluster without a secret may be given one later.
+  const std::string salt = server::random_bytes(32);
+  std::optional<Authority> authority;
+  if (!options.secret_file.empty()) authority.emplace(read_cluster_secret(options.secret_file), salt);
+  SystemRuntime runtime({.network = {.tls = authority ? authority->node_context() : nullptr,
                                      .credentials = {"admin", password.value_or("")}}});
   Rpc rpc(runtime);
 
   catalog::Founding founding{.nodes = options.nodes,
+                             .authority_salt = salt,
                              .timeout = std::chrono::seconds(options.timeout_seconds)};
   if (password) founding.admin = {"admin", catalog::Verifier::of(*password, random_text())};
   founding.on_waiting = [](const Address& node) { fmt::print(stderr, "Waiting for node {}\n", node); };
   bool has_told = false;
-  // From here on the cluster may come to exist even if this command fails, so the password must be out.
+  // From here on the cluster may come to exist even if this command fails, so these must be out.
   founding.on_committing = [&] {
+    if (authority) write_certificate(*authority, options.ca_file);
     has_told = password && options.admin_password_file.empty();
     if (has_told) fmt::print("Password of user admin: {}\n", *password);
     if (std::fflush(stdout) != 0) throw_io_error("write", "the password");
@@ -63,6 +67,10 @@ int init(const Options& options) {
   const Result<catalog::State> state = runtime.run(catalog::found_cluster(rpc, founding));
   if (!state && state.error().is(sqlstate::kDuplicateObject)) {
     if (has_told) fmt::print("Another `init` was first, so its password counts and not this one.\n");
+    if (authority) {
+      const catalog::State existing = or_throw(runtime.run(catalog::fetch_state(rpc, options.nodes)));
+      write_certificate(authority->with_salt(existing.authority_salt), options.ca_file);
+    }
     if (options.if_empty) return EXIT_SUCCESS;
   }
   fmt::print("Formed a cluster of {} nodes.\n", or_throw(state).nodes.size());

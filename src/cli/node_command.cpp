@@ -2,18 +2,21 @@
 #include <unistd.h>
 
 #include <boost/asio/ip/host_name.hpp>
+#include <boost/asio/ssl/context.hpp>
 #include <filesystem>
 
 #include "cli/allocator.h"
 #include "cli/certificate.h"
 #include "cli/client.h"
 #include "cli/command.h"
+#include "cli/secret.h"
 #include "kafka/service.h"
 #include "node/gauges.h"
 #include "node/node.h"
 #include "runtime/endpoint.h"
 #include "runtime/stack.h"
 #include "runtime/witness.h"
+#include "server/access.h"
 #include "server/server.h"
 
 namespace millrace::cli {
@@ -101,17 +104,17 @@ size_t threads_for(const Options& options) {
   std::optional<Authority> authority;
   std::optional<kafka::Vault> vault;
   if (!options.secret_file.empty()) {
-    const std::string secret = read_secret(options.secret_file);
-    authority.emplace(secret);
+    const std::string secret = read_cluster_secret(options.secret_file);
+    authority.emplace(secret, server::random_bytes(32));  // Until the catalog gives the real salt.
     vault.emplace(secret);
   }
-  SystemRuntime runtime(
-      {.data_directory = options.data,
-       .network = {options.listen, options.advertise, authority ? authority->node_context() : nullptr},
-       .threads = threads_for(options),
-       .memory_bytes = options.memory_bytes,
-       .after_work = trim_thread_cache,
-       .witness_directory = options.witness});
+  const TlsContext links = authority ? authority->node_context() : nullptr;
+  SystemRuntime runtime({.data_directory = options.data,
+                         .network = {options.listen, options.advertise, links},
+                         .threads = threads_for(options),
+                         .memory_bytes = options.memory_bytes,
+                         .after_work = trim_thread_cache,
+                         .witness_directory = options.witness});
 
   runtime.run(catalog::check_name(runtime, options.join));
 
@@ -141,6 +144,13 @@ size_t threads_for(const Options& options) {
   tasks.spawn(keep_pages_ready(runtime));
   tasks.spawn(report_resident(runtime, [&](size_t bytes) { node.scheduler.note_resident(bytes); }));
   tasks.spawn(node::keep_gauges(node));
+  const auto issue_certificates = [&] -> Task<> {
+    while (node.catalog.state()->cluster == 0) co_await node.catalog.changes().wait();
+    authority = authority->with_salt(node.catalog.state()->authority_salt);
+    *links = std::move(*authority->node_context());
+    if (options.key_file.empty()) *tls = std::move(*tls_for_users(options, authority, self));
+  };
+  if (authority) tasks.spawn(issue_certificates());
   if (!options.key_file.empty())
     tasks.spawn(keep_certificate_current(runtime, tls, options.certificate_file, options.key_file));
   const auto stop = [&] -> Task<> {
@@ -188,7 +198,7 @@ const Command kCommand("node", "Run one node of a cluster", [](CLI::App& app) ->
       ->check(CLI::Range(1, 366 * 24 * 3600))
       ->capture_default_str();
   app.add_option("--secret-file", options->secret_file,
-                 "Shared by all nodes; needed for any address off loopback");
+                 "From `millrace secret`, and shared by all nodes; needed for any address off loopback");
   app.add_option("--tls-cert", options->certificate_file,
                  "Your own PEM certificate chain for --sql and --http");
   app.add_option("--tls-key", options->key_file, "Its private key");

@@ -17,6 +17,7 @@ Command::Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   app.add_flag("--accept-loss", options->accept_loss,
                "Go ahead. Without it, only says what waits and what may be lost");
+  options->client.as_operator = true;
   options->client.add_to(app);
   return [options] {
     Client client(options->client);

@@ -36,8 +36,6 @@ struct AcceptLoss {
   GroupId group;
   std::vector<Address> survivors;
   bool alone = false;
-
-  Permission permission() const { return {.right = Right::kAdmin, .in_emergency = true}; }
 };
 
 }  // namespace millrace::consensus

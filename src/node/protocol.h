@@ -20,7 +20,7 @@ struct Inspect {
 
   static constexpr std::string_view kName = "node.inspect";
 
-  Permission permission() const { return {}; }
+  Permission permission() const { return {.needs_confirmation = true}; }
 };
 
 }  // namespace millrace::node

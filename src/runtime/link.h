@@ -62,7 +62,7 @@ class Link : public std::enable_shared_from_this<Link> {
   bool is_transferring();
   bool is_amid_transfer() const;
   bool encrypted() const { return stream_ && stream_->encrypted(); }
-  bool peer_has_certificate() const { return stream_ && stream_->peer_has_certificate(); }
+  bool peer_has_secret() const { return stream_ && stream_->peer_has_secret(); }
   bool peer_is_local() const { return ends_->remote.address().is_loopback(); }
   bool dialled_by(uid_t account) const;
 

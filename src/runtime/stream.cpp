@@ -64,13 +64,13 @@ void Stream::start_tls(Side side) {
   SSL_set_bio(session_.get(), bio, bio);
   SSL_set_mode(session_.get(), SSL_MODE_RELEASE_BUFFERS);  // So that sessions pass the same warm ones around.
   side == Side::kDialled ? SSL_set_connect_state(session_.get()) : SSL_set_accept_state(session_.get());
+  if (side != Side::kDialled)
+    SSL_set_verify(session_.get(), SSL_VERIFY_NONE, nullptr);  // No client has a certificate.
   scratch_.decrypted.reserve(SSL3_RT_MAX_PLAIN_LENGTH);
   phase_ = Phase::kShakingHands;
 }
 
-bool Stream::peer_has_certificate() const {
-  return session_ && SSL_get0_peer_certificate(session_.get()) != nullptr;
-}
+bool Stream::peer_has_secret() const { return session_ && SSL_session_reused(session_.get()) == 1; }
 
 bool Stream::holds_input() const { return !undecrypted_.empty(); }
 

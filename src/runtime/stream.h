@@ -37,7 +37,7 @@ class Stream {
 
   int socket() const { return socket_.number(); }
   bool encrypted() const { return session_ != nullptr; }
-  bool peer_has_certificate() const;
+  bool peer_has_secret() const;
 
   // Reads some of what has come, the first of it perhaps straight into `place`. Fails with kProtocolViolation
   // if it is TLS that objects.

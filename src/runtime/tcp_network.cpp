@@ -193,14 +193,19 @@ class TcpNetwork final : public Network {
     if (account_ && !hello.from.empty() && !link.dialled_by(*account_)) {
       return "nodes of different accounts need a --secret-file";
     }
-    if (!options_.tls || link.peer_has_certificate()) return std::nullopt;
+    if (!options_.tls || link.peer_has_secret()) return std::nullopt;
     if (!hello.from.empty()) return "it needs nodes to have the cluster's --secret-file";
     if (!link.encrypted() && !link.peer_is_local()) return "it needs TLS: pass --ca-file";
     return std::nullopt;
   }
 
+  bool counts_as_node(Link& link, const Hello& hello) const {
+    if (!account_) return link.peer_has_secret();
+    return !hello.from.empty() || (hello.credentials.is_operator && link.dialled_by(*account_));
+  }
+
   void admit(Link& link, Hello hello) {
-    const bool is_node = options_.tls ? link.peer_has_certificate() : !hello.from.empty();
+    const bool is_node = counts_as_node(link, hello);
     // A node that dialled another name for this one would take whatever came over this link to be from that
     // name. So it is a visitor, like a client, and gets only answers.
     const bool is_visitor = hello.from.empty() || hello.to != self();

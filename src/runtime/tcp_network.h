@@ -17,7 +17,7 @@ class PostQueue;
 struct NetworkOptions {
   Address listen;     // Empty in a client.
   Address advertise;  // The node's name. Defaults to `listen`, with the port chosen if that was 0.
-  // With it, links are dialled over TLS, only holders of a certificate are taken for nodes, and only clients
+  // With it, links are dialled over TLS, only holders of the secret are taken for nodes, and only clients
   // on loopback may link in the clear. Without it, only loopback can be dialled, and nodes must run
   // under one account.
   TlsContext tls;

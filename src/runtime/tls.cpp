@@ -1,6 +1,7 @@
 #include "runtime/tls.h"
 
 #include <openssl/core_names.h>
+#include <openssl/hmac.h>
 #include <openssl/param_build.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
@@ -31,16 +32,29 @@ const unsigned char* bytes_of(std::string_view text) {
   return reinterpret_cast<const unsigned char*>(text.data());
 }
 
-// P-256, because browsers and PostgreSQL's clients do not all take Ed25519. The derivation is slow on
-// purpose: anyone can see the public key, and test guesses at the secret against it.
-std::shared_ptr<EVP_PKEY> derive_key(std::string_view secret) {
+// A byte short, and so less than the order of the curve.
+constexpr size_t kSeedBytes = 31;
+
+// Slow on purpose, for whoever has recorded a link's handshake and would test guesses against it.
+std::string stretched(std::string_view secret) {
   constexpr std::string_view kSalt = "millrace certificate authority 1";
   constexpr int kIterations = 100'000;
-  std::array<unsigned char, 31> seed;  // A byte short, and so less than the order of the curve.
+  std::string key(kSeedBytes, '\0');
   check(PKCS5_PBKDF2_HMAC(secret.data(), secret.size(), bytes_of(kSalt), kSalt.size(), kIterations,
-                          EVP_sha256(), seed.size(), seed.data()));
+                          EVP_sha256(), key.size(), reinterpret_cast<unsigned char*>(key.data())));
+  return key;
+}
 
-  const auto scalar = own(BN_bin2bn(seed.data(), seed.size(), nullptr), BN_clear_free);
+std::string derived(std::string_view key, std::string_view purpose) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  check(HMAC(EVP_sha256(), key.data(), key.size(), bytes_of(purpose), purpose.size(),
+             reinterpret_cast<unsigned char*>(digest.data()), nullptr) != nullptr);
+  return digest;
+}
+
+// P-256, because browsers and PostgreSQL's clients do not all take Ed25519.
+std::shared_ptr<EVP_PKEY> key_from(std::string_view seed) {
+  const auto scalar = own(BN_bin2bn(bytes_of(seed), kSeedBytes, nullptr), BN_clear_free);
   const auto curve = own(EC_GROUP_new_by_curve_name(NID_X9_62_prime256v1), EC_GROUP_free);
   const auto point = own(EC_POINT_new(curve.get()), EC_POINT_free);
   std::array<unsigned char, 65> public_key;
@@ -75,6 +89,46 @@ TlsContext make_cluster_context() {
   SSL_CTX_set_num_tickets(context->native_handle(), 0);
   context->set_verify_mode(ssl::verify_peer);
   return context;
+}
+
+constexpr std::string_view kSharedKeyName = "millrace node";
+
+// Where a context owns its pre-shared key, as a std::string.
+int shared_key_slot() {
+  static const int kSlot = SSL_CTX_get_ex_new_index(
+      0, nullptr, nullptr, nullptr,
+      [](void*, void* key, CRYPTO_EX_DATA*, int, long, void*) { delete static_cast<std::string*>(key); });
+  return kSlot;
+}
+
+// OpenSSL takes a pre-shared key in the form of a session. Null on failure.
+SSL_SESSION* shared_key_session(SSL* link) {
+  constexpr std::array<unsigned char, 2> kAes128GcmSha256{0x13, 0x01};
+  const auto& key = *static_cast<std::string*>(SSL_CTX_get_ex_data(SSL_get_SSL_CTX(link), shared_key_slot()));
+  std::unique_ptr<SSL_SESSION, decltype(&SSL_SESSION_free)> session(SSL_SESSION_new(), SSL_SESSION_free);
+  const bool is_made =
+      session && SSL_SESSION_set1_master_key(session.get(), bytes_of(key), key.size()) == 1 &&
+      SSL_SESSION_set_cipher(session.get(), SSL_CIPHER_find(link, kAes128GcmSha256.data())) == 1 &&
+      SSL_SESSION_set_protocol_version(session.get(), TLS1_3_VERSION) == 1;
+  return is_made ? session.release() : nullptr;
+}
+
+// No tickets are issued, so a session that counts as resumed can only be this key's.
+void share_key(SSL_CTX* context, std::string key) {
+  check(SSL_CTX_set_ex_data(context, shared_key_slot(), new std::string(std::move(key))));
+  SSL_CTX_set_psk_use_session_callback(
+      context, [](SSL* link, const EVP_MD*, const unsigned char** name, size_t* size, SSL_SESSION** session) {
+        *name = bytes_of(kSharedKeyName);
+        *size = kSharedKeyName.size();
+        *session = shared_key_session(link);
+        return *session != nullptr ? 1 : 0;
+      });
+  SSL_CTX_set_psk_find_session_callback(
+      context, [](SSL* link, const unsigned char* name, size_t size, SSL_SESSION** session) {
+        const bool is_ours = std::string_view(reinterpret_cast<const char*>(name), size) == kSharedKeyName;
+        *session = is_ours ? shared_key_session(link) : nullptr;
+        return 1;
+      });
 }
 
 }  // namespace
@@ -122,14 +176,27 @@ struct Authority::Identity {
   std::shared_ptr<X509> certificate = own(X509_new(), X509_free);
 };
 
-Authority::Authority(std::string_view secret) {
+Authority::Authority(std::string_view secret, std::string_view salt) {
   if (secret.size() < kSecretBytesMin) {
-    throw Error(sqlstate::kInvalidParameter, "the secret needs at least {} bytes; try `openssl rand -hex 32`",
-                kSecretBytesMin);
+    throw Error(sqlstate::kInvalidParameter,
+                "the secret needs at least {} bytes; make one with `millrace secret`", kSecretBytesMin);
   }
+  stretched_secret_ = stretched(secret);
+  derive_root(salt);
+}
+
+Authority Authority::with_salt(std::string_view salt) const {
+  Authority salted = *this;
+  salted.derive_root(salt);
+  return salted;
+}
+
+void Authority::derive_root(std::string_view salt) {
+  const std::string seed =
+      salt.empty() ? stretched_secret_ : derived(stretched_secret_, fmt::format("authority {}", salt));
   const Identity::Extensions powers = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                                        {NID_key_usage, "critical,keyCertSign"}};
-  root_ = std::make_shared<Identity>(derive_key(secret), "Millrace cluster authority", powers, nullptr);
+  root_ = std::make_shared<Identity>(key_from(seed), "Millrace cluster authority", powers, nullptr);
 }
 
 std::string Authority::certificate() const {
@@ -142,8 +209,8 @@ std::string Authority::certificate() const {
 
 TlsContext Authority::node_context() const {
   TlsContext context = make_cluster_context();
-  root_->issue_to(*context, {{NID_ext_key_usage, "serverAuth,clientAuth"}});
-  check(X509_STORE_add_cert(SSL_CTX_get_cert_store(context->native_handle()), root_->certificate.get()));
+  root_->issue_to(*context, {{NID_ext_key_usage, "serverAuth"}});
+  share_key(context->native_handle(), derived(stretched_secret_, "links"));
   return context;
 }
 

@@ -1,7 +1,9 @@
-// The cluster's certificate authority, and TLS contexts that rest on it.
+// The cluster's secret and certificate authority, and TLS contexts that rest on them.
 //
-// The authority's key is derived from the cluster's secret. So every holder of the secret can issue itself a
-// certificate, nothing has to be copied or renewed, and to present such a certificate is to be a node.
+// Holders of the secret know each other by a pre-shared key, and to have that is to be a node. Clients know
+// the nodes by certificates. The authority's key is derived from the secret and from a random salt that only
+// the nodes keep. So each node issues its own certificate, nothing has to be copied or renewed, and no
+// certificate lets anybody test a guess at the secret.
 #pragma once
 
 #include <memory>
@@ -21,18 +23,24 @@ class Authority {
  public:
   static constexpr size_t kSecretBytesMin = 16;
 
-  explicit Authority(std::string_view secret);
+  // Takes tens of milliseconds. An empty salt gives the authority that 0.4.0 and earlier had.
+  Authority(std::string_view secret, std::string_view salt);
+  // That of the same secret. It is quick.
+  Authority with_salt(std::string_view salt) const;
 
   // In PEM, for clients to trust.
   std::string certificate() const;
-  // For either end of a link on the cluster's port. A peer's certificate must be this authority's, but a
-  // client may come without one.
+  // For either end of a link on the cluster's port. It dials only holders of the secret, whatever their salt.
+  // A client that lacks the secret is shown a certificate.
   TlsContext node_context() const;
   // For SQL and HTTP, with a certificate for the given host names and IP addresses.
   TlsContext server_context(const std::vector<std::string>& hosts) const;
 
  private:
   struct Identity;
+  void derive_root(std::string_view salt);
+
+  std::string stretched_secret_;
   std::shared_ptr<const Identity> root_;
 };
 

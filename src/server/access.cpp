@@ -1,7 +1,6 @@
 #include "server/access.h"
 
 #include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
@@ -25,24 +24,10 @@ catalog::Verifier decoy_for(std::string_view user) {
   return {catalog::Verifier::kIterations, hmac(kKey, user).substr(0, 16), random_bytes(32), random_bytes(32)};
 }
 
-// Turns a client key into a proof, and back.
-std::string masked(std::string key, std::string_view signature) {
-  std::ranges::transform(key, signature, key.begin(), std::bit_xor<char>());
-  return key;
-}
-
-bool proves(const std::string& proof, std::string_view signature, const catalog::Verifier& verifier) {
-  return secrets_equal(sha256(masked(proof, signature)), verifier.stored_key);
-}
-
-std::string claim_of(const Token& token) {
-  return fmt::format("{}.{}", absl::WebSafeBase64Escape(token.user), micros(token.expiry));
-}
-
-// A later user of that name may be given the same verifier.
-std::string signature_of(const Token& token, const catalog::User& owner) {
-  return hmac(owner.verifier.server_key,
-              fmt::format("millrace token {} {}", owner.incarnation, claim_of(token)));
+// A proof is the client's key, masked by the signature.
+bool proves(std::string proof, std::string_view signature, const catalog::Verifier& verifier) {
+  std::ranges::transform(proof, signature, proof.begin(), std::bit_xor<char>());
+  return secrets_equal(sha256(proof), verifier.stored_key);
 }
 
 }  // namespace
@@ -61,7 +46,8 @@ bool needs_login(const catalog::State& catalog, Channel channel) {
 }
 
 Task<std::shared_ptr<const catalog::User>> find_user(const Services& services, std::string name) {
-  if (!services.catalog.state()->users.contains(name)) std::ignore = co_await services.catalog.sync();
+  const auto known = catalog::find(services.catalog.state()->users, name);
+  if (!known || known->is_locked) std::ignore = co_await services.catalog.sync();
   co_return catalog::find(services.catalog.state()->users, name);
 }
 
@@ -74,30 +60,6 @@ Task<bool> PasswordChecker::accepts(Runtime& runtime, std::shared_ptr<const cata
   accepted_.add(*user, password);
   co_return true;
 }
-
-Token Token::issue(const catalog::User& owner, std::string_view password, Timestamp expiry) {
-  Token token{owner.name, expiry};
-  token.proof = masked(owner.verifier.client_key(password), signature_of(token, owner));
-  return token;
-}
-
-std::optional<Token> Token::claimed_by(std::string_view text) {
-  const std::vector<std::string> parts = absl::StrSplit(std::string(text), '.');
-  Token token;
-  int64_t expiry = 0;
-  if (parts.size() != 3 || !absl::WebSafeBase64Unescape(parts[0], &token.user) ||
-      !absl::SimpleAtoi(parts[1], &expiry) || !absl::WebSafeBase64Unescape(parts[2], &token.proof)) {
-    return std::nullopt;
-  }
-  token.expiry = timestamp(expiry);
-  return token;
-}
-
-bool Token::is_from(const catalog::User& owner) const {
-  return proves(proof, signature_of(*this, owner), owner.verifier);
-}
-
-std::string Token::text() const { return claim_of(*this) + "." + absl::WebSafeBase64Escape(proof); }
 
 ScramExchange::ScramExchange(std::string_view user, std::optional<catalog::Verifier> verifier,
                              std::string server_nonce)

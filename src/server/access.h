@@ -26,20 +26,6 @@ class PasswordChecker {
   catalog::AcceptedPasswords accepted_;
 };
 
-// A token is its user, its expiry and a proof for those, as in SCRAM. So any node can check it, only the
-// password makes one, nothing is stored, and changing the password revokes it.
-struct Token {
-  std::string user;
-  Timestamp expiry;
-  std::string proof;
-
-  static Token issue(const catalog::User& owner, std::string_view password, Timestamp expiry);
-  // What `text` claims, which is not yet to be believed.
-  static std::optional<Token> claimed_by(std::string_view text);
-  bool is_from(const catalog::User& owner) const;
-  std::string text() const;
-};
-
 // The server's half of SCRAM-SHA-256 (RFC 5802 and 7677), without channel binding. Malformed messages throw.
 class ScramExchange {
  public:

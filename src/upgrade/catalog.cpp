@@ -1,9 +1,30 @@
 #include "upgrade/catalog.h"
 
 namespace millrace::upgrade {
+namespace {
+
+// Up to 0.3.0 a dropped owner left no trace, so a plain view without one may be a former user's and not an
+// administrator's. An author who does not exist suspends its grants until an administrator replaces it.
+void suspend_grants_on_ownerless_views(catalog::State& state) {
+  std::set<uint32_t> owned;
+  std::set<uint32_t> granted;
+  for (const auto& [name, user] : state.users) {
+    for (const auto& [relation, rights] : user->rights)
+      (user->owns(relation) ? owned : granted).insert(relation);
+  }
+  for (const auto& [name, view] : auto(state.plain_views)) {
+    if (!granted.contains(view->id) || owned.contains(view->id) || !view->authors.empty()) continue;
+    catalog::PlainView suspended = *view;
+    suspended.authors.emplace_back();
+    put(state.plain_views, std::move(suspended));
+  }
+}
+
+}  // namespace
 
 catalog::State converted(catalog::State state) {
   if (state.layout == kLayout) return state;
+  suspend_grants_on_ownerless_views(state);
   state.layout = kLayout;
   return state;
 }

@@ -1,5 +1,6 @@
 """Passwords, tokens and TLS on the SQL and HTTP ports."""
 
+import hashlib
 import http.client
 import json
 import ssl
@@ -12,9 +13,9 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness.cluster import Cluster, eventually
+from harness.cluster import Cluster, eventually, fetch
 from harness.meters import Meters, at, ndjson, next_with, reading, stream
-from harness.logins import basic
+from harness.logins import basic, new_secret
 
 
 def make_certificate(certificate: Path, key: Path, days: int = 30) -> None:
@@ -109,12 +110,40 @@ def test_a_token_works_everywhere_until_it_expires_or_the_password_changes(clust
     eventually(lambda: cluster[1].http("/metrics").status == 401)
     token, brief = new_token(3600), new_token(1)
     assert (status(token), status(token, "/v1/tokens")) == (200, 403)
-    user, expiry, signature = token.split(".")
-    assert status(f"{user}.{int(expiry) + 1}.{signature}") == 401
+    assert [status(wrong) for wrong in (token[:-1], token + "A", token.partition(".")[0], ".", "%")] == [401] * 5
     eventually(lambda: status(brief) == 401)
     node.sql("ALTER USER boss PASSWORD 'second'", user="boss", password="first")
     eventually(lambda: status(token) == 401)
     assert node.http("/metrics", headers=basic("boss", "first")).status == 401
+
+
+def test_tokens_are_stored_as_hashes_and_revoked_one_by_one(cluster: Cluster) -> None:
+    node = cluster[0]
+    node.sql("CREATE USER boss PASSWORD 'his'; CREATE USER ana PASSWORD 'hers'")
+    boss, ana = basic("boss", "his"), basic("ana", "hers")
+    first, second, his = (node.http("/v1/tokens", "", login).json() for login in (ana, ana, boss))
+
+    def statuses(token: dict[str, str]) -> set[int]:
+        bearer = {"Authorization": f"Bearer {token['token']}"}
+        return {each.http("/v1/views", headers=bearer).status for each in cluster.nodes}
+
+    def listed(login: dict[str, str]) -> set[str]:
+        return {token["id"] for token in cluster[1].http("/v1/tokens", headers=login).json()["tokens"]}
+
+    def revoke(token: dict[str, str], login: dict[str, str]) -> int:
+        return fetch(f"{node.url}/v1/tokens/{token['id']}", None, login, "DELETE").status
+
+    assert listed(ana) == {first["id"], second["id"]} and listed(boss) == listed(ana) | {his["id"]}
+    stored = (node.data / "catalog").read_bytes()
+    assert hashlib.sha256(first["token"].encode()).digest() in stored
+    assert first["token"].partition(".")[2].encode() not in stored
+
+    cluster[2].pause()
+    assert (revoke(his, ana), revoke(first, ana)) == (404, 200)
+    cluster[2].resume()
+    assert (statuses(first), statuses(second), statuses(his)) == ({401}, {200}, {200})
+    assert (revoke(first, ana), revoke(second, boss)) == (200, 200)
+    assert (statuses(second), listed(ana)) == ({401}, set())
 
 
 def test_a_login_does_not_delay_the_refusal_of_a_write(cluster: Cluster) -> None:
@@ -144,7 +173,7 @@ def test_both_ports_serve_tls(make_cluster: Callable[..., Cluster], tmp_path: Pa
                               own_certificate: bool) -> None:
     secret, password, trusted, key = (tmp_path / name
                                       for name in ("secret", "password", "trusted.crt", "own.key"))
-    secret.write_text("a secret that the nodes share")
+    new_secret(secret)
     password.write_text("adm1n")
     arguments: list[object] = ["--secret-file", secret]
     if own_certificate:

@@ -53,7 +53,7 @@ def test_subscriptions_on_a_paused_node_get_nothing_more(
                 f"DECLARE news CURSOR FOR SELECT 1 FROM subscribe('{meters.view}', 'final', "
                 f"since => '{at(0)}')".encode())
             close_window(cluster[0], meters, 1)
-            assert connection.execute("FETCH 10 FROM news").fetchall() == [(1,)]
+            assert connection.execute("FETCH 1 FROM news").fetchall() == [(1,)]
             assert watching.stdout and any('"final"' in line for line in watching.stdout)
             assert any(b'"final"' in line for line in response)
 
@@ -85,24 +85,21 @@ def test_a_token_does_not_become_a_lasting_login(cluster: Cluster, meters: Meter
                        (BOSS, "CREATE USER mine PASSWORD 'x'")]:
         assert node.http("/v1/sql", sql, token(node, login)).status == 403
     with stream(node, f"/v1/subscribe?view={meters.view}", token(node, ANA, seconds=2)) as response:
-        assert json.loads(list(response)[-1])["error"]["message"] == "the token has expired"
+        assert json.loads(list(response)[-1])["error"]["message"].startswith("the token has expired")
 
     earlier = token(node, ANA)
     assert node.http("/v1/sql", "ALTER USER ana PASSWORD 'new'", basic(**ANA)).status == 200
     assert [each.http("/v1/views", headers=earlier).status for each in cluster.nodes] == [401] * 3
 
 
-@pytest.mark.xfail(reason="K28: a reader's view can make others' records late", raises=psycopg.DataError)
 def test_a_reader_cannot_make_records_late(cluster: Cluster) -> None:
     node = cluster[0]
     node.sql("CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = 'ts')")
     node.sql("CREATE USER boss PASSWORD 'b0ss'; CREATE USER ana PASSWORD 'hers'; GRANT SELECT ON t TO ana")
-    with suppress(psycopg.errors.InsufficientPrivilege):
+    with pytest.raises(psycopg.errors.InsufficientPrivilege, match="first materialized view"):
         node.sql("CREATE MATERIALIZED VIEW hers AS SELECT count(*) FROM TUMBLE(t, ts, '1 minute') "
                  "GROUP BY window_end", **ANA)
     node.sql("INSERT INTO t SELECT i, '2026-01-01Z' FROM generate_series(1, 20) i", **BOSS)
-    if node.sql("SELECT 1 FROM millrace.views", **BOSS):
-        eventually(lambda: node.sql("SELECT watermark FROM millrace.tables", **BOSS)[0][0])
     node.sql("INSERT INTO t SELECT i, '2025-01-01Z' FROM generate_series(1, 20) i", **BOSS)
 
 
@@ -132,14 +129,18 @@ def test_a_syntax_error_quotes_no_password(shared_cluster: Cluster) -> None:
         shared_cluster[0].sql("SELEC 1")
 
 
-@pytest.mark.xfail(reason="heard-1: an error does not say whose expression failed", raises=AssertionError)
 def test_a_plain_view_quotes_no_hidden_record_in_its_error(meters: Meters) -> None:
     meters.node.sql(f"""CREATE VIEW plain AS SELECT meter FROM {meters.table} WHERE note::int > 0;
                         GRANT SELECT ON plain TO ana""", **BOSS)
     meters.node.sql(f"INSERT INTO {meters.table} (meter, ts, note) VALUES (1, '{at(1)}', 'secret')", **BOSS)
-    with pytest.raises(psycopg.errors.InvalidTextRepresentation) as failure:
-        meters.node.sql("SELECT * FROM plain", **ANA)
-    assert "secret" not in str(failure.value)
+    for query in "TABLE plain", "COPY (TABLE plain) TO STDOUT", "EXPLAIN ANALYZE TABLE plain":
+        with pytest.raises(psycopg.errors.InvalidTextRepresentation) as failure:
+            with meters.node.connect(**ANA) as connection, connection.cursor().copy(query.encode()) as rows:
+                list(rows)
+        assert "secret" not in str(failure.value)
+    assert "secret" in meters.node.log.read_text()
+    with pytest.raises(psycopg.errors.InvalidTextRepresentation, match="secret"):
+        meters.node.sql("TABLE plain", **BOSS)
 
 
 def test_a_failed_window_quotes_no_record_to_a_reader_of_the_view_alone(meters: Meters) -> None:

@@ -1,12 +1,9 @@
 """The secret between nodes, and logins on the port that the millrace commands use."""
 
-import hmac
 import os
 import ssl
 import socket
-import subprocess
 import time
-from base64 import urlsafe_b64decode
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,8 +12,8 @@ from typing import Any
 import psycopg
 import pytest
 
-from harness.cluster import Cluster, Port, eventually, millrace
-from harness.logins import basic
+from harness.cluster import Cluster, Node, Port, eventually, millrace
+from harness.logins import basic, new_secret
 
 
 @dataclass
@@ -39,8 +36,7 @@ class Secured:
 
 @pytest.fixture
 def secured(make_cluster: Callable[..., Cluster], tmp_path: Path) -> Secured:
-    secret = tmp_path / "secret"
-    secret.write_text(os.urandom(32).hex() + "\n")
+    secret = new_secret(tmp_path / "secret")
     cluster = make_cluster(3, ["--secret-file", secret])
     printed = cluster.form("--secret-file", secret)
     password = printed.split("Password of user admin: ")[1].split()[0]
@@ -55,8 +51,7 @@ def test_no_port_opens_off_loopback_without_a_secret(option: str, tmp_path: Path
 
 def test_a_node_that_cannot_tell_accounts_apart_needs_a_secret(make_cluster: Callable[..., Cluster],
                                                                tmp_path: Path) -> None:
-    secret = tmp_path / "secret"
-    secret.write_text(os.urandom(32).hex())
+    secret = new_secret(tmp_path / "secret")
     cluster = make_cluster(3, ["--secret-file", secret])
     cluster[0].environment["LD_PRELOAD"] = str(cluster.compile_library("silent_kernel.c"))
     ports = {option: Port() for option in ("--listen", "--sql", "--http")}
@@ -67,9 +62,7 @@ def test_a_node_that_cannot_tell_accounts_apart_needs_a_secret(make_cluster: Cal
 
 
 def test_init_needs_the_secret(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
-    secret, wrong = tmp_path / "secret", tmp_path / "wrong"
-    secret.write_text("the right secret, long enough")
-    wrong.write_text("the wrong secret, long enough")
+    secret, wrong = new_secret(tmp_path / "secret"), new_secret(tmp_path / "wrong")
     cluster = make_cluster(3, ["--secret-file", secret])
     for node in cluster.nodes:
         node.start()
@@ -125,25 +118,57 @@ def test_tls_1_2_takes_no_cbc_cipher(secured: Secured) -> None:
         shake_hands("ALL:!AESGCM:!CHACHA20")
 
 
-def test_the_stored_catalog_is_not_enough_to_sign_a_token(secured: Secured) -> None:
-    node, login = secured.cluster[0], basic("admin", secured.password)
-    eventually(lambda: node.http("/v1/tokens", "", login).status == 200)
-    claim, _, signature = node.http("/v1/tokens", "", login).json()["token"].encode().rpartition(b".")
-    eventually(lambda: b"admin" in (node.data / "catalog").read_bytes())
-    stored = (node.data / "catalog").read_bytes()
-    keys = [hmac.digest(stored[at:at + 32], b"millrace token key", "sha256") for at in range(len(stored))]
-    keys += [hmac.digest(key, b"%d" % incarnation, "sha256") for key in keys for incarnation in range(50)]
-    assert not any(hmac.digest(key, claim, "sha256") == urlsafe_b64decode(signature + b"=") for key in keys)
+def test_secrets_differ_are_private_and_are_never_overwritten(tmp_path: Path) -> None:
+    secret = new_secret(tmp_path / "secret")
+    text = secret.read_text()
+    assert secret.stat().st_mode & 0o077 == 0
+    assert len({text, millrace("secret").stdout, millrace("secret").stdout}) == 3
+    assert "exists" in millrace("secret", secret, check=False).stderr and secret.read_text() == text
+    for damaged in text[:-2], text[:30] + text[31:], text[:30] + "xy"[text[30] == "x"] + text[31:]:
+        secret.write_text(damaged)
+        assert "checksum" in millrace("status", "--cluster", Port(), "--secret-file", secret, check=False).stderr
 
 
-@pytest.mark.xfail(reason="K30: the authority's key comes from the secret alone", raises=AssertionError)
-def test_the_certificate_does_not_confirm_a_guess_at_the_secret(secured: Secured, tmp_path: Path) -> None:
-    def key_in(certificate: Path) -> bytes:
-        return subprocess.check_output(["openssl", "x509", "-noout", "-pubkey", "-in", certificate])
+def test_no_certificate_confirms_a_guess_at_the_secret(make_cluster: Callable[..., Cluster],
+                                                       tmp_path: Path) -> None:
+    """The guess is right, and is tried by forming a cluster with it."""
+    secret = tmp_path / "secret"
+    secret.write_text("correct horse battery staple")
+    real, guessed = (make_cluster(3, ["--secret-file", secret]) for _ in range(2))
+    for cluster in real, guessed:
+        cluster.form("--secret-file", secret)
+    empty = Node(tmp_path / "empty", ["--secret-file", secret, "--memory", "256MiB"])
+    real.nodes.append(empty)
+    empty.start()
 
-    millrace("init", f"127.0.0.1:{Port().number}", "--secret-file", secured.secret, "--timeout", 1,
-             "--ca-file", tmp_path / "guessed.pem", check=False)
-    assert key_in(tmp_path / "guessed.pem") != key_in(secured.authority)
+    def is_vouched_for(address: str, by: Cluster) -> bool:
+        context = ssl.create_default_context(cafile=by.directory / "millrace-ca.pem")
+        context.check_hostname = False
+        with socket.create_connection(("127.0.0.1", int(address.rpartition(":")[2]))) as plain:
+            try:
+                context.wrap_socket(plain).close()
+            except ssl.SSLCertVerificationError:
+                return False
+        return True
+
+    for address in real[0].address, real[0].http_address:
+        assert (is_vouched_for(address, real), is_vouched_for(address, guessed)) == (True, False)
+    for address in empty.address, empty.http_address:
+        assert (is_vouched_for(address, real), is_vouched_for(address, guessed)) == (False, False)
+
+
+def test_a_new_secret_gives_a_new_authority_whose_certificate_init_writes(secured: Secured) -> None:
+    secured.secret.write_text(os.urandom(32).hex())
+    for node in secured.cluster.nodes:
+        node.kill()
+    for node in secured.cluster.nodes:
+        node.start()
+    secured.cluster.run("status", "--secret-file", secured.secret, "--wait", 60)
+    with pytest.raises(psycopg.OperationalError, match="certificate verify failed"):
+        secured.sql("SELECT 1")
+    millrace("init", secured.cluster.addresses, "--secret-file", secured.secret, "--if-empty",
+             "--ca-file", secured.authority)
+    assert secured.sql("SELECT 1") == [(1,)]
 
 
 def test_the_last_user_cannot_be_dropped(secured: Secured) -> None:
@@ -190,7 +215,6 @@ def test_a_node_that_cannot_confirm_a_password_takes_none(secured: Secured) -> N
     assert secured.cluster[2].http("/metrics", headers=basic("admin", secured.password)).status == 200
 
 
-@pytest.mark.xfail(reason="drivers-17: status goes by the users that a node last knew", raises=AssertionError)
 def test_a_node_that_missed_a_drop_shows_the_user_no_status(secured: Secured) -> None:
     *others, stale = secured.cluster.nodes
     secured.sql("CREATE USER gone PASSWORD 'hers' SUPERUSER")
@@ -201,4 +225,31 @@ def test_a_node_that_missed_a_drop_shows_the_user_no_status(secured: Secured) ->
     for node in others:
         node.kill()
     stale.start()
-    assert "NODE" not in secured.run_as("gone", "hers", "status")[1]
+    assert "cannot confirm" in secured.run_as("gone", "hers", "status")[1]
+    assert "--secret-file" in secured.run_as("gone", "hers", "recover")[1]
+    assert "No leader" in secured.cluster.run("status", "--secret-file", secured.secret).stdout
+
+
+def test_a_locked_user_is_refused_everywhere_until_the_operator_lets_them_in(secured: Secured) -> None:
+    node, login = secured.cluster[1], basic("ann", "hers")
+    secured.sql("CREATE USER ann PASSWORD 'hers'; GRANT read TO ann")
+    token = {"Authorization": "Bearer " + node.http("/v1/tokens", "", login).json()["token"]}
+    with connect(secured, "ann", "hers") as session:
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            session.execute("ALTER USER admin NOLOGIN")
+        secured.sql("ALTER USER ann NOLOGIN")
+        with pytest.raises(psycopg.Error, match="not permitted to log in"):
+            session.execute("SELECT 1")
+    with pytest.raises(psycopg.OperationalError, match="not permitted to log in"):
+        connect(secured, "ann", "hers")
+    assert node.http("/v1/views", headers=login).status == 403
+    assert "not permitted to log in" in secured.run_as("ann", "hers", "status")[1]
+    assert secured.sql("SELECT rolname FROM pg_roles WHERE NOT rolcanlogin") == [("ann",)]
+    with pytest.raises(psycopg.errors.DependentObjectsStillExist):
+        secured.sql("ALTER USER admin NOLOGIN")
+
+    assert "--secret-file" in secured.run_as("admin", secured.password, "unlock", "ann")[1]
+    operator = ["--secret-file", secured.secret]
+    assert secured.cluster.run("unlock", *operator).stdout == "Locked: ann (SELECT on everything)\n"
+    secured.cluster.run("unlock", "ann", *operator)
+    assert [node.http("/v1/views", headers=each).status for each in (login, token)] == [200, 401]

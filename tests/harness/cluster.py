@@ -93,9 +93,11 @@ class Response:
         return json.loads(self.body)
 
 
-def fetch(url: str, body: str | bytes | None = None, headers: dict[str, str] | None = None) -> Response:
-    """A GET, or a POST if there is a body."""
-    request = urllib.request.Request(url, body.encode() if isinstance(body, str) else body, headers or {})
+def fetch(url: str, body: str | bytes | None = None, headers: dict[str, str] | None = None,
+          method: str | None = None) -> Response:
+    """By default a GET, or a POST if there is a body."""
+    request = urllib.request.Request(url, body.encode() if isinstance(body, str) else body, headers or {},
+                                     method=method)
     try:
         reply = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60)
     except urllib.error.HTTPError as error:

@@ -142,10 +142,12 @@ def test_a_final_of_0_2_that_prints_a_negative_zero_stays(tmp_path: Path) -> Non
         pytest.fail(f"the final was {stored_struck.ZERO!r}, and is {printed!r}")
 
 
-@pytest.mark.xfail(reason="tools-23: 0.3.0 kept no trace of a dropped owner", raises=pytest.fail.Exception)
-def test_a_grant_ends_with_an_owner_that_0_3_dropped(tmp_path: Path) -> None:
-    with struck_by("0.3.0", tmp_path) as node, pytest.raises(psycopg.errors.InsufficientPrivilege):
-        node.sql("TABLE his", **READER)
+def test_a_grant_on_a_view_without_an_owner_waits_for_an_administrator(tmp_path: Path) -> None:
+    with struck_by("0.3.0", tmp_path) as node:
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            node.sql("TABLE his", **READER)
+        node.sql("CREATE OR REPLACE VIEW his AS TABLE t", **ADMIN)
+        assert node.sql("TABLE his", **READER) == node.sql("TABLE t", **ADMIN)
 
 
 @pytest.mark.xfail(reason="tools-35: a backup of 0.3.0 does not name its feeds", raises=pytest.fail.Exception)

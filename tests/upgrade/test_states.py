@@ -8,7 +8,7 @@ import pytest
 
 from harness.cluster import Cluster, eventually
 from stored_cluster import READER, START
-from stored_states import ADMIN, METERS, SEAL, note, opened
+from stored_states import ADMIN, ARCHIVES, METERS, SEAL, note, opened
 
 
 def start(cluster: Cluster, *arguments: object) -> None:
@@ -42,9 +42,12 @@ def test_logins_and_subscriptions_stay_under_the_old_secret(tmp_path: Path) -> N
         start(cluster, "--secret-file", note(cluster, "secret"))
         assert eventually(lambda: cluster[0].sql("SELECT count(*) FROM millrace.subscriptions", **ADMIN)
                           == [(1,)])
-        assert cluster[0].sql("SELECT 1", **READER) == [(1,)]
+        trusted = ARCHIVES / "0.4.0-with_logins-ca.pem"  # As that release's `init` wrote it.
+        assert cluster[0].sql("SELECT 1", **READER, sslmode="verify-full", sslrootcert=str(trusted)) == [(1,)]
         with pytest.raises(psycopg.errors.InsufficientPrivilege):
             cluster[0].sql("TABLE his", **READER)
+        bearer = {"Authorization": f"Bearer {note(cluster, 'token').read_text()}"}
+        assert cluster[0].http("/v1/views", headers=bearer).status == 401
 
 
 def test_the_survivor_of_a_recovery_keeps_its_records(tmp_path: Path) -> None:

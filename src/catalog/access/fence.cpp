@@ -18,7 +18,8 @@ using partition::TableDef;
 constexpr Duration kPatience = 8s;
 
 bool logs_in_alike(const User& before, const User& after) {
-  return before.incarnation == after.incarnation && before.verifier == after.verifier;
+  return before.incarnation == after.incarnation && before.verifier == after.verifier &&
+         before.revocations == after.revocations;
 }
 
 // The relations on which a user loses a right. A new password takes them all from whoever has the old one, or

@@ -14,14 +14,18 @@ Gate::Gate(Rpc& rpc, Service& catalog) : rpc_(rpc), catalog_(catalog) {
   rpc.set_gate(std::bind_front(&Gate::admit, this), std::bind_front(&Gate::confirm, this));
 }
 
-Task<> Gate::confirm(Permission permission) {
-  if (permission.in_emergency) co_return co_await catalog_.sync_if_out_of_touch();
+Task<> Gate::confirm(std::string user, Permission permission) {
+  if (permission.right == Right::kLogin) co_return or_throw(co_await catalog_.confirm_login(std::move(user)));
   or_throw(co_await catalog_.confirm_rights({&permission.relation, 1}));
 }
 
 Result<std::string> Gate::admit(const Credentials& credentials, std::optional<Permission> permission) {
   const auto state = catalog_.state();
   if (!state->requires_login()) return "";
+  if (credentials.is_operator) {
+    return fail(sqlstate::kNotAllowed, "this command takes no login; {}",
+                state->secured ? "pass the cluster's --secret-file" : "run it under the nodes' own account");
+  }
   if (state->cluster == 0) {
     if (!permission)
       return fail(sqlstate::kWrongPassword, "node {} has a secret, so pass --secret-file", rpc_.self());
@@ -30,6 +34,7 @@ Result<std::string> Gate::admit(const Credentials& credentials, std::optional<Pe
   if (!permission) return fail(sqlstate::kNotAllowed, "only nodes may ask that of a cluster that has users");
   if (const Result<> checked = check_password(*state, credentials); !checked)
     return std::unexpected(checked.error());
+  if (find(state->users, credentials.user)->is_locked) return std::unexpected(locked_out(credentials.user));
   if (state->allows(credentials.user, permission->right, permission->relation)) return credentials.user;
   return fail(sqlstate::kNotAllowed, "permission denied for user \"{}\"", credentials.user);
 }

@@ -15,7 +15,7 @@ class Gate {
   Result<std::string> admit(const Credentials& credentials, std::optional<Permission> permission);
 
  private:
-  Task<> confirm(Permission permission);
+  Task<> confirm(std::string user, Permission permission);
   Result<> check_password(const State& state, const Credentials& credentials);
 
   Rpc& rpc_;

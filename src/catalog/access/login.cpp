@@ -10,7 +10,11 @@ void Login::check(const State& state, Timestamp now) const {
     throw Error(sqlstate::kRefusedClient, "role \"{}\" does not exist", user);
   if (!stored_key.empty() && stored_key != found->verifier.stored_key)
     throw Error(sqlstate::kWrongPassword, "the password of user \"{}\" has changed", user);
-  if (token_expiry && now >= *token_expiry) throw Error(sqlstate::kWrongPassword, "the token has expired");
+  if (found->is_locked) throw locked_out(user);
+  if (token.empty()) return;
+  const auto issued = found->tokens.find(token);
+  if (issued == found->tokens.end() || now >= issued->second)
+    throw Error(sqlstate::kWrongPassword, "the token has expired or has been revoked");
 }
 
 ReadRights::Reads::Reads(const State& bound, Relations named, bool follows)

@@ -9,7 +9,7 @@ struct Login {
   std::string user;
   std::optional<uint64_t> incarnation;  // None if no password was asked for.
   std::string stored_key;               // If given, the login ends when the password changes.
-  std::optional<Timestamp> token_expiry;
+  std::string token;                    // Its hash, if one was shown in place of a password.
 
   static Login of(const User& user) { return {user.name, user.incarnation}; }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/model/logins.h"
 #include "catalog/model/placement.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/room.h"
@@ -293,12 +294,6 @@ void apply_change(State& state, const DropSource& drop) {
   throw Error(sqlstate::kUndefinedObject, "subscription \"{}\" does not exist", drop.name);
 }
 
-User existing_user(const State& state, const std::string& name) {
-  const auto found = find(state.users, name);
-  if (!found) throw Error(sqlstate::kUndefinedObject, "role \"{}\" does not exist", name);
-  return *found;
-}
-
 void check_admin_remains(const State& state) {
   const auto is_admin = [&](const auto& user) { return state.allows(user.first, Right::kAdmin); };
   if (!state.requires_login() || std::ranges::any_of(state.users, is_admin)) return;
@@ -315,15 +310,10 @@ void apply_change(State& state, CreateUser create) {
 
 void apply_change(State& state, AddUsers add) {
   for (User& user : add.users) {
+    user.tokens.clear();  // They may have been revoked since the backup.
     if (!state.users.contains(user.name)) put(state.users, std::move(user));
   }
   check_admin_remains(state);
-}
-
-void apply_change(State& state, SetPassword set) {
-  User user = existing_user(state, set.user);
-  user.verifier = std::move(set.verifier);
-  put(state.users, std::move(user));
 }
 
 void apply_change(State& state, const DropUser& drop) {

@@ -125,9 +125,32 @@ struct CreateUser {
   User user;
 };
 
+// A new password revokes the user's tokens.
 struct SetPassword {
   std::string user;
   Verifier verifier;
+};
+
+// LOGIN or NOLOGIN. Locking a user also revokes their tokens, and must leave an administrator who can log in.
+struct SetLocked {
+  std::vector<std::string> users;
+  bool is_locked = false;
+};
+
+// Also forgets those of the user's tokens that have expired by `now`.
+struct IssueToken {
+  static constexpr size_t kTokensMax = 1000;  // For one user.
+
+  std::string user;
+  std::string stored_key;  // Of the password that was shown, which must still be the user's.
+  std::string hash;
+  Timestamp expiry;
+  Timestamp now;
+};
+
+struct RevokeToken {
+  std::string user;
+  std::string hash;
 };
 
 struct DropUser {
@@ -203,9 +226,10 @@ struct ClearTombstones {
 };
 
 // What a transaction can do. Stored by position: add new kinds at the end.
-using Step = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
-                          CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
-                          Grant, PutPlainView, RenameView, ReplaceView, ExpectOpenFields, ResetRetention>;
+using Step =
+    std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable, CreateView,
+                 DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser, Grant, PutPlainView,
+                 RenameView, ReplaceView, ExpectOpenFields, ResetRetention, SetLocked>;
 
 // A transaction cannot know the ids that it will be given. So its steps call the first thing that they create
 // by this number, the second by the next, and so on.
@@ -236,10 +260,11 @@ struct Together {
 };
 
 // Stored by position: add new kinds at the end.
-using Change = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
-                            CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
-                            Grant, PutNode, SetNodeState, RemoveNode, Relocate, Release, AddUsers, Together,
-                            AddShards, PutPlainView, NoteReading, GiveUpNodes, ClearTombstones>;
+using Change =
+    std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable, CreateView,
+                 DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser, Grant, PutNode,
+                 SetNodeState, RemoveNode, Relocate, Release, AddUsers, Together, AddShards, PutPlainView,
+                 NoteReading, GiveUpNodes, ClearTombstones, SetLocked, IssueToken, RevokeToken>;
 
 // The change itself, or those of its steps, if of this kind.
 template <class Kind>

@@ -194,6 +194,7 @@ struct State {
   Since<6> since_6;
   uint32_t layout = 0;  // That it was founded in, or has been converted to. Zero for any before 6.
   std::map<uint64_t, Tombstone> tombstones;  // By the version of their change.
+  std::string authority_salt;  // See runtime/tls.h. Empty in a cluster that was formed before 0.5.0.
 
   const NodeDef* find_node(const Address& address) const;
   // Of the nodes that have announced one.

@@ -89,6 +89,10 @@ User User::decode(Reader& in) {
     user.rights[relation] = decode_rights(in);
   }
   if (in.layout() > 1) user.incarnation = in.get<uint64_t>();
+  if (in.layout() < 6) return user;
+  user.tokens = millrace::decode<std::map<std::string, Timestamp>>(in);
+  user.is_locked = millrace::decode<bool>(in);
+  user.revocations = in.get<uint64_t>();
   return user;
 }
 
@@ -109,6 +113,11 @@ bool AcceptedPasswords::contains(const User& user, std::string_view password) co
 
 void AcceptedPasswords::add(const User& user, std::string_view password) {
   by_user_[user.name] = hmac(user.verifier.stored_key, password);
+}
+
+Error locked_out(std::string_view user) {
+  return {sqlstate::kRefusedClient,
+          "role \"{0}\" is not permitted to log in, until `ALTER USER {0} LOGIN` or `millrace unlock`", user};
 }
 
 Error no_administrator(std::string_view user) {

@@ -8,6 +8,7 @@
 
 #include "base/access.h"
 #include "base/codec.h"
+#include "base/time.h"
 
 namespace millrace::sqlstate {
 inline constexpr std::string_view kWrongPassword = "28P01";
@@ -56,6 +57,12 @@ struct User {
   std::map<uint32_t, uint8_t> rights;  // By the id of a relation, or kEveryRelation.
   // Random, and tells the user from others who had the name. Zero for those of layout 1.
   uint64_t incarnation = 0;
+  Since<6> since_6;
+  // When each expires, by the SHA-256 of its text. A revoked one expires at kBeginningOfTime.
+  std::map<std::string, Timestamp> tokens;
+  bool is_locked = false;  // NOLOGIN.
+  // Rises whenever a token is revoked or the user is locked, so that every node is made to hear of it.
+  uint64_t revocations = 0;
 
   static User decode(Reader& in);
 
@@ -78,6 +85,7 @@ class AcceptedPasswords {
 };
 
 Error permission_denied(std::string_view relation);
+Error locked_out(std::string_view user);
 Error no_administrator(std::string_view user);
 
 }  // namespace millrace::catalog

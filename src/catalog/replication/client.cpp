@@ -81,8 +81,7 @@ Task<Result<State>> ask_in_turn(Rpc& rpc, const std::vector<Address>& seeds, Dur
   }
 }
 
-State first_state(const std::vector<Inquire::Reply>& founders, const std::optional<User>& admin,
-                  uint64_t id) {
+State first_state(const std::vector<Inquire::Reply>& founders, const Founding& founding, uint64_t id) {
   State state{.cluster = id | 1, .version = 1, .layout = kLayout};
   for (const Inquire::Reply& founder : founders) {
     if (state.find_node(founder.node.address)) {
@@ -92,7 +91,8 @@ State first_state(const std::vector<Inquire::Reply>& founders, const std::option
   }
   state.keeper_history.founders = state.keepers = place_groups(state.nodes, 1, 0).front();
   state.first_lineages = state.lineages();
-  return admin ? or_throw(changed(state, CreateUser{*admin})) : state;
+  state.authority_salt = founding.authority_salt;
+  return founding.admin ? or_throw(changed(state, CreateUser{*founding.admin})) : state;
 }
 
 Task<State> found(Rpc& rpc, const Founding& founding) {
@@ -112,7 +112,7 @@ Task<State> found(Rpc& rpc, const Founding& founding) {
     });
   }
 
-  const auto state = std::make_shared<const State>(first_state(founders, founding.admin, runtime.random()));
+  const auto state = std::make_shared<const State>(first_state(founders, founding, runtime.random()));
   founding.on_committing();
   const auto enrol = [&](size_t i) -> Task<> {
     co_await insist(rpc, nodes[i], Found{founders[i].run, state}, deadline, founding.on_waiting);

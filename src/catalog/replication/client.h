@@ -30,6 +30,7 @@ Task<> administer(Rpc& rpc, std::vector<Address> seeds, Administer request);
 struct Founding {
   std::vector<Address> nodes;
   std::optional<User> admin;
+  std::string authority_salt;
   Duration timeout = 2min;
   // Called every few seconds with a node that has not answered yet.
   std::function<void(const Address&)> on_waiting = [](const Address&) {};

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/access/visible.h"
+
 namespace millrace::catalog {
 namespace {
 
@@ -17,25 +19,6 @@ constexpr Duration kFoundingTime = 3s;
 constexpr int kJoinTries = 3;
 constexpr Duration kJoinPauseStep = 200ms;
 constexpr Duration kJoinPauseMax = 3s;
-
-State public_part(const State& state) {
-  State shown = state;
-  shown.users.clear();
-  shown.sources.clear();
-  shown.tombstones.clear();
-  shown.reference_tables.clear();
-  return shown;
-}
-
-// A subscription that holds unencrypted passwords is left with no options at all.
-State without_plain_secrets(State state) {
-  for (auto& [name, source] : state.sources) {
-    if (source->options.contains(SourceDef::kConnection) ||
-        source->options.contains(SourceDef::kPlainSecrets))
-      source = std::make_shared<const SourceDef>(SourceDef{source->id, name, source->table});
-  }
-  return state;
-}
 
 }  // namespace
 
@@ -66,7 +49,8 @@ void ReplicatedService::start(Observer observer) {
   publish(copy_.newest());
   serve<Consult>();
   serve<AwaitVersion>();
-  serve<Describe>();
+  handlers_.push_back(rpc_.serve<Describe>(
+      [this](Caller caller, Describe request) { return describe(std::move(caller.user), request); }));
   serve<Administer>();
   serve<DiscardLostTables>();
   serve<CheckMembers>();
@@ -383,18 +367,21 @@ Task<std::monostate> ReplicatedService::answer(AwaitVersion request) {
   co_return {};
 }
 
-Task<State> ReplicatedService::answer(Describe request) {
+Task<State> ReplicatedService::describe(std::string user, Describe request) {
   if (state_->cluster == 0) {
     throw Error(sqlstate::kUnavailable, "node {} belongs to no cluster yet; `millrace init` forms one",
                 rpc_.self());
   }
   if (request.whole) {
     or_throw(co_await sync());
-    co_return without_plain_secrets(*state_);
+    co_return for_backup(*state_);
   }
   // Without the catalog's majority, what this node knows is still good enough to write and read by.
   std::ignore = co_await sync();
-  co_return public_part(*state_);
+  if (user.empty()) co_return visible_to(user, *state_);
+  // Judging thousands of plain views takes a while.
+  co_return co_await offload(runtime_, Priority::kIntake,
+                             [user, state = state_] { return visible_to(user, *state); });
 }
 
 Task<std::monostate> ReplicatedService::answer(Administer request) {

@@ -80,7 +80,7 @@ class ReplicatedService final : public Service {
   Task<Consult::Reply> answer(Consult request);
   Task<Result<std::optional<Error>>> decide(Consult request);
   Task<std::monostate> answer(AwaitVersion request);
-  Task<State> answer(Describe request);
+  Task<State> describe(std::string user, Describe request);
   Task<std::monostate> answer(Administer request);
   Task<std::monostate> answer(DiscardLostTables request);
   Task<CheckMembers::Reply> answer(CheckMembers request);

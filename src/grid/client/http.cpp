@@ -29,8 +29,9 @@ HttpClient::Reply HttpClient::exchange(std::string_view method, std::string_view
   const Address& node = access_.nodes[node_];
   if (!connection_) connection_ = std::make_unique<Connection>(node, timeout_, access_.tls);
   std::string request = fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\n", method, target, node);
-  if (const auto& [user, password] = access_.credentials; !user.empty()) {
-    request += fmt::format("Authorization: Basic {}\r\n", absl::Base64Escape(user + ":" + password));
+  if (const Credentials& login = access_.credentials; !login.user.empty()) {
+    request +=
+        fmt::format("Authorization: Basic {}\r\n", absl::Base64Escape(login.user + ":" + login.password));
   }
   if (!content_type.empty())
     request += fmt::format("Content-Type: {}\r\nContent-Length: {}\r\n", content_type, body.size());

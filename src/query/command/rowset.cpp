@@ -1,6 +1,8 @@
 #include "query/command/rowset.h"
 
+#include "base/log.h"
 #include "column/builder.h"
+#include "format/printable.h"
 #include "query/deadline.h"
 #include "query/exec/core/stage.h"
 #include "query/parse/errors.h"
@@ -91,6 +93,15 @@ Plan over_saved_tables(const SessionState& session, Plan plan) {
   return plan;
 }
 
+// An error does not say whose expression failed, and the view's own may have met a row that it hides.
+Error without_hidden_rows(const Error& error) {
+  if (!window::may_quote_a_record(error) || error.is(sqlstate::kNotAllowed)) return error;
+  logger().info("a query through a view failed, and its user was told only the code: {}",
+                format::printable(error.message()));
+  return {error.code(),
+          "the query has failed, and the reason may quote a row that its view hides; this node's log has it"};
+}
+
 // By a copy of the draft, since a statement's own changes must meet the draft as it was when that was bound.
 Task<CatalogPtr> latest_catalog(TransactionState draft) { co_return co_await draft.catalog(); }
 
@@ -142,16 +153,16 @@ Task<std::optional<Batch>> Rowset::next() {
   std::shared_ptr<void> turn;
   if (traits_.heavy) turn = co_await run_.engine.admission.enter();
   std::optional<Batch> batch;
-  std::exception_ptr failure;
+  std::optional<Error> failure;
   try {
     batch = co_await rows->next();
-  } catch (const Error&) {
-    failure = std::current_exception();
+  } catch (const Error& error) {
+    failure = traits_.hides_rows ? without_hidden_rows(error) : error;
   }
   turn.reset();
   // Only now is it known that nothing was read after a REVOKE. An error can quote a row too.
   if (!traits_.endless) co_await run_.rights->check();
-  if (failure) std::rethrow_exception(failure);
+  if (failure) throw Error(*failure);
   interrupted_ = false;
   if (batch) rows_ = std::move(rows);
   co_return batch;

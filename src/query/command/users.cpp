@@ -13,7 +13,7 @@ using catalog::bit;
 struct UserOptions {
   std::optional<std::string> password;
   std::optional<bool> administrator;
-  bool logs_in = false;
+  std::optional<bool> logs_in;
 };
 
 UserOptions user_options(Nodes definitions) {
@@ -23,8 +23,8 @@ UserOptions user_options(Nodes definitions) {
       options.password = value.value_or("");
     } else if (name == "superuser") {
       options.administrator = value == "true";
-    } else if (name == "canlogin" && value == "true") {
-      options.logs_in = true;
+    } else if (name == "canlogin") {
+      options.logs_in = value == "true";
     } else {
       unsupported(fmt::format("user option \"{}\"", name));
     }
@@ -53,7 +53,7 @@ std::optional<catalog::Verifier> hashed_by_client(const std::string& password) {
 
 Task<catalog::Verifier> verifier_of(const SessionState& session, std::string password) {
   // Whoever knows a password can log in after the token has expired.
-  if (session.login.token_expiry)
+  if (!session.login.token.empty())
     throw Error(sqlstate::kNotAllowed, "a token cannot set a password; log in with one");
   Runtime& runtime = session.engine.runtime();
   if (password.empty()) throw Error(sqlstate::kInvalidParameter, "a user needs a PASSWORD that is not empty");
@@ -76,7 +76,7 @@ std::string user_name(const SessionState& session, const PgQuery__RoleSpec& role
 Task<std::string> create_user(SessionState& session, Binder& binder, const PgQuery__CreateRoleStmt& create) {
   binder.environment.require(Right::kAdmin);
   const UserOptions options = user_options(MILLRACE_LIST(create, options));
-  refuse_if(create.stmt_type != PG_QUERY__ROLE_STMT_TYPE__ROLESTMT_USER && !options.logs_in,
+  refuse_if(!options.logs_in.value_or(create.stmt_type == PG_QUERY__ROLE_STMT_TYPE__ROLESTMT_USER),
             "a role without LOGIN");
   catalog::User user{create.role, co_await verifier_of(session, options.password.value_or(""))};
   user.incarnation = session.engine.runtime().random();
@@ -95,12 +95,14 @@ Task<std::string> create_user(SessionState& session, Binder& binder, const PgQue
 Task<std::string> alter_user(SessionState& session, Binder& binder, const PgQuery__AlterRoleStmt& alter) {
   const std::string name = user_name(session, *alter.role);
   const UserOptions options = user_options(MILLRACE_LIST(alter, options));
-  if (name != session.login.user || options.administrator) binder.environment.require(Right::kAdmin);
+  if (name != session.login.user || options.administrator || options.logs_in)
+    binder.environment.require(Right::kAdmin);
   std::vector<catalog::Step> steps;
   if (options.password)
     steps.emplace_back(catalog::SetPassword{name, co_await verifier_of(session, *options.password)});
   if (options.administrator)
     steps.emplace_back(catalog::Grant{name, {kEveryRelation}, bit(Right::kAdmin), !*options.administrator});
+  if (options.logs_in) steps.emplace_back(catalog::SetLocked{{name}, !*options.logs_in});
   co_await change_catalog(session, binder.environment, std::move(steps));
   co_return "ALTER ROLE";
 }

@@ -36,6 +36,18 @@ void check_retention(const Environment& environment, const catalog::ViewDef& vie
               table->name);
 }
 
+// It gives the table a watermark, which decides what becomes of other users' records.
+void check_first_view(const Environment& environment, const catalog::ViewDef& view) {
+  const catalog::State& state = *environment.catalog;
+  const auto shares_table = [&](const auto& named) { return named.second->table == view.table; };
+  if (std::ranges::any_of(state.views, shares_table) ||
+      state.allows(environment.user, Right::kAdmin, view.table))
+    return;
+  throw Error(sqlstate::kNotAllowed,
+              "permission denied: the first materialized view of \"{}\" needs admin on it",
+              *state.name_of(view.table));
+}
+
 // Zero if the name is free.
 uint32_t id_to_replace(const Environment& environment, const auto& views, const std::string& name,
                        std::string_view kind) {
@@ -128,6 +140,7 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
   const PgQuery__CreateTableAsStmt& create = *statement.tree().create_table_as_stmt;
   catalog::ViewDef view = define_view(binder, create);
   view.sql = statement.text();
+  check_first_view(binder.environment, view);
   check_retention(binder.environment, view);
   const bool may_replace = statement.replaces_materialized_view();
   if (may_replace && create.if_not_exists)

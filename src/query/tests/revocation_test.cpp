@@ -113,6 +113,9 @@ TEST_F(RevocationTest, ATransactionNeedsTheRightsThatItUsedUntilItCommits) {
 }
 
 TEST_F(RevocationTest, AReaderCannotDropTheirViewOnceItIsARollup) {
+  run(
+      {"CREATE MATERIALIZED VIEW first AS SELECT count(*) FROM TUMBLE(t, ts, '1 minute') GROUP BY "
+       "window_end"});
   run({"GRANT SELECT ON t TO ann"});
   run(*ann, {std::string("CREATE MATERIALIZED VIEW mine") + kCounts, "BEGIN", "DROP VIEW mine"});
   run({"ALTER MATERIALIZED VIEW mine SET (retention = '1 year')"});
@@ -138,6 +141,25 @@ TEST_F(RevocationTest, ACommandGetsPastANodeThatMissedItsNewPassword) {
   };
   EXPECT_TRUE(fetch_with("new"));
   EXPECT_EQ(fetch_with("neither").error().code(), sqlstate::kWrongPassword);
+}
+
+TEST_F(RevocationTest, ACommandIsShownOnlyTheDefinitionsOfViewsThatItsUserMayRead) {
+  run(
+      {"CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM TUMBLE(t, ts, '1 minute') GROUP BY "
+       "window_end",
+       "CREATE VIEW plain AS SELECT 42 FROM t", "CREATE USER eve PASSWORD 'hers'"});
+  const auto shown_bytes = [&] {
+    or_throw(cluster.world.run(cluster[1].catalog.sync()));
+    sim::Machine& laptop = cluster.world.add_client({"eve", "hers"});
+    const catalog::State state = or_throw(cluster.world.run(
+        catalog::fetch_state(laptop.emplace<Rpc>(laptop.runtime()), {SqlCluster::address(1)})));
+    const catalog::ViewDef& counted = *state.views.at("counted");
+    const catalog::PlainView& plain = *state.plain_views.at("plain");
+    return std::array{counted.sql.size(), counted.plan.size(), counted.columns.size(), plain.sql.size()};
+  };
+  EXPECT_THAT(shown_bytes(), testing::Each(0));
+  run({"GRANT SELECT ON counted, plain TO eve"});
+  EXPECT_THAT(shown_bytes(), testing::Each(testing::Gt(0)));
 }
 
 class LoginWithoutCatalog : public RevocationTest {

@@ -67,7 +67,7 @@ Task<> expect_echo(Rpc& rpc, Address server, size_t size) {
 }
 
 TEST(NetworkTest, CarriesMessagesOfEverySizeWithAndWithoutTls) {
-  for (const TlsContext& tls : {TlsContext(), Authority("a secret of enough bytes").node_context()}) {
+  for (const TlsContext& tls : {TlsContext(), Authority("a secret of enough bytes", "salt").node_context()}) {
     const Server server(tls);
     SystemRuntime runtime({.network = {.tls = tls}});
     Rpc rpc(runtime);
@@ -201,7 +201,7 @@ TEST(NetworkTest, OnlyAClientCallsApartOverAConnectionOfItsOwn) {
 }
 
 TEST(NetworkTest, AQuietClientWaitsToBeCollectedUnlessItIsInTheMiddleOfAMessage) {
-  for (const TlsContext& tls : {TlsContext(), Authority("a secret of enough bytes").node_context()}) {
+  for (const TlsContext& tls : {TlsContext(), Authority("a secret of enough bytes", "salt").node_context()}) {
     SystemRuntime server({.network = {.listen = "127.0.0.1:0", .tls = tls}});
     SystemRuntime client({.network = {.tls = tls}});
     std::vector<size_t> sizes;
@@ -245,7 +245,7 @@ TEST(NetworkTest, AQuietClientWaitsToBeCollectedUnlessItIsInTheMiddleOfAMessage)
 }
 
 TEST(NetworkTest, AnUrgentMessageOvertakesOneThatIsHalfSent) {
-  for (const TlsContext& tls : {TlsContext(), Authority("a secret of enough bytes").node_context()}) {
+  for (const TlsContext& tls : {TlsContext(), Authority("a secret of enough bytes", "salt").node_context()}) {
     SystemRuntime server({.network = {.listen = "127.0.0.1:0", .tls = tls}});
     SystemRuntime client({.network = {.tls = tls}});
     std::vector<Bytes> received;
@@ -277,7 +277,7 @@ TEST(NetworkTest, FramesMayComeAByteAtATimeAndADamagedOneBreaksTheLink) {
       {[&](const Address&, const Bytes& message) { events.emplace_back(message.view()); },
        [&](const Address&) { events.emplace_back("broken"); }});
   Outbox outbox;
-  const std::string greeting(4 * sizeof(uint32_t), '\0');  // Four empty strings.
+  const std::string greeting(4 * sizeof(uint32_t) + 1, '\0');  // Four empty strings, and a flag.
   for (const std::string& message : std::vector<std::string>{greeting, "first", "", "last"})
     outbox.add(std::array{Bytes::copy_of(message)}, Lane::kUrgent);
   Parcel parcel;
@@ -319,13 +319,15 @@ TEST(NetworkTest, ANodeAnswersToAnyNameForItsPort) {
 
 TEST(NetworkTest, OnlyHoldersOfTheSecretAreNodes) {
   const std::string secret = "a secret of enough bytes";
-  const Server server(Authority(secret).node_context());
+  const Server server(Authority(secret, "salt").node_context());
   const Address address = server.address();
   const std::string trusted = fmt::format("{}authority-{}.pem", testing::TempDir(), getpid());
-  std::ofstream(trusted) << Authority(secret).certificate();
+  std::ofstream(trusted) << Authority(secret, "salt").certificate();
 
-  EXPECT_EQ(identity(address, {.listen = "127.0.0.1:0", .tls = Authority(secret).node_context()}), "node");
-  EXPECT_EQ(identity(address, {.tls = Authority(secret + "!").node_context()}), "refused");
+  EXPECT_EQ(
+      identity(address, {.listen = "127.0.0.1:0", .tls = Authority(secret, "another salt").node_context()}),
+      "node");
+  EXPECT_EQ(identity(address, {.tls = Authority(secret + "!", "salt").node_context()}), "refused");
   EXPECT_EQ(identity(address, {.listen = "127.0.0.1:0"}), "refused");
   EXPECT_EQ(identity(address, {.listen = "127.0.0.1:0", .tls = client_context(trusted)}), "refused");
   EXPECT_EQ(identity(address, {.tls = client_context(trusted), .credentials = {"ann"}}), "user ann");
@@ -434,7 +436,7 @@ TEST(NetworkTest, IdleLinksMakeWayWhenThePortIsFull) {
   EXPECT_LE(server.metrics()["network_links"], 8 + 1);
 }
 
-TEST(NetworkTest, AShortSecretIsRefused) { EXPECT_THROW(Authority("short"), Error); }
+TEST(NetworkTest, AShortSecretIsRefused) { EXPECT_THROW(Authority("short", "salt"), Error); }
 
 }  // namespace
 }  // namespace millrace

@@ -30,11 +30,17 @@ std::string as_label(const std::string& text) {
   return absl::StrReplaceAll(text, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}});
 }
 
-void add_slowdowns(const Call& call, Exposition& metrics) {
+// These name tables and feeds, so they are left out unless the user's right can be confirmed.
+Task<> add_slowdowns(const Call& call, Exposition& metrics) {
   const std::shared_ptr<const catalog::State> state = call.services.catalog.state();
   for (const auto& [name, table] : state->tables) {
-    if (!state->allows(call.login.user, Right::kRead, table->id)) continue;
-    for (const partition::Slowdown& slowdown : call.services.slowdowns(table->id)) {
+    const std::vector<partition::Slowdown> slowdowns = call.services.slowdowns(table->id);
+    if (slowdowns.empty()) continue;
+    if (!co_await call.services.catalog.confirm_rights({&table->id, 1})) co_return;
+    const std::shared_ptr<const catalog::State> confirmed = call.services.catalog.state();
+    call.login.check(*confirmed, call.services.runtime.wall_time());
+    if (!confirmed->allows(call.login.user, Right::kRead, table->id)) continue;
+    for (const partition::Slowdown& slowdown : slowdowns) {
       metrics.add(fmt::format(R"(millrace_feed_waiting_seconds{{table="{}",feed="{}",cause="{}"}})",
                               as_label(name), as_label(slowdown.feed), name_of(slowdown.cause)),
                   std::chrono::duration<double>(slowdown.waited).count());
@@ -51,7 +57,7 @@ Task<> get_metrics(const Call& call) {
   for (const auto& [name, value] : values) metrics.add("millrace_" + name, value);
   metrics.add("millrace_memory_used_bytes", runtime.memory().used_bytes());
   metrics.add("millrace_memory_limit_bytes", runtime.memory().limit_bytes());
-  add_slowdowns(call, metrics);
+  co_await add_slowdowns(call, metrics);
   // Under the names that Prometheus's own clients give them.
   metrics.add("process_cpu_seconds_total", static_cast<double>(values["process_cpu_micros_total"]) / 1e6);
   metrics.add("process_resident_memory_bytes", values["process_resident_bytes"]);

@@ -5,8 +5,7 @@
 #include <absl/strings/match.h>
 #include <arpa/inet.h>
 
-#include "format/parse.h"
-#include "format/print.h"
+#include "server/http/tokens.h"
 #include "server/running.h"
 
 namespace millrace::server::http {
@@ -41,10 +40,6 @@ void refuse_other_sites(const Request& request, bool logs_in) {
   }
 }
 
-catalog::Login login_of(const catalog::User& user, std::optional<Timestamp> token_expiry = {}) {
-  return {user.name, user.incarnation, user.verifier.stored_key, token_expiry};
-}
-
 // What follows the scheme's name in an Authorization header, if it has that scheme.
 std::optional<std::string> credentials_for(std::string_view scheme, std::string_view authorization) {
   if (!absl::StartsWithIgnoreCase(std::string(authorization), fmt::format("{} ", scheme)))
@@ -57,27 +52,6 @@ std::optional<Credentials> basic_credentials(std::string_view authorization) {
   std::string pair;
   if (!encoded || !absl::Base64Unescape(*encoded, &pair) || !pair.contains(':')) return std::nullopt;
   return Credentials{pair.substr(0, pair.find(':')), pair.substr(pair.find(':') + 1)};
-}
-
-Task<> post_token(const Call& call) {
-  constexpr int64_t kSecondsMax = 10LL * 366 * 86400;
-  call.request.allow_parameters({"seconds"});
-  const auto user = catalog::find(call.services.catalog.state()->users, call.login.user);
-  const std::optional<Credentials> given = basic_credentials(call.request.header("authorization"));
-  if (!user || !given) {
-    throw Error(sqlstate::kNotAllowed, "a token is given only for a user's name and password");
-  }
-  const int64_t seconds = format::parse_integer(call.request.parameter("seconds").value_or("86400"));
-  if (seconds < 1 || seconds > kSecondsMax) {
-    throw Error(sqlstate::kInvalidParameter, "seconds must be between 1 and {}", kSecondsMax);
-  }
-  const Timestamp expiry = call.services.runtime.wall_time() + std::chrono::seconds(seconds);
-  const auto issue = [user, password = given->password, expiry] {
-    return Token::issue(*user, password, expiry);
-  };
-  const Token token = co_await offload(call.services.runtime, Priority::kScan, issue);
-  co_await call.connection.respond({}, fmt::format("{{\"token\":\"{}\",\"expires_at\":\"{}\"}}\n",
-                                                   token.text(), format::to_rfc3339(micros(token.expiry))));
 }
 
 // The table in /v1/tables/{table}/records.
@@ -111,7 +85,10 @@ Task<> route(const Call& call) {
   if (path == "/v1/sql") return only("POST", call, post_sql(call));
   if (path == "/v1/subscribe") return only("GET", call, get_subscribe(call));
   if (path == "/v1/views") return only("GET", call, get_views(call));
-  if (path == "/v1/tokens") return only("POST", call, post_token(call));
+  if (path == "/v1/tokens")
+    return call.request.method == "GET" ? get_tokens(call) : only("POST", call, post_token(call));
+  if (constexpr std::string_view kTokens = "/v1/tokens/"; path.starts_with(kTokens))
+    return only("DELETE", call, delete_token(call, path.substr(kTokens.size())));
   if (path == "/metrics") return only("GET", call, get_metrics(call));
   return get_other(call);
 }
@@ -154,7 +131,7 @@ Task<> Port::answer(Connection& connection, const Request& request) {
   }
 
   Call call{services_, connection, request, {std::string(kAnonymous)}};
-  // Metrics must tell of a node that can confirm nothing.
+  // Metrics must tell of a node that can confirm nothing. They confirm the login before they name anything.
   const bool must_confirm = request.path != "/metrics";
   const std::string authorization(request.header("authorization"));
   // Confirming a login brings the catalog up to date by itself, and one wait must not follow the other.
@@ -172,18 +149,27 @@ Task<catalog::Login> Port::authenticate(std::string authorization, bool must_con
   };
   if (authorization.empty())
     throw Error(sqlstate::kWrongPassword, "this cluster has users: send a password or a token");
-  if (const auto text = credentials_for("bearer", authorization)) {
-    const auto token = Token::claimed_by(*text);
-    if (token && token->expiry > services_.runtime.wall_time()) {
-      const auto user = co_await find_confirmed(token->user);
-      if (user && token->is_from(*user)) co_return login_of(*user, token->expiry);
+  std::optional<catalog::Login> login;
+  if (const auto token = credentials_for("bearer", authorization)) {
+    login = claimed_by(*token);
+    auto user = login ? co_await find_confirmed(login->user) : nullptr;
+    // Another node may have issued it a moment ago.
+    if (user && !user->tokens.contains(login->token)) {
+      or_throw(co_await services_.catalog.sync());
+      user = catalog::find(services_.catalog.state()->users, login->user);
     }
+    if (user && user->tokens.contains(login->token)) login->incarnation = user->incarnation;
   } else if (const auto given = basic_credentials(authorization)) {
     const auto user = co_await find_confirmed(given->user);
-    if (co_await passwords_.accepts(services_.runtime, user, given->password)) co_return login_of(*user);
+    if (co_await passwords_.accepts(services_.runtime, user, given->password))
+      login = {user->name, user->incarnation, user->verifier.stored_key};
   }
-  ++services_.runtime.metrics()[catalog::kFailedLoginsMetric];
-  throw Error(sqlstate::kWrongPassword, "the password or the token is not accepted");
+  if (!login || !login->incarnation) {
+    ++services_.runtime.metrics()[catalog::kFailedLoginsMetric];
+    throw Error(sqlstate::kWrongPassword, "the password or the token is not accepted");
+  }
+  login->check(*services_.catalog.state(), services_.runtime.wall_time());
+  co_return *login;
 }
 
 }  // namespace millrace::server::http

@@ -221,10 +221,9 @@ Definition pg_type() {
 Definition pg_roles() {
   return {"pg_catalog",
           "pg_roles",
-          {{"rolname", kText}, {"rolsuper", kBool}, {"rolcreaterole", kBool}},
+          {{"rolname", kText}, {"rolsuper", kBool}, {"rolcreaterole", kBool}, {"rolcanlogin", kBool}},
           {{{"rolinherit", kBool}, true},
            {{"rolcreatedb", kBool}, false},
-           {{"rolcanlogin", kBool}, true},
            {{"rolconnlimit", kInt}, -1},
            {{"rolvaliduntil", {TypeId::kTimestamp}}},
            {{"rolreplication", kBool}, false},
@@ -233,7 +232,7 @@ Definition pg_roles() {
             Table rows;
             for (const auto& [name, user] : sight.state.users) {
               const bool admin = sight.state.allows(name, Right::kAdmin);
-              rows.push_back({name, admin, admin});
+              rows.push_back({name, admin, admin, !user->is_locked});
             }
             return rows;
           }};

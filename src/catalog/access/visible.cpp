@@ -1,0 +1,34 @@
+#include "catalog/access/visible.h"
+
+namespace millrace::catalog {
+
+State visible_to(const std::string& user, const State& state) {
+  State shown = state;
+  shown.users.clear();
+  shown.sources.clear();
+  shown.reference_tables.clear();
+  shown.tombstones.clear();
+  if (user.empty()) return shown;
+  shown.authority_salt.clear();
+  for (auto& [name, view] : shown.views) {
+    if (!state.allows(user, Right::kRead, view->id))
+      view = std::make_shared<const ViewDef>(ViewDef{view->id, name, view->table});
+  }
+  for (auto& [name, view] : shown.plain_views) {
+    if (!state.allows(user, Right::kRead, view->id))
+      view = std::make_shared<const PlainView>(PlainView{view->id, name});
+  }
+  return shown;
+}
+
+State for_backup(State state) {
+  state.authority_salt.clear();
+  for (auto& [name, source] : state.sources) {
+    if (source->options.contains(SourceDef::kConnection) ||
+        source->options.contains(SourceDef::kPlainSecrets))
+      source = std::make_shared<const SourceDef>(SourceDef{source->id, name, source->table});
+  }
+  return state;
+}
+
+}  // namespace millrace::catalog

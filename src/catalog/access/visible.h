@@ -1,0 +1,16 @@
+// What clients are shown of the catalog.
+#pragma once
+
+#include "catalog/model/state.h"
+
+namespace millrace::catalog {
+
+// The nodes, the stream tables and the views. Of a view that `user` may not read, only the name and the ids
+// are left. No user stands for a node, or for a client of a cluster without users.
+State visible_to(const std::string& user, const State& state);
+
+// All but the authority's salt. A subscription that holds unencrypted passwords is left with no options at
+// all.
+State for_backup(State state);
+
+}  // namespace millrace::catalog
