@@ -83,6 +83,8 @@ const std::vector<VirtualTable>& Service::tables() const { return engine_->virtu
 
 std::shared_ptr<SpillSpace> Service::spill_space() const { return engine_->pool->spill; }
 
+Task<> Service::cancel(int32_t pid, uint32_t key) { return cancel_by_key(*engine_, pid, key); }
+
 Task<> Service::add_filter(window::SubscribeRequest& request, std::string condition, std::string user) {
   Binder binder{{.catalog = engine_->catalog.state(), .virtual_tables = &tables(), .user = std::move(user)}};
   request.filters = co_await offload_stoppable(engine_->runtime(), Priority::kIntake,

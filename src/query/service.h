@@ -58,6 +58,9 @@ class Service {
 
   std::shared_ptr<SpillSpace> spill_space() const;
 
+  // Ends the running statement of the session that has this pid and cancel key, on whichever node that is.
+  Task<> cancel(int32_t pid, uint32_t key);
+
   // Gives a request the filter that `condition`, in SQL, is for each of its views. Times without a zone are
   // UTC.
   Task<> add_filter(window::SubscribeRequest& request, std::string condition, std::string user);

@@ -288,6 +288,18 @@ Session::~Session() { state_->engine.sessions.erase(pid()); }
 
 int32_t Session::pid() const { return state_->activity.pid; }
 
+void Session::set_cancel_key(uint32_t key) { state_->activity.cancel_key = key; }
+
+std::optional<std::pair<Duration, Error>> Session::idle_limit() const {
+  const bool in_block = transaction() != Transaction::kIdle;
+  const std::optional<Duration> limit =
+      state_->settings.timeout(in_block ? "idle_in_transaction_session_timeout" : "idle_session_timeout");
+  if (!limit) return std::nullopt;
+  return std::pair(*limit, Error(in_block ? code::kIdleInTransaction : code::kIdleSession,
+                                 "terminating connection due to {} timeout",
+                                 in_block ? "idle-in-transaction" : "idle-session"));
+}
+
 void Session::note_success() {
   for (const auto& [name, cursor] : state_->cursors) cursor->is_fetching = false;
 }
@@ -345,7 +357,14 @@ const Schema* Session::cursor_columns(const std::string& name) const {
   const auto found = state_->cursors.find(name);
   return found == state_->cursors.end() ? nullptr : &found->second->columns;
 }
-std::vector<Error> Session::take_warnings() { return std::exchange(state_->warnings, {}); }
+std::vector<Error> Session::take_warnings() {
+  std::vector<Error> warnings = std::exchange(state_->warnings, {});
+  std::erase_if(warnings, [&](const Error& warning) {
+    const std::string least = show("client_min_messages");
+    return least == "error" || (least == "warning" && warning.is(code::kNotice));
+  });
+  return warnings;
+}
 void Session::check_login() const { state_->check_login(); }
 bool Session::has_zone() const { return state_->settings.has_zone(); }
 

@@ -113,6 +113,10 @@ class Session {
 
   // Names the session in pg_stat_activity, on every node.
   int32_t pid() const;
+  // Whoever knows the pid and this key may cancel the session's statements without logging in.
+  void set_cancel_key(uint32_t key);
+  // How long the client may now stay silent, and the error that ends the session after that.
+  std::optional<std::pair<Duration, Error>> idle_limit() const;
   // A request has been answered, so no later error spoils the cursors that it has read from.
   void note_success();
   // The client has had all its answers.

@@ -14,6 +14,7 @@
 
 #include "format/parse.h"
 #include "query/parse/errors.h"
+#include "query/postgres_settings.h"
 
 namespace millrace::query {
 namespace {
@@ -113,6 +114,18 @@ std::optional<std::string> isolation(std::string_view text) {
   return one_of(text, {"read committed", "read uncommitted"});
 }
 
+std::optional<std::string> message_level(std::string_view text) {
+  return one_of(text, {"debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice",
+                       "warning", "error"});
+}
+
+// Every write is on a majority's disks, and seen by every read, before it is acknowledged. That meets them
+// all.
+std::optional<std::string> commit_level(std::string_view text) {
+  const std::optional<std::string> level = one_of(text, {"local", "remote_write", "remote_apply"});
+  return level ? level : on_or_off(text);
+}
+
 // Any number above zero has floating-point values printed exactly.
 std::optional<std::string> float_digits(std::string_view text) {
   int digits = 0;
@@ -133,13 +146,15 @@ std::optional<std::string> schemas(std::string_view text) {
 constexpr auto kDefinitions = std::to_array<Definition>({
     {"application_name", "", anything, true},
     {"bytea_output", "hex", anything},
+    {"check_function_bodies", "on", on_or_off},
     {"client_encoding", "UTF8", encoding, true},
-    {"client_min_messages", "notice", anything},
+    {"client_min_messages", "notice", message_level},
     {"DateStyle", "ISO, MDY", date_style, true},
     {"default_transaction_isolation", "read committed", isolation},
     {"default_transaction_read_only", "off", on_or_off, true},
     {"extra_float_digits", "1", float_digits},
     {"idle_in_transaction_session_timeout", "0", amount<kMilliseconds>},
+    {"idle_session_timeout", "0", amount<kMilliseconds>},
     {"in_hot_standby", "off", nullptr, true},
     {"integer_datetimes", "on", nullptr, true},
     {"IntervalStyle", "postgres", [](std::string_view text) { return one_of(text, {"postgres"}); }, true},
@@ -153,12 +168,14 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"millrace.query_memory", "0", amount<kKilobytes>},
     {"millrace.resend", "off", on_or_off},
     {"password_encryption", "scram-sha-256", nullptr},
+    {"row_security", "on", on_or_off},
     {"search_path", "\"$user\", public", schemas},
     {"server_encoding", "UTF8", nullptr, true},
     {"server_version", "15.0", nullptr, true},
     {"server_version_num", "150000", nullptr},
     {"standard_conforming_strings", "on", [](std::string_view text) { return one_of(text, {"on"}); }, true},
     {"statement_timeout", "0", amount<kMilliseconds>},
+    {"synchronous_commit", "on", commit_level},
     {"TimeZone", "UTC", zone, true},
     {"transaction_isolation", "read committed", isolation},
     {"transaction_read_only", "off", on_or_off},
@@ -174,14 +191,16 @@ const Definition* find_definition(std::string_view name) {
 
 const Definition& definition_of(std::string_view name) {
   const Definition* found = find_definition(name);
-  if (!found) throw Error(code::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name);
-  return *found;
+  if (found) return *found;
+  if (is_postgres_setting(lower(name))) unsupported(fmt::format("the setting \"{}\"", name));
+  throw Error(code::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name);
 }
 
 }  // namespace
 
 void Settings::set(std::string_view name, std::string_view value, bool as_default) {
   constexpr size_t kValueBytesMax = 1024;
+  refuse_if(name.contains('.') && !lower(name).starts_with("millrace."), "a setting of one's own");
   const Definition& definition = definition_of(name);
   if (!definition.check)
     throw Error(code::kFixedSetting, "parameter \"{}\" cannot be changed", definition.name);
@@ -218,8 +237,8 @@ std::map<std::string, std::string> Settings::all(bool only_reported) const {
 
 std::string Settings::spelling(std::string_view name) { return std::string(definition_of(name).name); }
 
-std::optional<Duration> Settings::statement_timeout() const {
-  const int64_t millis = *parse_amount(show("statement_timeout"), kMilliseconds);
+std::optional<Duration> Settings::timeout(std::string_view name) const {
+  const int64_t millis = *parse_amount(show(name), kMilliseconds);
   return millis > 0 ? std::optional<Duration>(millis * 1ms) : std::nullopt;
 }
 

@@ -29,8 +29,8 @@ class Settings {
   bool allows_incomplete() const { return show("millrace.allow_incomplete") == "on"; }
   bool expects_aside() const { return show("millrace.on_error") == "aside"; }
   bool resends() const { return show("millrace.resend") == "on"; }
-  std::optional<Duration> statement_timeout() const;
-  // Of a setting that is an amount of memory, unless that is zero.
+  // Of a setting that is an amount of time, or of memory, unless that is zero.
+  std::optional<Duration> timeout(std::string_view name) const;
   std::optional<size_t> size_in_bytes(std::string_view name) const;
 
  private:

@@ -6,11 +6,12 @@
 
 namespace millrace::server {
 
-Task<> unless_stopped(Signal& stop, Task<> task) {
+Task<bool> unless_stopped(Signal& stop, Task<> task) {
   Running running(std::move(task), stop);
   if (!running.done()) co_await stop.wait();
-  if (!running.done()) throw Disconnected();
+  if (!running.done()) co_return false;
   running.take();
+  co_return true;
 }
 
 Error current_error() {

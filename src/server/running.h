@@ -27,8 +27,8 @@ class Running {
   TaskScope scope_;
 };
 
-// Runs `task`, but if `stop` is notified first, cancels it and throws Disconnected.
-Task<> unless_stopped(Signal& stop, Task<> task);
+// Runs `task`, but if `stop` is notified first, cancels it and returns false.
+Task<bool> unless_stopped(Signal& stop, Task<> task);
 
 // The Error being handled, or the one that stands for another exception. Rethrows Disconnected.
 Error current_error();

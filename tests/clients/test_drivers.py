@@ -8,8 +8,10 @@ import struct
 import subprocess
 import threading
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from datetime import date, datetime, timedelta, timezone
 from decimal import Decimal
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +19,7 @@ import asyncpg  # type: ignore
 import psycopg
 import pytest
 
-from harness.cluster import ROOT, Cluster, Node
+from harness.cluster import ROOT, Cluster, Node, eventually
 from harness.meters import START, Meters, at, reading
 
 CLIENTS = Path(__file__).parent
@@ -75,6 +77,30 @@ def test_psycopg_goes_on_after_errors_and_resets(node: Node) -> None:
             connection.execute(reset)
     with pytest.raises(psycopg.OperationalError, match='"other" does not exist'):
         node.connect(dbname="other")
+
+
+def test_iterating_a_psycopg_cursor_over_a_subscription_does_not_end(node: Node) -> None:
+    meters = Meters(node)
+    meters.save(reading(0, 1), feed="north", progress=at(10))
+    with (node.connect(autocommit=False) as connection, connection.cursor("finals") as cursor,
+          ThreadPoolExecutor() as pool):
+        cursor.itersize = 2
+        cursor.execute(f"SELECT meter FROM subscribe('{meters.view}', 'final', since => '{at(0)}')".encode())
+        rows = pool.submit(lambda: list(islice(cursor, 4)))
+        eventually(lambda: node.sql("SELECT 1 FROM pg_stat_activity WHERE query LIKE 'FETCH%\"finals\"'"))
+        for meter in 1, 2, 3:
+            meters.save(reading(meter, 10 * meter + 1), feed="north", progress=at(10 * meter + 10))
+        assert rows.result() == [(0,), (1,), (2,), (3,)]
+
+
+def test_client_min_messages_holds_back_notices(node: Node) -> None:
+    heard: list[str | None] = []
+    with node.connect() as connection:
+        connection.add_notice_handler(lambda notice: heard.append(notice.severity))
+        for level in "notice", "warning", "error":
+            for statement in f"SET client_min_messages = {level}", "DROP TABLE IF EXISTS absent", "COMMIT":
+                connection.execute(statement.encode())
+    assert heard == ["NOTICE", "WARNING", "WARNING"]
 
 
 def test_a_batch_of_inserts_is_answered_one_by_one(node: Node) -> None:

@@ -39,6 +39,14 @@ struct InterruptSessions {
   Session::Interrupt how;
 };
 
+struct CancelByKey {
+  static constexpr std::string_view kName = "query.cancel_by_key";
+  using Reply = bool;  // Whether the node has that session.
+
+  int32_t pid = 0;
+  uint32_t key = 0;
+};
+
 Asker asker_of(const catalog::State& state, const std::string& user) {
   return state.allows(user, Right::kAdmin) ? Asker() : user;
 }
@@ -79,6 +87,14 @@ Task<InterruptSessions::Reply> answer(Engine& engine, InterruptSessions request)
     if (found[pid]) session->second->interrupt(request.how);
   }
   co_return found;
+}
+
+Task<bool> answer(Engine& engine, CancelByKey request) {
+  const auto session = engine.sessions.find(request.pid);
+  if (session == engine.sessions.end() || session->second->activity.cancel_key != request.key)
+    co_return false;
+  session->second->interrupt(Session::Interrupt::kCancel);
+  co_return true;
 }
 
 template <class Request>
@@ -169,10 +185,16 @@ void serve_activity(Engine& engine) {
   const auto serve = [&engine](const Caller&, auto request) { return answer(engine, std::move(request)); };
   engine.handlers.push_back(engine.rpc.serve<ListSessions>(serve));
   engine.handlers.push_back(engine.rpc.serve<InterruptSessions>(serve));
+  engine.handlers.push_back(engine.rpc.serve<CancelByKey>(serve));
   engine.virtual_tables.push_back(
       {"pg_catalog", "pg_stat_activity", columns(), [&engine](const Viewer& viewer) {
          return list_sessions(engine, asker_of(*viewer.catalog, viewer.user));
        }});
+}
+
+Task<> cancel_by_key(Engine& engine, int32_t pid, uint32_t key) {
+  const CancelByKey request{pid, key};
+  if (!co_await answer(engine, request)) co_await ask_all(engine, request);
 }
 
 Task<std::set<int32_t>> interrupt_sessions(Session::State& asker, std::set<int32_t> pids,

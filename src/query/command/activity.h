@@ -14,6 +14,7 @@ struct Engine;
 struct Activity {
   // Random, so that it says nothing of the node, and no other node need be asked for one.
   int32_t pid = 0;
+  std::optional<uint32_t> cancel_key;  // See Session::set_cancel_key().
   Timestamp connected_at;
   bool active = false;
   Timestamp changed_at;  // When `active` last did.
@@ -24,6 +25,9 @@ struct Activity {
 };
 
 void serve_activity(Engine& engine);
+
+// As Service::cancel().
+Task<> cancel_by_key(Engine& engine, int32_t pid, uint32_t key);
 
 // Returns those of `pids` that were found. Throws if one is another user's, unless `asker` is an
 // administrator.

@@ -47,7 +47,7 @@ void SessionState::notice_skipping(const Error& cause) {
 }
 
 std::optional<Instant> SessionState::deadline() const {
-  const std::optional<Duration> timeout = settings.statement_timeout();
+  const std::optional<Duration> timeout = settings.timeout("statement_timeout");
   return timeout ? std::optional(engine.runtime().now() + *timeout) : std::nullopt;
 }
 

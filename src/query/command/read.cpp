@@ -84,8 +84,7 @@ class FetchExecution : public Execution {
  private:
   Task<std::optional<Batch>> take_rows() {
     Batch& unread = cursor_->unread;
-    // A subscription's next rows may be long in coming, so it gives those that it has.
-    if (count_ == wanted_ || (count_ > 0 && cursor_->rows.endless())) co_return std::nullopt;
+    if (count_ == wanted_) co_return std::nullopt;
     if (unread.rows == 0) {
       unread =
           (co_await within(session_.engine.runtime(), deadline_, cursor_->rows.next())).value_or(Batch());

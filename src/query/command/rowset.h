@@ -27,7 +27,6 @@ class Rowset {
   Rowset(const Rowset&) = delete;
 
   const Run& run() const { return run_; }
-  bool endless() const { return traits_.endless; }
 
   // Never an empty batch. Throws if an earlier call threw or was cancelled.
   Task<std::optional<Batch>> next();

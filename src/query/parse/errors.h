@@ -22,6 +22,7 @@ inline constexpr std::string_view kUniqueViolation = "23505";
 inline constexpr std::string_view kActiveTransaction = "25001";
 inline constexpr std::string_view kReadOnlyTransaction = "25006";
 inline constexpr std::string_view kNoTransaction = "25P01";
+inline constexpr std::string_view kIdleInTransaction = "25P03";
 inline constexpr std::string_view kFailedTransaction = "25P02";
 inline constexpr std::string_view kUndefinedStatement = "26000";
 inline constexpr std::string_view kUndefinedCursor = "34000";
@@ -46,6 +47,8 @@ inline constexpr std::string_view kDiskFull = "53100";
 inline constexpr std::string_view kTooComplex = "54001";
 inline constexpr std::string_view kWrongState = "55000";
 inline constexpr std::string_view kFixedSetting = "55P02";
+inline constexpr std::string_view kTerminated = "57P01";
+inline constexpr std::string_view kIdleSession = "57P05";
 }  // namespace code
 
 // Refuses a construct by name.

@@ -147,14 +147,8 @@ TEST_F(FollowingTest, AllOfALargeWindowIsJoinedWithTheSameRows) {
        fmt::format("DECLARE c CURSOR WITH HOLD FOR SELECT price FROM {}, tariff", kFinals),
        "FETCH 1 FROM c"});
   run(other, {"UPDATE tariff SET price = 1"});
-  std::map<std::string, size_t> counts;
-  while (counts["0"] + counts["1"] < 20000) {
-    for (const std::string& price : cluster.sql("FETCH ALL FROM c")) {
-      ASSERT_THAT(price, testing::AnyOf("0", "1"));
-      ++counts[price];
-    }
-  }
-  EXPECT_EQ(counts["0"], 19999);
+  EXPECT_EQ(cluster.sql("FETCH 19999 FROM c"), Lines(19999, "0"));
+  EXPECT_THAT(cluster.sql("FETCH 1 FROM c"), ElementsAre("1"));
 }
 
 TEST_F(FollowingTest, AJoinBehindALimitOrOffsetHasTheRowsOfEachWindowsMoment) {

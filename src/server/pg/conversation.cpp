@@ -76,9 +76,12 @@ Conversation::Conversation(const Services& services, Wire& wire, catalog::Login 
 Task<> Conversation::run() {
   using Interrupt = query::Session::Interrupt;
   session_.on_interrupt(
-      [this](Interrupt how) { how == Interrupt::kCancel ? cancel() : terminated_.notify(); });
+      [this](Interrupt how) { how == Interrupt::kCancel ? runner_.cancel() : terminated_.notify(); });
   session_.watch_client(std::bind_front(&Socket::has_sent_within, &wire_.socket()));
-  return unless_stopped(terminated_, converse());
+  if (co_await unless_stopped(terminated_, converse())) co_return;
+  // A client that has stopped reading is in the middle of a message, and can be told nothing.
+  if (wire_.is_flushing()) throw Disconnected();
+  throw Error(query::code::kTerminated, "terminating connection due to administrator command");
 }
 
 Task<> Conversation::converse() {
@@ -121,12 +124,20 @@ Task<> Conversation::converse() {
   }
 }
 
+// Throws if the session has a limit on how long it may be idle, and that passes first.
+Task<> Conversation::await_client() {
+  const auto limit = session_.idle_limit();
+  if (limit && !co_await wire_.receive(kUsualReadBytes, runtime_.now() + limit->first))
+    throw Error(limit->second);
+}
+
 // INSERTs are put off only while more messages are at hand. Then it is as if the client had asked for its
 // answers.
 Task<Message> Conversation::next_message() {
   if (parts_.awaits_next && !wire_.has_unread_input() &&
       !co_await wire_.receive(Wire::kEarlyBytesMax, runtime_.now() + kWaitForNextPart))
     co_await end_batch();
+  if (std::exchange(is_idle_, false) && !wire_.has_unread_input()) co_await await_client();
   if (inserts_.empty()) co_return co_await wire_.read();
   const Message flush(from_client::kFlush, "");
   co_return inserts_.full() ? flush : wire_.take_buffered().value_or(flush);
@@ -357,6 +368,7 @@ void Conversation::close(Message& message) {
 void Conversation::report_ready() {
   parsed_.set(0);
   session_.note_idle();
+  is_idle_ = true;
   for (const auto& [name, value] : session_.take_changed_settings()) wire_.send('S').text(name).text(value);
   wire_.send('Z').number(static_cast<char>(session_.transaction()));
 }

@@ -16,9 +16,6 @@ class Conversation {
   // Until the client leaves. Throws Error if it has to be sent away.
   Task<> run();
 
-  // Ends the running statement, if there is one.
-  void cancel() { runner_.cancel(); }
-
  private:
   // Of the messages since the last Sync, as a part of a driver's batch. See sync().
   struct Parts {
@@ -29,6 +26,7 @@ class Conversation {
   };
 
   Task<> converse();
+  Task<> await_client();
   Task<Message> next_message();
   Task<> handle(Message message);
   Task<> sync();
@@ -53,6 +51,7 @@ class Conversation {
   Signal terminated_{runtime_};
   InsertBatch inserts_{wire_, session_, runner_};
   Parts parts_;
+  bool is_idle_ = false;  // The client has had all its answers, and has sent nothing since.
   std::optional<query::Prepared> unnamed_;
   PortalTable portals_{runtime_, session_};
 };

@@ -1,6 +1,5 @@
 #include "server/pg/port.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
@@ -132,11 +131,9 @@ Task<> Port::converse(Wire& wire) {
   apply_options(conversation.session(), take("options"));
   for (const auto& [name, value] : *parameters) conversation.session().set(name, value, true);
 
-  const uint64_t cancel_key = static_cast<uint64_t>(conversation.session().pid()) << 32 |
-                              format::load_big_endian<uint32_t>(random_bytes(4).data());
-  by_cancel_key_[cancel_key] = &conversation;
-  const absl::Cleanup forget = [&] { by_cancel_key_.erase(cancel_key); };
-  wire.send('K').number(cancel_key);
+  const auto cancel_key = format::load_big_endian<uint32_t>(random_bytes(4).data());
+  conversation.session().set_cancel_key(cancel_key);
+  wire.send('K').number(conversation.session().pid()).number(cancel_key);
   co_await conversation.run();
 }
 
@@ -146,8 +143,10 @@ Task<std::optional<Port::Parameters>> Port::read_startup(Wire& wire, Instant dea
     Message message = co_await wire.read(deadline, false);
     const auto code = message.number<uint32_t>();
     if (code == kCancelRequest) {
-      const auto found = by_cancel_key_.find(message.number<uint64_t>());
-      if (found != by_cancel_key_.end()) found->second->cancel();
+      // A load balancer may have sent it to another node than the session's. Clients wait for this connection
+      // to close, so that the request cannot hit their next statement.
+      const auto pid = message.number<int32_t>();
+      co_await services_.queries.cancel(pid, message.number<uint32_t>());
       co_return std::nullopt;
     }
     if (encryptions.erase(code) == 0) co_return read_parameters(wire, message, code);
@@ -185,6 +184,7 @@ Task<catalog::Login> Port::authenticate(Wire& wire, std::string user, Instant de
     ++services_.runtime.metrics()[catalog::kFailedLoginsMetric];
     throw Error(sqlstate::kWrongPassword, "password authentication failed for user \"{}\"", user);
   }
+  if (current->is_locked) throw catalog::locked_out(user);
   wire.send('R').number(kSaslFinal).bytes(*signature);
   co_return catalog::Login::of(*known);
 }

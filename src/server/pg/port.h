@@ -8,8 +8,6 @@
 
 namespace millrace::server::pg {
 
-class Conversation;
-
 class Port {
  public:
   Port(const Services& services, TlsContext tls);
@@ -26,7 +24,6 @@ class Port {
 
   const Services& services_;
   TlsContext tls_;
-  std::map<uint64_t, Conversation*> by_cancel_key_;
 };
 
 }  // namespace millrace::server::pg

@@ -98,7 +98,9 @@ void Wire::send_error(const Error& error, std::string_view severity) {
 
 Task<> Wire::flush() {
   if (output_.empty()) co_return;
+  is_flushing_ = true;
   co_await socket_.write({output_.view()});
+  is_flushing_ = false;
   output_.truncate(0);
   if (output_.capacity() > kKeptBytesMax) output_ = {};
 }

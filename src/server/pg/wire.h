@@ -95,6 +95,8 @@ class Wire {
   // `severity` is "NOTICE", "WARNING", "ERROR" or "FATAL".
   void send_error(const Error& error, std::string_view severity);
   Task<> flush();
+  // Also if that call was cancelled.
+  bool is_flushing() const { return is_flushing_; }
   bool should_flush() const { return output_.size() >= kFlushBytes; }
 
  private:
@@ -107,6 +109,7 @@ class Wire {
   size_t copy_bytes_left_ = 0;
   size_t message_bytes_max_ = kEarlyBytesMax;
   bool broken_ = false;
+  bool is_flushing_ = false;
   Buffer output_;
 };
 

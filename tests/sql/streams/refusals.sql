@@ -42,6 +42,12 @@ BEGIN ISOLATION LEVEL SERIALIZABLE;
 > ERROR 0A000: an isolation level above READ COMMITTED is not supported
 SET DateStyle = 'German';
 > ERROR 22023: invalid or unsupported value for parameter "DateStyle": "German"
+SET enable_seqscan = off;
+> ERROR 0A000: the setting "enable_seqscan" is not supported
+SET shop.tenant = 7;
+> ERROR 0A000: a setting of one's own is not supported
+SET synchronous_commit = off;
+> SET
 SET millrace.on_eror = 'aside';
 > ERROR 42704: unrecognized configuration parameter "millrace.on_eror"
 
