@@ -110,7 +110,7 @@ def test_a_token_works_everywhere_until_it_expires_or_the_password_changes(clust
     eventually(lambda: cluster[1].http("/metrics").status == 401)
     token, brief = new_token(3600), new_token(1)
     assert (status(token), status(token, "/v1/tokens")) == (200, 403)
-    assert [status(wrong) for wrong in (token[:-1], token + "A", token.partition(".")[0], ".", "%")] == [401] * 5
+    assert {status(wrong) for wrong in (token[:-1], token + "A", token.partition(".")[0], ".", "%")} == {401}
     eventually(lambda: status(brief) == 401)
     node.sql("ALTER USER boss PASSWORD 'second'", user="boss", password="first")
     eventually(lambda: status(token) == 401)

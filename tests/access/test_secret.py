@@ -126,7 +126,8 @@ def test_secrets_differ_are_private_and_are_never_overwritten(tmp_path: Path) ->
     assert "exists" in millrace("secret", secret, check=False).stderr and secret.read_text() == text
     for damaged in text[:-2], text[:30] + text[31:], text[:30] + "xy"[text[30] == "x"] + text[31:]:
         secret.write_text(damaged)
-        assert "checksum" in millrace("status", "--cluster", Port(), "--secret-file", secret, check=False).stderr
+        refused = millrace("status", "--cluster", Port(), "--secret-file", secret, check=False)
+        assert "checksum" in refused.stderr
 
 
 def test_no_certificate_confirms_a_guess_at_the_secret(make_cluster: Callable[..., Cluster],
