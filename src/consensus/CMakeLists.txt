@@ -1,1 +1,1 @@
-millrace_layer(consensus USES millrace_base TEST_USES millrace_runtime millrace_sim_runtime)
+millrace_layer(consensus TEST_PROCESSES 4 USES millrace_base TEST_USES millrace_runtime millrace_sim_runtime)

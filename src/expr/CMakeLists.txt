@@ -1,1 +1,1 @@
-millrace_layer(expr USES millrace_format re2 crypto)
+millrace_layer(expr TEST_PROCESSES 2 USES millrace_format re2 crypto)
