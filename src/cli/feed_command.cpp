@@ -312,7 +312,7 @@ class Feeder {
          tally_[Outcome::kDuplicate], tally_.set_aside(), seconds());
     std::ignore = std::fflush(stdout);
     if (tally_.set_aside() == 0) return;
-    tell(stderr, "{}; see {}_aside\n", tally_.describe_aside(), options_.table);
+    tell(stderr, "{}; see {}_aside{}\n", tally_.describe_aside(), options_.table, tally_.advice_on_late());
   }
 
   const Options& options_;

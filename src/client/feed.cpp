@@ -61,7 +61,8 @@ class Feed::Impl {
     await_down_to(0);
     const feed::Tally tally = std::exchange(tally_, {});
     if (tally.set_aside() > 0 && !options_.expect_aside)
-      throw Error("22000", "{}; see {}_aside", tally.describe_aside(), definition_->name);
+      throw Error("22000", "{}; see {}_aside{}", tally.describe_aside(), definition_->name,
+                  tally.advice_on_late());
     return {tally[Outcome::kSaved], tally[Outcome::kDuplicate], tally.set_aside()};
   }
 

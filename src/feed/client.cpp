@@ -33,6 +33,12 @@ std::string Tally::describe_aside() const {
                      fmt::join(reasons, ", "));
 }
 
+std::string_view Tally::advice_on_late() const {
+  if ((*this)[Outcome::kLate] == 0) return {};
+  return ". A row is late if it is further behind the watermark than the table's allowed_lateness, or before "
+         "its frozen_before";
+}
+
 Request::Request(std::shared_ptr<ProgressReporter> reporter, partition::TablePtr table, Terms terms,
                  Purpose purpose)
     : reporter_(std::move(reporter)),

@@ -48,6 +48,8 @@ struct Tally {
   uint64_t set_aside() const;
   // Such as "3 rows were set aside (2 late, 1 conflict)".
   std::string describe_aside() const;
+  // A sentence to add to a message about those. Empty if none is late.
+  std::string_view advice_on_late() const;
 };
 
 class ProgressReporter;

@@ -32,10 +32,14 @@ def ndjson(records: Iterable[object]) -> str:
 
 
 class Meters:
+    """Unless `options` say otherwise it saves no late records, so that a watermark which ran ahead shows."""
+
     def __init__(self, node: Node, options: str = "", view: bool = True, partitions: int = 4) -> None:
         self.node = node
         self.table = f"readings_{next(_numbers)}"
         self.view = f"{self.table}_load"
+        if "allowed_lateness" not in options:
+            options += ", allowed_lateness = '0'"
         node.sql(f"""CREATE TABLE {self.table} (
                        meter bigint, ts timestamptz, kw numeric(9,3), note text, extra jsonb,
                        PRIMARY KEY (meter, ts)

@@ -113,9 +113,8 @@ void set_option(TableDef& table, const Option& option) {
   if (option.name == "lateness") {
     options.lateness = option.value ? duration_of(option) : defaults.lateness;
   } else if (option.name == "allowed_lateness") {
-    options.allowed_lateness = !option.value               ? defaults.allowed_lateness
-                               : option.value == "forever" ? std::nullopt
-                                                           : std::optional(duration_of(option));
+    options.allowed_lateness =
+        option.value.value_or("forever") == "forever" ? std::nullopt : std::optional(duration_of(option));
   } else if (option.name == "frozen_before") {
     options.frozen_before = option.value ? std::optional(frozen_time_of(*option.value)) : std::nullopt;
   } else if (option.name == "max_ahead") {
@@ -184,6 +183,7 @@ catalog::CreateTable define_stream_table(TableDef table, const PgQuery__CreateSt
     refuse_if(table.schema[column].type == expr::kJsonb, "jsonb in the primary key of a stream table");
   std::optional<uint32_t> event_time;
   int64_t partitions = 0;
+  table.options.allowed_lateness.reset();
   for (const Option& option : options_with_values(MILLRACE_LIST(create, options))) {
     if (option.name == "event_time") {
       event_time = column_of_type(table.schema, option, expr::kTimestamp);

@@ -45,8 +45,8 @@ class StreamWriter : public Writer {
     co_await request_.finish();
     const uint64_t saved = tally[Outcome::kSaved] + tally[Outcome::kDuplicate];
     if (tally.set_aside() == 0) co_return saved;
-    const std::string report =
-        fmt::format("{}; {} saved. See {}_aside", tally.describe_aside(), saved, request_.table()->name);
+    const std::string report = fmt::format("{}; {} saved. See {}_aside{}", tally.describe_aside(), saved,
+                                           request_.table()->name, tally.advice_on_late());
     if (!session_.settings.expects_aside()) {
       if (session_.block) session_.block->fails_for_aside = true;
       throw Error(code::kDataException, "{}", report);

@@ -141,7 +141,8 @@ TEST_F(CatalogTest, AnInsertDoesNotReadItsOwnRows) {
                           "SELECT meter, window_end FROM v WHERE meter < 0"),
               ElementsAre("INSERT 0 100000"));
   run(0,
-      {"CALL seal('t', '2025-12-31 21:00Z')", "SET millrace.on_error = aside",
+      {"ALTER TABLE t SET (allowed_lateness = '0')", "CALL seal('t', '2025-12-31 21:00Z')",
+       "SET millrace.on_error = aside",
        "INSERT INTO t SELECT g, timestamptz '2025-12-31 19:00Z' FROM generate_series(1, 100000) g UNION ALL "
        "SELECT -meter, ts FROM t_aside"});
   EXPECT_THAT(cluster.sql("SELECT count(*) FROM t_aside"), ElementsAre("100000"));

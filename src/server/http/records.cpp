@@ -190,7 +190,7 @@ class RecordsCall {
       response = response_for(*error);
     } else if (!error && tally.set_aside() > 0) {
       response.status = expects_aside_ ? 207 : 422;
-      if (!expects_aside_) error = Error("22000", "{}", tally.describe_aside());
+      if (!expects_aside_) error = Error("22000", "{}{}", tally.describe_aside(), tally.advice_on_late());
     }
     co_await reply(std::move(response), std::move(error));
   }

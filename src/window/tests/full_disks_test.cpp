@@ -49,7 +49,6 @@ TEST_F(FullDisks, NoWindowExpiresBeforeTheFullPartitionsHaveSealedIt) {
   expect_finals(view);
 }
 
-// Expected to fail (tools-39): it cannot be withdrawn, so backups and reads of its windows wait for room.
 TEST_F(FullDisks, ARestatementEndsThoughDisksFillOnceItIsTaken) {
   form(6);
   create({.window = {10s, 10s}});

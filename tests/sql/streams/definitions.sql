@@ -55,7 +55,7 @@ CREATE TABLE before (n int);
 > CREATE TABLE
 DROP MATERIALIZED VIEW v;
 > DROP MATERIALIZED VIEW
-CREATE TABLE c (k int, ts timestamptz, PRIMARY KEY (k, ts)) WITH (event_time = 'ts', partitions = 2);
+CREATE TABLE c (k int, ts timestamptz, PRIMARY KEY (k, ts)) WITH (event_time = 'ts', partitions = 2, allowed_lateness = '0');
 > CREATE TABLE
 CREATE MATERIALIZED VIEW cv AS SELECT window_end, count(*) FROM TUMBLE(c, ts, '1 hour') GROUP BY 1;
 > CREATE MATERIALIZED VIEW
@@ -114,7 +114,7 @@ SELECT k FROM a;
 BEGIN;
 > BEGIN
 INSERT INTO c VALUES (2, '2025-12-31 23:30', 1), (3, '2025-12-31 22:30', 1);
-> ERROR 22000: 1 row was set aside (1 late); 1 saved. See c_aside
+> ERROR 22000: 1 row was set aside (1 late); 1 saved. See c_aside. A row is late if it is further behind the watermark than the table's allowed_lateness, or before its frozen_before
 INSERT INTO c VALUES (4, '2025-12-31 23:30', 1);
 > INSERT 0 1
 INSERT INTO notes VALUES ('all is well');

@@ -18,7 +18,8 @@ CREATE TABLE t (id int DEFAULT 1);
 CREATE TABLE t (id varchar(3));
 > ERROR 0A000: type "varchar" with a length or precision is not supported
 CREATE TABLE t (id int, ts timestamptz, n int, extra jsonb, PRIMARY KEY (id, ts))
-  WITH (event_time = 'ts', lateness = '10 seconds', retention = '7 days', partitions = 3, open_column = 'extra');
+  WITH (event_time = 'ts', lateness = '10 seconds', retention = '7 days', partitions = 3, open_column = 'extra',
+        allowed_lateness = '0');
 > CREATE TABLE
 CREATE TABLE t (id int);
 > ERROR 42P07: relation "t" already exists
@@ -48,14 +49,14 @@ CALL seal('t', '2025-12-31 23:30');
 -- The rows that can be saved are, and the rest are set aside.
 INSERT INTO t VALUES (1, '2025-12-31 23:00', 9), (3, '2025-12-31 23:10', 3), (4, '2025-12-31 23:40', 4),
   (5, '2026-01-02', 5), (6, '2025-01-01', 6);
-> ERROR 22000: 4 rows were set aside (1 late, 1 future, 1 expired, 1 conflict); 1 saved. See t_aside
+> ERROR 22000: 4 rows were set aside (1 late, 1 future, 1 expired, 1 conflict); 1 saved. See t_aside. A row is late if it is further behind the watermark than the table's allowed_lateness, or before its frozen_before
 SET millrace.on_error = 'aside';
 > SET
 SET millrace.feed = 'north';
 > SET
 INSERT INTO t VALUES (3, '2025-12-31 23:10', 3), (7, '2025-12-31 23:20', 7);
 > INSERT 0 0
-> WARNING: 2 rows were set aside (2 late); 0 saved. See t_aside
+> WARNING: 2 rows were set aside (2 late); 0 saved. See t_aside. A row is late if it is further behind the watermark than the table's allowed_lateness, or before its frozen_before
 ALTER TABLE t ADD COLUMN note text, SET (lateness = '1 minute'), RESET (retention);
 > ALTER TABLE
 SELECT id, n, note, aside_reason, aside_feed FROM t_aside ORDER BY id;
