@@ -1,0 +1,30 @@
+# Ordered folders, ordinary names, and checks that run side by side
+
+**Problem.** The layers were checked, but inside them `lsm` had 70 files in one folder, `query/exec` 55, `partition` 53 and `catalog` 47, and two folders of `window` included
+each other. Classes were called `Tenure`, `Burial`, `Bequest` and `Newsletter`. CI took 35 minutes, because its six stages ran in turn and the longest mostly waits.
+
+## Folders
+
+One script moved and renamed everything, before any other work branched off. It left string literals alone, so no message or metric changed its name, and it made the planted bugs'
+patches again by applying each to the old tree and renaming the result.
+
+The build checks each layer's `ORDER`. A strict order of folders did not fit `query`, whose `Engine` is used by nearly everything and owns parts of `exec`, nor `lsm`, whose
+`Snapshot` is declared early and implemented late. Splitting such headers from their bodies would have put one class in two folders. Instead a layer's own headers take a place in the order,
+and the `.cpp` files beside them may include anything. With that rule only six declarations had to move.
+
+`keeper`, for a node that holds the catalog, was renamed and then put back: `state.catalog_replicas` said less, and the manual uses the word.
+
+## Compilation
+
+| three sources, CPU-seconds | reader | timekeeper | tables |
+|---|--:|--:|--:|
+| `-O2` | 11.3 | 7.0 | 6.2 |
+| With the common headers precompiled | 8.0 | 5.0 | 4.7 |
+| `-O1` | 9.9 | 5.4 | 6.5 |
+| `-O0` | 6.2 | 4.3 | 3.9 |
+
+One run each, on an idle machine. An earlier run of the same, beside a build, showed no gain at all. Over half of the time is the front end, so a lower level of optimization is no cure.
+The precompiled header has the standard library, fmt, spdlog and the three headers of `base` that seldom change. `rpc.h` and `runtime.h` are left out, since a change to them would
+rebuild `column` and `expr` too.
+
+A precompiled header records absolute paths, so checkouts that share one compiler cache through `base_dir` should turn it off, with `CMAKE_DISABLE_PRECOMPILE_HEADERS`.
