@@ -19,7 +19,7 @@ from harness.meters import stream
 LIMIT_BYTES = 256 << 20
 SECONDS = 4
 TABLE = """CREATE TABLE t (id bigint, ts timestamptz, sender int, note text, PRIMARY KEY (id, sender, ts))
-           WITH (event_time = 'ts', partitions = 8)"""
+           WITH (event_time = 'ts', partitions = 8, zone = 'UTC')"""
 HEADER = b"id,ts,sender,note\n"
 WINDOW_END = b'"more":false'
 

@@ -50,6 +50,7 @@ def total(cluster: Cluster, metric: str) -> int:
 
 def test_a_count_of_many_records_set_aside(small: Cluster) -> None:
     create_table(small[0], "kw int")
+    small[0].sql("ALTER TABLE t SET (allowed_lateness = '0')")
     small[0].sql("CALL seal('t', now())")
     for second in (*range(7), 3):
         insert_late = f"INSERT INTO t SELECT g, to_timestamp({second}), 1 FROM generate_series(1, 1000000) g"

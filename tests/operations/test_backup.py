@@ -35,7 +35,7 @@ def test_everything_comes_back_in_a_cluster_of_another_size(
     old = cluster[0]
     old.sql("CREATE TABLE colours (name text PRIMARY KEY, hue int)")
     old.sql("INSERT INTO colours VALUES ('red', 0), ('grey', NULL)")
-    create(old)
+    create(old, ", allowed_lateness = '0'")
     send(old, "".join(f"{row},2024-01-01T00:{row % 20:02}:00Z,{row % 7 or ''}\n" for row in range(200_000)))
     old.sql("CALL seal('t', timestamptz '2024-01-01 00:10Z')")
     send(old, "-1,2024-01-01T00:01:00Z,late\n15,2024-01-01T00:15:00Z,conflict\nnonsense,,\n")

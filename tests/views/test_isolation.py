@@ -25,7 +25,7 @@ def quadratic(length: str) -> str:
 
 def create_table(node: Node, partitions: int = 3) -> None:
     node.sql(f"""CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
-                 WITH (event_time = 'ts', partitions = {partitions});
+                 WITH (event_time = 'ts', partitions = {partitions}, allowed_lateness = '0');
                  CREATE MATERIALIZED VIEW counts AS SELECT window_end, count(*) {WINDOWS}""")
     node.sql("CALL open_feed('t', 'behind')")  # Only a seal closes a window.
 

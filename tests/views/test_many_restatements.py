@@ -6,7 +6,7 @@ from harness.cluster import Cluster
 def test_a_seal_sends_no_more_after_many_restatements(cluster: Cluster) -> None:
     node = cluster[0]
     node.sql("""CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
-                WITH (event_time = 'ts', partitions = 1)""")
+                WITH (event_time = 'ts', partitions = 1, allowed_lateness = '0')""")
     node.sql("CALL open_feed('t', 'behind')")  # Only a seal moves the watermark.
 
     def bytes_sent() -> int:
@@ -40,7 +40,7 @@ def test_a_seal_sends_no_more_after_many_restatements(cluster: Cluster) -> None:
 def test_late_records_beside_restated_periods_stay_aside(cluster: Cluster) -> None:
     node = cluster[0]
     node.sql("""CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
-                WITH (event_time = 'ts', partitions = 1)""")
+                WITH (event_time = 'ts', partitions = 1, allowed_lateness = '0')""")
     node.sql("CALL seal('t', to_timestamp(100))")
 
     def send(*seconds: int) -> None:

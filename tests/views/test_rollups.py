@@ -186,9 +186,7 @@ def test_a_window_that_was_never_saved_refuses_no_record_after_a_restore(
     target.run("restore", tmp_path / "backup")
     eventually(lambda: target[0].sql(f"SELECT 1 FROM millrace.views WHERE saved_through >= '{end}'"))
 
-    with pytest.raises(psycopg.DataError):
-        target[0].sql(f"INSERT INTO t VALUES (3, '{end - timedelta(hours=2)}')")
-    target[0].sql(f"CALL restate('t', '{end - timedelta(days=1)}', '{end}')")
+    target[0].sql(f"INSERT INTO t VALUES (3, '{end - timedelta(hours=2)}')")
     target[0].sql(resend)
     assert target[0].sql("SELECT id FROM t ORDER BY id") == [(2,), (3,)]
     assert target[0].sql("SELECT * FROM v") == []
@@ -200,7 +198,7 @@ def test_a_saved_window_without_rows_still_refuses_records_after_a_restore(
     end = datetime.now(UTC).replace(hour=0, minute=0, second=0, microsecond=0) - timedelta(days=11)
     offset = int(end.timestamp()) // 86400 % 10
     node.sql("""CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
-                WITH (event_time = 'ts', partitions = 2)""")
+                WITH (event_time = 'ts', partitions = 2, allowed_lateness = '0')""")
     node.sql(f"""CREATE MATERIALIZED VIEW v WITH (retention = '5 years') AS SELECT window_end, count(*)
                  FROM TUMBLE(t, ts, '10 days', "offset" => interval '{offset} days')
                  WHERE id < 0 GROUP BY 1""")
