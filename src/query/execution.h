@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/task.h"
+#include "base/time.h"
 #include "column/column.h"
 
 namespace millrace::query {
@@ -53,6 +54,8 @@ class Execution {
   // the user may no longer have them, which goes for those that next() has given and are unsent too.
   virtual Task<> resume();
 
+  // When statement_timeout ends a COPY FROM. The caller's own waits for its data count too.
+  virtual std::optional<Instant> deadline() const { return std::nullopt; }
   // Waits while too much is unacknowledged.
   virtual Task<> write(Batch rows);
   // Sets aside input that could not be parsed. Only under Session::sets_invalid_aside().

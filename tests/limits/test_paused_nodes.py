@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from datetime import datetime, timedelta, timezone
 
+import psycopg
 import pytest
 
 from harness.cluster import Cluster, Node, eventually
@@ -265,17 +266,20 @@ def test_a_copy_that_waits_for_memory_is_not_taken_for_stalled(make_cluster: Cal
     assert meters.count() == 1
 
 
-@pytest.mark.xfail(reason="undone-4: nothing ends its wait but room, or 30 s", raises=AssertionError,
-                   strict=False)
-def test_a_copy_that_waits_for_memory_obeys_its_timeout(make_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.parametrize("timeout", ["1s", "0"])
+def test_a_copy_that_waits_for_memory_obeys_its_timeout_or_a_cancel(make_cluster: Callable[..., Cluster],
+                                                                    timeout: str) -> None:
     cluster = make_cluster(arguments=["--memory", "128MiB"])
     cluster.form()
     meters = Meters(cluster[0])
     with ThreadPoolExecutor(1) as pool, no_room_for_long_records(meters.node) as keep:
-        waiting = pool.submit(copy_a_long_row, meters, "statement_timeout = '1s'")
-        for _ in range(16):
+        waiting = pool.submit(copy_a_long_row, meters, f"statement_timeout = '{timeout}'")
+        eventually(lambda: long_records(meters.node, "refusals_total") or waiting.done())
+        if timeout == "0":
+            cluster[1].sql("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE query LIKE 'COPY%'")
+        while not waiting.done():
             keep()
-        assert waiting.done()
+    assert isinstance(waiting.exception(), psycopg.errors.QueryCanceled)
 
 
 def test_a_request_on_an_older_connection_opens_a_closed_feed(cluster: Cluster, meters: Meters) -> None:

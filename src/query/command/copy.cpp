@@ -77,6 +77,7 @@ class CopyIn : public Execution {
   const Schema& columns() const override { return columns_; }
   const CopyOptions& copy_options() const override { return options_; }
   std::string tag() const override { return fmt::format("COPY {}", count_); }
+  std::optional<Instant> deadline() const override { return deadline_; }
 
   // The columns that are not listed take their width as NULLs, so a wide table gets the rows in parts.
   Task<> write(Batch rows) override {

@@ -1,5 +1,6 @@
 #include "server/pg/runner.h"
 
+#include "query/deadline.h"
 #include "query/parse/errors.h"
 #include "query/settings.h"
 #include "server/encode_rows.h"
@@ -107,7 +108,9 @@ Task<> Runner::receive_rows(Execution& copy) {
        .make_spool_file = spool_files_of(queries_)},
       [&](size_t wanted_bytes) { return gather_copy_data(wanted_bytes, done); },
       [&] { return copy.note_wait(); });
-  while (std::optional<format::Records> records = co_await stream.next()) {
+  // It may wait long, for the client or for memory.
+  const auto next = [&] { return guarded(query::within(runtime_, copy.deadline(), stream.next())); };
+  while (std::optional<format::Records> records = co_await next()) {
     if (records->batch.rows > 0 || records->invalid.empty())
       co_await guarded(copy.write(std::move(records->batch)));
     if (!records->invalid.empty()) co_await guarded(copy.write_invalid(raw_rows_of(*records)));
