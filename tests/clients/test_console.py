@@ -65,9 +65,12 @@ class Page:
     def search(self, text: str) -> None:
         self.find("#search").send_keys(Keys.CONTROL + "a" + Keys.NULL + Keys.BACKSPACE + text)
 
-    def bars(self) -> Any:
+    def chart(self, member: str) -> Any:
         return self.browser.execute_script(
-            "return Chart.getChart(document.querySelector('#chart canvas')).data.datasets[0].data")
+            f"return Chart.getChart(document.querySelector('#chart canvas')).data.{member}")
+
+    def bars(self) -> Any:
+        return self.chart("datasets[0].data")
 
 
 @pytest.fixture
@@ -420,6 +423,100 @@ def test_the_page_says_what_it_left_out_and_what_changed(node: Node, page: Page)
     page.shows("#holding", "The first 200 of 232 feeds")
     page.run_sql(f"SELECT {','.join('n' * 100)} FROM generate_series(1, 1000) AS n")
     page.shows("#outcome", "The first 300 rows")
+
+
+def test_rows_from_before_the_chart_are_not_denied_and_can_be_reached(node: Node, page: Page) -> None:
+    meters = Meters(node, view=False)
+    node.sql(shown_view(meters, group="meter HAVING sum(kw) > 5"))
+    meters.save(reading(1, 1, 9), reading(1, 1001, 1), feed="north", progress=at(1010))
+    page.browser.get(node.url)
+    page.shows("#window", "No window has rows since")
+    page.press("#older")
+    page.draws(9)
+
+
+def test_an_alarm_that_has_cleared_is_not_the_newest_result(node: Node, page: Page) -> None:
+    meters = Meters(node, view=False)
+    node.sql(shown_view(meters, group="meter HAVING sum(kw) > 5"))
+    meters.save(reading(1, 1, 9), feed="north", progress=at(10))
+    page.browser.get(node.url)
+    page.shows("#rows", "9.000")
+    meters.save(reading(1, 11, 1), feed="north", progress=at(30))
+    page.shows("#window", "No rows from")
+    assert at(30)[11:19] in page.text("#window") and page.text("#rows") == ""
+    assert [label[-8:] for label in page.chart("labels")] == [at(end)[11:19] for end in (10, 20, 30)]
+    page.find("#chart canvas").send_keys(Keys.ARROW_LEFT)
+    page.shows("#rows", "9.000")
+
+
+# While `isMuted`, a subscription stays open and nothing comes through it.
+MUTE = """
+    const original = fetch;
+    window.fetch = async (address, options) => {
+      const response = await original(address, options);
+      if (!String(address).includes('v1/subscribe')) return response;
+      const transform = (bytes, out) => window.isMuted || out.enqueue(bytes);
+      return new Response(response.body.pipeThrough(new TransformStream({transform})));
+    };"""
+
+
+def test_a_subscription_that_goes_silent_is_marked_and_made_anew(node: Node, page: Page) -> None:
+    meters = Meters(node)
+    meters.save(reading(1, 1, 2), feed="north")
+    page.browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": MUTE})
+    page.browser.get(node.url)
+    page.draws(2)
+    page.shows("#health", "3 of 3 nodes up")
+    green = page.find("#health").value_of_css_property("color")
+    page.browser.execute_script("window.isMuted = true")
+    meters.save(reading(2, 1, 3), feed="north")
+    page.shows("#progress", "gone silent")
+    assert page.find("#health").value_of_css_property("color") != green
+    page.browser.execute_script("window.isMuted = false")
+    page.draws(5)
+    eventually(lambda: page.find("#health").value_of_css_property("color") == green)
+
+
+def test_a_link_opens_the_view_that_it_names_or_none(node: Node, page: Page) -> None:
+    first, second = sorted((Meters(node), Meters(node)), key=lambda meters: meters.table)
+    first.save(reading(1, 1, 2), feed="north")
+    second.save(reading(1, 1, 7), feed="north")
+    page.browser.get(f"{node.url}/#view=shown")
+    page.shows("#window", "There is no view shown")
+    assert page.bars() == [] and page.find("#view").get_property("value") == ""
+    node.sql(shown_view(second))
+    page.draws(7)
+    assert page.find("#table").get_property("value") == second.table
+
+    page.browser.get(f"{node.url}/#table=absent")
+    page.shows("#holding", "There is no table absent")
+    assert page.bars() == []
+    page.find("#table").send_keys(first.table)
+    page.draws(2)
+
+
+def test_a_row_that_no_longer_meets_the_search_goes(node: Node, page: Page) -> None:
+    meters = Meters(node, view=False)
+    node.sql(shown_view(meters, "meter, count(*) AS n"))
+    meters.save(reading(1, 1), reading(2, 1), feed="north")
+    page.browser.get(f"{node.url}/#view=shown&search=n%3D1")
+    page.shows("#window", "2 rows found")
+    meters.save(reading(1, 2), feed="north")
+    page.shows("#window", "1 row found")
+    assert page.text("#rows tbody").split() == ["2", "1"]
+
+
+def test_late_records_restate_the_chart_and_remove_its_rows(node: Node, page: Page) -> None:
+    meters = Meters(node, ", allowed_lateness = 'forever'", view=False)
+    node.sql(shown_view(meters, group="meter HAVING sum(kw) < 5"))
+    meters.save(reading(1, 1001, 1), reading(1, 1021, 2), reading(2, 1021, 4),
+                feed="north", progress=at(1030))
+    page.browser.get(node.url)
+    page.draws(1, None, 6)
+    meters.save(reading(1, 1, 4), reading(1, 1011, 3), reading(2, 1022, 9), feed="north")
+    page.draws(1, 3, 2)
+    page.shows("#window", "restated")
+    assert page.text("#rows tbody").split() == ["1", "2.000"]
 
 
 def test_an_event_source_outlasts_a_node_that_cannot_serve_it(cluster: Cluster, page: Page) -> None:

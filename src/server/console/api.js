@@ -30,10 +30,10 @@ async function request(path, options) {
   return response;
 }
 
-async function* linesOf(response) {
+async function* linesOf(response, watched = (read) => read) {
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let rest = '';
-  for (let piece; !(piece = await reader.read()).done;) {
+  for (let piece; !(piece = await watched(reader.read())).done;) {
     const lines = piece.value.split('\n');
     lines[0] = rest + lines[0];
     rest = lines.pop();
@@ -60,8 +60,34 @@ export async function select(text) {
 export const quoteName = (name) => `"${name.replaceAll('"', '""')}"`;
 export const quoteText = (text) => `'${text.replaceAll("'", "''")}'`;
 
+// A subscription has progress to report every 2 s.
+const SILENCE_MILLIS = 7000;
+
+// Throws a TimeoutError if the node goes silent.
 export async function* subscribe(parameters, signal) {
-  yield* linesOf(await request(`v1/subscribe?${new URLSearchParams(parameters)}`, {signal}));
+  const ended = new AbortController();
+  async function watched(promise) {
+    const timer = setTimeout(() => ended.abort(new DOMException('silence', 'TimeoutError')), SILENCE_MILLIS);
+    try {
+      return await promise;
+    } catch (error) {
+      throw ended.signal.reason ?? error;
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+  try {
+    const options = {signal: AbortSignal.any([signal, ended.signal])};
+    const response = await watched(request(`v1/subscribe?${new URLSearchParams(parameters)}`, options));
+    for await (const message of linesOf(response, watched)) {
+      signal.throwIfAborted();
+      if (message.type === 'error') throw new Refusal(message);
+      yield message;
+    }
+    throw new Error('the subscription has ended');
+  } finally {
+    ended.abort();
+  }
 }
 
 export const sleep = (millis) => new Promise((resolve) => setTimeout(resolve, millis));

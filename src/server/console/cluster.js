@@ -54,14 +54,15 @@ export function showNoFigures() {
   for (const tile of Object.values(tiles)) tile.add(undefined);
 }
 
-// Clears what was shown of another table. `name` is empty if there is none.
-export function showTable(name, mayRead) {
+// Clears what was shown of another table. `name` is empty if there is none, and `whyNone` then says so.
+export function showTable(name, mayRead, whyNone) {
+  if (!name) for (const id of ['#holding', '#reasons']) note($(id), whyNone);
   if (name === chosenName && (mayRead ? name : '') === tableName) return;
   [chosenName, tableName] = [name, mayRead ? name : ''];
   [samples, leaderless, clockAnswers, asideListed] = [[], 0, true, ASIDE_LISTED];
   for (const part of document.querySelectorAll('#holding, #reasons, #feeds, #aside, #partitions, output')) clear(part);
   for (const tile of Object.values(tiles)) tile.clear();
-  const why = mayRead ? '' : name ? 'You may not read this table.' : 'There is no table that you may read.';
+  const why = mayRead ? '' : name ? 'You may not read this table.' : whyNone;
   for (const id of ['#holding', '#reasons']) note($(id), why);
   $('#more').hidden = true;
 }

@@ -1,12 +1,16 @@
 // Follows one view, and keeps its recent windows.
 
 import {Refusal, sleep, subscribe} from './api.js';
-import {Window} from './window.js';
+import {Window, isOpen} from './window.js';
 
-const CLOSED_KEPT = 30;
+export const CLOSED_KEPT = 30;
 // A browser opens six connections to a node, for all its tabs together, and the other panels need some.
 const TURNS = ['subscription 1', 'subscription 2', 'subscription 3'];
 const TURN_MILLIS = 1000;
+const EARLIEST = Date.parse('0001-01-01');
+
+const endOf = (window) => Date.parse(window.end);
+const iso = (millis) => new Date(millis).toISOString();
 
 // Runs `work` once this tab has one of the turns.
 async function inTurn(signal, work) {
@@ -27,27 +31,45 @@ export class Follower {
   #view;
   #wanted;
   #listener;
+  #slides;
   #windows = new Map(); // By their end.
-  #resume = null; // The parameters that say where a subscription starts.
+  #cursor = null;
   #stopped = new AbortController();
+  // These are times in milliseconds, or null while they are not known.
+  #from = null; // Windows that end by then are not kept.
+  #newest = null; // The end of the view's newest final when the first subscription began.
+  #through = null; // Every final that ends by then has come.
+  #changed = null; // {start, end}: a period whose windows must be read again.
+  #hasProgressed = false;
 
-  // Keeps only the rows that pass `wanted`. `listener` has changed(), progressed(message) and failed(error).
-  constructor(view, wanted, listener) {
+  // Keeps only the rows that pass `wanted`, and looks back so many `slides` from the newest final.
+  // `listener` has changed(), progressed(message) and failed(error).
+  constructor(view, wanted, slides, listener) {
     this.#view = view;
     this.#wanted = wanted;
+    this.#slides = slides;
     this.#listener = listener;
     this.#run();
   }
 
-  get windows() { return [...this.#windows.values()].sort((a, b) => Date.parse(a.end) - Date.parse(b.end)); }
+  get windows() { return [...this.#windows.values()].sort((a, b) => endOf(a) - endOf(b)); }
+
+  // Of the windows that end after `from`, and by `through`, those that are not in `windows` have no rows.
+  get from() { return this.#from === null ? null : iso(this.#from); }
+  get through() { return this.#through === null ? null : iso(this.#through); }
+  // Otherwise windows are still being read, at first or again.
+  get isCurrent() { return this.#hasProgressed && !this.#changed && (this.#newest === null || this.#through >= this.#newest); }
+  get hasRoomForOlder() { return this.#from !== null && this.#from > EARLIEST && this.#closed().length < CLOSED_KEPT; }
 
   stop() { this.#stopped.abort(); }
+
+  #closed() { return this.windows.filter((window) => !window.isOpen); }
 
   async #run() {
     const {signal} = this.#stopped;
     while (!signal.aborted) {
       try {
-        await (document.hidden ? sleep(300) : inTurn(signal, () => this.#listen()));
+        await (document.hidden ? sleep(300) : inTurn(signal, () => (this.#changed ? this.#readAgain() : this.#listen())));
       } catch (error) {
         if (signal.aborted) return;
         if (error instanceof Refusal && !error.code.startsWith('57')) this.#forget();
@@ -59,64 +81,85 @@ export class Follower {
 
   // The cursor is of no more use, and the windows may be another view's.
   #forget() {
-    this.#resume = null;
+    this.#cursor = this.#from = this.#newest = this.#through = this.#changed = null;
+    this.#hasProgressed = false;
     this.#windows.clear();
     this.#listener.changed();
   }
 
-  // Returns when this tab should give up its turn.
+  #subscribe(parameters) { return subscribe({view: this.#view.name, ...parameters}, this.#stopped.signal); }
+
+  // Returns when this tab should give up its turn, or has to subscribe in another way.
   async #listen() {
     const began = performance.now();
-    const ended = new AbortController();
-    const signal = AbortSignal.any([this.#stopped.signal, ended.signal]);
     for (const window of this.#windows.values()) window.supersede();
-    try {
-      for await (const message of subscribe({view: this.#view.name, ...this.#resume}, signal)) {
-        if (signal.aborted) return;
-        if (message.type === 'error') throw new Refusal(message);
-        if (!this.#resume && this.#startBefore(message.window_end ?? message.final_through)) {
-          ended.abort();
-          return await this.#listen();
-        }
-        if (message.type === 'window') {
-          this.#apply(message);
-        } else {
-          const hasHadTurn = performance.now() - began > TURN_MILLIS;
-          this.#progress(message, hasHadTurn);
-          if (document.hidden || (hasHadTurn && await othersWait())) return;
-        }
-      }
-      throw new Error('the subscription has ended');
-    } finally {
-      ended.abort();
+    for await (const message of this.#subscribe(this.#cursor ? {after: this.#cursor} : this.from && {from: this.from})) {
+      if (this.#from === null && message.type !== 'changed' && this.#startBefore(message)) return;
+      const hasHadTurn = performance.now() - began > TURN_MILLIS;
+      if (message.type === 'window') this.#apply(message);
+      if (message.type === 'changed') this.#noteChange(message);
+      if (message.type === 'progress') this.#progress(message, hasHadTurn);
+      if (message.type !== 'progress' && message.cursor) this.#cursor = message.cursor;
+      this.#listener.changed();
+      if (message.type === 'progress' && (document.hidden || (hasHadTurn && (this.#changed || await othersWait())))) return;
     }
   }
 
   // A subscription starts with the newest final, however old. That tells where the chart's history ends.
-  #startBefore(end) {
-    if (!end) return false;
-    const from = Math.max(Date.parse(end) - CLOSED_KEPT * this.#view.slide_seconds * 1000, Date.parse('0001-01-01'));
-    this.#resume = {from: new Date(from).toISOString()};
-    this.#windows.clear();
+  #startBefore({window_end: windowEnd, final_through: through, status}) {
+    const end = Date.parse(windowEnd ?? through);
+    if (Number.isNaN(end)) return false;
+    this.#from = Math.max(end - this.#slides * this.#view.slide_seconds * 1000, EARLIEST);
+    if (!isOpen(status)) this.#newest = end;
+    this.#cursor = null;
+    this.#hasProgressed = false;
     return true;
   }
 
+  // A restated window may be older than the chart, and would suggest that those in between have no rows.
   #apply(message) {
     const end = message.window_end;
+    if (Date.parse(end) <= this.#from) return;
     if (!this.#windows.has(end)) this.#windows.set(end, new Window(this.#view));
     this.#windows.get(end).apply(message, this.#wanted);
-    if (message.cursor) this.#resume = {after: message.cursor};
-    for (const old of this.windows.filter(({isOpen}) => !isOpen).slice(0, -CLOSED_KEPT)) this.#windows.delete(old.end);
+    for (const old of this.#closed().slice(0, -CLOSED_KEPT)) {
+      this.#windows.delete(old.end);
+      this.#from = endOf(old);
+    }
+  }
+
+  #noteChange(message) {
+    if (this.#from === null) return;
+    const start = Math.max(Date.parse(message.window_start) || EARLIEST, this.#from);
+    const newest = Math.max(this.#through ?? EARLIEST, ...this.#closed().map(endOf));
+    const end = Math.min(Date.parse(message.window_end) || Infinity, newest);
+    if (start >= end) return;
+    this.#changed = {start: Math.min(start, this.#changed?.start ?? start), end: Math.max(end, this.#changed?.end ?? end)};
+    for (const window of this.#closed()) window.isOutdated ||= endOf(window) > start && endOf(window) <= end;
+  }
+
+  // The cursor stays where it is, so that no other change is missed meanwhile.
+  async #readAgain() {
+    const {start, end} = this.#changed;
+    for (const window of this.#closed()) window.supersede();
+    for await (const message of this.#subscribe({emit: 'final', from: iso(start)})) {
+      if (message.type === 'window' && Date.parse(message.window_end) <= end) this.#apply(message);
+      this.#listener.changed();
+      if (Date.parse(message.final_through) >= end) break;
+    }
+    for (const window of this.#closed()) if (window.isOutdated) this.#windows.delete(window.end); // It has no rows now.
+    this.#changed = null;
     this.#listener.changed();
   }
 
   // Drops open windows that turned out to have no rows, and so got no final, or no message from a new subscription.
   #progress(message, hasHadTurn) {
-    for (const {end, isOpen, isSuperseded} of this.windows) {
-      const isPast = Date.parse(end) <= Date.parse(message.final_through);
-      if (isOpen && (isPast || (isSuperseded && hasHadTurn))) this.#windows.delete(end);
+    if (message.final_through) this.#through = Date.parse(message.final_through);
+    this.#hasProgressed = true;
+    for (const window of this.windows) {
+      const isPast = this.#through !== null && endOf(window) <= this.#through;
+      if (window.isOpen && (isPast || (window.isSuperseded && hasHadTurn))) this.#windows.delete(window.end);
     }
     this.#listener.progressed(message);
-    this.#listener.changed();
   }
 }

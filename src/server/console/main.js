@@ -1,6 +1,6 @@
 // Keeps the page current. Each panel polls by itself, so one that waits for a partition holds up no other.
 
-import {remember} from './address.js';
+import {recall, remember} from './address.js';
 import {Refusal, get, select, sleep} from './api.js';
 import {showAside, showFeeds, showFigures, showNoFigures, showNodes, showTable} from './cluster.js';
 import {$, clear, element, note, setChoices, show} from './dom.js';
@@ -11,6 +11,7 @@ let tables = null;
 let views = null;
 let nodes = [];
 let shown = {};
+let linked = {table: recall('table'), view: recall('view')}; // Until that is found, or the user chooses another.
 
 const tableNames = () => tables?.map(({table_name: name}) => name) ?? [];
 const chosenTable = () => tables.find(({table_name: name}) => name === $('#table').value);
@@ -25,20 +26,27 @@ function describeChange(before, now) {
   return was.name === is.name ? '' : `View ${was.name} was renamed to ${is.name}.`;
 }
 
-// `byUser` says that the choice has just been made.
+const absent = (kind, name) => `There is no ${kind} ${name ? `${name} ` : ''}that you may read.`;
+
+// `byUser` says that the choice has just been made. What a link names is shown, or nothing in its place.
 function showChoice(byUser) {
-  const kept = byUser ? null : views.find(({id}) => id === shown.view?.id);
+  if (byUser) linked = {};
+  const kept = byUser ? null : views.find(({id, name}) => (linked.view ? name === linked.view : id === shown.view?.id));
   // A user may have a right to a view, and none to its table.
   const names = new Set([...tableNames(), ...views.map(({table}) => table)]);
   setChoices($('#table'), [...names].sort());
-  if (kept) $('#table').value = kept.table;
+  if (kept || linked.table) $('#table').value = kept?.table ?? linked.table;
   const table = $('#table').value;
-  showTable(table, Boolean(chosenTable()));
-  if (table) remember('table', table);
+  showTable(table, Boolean(chosenTable()), absent('table', linked.table));
   setChoices($('#view'), views.filter((view) => view.table === table).map(({name}) => name));
-  if (kept) $('#view').value = kept.name;
+  if (kept || linked.view) $('#view').value = kept?.name ?? '';
   const now = {table, view: views.find(({name}) => name === $('#view').value)};
-  showView(now.view);
+  showView(now.view, linked.view ? absent('view', linked.view) : `${absent('view')} Make one with CREATE MATERIALIZED VIEW.`);
+  if (linked.view ? now.view : table) linked = {};
+  if (!linked.table && !linked.view) {
+    remember('table', table);
+    remember('view', now.view?.name);
+  }
   const change = byUser ? '' : describeChange(shown, now);
   if (byUser || change) note($('#change'), change);
   shown = now;
@@ -88,7 +96,7 @@ async function refreshTables() {
 
 for (const choice of [$('#table'), $('#view')]) choice.addEventListener('change', () => showChoice(true));
 
-showTable('');
+showTable('', false, '');
 await refreshTables().catch(showTrouble);
 poll(1000, refreshTables, showTrouble);
 poll(3000, refreshViews, noteIn('#progress'));

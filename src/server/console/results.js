@@ -3,9 +3,9 @@
 import {recall, remember} from './address.js';
 import {Refusal} from './api.js';
 import {$, badge, clear, color, compact, count, element, note, precise, release, setChoices, show, table, time} from './dom.js';
-import {Follower} from './follower.js';
+import {CLOSED_KEPT, Follower} from './follower.js';
 import {faultOf, matcher, searchFor} from './search.js';
-import {ROWS_SHOWN, greatest, keysOf, measuresOf} from './window.js';
+import {ROWS_SHOWN, greatest, isOpen, keysOf, measuresOf} from './window.js';
 
 const OPEN_DRAWN = 60;
 const GAP_DRAWN = 30;
@@ -18,7 +18,11 @@ const COMBINERS = {
   'least group': ({least}) => least,
 };
 
+const LOOK_BACK_FACTOR = 10;
+
 let view = null;
+let whyNoView = '';
+let slidesBack = CLOSED_KEPT;
 let follower = null;
 let followedSearch = ''; // The follower keeps only the rows that this finds.
 let wanted = () => true;
@@ -26,9 +30,12 @@ let slots = []; // Of the chart: {label, window}
 let chosenEnd = null;
 let drawing = false;
 
+const statusOf = (window) => (window?.isOutdated ? 'changed' : window?.error ? 'failed' : window?.status);
+
 // Stripes tell an open window from a final one without colour.
 function fill(status) {
-  if (status !== 'provisional' && status !== 'incomplete') return color(status);
+  if (status === 'changed') return 'transparent';
+  if (!isOpen(status)) return color(status);
   const context = element('canvas', {width: 8, height: 8}).getContext('2d');
   context.strokeStyle = color(status);
   context.lineWidth = 1.5;
@@ -53,25 +60,42 @@ const chart = new Chart($('#chart canvas'), {
     interaction: {mode: 'index', intersect: false},
     plugins: {
       legend: false,
-      tooltip: {callbacks: {label: ({raw}) => precise(raw), footer: ([bar]) => slots[bar?.dataIndex]?.window?.status}},
+      tooltip: {callbacks: {label: ({raw}) => precise(raw), footer: ([bar]) => statusOf(slots[bar?.dataIndex]?.window)}},
     },
     scales: {x: {grid: {display: false}, ticks: {maxRotation: 0, autoSkipPadding: 16}}, y: {ticks: {callback: compact}}},
     onClick: (_, [bar]) => choose(slots[bar?.index]?.window),
   },
 });
 
+const slidesBetween = (earlier, later) => Math.round((Date.parse(later) - Date.parse(earlier)) / (view.slide_seconds * 1000));
+
 // Each window without rows gets a slot too, but for a long run of them.
+function emptySlots(after, missing) {
+  const labels = missing > GAP_DRAWN ? ['', GAP, ''] : Array.from({length: missing},
+    (_, n) => time(new Date(Date.parse(after) + (n + 1) * view.slide_seconds * 1000).toISOString()));
+  return labels.map((label) => ({label}));
+}
+
 function slotsFor(windows) {
-  const slide = view?.slide_seconds * 1000;
-  const hidden = new Set(windows.filter(({isOpen}) => isOpen).slice(0, -OPEN_DRAWN));
+  const hidden = new Set(windows.filter((window) => window.isOpen).slice(0, -OPEN_DRAWN));
   return windows.filter((window) => !hidden.has(window)).flatMap((window, index, drawn) => {
-    const last = Date.parse(drawn[index - 1]?.end);
-    const missing = index ? Math.round((Date.parse(window.end) - last) / slide) - 1 : 0;
-    const gap = missing > GAP_DRAWN || (index && hidden.has(windows[windows.indexOf(window) - 1]))
-      ? ['', GAP, '']
-      : Array.from({length: missing}, (_, n) => time(new Date(last + (n + 1) * slide).toISOString()));
-    return [...gap.map((label) => ({label})), {label: time(window.end), window}];
+    const last = drawn[index - 1]?.end;
+    const followsHidden = hidden.has(windows[windows.indexOf(window) - 1]);
+    const gap = last ? emptySlots(last, followsHidden ? Infinity : slidesBetween(last, window.end) - 1) : [];
+    return [...gap, {label: time(window.end), window}];
   });
+}
+
+// The end of the last window on the chart, if there are newer finals and none of them has rows.
+function quietSince() {
+  const last = drawnWindows().at(-1)?.end;
+  return Date.parse(follower?.through) > Date.parse(last) ? last : null;
+}
+
+// So that the last bar does not pass for the newest result.
+function trailingSlots() {
+  const since = quietSince();
+  return since ? [...emptySlots(since, slidesBetween(since, follower.through) - 1), {label: time(follower.through)}] : [];
 }
 
 function height(window) {
@@ -86,22 +110,29 @@ function describe(window, shown) {
   const facts = window.error ? [window.error.message] : [
     window.unknown ? 'too many groups to follow until it is final: search for some'
       : `${count(total)} ${total === 1 ? 'row' : 'rows'}${$('#search').value ? ' found' : ''}`,
+    window.isOutdated && 'these are the old rows, and the new ones are being read',
     shown < total && `the greatest ${ROWS_SHOWN} below`,
     window.missingFeeds?.length && `closed without ${window.missingFeeds.join(', ')}`,
     !total && faultOf($('#search').value, view.columns),
   ];
-  return element('p', {id: 'window'}, window.error && window.isOpen ? badge('failed', 'failed so far') : badge(window.status), ' ',
+  return element('p', {id: 'window'}, window.error && window.isOpen ? badge('failed', 'failed so far') : badge(statusOf(window)), ' ',
     element('b', {}, `${time(window.start)} to ${time(window.end)} UTC`),
     element('span', {className: 'note'}, ` · ${facts.filter(Boolean).join(' · ')}`));
 }
 
+function describeNoWindow() {
+  if (!view) return [whyNoView];
+  if (chosenEnd) return [`The chosen window, to ${time(chosenEnd)} UTC, is no longer on the chart.`];
+  if (!follower.isCurrent) return ['Reading the view’s windows…'];
+  if (!quietSince()) return [follower.from ? `No window has rows since ${time(follower.from)} UTC.` : 'No window has rows yet.'];
+  return [badge('final'), ' ', element('b', {}, `No rows from ${time(quietSince())} to ${time(follower.through)} UTC`),
+    element('span', {className: 'note'}, ' · click a bar for earlier ones')];
+}
+
 function drawRows(window) {
   $('#follow').hidden = chosenEnd === null;
-  if (!window) {
-    const none = !view ? 'There is no view that you may read. Make one with CREATE MATERIALIZED VIEW.'
-      : chosenEnd ? `The chosen window, to ${time(chosenEnd)} UTC, is no longer on the chart.` : 'No window has rows yet.';
-    return show($('#detail'), element('p', {id: 'window'}, none), element('div', {id: 'rows'}));
-  }
+  $('#older').hidden = !follower?.hasRoomForOlder;
+  if (!window) return show($('#detail'), element('p', {id: 'window'}, ...describeNoWindow()), element('div', {id: 'rows'}));
   const rows = greatest(window.rows(wanted), $('#measure').value);
   const columns = view.columns.filter(({role}) => role !== 'window');
   const shown = table(columns, rows.map((row) => columns.map(({name}) => row[name])));
@@ -109,12 +140,16 @@ function drawRows(window) {
     line.dataset.search = searchFor(rows[line.sectionRowIndex], keysOf(view));
     line.tabIndex = line.sectionRowIndex ? -1 : 0;
   }
-  show($('#detail'), describe(window, rows.length), element('div', {id: 'rows', className: `scroll ${window.status}`}, shown));
+  show($('#detail'), describe(window, rows.length), element('div', {id: 'rows', className: `scroll ${statusOf(window)}`}, shown));
 }
 
 const drawnWindows = () => slots.flatMap(({window}) => window ?? []);
-const shownWindow = () => (chosenEnd ? drawnWindows().find(({end}) => end === chosenEnd)
-  : drawnWindows().findLast(({unknown, more}) => !unknown && !more) ?? drawnWindows().at(-1));
+
+function shownWindow() {
+  const windows = drawnWindows();
+  if (chosenEnd) return windows.find(({end}) => end === chosenEnd);
+  return quietSince() ? null : windows.findLast(({unknown, more}) => !unknown && !more) ?? windows.at(-1);
+}
 
 function redraw() {
   if (drawing) return;
@@ -122,8 +157,8 @@ function redraw() {
   setTimeout(() => {
     drawing = false;
     slots = slotsFor(follower?.windows ?? []);
-    const statuses = slots.map(({window}) => (window?.error ? 'failed' : window?.status ?? 'final'));
-    chart.data.labels = slots.map(({label}) => label);
+    const statuses = slots.map(({window}) => statusOf(window) ?? 'final');
+    chart.data.labels = [...slots, ...trailingSlots()].map(({label}) => label);
     Object.assign(chart.data.datasets[0], {
       data: slots.map(({window}) => height(window)),
       backgroundColor: statuses.map(fill),
@@ -137,18 +172,21 @@ function redraw() {
 const listener = {
   changed: redraw,
   progressed({watermark, final_through: through, waiting_for: waiting}) {
+    $('#results').classList.remove('stale');
     note($('#progress'), `Watermark ${time(watermark)} · final through ${time(through)}${
       waiting.length ? ` · waiting for ${waiting.slice(0, 5).join(', ')}` : ''}`);
   },
   failed(error) {
-    note($('#progress'), error instanceof Refusal ? error.message : 'The subscription was cut off. Trying again.', 'bad');
+    $('#results').classList.add('stale');
+    const fault = error.name === 'TimeoutError' ? 'has gone silent' : 'was cut off';
+    note($('#progress'), error instanceof Refusal ? error.message : `The subscription ${fault}. Trying again.`, 'bad');
   },
 };
 
 function follow(search) {
   follower?.stop();
   followedSearch = search;
-  follower = view && new Follower(view, matcher(search, keysOf(view)), listener);
+  follower = view && new Follower(view, matcher(search, keysOf(view)), slidesBack, listener);
 }
 
 // Looks among the rows at hand, if those are all that there are.
@@ -161,21 +199,22 @@ function search() {
   redraw();
 }
 
-// `next` is an entry of /v1/views, or nothing.
-export function showView(next) {
-  if (JSON.stringify(next ?? null) === JSON.stringify(view)) return;
+// `next` is an entry of /v1/views, or else `why` says why there is none.
+export function showView(next, why) {
+  if (JSON.stringify(next ?? null) === JSON.stringify(view) && (view || why === whyNoView)) return;
+  whyNoView = why;
   const isFirst = !view && next?.name === recall('view');
   const isSame = view && next?.id === view.id; // It was renamed or replaced.
   view = next ?? null;
   clear($('#detail'));
-  if (!isSame) chosenEnd = null;
+  if (!isSame) [chosenEnd, slidesBack] = [null, CLOSED_KEPT];
   setChoices($('#measure'), view ? measuresOf(view) : []);
   if (!isSame) $('#search').value = isFirst ? recall('search') : '';
   $('#search').hidden = !view || !keysOf(view).length;
   note($('#progress'), '');
+  $('#results').classList.remove('stale');
   follow($('#search').value);
   if (!view) return redraw();
-  remember('view', view.name);
   search();
 }
 
@@ -195,6 +234,11 @@ $('#search').oninput = () => {
   typing = setTimeout(search, 300);
 };
 $('#follow').onclick = () => choose(null);
+$('#older').onclick = () => {
+  slidesBack *= LOOK_BACK_FACTOR;
+  follow(followedSearch);
+  redraw();
+};
 $('#detail').onclick = searchForRow;
 $('#detail').onkeydown = (event) => {
   const next = {ArrowDown: event.target.nextElementSibling, ArrowUp: event.target.previousElementSibling}[event.key];
@@ -206,5 +250,6 @@ $('#detail').onkeydown = (event) => {
 $('#chart canvas').onkeydown = ({key}) => {
   const step = {ArrowLeft: -1, ArrowRight: 1}[key];
   const windows = drawnWindows();
-  if (step) choose(windows[Math.max(0, windows.indexOf(shownWindow()) + step)]);
+  const place = quietSince() && !chosenEnd ? windows.length : windows.indexOf(shownWindow());
+  if (step) choose(windows[Math.max(0, place + step)]);
 };

@@ -9,6 +9,8 @@ const names = (columns) => columns.map(({name}) => name);
 export const keysOf = (view) => names(view.columns.filter(({role}) => role === 'key'));
 export const measuresOf = (view) => names(view.columns.filter(({role, type}) => role === 'aggregate' && isNumeric(type)));
 
+export const isOpen = (status) => status === 'provisional' || status === 'incomplete';
+
 // Without a measure, each row counts as 1.
 const valueOf = (row, measure) => (measure ? Number(row[measure] ?? NaN) : 1);
 
@@ -38,13 +40,14 @@ export class Window {
   #whole = true; // The edition that is arriving has all the rows, and not just those that changed.
   // A revision has changed rows that were no longer kept, so nothing is known until the window comes whole again.
   unknown = false;
+  isOutdated = false; // Its records have changed, and its new rows have not come yet.
 
   constructor(view) {
     this.#view = view;
     this.#keys = keysOf(view);
   }
 
-  get isOpen() { return this.status === 'provisional' || this.status === 'incomplete'; }
+  get isOpen() { return isOpen(this.status); }
   get keepsAllRows() { return !this.#folded.size && !this.unknown; }
 
   get isSuperseded() { return this.#superseded; }
@@ -59,12 +62,13 @@ export class Window {
       missing_feeds: this.missingFeeds} = message);
     if (!continues) this.#whole = this.#superseded || !this.isOpen;
     if (!continues && this.#whole) this.#clear(false);
-    this.#superseded = false;
+    this.#superseded = this.isOutdated = false;
     if (this.error) return this.#clear(false); // It has no rows.
     if (!this.#whole && !this.keepsAllRows) return this.#clear(true);
 
     for (const row of [...message.removed, ...message.replaced ?? []]) this.#add(row, -1);
-    for (const row of message.rows.filter(wanted)) this.#add(row, 1);
+    // A group's new values may no longer be wanted.
+    for (const row of message.rows) this.#add(row, wanted(row) ? 1 : 0);
     if (this.#rows.size > ROWS_KEPT) this.#fold();
   }
 
