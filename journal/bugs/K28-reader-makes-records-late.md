@@ -7,3 +7,4 @@
   view no finals. The records are set aside, their sender is told, and CALL restate moves them in.
 - **Cost.** None.
 - **Test.** Expected to fail: test_a_reader_cannot_make_records_late.
+- **Since 0.5.0** it is mended: see [what cannot be confirmed](../what-cannot-be-confirmed.md).

@@ -12,3 +12,4 @@
 - **Cost.** A client with none of those ciphers cannot connect. Tokens of earlier releases end, and issuing one takes a worker a millisecond.
 - **Test.** `test_tls_1_2_takes_no_cbc_cipher` and `test_the_stored_catalog_is_not_enough_to_sign_a_token`, which was seen to fail
   first. `test_the_certificate_does_not_confirm_a_guess_at_the_secret` is expected to fail.
+- **Since 0.5.0** the rest is mended too: see [secrets and tokens](../secrets-and-tokens.md).

@@ -8,3 +8,4 @@
   in every such outage. What they tell of tables and users is from before the drop; only the node's health is new.
 - **Cost.** With users, the console of a node that reaches no majority shows an error.
 - **Test.** `test_a_node_that_cannot_confirm_a_password_takes_none`; `test_a_node_that_missed_a_drop_shows_the_user_no_status` is expected to fail.
+- **Since 0.5.0** it is mended: see [what cannot be confirmed](../what-cannot-be-confirmed.md).

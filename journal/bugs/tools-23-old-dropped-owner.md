@@ -6,3 +6,4 @@
 - **Fix.** None is possible, short of ending every grant on every administrator's view. The changelog says what to look for.
 - **Cost.** None.
 - **Test.** Expected to fail: test_a_grant_ends_with_an_owner_that_0_3_dropped, on data that 0.3.0 stored.
+- **Since 0.5.0** it is mended: see [what cannot be confirmed](../what-cannot-be-confirmed.md).
