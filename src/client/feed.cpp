@@ -8,6 +8,7 @@
 #include "catalog/replication/remote_table.h"
 #include "client/rows.h"
 #include "feed/client.h"
+#include "feed/key_order.h"
 #include "partition/clock/client.h"
 #include "runtime/system_runtime.h"
 
@@ -88,8 +89,10 @@ class Feed::Impl {
     if (broken_) throw Error(sqlstate::kUnavailable, "earlier records are unacknowledged");
     feed::Request request = feeds_.begin(definition_, name_, {.takes_table_zone = options_.zone.empty()},
                                          options_.resend ? feed::Purpose::kResend : feed::Purpose::kDeliver);
-    tally_.add(co_await request.write(std::move(records), options_.patience));
-    if (const uint64_t rows = request.tally()[Outcome::kUnacknowledged]; rows > 0)
+    const std::vector<Outcome> outcomes = co_await order_.write(
+        records, [&](Duration /*waited*/) { return request.write(std::move(records), options_.patience); });
+    tally_.add(outcomes);
+    if (const auto rows = std::ranges::count(outcomes, Outcome::kUnacknowledged); rows > 0)
       throw Error(sqlstate::kUnavailable, "{} records are unacknowledged: send them again", rows);
     co_await request.finish(
         {options_.progress_from_records ? Progress::Kind::kFromRecords : Progress::Kind::kUnchanged});
@@ -142,6 +145,7 @@ class Feed::Impl {
   std::deque<std::shared_future<void>> in_flight_;
 
   // These belong to the loop, except while nothing is in flight.
+  feed::KeyOrder order_{runtime_, *definition_};
   feed::Tally tally_;
   bool broken_ = false;  // Later batches must not move progress past the one that failed.
   TaskScope tasks_;

@@ -28,10 +28,7 @@ Task<> Upload::finish(feed::Progress progress) {
 Task<std::vector<Outcome>> Upload::send(format::Records records, Duration patience) {
   std::vector<Outcome> outcomes(records.size(), Outcome::kUnacknowledged);
   if (patience <= Duration::zero()) co_return outcomes;
-  const feed::Origin origin{.is_csv = records.from_csv};
-  if (records.invalid.empty())
-    co_return co_await request_.write(std::move(records.batch), patience, origin,
-                                      std::move(records.spellings));
+  if (records.invalid.empty()) co_return co_await send_valid(records, patience);
 
   Signal wake(runtime_);
   const bool has_unknown_fields = std::ranges::any_of(
@@ -39,8 +36,7 @@ Task<std::vector<Outcome>> Upload::send(format::Records records, Duration patien
       [](const format::InvalidRecord& record) { return record.cause.is(feed::kUnknownField); });
   Running invalid(request_.write_invalid(raw_rows_of(records), patience, has_unknown_fields), wake);
   if (records.batch.rows > 0) {
-    const std::vector<Outcome> valid =
-        co_await request_.write(records.batch, patience, origin, std::move(records.spellings));
+    const std::vector<Outcome> valid = co_await send_valid(records, patience);
     for (size_t row = 0; row < valid.size(); ++row) {
       outcomes[records.row_number(row) - records.first_row] = valid[row];
     }
@@ -50,6 +46,13 @@ Task<std::vector<Outcome>> Upload::send(format::Records records, Duration patien
     outcomes[records.invalid[index++].row - records.first_row] = outcome;
   }
   co_return outcomes;
+}
+
+Task<std::vector<Outcome>> Upload::send_valid(format::Records& records, Duration patience) {
+  return order_.write(records.batch, [this, &records, patience](Duration waited) {
+    return request_.write(std::move(records.batch), patience - waited, {.is_csv = records.from_csv},
+                          std::move(records.spellings));
+  });
 }
 
 Task<> Upload::retire_down_to(size_t in_flight) {

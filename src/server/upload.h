@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "feed/client.h"
+#include "feed/key_order.h"
 #include "format/readers/record_reader.h"
 #include "server/running.h"
 
@@ -31,10 +32,12 @@ class Upload {
   static constexpr size_t kInFlightMax = 8;
 
   Task<std::vector<feed::Outcome>> send(format::Records records, Duration patience);
+  Task<std::vector<feed::Outcome>> send_valid(format::Records& records, Duration patience);
   Task<> retire_down_to(size_t in_flight);
 
   Runtime& runtime_;
   feed::Request request_;
+  feed::KeyOrder order_{runtime_, *request_.table()};
   OnOutcomes on_outcomes_;
   feed::Tally tally_;
   Signal retired_;

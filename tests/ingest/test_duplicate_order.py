@@ -5,7 +5,7 @@ from collections.abc import Callable
 import psycopg
 import pytest
 
-from harness.cluster import Cluster, Node
+from harness.cluster import Cluster, Node, millrace
 
 ROWS = 40_000
 
@@ -41,8 +41,11 @@ def upload(node: Node, text: str) -> None:
     node.http("/v1/tables/t/records?on_error=aside", "id,ts,v\n" + text, {"Content-Type": "text/csv"})
 
 
-@pytest.mark.parametrize("send", [copy, insert_sorted, pytest.param(upload, marks=pytest.mark.xfail(
-    reason="side-1: each part under way is sent again by itself", strict=False))])
+def feed(node: Node, text: str) -> None:
+    millrace("feed", "t", "--cluster", node.address, "--on-error", "aside", input="id,ts,v\n" + text)
+
+
+@pytest.mark.parametrize("send", [copy, insert_sorted, upload, feed])
 def test_when_a_leader_is_lost(cluster: Cluster, send: Callable[[Node, str], None]) -> None:
     node, text = cluster[0], lines()
     for lost in cluster.nodes[1:]:

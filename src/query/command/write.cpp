@@ -29,12 +29,8 @@ Task<ExecutionPtr> insert_rows(SessionState& session, Target target, Plan plan, 
   Runtime& runtime = session.engine.runtime();
   // Each scan takes its snapshot when it starts, and again after a failure. So none may start after a write.
   const bool reads_first = target.stream && reads(plan, target.stream->id);
-  const bool is_ordered =
-      std::holds_alternative<Values>(plan.source) ||
-      std::ranges::any_of(plan.ops, [](const Op& op) { return std::holds_alternative<Sort>(op); });
-  const RowOrder order = is_ordered ? RowOrder::kListed : RowOrder::kAny;
   Rowset rows(session, std::move(plan), traits);
-  const std::unique_ptr<Writer> writer = co_await open_writer(session, target, order);
+  const std::unique_ptr<Writer> writer = co_await open_writer(session, target);
   Pages pages;
   while (std::optional<Batch> batch = co_await rows.next()) {
     if (reads_first) {

@@ -1,6 +1,7 @@
 #include "query/command/writer.h"
 
 #include "column/builder.h"
+#include "feed/key_order.h"
 #include "query/command/reference_table.h"
 #include "query/parse/errors.h"
 
@@ -15,9 +16,8 @@ constexpr size_t kWritesInFlightMax = 8;
 
 class StreamWriter : public Writer {
  public:
-  StreamWriter(SessionState& session, partition::TablePtr table, RowOrder order)
+  StreamWriter(SessionState& session, partition::TablePtr table)
       : session_(session),
-        writes_max_(order == RowOrder::kListed ? 1 : kWritesInFlightMax),
         feed_(session.settings.show("millrace.feed")),
         request_(session.engine.feeds.begin(
             std::move(table), feed_,
@@ -30,7 +30,11 @@ class StreamWriter : public Writer {
     if (writes_.size() > 0) session_.note_write();
   }
 
-  Task<> write(Batch rows) override { return start(request_.write(std::move(rows), kPatience)); }
+  Task<> write(Batch rows) override {
+    return start(order_.write(rows, [this, rows](Duration /*waited*/) mutable {
+      return request_.write(std::move(rows), kPatience);
+    }));
+  }
 
   Task<> write_invalid(std::vector<std::string> raw_rows) override {
     return start(request_.write_invalid(std::move(raw_rows), kPatience));
@@ -70,7 +74,7 @@ class StreamWriter : public Writer {
   }
 
   Task<> start(Task<std::vector<Outcome>> write) {
-    co_await wait_for_fewer_than(writes_max_);
+    co_await wait_for_fewer_than(kWritesInFlightMax);
     writes_.spawn(follow(std::move(write)));
   }
 
@@ -111,9 +115,9 @@ class StreamWriter : public Writer {
   }
 
   SessionState& session_;
-  size_t writes_max_;
   std::string feed_;
   feed::Request request_;
+  feed::KeyOrder order_{session_.engine.runtime(), *request_.table()};
   Signal ended_one_;
   std::exception_ptr failure_;
   TaskScope writes_;
@@ -173,11 +177,11 @@ Task<partition::TablePtr> ready_for_records(SessionState& session, partition::Ta
   co_return co_await session.commit_definition(table);
 }
 
-Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target, RowOrder order) {
+Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target) {
   if (target.stream) {
     const partition::TablePtr table = co_await ready_for_records(session, target.stream);
     co_await hold_watermark(session, table);
-    co_return std::make_unique<StreamWriter>(session, table, order);
+    co_return std::make_unique<StreamWriter>(session, table);
   }
   session.check_may_change();
   co_return std::make_unique<ReferenceWriter>(session, std::move(target));

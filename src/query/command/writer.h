@@ -29,12 +29,7 @@ class Writer {
   virtual Task<uint64_t> finish() = 0;
 };
 
-// Rows that a client has listed or sorted are written one part at a time, or a key's later row could be saved
-// first.
-enum class RowOrder : uint8_t { kListed, kAny };
-
-Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target,
-                                          RowOrder order = RowOrder::kListed);
+Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target);
 
 // Records are saved at once, so first this saves what the transaction has changed of their table's
 // definition.
