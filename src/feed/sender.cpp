@@ -33,7 +33,7 @@ Shipment Sender::as_of_now(Shipment write, Origin origin) const {
   if (terms_.authorise || terms_.named_fields || goes_by_zone) write.epoch = current_->epoch;
   write.is_restored = terms_.is_restored;
   if (!terms_.named_fields) return write;
-  if (current_->options.open_column && !write.unparsed()) write.reading = reading_of(origin).pack();
+  if (current_->options.column_of_fields() && !write.unparsed()) write.reading = reading_of(origin).pack();
   if (current_ == read_under_) return write;
   if (!write.unparsed()) {
     write.rows = match_fields_again(std::move(write.rows), write.spellings, *read_under_, *current_,

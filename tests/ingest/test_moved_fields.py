@@ -4,6 +4,7 @@ from collections.abc import Callable
 from decimal import Decimal
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
@@ -151,10 +152,10 @@ def test_a_late_record_keeps_its_meaning_through_a_restore(
 
 def test_a_restore_keeps_which_column_was_open_for_a_late_record(
         make_cluster: Callable[..., Cluster], cluster: Cluster, tmp_path: Path) -> None:
-    meters = Meters(cluster[0], ", open_column = 'extra'", view=False)
+    meters = Meters(cluster[0], ", allowed_lateness = '0'", view=False)
     meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN doc jsonb")
     meters.node.sql(f"CALL seal('{meters.table}', '2026-02-03')")
-    meters.send({"meter": 1, "ts": NINE, "doc": {"w": 5}}, {"meter": 2, "ts": NINE, "doc": {"w": 5}, "a": 1})
+    meters.send({"meter": 1, "ts": NINE, "doc": {"w": 5}}, {"meter": 2, "ts": NINE, "doc": {"w": 5}})
     meters.node.sql(f"ALTER TABLE {meters.table} SET (open_column = 'doc')")
     cluster.run("backup", tmp_path / "backup")
     restored = make_cluster()
@@ -165,19 +166,35 @@ def test_a_restore_keeps_which_column_was_open_for_a_late_record(
     assert restored[0].sql(f"SELECT w, doc FROM {meters.table}") == [(None, {"w": 5})] * 2
 
 
-@pytest.mark.xfail(reason="final-3: only the column that is open now has fields", raises=AssertionError)
 def test_a_resend_is_a_duplicate_after_the_open_column_is_reset(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], ", open_column = 'extra'", view=False)
     meters.save({"meter": 1, "ts": NINE, "x": 1})
     meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN x int")
     meters.node.sql(f"ALTER TABLE {meters.table} RESET (open_column)")
     assert meters.send({"meter": 1, "ts": NINE, "x": 1}).json()["duplicate"] == 1
+    assert meters.send({"meter": 1, "ts": NINE, "x": 2}).json()["aside"][0]["reason"] == "conflict"
 
 
-@pytest.mark.parametrize("first_option", ["", ", open_column = 'extra'"])
-def test_a_late_record_is_not_taken_apart_by_a_later_open_column(shared_cluster: Cluster,
-                                                                 first_option: str) -> None:
-    meters = Meters(shared_cluster[0], first_option, view=False)
+def test_a_closed_column_is_still_restated_from_and_is_never_exchanged(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], ", open_column = 'extra', allowed_lateness = '0'", view=False)
+    alter = f"ALTER TABLE {meters.table}"
+    meters.node.sql(f"CALL seal('{meters.table}', '2026-02-03')")
+    meters.send({"meter": 1, "ts": NINE, "x": 1, "y": 2})
+    for change in "ADD COLUMN x int, ADD COLUMN doc jsonb", "RESET (open_column)":
+        meters.node.sql(f"{alter} {change}")
+        with pytest.raises(psycopg.errors.InvalidTableDefinition, match='can only be "extra"'):
+            meters.node.sql(f"{alter} SET (open_column = 'doc')")
+    meters.node.sql(f"CREATE VIEW {meters.view} AS SELECT extra->>'y' FROM {meters.table}")
+    with pytest.raises(psycopg.errors.DependentObjectsStillExist):
+        meters.node.sql(f"{alter} ADD COLUMN y int")
+    meters.node.sql(f"CALL restate('{meters.table}', '2026-02-02', '2026-02-03')")
+    assert meters.node.sql(f"SELECT x, extra FROM {meters.table}") == [(1, {"y": 2})]
+    meters.node.sql(f"{alter} SET (open_column = 'extra')")
+    meters.save({"meter": 2, "ts": "2026-02-04Z", "z": 3})
+
+
+def test_a_late_record_is_not_taken_apart_by_a_later_open_column(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], ", allowed_lateness = '0'", view=False)
     meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN doc jsonb")
     meters.node.sql(f"CALL seal('{meters.table}', '2026-02-03')")
     meters.send({"meter": 1, "ts": NINE, "extra": {"a": 1}, "doc": {"kw": 4, "w": 5}})

@@ -178,7 +178,8 @@ AsideReader::AsideReader(const TableDef& table, const Snapshot& view, size_t byt
       view_(view),
       spec_(all_columns_from(view.header.aside_cutoff(), table)),
       repeats_(bytes_max) {
-  if (table.options.open_column) moved_fields_.emplace(table.schema, *table.options.open_column);
+  if (table.options.column_of_fields())
+    moved_fields_.emplace(table.schema, *table.options.column_of_fields());
   start_pass();
 }
 
@@ -281,8 +282,9 @@ TimeRange widened_to_late_records(const TableDef& table, const Snapshot& view, T
 }
 
 Batch with_fields_moved(const TableDef& table, const Batch& records, const Column& matchings) {
-  if (!table.options.open_column || *table.options.open_column >= records.columns.size()) return records;
-  return move_fields({table.schema, *table.options.open_column}, records, matchings).records;
+  if (!table.options.column_of_fields() || *table.options.column_of_fields() >= records.columns.size())
+    return records;
+  return move_fields({table.schema, *table.options.column_of_fields()}, records, matchings).records;
 }
 
 }  // namespace millrace::partition

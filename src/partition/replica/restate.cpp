@@ -28,7 +28,7 @@ Task<> save(Target target, Batch late, Column matchings, std::string feed) {
     // The table may gain a column at any time, and then takes no rows from before its epoch.
     const TablePtr table = target.context.table;
     Batch records = late;
-    if (table->options.open_column) {
+    if (table->options.column_of_fields()) {
       records = co_await offload(runtime, Priority::kScan,
                                  [=] { return with_fields_moved(*table, late, matchings); });
     }

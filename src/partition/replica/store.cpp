@@ -14,9 +14,10 @@ struct SnapshotMeta {
 
 // A record that is sent again after one of its open fields has become a column is still a duplicate.
 lsm::SameRecord same_record_in(const TableDef& table) {
-  if (!table.options.open_column) return nullptr;
-  return std::bind_front(&format::MovedFields::same_record, std::make_shared<const format::MovedFields>(
-                                                                table.schema, *table.options.open_column));
+  if (!table.options.column_of_fields()) return nullptr;
+  return std::bind_front(
+      &format::MovedFields::same_record,
+      std::make_shared<const format::MovedFields>(table.schema, *table.options.column_of_fields()));
 }
 
 }  // namespace

@@ -23,6 +23,7 @@ void TableOptions::encode(Buffer& out) const {
   encode(out, allowed_lateness);
   encode(out, frozen_before);
   encode(out, zone);
+  encode(out, closed_column);
 }
 
 TableOptions TableOptions::decode(Reader& in) {
@@ -41,6 +42,7 @@ TableOptions TableOptions::decode(Reader& in) {
   options.allowed_lateness = decode<std::optional<Duration>>(in);
   options.frozen_before = decode<std::optional<Timestamp>>(in);
   options.zone = decode<std::optional<std::string>>(in);
+  options.closed_column = decode<std::optional<uint32_t>>(in);
   return options;
 }
 

@@ -48,7 +48,10 @@ struct TableOptions {
   std::optional<Duration> allowed_lateness = 0s;
   std::optional<Timestamp> frozen_before;  // No record before this is saved.
   std::optional<std::string> zone;         // Of event times that come without an offset.
+  // The open column, after it has been closed. Saved records still have fields in it.
+  std::optional<uint32_t> closed_column;
 
+  std::optional<uint32_t> column_of_fields() const { return open_column ? open_column : closed_column; }
   std::optional<Duration> deletes_after() const { return retention_in_doubt ? std::nullopt : retention; }
 
   void encode(Buffer& out) const;

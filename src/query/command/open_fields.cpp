@@ -27,7 +27,9 @@ class Loss {
  public:
   // Without new columns, all of them.
   Loss(const partition::TableDef& table, std::optional<Schema> new_columns)
-      : table_(table.id), open_column_(*table.options.open_column), new_columns_(std::move(new_columns)) {}
+      : table_(table.id),
+        open_column_(*table.options.column_of_fields()),
+        new_columns_(std::move(new_columns)) {}
 
   bool is_read_by(const window::ViewPlan& view) const {
     const auto reads = [&](const Expr& value) { return is_read_by(value, {open_column_}); };
@@ -146,7 +148,7 @@ std::set<std::string> check_views(const Environment& environment, const partitio
   if (readers.empty() && rollups.empty()) return checked;
   const std::string cause =
       fmt::format("new records would no longer put {} in column \"{}\", which is read by", lost,
-                  table.schema[*table.options.open_column].name);
+                  table.schema[*table.options.column_of_fields()].name);
   if (!rollups.empty()) {
     throw Error(
         sqlstate::kHasDependents,
@@ -162,7 +164,7 @@ std::set<std::string> check_views(const Environment& environment, const partitio
 
 // No other transaction can alter a table that is not yet committed.
 bool can_lose_fields(const partition::TablePtr& table) {
-  return table && table->options.open_column && !catalog::is_draft_id(table->id);
+  return table && table->options.column_of_fields() && !catalog::is_draft_id(table->id);
 }
 
 }  // namespace
@@ -170,11 +172,12 @@ bool can_lose_fields(const partition::TablePtr& table) {
 Task<std::optional<std::set<std::string>>> check_open_fields(Engine& engine, CatalogPtr state,
                                                              partition::TablePtr before,
                                                              partition::TablePtr after) {
-  if (!before->options.open_column ||
+  if (!before->options.column_of_fields() ||
       catalog::ExpectOpenFields::of(*before) == catalog::ExpectOpenFields::of(*after))
     co_return std::nullopt;
   std::optional<Schema> new_columns;
-  if (after->options.open_column == before->options.open_column)
+  // Even from a closed column, a restatement moves the fields of records that were set aside.
+  if (after->options.open_column || !before->options.open_column)
     new_columns.emplace(after->schema.begin() + std::min(before->schema.size(), after->schema.size()),
                         after->schema.end());
   Environment environment{.catalog = std::move(state), .virtual_tables = &engine.virtual_tables};

@@ -99,6 +99,19 @@ std::string table_zone(const std::string& name) {
   return name;
 }
 
+// A resend is compared with the fields that its record has in that column, so a table never gets another.
+void set_open_column(TableDef& table, const Option& option) {
+  TableOptions& options = table.options;
+  const std::optional<uint32_t> before = options.column_of_fields();
+  options.open_column =
+      option.value ? std::optional(column_of_type(table.schema, option, expr::kJsonb)) : std::nullopt;
+  options.closed_column = option.value ? std::nullopt : before;
+  if (!before || before == options.column_of_fields()) return;
+  throw bad_definition(
+      "the open_column can only be \"{}\", since earlier records may have their fields there",
+      table.schema[*before].name);
+}
+
 // Without a value, the option returns to its default.
 void set_option(TableDef& table, const Option& option) {
   const TableOptions defaults;
@@ -127,8 +140,7 @@ void set_option(TableDef& table, const Option& option) {
   } else if (option.name == "idle_advance") {
     options.idle_advance = positive_or_never(defaults.idle_advance);
   } else if (option.name == "open_column") {
-    options.open_column =
-        option.value ? std::optional(column_of_type(table.schema, option, expr::kJsonb)) : std::nullopt;
+    set_open_column(table, option);
   } else if (option.name == "zone") {
     options.zone = option.value.transform(table_zone);
   } else if (option.name == "event_time" || option.name == "partitions") {
