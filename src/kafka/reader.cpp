@@ -349,7 +349,8 @@ Task<Bookmarks> Reader::check_trails() {
   for (const auto& [partition, digest] : found) {
     if (digest != positions_.at(partition).trail.unchecked()) changed.push_back(partition);
   }
-  const std::set<TopicPartition> expired = co_await expired_among(changed);
+  const Offsets expired = co_await expired_among(changed);
+  const std::set<TopicPartition> unproven = co_await unproven_among(expired, patience);
 
   std::optional<Error> doubt;
   Bookmarks confirmed;
@@ -365,6 +366,11 @@ Task<Bookmarks> Reader::check_trails() {
                     feed_of(partition), stretches.at(partition).first);
       co_await note_loss(doubt->message());
       replaced_.insert(partition);
+    } else if (unproven.contains(partition)) {
+      doubt = Error(kNoSuchPartition,
+                    "{} may no longer be the log that was read, and is read again from its beginning",
+                    feed_of(partition));
+      replaced_.insert(partition);
     } else if (const std::optional<Bookmark> bookmark = trail.confirm(runtime_.now())) {
       confirmed[partition] = *bookmark;
     }
@@ -373,10 +379,10 @@ Task<Bookmarks> Reader::check_trails() {
   co_return confirmed;
 }
 
-// Those whose messages Kafka's retention has taken since they were read. A topic that is made anew may start
-// as late, but the group's offsets go with the old one.
-Task<std::set<TopicPartition>> Reader::expired_among(std::vector<TopicPartition> changed) {
-  std::set<TopicPartition> expired;
+// The first offsets of those whose messages Kafka's retention has taken since they were read. A topic that is
+// made anew may start as late, but the group's offsets go with the old one.
+Task<Offsets> Reader::expired_among(std::vector<TopicPartition> changed) {
+  Offsets expired;
   if (changed.empty()) co_return expired;
   const std::set<TopicPartition> known = with_offsets(changed);
   const auto [firsts, committed] = co_await blocking(runtime_, [consumer = consumer_, changed] {
@@ -384,9 +390,27 @@ Task<std::set<TopicPartition>> Reader::expired_among(std::vector<TopicPartition>
   });
   for (const auto& [partition, first] : firsts) {
     const bool is_forgotten = !committed.contains(partition) && known.contains(partition);
-    if (first > positions_.at(partition).trail.unchecked().first && !is_forgotten) expired.insert(partition);
+    if (first > positions_.at(partition).trail.unchecked().first && !is_forgotten) expired[partition] = first;
   }
   co_return expired;
+}
+
+// With the landmark gone, nothing says which log this is. But no message is skipped if what it still has, up
+// to the last one fetched, is just what was fetched.
+Task<std::set<TopicPartition>> Reader::unproven_among(Offsets expired, Duration patience) {
+  Stretches rests;
+  for (const auto& [partition, first] : expired) {
+    const std::optional<Landmark>& last = positions_.at(partition).trail.fresh().last;
+    if (last && first <= last->offset) rests[partition] = {first, last->offset};
+  }
+  std::set<TopicPartition> unproven;
+  if (rests.empty()) co_return unproven;
+  auto found = co_await blocking(
+      runtime_, [scout = scout_, rests, patience] { return scout->read_again(rests, patience); });
+  for (const TopicPartition& partition : std::views::keys(rests)) {
+    if (found[partition] != positions_.at(partition).trail.fresh()) unproven.insert(partition);
+  }
+  co_return unproven;
 }
 
 Task<> Reader::deliver(Load load) {

@@ -62,7 +62,8 @@ class Reader {
   Task<> resume_stopped();
   Task<> note_polled(TopicPartition partition, const Messages& messages);
   Task<Bookmarks> check_trails();
-  Task<std::set<TopicPartition>> expired_among(std::vector<TopicPartition> changed);
+  Task<Offsets> expired_among(std::vector<TopicPartition> changed);
+  Task<std::set<TopicPartition>> unproven_among(Offsets expired, Duration patience);
   Task<> deliver(Load load);
   Task<> deliver(const Load& load, Parcel parcel);
 

@@ -17,6 +17,7 @@ class Trail {
 
   void note_fetched(int64_t next_offset, const Digest& messages, Instant now) {
     unchecked_.add(messages);
+    fresh_.add(messages);
     const Bookmark reached{next_offset, unchecked_.last};
     if (reached == fetched_) return;
     if (!fetched_at_ || now - *fetched_at_ >= kCheckPeriod) check_at_ = now;
@@ -29,11 +30,13 @@ class Trail {
   bool is_due(Instant now) const { return has_moved() && now >= check_at_; }
   // What a check has to find.
   const Digest& unchecked() const { return unchecked_; }
+  // The same without the last committed message.
+  const Digest& fresh() const { return fresh_; }
 
   // After a check. Gives what may be committed, once all that was fetched is saved.
   std::optional<Bookmark> confirm(Instant now) {
     check_at_ = now + kCheckPeriod;
-    unchecked_ = {};
+    unchecked_ = fresh_ = {};
     if (fetched_ && fetched_->last_message) unchecked_.add(*fetched_->last_message);
     return confirmed_ = fetched_;
   }
@@ -44,6 +47,7 @@ class Trail {
   std::optional<Bookmark> confirmed_;
   std::optional<Bookmark> fetched_;
   Digest unchecked_;
+  Digest fresh_;
   std::optional<Instant> fetched_at_;
   Instant check_at_;
 };

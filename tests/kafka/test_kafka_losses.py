@@ -2,11 +2,13 @@
 
 from collections.abc import Callable, Iterator
 from contextlib import closing
+from datetime import timedelta
 
 import pytest
 
 from harness.changing_broker import DENIED, ChangingBroker
 from harness.cluster import Cluster, eventually
+from harness.meters import START
 from harness.topics import ChangingTopic
 
 FORMAT_BYTE, IN_A_VALUE = 16, -3
@@ -104,6 +106,24 @@ def test_retention_of_what_was_read_is_no_loss(topic: ChangingTopic) -> None:
     log += topic.messages(50)
     topic.await_commit(150)
     assert topic.count() == 150 and topic.readers("last_loss") == {(None,)}
+
+
+def test_a_log_that_is_replaced_as_its_landmark_expires_has_nothing_skipped(topic: ChangingTopic) -> None:
+    log = read_from_start(topic)
+    fetched, other = topic.messages(10), topic.messages(10)
+    replaced = log + other
+
+    class Fleeting(list[str]):
+        """Is gone as soon as its new messages have been fetched."""
+
+        def __len__(self) -> int:
+            if topic.broker.served == 110:
+                topic.make(replaced)
+            return super().__len__()
+
+    topic.broker.first[topic.table] = 100
+    topic.make(Fleeting(log + fetched))
+    eventually(lambda: topic.node.sql(f"SELECT max(ts) FROM {topic.table}") == [(START + timedelta(0, 119),)])
 
 
 @pytest.mark.parametrize("watched", [True, False])
