@@ -140,8 +140,8 @@ class Feeder {
 
   // A stream's requests end this often, so that its progress moves.
   static constexpr Duration kRequestTime = 500ms;
-  // A compressed pipe that keeps its reader waiting for longer is taken to have no end.
-  static constexpr Duration kChecksumPatience = 10s;
+  // The user is told when a live pipe has kept its rows waiting for so long.
+  static constexpr Duration kChecksumNotice = 3s;
   static constexpr Duration kWaitToClose = 3s;  // After an interrupt.
   static constexpr uint64_t kCausesMax = 10;
 
@@ -254,12 +254,11 @@ class Feeder {
       if (endless && client_.runtime.now() - request_began_ >= kRequestTime) co_await end_request();
       if (stream.holds_records() && !upload_)
         co_await begin_request();  // Or the feed would be taken for silent.
-      if (awaited_checksum_ >= kChecksumPatience) {
+      if (awaited_checksum_ >= kChecksumNotice && !std::exchange(has_told_of_checksum_, true)) {
         tell(stderr,
-             "{}{}: its checksum is long in coming, so rows are saved unchecked; --hold waits for it\n",
+             "{}{}: rows are not saved until the checksum of their compression has come; for a live stream, "
+             "end a gzip member or zstd frame every second or so, or do not compress it\n",
              erase_line(), input->name());
-        stream.stop_awaiting_checksums();
-        co_return Bytes();
       }
       const auto read_input = [input, bytes] { return input->read(bytes); };
       const Instant began = client_.runtime.now();
@@ -329,6 +328,7 @@ class Feeder {
   Instant began_ = client_.runtime.now();
   Instant request_began_;
   Duration awaited_checksum_{};
+  bool has_told_of_checksum_ = false;
   std::optional<uint64_t> total_bytes_ = 0;
   uint64_t read_bytes_ = 0;
   uint64_t causes_ = 0;

@@ -191,6 +191,8 @@ class DateTimeText {
       }
     }
     if ((given_ & ~kZone) != kDate) refuse();
+    // PostgreSQL takes no other abbreviation before such a date.
+    if (!abbreviation_.empty() && !find_abbreviation(abbreviation_)->is_standard) refuse();
     has_month_name_ |= was_named_before;
   }
 

@@ -49,6 +49,12 @@ constexpr std::pair<int, const char*> kFixedAbbreviations[] = {
     {780, "fjst nzdt tot"},
     {825, "chadt"}};
 
+// of which these are of summer time,
+constexpr const char* kSummerAbbreviations =
+    "acdt acsst adt aedt aesst akdt almst awsst azost bdst brst bst cadt cdt cest cetdst chadt clst edt "
+    "eest eetdst egst fjst fnst idt kdt kgst mdt mest mesz metdst msd must ndt nzdt pdt pkst pmdt pyst "
+    "sadt ulast uyst uzst wadt wdt wetdst wgst yekst";
+
 // and those whose offset has changed over the years, which follow a zone.
 constexpr std::pair<const char*, const char*> kZoneAbbreviations[] = {
     {"America/Argentina/Buenos_Aires", "arst art"},
@@ -94,7 +100,9 @@ std::unordered_map<std::string, Abbreviation> list_abbreviations() {
     for (const absl::string_view word : absl::StrSplit(words, ' ')) all.emplace(word, meaning);
   };
   for (const auto& [minutes, words] : kFixedAbbreviations)
-    add(words, {fixed_zone_name(minutes * 60), minutes * 60});
+    add(words, {fixed_zone_name(minutes * 60), minutes * 60, true});
+  for (const absl::string_view word : absl::StrSplit(kSummerAbbreviations, ' '))
+    all.at(std::string(word)).is_standard = false;
   for (const auto& [zone, words] : kZoneAbbreviations) add(words, {zone});
   return all;
 }

@@ -26,6 +26,7 @@ bool is_listed_zone(std::string_view name);
 struct Abbreviation {
   std::string zone;           // The name of what it stands for.
   std::optional<int> offset;  // In seconds east of Greenwich, if that has never changed.
+  bool is_standard = false;   // It has an offset, which is not of summer time.
 };
 
 // Null if it is unknown. A word can be both: as a name "CET" has summer time, and as an abbreviation it has

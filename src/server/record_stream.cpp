@@ -96,15 +96,9 @@ Task<std::optional<format::Records>> RecordStream::next() {
     if (ended_) co_return std::nullopt;
     co_await make_room();  // Input that gave no text yet has taken some too.
     Bytes chunk = co_await receive();
-    if (std::exchange(source_gave_way_, false)) continue;
     ended_ = chunk.empty();
     ended_ ? reader_->finish() : reader_->push(std::move(chunk));
   }
-}
-
-void RecordStream::stop_awaiting_checksums() {
-  reader_->stop_awaiting_checksums();
-  source_gave_way_ = true;
 }
 
 format::ReadOptions read_options_for(const partition::TableDef& table, format::Options values,

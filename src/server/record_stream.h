@@ -33,11 +33,9 @@ class RecordStream {
   // times a second. Writing that keeps the feed from being taken for silent.
   Task<std::optional<format::Records>> next();
 
-  // These are for the source, and as in format::RecordReader. After the last, it returns an empty piece at
-  // once, which is not the end.
+  // These are for the source, and as in format::RecordReader.
   bool holds_records() const { return reader_->holds_records(); }
   bool awaits_checksum() const { return reader_->awaits_checksum(); }
-  void stop_awaiting_checksums();
 
  private:
   size_t piece_bytes() const;
@@ -52,7 +50,6 @@ class RecordStream {
   InputCharge::OnWait on_wait_;
   InputCharge window_{runtime_, InputKind::kCompressionWindow};
   std::shared_ptr<InputCharge> long_record_;  // While one that is longer than a piece is arriving.
-  bool source_gave_way_ = false;
   bool ended_ = false;
 };
 

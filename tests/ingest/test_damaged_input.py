@@ -6,7 +6,6 @@ import os
 import subprocess
 import threading
 import time
-import zlib
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -43,16 +42,17 @@ def test_nothing_is_saved_from_a_file_whose_checksum_fails(shared_cluster: Clust
     assert meters.node.sql(f"SELECT count(*), max(kw) FROM {meters.table}") == [(150_000, 1.5)]
 
 
-def test_a_compressed_pipe_without_an_end_is_saved_all_the_same(shared_cluster: Cluster) -> None:
+def test_a_slow_compressed_pipe_waits_for_its_checksum_and_says_so(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], view=False)
-    packer = zlib.compressobj(wbits=31)
-    with subprocess.Popen(feed_command(shared_cluster, meters), stdin=subprocess.PIPE, bufsize=0) as feed:
-        assert feed.stdin
-        for count, text in enumerate([f"meter,ts\n1,{NINE}\n", f"2,{NINE}\n"], 1):
-            feed.stdin.write(packer.compress(text.encode()) + packer.flush(zlib.Z_SYNC_FLUSH))
-            eventually(lambda: meters.count() == count)  # noqa: B023
-        feed.stdin.write(packer.flush())
-    assert feed.returncode == 0
+    damaged = gzip.compress(f"2,{NINE},111\n".encode(), 0).replace(b",111", b",911")
+    with subprocess.Popen(feed_command(shared_cluster, meters), stdin=subprocess.PIPE, stderr=subprocess.PIPE,
+                          bufsize=0) as feed:
+        assert feed.stdin and feed.stderr
+        feed.stdin.write(gzip.compress(f"meter,ts,kw\n1,{NINE},1\n".encode()) + damaged[:-8])
+        eventually(lambda: meters.count() == 1)
+        assert b"not saved until the checksum" in feed.stderr.readline()
+        feed.communicate(damaged[-8:])
+    assert feed.returncode == 1 and meters.count() == 1
 
 
 @pytest.mark.parametrize("pack", [bytes, gzip.compress])

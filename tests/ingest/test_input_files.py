@@ -74,7 +74,7 @@ EXPORT = """Zählpunkt-Export
 Zähler;Datum;Uhrzeit;Leistung (kW);Status
 7;25.10.2026;01:30;1.250,5;W
 7;25.10.2026;02:30;0,4;W
-7;25.10.2026;02:30;0,4;W
+7;25.10.2026;02:30;0,5;W
 7;25.10.2026;03:30;n.v.;F
 """
 
@@ -90,14 +90,15 @@ def test_an_export_loads_once_each_error_has_been_heeded(load: Load, meters: Met
         assert load(EXPORT, *options, ("ignore", "status")) is None
         saved = f"SELECT ts::text, kw::float8 FROM {meters.table} WHERE extra IS NULL ORDER BY ts"
         assert meters.node.sql(saved) == [("2026-10-24 23:30:00+00", 1250.5), ("2026-10-25 00:30:00+00", 0.4),
-                                          ("2026-10-25 01:30:00+00", 0.4), ("2026-10-25 02:30:00+00", None)]
+                                          ("2026-10-25 01:30:00+00", 0.5), ("2026-10-25 02:30:00+00", None)]
 
 
 def test_copy_keeps_both_readings_of_an_hour_that_comes_twice(meters: Meters) -> None:
     with meters.node.connect() as connection:
         connection.execute("SET TIME ZONE 'Europe/Berlin'")
-        with connection.cursor().copy(f"COPY {meters.table} (ts, meter) FROM STDIN CSV") as copy:
-            copy.write("".join(f"2026-10-25 {hour}:30,{meter}\n" for hour in (1, 2, 2) for meter in (7, 8)))
+        with connection.cursor().copy(f"COPY {meters.table} (ts, meter, kw) FROM STDIN CSV") as copy:
+            copy.write("".join(f"2026-10-25 {hour}:30,{meter},{kw}\n"
+                               for kw, hour in enumerate((1, 2, 2)) for meter in (7, 8)))
     assert meters.count() == 6
 
 

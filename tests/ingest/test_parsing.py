@@ -45,12 +45,12 @@ def piped(cluster: Cluster, meters: Meters, *options: str) -> Iterator[Callable[
 @pytest.mark.parametrize("times", ["11:00 12:00 13:00 14:00", "01:00 02:00 02:00 03:00"])
 def test_sending_the_listed_rows_again_saves_every_reading(cluster: Cluster, times: str) -> None:
     meters = Meters(cluster[0], view=False)
-    hours = [[f"{meter},2025-10-26 {time}\n" for meter in range(10)] + [",\n", " \n"]
-             for time in times.split()]
+    hours = [[f"{meter},2025-10-26 {time},{kw}\n" for meter in range(10)] + [",\n", " \n"]
+             for kw, time in enumerate(times.split())]
     rows = [line for hour in hours for line in hour if line.strip()]
 
     def parts() -> Iterator[str]:
-        yield "meter,ts\n" + "".join(hours[0])
+        yield "meter,ts,kw\n" + "".join(hours[0])
         eventually(lambda: meters.count() == 10)
         cluster[1].kill()
         cluster[2].kill()
@@ -61,7 +61,7 @@ def test_sending_the_listed_rows_again_saves_every_reading(cluster: Cluster, tim
     cluster[1].start()
     cluster[2].start()
     cluster.await_health()
-    again = "meter,ts\n" + "".join(rows[row - 1] for row in reply["unacknowledged"])
+    again = "meter,ts,kw\n" + "".join(rows[row - 1] for row in reply["unacknowledged"])
 
     def is_saved() -> bool:
         response = meters.post(again, "text/csv", zone="Europe/Berlin", feed="north")
@@ -103,13 +103,13 @@ def test_a_pipe_is_waited_for_while_it_is_in_the_repeated_hour(shared_cluster: C
     meters = Meters(shared_cluster[0], ", feed_timeout = '5 seconds'", view=False)
     feeds = f"SELECT feed, state FROM millrace.feeds WHERE table_name = '{meters.table}' ORDER BY 1"
     with piped(shared_cluster, meters, "--zone", "Europe/Berlin", "--name", "north") as write:
-        write("meter,ts\n7,2025-10-26 01:00\n")
+        write("meter,ts,kw\n7,2025-10-26 01:00,1\n")
         eventually(lambda: meters.count() == 1)
-        write("7,2025-10-26 02:00\n")
+        write("7,2025-10-26 02:00,2\n")
         meters.save({"meter": 8, "ts": NINE}, feed="south")
         eventually(lambda: ("south", "silent") in meters.node.sql(feeds))
         assert ("north", "open") in meters.node.sql(feeds)
-        write("7,2025-10-26 02:00\n7,2025-10-26 03:00\n7,2025-10-26 04:00\n")
+        write("7,2025-10-26 02:00,3\n7,2025-10-26 03:00,4\n7,2025-10-26 04:00,5\n")
         eventually(lambda: meters.count() == 6)
 
 

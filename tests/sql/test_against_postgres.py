@@ -265,18 +265,33 @@ def test_random_guards_hold_and_hide_no_error(shared_cluster: Cluster, postgres:
     assert compare.tally["guarded, same rows"] > 30 and compare.tally["failed"] > 10
 
 
-@pytest.mark.xfail(reason="K16: a window is one stretch, and loads share the parser of dates",
-                   raises=AssertionError)
-@pytest.mark.parametrize("ours, theirs", [
-    ("""SELECT window_start FROM TUMBLE(midnight, ts, '1 day', zone => 'America/St_Johns')""",
-     "SELECT date_trunc('day', ts, 'America/St_Johns') AS window_start FROM midnight"),
-    ("SELECT timestamptz 'SGT 2026-02-02'",) * 2,
-], ids=["clocks back across midnight", "zone before date"])
-def test_calendar_corners_agree(shared_cluster: Cluster, postgres: Connection,
-                                ours: str, theirs: str) -> None:
+def test_no_date_is_taken_that_postgres_refuses_or_reads_otherwise(shared_cluster: Cluster,
+                                                                   postgres: Connection) -> None:
+    rng = Random(SEEDS.start)
+    zones = [name for name, in postgres.execute("SELECT abbrev FROM pg_timezone_abbrevs")]
+    dates = ["2026-02-02", "2026/2/2", "20260202", "Feb 2 2026", "2-Feb-2026", "2026.033", "J2461074",
+             "02/02/2026"]
+    others = ["10:15", "10:15:30.5", "T10:15", "101530", "pm", "AD", "Mon", "+02", "-03:30", "Asia/Tokyo",
+              "Japan", "UTC+2", "at", "CEST", "SGT", "UTC", "Feb", "2"]
+    texts = [f"{zone} 2026-02-02" for zone in zones]
+    for _ in range(1000 * len(SEEDS)):
+        parts = [rng.choice(dates), *rng.sample(others, rng.randint(0, 3))]
+        texts.append(" ".join(rng.sample(parts, len(parts))))
+    taken = 0
+    postgres.execute("SET TimeZone = 'UTC'")
     with shared_cluster[0].connect() as millrace:
-        compare = Comparison(millrace, postgres)
-        compare.both("""DROP TABLE IF EXISTS midnight CASCADE; CREATE TABLE midnight (ts timestamptz);
-                        INSERT INTO midnight VALUES ('2010-11-06 23:30-03:30')""")
-        compare.check("ad hoc", ours, theirs)
-    assert compare.differences == []
+        for text in texts:
+            statement = f"SELECT {rng.choice(['timestamptz', 'timestamp', 'date'])} '{text}'"
+            if (ours := ask(millrace, statement)).rows or text in texts[:len(zones)]:
+                assert ours.rows == ask(postgres, statement).rows, statement
+                taken += 1
+    assert len(texts) / 4 < taken < len(texts)
+
+
+def test_a_day_whose_midnight_comes_twice_begins_at_the_first(shared_cluster: Cluster) -> None:
+    """At 00:01 the clocks of St John's went back to 23:01, so by date_trunc the day is in two pieces."""
+    assert shared_cluster[0].sql("""
+        WITH midnight(ts) AS (VALUES (timestamptz '2010-11-06 23:30-03:30'))
+        SELECT window_start::text, window_end::text
+        FROM TUMBLE(midnight, ts, '1 day', zone => 'America/St_Johns')""") == [
+            ("2010-11-07 02:30:00+00", "2010-11-08 03:30:00+00")]

@@ -414,7 +414,7 @@ void Cells::observe_local_times() {
     const size_t in_step = converted_rows_ + row;
     if (times.is_null(in_step)) continue;
     std::optional<Doubt> doubt =
-        local_times_->observe(records_.first_row + in_step, cells_[row * width_ + column],
+        local_times_->observe(records_.first_row + in_step, origins_[row].raw, cells_[row * width_ + column],
                               times.as<int64_t>()[in_step], [&] { return series_of(row); });
     if (faults_.contains(row)) continue;
     observe_other_times(row, doubt ? std::nullopt : std::optional(times.as<int64_t>()[in_step]));

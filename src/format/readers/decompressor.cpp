@@ -19,8 +19,6 @@ class Decompressor::Codec {
   // Whether the stream may end here.
   virtual bool complete() const = 0;
   virtual size_t window_bytes() const = 0;
-  // Forgets the member or frame that it is in.
-  virtual void restart() = 0;
 };
 
 namespace {
@@ -56,7 +54,6 @@ class Gzip final : public Decompressor::Codec {
   }
   bool complete() const override { return complete_; }
   size_t window_bytes() const override { return size_t{1} << MAX_WBITS; }
-  void restart() override { complete_ = true; }
 
   z_stream stream_{};
   bool complete_ = false;
@@ -83,10 +80,6 @@ class Zstd final : public Decompressor::Codec {
   }
   bool complete() const override { return complete_; }
   size_t window_bytes() const override { return ZSTD_sizeof_DCtx(stream_); }
-  void restart() override {
-    ZSTD_DCtx_reset(stream_, ZSTD_reset_session_only);
-    complete_ = true;
-  }
 
   ZSTD_DCtx* stream_ = ZSTD_createDCtx();
   bool complete_ = false;
@@ -188,21 +181,13 @@ std::optional<size_t> Decompressor::replay(std::span<char> room) {
     replay_ =
         read_again_ ? read_again_(replayed_, std::min(checked_ - replayed_, kReplayBytes)) : spool_.pop();
     replayed_ += replay_.size();
-  } else if (replay_.empty() && !checks_) {
-    replay_ = std::exchange(input_, {});
   }
   std::string_view rest = replay_.view();
   const size_t used = codec_->run(rest, room);
   const size_t taken = replay_.size() - rest.size();
   replay_ = replay_.slice(taken);
-  replaying_ = !checks_ || !codec_->complete() || !replay_.empty() || replayed_ < checked_;
+  replaying_ = !codec_->complete() || !replay_.empty() || replayed_ < checked_;
   return used > 0 || taken > 0 || !replaying_ ? std::optional(used) : std::nullopt;
-}
-
-void Decompressor::stop_checking() {
-  if (holds_input()) codec_->restart();
-  checks_ = false;
-  replaying_ = true;
 }
 
 }  // namespace millrace::format

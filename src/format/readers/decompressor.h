@@ -28,8 +28,6 @@ class Decompressor {
   bool is_busy() const { return busy_; }
   // Whether input waits for its checksum.
   bool holds_input() const { return !replaying_ && replayed_ < checked_; }
-  // For input that may never end: its text is given as it comes.
-  void stop_checking();
   // Whether the input is known not to be compressed. Then take() is like read(), but copies nothing.
   bool is_plain();
   Bytes take(size_t bytes_max);
@@ -54,7 +52,6 @@ class Decompressor {
   uint64_t checked_ = 0;
   uint64_t replayed_ = 0;
   bool replaying_ = false;
-  bool checks_ = true;
   bool busy_ = false;
   bool started_ = false;
   bool finished_ = false;

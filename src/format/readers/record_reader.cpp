@@ -75,7 +75,6 @@ class RecordReader::Impl {
 
   bool holds_records() const { return awaits_checksum() || (held_ && !held_->empty()); }
   bool awaits_checksum() const { return input_.holds_input(); }
-  void stop_awaiting_checksums() { input_.stop_checking(); }
   size_t unfinished_bytes() const { return starved_ ? rest().size() : 0; }
   size_t window_bytes() const { return input_.window_bytes() + cells_.remembered_bytes(); }
 
@@ -221,7 +220,6 @@ size_t RecordReader::unfinished_bytes() const { return impl_->unfinished_bytes()
 size_t RecordReader::window_bytes() const { return impl_->window_bytes(); }
 bool RecordReader::holds_records() const { return impl_->holds_records(); }
 bool RecordReader::awaits_checksum() const { return impl_->awaits_checksum(); }
-void RecordReader::stop_awaiting_checksums() { impl_->stop_awaiting_checksums(); }
 bool RecordReader::has_much_to_do() const { return impl_->has_much_to_do(); }
 
 }  // namespace millrace::format

@@ -110,8 +110,6 @@ class RecordReader {
   // Whether records wait for later input: to show what they mean, or for the checksum of their compression.
   bool holds_records() const;
   bool awaits_checksum() const;
-  // For input that may never end. From here on, records do not wait for a checksum.
-  void stop_awaiting_checksums();
   // If not, next() takes microseconds, and is not worth handing to another thread.
   bool has_much_to_do() const;
 

@@ -33,7 +33,8 @@ void RepeatedHour::add_before(uint64_t series, int64_t position) {
   }
 }
 
-void RepeatedHour::add_within(uint64_t row, uint64_t series, int64_t position, bool comes_from_after) {
+void RepeatedHour::add_within(uint64_t row, uint64_t series, uint32_t line, int64_t position,
+                              bool comes_from_after) {
   const auto [entry, is_new] = series_.try_emplace(series);
   if (series_.size() > kSeriesMax) {
     throw Error(sqlstate::kLimitExceeded,
@@ -53,6 +54,7 @@ void RepeatedHour::add_within(uint64_t row, uint64_t series, int64_t position, b
   known.flawed |= comes_from_after;
   if (known.first_rows > 0) {
     step(known, number, position);
+    known.turns_at_a_copy |= known.turn_row == number && line == known.last_line;
   } else {
     ++open_series_;
     known.first_rows = 1;
@@ -60,6 +62,7 @@ void RepeatedHour::add_within(uint64_t row, uint64_t series, int64_t position, b
     if (!is_new) known.step_in = static_cast<float>(position - known.last);
   }
   known.last = position;
+  known.last_line = line;
   if (known.second_rows > 0 && position == length_) close(known);
 }
 
@@ -125,8 +128,11 @@ bool RepeatedHour::is_proven(const Series& series) const {
                              are_alike(series.step_in, series.step_min);
   if (!has_two_steps || !are_alike(series.step_min, series.step_max)) return false;
   if (series.turns_quickly) return true;
-  // Two hourly rows differ only in their place, and look like one that was repeated.
-  const bool is_repeat = order_.interleaved && series.turn_row == series.peak_row + 1;
+  // Two hourly rows differ only in their place, and look like one that was repeated. If their values are
+  // equal too, the other series must show that the hour comes twice between them.
+  const bool are_neighbours = series.turn_row == series.peak_row + 1;
+  const bool is_repeat =
+      series.turns_at_a_copy ? are_neighbours || !has_unlike_passes_ : are_neighbours && order_.interleaved;
   return are_alike(series.step_min, static_cast<float>(length_)) && !is_repeat;
 }
 
@@ -136,6 +142,9 @@ void RepeatedHour::settle(Habits& habits) {
   habits.disorders += disorders_;
   mostly_in_order_ = habits.disorders * 10 <= habits.series;
   half_in_order_ = habits.disorders * 2 <= habits.series;
+  has_unlike_passes_ = std::ranges::any_of(series_ | std::views::values, [this](const Series& series) {
+    return !series.turns_at_a_copy && is_proven(series);
+  });
   uint32_t first_until = 0;
   uint32_t second_from = UINT32_MAX;
   for (const Series& series : series_ | std::views::values) {

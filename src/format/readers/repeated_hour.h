@@ -30,9 +30,9 @@ class RepeatedHour {
   RepeatedHour(int64_t length, uint64_t first_row) : length_(length), first_row_(first_row) {}
 
   // Rows come in order. Those that are outside the hour have their real distance from the nearer pass. Throws
-  // if too many series are within it.
+  // if too many series are within it. `line` is a hash of the whole row.
   void add_before(uint64_t series, int64_t position);
-  void add_within(uint64_t row, uint64_t series, int64_t position, bool comes_from_after);
+  void add_within(uint64_t row, uint64_t series, uint32_t line, int64_t position, bool comes_from_after);
   void add_after(uint64_t series, int64_t position);
 
   // Whether a row that far before the hour can show how far apart the rows of its series are.
@@ -56,9 +56,11 @@ class RepeatedHour {
     float step_in = 0, step_min = 0, step_max = 0;
     uint32_t peak_row = 0;
     uint32_t turn_row = 0;
+    uint32_t last_line = 0;
     uint8_t first_rows = 0, second_rows = 0;  // Up to three.
     bool overlaps : 1 = false;                // Each run has two rows or more in the other's span.
     bool turns_quickly : 1 = false;
+    bool turns_at_a_copy : 1 = false;  // The second run begins with the very line that ended the first.
     bool leaves_in_step : 1 = false;
     bool has_inner_row : 1 = false;
     bool closed : 1 = false;
@@ -98,6 +100,7 @@ class RepeatedHour {
   bool mostly_in_order_ = false;
   bool half_in_order_ = false;
   bool has_interval_ends_ = false;
+  bool has_unlike_passes_ = false;  // Some series turns at a row that is no copy.
   // If the input is in the order of time, the first pass goes on until one row and the second from another.
   std::optional<std::pair<uint32_t, uint32_t>> change_between_;
 };

@@ -340,12 +340,25 @@ TEST(Conventions, WhatDoesNotFitThemIsRefused) {
 }
 
 // Rows are given as "a0130": a meter, and its local time on that day. Gives the same in UTC, or the error.
+// Each row has a value of its own, but for those of meters that are capitals.
 std::string in_utc(std::string_view zone, std::string_view day, std::string_view rows) {
-  std::string input = "meter,ts\n";
-  for (size_t at = 0; at < rows.size(); at += 6)
-    input += fmt::format("{},{} {}:{}\n", rows[at], day, rows.substr(at + 1, 2), rows.substr(at + 3, 2));
+  std::string input = "meter,ts,kw\n";
+  for (size_t at = 0; at < rows.size(); at += 6) {
+    input += fmt::format("{},{} {}:{},{}\n", rows[at], day, rows.substr(at + 1, 2), rows.substr(at + 3, 2),
+                         rows[at] < 'a' ? 0 : at);
+  }
   const std::string result = read(told({{"zone", zone}}), input);
-  return std::regex_replace(result, std::regex(R"re(\d+:\["(.)","[\d-]+T(..):(..):00Z",null\])re"), "$1$2$3");
+  return std::regex_replace(result, std::regex(R"re(\d+:\["(.)","[\d-]+T(..):(..):00Z",\d+\])re"), "$1$2$3");
+}
+
+TEST(LocalTimes, ALineThatIsRepeatedIsNoSecondPass) {
+  const auto berlin = [](std::string_view rows) { return in_utc("Europe/Berlin", "2026-10-25", rows); };
+  for (const std::string_view repeated :
+       {"A0100 A0200 A0200 A0300", "A0100 A0200 A0300 A0300",
+        "a0100 a0200 a0200 a0300 B0100 B0200 B0200 B0300", "A0100 B0100 A0200 B0200 A0200 B0200 A0300 B0300"})
+    EXPECT_THAT(berlin(repeated), HasSubstr("comes twice")) << repeated;
+  EXPECT_EQ(berlin("a0100 B0100 a0200 B0200 a0200 B0200"), "a2300 B2300 a0000 B0000 a0100 B0100");
+  EXPECT_EQ(berlin("A0130 A0200 A0230 A0200 A0230 A0300"), "A2330 A0000 A0030 A0100 A0130 A0200");
 }
 
 TEST(LocalTimes, AnHourThatComesTwiceIsTwoHours) {
@@ -489,11 +502,7 @@ TEST(RecordReader, NothingComesOfCompressedDataBeforeItsChecksum) {
     RecordReader live(options_for(Syntax::kCsv));
     EXPECT_EQ(rows_given(live, sound.substr(0, sound.size() / 2)), 0);
     ASSERT_TRUE(live.awaits_checksum());
-    live.stop_awaiting_checksums();
-    size_t rows = 0;
-    while (const std::optional<Records> records = live.next()) rows += records->size();
-    EXPECT_GT(rows, 5000);
-    EXPECT_EQ(rows + rows_given(live, sound.substr(sound.size() / 2)), 20'000);
+    EXPECT_EQ(rows_given(live, sound.substr(sound.size() / 2)), 20'000);
   }
 }
 

@@ -83,7 +83,8 @@ Loaded load(std::string_view text, size_t piece_bytes = 200, bool truth_is_of_ot
   RecordReader reader({.schema = {{"meter", {TypeId::kBigint}},
                                   {"ts", {TypeId::kTimestamp}},
                                   {"truth", {TypeId::kBigint}},
-                                  {"other", {TypeId::kTimestamp}}},
+                                  {"other", {TypeId::kTimestamp}},
+                                  {"reading", {TypeId::kBigint}}},
                        .key = {0, 1},
                        .event_time = 1,
                        .values = {kBerlin},
@@ -135,10 +136,10 @@ Loaded load_with_another_time(const Export& form, const std::function<int64_t()>
     const int64_t offset = second < 0 || (second == 0 && form.has_interval_ends) ? 2 * kHour : kHour;
     return absl::FormatCivilTime(absl::CivilSecond(1970) + kChange + second + offset);
   };
-  std::string csv = "meter,ts,truth,other\n";
+  std::string csv = "meter,ts,truth,other,reading\n";
   for (const auto [meter, second] : form.night()) {
     const int64_t other = second + distance();
-    csv += fmt::format("{},{},{},{}\n", meter, wall(second), kChange + other, wall(other));
+    csv += fmt::format("{},{},{},{},{}\n", meter, wall(second), kChange + other, wall(other), second);
   }
   return load(csv, 200, true);
 }
