@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/view_client.h"
+#include "window/definition/plan.h"
 
 namespace millrace::cli {
 namespace {
@@ -14,8 +15,8 @@ struct Options {
   ClientOptions client;
 };
 
-int report(const std::string& view, const window::Verification& result) {
-  for (const TimeRange& window : result.wrong) fmt::print("WRONG  {}\n", describe_window(window));
+int report(const std::string& view, const window::WindowSpec& spec, const window::Verification& result) {
+  for (const TimeRange& window : result.wrong) fmt::print("WRONG  {}\n", describe_window(spec.shown(window)));
   if (result.changing > 0)
     fmt::print("{}: {} windows were not checked, since late records kept changing them\n", view,
                result.changing);
@@ -29,13 +30,16 @@ int report(const std::string& view, const window::Verification& result) {
 }
 
 int verify(const Options& options) {
-  TimeRange ends;
-  if (const auto from = parse_time_option(options.from)) ends.begin = *from + 1us;
-  if (const auto to = parse_time_option(options.to)) ends.end = *to + 1us;
+  const auto from = parse_time_option(options.from);
+  const auto to = parse_time_option(options.to);
   ViewClient client(options.client, options.view);
+  const window::WindowSpec spec = window::window_of(client.view().plan);
+  TimeRange ends;
+  if (from) ends.begin = *from + spec.lag() + 1us;
+  if (to) ends.end = *to + spec.lag() + 1us;
   for (size_t attempt = 0; attempt < client.node_count(); ++attempt) {
     const auto result = client.call(server::VerifyRequest{client.view().id, ends, options.windows}, 24h);
-    if (result) return report(options.view, *result);
+    if (result) return report(options.view, spec, *result);
   }
   throw Error(sqlstate::kUnavailable, "{}", client.last_failure());
 }

@@ -59,7 +59,8 @@ ViewStatus status_of(ViewPtr view, std::span<const Described> shards) {
     if (status.pane_set.empty()) status.pane_set = standing.pane_set;
     if (knows_it && shard.index == 0) status.merger = answer->merger;
   }
-  if (through != kBeginningOfTime && through != kEndOfTime) status.final_through = through;
+  if (through != kBeginningOfTime && through != kEndOfTime)
+    status.final_through = through - window_of(status.view->plan).lag();
   return status;
 }
 
@@ -131,7 +132,7 @@ class Service::Impl {
     const partition::RollupMark* mark =
         view ? context.partitions.clock(def.table)->reading().marks.rollups.of_view(def.plan_id()) : nullptr;
     if (mark == nullptr || mark->saved.through == kBeginningOfTime) return std::nullopt;
-    return closed_through(view->windows, mark->saved.through);
+    return closed_through(view->windows, mark->saved.through) - view->plan.window.lag();
   }
 
   bool has_shards(partition::TableId id) const {

@@ -27,14 +27,15 @@ class Reading(NamedTuple):
 
 def readings_before(end: datetime) -> list[Reading]:
     """A few days' worth, then each of the last 90 minutes. Meters 0, 4 and 8 lose their power at the end."""
+    midnight = (end - local_day(end - 10_000 * MINUTE)) // MINUTE
     return [Reading(meter, end - ago * MINUTE, meter, meter % 10, meter % 4, 60 * meter, 10**6 - ago * meter,
                     "outage" if meter in (0, 1, 4, 8) and ago < 3 else "ok")
-            for ago in [*range(60_000, 100, -1000), *range(90, 0, -1)]
+            for ago in sorted({*range(60_000, 100, -1000), midnight, *range(90, 0, -1)}, reverse=True)
             for meter in range(20) if ago >= SILENT_MINUTES.get(meter, 0)]
 
 
-def local_day(reading: Reading) -> datetime:
-    return reading.ts.astimezone(ZoneInfo("Europe/Berlin")).replace(hour=0, minute=0, fold=0)
+def local_day(time: datetime) -> datetime:
+    return time.astimezone(ZoneInfo("Europe/Berlin")).replace(hour=0, minute=0, fold=0)
 
 
 def test_every_recipe_gives_the_right_answer(cluster: Cluster) -> None:
@@ -59,13 +60,14 @@ def test_every_recipe_gives_the_right_answer(cluster: Cluster) -> None:
     assert alarm == [(19, end - 30 * MINUTE)]
     assert long_silent == [(18, end - 80 * MINUTE)]
 
-    registers = {local_day(reading): reading.register_kwh for reading in readings if reading.meter_id == 1}
+    registers = {local_day(reading.ts - MINUTE): reading.register_kwh
+                 for reading in readings if reading.meter_id == 1}
     values = list(registers.values())
     assert consumption == list(zip(registers, [None, *(b - a for a, b in zip(values, values[1:]))]))
 
     months: Counter[datetime] = Counter()
     for reading in readings:
-        months[local_day(reading).replace(day=1)] += reading.load_kw // 60 * (reading.district_id == 0)
+        months[local_day(reading.ts).replace(day=1)] += reading.load_kw // 60 * (reading.district_id == 0)
     assert monthly == list(months.items())
 
 

@@ -162,9 +162,9 @@ bool is_interval(Binder& binder, const Node& node) {
 
 // Those of HOP. An interval after the size is the offset, as in other systems.
 std::vector<const Node*> window_arguments(Binder& binder, const PgQuery__FuncCall& call, bool hops) {
-  std::vector<std::string_view> parameters{"table", "time", "size", "zone", "offset"};
+  std::vector<std::string_view> parameters{"table", "time", "size", "zone", "offset", "closed"};
   if (hops) parameters.insert(parameters.begin() + 2, "slide");
-  const size_t zone = parameters.size() - 2;
+  const size_t zone = parameters.size() - 3;
   const bool offset_first = call.n_args > zone && is_interval(binder, *call.args[zone]);
   if (offset_first) std::swap(parameters[zone], parameters[zone + 1]);
   std::vector<const Node*> args = arrange(call, hops ? "HOP" : "TUMBLE", parameters, zone);
@@ -194,8 +194,13 @@ Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, co
   const std::string zone = text_argument(binder, args[4]).value_or("");
   if (!is_in_stored_view(level)) format::refuse_bare_offset(zone);
   // Any windows will do for describing a statement whose parameters have no values yet.
-  rows.plan.add(Hop{time->value, slide && size && offset ? window_spec(*size, *slide, zone, *offset)
-                                                         : window::WindowSpec{1s, 1s}});
+  window::WindowSpec spec =
+      slide && size && offset ? window_spec(*size, *slide, zone, *offset) : window::WindowSpec{1s, 1s};
+  const std::string closed = text_argument(binder, args[6]).value_or("left");
+  if (closed != "left" && closed != "right")
+    throw Error(sqlstate::kInvalidParameter, "closed must be 'left' or 'right', not '{}'", closed);
+  spec.is_closed_right = closed == "right";
+  rows.plan.add(Hop{time->value, std::move(spec)});
 
   std::vector<std::string> columns;
   columns.reserve(rows.plan.width());

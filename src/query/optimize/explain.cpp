@@ -146,10 +146,10 @@ class Explainer {
       return spec.first_month ? fmt::format("{} months", length / std::chrono::months(1))
                               : fmt::format("{} s", length / 1.0s);
     };
-    line("Windows: {} long, every {}{}{}{}", length(spec.size), length(spec.slide),
+    line("Windows: {} long, every {}{}{}{}{}", length(spec.size), length(spec.slide),
          spec.first_month > 0 ? fmt::format(", from month {}", *spec.first_month + 1) : "",
          spec.offset == 0us ? "" : fmt::format(", offset by {} s", spec.offset / 1.0s),
-         spec.zone.empty() ? "" : ", in " + spec.zone);
+         spec.zone.empty() ? "" : ", in " + spec.zone, spec.is_closed_right ? ", closed on the right" : "");
     names_.insert(names_.end(), {"window_start", "window_end"});
   }
 

@@ -9,16 +9,17 @@ namespace {
 
 using Kind = expr::State::Kind;
 
-// The start of the pane that a row of `width` columns is in, once it has passed what this adds to `ops`.
-Expr pane_start(uint32_t width, Hop hop, std::vector<Op>& ops) {
+// A time within the pane that a row of `width` columns is in, once it has passed what this adds to `ops`.
+Expr time_of_pane(uint32_t width, Hop hop, std::vector<Op>& ops) {
   if (hop.spec.is_even()) {
     const Interval pane{std::gcd(hop.spec.size.count(), hop.spec.slide.count()), 0, 0};
-    const Expr origin = expr::constant(expr::kTimestamp, hop.spec.offset.count());
+    const Expr origin = expr::constant(expr::kTimestamp, (hop.spec.offset + hop.spec.lag()).count());
     return expr::call("date_bin", {expr::constant(expr::kInterval, pane), hop.time, origin});
   }
   hop.spec.size = hop.spec.slide;
+  const uint32_t closed_edge = hop.spec.is_closed_right ? width + 1 : width;
   ops.emplace_back(std::move(hop));
-  return expr::column(width, expr::kTimestamp);
+  return expr::column(closed_edge, expr::kTimestamp);
 }
 
 // The operators that replace `hop`, `filter` and `aggregate`. The hop's input has `width` columns.
@@ -27,7 +28,7 @@ std::optional<std::vector<Op>> by_panes(uint32_t width, const Hop& hop, const Fi
   if (hop.spec.size <= hop.spec.slide || (filter && !uses_only(filter->condition, width, UINT32_MAX)))
     return std::nullopt;
   std::vector<Op> ops;
-  Aggregate panes{{pane_start(width, hop, ops)}, aggregate.states};
+  Aggregate panes{{time_of_pane(width, hop, ops)}, aggregate.states};
   for (const Expr& key : aggregate.keys) {
     if (uses_only(key, 0, width)) panes.keys.push_back(key);
   }

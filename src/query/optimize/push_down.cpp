@@ -111,7 +111,8 @@ std::optional<Expr> implied_by_window_bound(const Hop& hop, uint32_t width, cons
   const int64_t longest = hop.spec.longest().count();
   const bool on_end = bound->column > width;
   const auto compare = [&](std::string_view name, const Expr& edge, int64_t margin) {
-    return expr::call(name, {hop.time, expr::constant(expr::kTimestamp, edge.as<int64_t>() + margin)});
+    return expr::call(name, {hop.time, expr::constant(expr::kTimestamp,
+                                                      edge.as<int64_t>() + hop.spec.lag().count() + margin)});
   };
   std::vector<Expr> implied;
   if (bound->relation != Relation::kLess && bound->relation != Relation::kLessOrEqual) {

@@ -17,6 +17,8 @@ TimeRange ends_allowed(const ViewPlan& view, std::vector<Expr> terms) {
   for (uint32_t i = 0; i < view.outputs.size(); ++i) {
     if (!is_edge(view.outputs[i])) continue;
     TimeRange range = take_time_range(terms, i);
+    if (range.begin > kBeginningOfTime) range.begin += view.window.lag();
+    if (range.end < kEndOfTime) range.end += view.window.lag();
     if (view.outputs[i].index == ViewPlan::kWindowStart) {
       if (range.begin > kBeginningOfTime) range.begin = windows.first_starting_from(range.begin).end;
       if (range.end < kEndOfTime) range.end = windows.first_starting_from(range.end).end;

@@ -53,7 +53,7 @@ struct Event {
   std::optional<uint32_t> restatement;  // Under Emit::kChanges. It never falls in one subscription.
 
   // kWindow. kChanged has only `window`, which is its period, and `cursor`.
-  TimeRange window;
+  TimeRange window;  // As WindowSpec::shown().
   Status status = Status::kFinal;
   uint32_t revision = 0;  // Rises within a window, for one subscription.
   Batch rows;             // The view's columns, without window_status. May lack columns if it has no rows.

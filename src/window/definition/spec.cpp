@@ -88,7 +88,7 @@ TimeRange Windows::ending_at(Timestamp edge) const {
 Timestamp Windows::edge_away(Timestamp edge, int64_t edges) const {
   const int64_t direction = edges < 0 ? -1 : 1;
   const auto can_leap_to = [&](Timestamp target) {
-    return offset_at(target) == offset_at(edge) && is_local_edge(target);
+    return offset_at(target) == offset_at(edge) && is_local_edge(target - spec_.lag());
   };
   for (int64_t left = std::abs(edges); left > 0;) {
     int64_t leap = std::min(left, kLeapMax / spec_.slide);
@@ -116,7 +116,7 @@ TimeRange Windows::slide_around(Timestamp local) const {
   return {start_of(first), start_of(first + months)};
 }
 
-Timestamp Windows::start_by(Timestamp time) const {
+Timestamp Windows::shown_start_by(Timestamp time) const {
   if (spec_.zone.empty()) return slide_around(time).begin;
   while (true) {
     const Duration offset = offset_at(time);
@@ -127,7 +127,7 @@ Timestamp Windows::start_by(Timestamp time) const {
   }
 }
 
-Timestamp Windows::start_after(Timestamp time) const {
+Timestamp Windows::shown_start_after(Timestamp time) const {
   if (spec_.zone.empty()) return slide_around(time).end;
   while (true) {
     const Duration offset = offset_at(time);

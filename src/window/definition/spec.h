@@ -12,7 +12,9 @@
 namespace millrace::window {
 
 // Windows are [start, start + size), starting at multiples of the slide since the Unix epoch, plus the
-// offset.
+// offset. Those that are closed on the right are shown as (start, start + size]. Since time counts
+// microseconds, that is the range a microsecond later, and all but what users see and write goes by that
+// range.
 struct WindowSpec {
   static constexpr Duration kSizeMax = std::chrono::days(3660);
   static constexpr int64_t kOverlapMax = 100'000;  // Windows that hold any one record.
@@ -22,8 +24,11 @@ struct WindowSpec {
   bool is_even() const { return zone.empty() && !first_month; }
   // No window is longer.
   Duration longest() const;
-  // Edges are at multiples of this in local time.
+  // Edges are shown at multiples of this in local time.
   Duration grain() const;
+  // How much later an edge is than it is shown.
+  Duration lag() const { return is_closed_right ? 1us : 0us; }
+  TimeRange shown(TimeRange window) const { return {window.begin - lag(), window.end - lag()}; }
 
   Duration size{};
   Duration slide{};  // TUMBLE's is its size. If it is longer, some records are in no window.
@@ -35,6 +40,8 @@ struct WindowSpec {
   // If given, the size and slide are whole std::chrono::months, which stand for the calendar's. One window
   // starts this many months after the epoch.
   std::optional<int32_t> first_month;
+  Since<6> since_6;
+  bool is_closed_right = false;
 
   auto operator<=>(const WindowSpec&) const = default;
 };
@@ -82,8 +89,10 @@ class Windows {
   TimeRange ending_at(Timestamp edge) const;
   Timestamp edge_away(Timestamp edge, int64_t edges) const;
   TimeRange slide_around(Timestamp local) const;
-  Timestamp start_by(Timestamp time) const;
-  Timestamp start_after(Timestamp time) const;
+  Timestamp start_by(Timestamp time) const { return shown_start_by(time - spec_.lag()) + spec_.lag(); }
+  Timestamp start_after(Timestamp time) const { return shown_start_after(time - spec_.lag()) + spec_.lag(); }
+  Timestamp shown_start_by(Timestamp time) const;
+  Timestamp shown_start_after(Timestamp time) const;
   bool is_local_edge(Timestamp time) const;
   bool is_repeated(Timestamp time) const;
   Duration offset_at(Timestamp time) const;

@@ -106,6 +106,7 @@ FamilyId family_of(const View& view, const partition::TableDef& table) {
   const bool is_coarse = plan.window.size > kShortWindowMax && grain > kLivePaneMax.count();
   encode(traits, is_coarse ? grain : std::gcd(grain, kLivePaneMax.count()));
   encode(traits, plan.window.size > 4 * kShortWindowMax);
+  if (plan.window.is_closed_right) encode(traits, plan.window.lag());
   // A record's error, or a long computation, must reach exactly the views that would meet it alone.
   std::set<expr::State> costly;
   for (const expr::State& state : plan.states) {
@@ -190,8 +191,9 @@ ViewPlan with_bounds(ViewPlan plan, const Expr& start, const Expr& end) {
 
 SharedView for_one_window(const View& view, TimeRange window, const partition::TableDef& table) {
   const auto constant = [](Timestamp time) { return expr::constant(expr::kTimestamp, micros(time)); };
-  return std::make_shared<View>(view.def,
-                                with_bounds(view.plan, constant(window.begin), constant(window.end)), table);
+  const TimeRange shown = view.plan.window.shown(window);
+  return std::make_shared<View>(view.def, with_bounds(view.plan, constant(shown.begin), constant(shown.end)),
+                                table);
 }
 
 }  // namespace millrace::window

@@ -137,7 +137,8 @@ class Assembler::Totals {
     for (const uint32_t index : wanted) {
       Column& column = batch.columns[index];
       if (index < ViewPlan::kFirstKey) {
-        const Timestamp bound = index == ViewPlan::kWindowStart ? window_.begin : window_.end;
+        const TimeRange shown = binding.view->plan.window.shown(window_);
+        const Timestamp bound = index == ViewPlan::kWindowStart ? shown.begin : shown.end;
         column = expr::repeat(expr::constant(expr::kTimestamp, micros(bound)), batch.rows);
       } else if (index < first_state) {
         column = key(binding, index - ViewPlan::kFirstKey, positions);

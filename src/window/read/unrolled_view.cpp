@@ -22,11 +22,12 @@ Expr plus(Expr time, Duration length) {
   return length == 0us ? std::move(time) : expr::call("+", {std::move(time), interval(length)});
 }
 
-// The plan for the window that is `back` slides before each record's last, with its end as the first key.
+// The plan for the window that is `back` slides before each record's last, with its shown end as the first
+// key.
 ViewPlan layer_of(ViewPlan plan, int64_t back, uint32_t event_time) {
   const Duration size = plan.window.size;
   const Duration slide = plan.window.slide;
-  const Expr time = expr::column(event_time, expr::kTimestamp);
+  const Expr time = plus(expr::column(event_time, expr::kTimestamp), -plan.window.lag());
   const Expr last_start = expr::call(
       "date_bin", {interval(slide), time, expr::constant(expr::kTimestamp, plan.window.offset.count())});
   const Expr end = plus(last_start, size - back * slide);
@@ -118,7 +119,8 @@ std::optional<std::vector<WindowResult>> UnrolledView::assemble(std::span<const 
   results.reserve(ends.size());
   for (size_t first = 0; const int64_t end : ends) {
     const size_t last = std::upper_bound(row_ends.begin() + first, row_ends.end(), end) - row_ends.begin();
-    WindowResult& result = results.emplace_back(TimeRange{timestamp(end) - spec_.size, timestamp(end)});
+    const Timestamp edge = timestamp(end) + spec_.lag();
+    WindowResult& result = results.emplace_back(TimeRange{edge - spec_.size, edge});
     if (first == last) continue;
     result.rows = whole.rows.slice(first, last);
     result.keys = whole.keys.slice(std::exchange(first, last), last);

@@ -196,7 +196,7 @@ void make_events(const View& view, const std::optional<expr::Evaluator>& filter,
   const size_t rows = std::max(changes.changed.rows, changes.removed.rows);
   for (size_t first = 0; first == 0 || first < rows;) {
     Event event{.view = view.def,
-                .window = result.window,
+                .window = view.plan.window.shown(result.window),
                 .status = result.status,
                 .revision = delivery.revision,
                 .rows = part_of(changes.changed, first, count),

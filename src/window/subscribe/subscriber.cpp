@@ -7,8 +7,11 @@ Subscriber::Subscriber(const Context& context, Channels& channels, Backlog& back
     : outbox_(context.runtime, backlog, request.is_reading) {
   if (request.emit == Emit::kChanges) throw Error(sqlstate::kUnsupported, "emit=changes is not supported");
   std::map<uint32_t, ViewSubscription::Options> options;
-  for (const ViewPtr& view : request.views)
-    options[view->id] = {request.emit != Emit::kAll, request.json, {}, request.from};
+  for (const ViewPtr& view : request.views) {
+    const auto from =
+        request.from.transform([&](Timestamp shown) { return shown + window_of(view->plan).lag(); });
+    options[view->id] = {request.emit != Emit::kAll, request.json, {}, from};
+  }
   for (const auto& [view, filter] : request.filters) options.at(view).filter = filter;
   if (options.empty()) throw Error(sqlstate::kInvalidParameter, "name a view to subscribe to");
   for (const std::string& text : request.after) {
@@ -21,7 +24,7 @@ Subscriber::Subscriber(const Context& context, Channels& channels, Backlog& back
     if (found->second.after) throw Error(sqlstate::kInvalidParameter, "a view can have only one cursor");
     if (text.contains('~')) {
       const Timestamp began_after = std::exchange(cursor.began_after, kBeginningOfTime);
-      found->second.from = std::min(began_after, request.from.value_or(kEndOfTime));
+      found->second.from = std::min(began_after, found->second.from.value_or(kEndOfTime));
     }
     found->second.after = cursor;
   }

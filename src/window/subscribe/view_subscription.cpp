@@ -460,7 +460,7 @@ void ViewSubscription::report_progress() {
     progress.cursor = as_given(cursor_).to_string();
     const Timestamp closed = closed_through_ = std::max(closed_through_, channel_->result_log().through());
     const Timestamp through = closed_through(view_->windows, std::min(cursor_.through, closed));
-    if (through != kBeginningOfTime) progress.final_through = through;
+    if (through != kBeginningOfTime) progress.final_through = through - view_->plan.window.lag();
     // This node may hear from the merger before it does from the clock.
     if (closed != kBeginningOfTime)
       progress.watermark = std::max(progress.watermark.value_or(closed), closed);

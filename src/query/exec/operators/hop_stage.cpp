@@ -40,7 +40,7 @@ class HopStage : public Stage {
 
   struct Pane {
     TimeRange range;
-    std::vector<TimeRange> windows;  // That hold it.
+    std::vector<TimeRange> windows;  // That hold it, as they are shown.
   };
 
   // Each meter's records pass through the same panes, and a zone's are slow to find.
@@ -55,7 +55,7 @@ class HopStage : public Stage {
     Pane pane{windows_.between_edges(time)};
     for (TimeRange window = windows_.first_ending_after(time); window.begin <= time;
          window = windows_.next(window))
-      pane.windows.push_back(window);
+      pane.windows.push_back(windows_.spec().shown(window));
     if (windows_kept_ > kWindowsKeptMax) {
       panes_.clear();
       windows_kept_ = 0;

@@ -78,7 +78,7 @@ class ViewStream : public Stream {
       run_.warn(Error(
           code::kWarning,
           "the window ending at {} was closed without feed \"{}\"; the column missing_feeds shows all such",
-          format::to_rfc3339(micros(result.window.end)), feed));
+          format::to_rfc3339(micros(window::window_of(view_->plan).shown(result.window).end)), feed));
     }
   }
 
