@@ -4,6 +4,7 @@
 
 #include "base/handle.h"
 #include "base/simd.h"
+#include "column/flags.h"
 #include "column/kernels.h"
 
 namespace millrace::feed {
@@ -33,6 +34,14 @@ std::pair<int64_t, int64_t> range_of(const Column& column) {
   if (column.type.layout() == Layout::kInt64) return least_and_greatest(column.as<int64_t>());
   if (column.type.layout() == Layout::kInt32) return least_and_greatest(column.as<int32_t>());
   return {INT64_MIN, INT64_MAX};
+}
+
+// The column has a range.
+Rows rows_with(int64_t value, const Column& column) {
+  const auto among = [value](auto values) {
+    return rows_where(values.size(), [values, value](size_t row) { return values[row] == value; });
+  };
+  return column.type.layout() == Layout::kInt64 ? among(column.as<int64_t>()) : among(column.as<int32_t>());
 }
 
 size_t home_of(uint64_t hash, size_t slots) { return ((hash >> 32) * slots) >> 32; }
@@ -77,9 +86,19 @@ bool KeyOrder::may_overlap(Part& a, Part& b) {
     if (part->ranges.empty())
       std::ranges::transform(part->keys.columns, std::back_inserter(part->ranges), range_of);
   }
-  return std::ranges::equal(a.ranges, b.ranges, [](auto first, auto second) {
-    return first.first <= second.second && second.first <= first.second;
-  });
+  std::optional<size_t> touching;
+  for (size_t column = 0; column < a.ranges.size(); ++column) {
+    const int64_t least = std::max(a.ranges[column].first, b.ranges[column].first);
+    const int64_t greatest = std::min(a.ranges[column].second, b.ranges[column].second);
+    if (least > greatest) return false;
+    if (least == greatest && a.ranges[column] != b.ranges[column]) touching = column;
+  }
+  if (!touching) return true;
+  // Sorted input is usually cut among the rows of one meter or one time, and then only those can meet.
+  const int64_t shared = std::max(a.ranges[*touching].first, b.ranges[*touching].first);
+  Part of_a{.keys = a.keys.take(rows_with(shared, a.keys.columns[*touching]))};
+  Part of_b{.keys = b.keys.take(rows_with(shared, b.keys.columns[*touching]))};
+  return may_overlap(of_a, of_b);
 }
 
 // An earlier part that is listed only now overlapped no other so far, so it takes no key from one.

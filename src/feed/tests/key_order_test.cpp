@@ -86,7 +86,7 @@ TEST_F(KeyOrderTest, APartIsSentExactlyWhenNoEarlierOneHasItsKeys) {
   std::vector<Part*> open;
   for (int64_t round = 0; round < 70'000; ++round) {
     Keys keys(1 + random() % 12);
-    const uint64_t spread = 1 + random() % 3000;
+    const uint64_t spread = 1 + random() % (round % 2 == 0 ? 3000 : 4);
     for (int64_t& key : keys) key = round % 500 + static_cast<int64_t>(random() % spread);
     open.push_back(&begin(std::move(keys)));
     std::set<int64_t> earlier;
