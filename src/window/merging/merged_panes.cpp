@@ -15,10 +15,22 @@ Timestamp PaneSnapshot::unheld_through(const Windows& windows) const {
   return std::max(through, windows.last_ending_by(thinned_before - 1us).end);
 }
 
-PaneCopy PaneSnapshot::copy_after(Timestamp time) const {
-  time = is_newly_thinned ? sealed.begin : std::clamp(time, sealed.begin, sealed.end);
-  const TimeRange range{panes->across(time).value_or(time), sealed.end};
-  return {sealed.begin, range, restated, panes->packed(panes->within(range)), thinned_before};
+Basis PaneSnapshot::basis_of(TimeRange window) const {
+  Basis basis{panes->records_within(window), changes.restated};
+  for (const SharedPane& pane : panes->within(window)) basis.changes += pane->changes;
+  return basis;
+}
+
+PaneCopy PaneSnapshot::copy_without(std::span<const PaneId> had) const {
+  PaneCopy copy{{{copied_from, sealed.end}, changes, thinned_before}};
+  std::vector<SharedPane> lacking;
+  for (const SharedPane& pane : panes->within(copy.state.range)) {
+    copy.ids.push_back(pane->id);
+    if (!std::ranges::binary_search(had, pane->id)) lacking.push_back(pane);
+  }
+  std::ranges::sort(copy.ids);
+  copy.panes = panes->packed(lacking);
+  return copy;
 }
 
 // Going by what was sealed before, since the windows that end among new panes have yet to be published.
@@ -51,20 +63,48 @@ bool MergedPanes::thin_before(Timestamp edge, size_t spare_bytes) {
   return true;
 }
 
-const PaneSnapshot& MergedPanes::apply(const Edit& edit, size_t spare_bytes) {
+// A small delta is not joined with a large pane, so neither this nor a follower's copy grows with the groups.
+void MergedPanes::patch(std::span<const PackedPane> deltas, Timestamp sealed_through) {
+  store_.patch(deltas);
+  std::set<Timestamp> starts;
+  for (const PackedPane& delta : deltas) starts.insert(delta.range.begin);
+  for (const Timestamp start : starts) {
+    store_.compact(intersection(set_->between_edges(start), {.end = sealed_through}),
+                   {.only_like_sizes = true, .in_any_order = true});
+  }
+}
+
+MergedPanes::Applied MergedPanes::apply(Edit edit, size_t spare_bytes, bool may_renumber) {
   using enum Edit::Kind;
   const TimeRange before = holding_.sealed;
-  invariant(edit.kind == kStart || edit.kind == kRestate ||
-                (edit.dropped_from >= before.end && edit.sealed.end >= before.end),
-            "only a restatement changes sealed panes");
+  invariant(edit.kind == kStart || (edit.dropped_from >= before.end && edit.sealed.end >= before.end),
+            "sealed panes are not taken back");
+  // Until stale panes are read again, the windows that they hold up have yet to be published.
+  const bool has_published = edit.kind != kStart && edit.kind != kRefresh && !holding_.awaits_rereading;
   TimeRange sealed = edit.sealed;
   if (edit.kind != kStart)
-    sealed.begin = std::max(sealed.begin, edit.kind == kSeal ? history_from(spare_bytes) : before.begin);
+    sealed.begin = std::max(sealed.begin, has_published ? history_from(spare_bytes) : before.begin);
   sealed.begin = std::min(sealed.begin, sealed.end);
 
+  uint64_t change_count = 0;
+  for (const auto& [partition, position] : edit.status.changes.positions) change_count += position.count;
+  for (PackedPane& pane : edit.deltas) pane.changes = change_count;
+  for (PackedPane& pane : edit.added) {
+    if (!edit.read_again.empty()) pane.changes = change_count;
+  }
+
+  SharedPanes unpatched;
+  if (!edit.deltas.empty()) {
+    if (std::exchange(may_renumber, false)) store_.collect_garbage();
+    unpatched = store_.snapshot();
+    patch(edit.deltas, before.end);
+  }
   store_.erase({.begin = edit.dropped_from});
+  for (const TimeRange range : edit.read_again.list) store_.erase(range);
   store_.add(edit.added);
-  if (edit.kind == kStart || edit.kind == kRestate) {
+  for (const TimeRange range : edit.read_again.list) store_.compact(range, {});
+  const bool is_replaced = edit.kind == kStart || !edit.read_again.empty();
+  if (is_replaced) {
     store_.start_new_generation();
     cells_left_by_thinning_ = 0;
   }
@@ -77,14 +117,20 @@ const PaneSnapshot& MergedPanes::apply(const Edit& edit, size_t spare_bytes) {
   store_.erase({.end = sealed.begin});
   const Timestamp edge = thinnable_once_sealed(*set_, before.end);
   const bool thins = edit.kind == kSeal && set_->can_be_thinned() && thin_before(edge, spare_bytes);
-  // It always rises, even behind a restatement, since that tells the followers to copy.
-  Timestamp thinned_before = thins ? std::max(edge, holding_.thinned_before + 1us) : holding_.thinned_before;
-  if (edit.kind == kStart || is_empty(sealed)) thinned_before = edit.thinned_before;
-  store_.collect_garbage();
-  const bool keeps_open = edit.kind == kSeal && edit.dropped_from == kEndOfTime;
-  return holding_ = {store_.snapshot(), sealed,
-                     edit.restated,     keeps_open ? holding_.freshness : edit.freshness,
-                     thinned_before,    thins};
+  if (may_renumber || edit.kind == kStart) store_.collect_garbage();
+
+  if (edit.kind != kRefresh) static_cast<SealedStatus&>(holding_) = std::move(edit.status);
+  holding_.panes = store_.snapshot();
+  holding_.sealed = sealed;
+  if (!holding_.awaits_rereading || edit.kind == kStart) holding_.final_through = sealed.end;
+  if (edit.kind == kStart || has_published)
+    holding_.copied_from = edit.kind == kStart ? sealed.begin : needed_once_sealed(*set_, before.end);
+  holding_.copied_from = std::clamp(holding_.copied_from, sealed.begin, sealed.end);
+  if (edit.kind == kRefresh || edit.dropped_from != kEndOfTime) holding_.freshness = edit.freshness;
+  if (thins) holding_.thinned_before = std::max(edge, holding_.thinned_before);
+  if (edit.kind == kStart || is_empty(sealed)) holding_.thinned_before = edit.thinned_before;
+  holding_.is_newly_thinned = thins;
+  return {holding_, std::move(unpatched), is_replaced};
 }
 
 }  // namespace millrace::window

@@ -2,40 +2,52 @@
 #pragma once
 
 #include "window/merging/pull_planner.h"
+#include "window/results/window_version.h"
 
 namespace millrace::window {
 
 // What a merger has of a set at one moment. Immutable, and safe on any thread.
-struct PaneSnapshot {
+struct PaneSnapshot : SealedStatus {
   // The end of the last window that is too early for these panes.
   Timestamp unheld_through(const Windows& windows) const;
-  // The sealed panes that end after `time`, for a sealed set, or all if the last edit thinned them. Not for
-  // the event loop.
-  PaneCopy copy_after(Timestamp time) const;
+  Basis basis_of(TimeRange window) const;
+  // For a replica that has the panes with those ids. Not for the event loop.
+  PaneCopy copy_without(std::span<const PaneId> had) const;
   // A job on millions of groups takes so long that it must leave the urgent workers to other sets.
   Priority priority(Priority usual) const { return panes->keys.rows > 1'000'000 ? Priority::kScan : usual; }
 
   SharedPanes panes;
-  // Its panes here are whole and will not change. Later ones are open: they hold the records pulled so far.
+  // Its panes here are whole, but for `changes`. Later ones are open: they hold the records pulled so far.
   TimeRange sealed{kBeginningOfTime, kBeginningOfTime};
-  uint32_t restated = 0;  // How many restatements the sealed panes include.
+  Timestamp final_through = kBeginningOfTime;  // Where they ended when it last awaited no rereading.
+  Timestamp copied_from = kBeginningOfTime;    // Earlier panes are history, which only the merger keeps.
   std::optional<Freshness> freshness;
-  Timestamp thinned_before = kBeginningOfTime;  // As in Reach.
+  Timestamp thinned_before = kBeginningOfTime;  // As in SealedState.
   bool is_newly_thinned = false;
 };
 
 // Use it on one thread at a time, and not on the event loop.
 class MergedPanes {
  public:
-  explicit MergedPanes(SharedPaneSet set) : set_(set), store_(std::move(set)), holding_{store_.snapshot()} {}
+  struct Applied {
+    PaneSnapshot holding;
+    SharedPanes unpatched;  // If the edit had deltas, the panes before it, with the same numbers for groups.
+    bool is_replaced;       // Whether sealed panes changed otherwise.
+  };
+
+  // No other merger may give panes the ids from `first_id` on.
+  MergedPanes(SharedPaneSet set, PaneId first_id) : set_(set), store_(std::move(set), first_id) {
+    holding_.panes = store_.snapshot();
+  }
 
   const PaneSnapshot& holding() const { return holding_; }
   // Keeps as much history as `spare_bytes` holds, beyond what open windows need. Panes that take more
-  // are thinned, if they can be.
-  const PaneSnapshot& apply(const Edit& edit, size_t spare_bytes);
+  // are thinned, if they can be. Groups keep their numbers unless it `may_renumber`, or the set starts anew.
+  Applied apply(Edit edit, size_t spare_bytes, bool may_renumber);
 
  private:
   Timestamp history_from(size_t spare_bytes) const;
+  void patch(std::span<const PackedPane> deltas, Timestamp sealed_through);
   bool thin_before(Timestamp edge, size_t spare_bytes);
 
   SharedPaneSet set_;

@@ -8,6 +8,7 @@ namespace millrace::window {
 namespace {
 
 constexpr std::string_view kRoot = "panes";
+constexpr std::string_view kManifest = "manifest";
 // A window no longer than this is quick to read again.
 constexpr Duration kShortWindowMax = 1min;
 constexpr Duration kUnsavedSpanMax = 30s;
@@ -16,20 +17,52 @@ constexpr size_t kFileBytes = size_t{16} << 20;
 constexpr uint64_t kFreeBytesToSave = 1 << 30;
 constexpr uint64_t kFreeBytesToKeep = 512 << 20;
 
+struct Manifest {
+  struct File {
+    uint64_t number = 0;
+    uint64_t bytes = 0;       // Of all its panes.
+    std::vector<PaneId> ids;  // Of those that are still in use, in order.
+  };
+
+  SealedState state;
+  std::vector<File> files;
+  uint64_t last_number = 0;
+};
+
+std::string name_of(const Manifest::File& file) { return fmt::format("{:016x}.panes", file.number); }
+
 std::vector<std::string> paths_in(Disk& disk, const std::string& directory) {
   std::vector<std::string> paths = disk.list(directory);
   for (std::string& path : paths) path = fmt::format("{}/{}", directory, path);
   return paths;
 }
 
-std::optional<PaneCopy> read(Disk& disk, const std::string& path) {
+template <class T>
+std::optional<T> read(Disk& disk, const std::string& path) {
   try {
     if (const std::optional<Bytes> bytes = read_document(disk, path, kPaneFormat))
-      return from_bytes<PaneCopy>(*bytes);
+      return from_bytes<T>(*bytes);
   } catch (const Error& error) {
     spdlog::warn("cached panes will be computed again: {}", error.message());
   }
   return {};
+}
+
+void write(Disk& disk, const std::string& path, const Bytes& bytes) {
+  require_room(disk, bytes.size(), kFreeBytesToSave);
+  write_document(disk, path, kPaneFormat, bytes.view());
+}
+
+// Leaves it the ids that are among `panes`. False if those are less than half of the file.
+bool is_worth_keeping(Manifest::File& file, std::span<const PackedPane> panes) {
+  size_t bytes = 0;
+  std::erase_if(file.ids, [&](PaneId id) {
+    const auto pane = std::ranges::lower_bound(panes, id, {}, &PackedPane::id);
+    if (pane == panes.end() || pane->id != id) return true;
+    bytes += pane->memory_bytes();
+    return false;
+  });
+  return 2 * bytes >= file.bytes;
 }
 
 }  // namespace
@@ -51,63 +84,64 @@ void PaneFiles::remove_all_if_short_of_room(Disk& disk) {
   if (disk.free_bytes() < kFreeBytesToKeep) remove_all_but(disk, {});
 }
 
-// Names sort as their times do.
-std::string PaneFiles::path_of(Timestamp begin) const {
-  return fmt::format("{}/{:016x}.panes", directory_,
-                     static_cast<uint64_t>(micros(begin)) ^ uint64_t{1} << 63);
-}
-
-std::vector<std::string> PaneFiles::pane_files() const {
-  std::vector<std::string> paths = paths_in(*disk_, directory_);
-  std::erase_if(paths, [](const std::string& path) { return !path.ends_with(".panes"); });
-  return paths;
-}
+std::string PaneFiles::path_of(std::string_view name) const { return fmt::format("{}/{}", directory_, name); }
 
 bool PaneFiles::is_due(const SealedPanes& sealed_set, Reach saved) const {
   const Reach reach = sealed_set.reach();
   const auto is_short = [](const WindowSpec& spec) { return spec.size <= kShortWindowMax; };
   if (std::ranges::all_of(set_->def.windows, is_short) || reach.through == kBeginningOfTime) return false;
   if (reach.restated != saved.restated) return true;
-  return reach.through >= saved.through + kUnsavedSpanMax && !sealed_set.copy_after(saved, 0).panes.empty();
+  return reach.through >= saved.through + kUnsavedSpanMax &&
+         std::ranges::any_of(sealed_set.panes(),
+                             [&](const PackedPane& pane) { return pane.range.end > saved.through; });
 }
 
-// Each save starts at a window's edge, because no pane crosses one however they have been joined since.
-void PaneFiles::save(const SealedPanes& sealed_set, Reach saved) const {
-  if (saved.through != kBeginningOfTime) saved.through = set_->between_edges(saved.through).begin;
-  PaneCopy copy = sealed_set.copy_after(saved, kFileBytes);
-  if (copy.range.begin <= copy.whole_from || !disk_->exists(directory_)) {
-    disk_->remove(directory_);
-    disk_->make_directory(directory_);
-    copy = sealed_set.copy_after({}, kFileBytes);
+// The old manifest stays true until the new one replaces it.
+void PaneFiles::save(const SealedPanes& sealed_set) const {
+  disk_->make_directory(directory_);
+  const std::vector<std::string> names = disk_->list(directory_);
+  Manifest manifest = read<Manifest>(*disk_, path_of(kManifest)).value_or(Manifest());
+  manifest.state = sealed_set.state();
+  std::vector<PaneId> saved;
+  for (Manifest::File& file : std::exchange(manifest.files, {})) {
+    if (!std::ranges::binary_search(names, name_of(file)) || !is_worth_keeping(file, sealed_set.panes()))
+      continue;
+    saved.insert(saved.end(), file.ids.begin(), file.ids.end());
+    manifest.files.push_back(std::move(file));
   }
-  const std::vector<std::string> files = pane_files();
-  const std::string first = path_of(copy.range.begin);
-  for (size_t i = 0; i < files.size(); ++i) {
-    const bool is_passed = i + 1 < files.size() && files[i + 1] <= path_of(copy.whole_from);
-    if (is_passed || files[i] > first) disk_->remove(files[i]);
+  while (saved.size() < sealed_set.panes().size()) {
+    std::ranges::sort(saved);
+    const PaneCopy copy = sealed_set.copy_without(saved, kFileBytes);
+    Manifest::File& file = manifest.files.emplace_back(++manifest.last_number, copy.bytes());
+    for (const PackedPane& pane : copy.panes) saved.push_back(file.ids.emplace_back(pane.id));
+    write(*disk_, path_of(name_of(file)), to_bytes(copy.panes));
   }
-  while (true) {
-    const Bytes bytes = to_bytes(copy);
-    require_room(*disk_, bytes.size(), kFreeBytesToSave);
-    write_document(*disk_, path_of(copy.range.begin), kPaneFormat, bytes.view());
-    if (copy.range.end == sealed_set.reach().through) return;
-    copy = sealed_set.copy_after({copy.restated, copy.range.end, copy.thinned_before}, kFileBytes);
+  write(*disk_, path_of(kManifest), to_bytes(manifest));
+
+  std::set<std::string> used{std::string(kManifest)};
+  for (const Manifest::File& file : manifest.files) used.insert(name_of(file));
+  for (const std::string& name : names) {
+    if (!used.contains(name)) disk_->remove(path_of(name));
   }
 }
 
-std::optional<SealedPanes> PaneFiles::load() const {
-  std::optional<SealedPanes> sealed_set;
-  for (const std::string& path : pane_files()) {
-    std::optional<PaneCopy> copy = read(*disk_, path);
-    if (!copy || (sealed_set && copy->restated != sealed_set->reach().restated)) break;
-    const Timestamp end = copy->range.end;
-    if (!sealed_set) copy->whole_from = copy->range.begin;
-    (sealed_set ? *sealed_set : sealed_set.emplace(set_)).absorb(std::move(*copy));
-    if (sealed_set->reach().through != end) break;
+std::optional<PaneCopy> PaneFiles::load() const {
+  const std::optional<Manifest> manifest = read<Manifest>(*disk_, path_of(kManifest));
+  if (!manifest) return {};
+  PaneCopy copy{manifest->state};
+  for (const Manifest::File& file : manifest->files) {
+    copy.ids.insert(copy.ids.end(), file.ids.begin(), file.ids.end());
+    for (PackedPane& pane :
+         read<std::vector<PackedPane>>(*disk_, path_of(name_of(file))).value_or(std::vector<PackedPane>())) {
+      if (!std::ranges::binary_search(file.ids, pane.id)) continue;
+      pane.cells = Bytes::copy_of(pane.cells.view());  // Or it would pin the panes that are out of use.
+      copy.panes.push_back(std::move(pane));
+    }
   }
-  if (!sealed_set) return {};
-  const TimeRange sealed = sealed_set->copy_after({}, 0).range;
-  return sealed.begin > set_->needed_from(sealed_set->reach().through) ? std::nullopt : sealed_set;
+  std::ranges::sort(copy.ids);
+  if (copy.panes.size() == copy.ids.size()) return copy;
+  disk_->remove(directory_);  // Or the next save would count on the file that is damaged.
+  return {};
 }
 
 }  // namespace millrace::window

@@ -107,7 +107,7 @@ struct CopyPanes {
 
   partition::TableId table;
   Shard shard;
-  std::map<PaneSetId, Reach> sets;
+  std::map<PaneSetId, PanesHad> sets;
 };
 
 struct DescribeShard {

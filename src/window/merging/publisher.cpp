@@ -115,15 +115,14 @@ Task<> Publisher::publish_finals(const PaneSnapshot& holding, const partition::C
   const Timestamp settled = closed_through(windows, marks.seal());
   const Timestamp closed = std::min(closed_through(windows, holding.sealed.end), settled);
   const Timestamp unheld = std::min(holding.unheld_through(windows), settled);
+  const uint32_t loss = holding.changes.last_loss;
+  co_await patch_sum(holding, windows.spec());
   Timestamp through = closed;
   for (const Served& view : all) {
     ResultLog& result_log = view.outlet->result_log;
-    if (result_log.restated() > holding.restated) continue;
-    if (result_log.restated() < holding.restated || result_log.through() < unheld) {
-      result_log.skip_to(std::clamp(result_log.through(), unheld, settled),
-                         last_loss(holding.restated, marks));
-      result_log.narrow_cover({.exact_after = holding.restated});
-      result_log.restate(holding.restated);
+    if (result_log.last_loss() > loss) continue;
+    if (result_log.last_loss() < loss || result_log.through() < unheld) {
+      result_log.skip_to(std::max(unheld, std::min(result_log.through(), settled)), loss);
       log_set_.announce();
     }
     through = std::min(through, result_log.through());
@@ -134,8 +133,7 @@ Task<> Publisher::publish_finals(const PaneSnapshot& holding, const partition::C
   std::set<const Served*> left_out;
   const auto those_before = [&](Timestamp end) {
     std::vector<const Served*> views = those(all, [&](const ResultLog& result_log) {
-      return result_log.restated() == holding.restated && result_log.through() >= through &&
-             result_log.through() < end;
+      return result_log.last_loss() == loss && result_log.through() >= through && result_log.through() < end;
     });
     std::erase_if(views, [&](const Served* view) { return left_out.contains(view); });
     return views;
@@ -144,21 +142,23 @@ Task<> Publisher::publish_finals(const PaneSnapshot& holding, const partition::C
   while (const auto first = first_with_records(*holding.panes, windows, {through + 1us, closed + 1us})) {
     const std::vector<const Served*> waiting = those_before(first->end);
     const Timestamp last = waiting.size() == those_before(closed).size() ? closed : first->end;
-    const auto assemble = [track, panes = holding.panes, windows, ends = TimeRange{first->end, last + 1us},
-                           marks, restated = holding.restated, bindings = bindings_of(waiting),
+    const auto assemble = [track, holding, panes = holding.panes, windows,
+                           ends = TimeRange{first->end, last + 1us}, marks, bindings = bindings_of(waiting),
                            bytes_max = piece_bytes_max_, shared = dear_results()] mutable {
       std::vector<SharedWindowVersion> window_versions;  // Null for a view that is slow.
+      std::set<size_t> failed;
       for (size_t count = 0, groups = 0; count < kStepWindowsMax && groups < kStepGroupsMax; ++count) {
         const std::optional<TimeRange> window = first_with_records(*panes, windows, ends);
         if (!window) break;
         WindowResult label{*window};
         annotate(label, marks);
         track->slider.move_to(*panes, *window);
-        const Basis basis{panes->records_within(*window), restated};
+        const Basis basis = holding.basis_of(*window);
         for (std::optional<WindowResult>& result :
              track->finals.assemble(*panes, track->slider, *window, label.status, bindings, shared.get())) {
           SharedWindowVersion& window_version = window_versions.emplace_back();
           if (!result) continue;
+          if (result->error) failed.insert(window_versions.size() - 1);
           result->missing_feeds = label.missing_feeds;
           groups += result->rows.rows;
           window_version = encoded(std::move(*result), basis, bytes_max);
@@ -168,15 +168,17 @@ Task<> Publisher::publish_finals(const PaneSnapshot& holding, const partition::C
         if (!shared || std::ranges::count(window_versions, nullptr) > 0) break;
       }
       track->finals_bytes = track->slider.memory_bytes() + track->finals.memory_bytes();
-      return std::pair(std::move(window_versions), ends.begin - 1us);
+      return std::tuple(std::move(window_versions), std::move(failed), ends.begin - 1us);
     };
-    const auto [window_versions, reached] = co_await compute(holding.priority(Priority::kPane), assemble);
+    const auto [window_versions, failed, reached] =
+        co_await compute(holding.priority(Priority::kPane), assemble);
     for (size_t i = 0; i < window_versions.size(); ++i) {
       const Served& view = *waiting[i % waiting.size()];
       if (!window_versions[i]) {
         left_out.insert(&view);
         set_aside(view).publish_finals(view, holding, marks);
-      } else if (view.outlet->result_log.restated() == holding.restated) {
+      } else if (view.outlet->result_log.last_loss() == loss) {
+        if (failed.contains(i)) view.outlet->failed_through = window_versions[i]->result.window.end;
         view.outlet->result_log.add_final(window_versions[i], context_.runtime.now());
       }
     }
@@ -185,6 +187,14 @@ Task<> Publisher::publish_finals(const PaneSnapshot& holding, const partition::C
   }
   for (const Served* view : those_before(closed)) view->outlet->result_log.advance(closed);
   log_set_.announce();
+}
+
+// The store keeps only its last patch, so this cannot wait for the next final.
+Task<> Publisher::patch_sum(const PaneSnapshot& holding, const WindowSpec& window) {
+  const auto track = tracks_.find(window);
+  if (track == tracks_.end() || !track->second->slider.lacks_patch(*holding.panes)) co_return;
+  co_await compute(holding.priority(Priority::kPane),
+                   [track = track->second, panes = holding.panes] { track->slider.follow_patch(*panes); });
 }
 
 Task<std::vector<Publisher::Revision>> Publisher::prepare(const PaneSet& set, std::vector<Served> views) {
@@ -249,7 +259,9 @@ Task<> Publisher::revise(const PaneSnapshot& holding, Timestamp event_time, bool
 
   std::set<const Served*> too_large;
   for (const TimeRange window : std::views::reverse(newest_first)) {
-    const Basis basis{holding.panes->records_within(window), holding.restated, is_whole};
+    Basis basis = holding.basis_of(window);
+    basis.restated = holding.changes.last_loss;  // Or each restatement would have every open window revised.
+    basis.is_whole = is_whole;
     std::vector<const Served*> stale = those(revision.views, [&](const ResultLog& result_log) {
       const auto last = result_log.provisional().find(window.end);
       return result_log.through() < window.end &&

@@ -73,6 +73,7 @@ class Publisher {
   SlowView& set_aside(const Served& view);
   Task<> publish_finals(const PaneSnapshot& holding, const partition::ClockState& marks,
                         std::span<const Served> all);
+  Task<> patch_sum(const PaneSnapshot& holding, const WindowSpec& window);
   Task<> revise(const PaneSnapshot& holding, Timestamp event_time, bool is_whole, const Revision& revision,
                 std::vector<std::pair<const Served*, SharedWindowVersion>>& window_versions);
 

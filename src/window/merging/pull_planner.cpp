@@ -45,6 +45,25 @@ Timestamp seal_end(const PaneSet& set, Timestamp from, Timestamp target, Duratio
   return cut > from ? cut : end;
 }
 
+// The first of the stale stretches. One is never read in parts, since each delta covers all of it.
+TimeRanges first_of(const PaneSet& set, const TimeRanges& stale, Duration span) {
+  TimeRanges some;
+  for (TimeRange range : stale.list) {
+    if (span <= 0us) break;
+    if (range.end - range.begin > span)
+      range.end = std::min(range.end, set.between_edges(range.begin + span - 1us).end);
+    some.add(range);
+    span -= range.end - range.begin;
+  }
+  return some;
+}
+
+// For panes that are yet to be read.
+ChangesHeld changes_from_now(const partition::ClockState& marks) {
+  const uint32_t done = marks.restatements_done();
+  return {last_loss(done, marks), done, done};
+}
+
 size_t cells_in(const PanesFound& found) {
   size_t cells = 0;
   for (const PackedPane& pane : found.panes) cells += pane.cell_count;
@@ -70,6 +89,11 @@ Instant Cadence::after(Instant start, Duration wait, Duration step) const {
   return soonest + (floor_to(time + step - 1us, step) - time);
 }
 
+bool is_in_step(const ChangesHeld& changes, const partition::ClockState& marks) {
+  return changes.restated <= marks.restatements_done() &&
+         marks.restatements.losses_after(changes.restated).empty();
+}
+
 Timestamp sealable(const PaneSet& set, Timestamp watermark) {
   if (watermark == kBeginningOfTime) return watermark;
   return std::max(set.between_edges(watermark).begin, floor_to(watermark, kLivePaneMax));
@@ -88,7 +112,7 @@ Edit PullPlanner::restore(PaneSetId id, PaneCopy sealed, const Moment& moment) {
   Progress& progress = sets_.at(id);
   invariant(progress.phase == Phase::kRestoring, "a set is restored once");
   const partition::ClockState& marks = moment.clock.marks;
-  if (sealed.range.end == kBeginningOfTime) sealed.restated = marks.restatements_done();
+  if (sealed.state.range.end == kBeginningOfTime) sealed.state.changes = changes_from_now(marks);
   return start(progress, std::move(sealed), marks.seal());
 }
 
@@ -96,20 +120,29 @@ void PullPlanner::refresh_now() {
   for (auto& [id, progress] : sets_) progress.refresh_at = {};
 }
 
+SealedStatus PullPlanner::status_of(const Progress& progress) {
+  return {progress.changes, !progress.owed.empty(), progress.confirmations.absorbed,
+          progress.has_reached_watermark};
+}
+
 Edit PullPlanner::start(Progress& progress, PaneCopy sealed, Timestamp watermark) {
-  progress.phase = is_warm(*progress.set, sealed.range.end, watermark) ? Phase::kLive : Phase::kCatchingUp;
-  progress.sealed_through = sealed.range.end;
-  progress.restated = sealed.restated;
+  const TimeRange range = sealed.state.range;
+  progress.phase = is_warm(*progress.set, range.end, watermark) ? Phase::kLive : Phase::kCatchingUp;
+  progress.sealed_through = range.end;
+  progress.held_from = progress.needed_from = range.begin;
+  progress.changes = std::move(sealed.state.changes);
+  progress.owed = progress.changes.stale.within(range);
+  progress.has_reached_watermark = false;
   progress.seal_span = kSealSpan;
   progress.sealing_by.reset();
   forget_open(progress);
   return {.set = progress.set->id,
           .kind = Edit::Kind::kStart,
-          .sealed = sealed.range,
-          .restated = sealed.restated,
+          .sealed = range,
           .dropped_from = kBeginningOfTime,
           .added = std::move(sealed.panes),
-          .thinned_before = sealed.thinned_before};
+          .thinned_before = sealed.state.thinned_before,
+          .status = status_of(progress)};
 }
 
 void PullPlanner::forget_open(Progress& progress) const {
@@ -121,11 +154,7 @@ void PullPlanner::forget_open(Progress& progress) const {
 // A seal that is under way counts on the open panes of its own range.
 Edit PullPlanner::drop_open(Progress& progress) const {
   forget_open(progress);
-  return {progress.set->id,
-          Edit::Kind::kRefresh,
-          {.end = progress.sealed_through},
-          progress.restated,
-          progress.frontier()};
+  return {progress.set->id, Edit::Kind::kRefresh, {.end = progress.sealed_through}, progress.frontier()};
 }
 
 Edit PullPlanner::set_apart(Progress& progress) const {
@@ -134,7 +163,8 @@ Edit PullPlanner::set_apart(Progress& progress) const {
 }
 
 Edit PullPlanner::suspend(Progress& progress, Instant now) {
-  Edit edit = start(progress, {.restated = progress.restated}, kBeginningOfTime);
+  const ChangesHeld& had = progress.changes;
+  Edit edit = start(progress, {{.changes = {had.last_loss, had.restated, had.last}}}, kBeginningOfTime);
   progress.phase = Phase::kSuspended;
   progress.suspended_until = now + kSuspension;
   return edit;
@@ -153,13 +183,18 @@ bool PullPlanner::is_behind(PaneSetId id, Timestamp watermark) const {
          progress.sealed_through < sealable(*progress.set, watermark) - kLagMax;
 }
 
-bool PullPlanner::ask_for_refresh(PaneSetId id, RoundId round) {
-  Progress& progress = sets_.at(id);
-  return progress.refreshing_by <= round && !std::exchange(progress.has_reader, true);
+bool PullPlanner::ReaderRounds::begin(RoundId round) {
+  if (is_wanted) begun = round;
+  return std::exchange(is_wanted, false);
+}
+
+void PullPlanner::ask(ReaderRounds& rounds, RoundId after) {
+  if (rounds.begun <= after && !std::exchange(rounds.is_wanted, true)) is_asked_ = true;
 }
 
 PullPlanner::Effects PullPlanner::step(const Moment& moment) {
   Effects effects;
+  is_asked_ = false;
   if (moment.clock.version == 0) return effects;
   unavailable_since_ = moment.clock.unavailable.empty()
                            ? std::nullopt
@@ -204,45 +239,27 @@ void PullPlanner::keep_up_with_clock(Progress& progress, const Moment& moment, E
     }
     progress.phase = Phase::kLive;
   }
-  if (progress.restated < marks.restatements_done())
-    effects.edits.push_back(follow_restatements(progress, marks));
-  if (progress.phase == Phase::kCatchingUp &&
-      progress.sealed_through >= sealable(*progress.set, marks.seal()))
-    progress.phase = Phase::kCaughtUp;
-  if (marks.seal() == kBeginningOfTime) return;
-
-  const bool is_new = progress.sealed_through == kBeginningOfTime;
-  const Timestamp from =
-      start_for(*progress.set, marks.seal(), is_new ? kEndOfTime : progress.demand.finals_after);
-  if (!is_new && from <= progress.sealed_through + kLeapMin) return;
-  effects.edits.push_back(start(progress, {from, {from, from}, progress.restated}, marks.seal()));
-}
-
-// Takes back the panes that were changed, so that they are pulled again. Those that no window needs just go.
-Edit PullPlanner::follow_restatements(Progress& progress, const partition::ClockState& marks) const {
   const PaneSet& set = *progress.set;
-  TimeRange kept{.end = progress.sealed_through};
-  // Only a loss takes the watermark back.
-  if (kept.end > marks.seal())
-    kept.end = marks.seal() == kBeginningOfTime ? kBeginningOfTime : set.between_edges(marks.seal()).begin;
-  const Timestamp needed = needed_once_sealed(set, kept.end);
-  if (progress.restated < marks.restatements_done()) {
-    for (const auto& [changed, seal] : marks.restatements.changes.after(progress.restated)) {
-      if (changed.begin < needed)
-        kept.begin =
-            std::max(kept.begin, changed.end < needed ? set.between_edges(changed.end - 1us).end : needed);
-      if (changed.end > needed && changed.begin < kept.end)
-        kept.end = changed.begin > needed ? set.between_edges(changed.begin).begin : needed;
-    }
-    // The cells that lost records had made needless are gone too.
-    if (!marks.restatements.losses_after(progress.restated).empty() && set.can_be_thinned())
-      kept = {needed, needed};
-    progress.restated = marks.restatements_done();
+  const ChangesHeld latest = changes_from_now(marks);
+  const auto start_from = [&](Timestamp from) {
+    effects.edits.push_back(start(progress, {{{from, from}, latest}}, marks.seal()));
+  };
+  const bool is_new = progress.sealed_through == kBeginningOfTime;
+  // After a loss, a partition's count of changes may stand for other ones. The watermark may have gone back
+  // too.
+  const bool is_void = progress.changes.restated < (is_new ? latest.restated : latest.last_loss);
+  if (marks.seal() == kBeginningOfTime) {
+    if (is_void) start_from(kBeginningOfTime);
+    return;
   }
-  progress.sealed_through = kept.end;
-  progress.seal_span = kSealSpan;
-  forget_open(progress);
-  return {set.id, Edit::Kind::kRestate, kept, progress.restated, kept.end};
+  if (progress.phase == Phase::kCatchingUp && progress.sealed_through >= sealable(set, marks.seal()))
+    progress.phase = Phase::kCaughtUp;
+  const Timestamp from = start_for(set, marks.seal(), is_new ? kEndOfTime : progress.demand.finals_after);
+  if (is_new || from > progress.sealed_through + kLeapMin) {
+    start_from(from);
+  } else if (is_void) {
+    start_from(start_for(set, marks.seal(), progress.sealed_through));
+  }
 }
 
 void PullPlanner::start_seal(Lane lane, std::span<Progress* const> sets, const Moment& moment,
@@ -253,37 +270,52 @@ void PullPlanner::start_seal(Lane lane, std::span<Progress* const> sets, const M
              shard_,
              {.restated = marks.restatements_done()},
              lane == Lane::kBacklog ? Priority::kScan : Priority::kPane}};
+  pull.terms.last_loss = last_loss(marks.restatements_done(), marks);
   for (Progress* const one : sets) {
     Progress& progress = *one;
-    const Lane own = progress.phase != Phase::kLive ? Lane::kBacklog
-                     : progress.is_large            ? Lane::kLargeFinals
-                                                    : Lane::kFinals;
-    const bool is_at_work = progress.phase != Phase::kRestoring && progress.phase != Phase::kSuspended;
-    if (own != lane || !is_at_work || progress.sealing_by || !is_in_step(progress.restated, marks)) continue;
-    const Timestamp closed = sealable(*progress.set, marks.seal());
-    const Timestamp target = closed;
-    if (target <= progress.sealed_through) continue;
-    progress.sealing_by = next_round();
-    progress.seal_target = closed;
-    progress.sealing_through = seal_end(*progress.set, progress.sealed_through, target, progress.seal_span);
-    pull.sets.push_back({progress.set,
-                         {progress.sealed_through, progress.sealing_through},
-                         progress.receipts,
-                         progress.is_unprivileged});
-    pull.terms.level.sealed_through = std::max(pull.terms.level.sealed_through, progress.sealing_through);
+    const Lane own = progress.phase != Phase::kLive || !progress.owed.empty() ? Lane::kBacklog
+                     : progress.is_large                                      ? Lane::kLargeFinals
+                                                                              : Lane::kFinals;
+    const bool is_at_work =
+        progress.phase != Phase::kRestoring && progress.sealed_through != kBeginningOfTime;
+    if (own == lane && is_at_work && !progress.sealing_by && is_in_step(progress.changes, marks))
+      add_to_seal(progress, marks, pull);
   }
   start_round(lane, std::move(pull), moment, effects);
 }
 
+// Unless it has nothing to ask for.
+void PullPlanner::add_to_seal(Progress& progress, const partition::ClockState& marks, Pull& pull) const {
+  const PaneSet& set = *progress.set;
+  const Timestamp from = progress.sealed_through;
+  const Timestamp target = std::max(from, sealable(set, marks.seal()));
+  const ChangesHeld& changes = progress.changes;
+  if (target == from && changes.restated == marks.restatements_done() && changes.stale.empty() &&
+      !progress.confirmations.is_wanted)
+    return;
+  progress.sealing_by = next_round();
+  progress.seal_target = target;
+  progress.sealing_through = progress.owed.empty() ? seal_end(set, from, target, progress.seal_span) : from;
+  pull.sets.push_back(
+      {progress.set,
+       {from, progress.sealing_through},
+       progress.sealing_through > from ? progress.receipts : std::vector<Receipt>(),
+       progress.is_unprivileged,
+       {{progress.held_from, from}, changes.positions, first_of(set, progress.owed, progress.seal_span)}});
+  partition::ReadLevel& level = pull.terms.level;
+  level.sealed_through = std::max(level.sealed_through, progress.sealing_through);
+  if (progress.owed.empty()) level.confirmed |= progress.confirmations.begin(next_round());
+}
+
 Instant PullPlanner::refresh_due(const Progress& progress, Lane lane, const Moment& moment) const {
   const partition::ClockState& marks = moment.clock.marks;
-  if (progress.restated != marks.restatements_done()) return Instant::max();
+  if (progress.changes.last_loss != last_loss(marks.restatements_done(), marks)) return Instant::max();
   if (lane == Lane::kBacklog) return progress.phase == Phase::kCaughtUp ? moment.now : Instant::max();
   if (progress.phase != Phase::kLive || progress.is_large != (lane == Lane::kLargeRevisions))
     return Instant::max();
   Instant due = Instant::max();
   if (!is_behind(progress.set->id, marks.seal())) {
-    due = progress.has_reader ? moment.now : progress.demand.revise_at;
+    due = progress.refreshes.is_wanted ? moment.now : progress.demand.revise_at;
     if (progress.sealed_through != kBeginningOfTime) due = std::min(due, progress.refresh_at);
   }
   // A partition that is lost or back changes the status of every window, which should not wait its turn.
@@ -296,10 +328,11 @@ Instant PullPlanner::refresh_due(const Progress& progress, Lane lane, const Mome
 
 void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, const Moment& moment,
                                 Effects& effects) {
+  const uint32_t loss = last_loss(moment.clock.marks.restatements_done(), moment.clock.marks);
   // A leader that loses its majority soon steps down, so only then need all show that they have one.
-  const partition::ReadLevel level{.confirmed = !missing_.empty() || unavailable_since_,
-                                   .restated = moment.clock.marks.restatements_done()};
+  const partition::ReadLevel level{.confirmed = !missing_.empty() || unavailable_since_, .restated = loss};
   Pull pull{{table_, Purpose::kRefresh, shard_, level, Priority::kRevision, kRefreshPeriod}};
+  pull.terms.last_loss = loss;
   for (Progress* const one : sets) {
     Progress& progress = *one;
     const Instant due = refresh_due(progress, lane, moment);
@@ -310,8 +343,7 @@ void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, cons
     pull.sets.push_back(
         {progress.set, {.begin = progress.frontier()}, progress.receipts, progress.is_unprivileged});
     pull.terms.age_max = std::min(pull.terms.age_max, progress.demand.revise_every / 4);
-    if (!std::exchange(progress.has_reader, false)) continue;
-    progress.refreshing_by = next_round();
+    if (!progress.refreshes.begin(next_round())) continue;
     pull.terms.level.confirmed = true;
     pull.terms.age_max = 0us;
     pull.terms.priority = Priority::kPane;
@@ -344,49 +376,84 @@ std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled,
     const auto found = sets_.find(asked.set->id);
     if (found == sets_.end()) continue;
     Progress& progress = found->second;
+    std::optional<Edit> edit;
     if (is_seal && progress.sealing_by == round.id) {
       progress.sealing_by.reset();
-      // Refreshes have meanwhile left the range to this seal, so without it the open panes have a gap.
-      edits.push_back(has_failed
-                          ? drop_open(progress)
-                          : absorb_seal(progress, asked, std::move(pulled->sets[i]), pulled->cutoff, moment));
+      if (!has_failed) {
+        edit = absorb_seal(progress, round, asked, std::move(pulled->sets[i]), pulled->cutoff, moment);
+      } else if (!is_empty(asked.range)) {
+        // Refreshes have meanwhile left the range to this seal, so without it the open panes have a gap.
+        edit = drop_open(progress);
+      }
     } else if (!is_seal && !has_failed && round.id > progress.receipts_since) {
-      if (auto edit = absorb_refresh(progress, round, asked, std::move(pulled->sets[i]), moment))
-        edits.push_back(std::move(*edit));
+      edit = absorb_refresh(progress, round, asked, std::move(pulled->sets[i]), moment);
     }
-    if (progress.refreshing_by == round.id) progress.refreshing_by = progress.refreshed_by;
+    if (edit) edits.push_back(std::move(*edit));
+    progress.refreshes.end(round.id);
+    progress.confirmations.end(round.id);
   }
   return edits;
 }
 
-Edit PullPlanner::absorb_seal(Progress& progress, const Pull::Set& asked, PanesFound found, Timestamp cutoff,
-                              const Moment& moment) {
+Edit PullPlanner::absorb_seal(Progress& progress, const Round& round, const Pull::Set& asked,
+                              PanesFound found, Timestamp cutoff, const Moment& moment) {
   const TimeRange range = asked.range;
   invariant(range.begin == progress.sealed_through, "seals leave no gap");
+  const bool rereads = !asked.held.stale.empty();
   if (found.is_slow) return set_apart(progress);
   if (found.is_too_much) {
-    progress.seal_span = (range.end - range.begin) / 4;
+    progress.seal_span = (rereads ? progress.seal_span : range.end - range.begin) / 4;
     return progress.seal_span < kSealSpanMin ? suspend(progress, moment.now) : drop_open(progress);
   }
-  if (range.end == progress.seal_target) {
+  progress.has_reached_watermark = range.end == progress.seal_target;
+  if (progress.has_reached_watermark && !rereads) {
     if (progress.phase == Phase::kCatchingUp) progress.phase = Phase::kCaughtUp;
     progress.seal_span = std::min(progress.seal_span, kSealSpan);
   } else if (is_small(found)) {
     progress.seal_span = std::min(progress.seal_span * 4, WindowSpec::kSizeMax);
   }
-  progress.is_large |= range.end - range.begin <= kLivePaneMax && cells_in(found) > kLargeCells;
+  progress.is_large |= !rereads && range.end - range.begin <= kLivePaneMax && cells_in(found) > kLargeCells;
   progress.sealed_through = range.end;
 
+  const Timestamp first_read = rereads ? asked.held.stale.list[0].begin : range.begin;
   Edit edit{progress.set->id,
-            Edit::Kind::kSeal,
-            {cutoff > range.begin ? cutoff : kBeginningOfTime, range.end},
-            progress.restated};
+            is_empty(range) ? Edit::Kind::kRestate : Edit::Kind::kSeal,
+            {std::max(asked.held.range.begin, cutoff > first_read ? cutoff : kBeginningOfTime), range.end}};
   if (found.receipts_honoured < asked.receipts.size()) {
     forget_open(progress);
     edit.dropped_from = range.begin;
   }
   edit.added = std::move(found.panes);
+  absorb_changes(progress, round, asked, std::move(found.changes), edit);
   return edit;
+}
+
+void PullPlanner::absorb_changes(Progress& progress, const Round& round, const Pull::Set& asked,
+                                 ChangesFound found, Edit& edit) {
+  ChangesHeld& changes = progress.changes;
+  const bool goes_forward = asked.held.stale.empty();
+  if (goes_forward) {
+    changes.restated = round.pull.terms.level.restated;
+    progress.confirmations.absorb(round.id);
+    progress.needed_from = std::max(progress.needed_from, progress.set->needed_from(asked.range.begin));
+  }
+  changes.last = std::max({changes.last, changes.restated, found.last});
+  changes.positions = std::move(found.positions);
+  // A stretch is stale as a whole, since its panes may be joined.
+  if (const Timestamp seam = asked.range.begin; goes_forward && changes.stale.overlaps({seam - 1us, seam}))
+    changes.stale.add({seam, progress.set->between_edges(seam - 1us).end});
+  changes.stale.remove(asked.held.stale);
+  changes.stale.add(found.marked);
+  // What only history needs is not worth a scan. Readers recompute those windows if they want them.
+  if (const TimeRanges past = changes.stale.within({.end = progress.needed_from}); !past.empty())
+    edit.sealed.begin = std::max(edit.sealed.begin, past.list.back().end);
+  progress.held_from = std::max(progress.held_from, edit.sealed.begin);
+  changes.stale = changes.stale.within(edit.sealed);
+  progress.owed.remove(asked.held.stale);
+  progress.owed = goes_forward ? changes.stale : progress.owed.within(edit.sealed);
+  edit.deltas = std::move(found.deltas);
+  edit.read_again = asked.held.stale;
+  edit.status = status_of(progress);
 }
 
 std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round& round,
@@ -401,7 +468,7 @@ std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round&
 
   if (progress.phase == Phase::kCaughtUp) progress.phase = Phase::kLive;
   progress.refresh_at = moment.cadence.after(round.started, kRefreshPeriod / 2, kRefreshPeriod);
-  if (progress.refreshing_by == round.id) progress.refreshed_by = round.id;
+  progress.refreshes.absorb(round.id);
   if (found.is_too_much) {
     progress.refresh_from = moment.now + kRefreshPeriod;
     return drop_open(progress);
@@ -412,13 +479,13 @@ std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round&
   progress.receipts = std::move(found.receipts);
   progress.receipts_since = last_round_;
   const bool adds = found.receipts_honoured == asked.receipts.size();
-  return Edit{progress.set->id,
-              Edit::Kind::kRefresh,
-              {.end = progress.sealed_through},
-              progress.restated,
-              adds ? kEndOfTime : frontier,
-              std::move(found.panes),
-              missing_.empty() ? std::optional(Freshness{progress.refreshed_by, frontier}) : std::nullopt};
+  return Edit{
+      progress.set->id,
+      Edit::Kind::kRefresh,
+      {.end = progress.sealed_through},
+      adds ? kEndOfTime : frontier,
+      std::move(found.panes),
+      missing_.empty() ? std::optional(Freshness{progress.refreshes.absorbed, frontier}) : std::nullopt};
 }
 
 void PullPlanner::end(const Round& round, const Moment& moment) {

@@ -5,13 +5,18 @@
 //
 //   kRestoring   Its sealed set is being fetched. It then goes live, or catches up if that is far behind.
 //   kCatchingUp  It seals a backlog, at a low priority.
-//   kCaughtUp    It has reached the watermark, and awaits its first refresh, which reads all its open
-//   records. kLive        It follows the watermark. kSuspended   It has outgrown its memory, and will start
-//   from nothing in a minute.
+//   kCaughtUp    It has reached the watermark. Its first refresh will read all its open records.
+//   kLive        It follows the watermark.
+//   kSuspended   It has outgrown its memory, and will start from nothing in a minute.
 //
 // One round asks for many sets, in one message to each leader. Rounds run in lanes, one at a time in each, so
 // that finals never wait for revisions, small sets for large ones, or live sets for those that are catching
 // up. A set whose expressions are slow has lanes of its own.
+//
+// A set's sealed panes change only by its seal rounds, one at a time. Each brings all of them to one place in
+// every partition's log, so a change counts once. A restatement or a reader may ask for such a round that
+// seals nothing new. Stretches that no delta can bring there are *stale*. A set reads them again before it
+// goes on.
 #pragma once
 
 #include "partition/clock/reading.h"
@@ -42,23 +47,35 @@ struct Freshness {
   Timestamp from;
 };
 
+// What a set's sealed panes are good for.
+struct SealedStatus {
+  ChangesHeld changes;
+  // Some of the stale stretches lack changes that finals, or the restatement, must count.
+  bool awaits_rereading = false;
+  RoundId confirmed_by{};  // They have every change that was acknowledged before this round began.
+  bool has_reached_watermark = false;  // As it was when their last round began.
+};
+
 // A change to one set's merged panes. Apply them in order.
 struct Edit {
   enum class Kind : uint8_t {
     kStart,    // `added` are all its sealed panes.
     kSeal,     // `added` complete the panes up to `sealed.end`.
-    kRestate,  // Sealed panes are taken back.
+    kRestate,  // Only sealed panes change.
     kRefresh,  // Only open panes change.
   };
 
   PaneSetId set;
   Kind kind;
-  TimeRange sealed;  // Its sealed panes are whole at most from here, and exactly to there.
-  uint32_t restated = 0;
+  TimeRange sealed;                     // Its sealed panes are whole at most from here, and exactly to there.
   Timestamp dropped_from = kEndOfTime;  // Panes from here on go first.
   std::vector<PackedPane> added;
   std::optional<Freshness> freshness;
-  Timestamp thinned_before = kBeginningOfTime;  // With kStart: as in Reach.
+  Timestamp thinned_before = kBeginningOfTime;  // With kStart: as in SealedState.
+  // Not with kRefresh.
+  SealedStatus status;
+  std::vector<PackedPane> deltas;  // Of the panes that were sealed already.
+  TimeRanges read_again;           // `added` replace those of these stretches.
 };
 
 class PullPlanner {
@@ -99,6 +116,8 @@ class PullPlanner {
   Edit restore(PaneSetId id, PaneCopy sealed, const Moment& moment);
   void set_demand(PaneSetId id, Demand demand) { sets_.at(id).demand = demand; }
   void set_is_readers(PaneSetId id, bool is_unprivileged) { sets_.at(id).is_unprivileged = is_unprivileged; }
+  // Where its sealed panes begin after an edit. It asks for no changes before that.
+  void set_held_from(PaneSetId id, Timestamp time) { sets_.at(id).held_from = time; }
   // Has every live set's open panes pulled out of turn.
   void refresh_now();
 
@@ -112,10 +131,15 @@ class PullPlanner {
   Edit shed(PaneSetId id, Edit::Kind kind, Instant now);
 
   RoundId last_round() const { return last_round_; }
-  // A reader of open windows needs a refresh that begins after `round`. True if step() is to start one for
-  // it.
-  bool ask_for_refresh(PaneSetId id, RoundId round);
-  bool was_refreshed_after(PaneSetId id, RoundId round) const { return sets_.at(id).refreshed_by > round; }
+  // A reader of open windows needs a refresh that begins after `round`, and one that must count the latest
+  // changes needs a seal round.
+  void ask_for_refresh(PaneSetId id, RoundId round) { ask(sets_.at(id).refreshes, round); }
+  void ask_for_changes(PaneSetId id, RoundId round) { ask(sets_.at(id).confirmations, round); }
+  // Whether those have given step() something new to do.
+  bool is_asked() const { return is_asked_; }
+  bool was_refreshed_after(PaneSetId id, RoundId round) const {
+    return sets_.at(id).refreshes.absorbed > round;
+  }
   // Whether the open panes have all that every partition had at the last refresh.
   bool has_open_panes(PaneSetId id) const { return sets_.at(id).open == Open::kWhole; }
 
@@ -138,6 +162,18 @@ class PullPlanner {
   };
   using Lanes = std::map<Lane, LaneState>;
 
+  // The rounds of one kind that readers wait for.
+  struct ReaderRounds {
+    // True if `round` is for a reader.
+    bool begin(RoundId round);
+    void absorb(RoundId round) { absorbed = begun == round ? round : absorbed; }
+    void end(RoundId round) { begun = begun == round ? absorbed : begun; }
+
+    bool is_wanted = false;  // A reader waits for one that has yet to begin.
+    RoundId begun{};         // The last, unless it came to nothing.
+    RoundId absorbed{};
+  };
+
   struct Progress {
     // Where the open panes begin that refreshes may change.
     Timestamp frontier() const { return sealing_by ? sealing_through : sealed_through; }
@@ -152,7 +188,14 @@ class PullPlanner {
     Demand demand;
 
     Timestamp sealed_through = kBeginningOfTime;
-    uint32_t restated = 0;
+    Timestamp held_from = kBeginningOfTime;
+    Timestamp needed_from = kBeginningOfTime;  // By the windows that have no final yet.
+    ChangesHeld changes;
+    // The stretches that were stale when it last went forward. Later ones wait their turn, or a long load of
+    // history would hold up its finals for good.
+    TimeRanges owed;
+    ReaderRounds confirmations;
+    bool has_reached_watermark = false;
     Duration seal_span;  // The most that one round seals.
     std::optional<RoundId> sealing_by;
     Timestamp sealing_through;
@@ -161,25 +204,27 @@ class PullPlanner {
     Open open = Open::kNone;
     std::vector<Receipt> receipts;  // For the open panes.
     RoundId receipts_since{};       // A refresh that is not later than this was based on others.
-    RoundId refreshed_by{};         // The last refresh for readers that was absorbed,
-    RoundId refreshing_by{};        // and that was begun, unless it came to nothing.
-    bool has_reader = false;        // That waits for a refresh which has yet to begin.
-    Instant refresh_at;             // Even if nobody wants revisions.
+    ReaderRounds refreshes;
+    Instant refresh_at;  // Even if nobody wants revisions.
     Instant refresh_from;
   };
 
+  void ask(ReaderRounds& rounds, RoundId after);
+  static SealedStatus status_of(const Progress& progress);
   Edit start(Progress& progress, PaneCopy sealed, Timestamp watermark);
   void forget_open(Progress& progress) const;
   void keep_up_with_clock(Progress& progress, const Moment& moment, Effects& effects);
-  Edit follow_restatements(Progress& progress, const partition::ClockState& marks) const;
   // `sets` share their lanes.
   void start_rounds(std::span<Progress* const> sets, const Moment& moment, Effects& effects);
   void start_seal(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
+  void add_to_seal(Progress& progress, const partition::ClockState& marks, Pull& pull) const;
   void start_refresh(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
   Instant refresh_due(const Progress& progress, Lane lane, const Moment& moment) const;
   void start_round(Lane lane, Pull pull, const Moment& moment, Effects& effects);
-  Edit absorb_seal(Progress& progress, const Pull::Set& asked, PanesFound found, Timestamp cutoff,
-                   const Moment& moment);
+  Edit absorb_seal(Progress& progress, const Round& round, const Pull::Set& asked, PanesFound found,
+                   Timestamp cutoff, const Moment& moment);
+  static void absorb_changes(Progress& progress, const Round& round, const Pull::Set& asked,
+                             ChangesFound found, Edit& edit);
   std::optional<Edit> absorb_refresh(Progress& progress, const Round& round, const Pull::Set& asked,
                                      PanesFound found, const Moment& moment);
   LaneState& lane_of(const Round& round);
@@ -193,10 +238,14 @@ class PullPlanner {
   std::map<PaneSetId, Progress> sets_;
   Lanes lanes_;
   RoundId last_round_{};
+  bool is_asked_ = false;
   std::vector<partition::PartitionId> missing_;
   std::optional<Instant> unavailable_since_;  // While the clock says that some partition has no leader.
 };
 
+// Whether panes with these changes can give finals. Nobody knows what a loss takes until it is done, and
+// their windows would lack their label if only a peer knew what a restatement changed.
+bool is_in_step(const ChangesHeld& changes, const partition::ClockState& marks);
 // Where a set can be sealed to under this watermark.
 Timestamp sealable(const PaneSet& set, Timestamp watermark);
 // Whether sealed panes of that reach are so recent that the leaders still have those that follow.

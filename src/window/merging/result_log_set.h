@@ -25,6 +25,10 @@ struct Outlet {
   std::map<Address, Audience> audiences;
   Instant revise_at;                     // On a merger: when its next revisions are due.
   std::optional<Instant> crowded_until;  // It does without revisions until then, for lack of memory.
+  // On a merger: the end of the newest window that has failed there, and the last job of a Restater that it
+  // had.
+  Timestamp failed_through = kBeginningOfTime;
+  uint64_t last_comparison = 0;
 };
 
 using SharedOutlet = std::shared_ptr<Outlet>;

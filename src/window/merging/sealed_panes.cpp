@@ -1,20 +1,22 @@
 #include "window/merging/sealed_panes.h"
 
+#include <ranges>
+
 namespace millrace::window {
 namespace {
 
 // Panes are kept at least this long after their last window, for a merger that takes over a little behind.
 constexpr Duration kGrace = 20s;
 
-size_t bytes_of(const PackedPane& pane) { return sizeof pane + pane.cells.size(); }
+size_t bytes_of(std::span<const PackedPane> panes) {
+  size_t bytes = 0;
+  for (const PackedPane& pane : panes) bytes += pane.memory_bytes();
+  return bytes;
+}
 
 }  // namespace
 
-size_t PaneCopy::bytes() const {
-  size_t bytes = 0;
-  for (const PackedPane& pane : panes) bytes += bytes_of(pane);
-  return bytes;
-}
+size_t PaneCopy::bytes() const { return bytes_of(panes); }
 
 Timestamp needed_once_sealed(const PaneSet& set, Timestamp sealed) {
   return sealed == kBeginningOfTime ? sealed : set.needed_from(sealed - kGrace);
@@ -27,50 +29,49 @@ Timestamp thinnable_once_sealed(const PaneSet& set, Timestamp sealed) {
   return edge;
 }
 
-PaneCopy SealedPanes::copy_after(Reach reach, size_t bytes_max) const {
-  const bool goes_on = reach.restated == restated_ && reach.thinned_before == thinned_before_;
-  const Timestamp from = goes_on ? std::clamp(reach.through, sealed_.begin, sealed_.end) : sealed_.begin;
-  PaneCopy copy{sealed_.begin, {from, sealed_.end}, restated_, {}, thinned_before_};
-  size_t bytes = 0;
-  auto pane = std::ranges::upper_bound(panes_, from, {}, [](const PackedPane& one) { return one.range.end; });
-  for (; pane != panes_.end() && bytes <= bytes_max; ++pane) {
-    copy.range.begin = std::min(copy.range.begin, pane->range.begin);
-    bytes += bytes_of(copy.panes.emplace_back(*pane));
+PanesHad SealedPanes::had() const {
+  PanesHad had{reach()};
+  std::ranges::merge(panes_ | std::views::transform(&PackedPane::id),
+                     arriving_ | std::views::transform(&PackedPane::id), std::back_inserter(had.ids));
+  return had;
+}
+
+size_t SealedPanes::memory_bytes() const { return bytes_of(panes_) + bytes_of(arriving_); }
+
+PaneCopy SealedPanes::copy_without(std::span<const PaneId> had, size_t bytes_max) const {
+  PaneCopy copy{state_};
+  copy.ids.reserve(panes_.size());
+  for (size_t bytes = 0; const PackedPane& pane : panes_) {
+    copy.ids.push_back(pane.id);
+    if (bytes <= bytes_max && !std::ranges::binary_search(had, pane.id))
+      bytes += copy.panes.emplace_back(pane).memory_bytes();
   }
-  if (pane != panes_.end()) copy.range.end = pane->range.begin;
   return copy;
 }
 
 void SealedPanes::absorb(PaneCopy copy) {
-  const Timestamp seam = copy.range.begin;
-  if (seam <= copy.whole_from || seam <= sealed_.begin) {
-    panes_.clear();
-    bytes_ = 0;
-    thinned_before_ = kBeginningOfTime;
-    sealed_ = {std::max(seam, copy.whole_from), seam};
-  }
-  // Mergers join neighbouring panes, and two may have done so differently.
-  for (; !panes_.empty() && panes_.back().range.end > seam; panes_.pop_back()) {
-    if (panes_.back().range.begin < seam) sealed_.end = panes_.back().range.begin;
-    bytes_ -= bytes_of(panes_.back());
-  }
-  if (sealed_.end < seam) return;
+  const auto is_unused = [&](const PackedPane& pane) {
+    return !std::ranges::binary_search(copy.ids, pane.id);
+  };
+  const auto by_id = [](const PackedPane& a, const PackedPane& b) { return a.id < b.id; };
+  const auto is_had = [&](const PackedPane& pane) {
+    return std::ranges::binary_search(panes_, pane, by_id) ||
+           std::ranges::binary_search(arriving_, pane, by_id);
+  };
+  std::erase_if(copy.panes, is_had);
+  std::ranges::move(copy.panes, std::back_inserter(arriving_));
+  std::erase_if(arriving_, is_unused);
+  std::ranges::sort(arriving_, by_id);
 
-  restated_ = copy.restated;
-  thinned_before_ = std::max(thinned_before_, copy.thinned_before);
-  sealed_.end = copy.range.end;
-  bytes_ += copy.bytes();
-  std::ranges::move(copy.panes, std::back_inserter(panes_));
-  // The windows that end among the new panes may yet have to be published.
-  drop_front_before(std::max(copy.whole_from, needed_once_sealed(*set_, seam)));
-}
-
-void SealedPanes::drop_front_before(Timestamp time) {
-  sealed_.begin = std::clamp(time, std::min(sealed_.begin, sealed_.end), sealed_.end);
-  for (; !panes_.empty() && panes_.front().range.begin < sealed_.begin; panes_.pop_front()) {
-    sealed_.begin = std::max(sealed_.begin, panes_.front().range.end);
-    bytes_ -= bytes_of(panes_.front());
-  }
+  const size_t kept = panes_.size() - std::ranges::count_if(panes_, is_unused);
+  const bool is_whole = kept + arriving_.size() == copy.ids.size();
+  // Thinning replaces most panes of a set that is short of memory, so there is no room for both.
+  if (!is_whole && copy.state.thinned_before == state_.thinned_before) return;
+  std::erase_if(panes_, is_unused);
+  std::ranges::move(std::exchange(arriving_, {}), std::back_inserter(panes_));
+  std::ranges::sort(panes_, by_id);
+  state_ = is_whole ? std::move(copy.state) : SealedState();
+  if (!is_whole) arriving_.swap(panes_);
 }
 
 }  // namespace millrace::window

@@ -1,31 +1,54 @@
 // The sealed panes that a set's windows still need, as they travel. Each of a shard's three replicas has one,
 // so a follower is warm without ever decoding a cell, and any replica can fill another at no cost.
+//
+// A pane never changes, and keeps its id on every replica. So a copy carries only the panes that the other
+// side lacks, whether they were sealed, joined, thinned or added as deltas.
 #pragma once
 
-#include <deque>
-
-#include "window/panes/pane_store.h"
+#include "window/source/protocol.h"
 
 namespace millrace::window {
 
+// Which of the changes behind the seal some sealed panes have.
+struct ChangesHeld {
+  uint32_t last_loss = 0;  // Panes from before a loss are of no use after it.
+  uint32_t restated = 0;   // They have all the changes through this restatement,
+  uint32_t last = 0;       // and none of any after this.
+  ChangePositions positions;
+  TimeRanges stale;  // Panes here lack some of those changes, and are to be read again.
+};
+
 // How far some sealed panes go. Of two, the greater is the more use.
 struct Reach {
-  uint32_t restated = 0;  // How many restatements they include.
+  uint32_t restated = 0;
   Timestamp through = kBeginningOfTime;
-  Timestamp thinned_before = kBeginningOfTime;  // They serve no window that ends before this.
+  Timestamp thinned_before = kBeginningOfTime;
 
   auto operator<=>(const Reach&) const = default;
 };
 
-// Sealed panes, as one sealed set gives them to another.
+// What is true of all the panes together.
+struct SealedState {
+  Reach reach() const { return {changes.restated, range.end, thinned_before}; }
+
+  TimeRange range{kBeginningOfTime, kBeginningOfTime};  // They are all that lie here.
+  ChangesHeld changes;
+  Timestamp thinned_before = kBeginningOfTime;  // They serve no window that ends before this.
+};
+
+// Sealed panes, as one replica gives them to another.
 struct PaneCopy {
   size_t bytes() const;
 
-  Timestamp whole_from = kBeginningOfTime;              // The giver has none before this.
-  TimeRange range{kBeginningOfTime, kBeginningOfTime};  // They are all that lie here, and replace any others.
-  uint32_t restated = 0;
-  std::vector<PackedPane> panes;
-  Timestamp thinned_before = kBeginningOfTime;  // As in Reach.
+  SealedState state;
+  std::vector<PaneId> ids;        // Of all its panes, in order.
+  std::vector<PackedPane> panes;  // Those that the taker lacks, or the first of them.
+};
+
+// What a replica has, as it tells one that it copies from.
+struct PanesHad {
+  Reach reach;
+  std::vector<PaneId> ids;  // In order.
 };
 
 // Where the panes start that must be kept, once the set is sealed through `sealed`.
@@ -38,23 +61,22 @@ class SealedPanes {
   explicit SealedPanes(SharedPaneSet set) : set_(std::move(set)) {}
 
   const SharedPaneSet& set() const { return set_; }
-  Reach reach() const { return {restated_, sealed_.end, thinned_before_}; }
-  size_t memory_bytes() const { return bytes_; }
+  const SealedState& state() const { return state_; }
+  Reach reach() const { return state_.reach(); }
+  std::span<const PackedPane> panes() const { return panes_; }  // By id.
+  PanesHad had() const;
+  size_t memory_bytes() const;
 
-  // What a sealed set of that reach lacks, or the first `bytes_max` or so of it.
-  PaneCopy copy_after(Reach reach, size_t bytes_max = SIZE_MAX) const;
-  // If the copy does not fit on, this may instead go back to where the next one will.
+  // What a replica that has those panes lacks, or the first `bytes_max` or so of it.
+  PaneCopy copy_without(std::span<const PaneId> had, size_t bytes_max = SIZE_MAX) const;
+  // Its state and its panes change only once it has all of the copy's.
   void absorb(PaneCopy copy);
 
  private:
-  void drop_front_before(Timestamp time);
-
   SharedPaneSet set_;
-  TimeRange sealed_{kBeginningOfTime, kBeginningOfTime};
-  uint32_t restated_ = 0;
-  Timestamp thinned_before_ = kBeginningOfTime;
-  std::deque<PackedPane> panes_;  // In order. None overlaps another.
-  size_t bytes_ = 0;
+  SealedState state_;
+  std::vector<PackedPane> panes_;
+  std::vector<PackedPane> arriving_;  // By id.
 };
 
 }  // namespace millrace::window

@@ -4,7 +4,6 @@
 
 #include "base/stoppable.h"
 #include "window/definition/marks.h"
-#include "window/panes/sweep.h"
 #include "window/source/survey.h"
 
 namespace millrace::window {
@@ -18,21 +17,14 @@ constexpr size_t kWindowVersionBytesMax = size_t{64} << 20;
 // With more, a final takes a second and a pane nears the limit of a message, so the table asks for more
 // shards.
 constexpr size_t kShardGroupsMax = 4'000'000;
-constexpr size_t kReadCellsMax = 1 << 20;
 // What a group takes while a window is assembled, beside its sums: if it gives a row, and if it seldom does.
 constexpr size_t kRowBytes = 88;
 constexpr size_t kTestedRowBytes = 16;
 constexpr Duration kReadWaitMax = 30s;
-constexpr Duration kPagesKeptFor = 30s;
 constexpr Duration kConfirmationPause = 500ms;
 // From the watermark. Writes that are slowed from then on leave time to publish within the 5 s that are
 // promised.
 constexpr Duration kLateAfter = 1500ms;
-
-TimeRange window_asked_first(const Windows& windows, const ReadWindows& request) {
-  return request.descending ? windows.last_ending_by(request.ends.end - 1us)
-                            : windows.first_ending_after(request.ends.begin - 1us);
-}
 
 // About what it takes to assemble a window of these views.
 size_t assembly_bytes(const Panes& panes, std::span<const Served> views) {
@@ -55,15 +47,15 @@ std::set<uint32_t> views_of_readers(const catalog::State& state, partition::Tabl
 
 }  // namespace
 
-ShardLeader::Set::Set(const Context& context, SharedPaneSet set_in, ResultLogSet& log_set,
-                      size_t piece_bytes_max)
+ShardLeader::Set::Set(SharedPaneSet set_in, Restater::Shared& shared, size_t piece_bytes_max)
     : set(std::move(set_in)),
-      panes(std::make_shared<MergedPanes>(set)),
+      panes(std::make_shared<MergedPanes>(set, shared.context.runtime.random() / 2 + 1)),
       holding(panes->holding()),
-      publisher(context, log_set, piece_bytes_max),
-      edits(context.runtime, 1),
-      revisions(context.runtime, 1),
-      charge(context) {}
+      publisher(shared.context, shared.log_set, piece_bytes_max),
+      restater(shared),
+      edits(shared.context.runtime, 1),
+      revisions(shared.context.runtime, 1),
+      charge(shared.context) {}
 
 ShardLeader::ShardLeader(const Context& context, partition::TableId table, Shard shard, Listener listener)
     : context_(context),
@@ -78,10 +70,11 @@ ShardLeader::ShardLeader(const Context& context, partition::TableId table, Shard
                  has_new_demand_ = true;
                  wake();
                }),
-      paged_charge_(context),
+      restating_{context, log_set_, piece_bytes_max_, [this] { wake(); }},
+      pages_(context),
       woken_(context.runtime),
       progressed_(context.runtime),
-      restated_(context.runtime) {
+      loss_accepted_(context.runtime) {
   ++context.runtime.metrics()["window_tenures_total"];
   tasks_.spawn(run());
   tasks_.spawn(follow_clock());
@@ -92,6 +85,7 @@ void ShardLeader::stop() {
   is_stopped_ = true;
   tasks_.cancel();
   rounds_apart_.clear();
+  for (const auto& [id, set] : sets_) set->restater.stop();
   log_set_.close();
   progressed_.notify();
 }
@@ -117,12 +111,13 @@ void ShardLeader::assign(std::span<const SharedPaneSet> sets, std::map<ViewId, M
       known.mapped()->views.clear();
       sets_.insert(std::move(known));
     } else {
-      sets_[set->id] = std::make_shared<Set>(context_, set, log_set_, piece_bytes_max_);
+      sets_[set->id] = std::make_shared<Set>(set, restating_, piece_bytes_max_);
       merger_.add(set);
     }
   }
   for (const auto& [id, set] : before) {
     set->views.clear();
+    set->restater.stop();
     rounds_apart_.erase(id);
     merger_.remove(id);
   }
@@ -130,6 +125,11 @@ void ShardLeader::assign(std::span<const SharedPaneSet> sets, std::map<ViewId, M
     if (members_.contains(id) && members.contains(id) &&
         members.at(id).view->revise_every() < members_.at(id).view->revise_every())
       outlet->revise_at = {};
+  }
+  for (const auto& [id, member] : members) {
+    const auto old = members_.find(id);
+    if (member.set && old != members_.end() && old->second.set != member.set)
+      sets_.at(*member.set)->restater.doubt();
   }
   members_ = std::move(members);
   for (const auto& [id, member] : members_) {
@@ -145,7 +145,7 @@ void ShardLeader::assign(std::span<const SharedPaneSet> sets, std::map<ViewId, M
 
 void ShardLeader::restore(const SealedPanes& sealed_set) {
   const PaneSetId id = sealed_set.set()->id;
-  tasks_.spawn(apply(sets_.at(id), merger_.restore(id, sealed_set.copy_after({}), moment())));
+  tasks_.spawn(apply(sets_.at(id), merger_.restore(id, sealed_set.copy_without({}), moment())));
   wake();
 }
 
@@ -155,9 +155,10 @@ void ShardLeader::refresh_now() {
 }
 
 Task<> ShardLeader::follow_clock() {
-  for (uint32_t restated = marks().restatements_done();;) {
+  const auto last_loss_done = [this] { return last_loss(marks().restatements_done(), marks()); };
+  for (uint32_t loss = last_loss_done();;) {
     co_await clock_->changed().wait();
-    if (std::exchange(restated, marks().restatements_done()) != restated) restated_.notify();
+    if (std::exchange(loss, last_loss_done()) != loss) loss_accepted_.notify();
     note_seal();
     wake();
   }
@@ -171,7 +172,8 @@ void ShardLeader::note_seal() {
 }
 
 Task<> ShardLeader::run() {
-  for (Timestamp watermark = kBeginningOfTime;;) {
+  Timestamp watermark = kBeginningOfTime;
+  for (uint32_t restated = 0;;) {
     is_woken_ = false;
     if (std::exchange(has_new_demand_, false)) follow_demand();
     PullPlanner::Effects effects = merger_.step(moment());
@@ -185,15 +187,20 @@ Task<> ShardLeader::run() {
     }
     // Panes from a peer may be ahead of what this node has heard from the clock.
     for (const auto& [id, set] : sets_) {
-      if (watermark < set->holding.sealed.end && watermark != marks().seal()) tasks_.spawn(publish_soon(set));
+      const PaneSnapshot& holding = set->holding;
+      if ((watermark < holding.sealed.end && watermark != marks().seal()) ||
+          (restated < holding.changes.restated && restated != marks().restatements_done()) ||
+          set->restater.is_due())
+        tasks_.spawn(publish_soon(set));
     }
+    restated = marks().restatements_done();
     watermark = marks().seal();
     pass_over_unserved();
 
     const Instant now = context_.runtime.now();
-    trim_pages();
+    pages_.trim();
     progressed_.notify();
-    if (!is_woken_) co_await woken_.wait_until(std::min(effects.wake_at, now + kPagesKeptFor));
+    if (!is_woken_) co_await woken_.wait_until(std::min(effects.wake_at, now + KeptPages::kKeptFor));
   }
 }
 
@@ -289,8 +296,8 @@ Task<Result<Pulled>> ShardLeader::pull_for(const PullPlanner::Round& round) {
   };
   // After a loss, the partitions may not reach the seal that was asked for.
   const auto give_up = [&]() -> Task<> {
-    co_await restated_.wait();
-    outcome.set(fail(kClockMoved, "the table has been restated"));
+    co_await loss_accepted_.wait();
+    outcome.set(fail(kClockMoved, "a loss has been accepted"));
   };
   TaskScope tasks;
   tasks.spawn(give_up());
@@ -303,9 +310,10 @@ Task<Result<Pulled>> ShardLeader::pull_for(const PullPlanner::Round& round) {
 void ShardLeader::refuse_excess(const PullPlanner::Round& round, Pulled& pulled) const {
   for (size_t i = 0; i < pulled.sets.size(); ++i) {
     const auto set = sets_.find(round.pull.sets[i].set->id);
-    if (set == sets_.end() || pulled.sets[i].panes.empty()) continue;
+    const PanesFound& found = pulled.sets[i];
+    if (set == sets_.end() || (found.panes.empty() && found.changes.deltas.empty())) continue;
     const Panes& held = *set->second->holding.panes;
-    if (held.memory_bytes + bytes_to_unpack(held, pulled.sets[i].panes) >
+    if (held.memory_bytes + bytes_to_unpack(held, found.panes) + bytes_to_unpack(held, found.changes.deltas) >
         context_.memory->room_bytes() / 8 * 5)
       pulled.sets[i] = {.is_too_much = true};
   }
@@ -336,24 +344,33 @@ Task<> ShardLeader::apply(SharedSet set, Edit edit) {
 
 Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
   const Edit::Kind kind = edit.kind;
-  const bool is_restored = kind == Edit::Kind::kStart && !edit.added.empty();
-  const Timestamp changed_from = kind == Edit::Kind::kSeal ? set.holding.sealed.end : edit.sealed.end;
+  const Timestamp sealed_through = set.holding.sealed.end;
+  if (kind == Edit::Kind::kStart) {
+    set.restater.doubt();
+    set.copied.clear();
+    for (const PackedPane& pane : edit.added) set.copied.push_back(pane.id);
+  }
+  if (!edit.read_again.empty()) ++context_.runtime.metrics()["window_stale_rereads_total"];
   const ViewMemory& memory = *context_.memory;
   const size_t spare_bytes = memory.used_bytes < memory.limit_bytes / 2 ? memory.limit_bytes / 16 : 0;
   set.charge.set(set.holding.panes->memory_bytes + set.publisher.memory_bytes() +
                  bytes_to_unpack(*set.holding.panes, edit.added));
   try {
-    set.holding = co_await offload(
-        context_.runtime, set.holding.priority(Priority::kPane),
-        [panes = set.panes, edit = std::move(edit), spare_bytes] { return panes->apply(edit, spare_bytes); });
+    MergedPanes::Applied applied =
+        co_await offload(context_.runtime, set.holding.priority(Priority::kPane),
+                         [panes = set.panes, edit = std::move(edit), spare_bytes,
+                          may_renumber = set.restater.may_renumber()]() mutable {
+                           return panes->apply(std::move(edit), spare_bytes, may_renumber);
+                         });
+    if (kind != Edit::Kind::kRefresh) set.restater.note_edit(applied, sealed_through);
+    set.holding = std::move(applied.holding);
     progressed_.notify();
     if (kind == Edit::Kind::kStart) note_start(set);
     if (set.holding.is_newly_thinned) set.publisher.drop_sums();  // Its sums hold on to the old panes.
-    if (kind != Edit::Kind::kRefresh) co_await publish_finals(set);
-    if (kind != Edit::Kind::kRefresh && !is_restored) {
-      const auto pack = [holding = set.holding, changed_from] { return holding.copy_after(changed_from); };
-      PaneCopy copy = co_await offload(context_.runtime, set.holding.priority(Priority::kPane), pack);
-      if (is_current(set)) listener_.on_sealed(set.set->id, std::move(copy));
+    if (kind != Edit::Kind::kRefresh) {
+      if (is_current(set)) merger_.set_held_from(set.set->id, set.holding.sealed.begin);
+      co_await publish_finals(set);
+      co_await copy_to_replica(set);
     }
   } catch (const Error& error) {
     co_return give_up(set, error);
@@ -364,6 +381,14 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
       (kind == Edit::Kind::kSeal && panes.memory_bytes > memory.limit_bytes / 4))
     listener_.on_short_of_memory();
   if (set.charge.is_excessive() && !panes.list.empty()) shed(set, kind);
+}
+
+Task<> ShardLeader::copy_to_replica(Set& set) {
+  PaneCopy copy =
+      co_await offload(context_.runtime, set.holding.priority(Priority::kPane),
+                       [holding = set.holding, had = set.copied] { return holding.copy_without(had); });
+  set.copied = copy.ids;
+  if (is_current(set)) listener_.on_sealed(set.set->id, std::move(copy));
 }
 
 bool ShardLeader::is_current(const Set& set) const {
@@ -395,11 +420,18 @@ void ShardLeader::give_up(Set& set, const Error& error) {
 }
 
 Task<> ShardLeader::publish_finals(Set& set) {
-  // Its windows would lack their label if only a peer knew what a restatement changed.
-  if (!is_in_step(set.holding.restated, marks()) || !is_current(set) ||
+  const PaneSnapshot& holding = set.holding;
+  if (!is_in_step(holding.changes, marks()) || holding.awaits_rereading || !is_current(set) ||
       merger_.phase(set.set->id) == PullPlanner::Phase::kRestoring)
     co_return;
-  co_await set.publisher.publish_finals(set.holding, marks(), followed(set));
+  for (const auto& [binding, outlet] : followed(set)) {
+    const View& view = *binding->view;
+    if (!outlet->wants_changes()) continue;
+    set.restater.note_given(view.plan.window, {outlet->result_log.through() + 1us,
+                                               closed_through(view.windows, holding.sealed.end) + 1us});
+  }
+  co_await set.publisher.publish_finals(holding, marks(), followed(set));
+  if (is_current(set)) set.restater.publish(holding, marks(), followed(set), set.publisher);
   note_demand(set);
 }
 
@@ -466,7 +498,9 @@ Task<std::optional<FollowReply>> ShardLeader::answer(Address node, Follow reques
   FollowReply letter = co_await log_set_.answer(std::move(node), std::move(request.interest));
   if (is_stopped_) co_return std::nullopt;
   for (const ResultDelta& news : letter.news) {
-    for (const SharedWindowVersion& window_version : news.finals) keep_pages(news.view, window_version);
+    for (const SharedWindowVersion& window_version : news.finals) {
+      if (pages_.keep(news.view, window_version)) wake();
+    }
   }
   co_return letter;
 }
@@ -476,41 +510,17 @@ ShardLeader::SharedSet ShardLeader::set_of(ViewId view) const {
   return member == members_.end() || !member->second.set ? nullptr : sets_.at(*member->second.set);
 }
 
-ShardLeader::Readiness ShardLeader::readiness(const ReadWindows& request, RoundId asked_after) {
-  const SharedSet set = set_of(request.view);
-  if (!set) return members_.contains(request.view) ? Readiness::kNoPanes : Readiness::kNotYet;
-  const PaneSetId id = set->set->id;
-  const PaneSnapshot& holding = set->holding;
-  if (merger_.phase(id) == PullPlanner::Phase::kSuspended) return Readiness::kNoPanes;
-  if (holding.restated > request.restated) throw Error(kClockMoved, "the table has been restated");
-  // Whoever waited for a partition that has no majority would wait for good.
-  const bool is_hopeless = !merger_.missing().empty();
-  const Windows& windows = members_.at(request.view).view->windows;
-  if (merger_.phase(id) == PullPlanner::Phase::kRestoring || holding.restated < request.restated ||
-      !is_in_step(holding.restated, marks()) || marks().seal() < request.watermark)
-    return is_hopeless ? Readiness::kNoPanes : Readiness::kNotYet;
-
-  const Timestamp last = windows.last_ending_by(request.ends.end - 1us).end;
-  if (holding.sealed.end < std::min(last, closed_through(windows, request.watermark)))
-    return is_hopeless || merger_.is_behind(id, request.watermark) ? Readiness::kSealedPanes
-                                                                   : Readiness::kNotYet;
-  if (window_asked_first(windows, request).end <= request.watermark) return Readiness::kSealedPanes;
-  if (merger_.is_crowded(id, context_.runtime.now()) || merger_.is_behind(id, marks().seal()))
-    return Readiness::kSealedPanes;
-  if (merger_.ask_for_refresh(id, asked_after)) wake();
-  if (!merger_.was_refreshed_after(id, asked_after)) return Readiness::kNotYet;
-  if (!merger_.has_open_panes(id)) return Readiness::kSealedPanes;
-  const std::optional<Freshness>& fresh = holding.freshness;
-  return fresh && fresh->round > asked_after && fresh->from <= holding.sealed.end ? Readiness::kAllPanes
-                                                                                  : Readiness::kNotYet;
-}
-
 Task<std::optional<ReadWindows::Answer>> ShardLeader::answer(Address /*node*/, ReadWindows request) {
   const RoundId asked_after = merger_.last_round();
   for (const Instant deadline = context_.runtime.now() + kReadWaitMax; !is_stopped_;) {
-    const Readiness ready = readiness(request, asked_after);
-    if (ready == Readiness::kNoPanes) co_return ReadWindows::Answer();
-    if (ready != Readiness::kNotYet) co_return co_await sweep(request, ready);
+    if (const SharedSet set = set_of(request.view)) {
+      ShardRead read{request, asked_after, members_.at(request.view).binding, set->holding};
+      const Readiness ready = read.readiness(merger_, moment());
+      if (ready != Readiness::kNotYet) co_return co_await answer_from(*set, std::move(read), ready);
+      if (merger_.is_asked()) wake();
+    } else if (members_.contains(request.view)) {
+      co_return ReadWindows::Answer();
+    }
     const bool is_unknown = !members_.contains(request.view) && !context_.views.find(request.view);
     if (co_await progressed_.wait_until(is_unknown ? deadline - kReadWaitMax + kWaitMax : deadline)) continue;
     if (is_unknown) co_return ReadWindows::Answer();
@@ -519,101 +529,45 @@ Task<std::optional<ReadWindows::Answer>> ShardLeader::answer(Address /*node*/, R
   co_return std::nullopt;
 }
 
-Task<ReadWindows::Answer> ShardLeader::sweep(ReadWindows request, Readiness ready) {
-  const SharedBinding binding = members_.at(request.view).binding;
-  const PaneSnapshot holding = set_of(request.view)->holding;
-  const Windows& windows = binding->view->windows;
-  const Timestamp sealed = std::min(holding.sealed.end, request.watermark);
-  ReadWindows::Answer answer{.held = {holding.unheld_through(windows) + 1us,
-                                      ready == Readiness::kAllPanes ? kEndOfTime : sealed + 1us}};
-  if (!answer.held.contains(window_asked_first(windows, request).end)) co_return answer;
-
-  const size_t fitting = kReadCellsMax / (holding.panes->keys.rows * shard_.count + 1);
-  const SweepRequest sweep{intersection(request.ends, answer.held), request.descending,
-                           static_cast<uint32_t>(std::min<size_t>(request.windows_max, fitting)), sealed};
-  TimeRange rest;
-  std::tie(rest, answer.window_versions) =
-      co_await offload_stoppable(context_.runtime, Priority::kScan,
-                                 [panes = holding.panes, binding, sweep, restated = holding.restated,
-                                  marks = marks(), bytes_max = piece_bytes_max_] {
-                                   Chunk swept = Sweeper(*panes->set, binding).sweep(*panes, sweep);
-                                   std::vector<SharedWindowVersion> window_versions;
-                                   for (WindowResult& result : swept.results) {
-                                     annotate(result, marks);
-                                     const Basis basis{panes->records_within(result.window), restated};
-                                     window_versions.push_back(encoded(std::move(result), basis, bytes_max));
-                                   }
-                                   return std::pair(swept.rest, std::move(window_versions));
-                                 });
-  answer.rest = left_of(request.ends, sweep.ends, rest, request.descending);
-  for (const SharedWindowVersion& window_version : answer.window_versions)
-    keep_pages(request.view, window_version);
+Task<ReadWindows::Answer> ShardLeader::answer_from(Set& set, ShardRead read, Readiness ready) {
+  if (ready == Readiness::kNoPanes) co_return {};
+  if (!read.is_held(ready)) co_return {read.held(ready)};
+  const ViewId view = read.request.view;
+  if (read.request.is_for_subscriber)
+    set.restater.note_given(read.binding->view->plan.window,
+                            intersection(read.request.ends, read.held(ready)));
+  ReadWindows::Answer answer = co_await offload_stoppable(
+      context_.runtime, Priority::kScan,
+      [read = std::move(read), ready, marks = marks(), bytes_max = piece_bytes_max_] {
+        return read.answer(ready, marks, bytes_max);
+      });
+  for (const SharedWindowVersion& window_version : answer.window_versions) {
+    if (pages_.keep(view, window_version)) wake();
+  }
   co_return answer;
 }
 
-void ShardLeader::keep_pages(ViewId view, const SharedWindowVersion& window_version) {
-  if (!window_version->is_paged()) return;
-  const WindowResult& result = window_version->result;
-  const PagedKey key{view, result.window.end, is_closed(result.status), window_version->basis};
-  Paged& paged = paged_.try_emplace(key, window_version).first->second;
-  paged.used_at = context_.runtime.now();
-  ++paged.readers;
-  wake();
-}
-
-// Each read of an open window that has changed leaves a copy of its rows. Those must not crowd out the panes.
-void ShardLeader::trim_pages() {
-  const Instant now = context_.runtime.now();
-  std::multimap<Instant, PagedKey> open;
-  size_t bytes = 0;
-  for (auto next = paged_.begin(); next != paged_.end();) {
-    const auto place = next++;
-    const auto& [view, end, is_closed, basis] = place->first;
-    const Paged& paged = place->second;
-    const bool is_replaced = next != paged_.end() && std::get<ViewId>(next->first) == view &&
-                             std::get<Timestamp>(next->first) == end;
-    if (now - paged.used_at > kPagesKeptFor || (!is_closed && is_replaced && paged.readers <= 0)) {
-      paged_.erase(place);
-      continue;
-    }
-    bytes += paged.window_version->memory_bytes();
-    if (!is_closed) open.emplace(paged.used_at, place->first);
-  }
-  paged_charge_.set(bytes);
-  // Readers may also have left half way.
-  const ViewMemory& memory = *context_.memory;
-  for (; open.size() > 1 && memory.is_short() && bytes > memory.room_bytes() / 4; open.erase(open.begin()))
-    paged_charge_.set(bytes -= paged_.extract(open.begin()->second).mapped().window_version->memory_bytes());
-}
-
-// A closed window is the same whoever computes it, so a reader can go on where another merger left off.
+// A closed window is the same whoever computes it from the same basis, so a reader can go on where another
+// merger left off.
 Task<std::optional<Bytes>> ShardLeader::answer(Address node, ReadPage request) {
-  const PagedKey key{request.view, request.end, request.is_closed, request.basis};
-  if (!paged_.contains(key) && request.is_closed) {
+  if (!pages_.has(request) && request.is_closed) {
     const ReadWindows again{request.role, request.view,          {request.end, request.end + 1us}, false, 1,
                             request.end,  request.basis.restated};
     if (!co_await answer(std::move(node), again)) co_return std::nullopt;
   }
-  const auto found = paged_.find(key);
-  if (found == paged_.end()) throw Error(kClockMoved, "a large window changed while it was being read");
-  found->second.used_at = context_.runtime.now();
-  if (request.page + 1 == found->second.window_version->pieces[0].pages) --found->second.readers;
-  co_return co_await offload(context_.runtime, Priority::kScan,
-                             [window_version = found->second.window_version, page = request.page] {
-                               return to_bytes(slice_of(window_version->result, page * Piece::kPageRows,
-                                                        (page + 1) * Piece::kPageRows));
-                             });
+  co_return co_await pages_.read(request);
 }
 
 Duration ShardLeader::finals_behind() const {
   Duration most{};
   for (const auto& [id, member] : members_) {
     const SharedSet set = set_of(id);
-    if (!set || marks().seal() == kBeginningOfTime || set->holding.sealed.end == kBeginningOfTime) continue;
+    if (!set || marks().seal() == kBeginningOfTime || set->holding.final_through == kBeginningOfTime)
+      continue;
     const PullPlanner::Phase phase = merger_.phase(set->set->id);
     if (phase != PullPlanner::Phase::kLive && phase != PullPlanner::Phase::kCaughtUp) continue;
-    most =
-        std::max(most, marks().seal() - member.view->windows.first_ending_after(set->holding.sealed.end).end);
+    most = std::max(most,
+                    marks().seal() - member.view->windows.first_ending_after(set->holding.final_through).end);
   }
   return most;
 }
@@ -626,8 +580,9 @@ std::optional<Timestamp> ShardLeader::merged_through() const {
     const PullPlanner::Phase phase = merger_.phase(set->set->id);
     if (phase == PullPlanner::Phase::kRestoring) return std::nullopt;
     // A suspended set may never get further, and would keep the records for good.
-    if (phase == PullPlanner::Phase::kSuspended || set->holding.sealed.end == kBeginningOfTime) continue;
-    through = std::min(through, member.view->windows.first_ending_after(set->holding.sealed.end).end - 1us);
+    if (phase == PullPlanner::Phase::kSuspended || set->holding.final_through == kBeginningOfTime) continue;
+    through =
+        std::min(through, member.view->windows.first_ending_after(set->holding.final_through).end - 1us);
   }
   return through;
 }
@@ -641,7 +596,7 @@ bool ShardLeader::finals_are_late() const {
     const SharedSet set = set_of(view);
     return set && merger_.phase(set->set->id) == PullPlanner::Phase::kLive &&
            !merger_.is_slow(set->set->id) && !set->publisher.is_slow(view) &&
-           set->holding.restated == marks().restatements_issued() &&
+           is_in_step(set->holding.changes, marks()) && !set->holding.awaits_rereading &&
            outlet->result_log.through() < closed_through(members_.at(view).view->windows, seal);
   });
 }
@@ -662,8 +617,8 @@ Task<std::optional<DescribeShard::Answer>> ShardLeader::answer(Address /*node*/,
           std::min(closed_through(windows, confirmed_seal_), closed_through(windows, marks().seal()));
     } else if (phase == PullPlanner::Phase::kLive || phase == PullPlanner::Phase::kCaughtUp) {
       const Windows& windows = member.view->windows;
-      standing.final_through =
-          std::min(closed_through(windows, set->holding.sealed.end), closed_through(windows, marks().seal()));
+      standing.final_through = std::min(closed_through(windows, set->holding.final_through),
+                                        closed_through(windows, marks().seal()));
     }
   }
   answer.gatherers = gatherers_of(context_.router, *context_.router.table(table_), shard_);

@@ -2,8 +2,9 @@
 // the results, and answers for them.
 #pragma once
 
-#include "window/definition/turns.h"
-#include "window/merging/publisher.h"
+#include "window/merging/kept_pages.h"
+#include "window/merging/restater.h"
+#include "window/merging/shard_reads.h"
 
 namespace millrace::window {
 
@@ -49,12 +50,14 @@ class ShardLeader {
 
  private:
   struct Set {
-    Set(const Context& context, SharedPaneSet set, ResultLogSet& log_set, size_t piece_bytes_max);
+    Set(SharedPaneSet set, Restater::Shared& shared, size_t piece_bytes_max);
 
     SharedPaneSet set;
     std::shared_ptr<MergedPanes> panes;
-    PaneSnapshot holding;  // After the last edit that has been applied.
+    PaneSnapshot holding;        // After the last edit that has been applied.
+    std::vector<PaneId> copied;  // Those that the replica has, in order.
     Publisher publisher;
+    Restater restater;
     std::vector<ViewId> views;
     Turns edits;  // For each edit, with the finals that follow from it.
     Turns revisions;
@@ -63,18 +66,6 @@ class ShardLeader {
   };
 
   using SharedSet = std::shared_ptr<Set>;
-
-  // This shard's rows of a window that is fetched in pages.
-  struct Paged {
-    SharedWindowVersion window_version;
-    Instant used_at;
-    int64_t readers = 0;  // That have been told of it, and have yet to fetch its last page.
-  };
-
-  // The view, the window's end, whether it is closed, and its basis.
-  using PagedKey = std::tuple<ViewId, Timestamp, bool, Basis>;
-
-  enum class Readiness : uint8_t { kNotYet, kSealedPanes, kAllPanes, kNoPanes };
 
   PullPlanner::Moment moment() const;
   const partition::ClockState& marks() const { return clock_->reading().marks; }
@@ -97,16 +88,14 @@ class ShardLeader {
   Task<> publish_soon(SharedSet set);
   Task<> refresh(SharedSet set, Edit edit, const PullPlanner::Round& round, bool is_idle);
   Task<> apply_in_turn(Set& set, Edit edit);
+  Task<> copy_to_replica(Set& set);
   void note_start(Set& set);
   void shed(Set& set, Edit::Kind kind);
   void give_up(Set& set, const Error& error);
   bool is_current(const Set& set) const;
 
   SharedSet set_of(ViewId view) const;
-  Readiness readiness(const ReadWindows& request, RoundId asked_after);
-  Task<ReadWindows::Answer> sweep(ReadWindows request, Readiness ready);
-  void keep_pages(ViewId view, const SharedWindowVersion& window_version);
-  void trim_pages();
+  Task<ReadWindows::Answer> answer_from(Set& set, ShardRead read, Readiness ready);
 
   const Context& context_;
   partition::TableId table_;
@@ -116,10 +105,10 @@ class ShardLeader {
   size_t piece_bytes_max_;
   PullPlanner merger_;
   ResultLogSet log_set_;
+  Restater::Shared restating_;
   std::map<PaneSetId, SharedSet> sets_;
   std::map<ViewId, Member> members_;
-  std::map<PagedKey, Paged> paged_;
-  Charge paged_charge_;
+  KeptPages pages_;
   std::deque<std::pair<Instant, Timestamp>> recent_seals_;  // When each was heard of.
   // Every partition has shown that it has logged this seal. It moves only while some view is unserved.
   Timestamp confirmed_seal_ = kBeginningOfTime;
@@ -128,7 +117,7 @@ class ShardLeader {
   bool has_new_demand_ = false;
   Signal woken_;
   Signal progressed_;
-  Signal restated_;
+  Signal loss_accepted_;
   TaskScope tasks_;
   std::map<PaneSetId, TaskScope> rounds_apart_;  // They may never end, so they go with their set.
 };

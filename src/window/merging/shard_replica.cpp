@@ -15,6 +15,8 @@ constexpr Duration kCopyEvery = 2s;
 constexpr size_t kCopyBytesMax = size_t{16} << 20;
 // Event time may run far faster than the clock.
 constexpr Duration kShelvingPause = 5s;
+// Restatements may never cease.
+constexpr Duration kRestatedShelvingPause = 30s;
 constexpr Duration kProbeEvery = 400ms;
 constexpr Duration kIdleProbeEvery = 5s;
 constexpr Duration kParentPanesKeptFor = 2min;
@@ -46,8 +48,10 @@ PaneCopy narrowed(const SharedPaneSet& set, PaneCopy copy, Shard shard) {
     store.add({&packed, 1});
     const SharedPanes panes = store.snapshot();
     const Pane& pane = *panes->list[0];
-    packed = split(set->def, pane.range, pane.records, panes->keys.take(pane.groups), *pane.sparse_states(),
-                   shard.count)[shard.index];
+    PackedPane own = split(set->def, pane.range, pane.records, panes->keys.take(pane.groups),
+                           *pane.sparse_states(), shard.count)[shard.index];
+    packed.cell_count = own.cell_count;
+    packed.cells = std::move(own.cells);
   }
   return copy;
 }
@@ -285,12 +289,12 @@ Task<> ShardReplica::watch_gatherers() {
 
 Task<> ShardReplica::load(SharedSet set) {
   try {
-    std::optional<SealedPanes> sealed_set = co_await offload(
+    std::optional<PaneCopy> copy = co_await offload(
         context_.runtime, Priority::kPane, [pane_files = set->pane_files] { return pane_files.load(); });
-    if (sealed_set) {
+    if (copy) {
       ++context_.runtime.metrics()["window_pane_sets_loaded_total"];
-      set->shelved = sealed_set->reach();
-      absorb(*set, sealed_set->copy_after({}));
+      set->shelved = copy->state.reach();
+      absorb(*set, std::move(*copy));
     }
   } catch (const Error& error) {
     spdlog::warn("could not read the cached panes of set {}: {}", set->sealed_set.set()->name(),
@@ -303,12 +307,11 @@ Task<> ShardReplica::load(SharedSet set) {
 Task<> ShardReplica::shelve(SharedSet set) {
   const SealedPanes sealed_set = set->sealed_set;
   set->state = Set::State::kSaving;
-  Duration pause = kShelvingPause;
+  Duration pause =
+      sealed_set.reach().restated == set->shelved.restated ? kShelvingPause : kRestatedShelvingPause;
   try {
     co_await offload(context_.runtime, Priority::kMerge,
-                     [pane_files = set->pane_files, sealed_set, saved = std::exchange(set->shelved, {})] {
-                       pane_files.save(sealed_set, saved);
-                     });
+                     [pane_files = set->pane_files, sealed_set] { pane_files.save(sealed_set); });
     set->shelved = sealed_set.reach();
   } catch (const Error& error) {
     spdlog::warn("could not cache the panes of set {}: {}", sealed_set.set()->name(), error.message());
@@ -334,8 +337,9 @@ CopyPanes::Reply ShardReplica::answer(const CopyPanes& request) const {
   for (const auto& [id, set] : request.shard == shard_ ? sets_ : parent_panes_->sets) {
     const auto asked = request.sets.find(id);
     const Reach reach = set->sealed_set.reach();
-    if (asked == request.sets.end() || reach <= asked->second || reach.through == kBeginningOfTime) continue;
-    PaneCopy copy = set->sealed_set.copy_after(asked->second, kCopyBytesMax);
+    if (asked == request.sets.end() || reach <= asked->second.reach || reach.through == kBeginningOfTime)
+      continue;
+    PaneCopy copy = set->sealed_set.copy_without(asked->second.ids, kCopyBytesMax);
     const size_t bytes = copy.bytes();
     by_size.emplace(bytes, std::pair(id, std::move(copy)));
   }
@@ -354,7 +358,7 @@ Task<bool> ShardReplica::copy_from(Address node, std::vector<SharedSet> sets) {
   std::erase_if(sets, [](const SharedSet& set) { return set->state == Set::State::kLoading; });
   if (sets.empty()) co_return false;
   CopyPanes request{table_, shard_};
-  for (const SharedSet& set : sets) request.sets[set->sealed_set.set()->id] = set->sealed_set.reach();
+  for (const SharedSet& set : sets) request.sets[set->sealed_set.set()->id] = set->sealed_set.had();
   Result<CopyPanes::Reply> reply = co_await context_.rpc.call(std::move(node), request, kAnswerTimeMax);
   if (!reply || request.shard != shard_) co_return false;
   bool has_moved = false;
@@ -363,8 +367,10 @@ Task<bool> ShardReplica::copy_from(Address node, std::vector<SharedSet> sets) {
     const auto copy = reply->find(id);
     // A merger's sealed set follows its own panes alone.
     const bool is_merged_here = shard_leader_ && !shard_leader_->is_restoring(id);
-    if (copy == reply->end() || is_merged_here || set->sealed_set.reach() != request.sets.at(id)) continue;
+    if (copy == reply->end() || is_merged_here || set->sealed_set.reach() != request.sets.at(id).reach)
+      continue;
     ++context_.runtime.metrics()["window_pane_copies_total"];
+    context_.runtime.metrics()["window_bytes_copied_total"] += copy->second.bytes();
     absorb(*set, std::move(copy->second));
     has_moved = true;
   }
@@ -421,7 +427,7 @@ Task<> ShardReplica::inherit(std::vector<SharedSet> sets) {
   for (const Address& node : table->holders(partition::shard_group(former.index))) {
     for (bool has_more = context_.rpc.can_reach(node); has_more && !sets.empty(); restore_those(sets, true)) {
       CopyPanes request{table_, former};
-      for (const SharedSet& set : sets) request.sets[set->sealed_set.set()->id] = set->sealed_set.reach();
+      for (const SharedSet& set : sets) request.sets[set->sealed_set.set()->id] = set->sealed_set.had();
       CopyPanes::Reply reply =
           (co_await context_.rpc.call(node, request, kAnswerTimeMax)).value_or(CopyPanes::Reply());
       has_more = !reply.empty();

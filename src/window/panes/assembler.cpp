@@ -20,8 +20,7 @@ Rows picked(RowSpan from, RowSpan positions) {
 class Assembler::Grouping {
  public:
   Grouping(const PaneSet& set, const Binding& binding) : keys_(binding.keys), classes_(binding.classes) {
-    const bool has_every_key = std::set(keys_.begin(), keys_.end()).size() == set.def.keys.size();
-    if (has_every_key && std::ranges::count(classes_, 1) <= 1) return;
+    if (!rolls_up(set, binding)) return;
     std::vector<Type> types;
     types.reserve(keys_.size());
     for (const uint32_t key : keys_) types.push_back(set.def.keys[key].type);

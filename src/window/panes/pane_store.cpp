@@ -15,6 +15,8 @@ using expr::Accumulator;
 constexpr uint32_t kNoGroup = expr::GroupTable::kNoGroup;
 constexpr size_t kPaneOverheadBytes = 512;
 constexpr size_t kGroupBytes = 48;
+// A joined pane that has one in this many of the groups gets them in order, for a pass over all.
+constexpr size_t kSortedSparseness = 8;
 
 Timestamp start_of(const SharedPane& pane) { return pane->range.begin; }
 
@@ -22,13 +24,6 @@ template <class List>
 auto starting_in(List& panes, TimeRange range) {
   const auto first = std::ranges::lower_bound(panes, range.begin, {}, start_of);
   return std::span(first, std::ranges::lower_bound(first, panes.end(), range.end, {}, start_of));
-}
-
-SharedPane completed(Pane pane, std::vector<Accumulator> states) {
-  pane.memory_bytes = kPaneOverheadBytes + pane.groups.capacity() * sizeof(uint32_t);
-  for (const Accumulator& state : states) pane.memory_bytes += state.memory_bytes();
-  pane.states = std::make_shared<std::vector<Accumulator>>(std::move(states));
-  return std::make_shared<Pane>(std::move(pane));
 }
 
 PackedPane pack(TimeRange range, uint64_t records, const Batch& keys, std::span<const Accumulator> states) {
@@ -91,19 +86,14 @@ uint64_t Panes::records_within(TimeRange range) const {
   return records;
 }
 
-std::optional<Timestamp> Panes::across(Timestamp time) const {
-  for (const SharedPane& pane : list) {
-    if (pane->range.begin < time && time < pane->range.end) return pane->range.begin;
-  }
-  return {};
-}
-
 std::vector<PackedPane> Panes::packed(std::span<const SharedPane> some) const {
   std::vector<PackedPane> all;
   for (const SharedPane& pane : some) {
     all.push_back(pane->groups.empty()
                       ? PackedPane{pane->range, pane->records, pane->error}
                       : pack(pane->range, pane->records, keys.take(pane->groups), *pane->sparse_states()));
+    all.back().changes = pane->changes;
+    all.back().id = pane->id;
   }
   return all;
 }
@@ -118,26 +108,46 @@ size_t bytes_to_unpack(const Panes& panes, std::span<const PackedPane> packed) {
   return bytes + cells * panes.set->cell_bytes + (cells - std::min(cells, panes.keys.rows)) * kGroupBytes;
 }
 
-PaneStore::PaneStore(SharedPaneSet set)
+PaneStore::PaneStore(SharedPaneSet set, PaneId first_id)
     : set_(std::move(set)),
       empty_states_(set_->def.states.begin(), set_->def.states.end()),
-      groups_(set_->def.key_types()) {}
+      groups_(set_->def.key_types()),
+      next_id_(first_id) {}
 
-void PaneStore::add(std::span<const PackedPane> packed) {
-  for (const PackedPane& pane : packed) {
-    panes_.insert(std::ranges::upper_bound(panes_, pane.range.begin, {}, start_of), unpack(pane));
-  }
+SharedPane PaneStore::completed(Pane pane, std::vector<Accumulator> states) {
+  pane.memory_bytes = kPaneOverheadBytes + pane.groups.capacity() * sizeof(uint32_t);
+  for (const Accumulator& state : states) pane.memory_bytes += state.memory_bytes();
+  pane.states = std::make_shared<std::vector<Accumulator>>(std::move(states));
+  pane.is_sorted = std::ranges::is_sorted(pane.groups);
+  if (pane.id == 0 && next_id_ != 0) pane.id = next_id_++;
+  return std::make_shared<Pane>(std::move(pane));
 }
 
-SharedPane PaneStore::unpack(const PackedPane& packed) {
-  Pane pane{packed.range, packed.records, packed.error};
+void PaneStore::add(std::span<const PackedPane> packed) {
+  for (const PackedPane& pane : packed) insert(pane);
+}
+
+void PaneStore::patch(std::span<const PackedPane> packed) {
+  ++patch_count_;
+  last_patch_.clear();
+  for (const PackedPane& pane : packed) last_patch_.push_back(insert(pane));
+  std::ranges::sort(last_patch_, {}, start_of);
+}
+
+SharedPane PaneStore::insert(const PackedPane& packed) {
+  Pane pane{.range = packed.range,
+            .records = packed.records,
+            .error = packed.error,
+            .changes = packed.changes,
+            .id = packed.id};
   std::vector<Accumulator> states = empty_states_;
   if (packed.cell_count > 0) {
     Reader in(packed.cells);
     groups_.assign(Batch::decode(in), pane.groups);
     for (Accumulator& state : states) state.load(in);
   }
-  return completed(std::move(pane), std::move(states));
+  return *panes_.insert(std::ranges::upper_bound(panes_, packed.range.begin, {}, start_of),
+                        completed(std::move(pane), std::move(states)));
 }
 
 void PaneStore::erase(TimeRange range) {
@@ -150,6 +160,7 @@ SharedPane PaneStore::join(std::span<const SharedPane> parts) {
   for (const SharedPane& part : parts) {
     whole.range = hull(whole.range, part->range);
     whole.records += part->records;
+    whole.changes += part->changes;
     if (!whole.error) whole.error = part->error;
   }
   if (whole.error) return completed(std::move(whole), empty_states_);
@@ -161,6 +172,11 @@ SharedPane PaneStore::join(std::span<const SharedPane> parts) {
       cell_of_group_[group] = whole.groups.size();
       whole.groups.push_back(group);
     }
+  }
+  if (kSortedSparseness * whole.groups.size() >= groups_.size() && !std::ranges::is_sorted(whole.groups)) {
+    whole.groups = rows_where(
+        groups_.size(), [cells = cell_of_group_.data()](size_t group) { return cells[group] != kNoGroup; });
+    for (uint32_t cell = 0; cell < whole.groups.size(); ++cell) cell_of_group_[whole.groups[cell]] = cell;
   }
   whole.is_dense = 4 * whole.groups.size() >= 3 * groups_.size();
   std::vector<Accumulator> states =
@@ -200,6 +216,8 @@ void PaneStore::compact(TimeRange range, Joining joining) {
     size_t cells;
   };
   const std::span<SharedPane> panes = starting_in(panes_, range);
+  if (joining.in_any_order)
+    std::ranges::sort(panes, std::greater(), [](const SharedPane& pane) { return pane->groups.size(); });
   std::vector<Run> runs;
   for (size_t i = 0; i < panes.size(); ++i) {
     Run run{i, 1, panes[i]->range, panes[i]->groups.size()};
@@ -213,13 +231,16 @@ void PaneStore::compact(TimeRange range, Joining joining) {
     }
     runs.push_back(run);
   }
+  std::vector<SharedPane> joined;
+  joined.reserve(runs.size());
   for (const Run& run : runs) {
     const std::span<SharedPane> parts = panes.subspan(run.first, run.count);
-    SharedPane whole = join(parts);
+    joined.push_back(join(parts));
     std::ranges::fill(parts, nullptr);
-    parts[0] = std::move(whole);
   }
-  std::erase(panes_, nullptr);
+  if (joining.in_any_order) std::ranges::sort(joined, {}, start_of);
+  const auto first = panes_.begin() + (panes.data() - panes_.data());
+  panes_.erase(std::ranges::move(joined, first).out, first + std::ssize(panes));
 }
 
 void PaneStore::thin_before(Timestamp edge) {
@@ -240,6 +261,7 @@ void PaneStore::thin_before(Timestamp edge) {
         rows_where(matters.size(), [matters = matters.data()](size_t i) { return matters[i] != 0; });
     if (kept.size() == matters.size()) continue;
     Pane thin{pane.range, pane.records, pane.error, expr::gather(pane.groups, kept)};
+    thin.changes = pane.changes;
     std::vector<Accumulator> states = empty_states_;
     for (size_t state = 0; state < states.size() && !kept.empty(); ++state)
       states[state] = (*pane.states)[state].take(pane.is_dense ? thin.groups : kept);
@@ -271,13 +293,16 @@ void PaneStore::collect_garbage() {
     }
     groups_ = std::move(fewer);
     cell_of_group_ = {};
+    last_patch_.clear();
+    ++numbering_;
     start_new_generation();
   }
   groups_at_last_collection_ = groups_.size();
 }
 
 SharedPanes PaneStore::snapshot() const {
-  Panes panes{set_, generation_, groups_.keys(), panes_, groups_.memory_bytes()};
+  Panes panes{set_,       generation_,  groups_.keys(), panes_, groups_.memory_bytes(),
+              numbering_, patch_count_, last_patch_};
   for (const SharedPane& pane : panes_) panes.memory_bytes += pane->memory_bytes;
   return std::make_shared<Panes>(std::move(panes));
 }

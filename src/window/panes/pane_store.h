@@ -7,13 +7,22 @@
 
 namespace millrace::window {
 
+// Names a pane of a merger, on all its shard's replicas. Any other pane has zero.
+using PaneId = uint64_t;
+
 // The aggregate of some records in a stretch of time that no window's edge cuts, as it travels.
 struct PackedPane {
+  size_t memory_bytes() const { return sizeof(PackedPane) + cells.size(); }
+
   TimeRange range;
   uint64_t records = 0;
   std::optional<Error> error;  // What one of the records caused. The pane then has no cells.
   uint32_t cell_count = 0;
   Bytes cells;
+  // Adds up as `records` does. A merger raises it whenever it changes a sealed stretch, so that versions of a
+  // window differ in this even if they have equally many records.
+  uint64_t changes = 0;
+  PaneId id = 0;
 };
 
 // A pane's cells by shard. Every part has the whole pane's count of records, and its error.
@@ -44,6 +53,9 @@ struct Pane {
   bool is_dense = false;
   std::shared_ptr<const std::vector<expr::Accumulator>> states;
   size_t memory_bytes = 0;
+  bool is_sorted = false;  // Whether `groups` are.
+  uint64_t changes = 0;    // As in PackedPane.
+  PaneId id = 0;
 };
 
 using SharedPane = std::shared_ptr<const Pane>;
@@ -53,16 +65,18 @@ struct Panes {
   // `range` runs between two edges.
   std::span<const SharedPane> within(TimeRange range) const;
   uint64_t records_within(TimeRange range) const;
-  // The start of a pane that reaches across `time`, if there is one.
-  std::optional<Timestamp> across(Timestamp time) const;
   std::vector<PackedPane> packed(std::span<const SharedPane> some) const;
 
   SharedPaneSet set;
-  // Rises when what was derived from earlier contents no longer holds, as when groups are renumbered.
+  // Rises when sums of earlier contents no longer hold.
   uint64_t generation = 0;
-  Batch keys;                    // By group. Within a generation it only grows.
+  Batch keys;                    // By group. Within a numbering it only grows.
   std::vector<SharedPane> list;  // By start.
   size_t memory_bytes = 0;
+  uint64_t numbering = 0;  // Rises, with the generation, when groups get other numbers.
+  // How often records have been added by PaneStore::patch(), and those of the last time, by start.
+  uint64_t patch_count = 0;
+  std::vector<SharedPane> last_patch;
 };
 
 using SharedPanes = std::shared_ptr<const Panes>;
@@ -74,10 +88,13 @@ size_t bytes_to_unpack(const Panes& panes, std::span<const PackedPane> packed);
 // Use it on one thread at a time, and not on the event loop.
 class PaneStore {
  public:
-  explicit PaneStore(SharedPaneSet set);
+  // If it has a `first_id`, each pane that lacks an id gets one.
+  explicit PaneStore(SharedPaneSet set, PaneId first_id = 0);
 
   // Adds records that the store does not hold yet.
   void add(std::span<const PackedPane> packed);
+  // Likewise, to stretches that sliders may have summed. It takes time in proportion to these records.
+  void patch(std::span<const PackedPane> packed);
   // Drops the panes that start in `range`.
   void erase(TimeRange range);
   void start_new_generation() { ++generation_; }
@@ -85,6 +102,7 @@ class PaneStore {
   struct Joining {
     bool only_like_sizes = false;  // So that a cell is copied few times.
     bool only_overlapping = false;
+    bool in_any_order = false;  // For a range with no edge inside it.
   };
   // Joins neighbouring panes that start in `range`, and have no edge between them.
   void compact(TimeRange range, Joining joining);
@@ -98,7 +116,8 @@ class PaneStore {
   SharedPanes snapshot() const;
 
  private:
-  SharedPane unpack(const PackedPane& packed);
+  SharedPane insert(const PackedPane& packed);
+  SharedPane completed(Pane pane, std::vector<expr::Accumulator> states);
   SharedPane join(std::span<const SharedPane> parts);
   std::vector<expr::Accumulator> dense_sum(std::span<const SharedPane> parts) const;
   std::vector<expr::Accumulator> sparse_sum(std::span<const SharedPane> parts, size_t cell_count) const;
@@ -108,6 +127,10 @@ class PaneStore {
   expr::GroupTable groups_;
   std::vector<SharedPane> panes_;
   uint64_t generation_ = 0;
+  uint64_t numbering_ = 0;
+  uint64_t patch_count_ = 0;
+  std::vector<SharedPane> last_patch_;
+  PaneId next_id_;
   size_t groups_at_last_collection_ = 0;
   Rows cell_of_group_;  // Scratch for join(), which leaves it all kNoGroup.
 };

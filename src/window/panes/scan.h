@@ -6,6 +6,7 @@
 
 #include "expr/batch_cutter.h"
 #include "lsm/snapshot.h"
+#include "window/panes/change_cursor.h"
 #include "window/panes/filler.h"
 #include "window/panes/pool.h"
 
@@ -28,6 +29,9 @@ class Scan {
 
   // Adds a partition's records that were logged after `position`. Zero is before every record.
   void read(const lsm::Snapshot& records, uint64_t position);
+  void read(std::shared_ptr<const LoggedRows> rows) {
+    cursors_.push_back(scan(std::move(rows), spec_, event_time_));
+  }
 
   // Works for a few milliseconds, or until the fillers have grown by `bytes`. False once it is done.
   bool step(size_t bytes);

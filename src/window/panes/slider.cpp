@@ -1,5 +1,7 @@
 #include "window/panes/slider.h"
 
+#include <atomic>
+
 namespace millrace::window {
 namespace {
 
@@ -8,6 +10,8 @@ constexpr size_t kStrideMin = 3;
 constexpr size_t kSuffixesMax = 32;
 // Adding a pane costs about as much as this many cells, before its first.
 constexpr size_t kPaneOverheadCells = 64;
+
+Timestamp start_of(const SharedPane& pane) { return pane->range.begin; }
 
 }  // namespace
 
@@ -23,26 +27,54 @@ void Slider::for_each_lane(Visit visit) {
 }
 
 void Slider::move_to(const Panes& panes, TimeRange window) {
-  const bool follows = panes.generation == generation_ && window_.begin <= window.begin &&
-                       window.begin < window_.end && window_.end <= window.end;
-  if (!follows) {
-    clear();
-    generation_ = panes.generation;
-    window_ = {window.begin, window.begin};
-  }
-  presence_.resize(panes.keys.rows);
-  for_each_lane([&](Lane& lane, uint32_t, bool) { lane.running.grow(panes.keys.rows); });
+  if (window.begin < window_.begin || window.begin >= window_.end || window.end < window_.end) clear();
+  follow_patch(panes);
+  if (is_empty(window_)) window_ = {window.begin, window.begin};
+  grow(panes);
 
-  size_t left = 0;
-  for (; !panes_.empty() && panes_.front()->range.begin < window.begin; ++left) pop();
-  if (left > older_panes_) {
-    make_suffixes();
-  } else {
-    older_panes_ -= left;
+  bool has_used_up_older = false;
+  for (; !panes_.empty() && start_of(panes_.front()) < window.begin; panes_.pop_front()) {
+    has_used_up_older |= start_of(panes_.front()) >= newer_from_;
+    count_out(*panes_.front());
   }
-  for (const SharedPane& pane : panes.within({window_.end, window.end})) push(pane);
+  if (has_used_up_older) make_suffixes(*panes.set);
+  for (const SharedPane& pane : panes.within({window_.end, window.end})) {
+    count_in(*panes_.emplace_back(pane));
+    add_to_stacks(*pane);
+  }
   window_ = window;
   sum_stacks();
+}
+
+void Slider::follow_patch(const Panes& panes) {
+  const uint64_t missed = panes.patch_count - std::exchange(patch_count_, panes.patch_count);
+  if (std::exchange(generation_, panes.generation) != panes.generation || missed > 1) return clear();
+  if (missed == 0) return;
+  TimeRange stretch{kBeginningOfTime, kBeginningOfTime};
+  for (const SharedPane& pane : panes.last_patch) {
+    if (!window_.contains(start_of(pane))) continue;
+    if (!stretch.contains(start_of(pane))) {
+      grow(panes);
+      follow_store(panes, stretch = panes.set->between_edges(start_of(pane)));
+    }
+    // Otherwise the store has dropped the stretch, and no window will need it.
+    if (!panes.within(stretch).empty()) add_to_stacks(*pane);
+  }
+}
+
+// The store may have joined the patch with other panes, and this must hold on to none that it has let go.
+void Slider::follow_store(const Panes& panes, TimeRange stretch) {
+  const auto first = std::ranges::lower_bound(panes_, stretch.begin, {}, start_of);
+  const std::ranges::subrange had(first, std::ranges::lower_bound(panes_, stretch.end, {}, start_of));
+  const std::span<const SharedPane> has = panes.within(stretch);
+  if (has.empty()) return;
+  for (const SharedPane& pane : has) {
+    if (std::ranges::count(had, pane) == 0) count_in(*pane);
+  }
+  for (const SharedPane& pane : had) {
+    if (std::ranges::count(has, pane) == 0) count_out(*pane);
+  }
+  panes_.insert(panes_.erase(had.begin(), had.end()), has.begin(), has.end());
 }
 
 void Slider::clear() {
@@ -50,55 +82,84 @@ void Slider::clear() {
     lane.running.clear();
     lane.suffixes.clear();
   });
+  window_ = {kBeginningOfTime, kBeginningOfTime};
   panes_.clear();
-  older_panes_ = 0;
+  newer_from_ = kBeginningOfTime;
+  suffix_starts_.clear();
   presence_.clear();
 }
 
-void Slider::push(const SharedPane& pane) {
-  for (const uint32_t group : pane->groups) ++presence_[group];
-  for_each_lane([&](Lane& lane, uint32_t state, bool) { pane->add_to(lane.running, state); });
-  panes_.push_back(pane);
+void Slider::grow(const Panes& panes) {
+  presence_.resize(panes.keys.rows);
+  for_each_lane([&](Lane& lane, uint32_t, bool) { lane.running.grow(panes.keys.rows); });
 }
 
-void Slider::pop() {
-  const Pane& pane = *panes_.front();
+void Slider::count_in(const Pane& pane) {
+  for (const uint32_t group : pane.groups) ++presence_[group];
+  for_each_lane([&](Lane& lane, uint32_t state, bool subtracts) {
+    if (subtracts) pane.add_to(lane.running, state);
+  });
+}
+
+void Slider::count_out(const Pane& pane) {
   for (const uint32_t group : pane.groups) --presence_[group];
   for_each_lane([&](Lane& lane, uint32_t state, bool subtracts) {
     if (subtracts) pane.subtract_from(lane.running, state);
   });
-  panes_.pop_front();
 }
 
-void Slider::make_suffixes() {
-  older_panes_ = panes_.size();
+void Slider::add_to_stacks(const Pane& pane) {
+  for_each_lane([&](Lane& lane, uint32_t state, bool subtracts) {
+    if (subtracts) return;
+    if (pane.range.begin >= newer_from_) return pane.add_to(lane.running, state);
+    for (size_t i = suffix_starts_.size(); i-- > 0 && suffix_starts_[i] <= pane.range.begin;) {
+      std::shared_ptr<expr::Accumulator>& suffix = lane.suffixes[i];
+      if (suffix.use_count() > 1) suffix = std::make_shared<expr::Accumulator>(*suffix);
+      std::atomic_thread_fence(std::memory_order_acquire);  // A copy may just have let go of it.
+      suffix->grow(presence_.size());
+      pane.add_to(*suffix, state);
+    }
+  });
+}
+
+void Slider::make_suffixes(const PaneSet& set) {
+  newer_from_ = window_.end;
   size_t cells = 1;
   for (const SharedPane& pane : panes_) cells += kPaneOverheadCells + pane->groups.size();
   // Sparse panes are less to add, and to keep, than their suffixes.
-  const size_t panes_per_suffix_cost = presence_.size() * older_panes_ / cells;
-  stride_ = std::max(kStrideMin * std::max<size_t>(panes_per_suffix_cost, 1), older_panes_ / kSuffixesMax);
+  const size_t panes_per_suffix_cost = presence_.size() * panes_.size() / cells;
+  const size_t stride =
+      std::max(kStrideMin * std::max<size_t>(panes_per_suffix_cost, 1), panes_.size() / kSuffixesMax);
+  suffix_starts_.clear();
+  for (auto end = panes_.end(); std::cmp_greater_equal(end - panes_.begin(), stride);) {
+    suffix_starts_.push_back(set.between_edges(start_of(*(end - stride))).begin);
+    end = std::ranges::lower_bound(panes_, suffix_starts_.back(), {}, start_of);
+  }
   for_each_lane([&](Lane& lane, uint32_t state, bool subtracts) {
     if (subtracts) return;
     lane.suffixes.clear();
     lane.running.clear();
     lane.running.grow(presence_.size());
     expr::Accumulator sum = lane.running;
-    for (size_t count = 1; count <= older_panes_ / stride_ * stride_; ++count) {
-      panes_[older_panes_ - count]->add_to(sum, state);
-      if (count % stride_ == 0) lane.suffixes.push_back(std::make_shared<expr::Accumulator>(sum));
+    for (auto pane = panes_.rbegin(); const Timestamp start : suffix_starts_) {
+      for (; pane != panes_.rend() && start_of(*pane) >= start; ++pane) (*pane)->add_to(sum, state);
+      lane.suffixes.push_back(std::make_shared<expr::Accumulator>(sum));
     }
   });
 }
 
 void Slider::sum_stacks() {
+  while (!suffix_starts_.empty() && suffix_starts_.back() < window_.begin) suffix_starts_.pop_back();
+  const Timestamp summed_from = suffix_starts_.empty() ? newer_from_ : suffix_starts_.back();
   for_each_lane([&](Lane& lane, uint32_t state, bool subtracts) {
     if (subtracts) return;
-    lane.suffixes.resize(older_panes_ / stride_);
+    lane.suffixes.resize(suffix_starts_.size());
     lane.whole = nullptr;
-    if (older_panes_ == 0) return;
+    if (panes_.empty() || start_of(panes_.front()) >= newer_from_) return;
     const auto whole = std::make_shared<expr::Accumulator>(lane.running);
     if (!lane.suffixes.empty()) whole->merge(*lane.suffixes.back());
-    for (size_t i = 0; i < older_panes_ % stride_; ++i) panes_[i]->add_to(*whole, state);
+    for (size_t i = 0; i < panes_.size() && start_of(panes_[i]) < summed_from; ++i)
+      panes_[i]->add_to(*whole, state);
     lane.whole = whole;
   });
 }

@@ -16,8 +16,12 @@ class Slider {
   // Keeps only the given states of the set.
   Slider(const PaneSet& set, std::span<const uint32_t> states);
 
-  // Quickest if `window` follows the last one. No records may have been added to the part that they share.
+  // Quickest if `window` follows the last one. Only PaneStore::patch() may have added records to the part
+  // that they share.
   void move_to(const Panes& panes, TimeRange window);
+  // Takes in the store's last patch. A slider that misses one sums its next window from nothing.
+  void follow_patch(const Panes& panes);
+  bool lacks_patch(const Panes& panes) const { return patch_count_ != panes.patch_count; }
 
   bool has_state(uint32_t state) const { return lanes_[state].has_value(); }
   const expr::Accumulator& state(uint32_t state) const;
@@ -31,8 +35,8 @@ class Slider {
   struct Lane {
     // Of the whole window if the state can undo merges, else of the newer panes.
     expr::Accumulator running;
-    // Element i sums the last (i + 1) * stride_ of the older panes.
-    std::vector<std::shared_ptr<const expr::Accumulator>> suffixes;
+    // Each sums the older panes from one of suffix_starts_ on. Copies of the slider share them.
+    std::vector<std::shared_ptr<expr::Accumulator>> suffixes;
     // Of the whole window, while there are older panes.
     std::shared_ptr<const expr::Accumulator> whole;
   };
@@ -40,17 +44,22 @@ class Slider {
   template <class Visit>
   void for_each_lane(Visit visit);
   void clear();
-  void push(const SharedPane& pane);
-  void pop();
-  void make_suffixes();
+  void grow(const Panes& panes);
+  void count_in(const Pane& pane);
+  void count_out(const Pane& pane);
+  void add_to_stacks(const Pane& pane);
+  void follow_store(const Panes& panes, TimeRange stretch);
+  void make_suffixes(const PaneSet& set);
   void sum_stacks();
 
   std::vector<std::optional<Lane>> lanes_;  // By state.
   uint64_t generation_ = 0;
+  uint64_t patch_count_ = 0;
   TimeRange window_{kBeginningOfTime, kBeginningOfTime};
   std::deque<SharedPane> panes_;
-  size_t older_panes_ = 0;
-  size_t stride_ = 1;
+  Timestamp newer_from_ = kBeginningOfTime;
+  // Latest first. They are edges, since the store may join the panes between two.
+  std::vector<Timestamp> suffix_starts_;
   Rows presence_;  // How many of panes_ have each group.
 };
 

@@ -72,7 +72,7 @@ void ResultLog::skip_to(Timestamp through, uint32_t last_loss) {
     restate(last_loss);
   }
   advance(through);
-  from_ = through_;
+  skipped_through_ = from_ = through_;
   finals_.clear();
   final_bytes_ = 0;
 }

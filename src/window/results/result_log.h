@@ -65,15 +65,19 @@ class ResultLog {
                      Stamp first_stamp = 0)
       : from_(through),
         through_(through),
+        skipped_through_(through),
         restated_(restated),
         last_loss_(last_loss),
         first_stamp_(first_stamp),
         last_stamp_(first_stamp),
-        last_changes_stamp_(first_stamp) {}
+        last_changes_stamp_(first_stamp),
+        cover_{.exact_after = restated} {}
 
   // It has the finals that end after from() and by through(), each as of its own Basis::restated.
   Timestamp from() const { return from_; }
   Timestamp through() const { return through_; }
+  // It has never had the finals that end by this.
+  Timestamp skipped_through() const { return skipped_through_; }
   uint32_t last_loss() const { return last_loss_; }
   Timestamp revised_from() const { return revised_from_; }
   // Null if there is none.
@@ -138,6 +142,7 @@ class ResultLog {
 
   Timestamp from_;
   Timestamp through_;
+  Timestamp skipped_through_;
   uint32_t restated_;
   uint32_t last_loss_;
   Timestamp revised_from_ = kBeginningOfTime;

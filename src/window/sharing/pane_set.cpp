@@ -72,6 +72,11 @@ bool PaneSet::can_be_thinned() const {
 
 std::string PaneSet::name() const { return fmt::format("{:08x}", std::to_underlying(id) >> 32); }
 
+bool rolls_up(const PaneSet& set, const Binding& binding) {
+  const bool has_every_key = std::set(binding.keys.begin(), binding.keys.end()).size() == set.def.keys.size();
+  return !has_every_key || std::ranges::count(binding.classes, 1) > 1;
+}
+
 SharedBinding bind(SharedView view, const PaneSet& set) {
   const PaneSetDef& def = set.def;
   Binding binding;

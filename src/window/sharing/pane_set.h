@@ -11,7 +11,7 @@ enum class PaneSetId : uint64_t {};
 
 // Raise it with any change to PaneSetDef, PackedPane, how groups are split or a saved aggregate state. What
 // was stored with another is ignored, and computed again.
-inline constexpr uint32_t kPaneFormat = 5;
+inline constexpr uint32_t kPaneFormat = 6;
 
 // Complete in itself, so that a request which carries it needs no catalog.
 struct PaneSetDef {
@@ -63,6 +63,9 @@ struct Binding {
 };
 
 using SharedBinding = std::shared_ptr<const Binding>;
+
+// Whether several of the set's groups may make one of the view's.
+bool rolls_up(const PaneSet& set, const Binding& binding);
 
 // Null if the set cannot serve the view.
 SharedBinding bind(SharedView view, const PaneSet& set);

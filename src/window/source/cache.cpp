@@ -55,7 +55,7 @@ PaneCache::PaneCache(const Context& context)
 }
 
 PaneCache::Key PaneCache::key_of(const PullTerms& terms, PaneSetId set) {
-  return {terms.table, terms.level.restated, terms.shard.count, set};
+  return {terms.table, terms.last_loss, terms.shard.count, set};
 }
 
 Task<PullPanes::Reply> PaneCache::answer(PullPanes request, std::vector<Known> sets) {
@@ -94,7 +94,7 @@ void PaneCache::rest_unwanted(const PullTerms& terms) {
   for (auto next = entries_.lower_bound({terms.table});
        next != entries_.end() && next->first.table == terms.table; ++next) {
     const auto& [key, entries] = *next;
-    const bool is_outdated = key.restated < terms.level.restated || key.shard_count < terms.shard.count;
+    const bool is_outdated = key.last_loss < terms.last_loss || key.shard_count < terms.shard.count;
     if (!is_outdated && std::ranges::binary_search(terms.kept_sets, key.set)) continue;
     for (const SharedEntry& entry : entries) entry->enter(Entry::State::kResting, context_.runtime.now());
   }
@@ -109,16 +109,12 @@ Task<PaneCache::Reading> PaneCache::read(const PullPanes& request, PullPanes::Re
   for (const partition::Snapshot& view : views.served) {
     const partition::PartitionState& header = view.header;
     reply.cutoff = std::max(reply.cutoff, header.cutoff);
-    // Open panes take in restated records like any others, and are dropped when the restatement is done.
-    if (terms.purpose == Purpose::kRefresh) continue;
-    // A change behind the range that is sealed may belong to the same windows.
-    for (const partition::Change& change : header.changes.after(terms.level.restated)) {
-      reply.is_consistent &=
-          terms.purpose != Purpose::kSeal && std::ranges::none_of(request.sets, [&](const PanesWanted& set) {
-            return change.times.overlaps(set.range);
-          });
-    }
+    // Open panes are dropped when the loss is done.
+    reply.is_consistent &= terms.purpose == Purpose::kRefresh || header.last_loss <= terms.level.restated;
   }
+  // A leader that has been deposed may not know it yet.
+  for (const PanesWanted& set : request.sets)
+    reply.is_consistent &= !is_ahead_of(set.held.positions, views.served);
   co_return {asked_at, std::move(views.served)};
 }
 
@@ -233,7 +229,8 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
     for (size_t set = 0; set < sets.size(); ++set) {
       const TimeRange range = request.sets[set].range;
       std::vector<SharedEntry>& entries = chosen.emplace_back();
-      if (!refuses(terms, request.sets[set].set)) entries = choose(terms, sets[set], range, reading.views);
+      if (!is_empty(range) && !refuses(terms, request.sets[set].set))
+        entries = choose(terms, sets[set], range, reading.views);
       for (const SharedEntry& entry : entries) {
         entry->is_unprivileged = request.sets[set].is_unprivileged;
         if (lacks(*entry, terms, range, reading)) lacking.emplace_back(set, entry);
@@ -249,9 +246,10 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
   co_await update(request, lacking, reading);
 
   std::vector<PanesFound> all(sets.size());
+  std::vector<std::vector<SealedAt>> sealed(sets.size());
   for (size_t set = 0; set < sets.size(); ++set) {
     const PanesWanted& wanted = request.sets[set];
-    if (chosen[set].empty() || refuses(terms, wanted.set)) {
+    if ((chosen[set].empty() && !is_empty(wanted.range)) || refuses(terms, wanted.set)) {
       all[set] = {.is_too_much = true, .is_slow = true};
       continue;
     }
@@ -263,11 +261,35 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
       if (!panes.can_serve(wanted.range) ||
           (!has_range && !is_seal && entry->state != Entry::State::kCrowded))
         co_return std::nullopt;
-      if (is_seal) entry->seals_fetched.at(terms.shard.index) = wanted.range.end;
+      if (is_seal) {
+        for (SealedAt& seal : panes.sealed_within(wanted.range)) {
+          if (is_ahead_of(sealed[set].emplace_back(std::move(seal)).positions, reading.views))
+            co_return std::nullopt;
+        }
+        entry->seals_fetched.at(terms.shard.index) = wanted.range.end;
+      }
       all[set].add(has_range ? panes.answer(wanted, terms.shard.index) : PanesFound{.is_too_much = true});
     }
   }
+  if (terms.purpose == Purpose::kSeal) co_await add_deltas(request, sets, reading, sealed, all);
   co_return all;
+}
+
+Task<> PaneCache::add_deltas(const PullPanes& request, std::span<const Known> sets, const Reading& reading,
+                             std::span<const std::vector<SealedAt>> sealed, std::span<PanesFound> found) {
+  const PullTerms& terms = request.terms;
+  Deltas deltas(*context_.router.table(terms.table), terms.shard, reading.views);
+  for (size_t i = 0; i < sets.size(); ++i) {
+    if (!found[i].is_too_much)
+      deltas.add(*sets[i].set, sets[i].compiled_set, request.sets[i], sealed[i], found[i]);
+  }
+  if (deltas.passes().empty()) co_return;
+  try {
+    co_await scan(terms.table, deltas.passes(), reading.views, terms.priority, terms.is_apart);
+  } catch (const Error& error) {
+    throw for_caller(error);
+  }
+  deltas.finish();
 }
 
 Task<> PaneCache::update(const PullPanes& request, std::span<const std::pair<size_t, SharedEntry>> lacking,

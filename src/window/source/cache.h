@@ -28,7 +28,7 @@ class PaneCache {
   // What panes must agree on to stand in for each other.
   struct Key {
     partition::TableId table;
-    uint32_t restated;
+    uint32_t last_loss;
     uint32_t shard_count;
     PaneSetId set;
 
@@ -99,6 +99,8 @@ class PaneCache {
   Task<std::optional<std::vector<PanesFound>>> answer_from(const PullPanes& request,
                                                            std::span<const Known> sets,
                                                            const Reading& reading);
+  Task<> add_deltas(const PullPanes& request, std::span<const Known> sets, const Reading& reading,
+                    std::span<const std::vector<SealedAt>> sealed, std::span<PanesFound> found);
   bool refuses(const PullTerms& terms, PaneSetId set) const;
   Task<> update(const PullPanes& request, std::span<const std::pair<size_t, SharedEntry>> lacking,
                 const Reading& reading);

@@ -129,6 +129,7 @@ LocalPanes::Update LocalPanes::plan_seal(TimeRange range, std::span<const partit
                 .sealed_through = range.end,
                 .known_until = std::max(known_until_, range.end),
                 .positions = positions_};
+  for (const partition::PartitionId id : partitions_) update.sealed_at[id] = position_of(view_of(views, id));
   std::vector<TimeRange> fine;
   if (priority != Priority::kScan) fine.push_back({range.end - kFineSealSpan, range.end + kLivePaneMax});
   plan_known(update, {sealed_through_, std::min(known_until_, range.end)}, views, fine);
@@ -180,6 +181,12 @@ bool LocalPanes::finish(Update update) {
     is_large_ = cells > kLargeCells;
   }
   filler_bytes_ = filler_ ? filler_->memory_bytes() : 0;
+  if (update.sealed_through > sealed_through_) {
+    if (seals_.empty() || seals_.back().positions != update.sealed_at ||
+        seals_.back().range.end != sealed_through_)
+      seals_.push_back({{.begin = sealed_through_}, std::move(update.sealed_at)});
+    seals_.back().range.end = update.sealed_through;
+  }
   sealed_through_ = update.sealed_through;
   known_until_ = update.known_until;
   positions_ = std::move(update.positions);
@@ -200,6 +207,14 @@ PanesFound LocalPanes::answer(const PanesWanted& wanted, uint32_t shard) const {
   return found;
 }
 
+std::vector<SealedAt> LocalPanes::sealed_within(TimeRange range) const {
+  std::vector<SealedAt> some;
+  for (const SealedAt& seal : seals_) {
+    if (seal.range.overlaps(range)) some.push_back({intersection(seal.range, range), seal.positions});
+  }
+  return some;
+}
+
 bool LocalPanes::can_unite_with(const LocalPanes& other) const {
   return knows_all() && other.knows_all() && !filler_ && !other.filler_ &&
          sealed_through_ == other.sealed_through_;
@@ -212,6 +227,7 @@ void LocalPanes::unite_with(const LocalPanes& other, uint64_t series) {
     partitions_.insert(std::ranges::upper_bound(partitions_, reached.first), reached.first);
   }
   for (const Part& part : other.parts_) add_parts({part.pane});
+  seals_.insert(seals_.end(), other.seals_.begin(), other.seals_.end());
   begin_ = std::max(begin_, other.begin_);
   series_ = series;
 }
@@ -235,6 +251,7 @@ void LocalPanes::forget_before(Timestamp time) {
   if (time <= begin_) return;
   if (time > sealed_through_ && !is_cut_at(time)) forget_open();
   erase_parts({.end = time});
+  std::erase_if(seals_, [&](const SealedAt& seal) { return seal.range.end <= time; });
   begin_ = time;
   sealed_through_ = std::max(sealed_through_, time);
   known_until_ = std::max(known_until_, time);

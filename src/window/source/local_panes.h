@@ -6,12 +6,13 @@
 // New records go into a filler. When a merger asks, the filler is emptied into numbered *parts*, which never
 // change, so asking twice costs no scan, and a merger that shows a Receipt gets only the parts that it lacks.
 // Whenever a part is withdrawn a new *series* begins, and older receipts are void.
+//
+// Sealed parts stay as they were sealed. Deltas brings an answer up to date with the changes since.
 #pragma once
 
 #include <deque>
 
-#include "window/source/pass.h"
-#include "window/source/protocol.h"
+#include "window/source/deltas.h"
 
 namespace millrace::window {
 
@@ -29,6 +30,7 @@ class LocalPanes {
     Timestamp sealed_through;
     Timestamp known_until;
     Positions positions;
+    ChangePositions sealed_at;
   };
 
   enum class Refresh : uint8_t {
@@ -62,6 +64,8 @@ class LocalPanes {
   bool finish(Update update);
 
   PanesFound answer(const PanesWanted& wanted, uint32_t shard) const;
+  // When the parts of `range` were sealed.
+  std::vector<SealedAt> sealed_within(TimeRange range) const;
 
   // Takes in the panes of other partitions, so that new records of all go into one filler.
   bool can_unite_with(const LocalPanes& other) const;
@@ -104,6 +108,7 @@ class LocalPanes {
   Timestamp sealed_through_;
   Timestamp known_until_;
   Positions positions_;
+  std::vector<SealedAt> seals_;  // From begin_ to sealed_through_, for each partition.
   // Only while knows_all(). What it has before sealed_through_ is counted already.
   std::shared_ptr<Filler> filler_;
   std::deque<Part> parts_;

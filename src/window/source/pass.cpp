@@ -31,6 +31,7 @@ constexpr uint64_t kDearWorkMin = 64;
 struct Source {
   lsm::Snapshot records;
   uint64_t after;
+  std::shared_ptr<const LoggedRows> logged;  // In their stead.
 };
 
 TimeRange around(Timestamp time, TimeRange range) {
@@ -75,7 +76,8 @@ class Job {
         co_await offload(context_.runtime, priority_,
                          [fillers = std::move(fillers), sources, time, event_time, is_limited = is_limited_] {
                            auto opened = std::make_shared<Scan>(fillers, time, event_time, is_limited);
-                           for (const Source& source : sources) opened->read(source.records, source.after);
+                           for (const auto& [records, after, logged] : sources)
+                             logged ? opened->read(logged) : opened->read(records, after);
                            return opened;
                          });
     const size_t step_bytes = std::min(kStepBytes, context_.memory->limit_bytes / 16);
@@ -88,7 +90,10 @@ class Job {
       if (is_limited_ && has_more) watch_costs(*scan);
       keep_in_bounds(*scan, reserved);
     }
-    context_.runtime.metrics()["window_records_scanned_total"] += scan->records_read();
+    const bool is_of_changes = sources[0].logged != nullptr;
+    context_.runtime
+        .metrics()[is_of_changes ? "window_changes_scanned_total" : "window_records_scanned_total"] +=
+        scan->records_read();
 
     const std::shared_ptr<void> room = co_await room_to_grow(*scan, reserved);
     std::vector<Task<>> takings;
@@ -217,8 +222,10 @@ Task<> scan_for(const Context& context, std::vector<Pass*> passes, TimeRange tim
   std::vector<Source> sources;
   for (const auto& [partition, after] : passes[0]->after) {
     const partition::Snapshot& view = view_of(views, partition);
-    if (after < view.position && view.records.extent(time)) sources.push_back({view.records, after});
+    if (!passes[0]->logged && after < view.position && view.records.extent(time))
+      sources.push_back({view.records, after});
   }
+  if (passes[0]->logged) sources.push_back({.logged = passes[0]->logged});
   if (sources.empty()) co_return;
   // The workers divide the partitions of history, which is long. Otherwise they first divide the passes.
   const bool is_history = pace.priority == Priority::kScan;
@@ -280,7 +287,8 @@ Task<> run_passes(const Context& context, partition::TableId table, std::vector<
   for (auto first = passes.begin(); first != passes.end();) {
     TimeRange time = (*first)->range;
     auto last = std::next(first);
-    for (; last != passes.end() && (*last)->after == (*first)->after && (*last)->range.begin < time.end;
+    for (; last != passes.end() && (*last)->after == (*first)->after && (*last)->logged == (*first)->logged &&
+           (*last)->range.begin < time.end;
          ++last)
       time = hull(time, (*last)->range);
     scans.push_back(scan_for(context, {first, last}, time, views, event_time, pace));

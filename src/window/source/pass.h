@@ -2,6 +2,7 @@
 #pragma once
 
 #include "window/definition/context.h"
+#include "window/panes/change_cursor.h"
 #include "window/panes/filler.h"
 
 namespace millrace::window {
@@ -23,6 +24,8 @@ struct Pass {
   // If there is one, records go into it and stay there. Any others come back as `panes`.
   std::shared_ptr<Filler> filler;
   bool is_unprivileged = false;  // As in PanesWanted.
+  // If it has these, it reads them and no stored records. `after` then has the counts of changes before them.
+  std::shared_ptr<const LoggedRows> logged;
 
   std::vector<SplitPane> panes;
   bool is_too_much = false;  // Then neither those nor the filler are of use.

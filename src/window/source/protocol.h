@@ -4,6 +4,7 @@
 #include "window/definition/context.h"
 #include "window/definition/shard.h"
 #include "window/panes/pane_store.h"
+#include "window/panes/time_ranges.h"
 
 namespace millrace::window {
 
@@ -14,6 +15,43 @@ struct Receipt {
   uint64_t parts;
 };
 
+// How far sealed panes have taken in one partition's changes. It means the same on every replica.
+struct ChangePosition {
+  uint64_t count = 0;     // PartitionState::change_count.
+  uint32_t restated = 0;  // Every later change belongs to a later restatement than this.
+
+  auto operator<=>(const ChangePosition&) const = default;
+};
+
+// A merger's leave out the partitions that had had no change.
+using ChangePositions = std::map<partition::PartitionId, ChangePosition>;
+
+inline ChangePosition position_of(const partition::Snapshot& view) {
+  return {view.header.change_count, view.header.restated};
+}
+
+// The sealed panes that a merger has. A seal brings them, and its own panes, to one place in each log.
+struct HeldPanes {
+  TimeRange range{kEndOfTime, kEndOfTime};
+  ChangePositions positions;
+  TimeRanges stale;  // Parts of `range` that are to be read again whole.
+};
+
+struct ChangesFound {
+  void add(ChangesFound other) {
+    std::ranges::move(other.deltas, std::back_inserter(deltas));
+    marked.add(other.marked);
+    positions.merge(other.positions);
+    last = std::max(last, other.last);
+  }
+
+  std::vector<PackedPane> deltas;  // The records that the held panes have gained.
+  // Whole stretches between edges, held or newly sealed, that have changed in a way which no delta tells.
+  TimeRanges marked;
+  ChangePositions positions;  // That all the panes then have.
+  uint32_t last = 0;          // The last restatement that any change up to there belongs to.
+};
+
 // One pane set's part in a pull.
 struct PanesWanted {
   PaneSetId set;
@@ -22,12 +60,14 @@ struct PanesWanted {
   std::vector<Receipt> receipts;  // What they cover is left out, if the leader still has it.
   // It serves a view of a user who is no administrator of the table.
   bool is_unprivileged = false;
+  HeldPanes held;  // With a seal, whose `range` may then be empty.
 };
 
 struct PanesFound {
   size_t bytes() const {
     size_t bytes = 0;
     for (const PackedPane& pane : panes) bytes += pane.cells.size();
+    for (const PackedPane& pane : changes.deltas) bytes += pane.cells.size();
     return bytes;
   }
 
@@ -39,6 +79,7 @@ struct PanesFound {
     std::ranges::move(other.panes, std::back_inserter(panes));
     std::ranges::copy(other.receipts, std::back_inserter(receipts));
     receipts_honoured += other.receipts_honoured;
+    changes.add(std::move(other.changes));
   }
 
   std::vector<PackedPane> panes;
@@ -47,6 +88,7 @@ struct PanesFound {
   bool is_too_much = false;       // For the memory of a node on the way. There are then no panes.
   std::optional<Error> error;     // With that, if it is rather that the set cannot run on such a node.
   bool is_slow = false;           // Or that others should not wait for it. Ask again apart.
+  ChangesFound changes;           // With a seal.
 };
 
 // What all the sets of a pull have in common.
@@ -64,8 +106,9 @@ struct PullTerms {
   Priority priority = Priority::kPane;
   Duration age_max{};  // A refresh may lack the records that are younger than this.
   std::vector<PaneSetId>
-      kept_sets;          // With a refresh: all that the merger has, in order. Others need no filling.
-  bool is_apart = false;  // The pull is of one set, whose expressions may take any time.
+      kept_sets;           // With a refresh: all that the merger has, in order. Others need no filling.
+  bool is_apart = false;   // The pull is of one set, whose expressions may take any time.
+  uint32_t last_loss = 0;  // That the merger knows of. Leaders keep no panes across one.
 };
 
 // One shard of some pane sets, combined over the partitions that the node leads.
@@ -78,7 +121,7 @@ struct PullPanes {
     partition::Redirects redirects;
     std::vector<PanesFound> sets;
     Timestamp cutoff = kBeginningOfTime;  // Records before this may be lacking.
-    // Whether every partition has just the restatements that the level names, as far as the ranges go.
+    // False if a partition has logged a loss after the level's restatement, or lacks changes that are held.
     bool is_consistent = true;
   };
 

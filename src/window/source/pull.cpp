@@ -63,10 +63,15 @@ class Collector {
       if (std::ranges::binary_search(asked, id) || (from_ == From::kLeaders && table->is_held_by(node, id)))
         message.partitions.push_back(id);
     }
-    for (const auto& [set, range, receipts, is_unprivileged] : request_.sets) {
+    for (const auto& [set, range, receipts, is_unprivileged, held] : request_.sets) {
       const bool is_new = request_.terms.purpose == PullTerms::Purpose::kOnce;
       PanesWanted& wanted = message.sets.emplace_back(set->id, is_new ? set->encoded : Bytes(), range);
       wanted.is_unprivileged = is_unprivileged;
+      wanted.held = {held.range, {}, held.stale};
+      for (const PartitionId id : message.partitions) {
+        if (const auto position = held.positions.find(id); position != held.positions.end())
+          wanted.held.positions.insert(*position);
+      }
       std::ranges::copy_if(receipts, std::back_inserter(wanted.receipts), [&](const Receipt& receipt) {
         return std::ranges::binary_search(message.partitions, receipt.partition);
       });
@@ -133,6 +138,7 @@ void count_arrival(Metrics& metrics, std::string_view how, const Pulled& pulled)
   int64_t cells = 0;
   for (const PanesFound& found : pulled.sets) {
     for (const PackedPane& pane : found.panes) cells += pane.cell_count;
+    for (const PackedPane& pane : found.changes.deltas) cells += pane.cell_count;
   }
   metrics[fmt::format("window_cells_{}_total", how)] += cells;
   metrics[fmt::format("window_bytes_{}_total", how)] += bytes_of(pulled.sets);
@@ -189,8 +195,7 @@ Task<Pulled> pull(const Context& context, Pull request, std::vector<PartitionId>
   for (size_t set = 0; set < request.sets.size(); ++set) {
     if (!is_mixed(set)) continue;
     mixed.push_back(set);
-    whole.sets.push_back(
-        {request.sets[set].set, request.sets[set].range, {}, request.sets[set].is_unprivileged});
+    whole.sets.emplace_back(request.sets[set]).receipts.clear();
   }
   if (mixed.empty()) co_return pulled;
 
@@ -215,7 +220,9 @@ Task<PullPanes::Reply> gather(const Context& context, Pull request, std::vector<
   std::vector<PanesFound> sets = co_await offload(
       context.runtime, request.terms.priority, [request, sets = std::move(pulled.sets)]() mutable {
         for (size_t i = 0; i < sets.size(); ++i) {
-          if (sets[i].panes.size() > 1) sets[i].panes = combined(request.sets[i].set, sets[i].panes);
+          for (std::vector<PackedPane>* panes : {&sets[i].panes, &sets[i].changes.deltas}) {
+            if (panes->size() > 1) *panes = combined(request.sets[i].set, *panes);
+          }
         }
         fit_in_message(sets);
         return std::move(sets);

@@ -10,7 +10,8 @@ struct Pull {
     SharedPaneSet set;
     TimeRange range;
     std::vector<Receipt> receipts;
-    bool is_unprivileged = false;  // As in PanesWanted.
+    bool is_unprivileged = false;  // These are as in PanesWanted.
+    HeldPanes held;
   };
 
   PullTerms terms;

@@ -142,7 +142,8 @@ Task<GatherPanes::Reply> PaneServer::answer(GatherPanes request) {
   const auto find = [this, patience = request.patience](PullPanes asked, std::vector<PaneCache::Known> sets) {
     Pull pull{asked.terms};
     for (size_t i = 0; PanesWanted& wanted : asked.sets)
-      pull.sets.push_back({sets[i++].set, wanted.range, std::move(wanted.receipts), wanted.is_unprivileged});
+      pull.sets.push_back({sets[i++].set, wanted.range, std::move(wanted.receipts), wanted.is_unprivileged,
+                           std::move(wanted.held)});
     return gather(context_, std::move(pull), std::move(asked.partitions), patience);
   };
   return watched(context_, terms, answer_with(std::move(request.pull), find));

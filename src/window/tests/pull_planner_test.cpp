@@ -25,7 +25,7 @@ class Decisions : public testing::Test {
   PaneSetId add(WindowSpec window, Timestamp sealed_through) {
     const SharedPaneSet set = set_of(std::move(window));
     merger.add(set);
-    merger.restore(set->id, {.range = {sealed_through - 1h, sealed_through}}, moment());
+    merger.restore(set->id, {{.range = {sealed_through - 1h, sealed_through}}}, moment());
     return set->id;
   }
 
@@ -134,17 +134,73 @@ TEST_F(Decisions, NoSealWaitsForThatOfASlowSet) {
   EXPECT_EQ(others.sets[0].set->id, quick);
 }
 
-TEST(SealedPanes, AgreeThoughTwoMergersJoinedPanesDifferently) {
+// The answer of leaders whose first partition has had so many changes.
+PanesFound with_changes(uint64_t count, std::vector<PackedPane> deltas, TimeRanges marked = {}) {
+  return {.changes = {std::move(deltas), std::move(marked), {{0, {count}}}}};
+}
+
+TEST_F(Decisions, ARestatementPullsOnlyTheChangesAfterThoseHeld) {
+  add({1min, 10s}, kStart);
+  answer(step().at(Lane::kRevisions), {.panes = {pane(0s, 10s)}, .receipts = {{0, 7, 1}}});
+  clock.marks.restatements = {.issued = 1, .done = 1};
+  const PullPlanner::Round first = step().at(Lane::kFinals);
+  EXPECT_TRUE(is_empty(first.pull.sets.at(0).range));
+  const Edit edit = answer(first, with_changes(3, {pane(-20s, -10s)})).at(0);
+  EXPECT_EQ(edit.deltas.size(), 1);
+  EXPECT_EQ(edit.dropped_from, kEndOfTime);
+  EXPECT_EQ(edit.status.changes.restated, 1);
+  EXPECT_THAT(step(), IsEmpty());
+
+  clock.marks.watermark = kStart + 10s;
+  const Pull::Set next = step().at(Lane::kFinals).pull.sets.at(0);
+  EXPECT_EQ(next.held.positions.at(0).count, 3);
+  EXPECT_EQ(next.receipts.size(), 1);
+}
+
+TEST_F(Decisions, OnlyStaleStretchesThatFinalsNeedAreReadAgainAndNoOtherSetWaits) {
+  const PaneSetId longer = add({1min, 10s}, kStart);
+  const PaneSetId shorter = add({10s, 10s}, kStart);
+  clock.marks.watermark = kStart + 10s;
+  const TimeRanges marked{{{kStart - 10min, kStart - 9min}, {kStart - 30s, kStart - 20s}}};
+  for (const Edit& edit : answer(step().at(Lane::kFinals), with_changes(1, {}, marked))) {
+    EXPECT_EQ(edit.status.awaits_rereading, edit.set == longer);
+    EXPECT_EQ(edit.sealed.begin, edit.set == longer ? kStart - 9min : kStart - 20s);
+  }
+  clock.marks.watermark = kStart + 20s;
+  const auto rounds = step();
+  EXPECT_EQ(rounds.at(Lane::kFinals).pull.sets.at(0).set->id, shorter);
+  EXPECT_THAT(rounds.at(Lane::kBacklog).pull.sets.at(0).held.stale.list, ElementsAre(marked.list[1]));
+}
+
+TEST_F(Decisions, ALoadOfHistoryThatGoesOnDoesNotHoldUpFinalsForGood) {
+  add({1min, 10s}, kStart);
+  clock.marks.watermark = kStart + 10s;
+  answer(step().at(Lane::kFinals), with_changes(1, {}, {{{kStart - 30s, kStart - 20s}}}));
+  const Edit edit =
+      answer(step().at(Lane::kBacklog), with_changes(2, {}, {{{kStart - 20s, kStart - 10s}}})).at(0);
+  EXPECT_FALSE(edit.status.awaits_rereading);
+  EXPECT_THAT(edit.status.changes.stale.list, ElementsAre(TimeRange{kStart - 20s, kStart - 10s}));
+}
+
+PaneCopy copy_of(Duration through, const std::vector<PaneId>& ids) {
+  PaneCopy copy{{.range = {kStart, kStart + through}}, ids};
+  for (const PaneId id : ids) copy.panes.push_back({.id = id});
+  return copy;
+}
+
+TEST(SealedPanes, CopyOnlyWhatIsLackingAndChangeOnlyOnceTheyHaveItAll) {
   const SharedPaneSet set = set_of({1h, 1h});
   SealedPanes follower(set);
   SealedPanes merger(set);
-  follower.absorb({kStart, {kStart, kStart + 30s}, 0, {pane(0s, 20s), pane(20s, 30s)}});
-  merger.absorb({kStart, {kStart, kStart + 40s}, 0, {pane(0s, 10s), pane(10s, 40s)}});
-  for (int copies = 0; follower.reach() < merger.reach() && copies < 4; ++copies)
-    follower.absorb(merger.copy_after(follower.reach(), 0));
-  std::vector<Timestamp> ends;
-  for (const PackedPane& one : follower.copy_after({}).panes) ends.push_back(one.range.end);
-  EXPECT_THAT(ends, ElementsAre(kStart + 10s, kStart + 40s));
+  follower.absorb(copy_of(30s, {1, 2, 3}));
+  merger.absorb(copy_of(40s, {1, 3, 4, 5}));
+  for (const Duration through : {30s, 40s}) {
+    PaneCopy copy = merger.copy_without(follower.had().ids, 0);
+    EXPECT_EQ(copy.panes.size(), 1);
+    follower.absorb(std::move(copy));
+    EXPECT_EQ(follower.reach().through, kStart + through);
+  }
+  EXPECT_THAT(follower.had().ids, ElementsAre(1, 3, 4, 5));
 }
 
 }  // namespace

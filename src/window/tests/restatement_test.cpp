@@ -31,6 +31,7 @@ class Restatements : public ClusterTest {
       request.interest.missing = reply->answer->missing;
       for (const ResultDelta& news : reply->answer->news) {
         if (news.finals.empty() || news.finals.front()->result.window.end != end) continue;
+        if (news.finals.front()->basis.restated < restated) return std::nullopt;  // It says what it lacks.
         return decoded(*compile(view, *table), *news.finals.front())->result.status;
       }
     }
@@ -69,6 +70,8 @@ void Restatements::expect_no_final_from_a_follower(Ask ask) {
     const Timestamp newest_end = floor_to(watermark(), 10s);
     const TimeRange window{newest_end - 10s, newest_end};
     const Record late{100, window.begin + 5s, 1, "day", 7};
+    const uint32_t number =
+        world->run(partition::read_clock(*router, table->id)).marks.restatements_done() + 1;
     write({&late, 1}, {});
     world->schedule(round * 20ms, [&] {
       for (const Address& replica : replicas) {
@@ -83,12 +86,12 @@ void Restatements::expect_no_final_from_a_follower(Ask ask) {
     merger.pause();
     world->run_for(3s);
     for (const Address& replica : replicas)
-      EXPECT_NE((this->*ask)(replica, view, window.end, round + 1), Status::kFinal);
+      EXPECT_NE((this->*ask)(replica, view, window.end, number), Status::kFinal);
 
     merger.resume();
     world->heal();
     feed_for(15s, 4);
-    EXPECT_EQ(status_on(nodes[merger_of(view)].machine->address(), view, window.end, round + 1),
+    EXPECT_EQ(status_on(nodes[merger_of(view)].machine->address(), view, window.end, number),
               Status::kRestated);
   }
 }

@@ -1,0 +1,93 @@
+#include "window/merging/shard_reads.h"
+
+#include "window/definition/marks.h"
+#include "window/panes/sweep.h"
+
+namespace millrace::window {
+namespace {
+
+constexpr size_t kReadCellsMax = 1 << 20;
+
+TimeRange window_asked_first(const Windows& windows, const ReadWindows& request) {
+  return request.descending ? windows.last_ending_by(request.ends.end - 1us)
+                            : windows.first_ending_after(request.ends.begin - 1us);
+}
+
+// Whether the sealed panes of its windows have the changes that it must count.
+bool has_changes(const ShardRead& read, PullPlanner& planner, const partition::ClockState& marks) {
+  const auto& [request, asked_after, binding, holding] = read;
+  if (holding.sealed.end == kBeginningOfTime) return true;
+  if (request.has_pending && holding.confirmed_by <= asked_after) {
+    planner.ask_for_changes(holding.panes->set->id, asked_after);
+    return false;
+  }
+  const TimeRange times = binding->view->windows.covered_by(request.ends);
+  if (holding.awaits_rereading && holding.changes.stale.overlaps(times)) return false;
+  return holding.changes.restated >= request.restated ||
+         std::ranges::none_of(marks.restatements.changes.after(holding.changes.restated, request.restated),
+                              [&](const partition::Change& change) { return change.times.overlaps(times); });
+}
+
+}  // namespace
+
+Readiness ShardRead::readiness(PullPlanner& planner, const PullPlanner::Moment& moment) const {
+  const partition::ClockState& marks = moment.clock.marks;
+  const PaneSet& set = *holding.panes->set;
+  const Windows& windows = binding->view->windows;
+  if (planner.phase(set.id) == PullPlanner::Phase::kSuspended) return Readiness::kNoPanes;
+  if (holding.changes.last_loss > request.restated) throw Error(kClockMoved, "a loss has been accepted");
+  // Whoever waited for a partition that has no majority would wait for good.
+  const bool is_hopeless = !planner.missing().empty();
+  const Readiness later = is_hopeless ? Readiness::kNoPanes : Readiness::kNotYet;
+  if (planner.phase(set.id) == PullPlanner::Phase::kRestoring || !is_in_step(holding.changes, marks) ||
+      marks.seal() < request.watermark || marks.restatements_done() < request.restated)
+    return later;
+
+  const bool starts_closed = window_asked_first(windows, request).end <= request.watermark;
+  const Timestamp last = windows.last_ending_by(request.ends.end - 1us).end;
+  Timestamp needed = std::min(last, closed_through(windows, request.watermark));
+  // A leader may have sealed further for another shard, and then leaves the changes there out of a refresh.
+  if (!starts_closed && (request.has_pending || request.restated > 0))
+    needed = sealable(set, request.watermark);
+  const bool is_sealed = holding.sealed.end >= needed;
+  if (!is_sealed && !is_hopeless && !planner.is_behind(set.id, request.watermark)) return Readiness::kNotYet;
+  const bool can_refresh = !starts_closed && is_sealed && !planner.is_crowded(set.id, moment.now) &&
+                           !planner.is_behind(set.id, marks.seal());
+  if (can_refresh) planner.ask_for_refresh(set.id, asked_after);
+  if ((can_refresh || is_held(Readiness::kSealedPanes)) && !has_changes(*this, planner, marks)) return later;
+  if (!can_refresh) return Readiness::kSealedPanes;
+  if (!planner.was_refreshed_after(set.id, asked_after)) return Readiness::kNotYet;
+  if (!planner.has_open_panes(set.id)) return Readiness::kSealedPanes;
+  const std::optional<Freshness>& fresh = holding.freshness;
+  return fresh && fresh->round > asked_after && fresh->from <= holding.sealed.end ? Readiness::kAllPanes
+                                                                                  : Readiness::kNotYet;
+}
+
+TimeRange ShardRead::held(Readiness ready) const {
+  return {holding.unheld_through(binding->view->windows) + 1us,
+          ready == Readiness::kAllPanes ? kEndOfTime : std::min(holding.sealed.end, request.watermark) + 1us};
+}
+
+ReadWindows::Answer ShardRead::answer(Readiness ready, const partition::ClockState& marks,
+                                      size_t piece_bytes_max) const {
+  const Panes& panes = *holding.panes;
+  ReadWindows::Answer answer{held(ready)};
+  const size_t fitting = kReadCellsMax / (panes.keys.rows * request.role.shard.value_or(Shard()).count + 1);
+  const SweepRequest sweep{intersection(request.ends, answer.held), request.descending,
+                           static_cast<uint32_t>(std::min<size_t>(request.windows_max, fitting)),
+                           std::min(holding.sealed.end, request.watermark)};
+  Chunk swept = Sweeper(*panes.set, binding).sweep(panes, sweep);
+  for (WindowResult& result : swept.results) {
+    annotate(result, marks);
+    const Basis basis = holding.basis_of(result.window);
+    answer.window_versions.push_back(encoded(std::move(result), basis, piece_bytes_max));
+  }
+  answer.rest = left_of(request.ends, sweep.ends, swept.rest, request.descending);
+  return answer;
+}
+
+bool ShardRead::is_held(Readiness ready) const {
+  return held(ready).contains(window_asked_first(binding->view->windows, request).end);
+}
+
+}  // namespace millrace::window

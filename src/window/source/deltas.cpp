@@ -1,0 +1,103 @@
+#include "window/source/deltas.h"
+
+namespace millrace::window {
+namespace {
+
+// A merger's panes may have been joined up to the windows' edges.
+void mark(const PaneSet& set, const TimeRanges& times, ChangesFound& changes) {
+  for (const TimeRange range : times.list)
+    changes.marked.add({set.between_edges(range.begin).begin, set.between_edges(range.end - 1us).end});
+}
+
+}  // namespace
+
+bool is_ahead_of(const ChangePositions& positions, std::span<const partition::Snapshot> views) {
+  return std::ranges::any_of(views, [&](const partition::Snapshot& view) {
+    const auto position = positions.find(view.partition);
+    return position != positions.end() && position->second.count > view.header.change_count;
+  });
+}
+
+const Deltas::Logged& Deltas::logged_after(const ChangePositions& positions) {
+  const auto [place, is_new] = logged_.try_emplace(positions);
+  Logged& logged = place->second;
+  if (!is_new) return logged;
+  auto rows = std::make_shared<LoggedRows>(LoggedRows{.types = types_});
+  for (const auto& [partition, position] : positions) {
+    const partition::Snapshot& view = view_of(views_, partition);
+    std::optional<partition::ChangedRows> changed = view.change_log.after(position.count);
+    if (!changed) {
+      for (const partition::Change& change : view.header.changes.after(position.restated))
+        logged.marked.add(change.times);
+      continue;
+    }
+    for (const TimeRange times : changed->marked) logged.marked.add(times);
+    for (partition::LoggedChanges& entry : changed->logged)
+      logged.times.add(rows->entries.emplace_back(std::move(entry)).extent);
+  }
+  logged.rows = std::move(rows);
+  return logged;
+}
+
+void Deltas::add(const PaneSet& set, const SharedCompiledPaneSet& compiled_set, const PanesWanted& wanted,
+                 std::span<const SealedAt> sealed, PanesFound& found) {
+  const auto add_pass = [&](TimeRange range, std::vector<PackedPane>& panes, const Logged* logged) -> Pass& {
+    Pass pass{compiled_set, range, {}, cuts_for(set, range), shard_.count};
+    pass.is_unprivileged = wanted.is_unprivileged;
+    return jobs_.emplace_back(std::move(pass), &set, &found, &panes, logged).pass;
+  };
+  const auto bring_up = [&](const TimeRanges& ranges, const ChangePositions& positions,
+                            std::vector<PackedPane>& panes) {
+    for (const TimeRange range : ranges.list) {
+      const Logged& logged = logged_after(positions);
+      mark(set, logged.marked.within(range), found.changes);
+      if (!logged.times.overlaps(range)) continue;
+      Pass& pass = add_pass(range, panes, &logged);
+      pass.logged = logged.rows;
+      for (const auto& [partition, position] : positions) pass.after[partition] = position.count;
+    }
+  };
+
+  ChangePositions held;
+  for (const partition::Snapshot& view : views_) {
+    const partition::PartitionState& header = view.header;
+    if (header.change_count == 0) continue;
+    const auto known = wanted.held.positions.find(view.partition);
+    held[view.partition] = known == wanted.held.positions.end() ? ChangePosition() : known->second;
+    found.changes.positions[view.partition] = position_of(view);
+    found.changes.last = std::max(found.changes.last, header.restated + (header.has_pending() ? 1 : 0));
+  }
+  if (!held.empty()) {
+    TimeRanges patched;
+    patched.add(wanted.held.range);
+    patched.remove(wanted.held.stale);
+    bring_up(patched, held, found.changes.deltas);
+    for (const SealedAt& some : sealed) bring_up({{some.range}}, some.positions, found.panes);
+  }
+  for (const TimeRange range : wanted.held.stale.list) {
+    Pass& pass = add_pass(range, found.panes, nullptr);
+    for (const partition::Snapshot& view : views_) pass.after[view.partition] = 0;
+  }
+}
+
+std::vector<Pass*> Deltas::passes() {
+  std::vector<Pass*> passes;
+  passes.reserve(jobs_.size());
+  for (Job& job : jobs_) passes.push_back(&job.pass);
+  return passes;
+}
+
+void Deltas::finish() {
+  for (auto& [pass, set, found, panes, logged] : jobs_) {
+    if (found->is_too_much) continue;
+    if (!pass.is_too_much) {
+      for (SplitPane& pane : pass.panes) panes->push_back(std::move(pane[shard_.index]));
+    } else if (logged != nullptr && !pass.is_slow) {
+      mark(*set, logged->times.within(pass.range), found->changes);
+    } else {
+      *found = {.is_too_much = true, .is_slow = pass.is_slow};
+    }
+  }
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,57 @@
+// Brings sealed panes up to a snapshot of the partitions, from their change logs.
+#pragma once
+
+#include "window/source/pass.h"
+#include "window/source/protocol.h"
+
+namespace millrace::window {
+
+// Panes of `range` have these partitions' changes as far as these positions, and no further.
+struct SealedAt {
+  TimeRange range;
+  ChangePositions positions;
+};
+
+// Whether the panes have changes that `views` lack, so that no delta leads there.
+bool is_ahead_of(const ChangePositions& positions, std::span<const partition::Snapshot> views);
+
+// The deltas of one answer: add() its sets, run the passes(), and finish(). It does no I/O.
+class Deltas {
+ public:
+  // `views` must outlive it.
+  Deltas(const partition::TableDef& table, Shard shard, std::span<const partition::Snapshot> views)
+      : types_(types_of(table.schema)), shard_(shard), views_(views) {}
+
+  // `found` has the panes that `wanted` asks to seal, which the leader sealed as `sealed` says. It must stay
+  // in place.
+  void add(const PaneSet& set, const SharedCompiledPaneSet& compiled_set, const PanesWanted& wanted,
+           std::span<const SealedAt> sealed, PanesFound& found);
+  std::vector<Pass*> passes();
+  void finish();
+
+ private:
+  // What the partitions have logged after some positions.
+  struct Logged {
+    std::shared_ptr<const LoggedRows> rows;
+    TimeRanges times;  // Of those rows.
+    TimeRanges marked;
+  };
+
+  struct Job {
+    Pass pass;
+    const PaneSet* set;
+    PanesFound* found;
+    std::vector<PackedPane>* panes;  // In that.
+    const Logged* logged;            // Null if the pass reads stored records.
+  };
+
+  const Logged& logged_after(const ChangePositions& positions);
+
+  std::vector<Type> types_;
+  Shard shard_;
+  std::span<const partition::Snapshot> views_;
+  std::map<ChangePositions, Logged> logged_;  // Sets mostly agree, and then share a scan.
+  std::vector<Job> jobs_;
+};
+
+}  // namespace millrace::window
