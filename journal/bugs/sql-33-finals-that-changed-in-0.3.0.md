@@ -7,3 +7,4 @@
 - **Fix.** None is possible for all users. A plan does not say whether 0.3.0 has run it, so going back would change the finals that 0.3.0 has published.
 - **Cost.** None.
 - **Test.** Expected to fail: test_a_final_of_0_2_that_prints_a_negative_zero_stays, on data that 0.2.0 stored.
+- **Since.** Such views are restated: see [one meaning](../one-meaning.md).

@@ -7,3 +7,4 @@
   meanings itself. See [K17](K17-old-meanings-unseen.md).
 - **Cost.** None.
 - **Test.** `DefinitionTest.ARollupThatAnOlderReleaseStoredKeepsItsMeaningAndItsStatement`, whose last check is expected to fail.
+- **Since.** Such views are restated: see [one meaning](../one-meaning.md).

@@ -56,6 +56,7 @@ class TableRestorer {
 
   Task<> run() {
     TableDef timeless = original_;
+    timeless.meaning = 0;  // Its views have published nothing here.
     timeless.options.retention = timeless.options.idle_advance = timeless.options.feed_timeout = std::nullopt;
     // It may have been lowered since a record was saved, and this cluster's clock may be behind.
     timeless.options.max_ahead = kAheadWhileRestoring;
@@ -108,7 +109,8 @@ class TableRestorer {
                                const SavedTable& records) {
     const window::Windows windows(window::window_of(view.plan));
     kept_.end = window::first_whole_end(windows, records.cutoff);
-    partition::Rollup rollup{view.id, original_.rollup->retention};
+    partition::Rollup rollup{
+        .view = view.id, .retention = original_.rollup->retention, .meaning = original_.rollup->meaning};
     if (const auto from = manifest_.saved_from.find(original_.id); from != manifest_.saved_from.end()) {
       rollup.is_restored = window::first_whole_end(windows, from->second) < kept_.end;
     } else {  // Before 0.4.0 only its rows tell, which an empty window does not leave.

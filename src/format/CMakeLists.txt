@@ -18,10 +18,7 @@ foreach(name IN LISTS names)
   string(REGEX REPLACE "(..)" "\\\\x\\1" escaped ${digits})
   string(APPEND entries "{\"${key}\", \"${escaped}\"sv},\n")
 endforeach()
-string(SHA256 id "${entries}")
-string(SUBSTRING ${id} 0 16 id)
 file(CONFIGURE OUTPUT zone_files.inc @ONLY CONTENT [[
-constexpr uint64_t kRulesId = 0x@id@;
 const std::map<std::string_view, std::string_view>& files() {
   using std::literals::operator""sv;
   static const std::map<std::string_view, std::string_view> kFiles = {@entries@};

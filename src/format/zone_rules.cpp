@@ -1,6 +1,7 @@
 #include "format/zone_rules.h"
 
 #include <absl/time/internal/cctz/include/cctz/zone_info_source.h>
+#include <xxhash.h>
 
 #include <map>
 
@@ -9,7 +10,7 @@ namespace {
 
 namespace cctz = absl::time_internal::cctz;
 
-// Defines kRulesId, and files(): each zone's TZif file by its name in lower case.
+// Defines files(): each zone's TZif file by its name in lower case.
 #include "zone_files.inc"
 
 // Other names are left to Abseil, for the sake of a program that links the client library.
@@ -54,7 +55,25 @@ std::optional<std::string> loaded_name(const absl::TimeZone& zone) {
   return name.starts_with(kPrefix) ? std::optional(name.substr(kPrefix.size())) : std::nullopt;
 }
 
-uint64_t zone_rules_id() { return kRulesId | 1; }
+uint32_t zone_digest(std::string_view name) {
+  const std::string_view file = files().at(name);
+  return static_cast<uint32_t>(
+      XXH3_64bits_withSeed(file.data(), file.size(), XXH3_64bits(name.data(), name.size())));
+}
+
+const std::vector<uint32_t>& zone_digests() {
+  static const std::vector<uint32_t> kDigests = [] {
+    std::vector<uint32_t> digests;
+    for (const auto& [name, file] : files()) digests.push_back(zone_digest(name));
+    return digests;
+  }();
+  return kDigests;
+}
+
+uint64_t zone_rules_id() {
+  static const uint64_t kId = XXH3_64bits(zone_digests().data(), zone_digests().size() * sizeof(uint32_t));
+  return kId | 1;
+}
 
 }  // namespace millrace::format
 

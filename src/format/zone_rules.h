@@ -5,6 +5,7 @@
 
 #include <optional>
 #include <string_view>
+#include <vector>
 
 namespace millrace::format {
 
@@ -13,6 +14,11 @@ std::optional<absl::TimeZone> load_zone(std::string_view name);
 
 // The name that load_zone() took, or nothing if the zone is not from there.
 std::optional<std::string> loaded_name(const absl::TimeZone& zone);
+
+// Stands for a zone's name and rules. `name` is one that load_zone() takes.
+uint32_t zone_digest(std::string_view name);
+// Those of all zones.
+const std::vector<uint32_t>& zone_digests();
 
 // Differs between two programs that were built with different rules. Never zero.
 uint64_t zone_rules_id();

@@ -3,7 +3,6 @@
 #include "base/stoppable.h"
 #include "query/bind/binder.h"
 #include "query/command/activity.h"
-#include "query/command/retention.h"
 #include "query/engine.h"
 #include "query/exec/remote/result_queue.h"
 #include "query/parse/errors.h"
@@ -72,7 +71,6 @@ Service::Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partition
   serve_queries(*engine_);
   add_system_views(*engine_);
   serve_activity(*engine_);
-  engine_->tasks.spawn(log_lost_retentions(*engine_));
 }
 
 Service::~Service() = default;

@@ -6,7 +6,6 @@
 #include "expr/evaluator.h"
 #include "format/readers/local_times.h"
 #include "query/command/contention.h"
-#include "query/command/retention.h"
 #include "query/command/rowset.h"
 #include "query/deadline.h"
 #include "query/parse/errors.h"
@@ -235,7 +234,6 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
   if (sets.size() > 1) environment.parameter_sets = std::move(sets);
   const std::shared_ptr<Bound> bound = co_await bind(session, std::move(environment), prepared.statement);
   check_columns(prepared, bound->command.columns.value_or(Schema()));
-  warn_of_lost_retentions(session, bound->binder.environment);
   co_return co_await bound->command.run(session);
 }
 

@@ -212,12 +212,11 @@ Task<Table> views(Engine& engine, std::string user) {
     const partition::TablePtr table = catalog::find(state->tables, status.view->table);
     if (!table || !state->allows(user, Right::kRead, status.view->id)) continue;
     const partition::TablePtr saved = catalog::saved_windows_of(*state, status.view->id);
-    const std::string old = fmt::format("{}", fmt::join(window::old_meanings(status.view->plan), ", "));
     rows.push_back({expr::text(status.view->name), expr::text(status.pane_set), time(status.final_through),
                     number(status.subscribers), expr::text(table->name), expr::text(status.merger),
                     expr::text(status.view->sql), interval(saved ? saved->rollup->retention : std::nullopt),
                     time(saved ? status.saved_through : std::nullopt),
-                    old.empty() ? expr::null(expr::kText) : expr::text(old)});
+                    time(saved ? status.old_meaning_before : std::nullopt)});
   }
   co_return rows;
 }
@@ -304,7 +303,7 @@ void add_system_views(Engine& engine) {
        {"definition", kText},
        {"retention", kInterval},
        {"saved_through", kTimestamp},
-       {"old_meanings", kText}});
+       {"old_meaning_before", kTimestamp}});
   add(engine, "shards", shards,
       {{"table_name", kText},
        {"shard", kBigint},

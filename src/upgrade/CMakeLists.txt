@@ -1,1 +1,1 @@
-millrace_layer(upgrade USES millrace_catalog millrace_window millrace_query)
+millrace_layer(upgrade USES millrace_catalog millrace_window millrace_query TEST_USES millrace_node millrace_sim_runtime)

@@ -1,5 +1,7 @@
 #include "upgrade/catalog.h"
 
+#include "upgrade/views.h"
+
 namespace millrace::upgrade {
 namespace {
 
@@ -23,8 +25,11 @@ void suspend_grants_on_ownerless_views(catalog::State& state) {
 }  // namespace
 
 catalog::State converted(catalog::State state) {
+  follow_zone_rules(state);
   if (state.layout == kLayout) return state;
   suspend_grants_on_ownerless_views(state);
+  give_todays_meanings(state);
+  log_lost_retentions(state);
   state.layout = kLayout;
   return state;
 }

@@ -125,14 +125,16 @@ class Service::Impl {
     shards.nudge(node, role);
   }
 
-  std::optional<Timestamp> saved_through(const catalog::ViewDef& def) {
+  void describe_rollup(const catalog::ViewDef& def, ViewStatus& status) {
     const SharedView view = catalog::saved_windows_of(*context.catalog.state(), def.id)
                                 ? views.find(ViewId{def.plan_id()})
                                 : nullptr;
     const partition::RollupMark* mark =
         view ? context.partitions.clock(def.table)->reading().marks.rollups.of_view(def.plan_id()) : nullptr;
-    if (mark == nullptr || mark->saved.through == kBeginningOfTime) return std::nullopt;
-    return closed_through(view->windows, mark->saved.through) - view->plan.window.lag();
+    if (mark == nullptr) return;
+    if (mark->saved.through != kBeginningOfTime)
+      status.saved_through = closed_through(view->windows, mark->saved.through) - view->plan.window.lag();
+    if (mark->old_meaning_before > mark->from) status.old_meaning_before = mark->old_meaning_before;
   }
 
   bool has_shards(partition::TableId id) const {
@@ -173,7 +175,7 @@ Task<std::vector<ViewStatus>> Service::status() {
   std::vector<ViewStatus> by_name;
   for (const auto& [name, view] : state->views) {
     by_name.push_back(status_of(view, described));
-    by_name.back().saved_through = impl_->saved_through(*view);
+    impl_->describe_rollup(*view, by_name.back());
   }
   co_return by_name;
 }

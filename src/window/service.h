@@ -81,8 +81,9 @@ struct ViewStatus {
   std::string pane_set;
   Address merger;  // Of the first shard.
   std::optional<Timestamp> final_through;
-  int64_t subscribers = 0;                 // On all nodes.
-  std::optional<Timestamp> saved_through;  // Of a roll-up, as this node last heard.
+  int64_t subscribers = 0;                      // On all nodes.
+  std::optional<Timestamp> saved_through;       // Of a roll-up, as this node last heard.
+  std::optional<Timestamp> old_meaning_before;  // See partition::RollupMark.
 };
 
 // A row of millrace.shards.

@@ -134,12 +134,12 @@ def struck_by(release: str, directory: Path) -> Iterator[Node]:
         yield cluster[0]
 
 
-@pytest.mark.xfail(reason="sql-33: a plan does not say whether 0.3.0 ran it", raises=pytest.fail.Exception)
-def test_a_final_of_0_2_that_prints_a_negative_zero_stays(tmp_path: Path) -> None:
+def test_a_final_of_0_2_that_prints_a_negative_zero_is_restated(tmp_path: Path) -> None:
     with struck_by("0.2.0", tmp_path) as node:
-        [(printed,)] = eventually(lambda: node.sql(stored_struck.FINAL, **ADMIN))
-    if printed != stored_struck.ZERO:
-        pytest.fail(f"the final was {stored_struck.ZERO!r}, and is {printed!r}")
+        [(today,)] = node.sql("SELECT to_char('-0'::float8, '9')", **ADMIN)
+        assert today != stored_struck.ZERO
+        eventually(lambda: node.sql("SELECT printed, window_status FROM zeros", **ADMIN)
+                   == [(today, "restated")])
 
 
 def test_a_grant_on_a_view_without_an_owner_waits_for_an_administrator(tmp_path: Path) -> None:

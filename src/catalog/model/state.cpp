@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "format/zone_rules.h"
+
 namespace millrace::catalog {
 namespace {
 
@@ -72,6 +74,14 @@ class Readers {
 std::string_view name_of(NodeState state) {
   constexpr std::array kNames = {"active", "draining", "lost"};
   return kNames.at(static_cast<size_t>(state));
+}
+
+ZoneRules ZoneRules::of_this_program() {
+  return {format::zone_rules_id(), std::make_shared<const std::vector<uint32_t>>(format::zone_digests())};
+}
+
+bool State::is_of_this_program() const {
+  return layout == kLayout && zone_rules.id == format::zone_rules_id();
 }
 
 const NodeDef* State::find_node(const Address& address) const {

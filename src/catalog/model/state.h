@@ -171,6 +171,14 @@ struct Tombstone {
   std::set<partition::TableId> fenced;  // Those that remain, and whose epoch rose.
 };
 
+// The rules for time zones by which the views' results were last computed.
+struct ZoneRules {
+  static ZoneRules of_this_program();
+
+  uint64_t id = 0;  // A format::zone_rules_id(), or zero if they are not known.
+  std::shared_ptr<const std::vector<uint32_t>> digests;  // The format::zone_digests().
+};
+
 // Immutable once shared, so any thread may read it. Tables, reference tables and views share one space of
 // names. Ids start at 1 and are never reused.
 struct State {
@@ -195,6 +203,10 @@ struct State {
   uint32_t layout = 0;  // That it was founded in, or has been converted to. Zero for any before 6.
   std::map<uint64_t, Tombstone> tombstones;  // By the version of their change.
   std::string authority_salt;  // See runtime/tls.h. Empty in a cluster that was formed before 0.5.0.
+  ZoneRules zone_rules;
+
+  // Otherwise it needs upgrade::converted().
+  bool is_of_this_program() const;
 
   const NodeDef* find_node(const Address& address) const;
   // Of the nodes that have announced one.

@@ -82,7 +82,7 @@ Task<Result<State>> ask_in_turn(Rpc& rpc, const std::vector<Address>& seeds, Dur
 }
 
 State first_state(const std::vector<Inquire::Reply>& founders, const Founding& founding, uint64_t id) {
-  State state{.cluster = id | 1, .version = 1, .layout = kLayout};
+  State state{.cluster = id | 1, .version = 1, .layout = kLayout, .zone_rules = ZoneRules::of_this_program()};
   for (const Inquire::Reply& founder : founders) {
     if (state.find_node(founder.node.address)) {
       throw Error(sqlstate::kInvalidParameter, "node {} is named twice", founder.node.address);

@@ -200,7 +200,7 @@ Task<> CatalogReplica::catch_up() {
 
 // Nothing else is logged meanwhile, since this replica does not count as leading yet.
 Task<> CatalogReplica::upgrade() {
-  spdlog::info("converting the catalog to layout {}", kLayout);
+  spdlog::info("converting the catalog, which another release or build has left");
   State next = upgrade_(*stored_.state);
   ++next.version;
   const Command whole = std::make_shared<const State>(std::move(next));

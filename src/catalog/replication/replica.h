@@ -13,7 +13,7 @@ class CatalogReplica : private consensus::SmallMachine {
   static constexpr consensus::GroupId kGroup{kKeepers, 0};
   using Verdict = Result<std::optional<Error>>;
 
-  // Brings a state of an earlier layout to kLayout.
+  // Converts a state that another program has left.
   using Upgrade = std::function<State(State)>;
 
   CatalogReplica(Rpc& rpc, consensus::Host& groups, Copy& copy, Announcer& announcer, Upgrade upgrade,
@@ -63,7 +63,7 @@ class CatalogReplica : private consensus::SmallMachine {
   void on_leading(bool leading) override;
 
   bool is_current() const { return stored_.state && stored_.state->version >= copy_.newest()->version; }
-  bool is_upgraded() const { return stored_.state->layout == kLayout; }
+  bool is_upgraded() const { return stored_.state->is_of_this_program(); }
   // The term of a loss that the state does not allow for yet.
   std::optional<consensus::Term> pending_loss() const;
   // How far the state must skip for a rival's nodes to take it.

@@ -3,7 +3,6 @@
 #include <absl/strings/numbers.h>
 
 #include "expr/functions/define.h"
-#include "expr/functions/first_rules.h"
 #include "expr/json.h"
 #include "expr/resolve.h"
 #include "format/array.h"
@@ -57,9 +56,9 @@ struct Key {
 // A list of text, written as PostgreSQL writes arrays: {a,"b c",0}.
 class TextList {
  public:
-  explicit TextList(Text literal, bool by_first_rules = false) {
+  explicit TextList(Text literal) {
     for (const format::ArrayElement& item : format::parse_array(literal))
-      item ? add(*item, by_first_rules) : void(has_null_ = true);
+      item ? add(*item) : void(has_null_ = true);
   }
 
   std::optional<Text> follow(Text value) const {
@@ -81,29 +80,16 @@ class TextList {
     std::optional<int32_t> index;
   };
 
-  void add(Text item, bool by_first_rules) {
+  void add(Text item) {
     int32_t index = 0;
     // Spaces may come before the number, but not after it.
-    const bool is_number = absl::SimpleAtoi(std::string(item), &index) && absl::ascii_isdigit(item.back()) &&
-                           (!by_first_rules || item.front() == '-' || absl::ascii_isdigit(item.front()));
+    const bool is_number = absl::SimpleAtoi(std::string(item), &index) && absl::ascii_isdigit(item.back());
     items_.push_back({Key(item), is_number ? std::optional(index) : std::nullopt});
   }
 
   std::vector<Item> items_;
   bool has_null_ = false;
 };
-
-struct FirstPath : TextList {
-  explicit FirstPath(Text literal) : TextList(literal, true) {}
-};
-
-template <class Path>
-void add_paths(Registry& registry, Text prefix) {
-  define(registry, fmt::format("{}#>", prefix),
-         [](Json value, const Path& path) { return as_json(path.follow(value.text)); });
-  define(registry, fmt::format("{}#>>", prefix),
-         [](Json value, const Path& path) { return as_text(path.follow(value.text)); });
-}
 
 bool is_named(const json::Items& item, const Key& key) {
   return (item.key().empty() ? item.value() : item.key()) == key.quoted;
@@ -179,8 +165,8 @@ void add_jsonb(Registry& registry) {
   define(registry, "->>", [](Json value, int32_t index) {
     return as_text(subscript(value.text, index));
   }).never_fails();
-  add_paths<TextList>(registry, "");
-  add_paths<FirstPath>(registry, kFirstPrefix);
+  define(registry, "#>", [](Json value, const TextList& path) { return as_json(path.follow(value.text)); });
+  define(registry, "#>>", [](Json value, const TextList& path) { return as_text(path.follow(value.text)); });
   define(registry, "?", [](Json value, const Key& key) { return has_string(value.text, key); }).never_fails();
   define(registry, "?|", [](Json value, const TextList& keys) { return keys.count_in(value.text) > 0; });
   define(registry, "?&",

@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "expr/functions/define.h"
-#include "expr/functions/first_rules.h"
 #include "expr/resolve.h"
 
 namespace millrace::expr {
@@ -160,8 +159,8 @@ int32_t width_bucket(const T& value, const T& from, const T& to, int32_t count, 
   return static_cast<int32_t>(share(value - from, to - from)) + 1;
 }
 
-void add_float_buckets(Registry& registry, const std::string& name, double added) {
-  define(registry, name, [added](double value, double from, double to, int32_t count) {
+void add_float_buckets(Registry& registry) {
+  define(registry, "width_bucket", [](double value, double from, double to, int32_t count) {
     if (value != value || !std::isfinite(to - from)) {
       throw Error(errors::kBadWidthBucket, "operand cannot be NaN, and bounds must be finite");
     }
@@ -170,7 +169,8 @@ void add_float_buckets(Registry& registry, const std::string& name, double added
                                                                 : a < b ? -1
                                                                         : 0; },
         [&](double part, double whole) {
-          return std::min<double>(std::floor(count * part / whole + added) - added, count);
+          // PostgreSQL adds the first bucket's number before it rounds down.
+          return std::min<double>(std::floor(count * part / whole + 1) - 1, count);
         });
   });
 }
@@ -178,9 +178,7 @@ void add_float_buckets(Registry& registry, const std::string& name, double added
 void add_width_buckets(Registry& registry) {
   define_refusal(registry, "width_bucket", {TypeId::kDouble, TypeId::kText},
                  "width_bucket with an array of bounds");
-  // PostgreSQL adds the first bucket's number before it rounds down.
-  add_float_buckets(registry, "width_bucket", 1);
-  add_float_buckets(registry, fmt::format("{}width_bucket", kFirstPrefix), 0);
+  add_float_buckets(registry);
   define(registry, "width_bucket",
          [](const Decimal& value, const Decimal& from, const Decimal& to, int32_t count) {
            return width_bucket(

@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "expr/functions/define.h"
-#include "expr/functions/first_regex_rules.h"
 #include "expr/functions/regex_syntax.h"
 #include "expr/functions/utf8.h"
 #include "expr/resolve.h"
@@ -97,11 +96,6 @@ class Regex {
  public:
   explicit Regex(Text pattern) {
     note_work(kCompileUnits * pattern.size());
-    if (pattern.starts_with(kFirstRules)) {
-      pattern.remove_prefix(kFirstRules.size());
-      compiled_ = compile_regex(translate_by_first_rules(pattern), !has_lazy_quantifier(pattern));
-      return;
-    }
     const TranslatedRegex translated = translate_regex(pattern);
     compiled_ = compile_regex(translated.pattern, !translated.all_lazy);
     if (translated.all_lazy == translated.pattern) {

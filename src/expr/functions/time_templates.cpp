@@ -161,7 +161,7 @@ std::string text_field(const TimeTemplate::Item& item, const Moment& moment) {
   if (keyword == "A.M." || keyword == "P.M.")
     return cased(moment.time_micros < 12 * kMicrosPerHour ? "A.M." : "P.M.");
   if (keyword == "AD" || keyword == "BC") return cased(civil(moment.date).year() > 0 ? "AD" : "BC");
-  if (keyword == "TZ") return cased(moment.zone);
+  if (keyword == "TZ") return item.written[0] == 'T' ? std::string(moment.zone) : lower(moment.zone);
   if (keyword == "TZH") return fmt::format("{}{:02}", sign, offset_minutes / 60);
   if (keyword == "TZM") return fmt::format("{:02}", offset_minutes % 60);
   if (keyword != "OF") refuse(item.written);

@@ -40,6 +40,7 @@ struct ViewDemands {
   TableId saves_windows_of = 0;  // If the table is a roll-up's, the one that has the records.
   std::vector<ShortenedView> shortened;
   std::optional<TableOptions> options;  // For a clock's leader whose own catalog is older.
+  uint32_t meaning = 0;                 // TableDef's.
 };
 
 // The committed state of a table's time. Nothing in it moves back, unless a loss is accepted.

@@ -70,6 +70,8 @@ struct ClockRecord {
   // goes on for as long as it has the retention that it was first seen with.
   Duration dropped_size{};
   std::optional<Duration> dropped_under;
+  uint32_t meaning = 0;          // The highest of ViewDemands'.
+  bool has_new_meaning = false;  // It has risen since a restatement was last done.
 
   static ClockRecord from_saved(Bytes saved);
 

@@ -8,6 +8,10 @@ Restatements::Restatements(ClockRecord& record, Instant now)
     : record_(record), landmarks_(record_.landmarks), landmarks_recorded_at_(now) {}
 
 void Restatements::advance(const Moment& moment) {
+  if (moment.views.meaning > record_.meaning) {
+    record_.meaning = moment.views.meaning;
+    record_.has_new_meaning = true;
+  }
   if (std::exchange(record_.last_loss, moment.last_loss) != moment.last_loss) add_precaution(moment);
 }
 
@@ -78,7 +82,7 @@ bool Restatements::is_taking_precaution() const {
 
 bool Restatements::can_go_on(const NodeReports& node_reports, Instant now) const {
   if (log().done < log().issued) return node_reports.restated_by_all() >= log().issued;
-  return now >= next_due_at_ && node_reports.has_pending();
+  return now >= next_due_at_ && (node_reports.has_pending() || record_.has_new_meaning);
 }
 
 void Restatements::follow_partitions(const NodeReports& node_reports, Instant now) {
@@ -102,6 +106,8 @@ void Restatements::finish(std::vector<Change> changes) {
     if (loss.from < kEndOfTime) changes.push_back({{.begin = loss.from}, loss.watermark});
   }
   const ClockState& marks = record_.marks;
+  if (std::exchange(record_.has_new_meaning, false))
+    changes.push_back({{.begin = marks.cutoff}, marks.seal()});
   log().changes.add(log().issued, changes, RestatementLog::kLimits,
                     std::max(marks.cutoff, marks.expiring_before));
   log().done = log().issued;

@@ -166,6 +166,8 @@ void Retention::advance(const Moment& moment) {
   if (moment.saves_windows) due = std::min(due, record_.outlived_before);
   if (marks.rollups.longest() != nullptr)
     due = std::min(due, std::max(marks.expiring_before, needed_for_restatements_from(marks, moment)));
+  // Which windows are restated, and which stay as they were, goes by the present cutoff.
+  if (record_.has_new_meaning) due = std::min(due, marks.cutoff);
   if (due < marks.expiring_before) marks.expiring_before = std::max(floor_to(due, 1s), kBeginningOfTime);
 
   // A newer catalog than this node has may have lengthened the retention.

@@ -13,7 +13,9 @@ void RollupMarks::follow(std::vector<RollupMark> wanted, Timestamp cutoff) {
   for (RollupMark& rollup : wanted) {
     const auto known = std::ranges::find(all_, rollup.saved_in, &RollupMark::saved_in);
     rollup.from = known == all_.end() ? std::min(rollup.from, cutoff) : known->from;
-    if (known != all_.end()) rollup.saved = known->saved;
+    const RollupMark before = known == all_.end() ? RollupMark{} : *known;
+    rollup.saved = before.saved;
+    rollup.old_meaning_before = rollup.meaning > before.meaning ? cutoff : before.old_meaning_before;
   }
   all_ = std::move(wanted);
 }

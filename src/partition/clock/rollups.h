@@ -24,6 +24,10 @@ struct RollupMark {
   // Retention had cut into the windows that start earlier before they could be saved.
   Timestamp from = kEndOfTime;
   SavedWindows saved;
+  Since<6> since_6;
+  uint32_t meaning = 0;  // Rollup's.
+  // The windows that start earlier had lost their records when that last rose, and are as they were.
+  Timestamp old_meaning_before = kBeginningOfTime;
 
   bool operator==(const RollupMark&) const = default;
 };

@@ -93,9 +93,7 @@ struct Rollup {
   std::optional<Duration> retention;  // The view's.
   bool is_restored = false;           // It began with windows whose records were gone.
   Since<6> since_6;
-  // When its query last came to mean something else. Windows whose records were gone by then are as they
-  // were.
-  std::optional<Timestamp> meaning_changed_at;
+  uint32_t meaning = 0;  // As TableDef's, for this view alone.
 };
 
 struct TableDef {

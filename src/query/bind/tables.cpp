@@ -179,6 +179,9 @@ Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, co
   std::vector<std::string> table = name_argument(binder, *args[0]);
   if (table.size() == 3 && is_in_stored_view(level)) table.erase(table.begin());
   Relation rows = find_relation(level, schema_in(table), table.back(), nullptr);
+  // Or its two pairs of window_start and window_end would be called ambiguous.
+  refuse_if(binder.defines_materialized_view && std::holds_alternative<ViewScan>(rows.plan.source),
+            "a materialized view over another materialized view");
   const std::string column = name_argument(binder, *args[1]).back();
   const Scope::Name* time = rows.scope.find("", column);
   if (!time) throw Error(code::kUndefinedColumn, "column \"{}\" does not exist", column);

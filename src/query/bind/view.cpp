@@ -180,6 +180,7 @@ ViewPlan as_view(Binder& binder, const Plan& plan) {
 
 catalog::ViewDef bind_view(Binder& binder, const Node& select, Nodes column_names,
                            const ViewOptions& options) {
+  binder.defines_materialized_view = true;
   binder.environment.context.now.reset();
   binder.environment.parameters.emplace();
   Query query = bind_query(binder, select);

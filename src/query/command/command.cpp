@@ -94,6 +94,8 @@ Command bind_command(Binder& binder, const Statement& statement) {
       return definition(binder, *node.create_role_stmt, create_user);
     case PG_QUERY__NODE__NODE_ALTER_ROLE_STMT:
       return definition(binder, *node.alter_role_stmt, alter_user);
+    case PG_QUERY__NODE__NODE_ALTER_ROLE_SET_STMT:
+      unsupported("a user's own default for a setting, as in ALTER USER ... SET,");
     case PG_QUERY__NODE__NODE_DROP_ROLE_STMT:
       return definition(binder, *node.drop_role_stmt, drop_users);
     case PG_QUERY__NODE__NODE_GRANT_STMT:

@@ -1,8 +1,5 @@
 #include "query/command/retention.h"
 
-#include <absl/strings/ascii.h>
-#include <spdlog/spdlog.h>
-
 #include "catalog/model/rollups.h"
 #include "format/parse.h"
 #include "query/parse/errors.h"
@@ -30,21 +27,6 @@ Option retention_in(const PgQuery__AlterTableStmt& alter) {
   refuse_if(alter.n_cmds != 1 || options.size() != 1 || options[0].name != "retention",
             "ALTER of a view other than RENAME, and SET or RESET of its retention,");
   return {"retention", sets ? std::optional(options[0].value.value_or("")) : std::nullopt};
-}
-
-std::optional<std::string> declared_retention(const catalog::ViewDef& view) {
-  if (!absl::AsciiStrToLower(view.sql).contains("retention")) return std::nullopt;
-  try {
-    const Statement create = Statement::parse(view.sql).at(0);
-    for (const Option& option :
-         options_of(MILLRACE_LIST(*create.tree().create_table_as_stmt->into, options))) {
-      if (option.name == "retention") return option.value.value_or("");
-    }
-  } catch (const Error& error) {
-    // An earlier release took texts that this one does not. The view runs by its plan all the same.
-    spdlog::debug("cannot read the text of view {}: {}", view.name, error.message());
-  }
-  return std::nullopt;
 }
 
 }  // namespace
@@ -77,7 +59,7 @@ catalog::Step give_retention(const Environment& environment, const catalog::View
     return catalog::CreateTable{
         window::define_saved_windows(*source, view.name, rollup, state.tables.size())};
   partition::TableDef edited = *saved;
-  edited.rollup = rollup;
+  edited.rollup->retention = rollup.retention;
   edited.options.retention_in_doubt = false;
   return catalog::AlterTable{std::move(edited)};
 }
@@ -102,35 +84,6 @@ Task<std::string> alter_view(SessionState& session, Binder& binder, const PgQuer
     throw undefined_relation(name);
   }
   co_return alter.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW ? "ALTER VIEW" : "ALTER MATERIALIZED VIEW";
-}
-
-std::optional<Error> lost_retention(const catalog::State& state, const catalog::ViewDef& view) {
-  if (view.retention_was_reset || catalog::saved_windows_of(state, view.id)) return std::nullopt;
-  const std::optional<std::string> declared = declared_retention(view);
-  if (!declared) return std::nullopt;
-  return Error(
-      code::kWarning,
-      "view \"{0}\" was declared with a retention but has none, so its windows go with the table's "
-      "records; run ALTER MATERIALIZED VIEW \"{0}\" SET (retention = '{1}'), or RESET (retention) if "
-      "that is meant",
-      view.name, *declared);
-}
-
-void warn_of_lost_retentions(SessionState& session, const Environment& environment) {
-  const catalog::State& state = *environment.catalog;
-  for (const auto& [id, name] : environment.relations_used) {
-    const auto view = catalog::find(state.views, name);
-    if (std::optional<Error> loss = view ? lost_retention(state, *view) : std::nullopt)
-      session.warn(std::move(*loss));
-  }
-}
-
-Task<> log_lost_retentions(Engine& engine) {
-  while (engine.catalog.state()->cluster == 0) co_await engine.catalog.changes().wait();
-  const CatalogPtr state = engine.catalog.state();
-  for (const auto& [name, view] : state->views) {
-    if (const std::optional<Error> loss = lost_retention(*state, *view)) spdlog::warn("{}", loss->message());
-  }
 }
 
 }  // namespace millrace::query

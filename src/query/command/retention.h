@@ -16,12 +16,4 @@ catalog::Step give_retention(const Environment& environment, const catalog::View
 
 Task<std::string> alter_view(SessionState& session, Binder& binder, const PgQuery__AlterTableStmt& alter);
 
-// What to tell of a view that was declared with a retention, has none, and is not known to have been RESET.
-// Release 0.3.0 could commit a roll-up so.
-std::optional<Error> lost_retention(const catalog::State& state, const catalog::ViewDef& view);
-// For the views that a statement reads.
-void warn_of_lost_retentions(SessionState& session, const Environment& environment);
-// Logs them all, once the node has its catalog.
-Task<> log_lost_retentions(Engine& engine);
-
 }  // namespace millrace::query

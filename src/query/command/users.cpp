@@ -1,4 +1,5 @@
 // Users and their passwords.
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <re2/re2.h>
 
@@ -16,6 +17,21 @@ struct UserOptions {
   std::optional<bool> logs_in;
 };
 
+// The parser has names of its own for some options.
+std::string keyword_of(const std::string& option, bool is_on) {
+  static const std::map<std::string_view, std::string_view> kKeywords = {
+      {"canlogin", "LOGIN"},
+      {"isreplication", "REPLICATION"},
+      {"connectionlimit", "CONNECTION LIMIT"},
+      {"validUntil", "VALID UNTIL"},
+      {"addroleto", "IN ROLE"},
+      {"rolemembers", "ROLE"},
+      {"adminmembers", "ADMIN"}};
+  const auto found = kKeywords.find(option);
+  return fmt::format("{}{}", is_on ? "" : "NO",
+                     found == kKeywords.end() ? absl::AsciiStrToUpper(option) : std::string(found->second));
+}
+
 UserOptions user_options(Nodes definitions) {
   UserOptions options;
   for (const auto& [name, value] : options_of(definitions)) {
@@ -26,7 +42,7 @@ UserOptions user_options(Nodes definitions) {
     } else if (name == "canlogin") {
       options.logs_in = value == "true";
     } else {
-      unsupported(fmt::format("user option \"{}\"", name));
+      unsupported(fmt::format("{} for a user", keyword_of(name, value != "false")));
     }
   }
   return options;

@@ -1,9 +1,6 @@
 // Creating views. Whoever may read what a view reads may create it, and then owns it.
-#include <fmt/ranges.h>
-
 #include "catalog/model/rollups.h"
 #include "expr/rewrite.h"
-#include "expr/value_hash.h"
 #include "query/bind/stored_query.h"
 #include "query/command/command.h"
 #include "query/command/open_fields.h"
@@ -48,6 +45,47 @@ void check_first_view(const Environment& environment, const catalog::ViewDef& vi
               *state.name_of(view.table));
 }
 
+// Whether a condition on a group's aggregates, or one of its alternatives, holds only if it has no records.
+bool asks_for_empty_group(const Expr& condition, const window::ViewPlan& plan, const Schema& columns) {
+  if (condition.is_call("and") || condition.is_call("or")) {
+    return std::ranges::any_of(condition.args,
+                               [&](const Expr& term) { return asks_for_empty_group(term, plan, columns); });
+  }
+  // The kind of the state in this column, if every record counts in it.
+  const auto kind_at = [&](uint32_t column) -> std::optional<expr::State::Kind> {
+    const size_t first = window::ViewPlan::kFirstKey + plan.keys.size();
+    if (column < first) return std::nullopt;
+    const expr::State& state = plan.states.at(column - first);
+    const auto is_never_null = [&](const Expr& input) {
+      return input.is_column() && (input.index >= columns.size() || columns[input.index].not_null);
+    };
+    if (state.filter || !std::ranges::all_of(state.inputs, is_never_null)) return std::nullopt;
+    return state.kind;
+  };
+  if (condition.is_call("is null")) return condition.args[0].is_column() && kind_at(condition.args[0].index);
+  const std::optional<expr::Bound> bound = expr::as_bound(condition);
+  if (!bound || kind_at(bound->column) != expr::State::Kind::kCount) return false;
+  using enum expr::Bound::Relation;
+  if (bound->relation == kGreater || bound->relation == kGreaterOrEqual) return false;
+  return std::ranges::all_of(bound->values, [&](const Expr& value) {
+    return value.as<int64_t>() <= (bound->relation == kLess ? 1 : 0);
+  });
+}
+
+// An alarm for silence is often written so, and would never ring.
+void warn_if_waiting_for_nothing(SessionState& session, const catalog::State& state,
+                                 const catalog::ViewDef& view) {
+  const window::ViewPlan plan = window::parse_plan(view.plan);
+  if (!plan.having ||
+      !asks_for_empty_group(*plan.having, plan, catalog::find(state.tables, view.table)->schema))
+    return;
+  session.warn(
+      Error(code::kWarning,
+            "view \"{}\" asks for groups without records, but such a group has no row, so that condition "
+            "is never true; to find silent senders, use a longer window and test max() of the event time",
+            view.name));
+}
+
 // Zero if the name is free.
 uint32_t id_to_replace(const Environment& environment, const auto& views, const std::string& name,
                        std::string_view kind) {
@@ -79,10 +117,6 @@ Bytes widened_plan(const catalog::ViewDef& view, uint32_t table_columns) {
   plan.table_columns = table_columns;
   plan.revise_every.reset();
   plan.restate_within.reset();
-  window::keep_first_meanings(plan);
-  if (plan.top)
-    std::ranges::transform(plan.top->partition, plan.top->partition.begin(), expr::grouping_order);
-  plan.format = kLayout;
   return to_bytes(plan);
 }
 
@@ -95,7 +129,6 @@ bool repeats_rollup(const catalog::State& state, const catalog::ViewDef& view) {
          widened_plan(*old, table_columns) == widened_plan(view, table_columns);
 }
 
-// Its query stays the one that was stored, with that release's meanings.
 std::optional<catalog::ReplaceView> with_new_options(const catalog::ViewDef& old,
                                                      const catalog::ViewDef& repeated) {
   window::ViewPlan plan = window::parse_plan(old.plan);
@@ -142,6 +175,7 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
   view.sql = statement.text();
   check_first_view(binder.environment, view);
   check_retention(binder.environment, view);
+  warn_if_waiting_for_nothing(session, *binder.environment.catalog, view);
   const bool may_replace = statement.replaces_materialized_view();
   if (may_replace && create.if_not_exists)
     throw Error(code::kSyntax, "OR REPLACE cannot go with IF NOT EXISTS");
@@ -159,17 +193,9 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
   } else {
     const catalog::ViewDef& old = *environment.catalog->views.at(view.name);
     if (auto replace = with_new_options(old, view)) steps.emplace_back(std::move(*replace));
-    if (const auto kept = window::old_meanings(old.plan); !kept.empty()) {
-      session.warn(Error(code::kWarning,
-                         "view \"{}\" has saved windows, so it keeps an earlier release's meanings of {}; "
-                         "to have today's, RENAME it, and create another",
-                         view.name, fmt::join(kept, ", ")));
-    }
   }
   if (!steps.empty()) expect_open_fields(*environment.catalog, view, steps);
   if (const auto old = catalog::find(environment.catalog->views, view.name); old && create.if_not_exists) {
-    if (std::optional<Error> loss = lost_retention(*environment.catalog, *old))
-      session.warn(std::move(*loss));
     // It may be the repeat of a statement that could not tell the table's clock.
     const CatalogPtr committed = session.engine.catalog.state();
     const partition::TablePtr table = catalog::find(committed->tables, old->table);

@@ -65,18 +65,6 @@ TEST_F(CommitTest, AShorterRetentionWaitsForTheCommitThatMakesItSafe) {
   EXPECT_THAT(cluster.sql("SELECT count(*), sum(kw) FROM t"), ElementsAre("3 | 7"));
 }
 
-TEST_F(CommitTest, ARollupThatWasSavedWithoutItsRetentionIsReported) {
-  run({kStream, std::string("CREATE MATERIALIZED VIEW v WITH (retention = '100 days')") + kQuery});
-  ASSERT_TRUE(
-      cluster.world.run(cluster[0].catalog.change(catalog::DropTable{catalog::name_of_saved_windows("v")})));
-  const auto warning = HasSubstr("SET (retention = '100 days')");
-  EXPECT_THAT(cluster.sql("SELECT count(*) FROM v"), ElementsAre("0", warning));
-  EXPECT_THAT(cluster.sql(std::string("CREATE MATERIALIZED VIEW IF NOT EXISTS v") + kQuery),
-              testing::Contains(warning));
-  run({"ALTER MATERIALIZED VIEW v RESET (retention)"});
-  EXPECT_THAT(cluster.sql("SELECT count(*) FROM v"), ElementsAre("0"));
-}
-
 TEST_F(CommitTest, ATimeoutWaitsForACommitThatHasBegun) {
   run({"CREATE USER root PASSWORD 'a'", "CREATE USER ann PASSWORD 'b'", "CREATE TABLE n (n int)",
        "INSERT INTO n VALUES (0)", "SET statement_timeout = 100"});

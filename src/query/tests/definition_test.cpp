@@ -1,6 +1,4 @@
 // What must hold of the catalog holds whatever else is committed meanwhile, and on every node.
-#include <gtest/gtest-spi.h>
-
 #include "query/bind/stored_query.h"
 #include "query/tests/statement_test.h"
 
@@ -29,22 +27,6 @@ class DefinitionTest : public StatementTest {
   static std::string fill(std::string_view table) {
     return fmt::format("INSERT INTO {} SELECT rpad(i::text, 100000, 'x') FROM generate_series(1, 300) i",
                        table);
-  }
-
-  // Creates the view `model`, and `v` as 0.3.0 would have stored it.
-  void create_new_and_old(const std::string& query) {
-    run({"CREATE MATERIALIZED VIEW model" + query});
-    catalog::ViewDef old = *cluster[0].catalog.state()->views.at("model");
-    window::ViewPlan plan = window::parse_plan(old.plan);
-    plan.format = 2;
-    if (plan.top) plan.top->partition = {plan.top->partition.at(0).args.at(0)};
-    old.name = "v";
-    old.plan = to_bytes(plan);
-    or_throw(cluster.world.run(cluster[0].catalog.change(catalog::CreateView{old})));
-  }
-
-  Lines old_meanings() {
-    return cluster.sql(other, "SELECT view_name, old_meanings FROM millrace.views ORDER BY 1");
   }
 
   Session& other = cluster[1].session;
@@ -218,98 +200,40 @@ TEST_F(DefinitionTest, AnotherDatabaseAndARoleWithoutLoginAreRefused) {
   run({"DROP TABLE millrace.public.t", "CREATE ROLE r LOGIN PASSWORD 'a'"});
 }
 
-TEST_F(DefinitionTest, ARollupThatAnOlderReleaseStoredKeepsItsMeaningAndItsStatement) {
-  const std::string query = R"( AS SELECT * FROM (
-      SELECT window_end, extra->'area' AS area, id, approx_count_distinct(extra->'kwh') AS n,
-             rank() OVER (PARTITION BY window_end, extra->'area' ORDER BY count(*) DESC) AS place
-      FROM TUMBLE(t, ts, '1 hour') GROUP BY 1, 2, 3) ranked WHERE place <= 3)";
-  create_new_and_old(query);
-  run({"ALTER MATERIALIZED VIEW v SET (retention = '1 year')",
-       R"(INSERT INTO t SELECT 1, to_timestamp(g), ('{"kwh": ' || rpad('2.5', 2 + g, '0') || '}')::jsonb
-          FROM generate_series(1, 2) g)"});
-  EXPECT_THAT(cluster.sql(other, "SELECT n FROM v"), ElementsAre("2"));
-  EXPECT_THAT(cluster.sql(other, "SELECT n FROM model"), ElementsAre("1"));
-  EXPECT_THAT(cluster.sql("CREATE OR REPLACE MATERIALIZED VIEW v WITH (retention = '1 year')" + query),
-              testing::Contains(HasSubstr("keeps an earlier release's meanings of jsonb equality")));
-  EXPECT_THAT(cluster.sql(other, "SELECT n FROM v"), ElementsAre("2"));
-  // Expected to fail, as tools-29: the same statement should mean the same for every view.
-  const auto of_old = cluster.sql(other, "SELECT n FROM v");
-  const auto of_new = cluster.sql(other, "SELECT n FROM model");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(of_old, of_new), "Expected equality");
+TEST_F(DefinitionTest, ErrorsNameWhatIsNotSupported) {
+  run({std::string("CREATE MATERIALIZED VIEW") + kVolts, "CREATE USER ann PASSWORD 'a'"});
+  const std::map<std::string, std::string> errors = {
+      {"ALTER USER ann SET statement_timeout = 5", "ALTER USER ... SET, is not supported"},
+      {"CREATE USER bob NOLOGIN", "NOLOGIN for a user is not supported"},
+      {"CREATE USER bob CONNECTION LIMIT 3", "CONNECTION LIMIT for a user is not supported"},
+      {"CREATE MATERIALIZED VIEW w AS SELECT window_end, count(*) FROM TUMBLE(v, window_end, '1 day') GROUP "
+       "BY 1",
+       "over another materialized view is not supported"}};
+  Session ann(cluster[0].queries, cluster.login("ann"));
+  for (const auto& [sql, error] : errors) EXPECT_THAT(cluster.sql(ann, sql), ElementsAre(HasSubstr(error)));
 }
 
-TEST_F(DefinitionTest, AViewThatAnOlderReleaseStoredKeepsItsRulesForPatterns) {
-  create_new_and_old(R"( AS SELECT window_end, substring('f' || id from '.*?(\d+)') AS digits
-                         FROM TUMBLE(t, ts, '1 hour') GROUP BY 1, 2)");
-  run({"INSERT INTO t VALUES (17, '2020-01-01Z')"});
-  EXPECT_THAT(cluster.sql(other, "SELECT digits FROM v"), ElementsAre("17"));
-  EXPECT_THAT(cluster.sql(other, "SELECT digits FROM model"), ElementsAre("1"));
-}
-
-TEST_F(DefinitionTest, AViewThatAnOlderReleaseStoredKeepsItsRulesForPathsUntilItIsReplaced) {
-  const std::string query = R"( AS SELECT window_end, max(extra #>> '{a,+1}') AS plus,
-      count(extra #> ('{a," ' || id || '"}')) AS spaced, max(extra #>> '{+1}') AS key, max(extra #>> '{"a",-1}') AS last
-      FROM TUMBLE(t, ts, '1 hour') GROUP BY 1)";
-  create_new_and_old(query);
-  run({R"(INSERT INTO t VALUES (1, '2020-01-01Z', '{"a": [5, 6], "+1": 7}'))"});
-  const std::string read = "SELECT plus, spaced, key, last FROM v";
-  EXPECT_THAT(cluster.sql(other, read), ElementsAre("NULL | 0 | 7 | 6"));
-  EXPECT_THAT(old_meanings(), ElementsAre("model | NULL", "v | jsonb paths"));
-  run({"CREATE OR REPLACE MATERIALIZED VIEW v" + query});
-  EXPECT_THAT(cluster.sql(other, read), ElementsAre("6 | 1 | 7 | 6"));
-  EXPECT_THAT(old_meanings(), ElementsAre("model | NULL", "v | NULL"));
-}
-
-TEST_F(DefinitionTest, AViewThatAnOlderReleaseStoredKeepsItsBuckets) {
-  create_new_and_old(R"( AS SELECT window_end, width_bucket(id / 10::float8, 0, 0.9, 3) AS bucket
-                         FROM TUMBLE(t, ts, '1 hour') GROUP BY 1, 2)");
-  run({"INSERT INTO t VALUES (3, '2020-01-01Z')"});
-  EXPECT_THAT(cluster.sql(other, "SELECT v.bucket, model.bucket FROM v, model"), ElementsAre("1 | 2"));
-  EXPECT_THAT(old_meanings(), ElementsAre("model | NULL", "v | width_bucket"));
-}
-
-TEST_F(DefinitionTest, APathByTheFirstRulesReadsOnlyItsOwnField) {
-  create_new_and_old(
-      " AS SELECT window_end, max(extra #>> '{a,+1}') FROM TUMBLE(t, ts, '1 hour') GROUP BY 1");
-  run({"DROP VIEW model", kAddVolts});
-  EXPECT_EQ(code_of("ALTER TABLE t ADD COLUMN a jsonb"), "2BP01");
-}
-
-TEST_F(DefinitionTest, ATopThatAnOlderReleaseStoredKeepsItsRanks) {
-  create_new_and_old(R"( AS SELECT * FROM (
-      SELECT window_end, id, row_number() OVER (PARTITION BY window_end, extra ORDER BY id) AS place
-      FROM TUMBLE(t, ts, '1 hour') GROUP BY 1, 2, extra) ranked WHERE place <= 3)");
-  run({"INSERT INTO t VALUES (1, '2020-01-01Z', '[2.5]'), (2, '2020-01-01Z', '[2.50]')"});
-  EXPECT_THAT(cluster.sql(other, "SELECT place FROM v ORDER BY id"), ElementsAre("1", "1"));
-  EXPECT_THAT(cluster.sql(other, "SELECT place FROM model ORDER BY id"), ElementsAre("1", "2"));
-  EXPECT_THAT(old_meanings(), ElementsAre("model | NULL", "v | jsonb equality"));
-}
-
-TEST(OldMeanings, IncludeAnOrderOfJsonb) {
-  const Expr value = expr::column(0, expr::kJsonb);
-  const window::ViewPlan plan{
-      .format = 2,
-      .keys = {
-          {.kind = Expr::Kind::kCall, .type = expr::kJsonb, .function = "least", .args = {value, value}}}};
-  EXPECT_THAT(window::old_meanings(to_bytes(plan)), ElementsAre("jsonb order"));
-}
-
-TEST(OldMeanings, AreNamedForAPlanOfTheFirstFormat) {
-  const auto of = [](Duration slide, const std::string& zone) {
-    const Expr local{.kind = Expr::Kind::kCall,
-                     .type = expr::kLocalTimestamp,
-                     .function = "timezone",
-                     .args = {expr::text(zone), expr::column(1, expr::kTimestamp)}};
-    const window::ViewPlan none;
-    Buffer plan;
-    std::apply([&](const auto&... field) { (encode(plan, field), ...); },
-               std::tuple(uint32_t{1}, slide, slide, std::string("Europe/Berlin"), uint32_t{2}, none.filter,
-                          std::vector{local}, none.states, none.having, none.outputs, none.revise_every));
-    return window::old_meanings(plan.share());
+TEST_F(DefinitionTest, AViewThatAsksForEmptyGroupsIsWarnedOf) {
+  const auto is_warned_of = [&](std::string_view having) {
+    const Lines lines =
+        cluster.sql(fmt::format("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT window_end, id FROM "
+                                "TUMBLE(t, ts, '1 hour') GROUP BY 1, 2 HAVING {}",
+                                having));
+    EXPECT_EQ(lines.front(), "CREATE MATERIALIZED VIEW");
+    return lines.back().contains("such a group has no row");
   };
-  EXPECT_THAT(of(24h, "Europe/Berlin"), ElementsAre());
-  EXPECT_THAT(of(24h, "CET"), ElementsAre("time zones"));
-  EXPECT_THAT(of(7 * 24h, "+2"), ElementsAre("time zones", "weeks"));
+  for (const char* having : {"count(*) = 0", "count(*) < 1", "0 >= count(DISTINCT ts)", "max(ts) IS NULL",
+                             "id > 5 AND (count(id) = 0 OR count(*) > 9)"})
+    EXPECT_TRUE(is_warned_of(having)) << having;
+  for (const char* having :
+       {"count(*) < 2", "count(*) > 0", "count(*) IN (0, 1)", "count(extra) = 0", "id = 0",
+        "count(*) FILTER (WHERE id > 1) = 0", "NOT count(*) = 0", "sum(id) = 0"})
+    EXPECT_FALSE(is_warned_of(having)) << having;
+}
+
+TEST_F(DefinitionTest, AZonesAbbreviationKeepsItsCase) {
+  run({"SET TimeZone = 'Pacific/Guam'"});
+  EXPECT_THAT(cluster.sql("SELECT to_char(timestamptz '2020-01-01Z', 'TZ tz')"), ElementsAre("ChST chst"));
 }
 
 TEST_F(DefinitionTest, AViewThatAnOlderReleaseStoredMayNameAnotherDatabase) {

@@ -58,11 +58,19 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
     const auto view = catalog::find(state.views, table->rollup->view);
     demands[table->id].saves_windows_of = view->table;
     add_window_ends(demands[view->table].window_ends, *view);
-    demands[view->table].rollups.push_back({view->plan_id(), view->name, table->id, window_size_of(*view),
-                                            table->rollup->is_restored ? kBeginningOfTime : kEndOfTime});
+    demands[view->table].rollups.push_back(
+        {.view = view->plan_id(),
+         .name = view->name,
+         .saved_in = table->id,
+         .window_size = window_size_of(*view),
+         .from = table->rollup->is_restored ? kBeginningOfTime : kEndOfTime,
+         .meaning = table->rollup->meaning});
   }
   const auto lost = std::ranges::count(state.nodes, catalog::NodeState::kLost, &catalog::NodeDef::state);
-  for (const auto& [name, table] : state.tables) demands[table->id].options = table->options;
+  for (const auto& [name, table] : state.tables) {
+    demands[table->id].options = table->options;
+    demands[table->id].meaning = table->meaning;
+  }
   for (auto& [table, views] : demands) views.nodes = state.nodes.size() - lost;
   return demands;
 }

@@ -1,11 +1,9 @@
 #include "window/definition/plan.h"
 
-#include <re2/re2.h>
-
 #include <ranges>
 
-#include "expr/functions/first_regex_rules.h"
-#include "expr/functions/first_rules.h"
+#include "expr/rewrite.h"
+#include "window/definition/old_plans.h"
 
 namespace millrace::window {
 
@@ -18,70 +16,16 @@ Reader reader_of(const Bytes& stored) {
   return Reader(stored, format);
 }
 
-// Before format 2, CET and its kin had summer time everywhere, and every bare offset counted westwards.
-bool may_name_changed_zone(const expr::Expr& call) {
-  static const RE2 kChanged(R"((?i)[cemw]et|[+-]?\d[\d.:]*)");
-  const auto is_instant = [](const expr::Expr& value) { return value.type == expr::kTimestamp; };
-  return (is_instant(call) || std::ranges::any_of(call.args, is_instant)) &&
-         std::ranges::any_of(call.args, [&](const expr::Expr& arg) {
-           return arg.type == expr::kText &&
-                  (arg.value ? RE2::FullMatch(*arg.value, kChanged) : !call.is_call("cast"));
-         });
-}
-
-template <class Visit>
-void for_each_value(ViewPlan& plan, Visit visit) {
-  for_each_input(plan, visit);
-  for_each_result(plan, visit);
-}
-
 }  // namespace
 
-std::set<std::string_view> keep_first_meanings(ViewPlan& plan) {
-  std::set<std::string_view> kept;
-  for (expr::State& state : plan.states) {
-    if (state.kind == expr::State::Kind::kDistinctSketch && state.inputs.at(0).type == expr::kJsonb) {
-      state.inputs[0] = expr::cast(state.inputs[0], expr::kText);
-      kept.insert("jsonb equality");
-    }
-  }
-  if (plan.top && std::ranges::count(plan.top->partition, expr::kJsonb, &expr::Expr::type) > 0)
-    kept.insert("jsonb equality");
-  const auto keep = [&](std::string_view name, void (*rules)(expr::Expr&)) {
-    for_each_value(plan, [&](expr::Expr& value) {
-      const expr::Expr before = value;
-      rules(value);
-      if (value != before) kept.insert(name);
-    });
-  };
-  keep("patterns", expr::keep_first_regex_rules);
-  keep("width_bucket", expr::keep_first_bucket_rules);
-  keep("jsonb paths", expr::keep_first_path_rules);
-  return kept;
-}
-
-std::set<std::string_view> old_meanings(const Bytes& stored) {
-  if (!try_parse_plan(stored)) return {};
+ViewPlan decode_plan(const Bytes& stored) {
   Reader in = reader_of(stored);
-  ViewPlan plan = decode<ViewPlan>(in);
-  std::set<std::string_view> kept;
-  if (plan.format < 3) kept = keep_first_meanings(plan);
-  if (plan.format < 2 && !plan.window.zone.empty() && plan.window.slide % std::chrono::weeks(1) == 0us)
-    kept.insert("weeks");
-  for_each_value(plan, [&](const expr::Expr& value) {
-    expr::for_each_node(value, [&](const expr::Expr& node) {
-      if (plan.format < 2 && may_name_changed_zone(node)) kept.insert("time zones");
-      if (node.type == expr::kJsonb && (node.is_call("greatest") || node.is_call("least")))
-        kept.insert("jsonb order");
-    });
-  });
-  return kept;
+  return decode<ViewPlan>(in);
 }
 
 ViewPlan parse_plan(const Bytes& stored) {
-  Reader in = reader_of(stored);
-  ViewPlan plan = decode<ViewPlan>(in);
-  if (plan.format < 3) keep_first_meanings(plan);
+  ViewPlan plan = decode_plan(stored);
+  if (plan.format < 6) drop_old_meanings(plan);
   plan.format = kLayout;
   return plan;
 }
@@ -105,6 +49,18 @@ bool shows_groups(const ViewPlan& plan) {
       return output.is_column() && output.index == ViewPlan::kFirstKey + key;
     });
   });
+}
+
+bool may_use_zone(const ViewPlan& plan, const std::function<bool(std::string_view)>& test) {
+  bool uses = test(plan.window.zone);
+  const auto note = [&](const expr::Expr& node) {
+    const bool takes_zone = node.is_call("timezone") || node.is_call("date_trunc");
+    for (const expr::Expr& arg : node.args) {
+      if (arg.type == expr::kText) uses |= arg.value ? test(*arg.value) : takes_zone;
+    }
+  };
+  for_each_value(plan, [&](const expr::Expr& value) { expr::for_each_node(value, note); });
+  return uses;
 }
 
 void check(const ViewPlan& plan) {

@@ -1,7 +1,7 @@
 // A standing query, as the catalog stores it.
 #pragma once
 
-#include <set>
+#include <functional>
 
 #include "expr/aggregate.h"
 #include "window/definition/spec.h"
@@ -83,16 +83,16 @@ void for_each_result(Plan& plan, Visit visit) {
   visit(plan.top->filter);
 }
 
+template <class Plan, class Visit>
+void for_each_value(Plan& plan, Visit visit) {
+  for_each_input(plan, visit);
+  for_each_result(plan, visit);
+}
+
 // Throws if a later release stored it, or if it is nested too deeply.
 ViewPlan parse_plan(const Bytes& stored);
-// The parts of SQL that may mean something else in this view than in a new one, since an earlier release
-// stored it: "jsonb equality", "jsonb order", "jsonb paths", "patterns", "time zones", "weeks" and
-// "width_bucket".
-std::set<std::string_view> old_meanings(const Bytes& stored);
-// As in plans before format 3, whose finals must not change: sketches and a top's partitions tell jsonb
-// values apart by their text, and patterns, paths and buckets go by their first rules. Returns those that the
-// plan has.
-std::set<std::string_view> keep_first_meanings(ViewPlan& plan);
+// The same, but just as it was stored. Only an upgrade needs that.
+ViewPlan decode_plan(const Bytes& stored);
 // For work on all views, which one that cannot run must not stop.
 std::optional<ViewPlan> try_parse_plan(const Bytes& stored);
 // Just that part. Throws kUnsupported if a later release stored it.
@@ -100,6 +100,9 @@ WindowSpec window_of(const Bytes& stored);
 
 // Whether the outputs include every key as it is, so that a row tells which group it is of.
 bool shows_groups(const ViewPlan& plan);
+
+// Whether it names a zone that passes the test, or computes a zone's name.
+bool may_use_zone(const ViewPlan& plan, const std::function<bool(std::string_view)>& test);
 
 // Throws if a view cannot have this plan.
 void check(const ViewPlan& plan);

@@ -17,20 +17,6 @@ using expr::Expr;
 constexpr Duration kShortWindowMax = 15min;
 constexpr size_t kSharedCallsMax = 64;
 
-bool may_use_zones(const ViewPlan& plan) {
-  bool uses = format::is_listed_zone(plan.window.zone);
-  const auto note = [&](const Expr& node) {
-    const bool takes_zone = node.is_call("timezone") || node.is_call("date_trunc");
-    for (const Expr& arg : node.args) {
-      if (arg.type == expr::kText) uses |= arg.value ? format::is_listed_zone(*arg.value) : takes_zone;
-    }
-  };
-  const auto search = [&](const Expr& value) { expr::for_each_node(value, note); };
-  for_each_input(plan, search);
-  for_each_result(plan, search);
-  return uses;
-}
-
 // Among equal values the maximum is the spelling that GROUP BY chooses.
 expr::State spelling_of(const Expr& key) { return {expr::State::Kind::kMax, {key}}; }
 
@@ -153,7 +139,7 @@ View::View(std::shared_ptr<const catalog::ViewDef> def_in, ViewPlan plan_in, con
   }
   if (plan.top) ranking.emplace(plan);
   family = family_of(*this, table);
-  uses_zones = may_use_zones(plan);
+  uses_zones = may_use_zone(plan, format::is_listed_zone);
   for (uint32_t key = 0; key < plan.keys.size(); ++key) {
     const auto state = std::ranges::find(plan.states, spelling_of(plan.keys[key]));
     if (expr::is_spelled(plan.keys[key].type) && state != plan.states.end())
