@@ -2,6 +2,7 @@
 #pragma once
 
 #include "catalog/model/state.h"
+#include "partition/clock/reading.h"
 
 namespace millrace::backup {
 
@@ -28,6 +29,8 @@ struct SavedTable {
   std::vector<SavedPartition> partitions;
   Since<3> since_3;
   std::vector<std::string> open_feeds;
+  Since<6> since_6;
+  std::vector<partition::Absence> absences;
 
   uint64_t rows(SavedRows SavedPartition::* kind) const {
     uint64_t rows = 0;

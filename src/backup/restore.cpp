@@ -18,6 +18,7 @@ using partition::Outcome;
 using partition::TableDef;
 
 constexpr const char* kFeed = "restore";
+constexpr const char* kUnknownFeeds = "before-the-backup";
 constexpr size_t kPartitionsAtOnce = 8;
 constexpr size_t kFeedsAtOnce = 64;
 constexpr Duration kWritePatience = 10min;
@@ -58,6 +59,7 @@ class TableRestorer {
     TableDef timeless = original_;
     timeless.meaning = 0;  // Its views have published nothing here.
     timeless.options.retention = timeless.options.idle_advance = timeless.options.feed_timeout = std::nullopt;
+    timeless.options.frozen_before.reset();
     // It may have been lowered since a record was saved, and this cluster's clock may be behind.
     timeless.options.max_ahead = kAheadWhileRestoring;
     co_await target_.change(
@@ -70,6 +72,7 @@ class TableRestorer {
     co_await records.finish(
         {saved_.watermark ? Kind::kStated : Kind::kUnchanged, saved_.watermark.value_or(Timestamp())});
     if (saved_.sealing && saved_.watermark) co_await partition::seal(router_, table_->id, *saved_.watermark);
+    co_await partition::restore_absences(router_, table_->id, saved_.absences);
     // Views must not answer for windows that retention had cut into, even if it has been lengthened since.
     co_await partition::expire(router_, table_->id, saved_.cutoff);
     // Retention keeps out of the open windows only of those views that it knows.
@@ -290,6 +293,45 @@ Task<> restore_users(const Target& target, const catalog::State& original) {
   co_await target.change({std::move(add)});
 }
 
+std::string length_as_text(Duration length) {
+  if (length % 24h == 0s) return fmt::format("{} days", length / 24h);
+  return fmt::format("{} seconds", std::chrono::duration<double>(length).count());
+}
+
+// Or all that has grown too old since the backup would be deleted at once.
+void hold_retentions(catalog::State& state) {
+  for (const auto& [name, found] : auto(state.tables)) {
+    TableDef table = *found;
+    table.options.retention_in_doubt =
+        (table.rollup ? table.rollup->retention : table.options.retention).has_value();
+    catalog::put(state.tables, std::move(table));
+  }
+}
+
+void report_held_retentions(const catalog::State& state, const Report& report) {
+  for (const auto& [name, table] : state.tables) {
+    if (!table->options.retention_in_doubt) continue;
+    const auto& rollup = table->rollup;
+    report(fmt::format("Nothing in {1} expires until you run: ALTER {0} \"{1}\" SET (retention = '{2}')",
+                       rollup ? "MATERIALIZED VIEW" : "TABLE", rollup ? *state.name_of(rollup->view) : name,
+                       length_as_text(*(rollup ? rollup->retention : table->options.retention))));
+  }
+}
+
+// A backup from before 0.4.0 does not name its open feeds. So one stands in for them, or the first sender to
+// come back would make the others' backlogs late.
+void add_unknown_feeds(Manifest& manifest, const Report& report) {
+  for (const auto& [name, table] : manifest.catalog.tables) {
+    SavedTable& saved = manifest.tables.at(table->id);
+    if (table->rollup || !saved.sealing) continue;
+    saved.open_feeds = {kUnknownFeeds};
+    report(fmt::format(
+        "The backup does not name the feeds of {0}, so its finals wait as for one that is silent. "
+        "Once each is back, run: CALL close_feed('{0}', '{1}')",
+        name, kUnknownFeeds));
+  }
+}
+
 void keep_for_dropped_views(Manifest& manifest, const Report& report) {
   for (const auto& [id, size] : manifest.dropped_views.window_sizes) {
     const partition::TablePtr saved = catalog::find(manifest.catalog.tables, id);
@@ -311,6 +353,8 @@ Task<> restore(Rpc& rpc, std::vector<Address> seeds, Report report, bool with_su
   auto manifest = from_stored<Manifest>(*document);
   manifest.catalog = upgrade::converted(std::move(manifest.catalog));
   keep_for_dropped_views(manifest, report);
+  hold_retentions(manifest.catalog);
+  if (stored_reader(*document).layout() < 3) add_unknown_feeds(manifest, report);
   const catalog::State& original = manifest.catalog;
 
   const Target target{rpc, std::move(seeds), report};
@@ -340,8 +384,7 @@ Task<> restore(Rpc& rpc, std::vector<Address> seeds, Report report, bool with_su
     co_await restorer.restore_idle_advance();
   }
   co_await restore_users(target, original);
-  if (stored_reader(*document).layout() < 3 && !original.views.empty())
-    report("This backup does not name its open feeds: CALL open_feed for each before any of them sends");
+  report_held_retentions(original, report);
   report(fmt::format("Restored {} tables and {} views", tables,
                      original.views.size() + original.plain_views.size()));
 }

@@ -34,7 +34,7 @@ class TableSaver {
       if (const partition::RollupMark* rollup = marks_.rollups.of_view(view->plan_id()))
         manifest.saved_from[rollup->saved_in] = rollup->from;
     }
-    saved_ = {.watermark = marks_.watermark, .sealing = marks_.sealing};
+    saved_ = {.watermark = marks_.watermark, .sealing = marks_.sealing, .absences = marks_.absences};
     for (const partition::FeedStatus& feed : co_await partition::list_feeds(router_, table_->id)) {
       if (feed.state == "open") saved_.open_feeds.push_back(feed.feed);
     }

@@ -1,5 +1,6 @@
 """Backing a cluster up, and restoring it into another."""
 
+import re
 import signal
 import subprocess
 from collections.abc import Callable
@@ -83,6 +84,81 @@ def test_records_come_back_as_they_were_judged_whatever_the_options_are_now(
         assert target[0].sql("SELECT id, aside_reason FROM t_aside ORDER BY id") == [
             (-48, "expired"), (3, "future")]
         target[0].sql("DROP TABLE t CASCADE")
+
+
+def test_retention_deletes_nothing_after_a_restore_until_it_is_set_again(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    node = cluster[0]
+    create(node)
+    node.sql("ALTER MATERIALIZED VIEW v SET (retention = '9 days')")
+    # The view's open window holds the record here, and in the restored table until that is dropped.
+    node.sql("INSERT INTO t VALUES (1, now() - INTERVAL '1 day')")
+    node.sql("ALTER TABLE t SET (retention = '1.5 seconds')")
+    cluster.run("backup", tmp_path)
+
+    target = make_cluster()
+    target.form()
+    advice = re.findall("expires until you run: (.*)[.]", target.run("restore", tmp_path).stdout)
+    assert advice == ["ALTER TABLE \"t\" SET (retention = '1.5 seconds')",
+                      "ALTER MATERIALIZED VIEW \"v\" SET (retention = '9 days')"]
+    node = target[0]
+    node.sql("DROP VIEW v")
+    node.sql("CREATE TABLE later (ts timestamptz PRIMARY KEY) WITH (event_time = ts, retention = '2 s')")
+    node.sql("INSERT INTO later VALUES (now())")
+    eventually(lambda: not node.sql("TABLE later"))
+    assert node.sql("SELECT id FROM t") == [(1,)]
+    [(held_by,)] = node.sql("SELECT retention_held_by FROM millrace.tables WHERE table_name = 't'")
+    assert "a restore" in held_by
+    node.sql(advice[0])
+    eventually(lambda: not node.sql("TABLE t"))
+
+
+def test_finals_keep_their_missing_feeds(cluster: Cluster, make_cluster: Callable[..., Cluster],
+                                         tmp_path: Path) -> None:
+    node = cluster[0]
+    create(node, ", feed_timeout = '1 second'")
+    node.sql("CALL open_feed('t', 'south')")
+
+    def has_gone_silent() -> bool:
+        send(node, "".join(f"1,2024-01-01T00:0{minute}:00Z,\n" for minute in range(4)))
+        return node.sql("SELECT state FROM millrace.feeds WHERE feed = 'south'") == [("silent",)]
+
+    eventually(has_gone_silent)
+    node.sql("ALTER TABLE t SET (feed_timeout = '1 hour')")
+    node.sql("CALL close_feed('t', 'f')")
+    node.sql("CALL open_feed('t', 'north'); CALL seal('t', '2024-01-01 00:01Z')")
+    node.sql("CALL close_feed('t', 'north'); CALL seal('t', '2024-01-01 00:02Z')")
+    cluster.run("backup", tmp_path)
+
+    target = make_cluster()
+    target.form()
+    target.run("restore", tmp_path)
+    for each in node, target[0]:
+        each.sql("CALL seal('t', '2024-01-01 00:03Z')")
+        each.sql("CALL close_feed('t', 'south'); CALL seal('t', '2024-01-01 00:04Z')")
+        assert each.sql("SELECT missing_feeds FROM v ORDER BY window_end") == [
+            ("north,south",), ("south",), ("south",), (None,)]
+
+
+@pytest.mark.parametrize("lateness", ["0", "forever"])
+def test_closed_time_keeps_no_record_out_of_a_restore(cluster: Cluster, make_cluster: Callable[..., Cluster],
+                                                      tmp_path: Path, lateness: str) -> None:
+    node = cluster[0]
+    create(node, ", allowed_lateness = '0'")
+    send(node, "1,2024-01-01T00:00:00Z,\n2,2024-01-01T00:06:00Z,\n")
+    node.sql("CALL seal('t', '2024-01-01 00:10Z')")
+    send(node, "3,2024-01-01T00:01:00Z,\n4,2024-01-01T00:07:00Z,\n1,2024-01-01T00:00:00Z,conflict\n")
+    node.sql(f"ALTER TABLE t SET (allowed_lateness = '{lateness}', frozen_before = '2024-01-01 00:05Z')")
+    cluster.run("backup", tmp_path)
+
+    target = make_cluster()
+    target.form()
+    target.run("restore", tmp_path)
+    for each in node, target[0]:
+        send(each, "5,2024-01-01T00:02:00Z,\n6,2024-01-01T00:08:00Z,\n")
+        assert each.sql("SELECT id FROM t ORDER BY id") == [(1,), (2,), (6,)][:2 if lateness == "0" else 3]
+    aside = "SELECT id, aside_reason FROM t_aside ORDER BY id"
+    assert target[0].sql(aside) == node.sql(aside)
 
 
 def test_a_backup_under_writes_has_all_that_was_acknowledged_and_the_same_finals(

@@ -8,7 +8,7 @@ from contextlib import closing
 from pathlib import Path
 
 import stored_cluster
-from harness.cluster import Cluster, Node, eventually, millrace
+from harness.cluster import Node, eventually, millrace
 from stored_cluster import ADMIN, START
 
 ARCHIVES = stored_cluster.ARCHIVES / "struck"
@@ -31,12 +31,6 @@ def drop_an_owner(node: Node) -> None:
     node.sql("CREATE USER ann PASSWORD 'hers'; GRANT SELECT ON his TO ann; DROP USER bob", **ADMIN)
 
 
-def back_up_an_open_feed(cluster: Cluster) -> None:
-    cluster[0].sql("CALL open_feed('t', 'north')", **ADMIN)
-    stored_cluster.run_as_admin(cluster, "backup", cluster.directory / "backup")
-    stored_cluster.pack([cluster.directory / "backup"], stored_cluster.archive_in(ARCHIVES, "-backup"))
-
-
 def main() -> None:
     with (tempfile.TemporaryDirectory() as directory,
           closing(stored_cluster.cluster_in(Path(directory), NODE_PORTS)) as cluster):
@@ -47,7 +41,6 @@ def main() -> None:
         if millrace("--version").stdout.split()[1] == "0.2.0":
             print_a_negative_zero(cluster[0])
         else:
-            back_up_an_open_feed(cluster)
             drop_an_owner(cluster[0])
         stored_cluster.kill_and_pack(cluster, ARCHIVES)
 

@@ -1,11 +1,13 @@
 """Data that a release stored stays readable, and data from a newer release is refused."""
 
+import json
 import struct
 import time
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
-from datetime import timedelta
+from datetime import datetime, timedelta
 from pathlib import Path
+from typing import cast
 
 import psycopg
 import pytest
@@ -15,6 +17,7 @@ import stored_move
 import stored_struck
 from harness.checksum import crc32c
 from harness.cluster import Cluster, Node, eventually, millrace
+from harness.logins import basic
 from stored_cluster import ADMIN, READER, Row
 
 NEWER = 1000
@@ -99,7 +102,7 @@ def test_a_stored_backup_is_restored_whole(archive: Path, make_cluster: Callable
     cluster = make_cluster()
     cluster.form()
     names_no_feeds = archive.name.startswith(("0.1.", "0.2.", "0.3."))
-    assert ("CALL open_feed" in cluster.run("restore", tmp_path / "backup").stdout) == names_no_feeds
+    assert ("CALL close_feed" in cluster.run("restore", tmp_path / "backup").stdout) == names_no_feeds
     check_whole(cluster[1], archive)
 
 
@@ -150,12 +153,26 @@ def test_a_grant_on_a_view_without_an_owner_waits_for_an_administrator(tmp_path:
         assert node.sql("TABLE his", **READER) == node.sql("TABLE t", **ADMIN)
 
 
-@pytest.mark.xfail(reason="tools-35: a backup of 0.3.0 does not name its feeds", raises=pytest.fail.Exception)
-def test_a_feed_that_was_open_at_a_backup_of_0_3_is_open_again(cluster: Cluster, tmp_path: Path) -> None:
-    stored.unpack(stored_struck.ARCHIVES / "0.3.0-backup.tar.xz", tmp_path)
+def test_after_a_backup_of_0_3_no_sender_makes_another_late(cluster: Cluster, tmp_path: Path) -> None:
+    stored.unpack(stored.BACKUPS / "0.3.0.tar.xz", tmp_path)
     cluster.run("restore", tmp_path / "backup")
-    if ("north",) not in cluster[0].sql("SELECT feed FROM millrace.feeds WHERE state = 'open'", **ADMIN):
-        pytest.fail("finals would not wait for it")
+    login = basic(**ADMIN)
+
+    def send(feed: str, days: int) -> int:
+        time = f"{stored.SEAL + timedelta(days=days):%Y-%m-%dT%H:%M:%SZ}"
+        path = f"/v1/tables/readings/records?feed={feed}&progress={time}"
+        return cluster[0].http(path, json.dumps({"id": 0, "ts": time, "site": 0}), login).status
+
+    def watermark() -> datetime:
+        read = "SELECT watermark FROM millrace.tables WHERE table_name = 'readings'"
+        return cast(datetime, cluster[0].sql(read, **ADMIN)[0][0])
+
+    assert send("north", 9) == 200
+    assert watermark() == stored.SEAL
+    assert send("south", 5) == 200
+    cluster[0].sql("CALL close_feed('readings', 'before-the-backup')", **ADMIN)
+    eventually(lambda: watermark() > stored.SEAL)
+    assert send("east", 1) != 200  # A table of that release saves no late record.
 
 
 def as_newer_document(old: bytes) -> bytes:

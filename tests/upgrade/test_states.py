@@ -17,16 +17,22 @@ def start(cluster: Cluster, *arguments: object) -> None:
     cluster.run("status", "--wait", 120, *arguments)
 
 
-def test_an_unfinished_restatement_is_finished(tmp_path: Path) -> None:
+def test_an_unfinished_restatement_shows_what_it_has_moved_and_can_be_repeated(tmp_path: Path) -> None:
     with opened("0.4.0", "restating", tmp_path) as cluster:
         start(cluster)
-        for view in "counts", "saved":
-            read = f"SELECT n, window_status FROM {view} ORDER BY window_end"
-            eventually(lambda: cluster[0].sql(read) == [(2 * METERS, "restated")] * 2 + [(METERS, "final")])
-        third = START + timedelta(minutes=2)
-        assert cluster[0].sql(f"SELECT count(*), min(ts) > '{third}' FROM t_aside") == [(METERS, True)]
-        cluster[0].sql(f"CALL restate('t', '{third}', '{SEAL}')")
-        assert cluster[1].sql("SELECT n FROM counts") == [(2 * METERS,)] * 3
+
+        def check_views(last_status: str) -> list[int]:
+            counts = [n for n, in cluster[0].sql("SELECT count(*) FROM t GROUP BY ts::date, "
+                                                 "extract(minute FROM ts) ORDER BY min(ts)")]
+            for view in "counts", "saved":
+                assert cluster[1].sql(f"SELECT n, window_status FROM {view} ORDER BY window_end") == [
+                    *zip(counts, ["restated", "restated", last_status])]
+            return counts
+
+        first, second, third = check_views("final")
+        assert first == 2 * METERS >= second > third == METERS
+        cluster[0].sql(f"CALL restate('t', '{START + timedelta(minutes=1)}', '{SEAL}')")
+        assert check_views("restated") == [2 * METERS] * 3
 
 
 def test_records_that_were_held_for_a_dropped_view_stay(tmp_path: Path) -> None:

@@ -35,6 +35,9 @@ Task<> announce_views(Router& router, TableId table, ViewDemands views);
 // Moves the watermark by hand. On return, every partition that has a majority treats older records as late.
 Task<> seal(Router& router, TableId table, Timestamp through);
 
+// For a new table, once its watermark is that of the table that had them.
+Task<> restore_absences(Router& router, TableId table, std::vector<Absence> absences);
+
 // Moves the retention cutoff by hand: older records go, and views stop answering for their windows.
 Task<> expire(Router& router, TableId table, Timestamp before);
 

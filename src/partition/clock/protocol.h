@@ -148,8 +148,12 @@ struct ClockCommand {
   struct NoteOutlived {
     Timestamp before;
   };
+  // Takes over the absences of the table that this one is restored from.
+  struct RestoreAbsences {
+    std::vector<Absence> absences;
+  };
   using Action = std::variant<Read, OpenFeed, CloseFeed, RetireFeeds, FollowViews, Seal, Restate, Expire,
-                              Lose, NoteSaved, NoteOutlived>;
+                              Lose, NoteSaved, NoteOutlived, RestoreAbsences>;
 
   struct Answer {
     ClockReading reading;

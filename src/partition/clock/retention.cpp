@@ -102,7 +102,8 @@ void Retention::apply(const ClockCommand::Expire& command, const Moment& moment)
 
 std::string Retention::held_by(const Moment& moment) const {
   if (!moment.options.retention) return {};
-  if (moment.options.retention_in_doubt) return "an accepted loss of the catalog, until it is set again";
+  if (moment.options.retention_in_doubt)
+    return "a restore or an accepted loss of the catalog, until it is set again";
   if (!moment.catalog_is_confirmed && moment.now - expired_at_ > 5s) return "the catalog, until it answers";
   if (!moment.knows_time()) return "too few nodes to tell the time";
   if (time_.at(moment) < moment.cluster_time) return "a leap of the cluster's clock";

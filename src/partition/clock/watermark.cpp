@@ -291,6 +291,17 @@ void Watermark::apply(const ClockCommand::RetireFeeds& command, const Moment& mo
     record_.unnamed->progress = std::min(record_.unnamed->progress, record_.marks.watermark);
 }
 
+// A feed that is still absent comes back as silent, so that its return or close_feed can end that.
+void Watermark::apply(const ClockCommand::RestoreAbsences& command, const Moment& /*moment*/) {
+  std::vector<Absence>& absences = record_.marks.absences;
+  for (const Absence& absence : command.absences) {
+    if (std::ranges::count(absences, absence) == 0) absences.push_back(absence);
+    if (absence.through == kEndOfTime)
+      record_.feeds.try_emplace(absence.feed, ClockRecord::FeedState::kSilent);
+  }
+  merge_old(absences);
+}
+
 void Watermark::apply(const ClockCommand::Seal& command, const Moment& moment) {
   move_watermark(or_throw(not_ahead(command.through, moment, "the time to seal")));
   record_.marks.sealing = true;

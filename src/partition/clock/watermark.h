@@ -28,6 +28,7 @@ class Watermark {
   void apply(const ClockCommand::CloseFeed& command, const Moment& moment);
   void apply(const ClockCommand::RetireFeeds& command, const Moment& moment);
   void apply(const ClockCommand::Seal& command, const Moment& moment);
+  void apply(const ClockCommand::RestoreAbsences& command, const Moment& moment);
 
  private:
   // What has been heard of one feed in this term.
