@@ -24,7 +24,7 @@ Only the last was built. The others were rejected by reasoning from the figures 
   sliding window's pane, but not for the window, would have had that window sent twice.
 - A **restatement** is a number. The clock issues one at most every 2 s while a node reports pending changes, each partition logs it in an entry without rows, and the clock then
   has the changed times. Nothing but the announcement waits for it, so a partition that is down holds up nothing more than it did.
-- `ChangeHistory` has those times. It is exact up to 512 ranges, and then folds old restatements together, in steps that grow with their age. A first draft was one map from time to
+- `ChangeHistory` has those times. It is exact up to 64 restatements and 512 ranges, and then folds old restatements together, in steps that grow with their age. A first draft was one map from time to
   the last number. It could not be bounded: where old and new ranges alternate, joining any two neighbours makes an old range new.
 - The late rows are logged a second time, in a field of the entry, and every replica keeps them for a minute, in a thirty-second of `--memory`. Mergers take them from there as delta panes.
   - Keeping them only on the leader would make each failover rescan every changed pane. With 2% of records an hour late, that is every pane.
@@ -38,6 +38,7 @@ Only the last was built. The others were rejected by reasoning from the figures 
 - A read of a closed window must ask every partition whether it has pending changes, unless `allowed_lateness` is 0. So it needs every majority, where it used to need only the merger.
   The alternative was to acknowledge a late row only once the clock knows of it, which is a tenth of a second and a second majority on the write path.
 - An accepted loss now restates all time, if the table saves late records. A result may have counted a row that was lost before the clock heard of its time.
+- The history is most of a clock's reading, which goes to every node ten times a second. At first a seal cost 38.8 KB after 170 restatements, and 21.2 KB after 70. It is now sent only when a restatement is done.
 - A partition's header grows by up to 1.2 KB, and is logged with every entry that has a change.
 
 ## Retention

@@ -278,7 +278,7 @@ def test_a_top_keeps_its_order_and_cannot_be_replaced(cluster: Cluster) -> None:
 
 def test_only_an_administrator_of_the_table_decides_on_retention(cluster: Cluster) -> None:
     node = cluster[0]
-    meters = Meters(node, view=False)
+    meters = Meters(node)
     root, ann = {"user": "root", "password": "his"}, {"user": "ann", "password": "hers"}
     node.sql("CREATE USER root PASSWORD 'his'")
     node.sql(f"CREATE USER ann PASSWORD 'hers'; GRANT SELECT ON {meters.table} TO ann", **root)

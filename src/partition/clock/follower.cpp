@@ -37,7 +37,7 @@ std::optional<PartitionId> ClockFollower::head() {
 }
 
 FollowClock ClockFollower::make_request() {
-  FollowClock request{table_, describe_(), reading_.version};
+  FollowClock request{table_, describe_(), reading_.version, {}, reading_.marks.restatements_done()};
   request.report.node = router_.rpc().self();
   request.report.wall_time = router_.runtime().wall_time();
   if (const ClusterTime known = time(); known.is_sure()) request.report.remembered_time = known.earliest;
@@ -73,7 +73,7 @@ Task<FollowHead::Reply> ClockFollower::serve(FollowHead request) {
   }
   ClockReading reading = reading_;
   reading.time = time();
-  co_return {std::move(reading)};
+  co_return {follow.without_known_changes(std::move(reading))};
 }
 
 Task<> ClockFollower::follow() {
@@ -83,6 +83,8 @@ Task<> ClockFollower::follow() {
     try {
       while (std::optional<ClockReading> reading = co_await next_reading()) {
         if (reading->version < reading_.version) break;  // From a deposed leader.
+        if (reading->marks.restatements_done() == reading_.marks.restatements_done())
+          reading->marks.restatements.changes = std::move(reading_.marks.restatements.changes);
         reading_ = std::move(*reading);
         // The answer was sent at some moment since the question, and may have been held up for all the rest.
         time_ = time().updated_by(reading_.time.after(0s, runtime.now() - asked_at_));

@@ -96,6 +96,13 @@ struct FollowClock {
   NodeReport report;
   uint64_t known_version = 0;
   std::vector<NodeReport> passed_on;  // Of the nodes that follow through this one.
+  uint32_t known_restated = 0;        // The last restatement that its reading has done.
+
+  // The history of changes is most of a reading, and is the same until the next restatement is done.
+  ClockReading without_known_changes(ClockReading reading) const {
+    if (reading.marks.restatements_done() == known_restated) reading.marks.restatements.changes = {};
+    return reading;
+  }
 };
 
 // The same, to the agent of a branch: it is answered when that next hears from the clock, if that is soon.

@@ -255,7 +255,8 @@ Task<FollowClock::Reply> ClockReplica::serve(FollowClock request) {
          co_await changed_.wait_until(deadline)) {
   }
   const std::optional<Moment> now = co_await await_moment(term);
-  co_return now ? FollowClock::Reply{reading(*now)} : redirect<FollowClock::Reply>();
+  co_return now ? FollowClock::Reply{request.without_known_changes(reading(*now))}
+                : redirect<FollowClock::Reply>();
 }
 
 Task<ClockCommand::Reply> ClockReplica::serve(ClockCommand request) {

@@ -10,6 +10,7 @@ namespace {
 using Entry = ChangeHistory::Entry;
 
 constexpr size_t kEntriesKept = 2;
+constexpr size_t kEntriesMax = 64;
 
 void join_within(std::vector<Change>& sorted, Duration gap) {
   size_t joined = 0;
@@ -22,8 +23,8 @@ void join_within(std::vector<Change>& sorted, Duration gap) {
   sorted.resize(joined);
 }
 
-// The place of the entry to fold into the next. Whoever had followed the one is then taken to have missed
-// both, so they should span few restatements for their age, and expire at about the same time.
+// The entry to fold into the next, among the older half. Whoever had followed the one is then taken to have
+// missed both, so they should span few restatements for their age, and expire at about the same time.
 size_t least_missed(std::span<const Entry> entries) {
   const auto harm = [&](size_t place) {
     const Entry& earlier = entries[place];
@@ -33,7 +34,7 @@ size_t least_missed(std::span<const Entry> entries) {
     return (later.last - earlier.first + 1.0) / (entries.back().last - later.last + 1.0) *
            std::log2(2 + seconds_apart);
   };
-  return std::ranges::min(std::views::iota(size_t{0}, entries.size() - kEntriesKept - 1), {}, harm);
+  return std::ranges::min(std::views::iota(size_t{0}, (entries.size() - 1) / 2), {}, harm);
 }
 
 std::span<const Entry> entries_after(std::span<const Entry> entries, uint32_t number) {
@@ -98,7 +99,8 @@ void ChangeHistory::add(uint32_t number, std::span<const Change> changes, Limits
   if (changes.empty()) return;
   if (entries.empty() || entries.back().last < number) entries.push_back({number, number, {}, retained_from});
   add_to(entries.back(), changes);
-  while (entries.size() > kEntriesKept + 1 && change_count() > limits.changes) {
+  while (entries.size() > kEntriesKept + 1 &&
+         (entries.size() > kEntriesMax || change_count() > limits.changes)) {
     const auto earlier = entries.begin() + least_missed(entries);
     Entry& later = earlier[1];
     later.first = earlier->first;
