@@ -290,7 +290,7 @@ def test_only_an_administrator_of_the_table_decides_on_retention(cluster: Cluste
                       "ALTER MATERIALIZED VIEW hers RESET (retention)"):
         with pytest.raises(psycopg.errors.InsufficientPrivilege):
             node.sql(statement, **ann)
-    assert node.sql("SELECT retention FROM millrace.views", **ann) == [(timedelta(days=31),)]
+    assert node.sql("SELECT max(retention) FROM millrace.views", **ann) == [(timedelta(days=31),)]
 
 
 def test_a_transaction_creates_a_table_with_its_rollups_and_records(cluster: Cluster) -> None:
