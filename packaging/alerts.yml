@@ -23,11 +23,11 @@ groups:
         annotations:
           summary: "Replicas on {{ $labels.instance }} are not back at work. `millrace status` says why."
 
-      - alert: MillraceReplicasDiverged
-        expr: millrace_replicas_diverged > 0
+      - alert: MillraceNodeStopped
+        expr: millrace_node_stopped > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} holds saved records that the cluster has lost. Keep its disk, and see `millrace recover`."
+          summary: "{{ $labels.instance }} has another history than its cluster, and has stopped. Keep its disk, and see docs/guide/recovery.md."
 
       - alert: MillraceWatermarkBehind
         expr: millrace_watermark_lag_seconds > 120

@@ -87,7 +87,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   Task<Result<Bytes>> call(Address to, Frame frame, Duration timeout) {
     if (is_cut_off_ && to != network_.self()) return fail_after(std::min(timeout, kTick), std::move(to));
     const auto peer = peers_.find(to);
-    if (peer == peers_.end() || peer->second.via.empty())
+    if (peer == peers_.end() || peer->second.via.empty() || !frame.is_tagged)
       return call_directly(std::move(to), Kind::kRequest, std::move(frame), timeout);
     return call_through(peer->second.via, std::move(to), std::move(frame), timeout);
   }
@@ -114,7 +114,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     Peer& peer = watch(to);
     peer.calls.emplace(id, Call{outcome, lane, ticks_, peer.transfer_ticks, time_out(to, id, timeout)});
     const auto forget = while_alive([to, id, lane](Impl& self) { self.abandon(to, id, lane); });
-    transmit(to, lane, {id, frame.method, kind}, std::move(frame.bytes));
+    transmit_as(frame.is_tagged ? cluster_ : 0, to, lane, {id, frame.method, kind}, std::move(frame.bytes));
     co_return co_await outcome;
   }
 
@@ -132,8 +132,13 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
 
   void transmit(const Address& to, Lane lane, Header header,
                 Buffer bytes = with_header_room(std::monostate{}), Pieces tail = {}) {
+    transmit_as(cluster_, to, lane, header, std::move(bytes), tail);
+  }
+
+  void transmit_as(ClusterTag tag, const Address& to, Lane lane, Header header, Buffer bytes,
+                   Pieces tail = {}) {
     static_assert(sizeof header == kHeaderBytes);
-    header.cluster = cluster_;
+    header.cluster = tag;
     std::memcpy(bytes.data(), &header, sizeof header);
     boost::container::small_vector<Bytes, 16> pieces;
     pieces.push_back(bytes.share());
@@ -209,7 +214,10 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
 
   // A request that came while this node was empty may be meant for a cluster that had its address.
   void set_cluster(ClusterTag tag) {
-    if (std::exchange(cluster_, tag) == tag) return;
+    const ClusterTag before = std::exchange(cluster_, tag);
+    if (before == tag) return;
+    // Their answers would be ignored.
+    if (before != 0) fail_all_calls();
     const auto is_foreign = [this](const Answer& answer) { return is_other_cluster(answer.cluster); };
     for (const auto& answer : take_answers(is_foreign)) {
       if (!answer->sent)
@@ -217,7 +225,17 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     }
   }
 
+  void fail_all_calls() {
+    for (auto& [address, peer] : peers_) {
+      for (const auto& [id, call] : std::exchange(peer.calls, {}))
+        call.outcome.set(
+            fail(sqlstate::kUnavailable, "the cluster was recovered during a call to {}", address));
+    }
+  }
+
   ClusterTag cluster() const { return cluster_; }
+  void on_stranger(std::function<void(const Address&)> handler) { on_stranger_ = std::move(handler); }
+  void set_withdrawn(bool withdrawn) { is_withdrawn_ = withdrawn; }
   void set_gate(Gate gate) { gate_ = std::move(gate); }
 
   Result<std::string> pass_gate(const Address& from, std::optional<Permission> permission) {
@@ -339,6 +357,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
       finish_call(from, header.call,
                   fail(sqlstate::kUnavailable, "node {} belongs to another cluster", from));
     }
+    if (on_stranger_) on_stranger_(from);
     if (runtime_.metrics()["rpc_foreign_messages_total"]++ % 1000 > 0) return;
     logger().warn("ignoring node {}, which belongs to another cluster", from);
   }
@@ -374,7 +393,9 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
       case Kind::kPing:
         return transmit(from, Lane::kUrgent, {.kind = Kind::kPong});
       case Kind::kIdentify:
-        return transmit(from, Lane::kUrgent, {.call = header.call, .kind = Kind::kIdentity});
+        return transmit_as(is_withdrawn_ ? 0 : cluster_, from, Lane::kUrgent,
+                           {.call = header.call, .kind = Kind::kIdentity},
+                           with_header_room(std::monostate{}));
       case Kind::kIdentity:
         return finish_call(from, header.call, to_bytes(ClusterTag{header.cluster}));
       case Kind::kPong:
@@ -409,8 +430,8 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     try {
       Encoded reply = co_await handler;
       or_throw(check_size("reply", reply.bytes.size() + reply.tail.size()));
-      transmit(answer.caller, answer.lane, {.call = answer.call, .kind = Kind::kReply},
-               std::move(reply.bytes), Pieces(&reply.tail, reply.tail.empty() ? 0 : 1));
+      transmit_as(answer.cluster, answer.caller, answer.lane, {.call = answer.call, .kind = Kind::kReply},
+                  std::move(reply.bytes), Pieces(&reply.tail, reply.tail.empty() ? 0 : 1));
     } catch (const Error& error) {
       refuse(answer, error);
     } catch (const std::exception& error) {
@@ -447,7 +468,8 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     Buffer bytes = with_header_room(error);
     if (const Result<> fits = check_size("reply", bytes.size()); !fits)
       bytes = with_header_room(fits.error());
-    transmit(answer.caller, answer.lane, {.call = answer.call, .kind = Kind::kFailure}, std::move(bytes));
+    transmit_as(answer.cluster, answer.caller, answer.lane, {.call = answer.call, .kind = Kind::kFailure},
+                std::move(bytes));
   }
 
   Error not_ready() const { return {sqlstate::kUnavailable, "node {} is not ready", network_.self()}; }
@@ -540,6 +562,8 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   uint64_t next_call_;
   uint64_t next_observer_ = 0;
   ClusterTag cluster_ = 0;
+  bool is_withdrawn_ = false;
+  std::function<void(const Address&)> on_stranger_;
   Gate gate_;
   Timer ticker_;
   int64_t ticks_ = 0;
@@ -594,6 +618,10 @@ std::shared_ptr<void> Rpc::on_link_broken(std::function<void(const Address&)> ha
 void Rpc::set_cluster(ClusterTag tag) { impl_->set_cluster(tag); }
 
 Rpc::ClusterTag Rpc::cluster() const { return impl_->cluster(); }
+
+void Rpc::on_stranger(std::function<void(const Address&)> handler) { impl_->on_stranger(std::move(handler)); }
+
+void Rpc::set_withdrawn(bool withdrawn) { impl_->set_withdrawn(withdrawn); }
 
 Task<Rpc::ClusterTag> Rpc::cluster_of(Address peer) {
   Task<Result<Bytes>> call = impl_->call_directly(std::move(peer), Kind::kIdentify,

@@ -7,6 +7,9 @@
 // A message with `static constexpr Lane kLane` goes by that lane. So does the reply to such a request, but
 // not the request itself, which its cancellation must not overtake. With Lane::kApart all three go that way,
 // if the caller is a client.
+//
+// A request with `static constexpr bool kBetweenClusters` is answered whatever cluster either side belongs
+// to.
 #pragma once
 
 #include "base/async.h"
@@ -110,6 +113,10 @@ class Rpc {
   // other for unavailable.
   void set_cluster(ClusterTag tag);
   ClusterTag cluster() const;
+  // Calls `handler` for each message that is ignored since it comes from another cluster.
+  void on_stranger(std::function<void(const Address& peer)> handler);
+  // While it is set, cluster_of() this process is zero, so that clients do not choose it.
+  void set_withdrawn(bool withdrawn);
   // Any process says this, to anybody. Zero also if it does not answer.
   Task<ClusterTag> cluster_of(Address peer);
 
@@ -121,6 +128,7 @@ class Rpc {
     uint32_t method;
     Buffer bytes;
     Lane lane = Lane::kOrdinary;
+    bool is_tagged = true;
   };
 
   // A reply. The link takes the tail from where it lies.
@@ -160,7 +168,8 @@ class Rpc {
 
   template <class Message>
   static Frame frame(const Message& message) {
-    return {method_id(Message::kName), with_header_room(message), lane_of<Message>()};
+    return {method_id(Message::kName), with_header_room(message), lane_of<Message>(),
+            !requires { Message::kBetweenClusters; }};
   }
 
   // Nothing that a stranger sent is decoded.

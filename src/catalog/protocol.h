@@ -60,7 +60,6 @@ struct Consult {
   Address from;
   uint64_t version = 0;
   std::optional<Proposal> proposal;
-  consensus::Term left_behind_in = 0;  // See the function of that name.
 };
 
 // Answered once the node has acted on this version. Fails if it cannot get it.
@@ -91,6 +90,7 @@ struct Describe {
   using Reply = State;
 
   bool whole = false;  // All of it, for a backup. Fails if the catalog has no majority.
+  bool even_if_stopped = false;
 
   Permission permission() const { return {whole ? Right::kAdmin : Right::kLogin, kEveryRelation, true}; }
 };
@@ -101,18 +101,47 @@ struct Administer {
   using Reply = std::monostate;
 
   std::variant<SetNodeState, RemoveNode, CreateTable, AlterTable, CreateReferenceTable, CreateView, AddUsers,
-               CreateSource, PutPlainView, GiveUpNodes, SetLocked>
+               CreateSource, PutPlainView, SetLocked>
       change;
 
   Permission permission() const { return {Right::kAdmin}; }
 };
 
-// Has a node delete the replicas that it keeps of tables which the catalog has lost.
-struct DiscardLostTables {
-  static constexpr std::string_view kName = "catalog.discard_lost_tables";
+// The node acts on the plan once it is activated, or meets a node that has been. Throws unless the plan goes
+// on from the node's incarnation.
+struct StorePlan {
+  static constexpr std::string_view kName = "catalog.store_plan";
   using Reply = std::monostate;
 
-  Permission permission() const { return {Right::kAdmin}; }
+  RecoveryPlan plan;
+};
+
+// Throws unless the node has stored the plan of this incarnation, or is part of it already.
+struct ActivatePlan {
+  static constexpr std::string_view kName = "catalog.activate_plan";
+  static constexpr bool kBetweenClusters = true;
+  using Reply = std::monostate;
+
+  uint64_t incarnation = 0;
+};
+
+// Both nodes learn which history the other has. An empty node answers with cluster zero.
+struct Meet {
+  static constexpr std::string_view kName = "catalog.meet";
+  static constexpr bool kBetweenClusters = true;
+  using Reply = Side;
+
+  Side side;
+};
+
+// The node's tags_of(), so that a client can follow its cluster into the next incarnation. None if it has
+// stopped.
+struct ListTags {
+  static constexpr std::string_view kName = "catalog.list_tags";
+  static constexpr bool kBetweenClusters = true;
+  using Reply = std::vector<Rpc::ClusterTag>;
+
+  Permission permission() const { return {}; }
 };
 
 // Asks a replica how its group's move is going.
@@ -122,7 +151,6 @@ struct CheckMembers {
     bool is_full = false;
     // If it leads, knows the catalog's `version`, and confirms exactly these members.
     std::optional<consensus::EntryId> floor;
-    consensus::Term last_loss = 0;  // As of that.
   };
   static constexpr std::string_view kName = "catalog.check_members";
 

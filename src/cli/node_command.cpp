@@ -5,6 +5,7 @@
 #include <boost/asio/ssl/context.hpp>
 #include <filesystem>
 
+#include "catalog/replication/rejoin.h"
 #include "cli/allocator.h"
 #include "cli/certificate.h"
 #include "cli/client.h"
@@ -32,6 +33,7 @@ struct Options {
   Address http = "127.0.0.1:7480";
   Address advertise;
   std::vector<Address> join;
+  bool rejoin = false;
   std::string zone;
   size_t threads = 0;
   size_t memory_bytes = 0;
@@ -116,6 +118,7 @@ size_t threads_for(const Options& options) {
                          .after_work = trim_thread_cache,
                          .witness_directory = options.witness});
 
+  if (options.rejoin) runtime.run(catalog::set_aside_to_rejoin(runtime, options.join));
   runtime.run(catalog::check_name(runtime, options.join));
 
   const Address& name = runtime.network().self();
@@ -133,7 +136,8 @@ size_t threads_for(const Options& options) {
   const server::Server server(runtime.io(),
                               {runtime, node.catalog, node.feeds, node.windows, node.queries,
                                [&] { return node.ready(); }, [&] { return node.replicas_unable_to_vote(); },
-                               [&](partition::TableId table) { return node.partitions.slowdowns(table); }},
+                               [&](partition::TableId table) { return node.partitions.slowdowns(table); },
+                               [&] { node.catalog.check_running(); }},
                               {options.sql, options.http, tls});
 
   spdlog::info("node {} is up, with SQL on {} and HTTP on {}", name, self.sql, self.http);
@@ -182,6 +186,8 @@ const Command kCommand("node", "Run one node of a cluster", [](CLI::App& app) ->
   add_address("--http", options->http, "For HTTP clients and the console")->capture_default_str();
   add_address("--join", options->join, "The --listen addresses of some nodes of the cluster, with commas")
       ->delimiter(',');
+  app.add_flag("--rejoin", options->rejoin,
+               "If this node has stopped or been given up, set its data aside and join the cluster empty");
   add_address("--advertise", options->advertise, "The node's name, by which others reach its --listen port");
   app.add_option("--zone", options->zone, "A partition's replicas are put in different zones");
   app.add_option("--threads", options->threads,

@@ -27,7 +27,9 @@ void print_nodes(const node::Survey& survey) {
     const auto report = survey.nodes.find(node.address);
     const bool is_up = report != survey.nodes.end();
     std::string state = is_up ? "up" : "down";
-    if (node.state != catalog::NodeState::kActive) state += fmt::format(", {}", name_of(node.state));
+    if (is_up && report->second.stopped) state = "stopped";
+    if (node.state != catalog::NodeState::kActive)
+      state += fmt::format(", {}", node.is_given_up ? "given up" : name_of(node.state));
     fmt::print(kRow, node.address, width, node.zone.empty() ? "-" : node.zone, state,
                is_up ? std::to_string(report->second.replicas.size()) : "-", leads[node.address],
                is_up ? fmt::format("{} MiB", report->second.memory_bytes >> 20) : "-",
@@ -56,10 +58,12 @@ void print_health(const node::Survey& survey) {
   }
   for (const auto& [trouble, groups] : troubles) fmt::print("{}: {}\n", trouble, list_briefly(groups));
   for (const auto& [node, report] : survey.nodes) {
-    for (const std::string& leftover : report.leftovers) fmt::print("Node {} {}.\n", node, leftover);
+    if (report.stopped) fmt::print("Node {} has stopped, and keeps its data: {}.\n", node, *report.stopped);
   }
   if (const std::vector<Address> nodes = survey.rejoining_nodes(); !nodes.empty())
     fmt::print("Catching up with the catalog: {}\n", list_briefly(nodes));
+  if (std::ranges::count(survey.state.nodes, false, &catalog::NodeDef::is_given_up) == 1)
+    fmt::print("One node is left, and saves nothing until a second has joined it.\n");
   if (survey.has_moves_ahead()) fmt::print("Replicas are still being spread over the nodes.\n");
 }
 

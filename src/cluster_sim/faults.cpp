@@ -65,6 +65,20 @@ const std::vector<Faults::Fault> Faults::kWild = {
     {"skew_clock", &Faults::skew_clock, 2},
 };
 
+const std::vector<Faults::Fault> Faults::kHarmless = {
+    {"kill", &Faults::kill, 4},
+    {"pause", &Faults::pause, 2},
+    {"isolate", &Faults::isolate, 2},
+    {"cut_one_link", &Faults::cut_one_link, 2},
+    {"lose_messages", &Faults::lose_messages, 1},
+    {"delay_messages", &Faults::delay_messages, 1},
+    {"lose_power", &Faults::lose_power, 2},
+    {"crash_in_write", &Faults::crash_in_write, 4},
+    {"black_out", &Faults::black_out, 1},
+    {"slow_disk", &Faults::slow_disk, 1},
+    {"fail_writes", &Faults::fail_writes, 1},
+};
+
 const std::vector<Faults::Fault> Faults::kMoves = {{"grow", &Faults::grow, 1}, {"drain", &Faults::drain, 2}};
 
 const std::vector<Faults::Fault> Faults::kWildMoves = {
@@ -222,6 +236,11 @@ void Faults::afflict(size_t node, Callback undo, std::optional<Duration> length)
 void Faults::relieve(size_t node) {
   spdlog::warn("a fault of n{} ends", node);
   if (--afflictions_[node] == 0) stage_.sound_since[node] = stage_.world.elapsed();
+}
+
+std::shared_ptr<void> Faults::keep_down(size_t node) {
+  ++afflictions_[node];
+  return on_release([this, node] { relieve(node); });
 }
 
 std::shared_ptr<void> Faults::keep_away(size_t node) {

@@ -14,6 +14,10 @@ class Faults {
   void watch();
   // Ends every fault, and starts no more. Nodes that are down are still restarted.
   void heal();
+  // Strikes once, even after heal(), with a fault that harms no disk's contents.
+  void disturb(size_t node) { begin(draw(kHarmless), node); }
+  // A node that is down is not restarted until the result is destroyed.
+  [[nodiscard]] std::shared_ptr<void> keep_down(size_t node);
 
  private:
   struct Fault {
@@ -36,6 +40,7 @@ class Faults {
 
   static const std::vector<Fault> kMild;
   static const std::vector<Fault> kWild;
+  static const std::vector<Fault> kHarmless;
   static const std::vector<Fault> kMoves;
   static const std::vector<Fault> kWildMoves;
 

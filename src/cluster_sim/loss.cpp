@@ -2,6 +2,8 @@
 
 #include <list>
 
+#include "catalog/replication/rejoin.h"
+#include "cluster_sim/faults.h"
 #include "cluster_sim/sql_clients.h"
 
 namespace millrace::simulation {
@@ -10,6 +12,11 @@ namespace {
 constexpr Duration kPatience = 60s;
 constexpr Duration kStep = 5s;  // Of event time.
 constexpr Timestamp kBeforeAllWindows = Scenario::kFirstEventTime - 1min;
+
+// The metrics that move as a recovery gets on.
+constexpr std::array<std::string_view, 4> kMoments = {"recovery_plans_stored_total", "recoveries_total",
+                                                      "raft_elections_total",
+                                                      "raft_membership_changes_total"};
 
 using Windows = std::map<Timestamp, WindowRows>;  // By end. Only those that have rows.
 
@@ -58,16 +65,102 @@ class Loss {
     if (stage_.random.chance(0.5)) restate();
     wait(stage_.random.between(0s, stage_.random.chance(0.7) ? 1s : 15s));
 
-    spdlog::warn("n{} loses its disk, and n{} {}", voters[1], voters[2], only_reboots ? "reboots" : "too");
-    stage_.nodes.machine(voters[1]).wipe_disk();
-    only_reboots ? stage_.nodes.machine(voters[2]).lose_power() : stage_.nodes.machine(voters[2]).wipe_disk();
-    if (only_reboots) stage_.nodes.start(voters[2]);
+    std::vector<size_t> away;
+    if (only_reboots) {
+      spdlog::warn("n{} reboots", voters[2]);
+      stage_.nodes.machine(voters[2]).lose_power();
+      stage_.nodes.start(voters[2]);
+    }
+    for (const size_t index : std::span(voters).subspan(1, only_reboots ? 1 : 2)) {
+      const bool keeps_disk = stage_.random.chance(0.4);
+      spdlog::warn("n{} is lost{}", index, keeps_disk ? ", and keeps its disk" : "");
+      keeps_disk ? stage_.nodes.machine(index).kill() : stage_.nodes.machine(index).wipe_disk();
+      away.push_back(index);
+    }
     if (survivor_is_behind) stage_.nodes.start(voters[0]);
+    // Those that return empty are survivors like any other.
+    std::erase_if(away, [&](size_t index) {
+      const bool returns = stage_.nodes.machine(index).volume().files().empty() && stage_.random.chance(0.3);
+      if (returns) stage_.nodes.start(index);
+      return returns;
+    });
     wait(stage_.random.between(2s, 10s));
-    const std::string complaint = run("`recover`", stage_.operators.accept_loss());
+    recover(away);
+    bring_back(away, stage_.nodes.node(voters[0])->rpc.cluster());
+    stage_.nodes.check_agreement();
+  }
+
+  void recover(const std::vector<size_t>& away) {
+    std::set<Address> give_up;
+    for (const size_t index : away) give_up.insert(stage_.nodes.addresses()[index]);
+    if (stage_.random.chance(0.6)) recover_amid_faults(away, give_up);
+    const std::string complaint = run("`recover`", stage_.operators.accept_loss(give_up));
     require(complaint.empty(), "`recover` failed:\n{}{}", complaint, stage_.nodes.trouble());
-    for (const size_t index : voters) {
-      if (!stage_.nodes.node(index)) stage_.nodes.start(index);
+  }
+
+  // Faults strike as the survivors take up the plan and as their groups elect. The command may be killed too.
+  void recover_amid_faults(const std::vector<size_t>& away, const std::set<Address>& give_up) {
+    Faults faults(stage_);
+    faults.heal();
+    std::vector<std::shared_ptr<void>> down;
+    for (const size_t index : away) down.push_back(faults.keep_down(index));
+    const auto run_for = [&](Duration time, const std::function<bool()>& done) {
+      for (const Duration end = stage_.world.elapsed() + time; stage_.world.elapsed() < end && !done();) {
+        faults.tick();
+        seat_listeners();
+        stage_.world.run_until(done, std::min<Duration>(100ms, end - stage_.world.elapsed()));
+      }
+    };
+    for (uint64_t tries = 1 + stage_.random.below(3); tries > 0; --tries) {
+      const auto command = [&]() -> Task<> { std::ignore = co_await stage_.operators.accept_loss(give_up); };
+      const std::string_view moment = stage_.random.pick(kMoments);
+      const int64_t before = count(moment);
+      TaskScope running;
+      running.spawn(command());
+      run_for(20s, [&] { return running.size() == 0 || count(moment) != before; });
+      run_for(stage_.random.between(0s, stage_.random.chance(0.5) ? 2ms : 300ms), [] { return false; });
+      if (stage_.random.chance(0.3)) running.cancel();
+      const size_t index = stage_.random.below(stage_.nodes.size());
+      if (std::ranges::count(away, index) == 0) faults.disturb(index);
+      ++stage_.counters["recoveries_disturbed"];
+      run_for(stage_.random.between(0s, 10s), [] { return false; });
+    }
+    faults.heal();
+    run_for(5s, [] { return false; });
+    stage_.on_cue = [](Stage::Cue) {};
+  }
+
+  int64_t count(std::string_view metric) {
+    int64_t total = 0;
+    for (size_t index = 0; index < stage_.nodes.size(); ++index)
+      total += stage_.nodes.machine(index).runtime().metrics()[metric];
+    return total;
+  }
+
+  // One with the disk of an earlier incarnation must stop. No client is seated meanwhile.
+  void bring_back(const std::vector<size_t>& away, Rpc::ClusterTag incarnation) {
+    std::vector<size_t> old;
+    for (const size_t index : away) {
+      stage_.nodes.start(index);
+      const Rpc::ClusterTag own = stage_.nodes.node(index)->rpc.cluster();
+      if (own != 0 && own != incarnation) old.push_back(index);
+      if (own == 0) {
+        std::ignore = stage_.world.run_until([&] { return stage_.nodes.node(index)->ready(); }, 10s);
+        if (stage_.nodes.node(index)->rpc.cluster() != incarnation) old.push_back(index);
+      }
+    }
+    for (const size_t index : old) {
+      require(
+          stage_.world.run_until([&] { return stage_.nodes.node(index)->catalog.stop().has_value(); }, 20s),
+          "n{} was given up, and does not stop", index);
+    }
+    for (const size_t index : old) {
+      sim::Machine& machine = stage_.nodes.machine(index);
+      machine.start();
+      stage_.world.run(catalog::set_aside_to_rejoin(machine.runtime(), stage_.nodes.addresses()));
+      require(machine.volume().files().contains("set-aside-1/catalog"), "n{} has set nothing aside", index);
+      stage_.nodes.start(index);
+      ++stage_.counters["nodes_rejoined"];
     }
   }
 

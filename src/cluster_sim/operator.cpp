@@ -54,10 +54,12 @@ Task<std::string> Operator::await_health(Duration limit) {
   }
 }
 
-Task<std::string> Operator::accept_loss() {
+Task<std::string> Operator::accept_loss(std::set<Address> give_up) {
+  rpc_.set_cluster(0);  // As a new process.
   std::ostringstream said;
   try {
-    co_return co_await node::recover(rpc_, draw_seeds(), true, said) == 0 ? "" : said.str();
+    co_return co_await node::recover(rpc_, {draw_seeds(), true, std::move(give_up)}, said) == 0 ? ""
+                                                                                                : said.str();
   } catch (const Error& error) {
     co_return said.str() + error.message();
   }

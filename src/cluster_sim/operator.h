@@ -17,8 +17,8 @@ class Operator {
   Task<bool> administer(catalog::Administer request);
   // As `status --wait`. Empty if the cluster was healthy within `limit`. Otherwise, what was not.
   Task<std::string> await_health(Duration limit);
-  // As `recover --accept-loss`. Empty if it succeeded. Otherwise, what it said.
-  Task<std::string> accept_loss();
+  // As `recover --accept-loss --give-up`. Empty if it succeeded. Otherwise, what it said.
+  Task<std::string> accept_loss(std::set<Address> give_up);
 
  private:
   std::vector<Address> draw_seeds();

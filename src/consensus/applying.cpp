@@ -96,31 +96,16 @@ void Replica::rebuild(std::string why) {
 
 void Replica::on_diverged() {
   count("raft_divergences_total");
-  spdlog::error(
-      "group {}.{} has stopped here: this replica holds saved entries that its leader lacks. They are kept "
-      "until "
-      "`millrace recover --accept-loss` is run",
-      id_.table, id_.index);
+  services_.on_diverged(id_);
 }
 
-void Replica::discard_if_diverged() {
-  if (raft_.discard_if_diverged()) rebuild("the loss of what it alone held has been accepted");
-}
-
-bool Replica::prepare_for_loss() {
-  if (!machine_.prepare_for_loss()) return false;
-  count("raft_losses_unaccepted_total");
-  spdlog::error("group {}.{} goes on though most of its replicas are empty, so saved writes may be lost",
-                id_.table, id_.index);
-  return true;
-}
-
-void Replica::carry_on_alone() {
-  if (leading() || machine_.damaged()) return;
-  spdlog::warn("group {}.{} gives up all replicas but this one", id_.table, id_.index);
-  falling_back_ = !has_state();
-  if (!falling_back_) raft_.carry_on_alone(true);
-  after_event();
+// A lone voter can get no snapshot, so its rescue is held until it has gone back to its own.
+void Replica::follow_rescue() {
+  std::optional<Rescue> rescue = rescue_;
+  const bool is_lone = rescue && !rescue->is_held && rescue->voters == std::vector{self()};
+  falling_back_ = is_lone && log_.last_loss() < rescue->term && !has_state() && !machine_.damaged();
+  if (falling_back_) rescue->is_held = true;
+  raft_.set_rescue(rescue ? &*rescue : nullptr);
 }
 
 // The leader is the most likely to be recent enough. After a failure the others take turns.
@@ -151,7 +136,7 @@ Task<> Replica::restore_machine() {
       applied_ = index;
       known_durable_ = 0;
       if (unreadable_ > applied_) unreadable_ = 0;  // The machine needs that part of the log again.
-      if (own) raft_.carry_on_alone(false);
+      if (own) raft_.fall_back_on_machine();
       break;
     } catch (const Error& error) {
       snapshot_failure_ = error.message();
@@ -167,7 +152,8 @@ Task<> Replica::restore_machine() {
   snapshot_failure_.clear();
   origin_ = runtime_.random();
   co_await services_.snapshots.discard(id_);
-  restoring_ = installing_ = falling_back_ = false;
+  restoring_ = installing_ = false;
+  if (std::exchange(falling_back_, false)) follow_rescue();
   wake();
 }
 
@@ -187,7 +173,7 @@ void Replica::commit_what_machine_has_seen() {
 std::optional<Snapshots::Taken> Replica::take_snapshot(const Snapshots::Need& need) {
   const Base& base = need.base;
   if (falling_back_ && need.is_own) return Snapshots::Taken{machine_.snapshot(), origin_};
-  if (restoring_ || needs_snapshot() || diverged())
+  if (restoring_ || needs_snapshot() || !raft_.takes_part())
     throw Error(sqlstate::kUnavailable, "{} needs a snapshot itself", self());
   // A base is committed. Those that await a snapshot count toward no majority, so if they are most of the
   // group, this replica can learn that in no other way. In an earlier term, its leader might not know.

@@ -20,7 +20,6 @@ struct GroupStatus {
     kUnrecognised,  // A voter whose disk may be old or empty. It counts only together with all the others.
     kJoining,
     kLeaving,
-    kDiverged,  // It holds committed entries that its leader lacks, and has stopped.
   };
 
   Role role = Role::kFollower;
@@ -40,6 +39,8 @@ struct GroupStatus {
   bool has_majority = false;
   bool behind_floor = false;  // Its log is older than the group's last move.
   bool needs_floor = false;
+  bool is_emptied = false;  // Its disk is younger than the group, which has yet to take it in.
+  bool awaits_rescue = false;
 };
 
 // Use it only on the loop, until Host::close() or Host::drop().
@@ -66,6 +67,8 @@ class Group {
   // False while too many proposed bytes wait for disks, or the log is full here or on too many followers.
   // Proposers should then push back on their senders.
   virtual bool has_room() const = 0;
+  // True while a rescue has left the group with one voter, so that what it commits is on one disk.
+  virtual bool is_alone() const = 0;
   // True while the log is full, but still takes the small commands that let data expire.
   virtual bool lives_on_reserve() const = 0;
   // True while this node has no room even for those.
@@ -90,8 +93,7 @@ class Group {
 
   // The voters that the group should have, preferred leader first. Whenever this replica leads, it moves
   // toward them one safe step at a time: add a learner, promote it once it has caught up, remove a voter,
-  // hand over leadership. It is not stored, so tell every replica, after each open() and each change. One
-  // that is not among them diverges if it holds commands from before GroupOptions::last_loss.
+  // hand over leadership. It is not stored, so tell every replica, after each open() and each change.
   virtual void set_voters(std::vector<Address> voters) = 0;
   // The newest membership that this replica knows to be committed.
   virtual Membership members() const = 0;
@@ -105,15 +107,6 @@ class Group {
   // Says that the machine's storage is damaged. The replica stops leading and applying until a snapshot from
   // a peer is installed. It is not stored: a machine that finds damage as it opens reports it after open().
   virtual void rebuild(std::string why) = 0;
-
-  // Gives up all replicas but the `survivors`, though saved commands may have been only on them. Call it on
-  // every survivor. It does nothing while the group has a leader.
-  virtual void carry_on_with(std::vector<Address> survivors) = 0;
-  // Gives up all other replicas, for when no survivor can give another the snapshot that it awaits. If this
-  // one awaits one too, it gives up its log and goes on from what its machine has stored. The others diverge.
-  virtual void carry_on_alone() = 0;
-  // If the replica has diverged, it gives up what it holds and is rebuilt from its peers.
-  virtual void discard_if_diverged() = 0;
 };
 
 }  // namespace millrace::consensus

@@ -5,7 +5,6 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/static_vector.hpp>
 
-#include "consensus/protocol.h"
 #include "consensus/replica.h"
 
 namespace millrace::consensus {
@@ -35,8 +34,7 @@ class Host::Impl {
         services_{rpc, log, peers_, snapshots_, reserve_, voters_doubted, [this](GroupId id) { wake(id); }},
         oldest_since_(runtime.now()),
         log_bytes_(runtime.metrics()["log_bytes"]),
-        log_full_(runtime.metrics()["log_full"]),
-        serving_losses_(rpc.serve<AcceptLoss>(std::bind_front(&Impl::accept_loss, this))) {
+        log_full_(runtime.metrics()["log_full"]) {
     note_whether_full(free_disk_bytes());
     tasks_.spawn(keep_ticking());
   }
@@ -44,8 +42,9 @@ class Host::Impl {
   Group& open(GroupId id, const GroupOptions& options, StateMachine& machine) {
     invariant(find(id) == nullptr, "a group is opened once");
     invariant(!options.first_members.empty(), "a group has members");
-    log.group(id).raise_floor(floor_in(id, options));
+    log.group(id).raise_floor(options.floor);
     auto replica = std::make_unique<Replica>(services_, id, options, machine);
+    replica->follow_node(rescue_of(id), stopped);
     return *replicas_.emplace(id, std::move(replica)).first->second;
   }
 
@@ -66,11 +65,16 @@ class Host::Impl {
     floor != EntryId{} && stored->last() <= floor ? log.clear(id) : log.forget(id);
   }
 
-  // One that lacks a loss is either older than that, or from replicas that were given up in it.
-  EntryId floor_in(GroupId id, const GroupOptions& options) const {
-    const GroupLog* stored = find_log(id);
-    return stored != nullptr && stored->last_loss() > options.last_loss ? EntryId{} : options.floor;
+  const Rescue* rescue_of(GroupId id) const {
+    const auto found = rescues.find(id);
+    return found == rescues.end() ? nullptr : &found->second;
   }
+
+  void tell_replicas() {
+    for (const auto& [id, replica] : replicas_) replica->follow_node(rescue_of(id), stopped);
+  }
+
+  Services& services() { return services_; }
 
   void raise_floor(GroupId id, EntryId floor) {
     const GroupLog* stored = find_log(id);
@@ -99,6 +103,8 @@ class Host::Impl {
   const HostOptions options;
   SharedLog log;
   Signal voters_doubted{runtime};
+  std::map<GroupId, Rescue> rescues;
+  bool stopped = false;
 
  private:
   // A machine may open and close other groups when it is called, so no iterator is kept across the call.
@@ -136,18 +142,6 @@ class Host::Impl {
     if (replica == nullptr)
       throw Error(sqlstate::kUnavailable, "{} has no such replica", services_.rpc.self());
     return replica->take_snapshot(need);
-  }
-
-  Task<AcceptLoss::Reply> accept_loss(Caller /*caller*/, AcceptLoss request) {
-    Replica* replica = find(request.group);
-    if (replica == nullptr) co_return {};
-    replica->discard_if_diverged();
-    if (request.alone) {
-      replica->carry_on_alone();
-    } else if (!request.survivors.empty()) {
-      replica->carry_on_with(std::move(request.survivors));
-    }
-    co_return {};
   }
 
   void on_synced(GroupId id) {
@@ -285,7 +279,6 @@ class Host::Impl {
   bool awaits_only_commits_ = false;  // Before the oldest segment can go.
   Metrics::Value& log_bytes_;
   Metrics::Value& log_full_;
-  std::shared_ptr<void> serving_losses_;
   std::shared_ptr<void> alive_ = std::make_shared<bool>();
   TaskScope tasks_;
 };
@@ -321,18 +314,38 @@ void Host::forget_if(const std::function<bool(GroupId)>& is_gone) {
 void Host::raise_floor(GroupId id, EntryId floor) { impl_->raise_floor(id, floor); }
 
 void Host::follow_options(GroupId id, const GroupOptions& options) {
-  raise_floor(id, impl_->floor_in(id, options));
+  raise_floor(id, options.floor);
   if (Replica* replica = impl_->find(id)) replica->follow_options(options);
 }
 
 // The floor in the ballot would not do: it may be from a catalog that has since been lost.
 bool Host::must_keep(GroupId id, const GroupOptions& options) const {
+  const Rescue* rescue = impl_->rescue_of(id);
+  if (rescue != nullptr && std::ranges::count(rescue->voters, impl_->services().rpc.self()) > 0) return true;
   const GroupLog* log = impl_->find_log(id);
-  if (log == nullptr) return false;
-  if (log->last() > options.floor || log->last_loss() > options.last_loss) return true;
-  const Replica* replica = impl_->find(id);
-  if (replica == nullptr) return log->has_commands_from_before(options.last_loss);
-  return replica->diverged() || replica->may_have_been_given_up_in(options.last_loss);
+  return log != nullptr && log->last() > options.floor;
+}
+
+void Host::set_first_table(uint32_t id) { impl_->services().first_table = id; }
+
+void Host::set_rescues(std::map<GroupId, Rescue> rescues) {
+  impl_->rescues = std::move(rescues);
+  impl_->tell_replicas();
+}
+
+bool Host::is_rescued(GroupId id, Term term) const {
+  const GroupLog* log = impl_->find_log(id);
+  if (log == nullptr || !log->state_synced()) return false;
+  return std::max(log->id_at(std::min(log->commit(), log->synced())), log->ballot().floor).term >= term;
+}
+
+void Host::set_stopped(bool stopped) {
+  impl_->stopped = stopped;
+  impl_->tell_replicas();
+}
+
+void Host::on_diverged(std::function<void(GroupId)> handler) {
+  impl_->services().on_diverged = std::move(handler);
 }
 
 std::vector<GroupId> Host::groups_needing_floors() const {

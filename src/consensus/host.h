@@ -32,8 +32,7 @@ struct GroupOptions {
   // Their lineages when the group was made, also the same on every node. Unless most are still right, the
   // first election needs them all.
   Lineages first_lineages;
-  EntryId floor;       // See Host::raise_floor().
-  Term last_loss = 0;  // Of the group, when the floor was laid.
+  EntryId floor;  // See Host::raise_floor().
   // Only while a group that an earlier release may have moved has no floor: all the nodes that hold a
   // replica. Nothing else shows which log is the newest, so until a leader has named a voter, an election
   // needs them all.
@@ -74,10 +73,10 @@ class Host {
   // Notes an entry that was committed after the group's last removal. The node will neither stand with a log
   // behind it nor vote for one. Does nothing unless the node holds the group, or has.
   void raise_floor(GroupId id, EntryId floor);
-  // Raises the floor, unless the log has a later loss, and gives an open group `holders` and `last_loss`.
+  // Raises the floor, and gives an open group `holders`.
   void follow_options(GroupId id, const GroupOptions& options);
   // Whether the replica must stay even if the catalog has let it go: it has entries past the floor, and so
-  // may have been made a voter again, or it has diverged, or a loss lies between it and the floor.
+  // may have been made a voter again, or a rescue needs its vote.
   bool must_keep(GroupId id, const GroupOptions& options) const;
   // Those with a removal that is later than their floor, or with an unwanted replica here that a new one may
   // let go.
@@ -90,6 +89,20 @@ class Host {
   Instant voters_current_at() const;
   // Notified while a leader waits for such word.
   Signal& voters_doubted();
+
+  // Before opening any group. Those of tables with lower ids were founded before this disk joined the
+  // cluster. If most voters of such a group are on disks that it has not taken in, it waits for a rescue.
+  void set_first_table(uint32_t id);
+  // Replaces the rescues of this node's replicas, whether or not they are open. They are not stored, so give
+  // them again after a restart, before the groups are opened, for as long as is_rescued() is false.
+  void set_rescues(std::map<GroupId, Rescue> rescues);
+  // Whether the replica has stored a committed entry from after the loss in `term`.
+  bool is_rescued(GroupId id, Term term) const;
+  // While the node is stopped, no replica leads, follows or votes.
+  void set_stopped(bool stopped);
+  // Called when a replica has stopped since it holds committed entries that its leader lacks. No fault within
+  // the promises causes that.
+  void on_diverged(std::function<void(GroupId)> handler);
 
   // The nodes that share a group with this one, and have spoken lately.
   std::vector<Address> peers_in_touch() const;

@@ -27,15 +27,4 @@ struct Reaches {
   Address peer;
 };
 
-// Group::discard_if_diverged() and then, unless there are no `survivors`, Group::carry_on_with() or
-// Group::carry_on_alone().
-struct AcceptLoss {
-  static constexpr std::string_view kName = "consensus.accept_loss";
-  using Reply = std::monostate;
-
-  GroupId group;
-  std::vector<Address> survivors;
-  bool alone = false;
-};
-
 }  // namespace millrace::consensus

@@ -18,10 +18,10 @@ constexpr Duration kWriteDelayWhenFit = 2s;
 constexpr size_t kOutboxMax = 1024;
 constexpr Duration kUnreadableRetry = 200ms;
 
-Raft::Options raft_options(const GroupOptions& options, Lineage node_lineage) {
+Raft::Options raft_options(const GroupOptions& options, Lineage node_lineage, bool predates_disk) {
   Membership founders{.voters = options.first_members, .lineages = options.first_lineages};
   if (!options.first_lineages.empty()) founders.last_removal = EntryId{};
-  return {node_lineage, std::move(founders), options.prompt_commits};
+  return {node_lineage, std::move(founders), options.prompt_commits, predates_disk};
 }
 
 }  // namespace
@@ -35,7 +35,7 @@ Replica::Replica(const Services& services, GroupId id, const GroupOptions& optio
       log_(services.log.group(id)),
       applied_(machine.durable_index()),
       origin_(runtime_.random()),
-      raft_(*this, log_, raft_options(options, services.log.lineage())),
+      raft_(*this, log_, raft_options(options, services.log.lineage(), id.table < services.first_table)),
       changed_(runtime_) {
   follow_options(options);
   note_recognition();
@@ -88,16 +88,18 @@ Task<Result<LogIndex>> Replica::read_index() {
   co_return fail(sqlstate::kUnavailable, "leadership was lost before it could be confirmed");
 }
 
-void Replica::follow_options(const GroupOptions& options) {
-  raft_.set_holders(options.holders);
-  loss_before_floor_ = options.last_loss;
+void Replica::follow_options(const GroupOptions& options) { raft_.set_holders(options.holders); }
+
+void Replica::follow_node(const Rescue* rescue, bool stopped) {
+  raft_.set_stopped(stopped);
+  if (rescue == nullptr ? rescue_.has_value() : rescue_ != *rescue) {
+    rescue_ = rescue == nullptr ? std::nullopt : std::optional(*rescue);
+    follow_rescue();
+  }
+  wake();
 }
 
-void Replica::set_voters(std::vector<Address> voters) {
-  const bool had_diverged = diverged();
-  raft_.set_voters(std::move(voters), loss_before_floor_);
-  if (diverged() != had_diverged) wake();
-}
+void Replica::set_voters(std::vector<Address> voters) { raft_.set_voters(std::move(voters)); }
 
 Membership Replica::members() const {
   const Membership& committed = log_.members_at(log_.commit());
@@ -115,7 +117,7 @@ bool Replica::needs_floor() const {
   const EntryId floor = log_.ballot().floor;
   if (leading() && raft_.members().last_removal.value_or(EntryId{0, 1}) > floor) return true;
   const std::vector<Address>& wanted = raft_.wanted_voters();
-  return !wanted.empty() && std::ranges::count(wanted, self()) == 0 && !diverged();
+  return !wanted.empty() && std::ranges::count(wanted, self()) == 0;
 }
 
 bool Replica::transfer_leadership(const Address& to) {
@@ -123,12 +125,6 @@ bool Replica::transfer_leadership(const Address& to) {
   successor_ = to;
   wake();
   return true;
-}
-
-void Replica::carry_on_with(std::vector<Address> survivors) {
-  spdlog::warn("group {}.{} gives up all replicas but {}", id_.table, id_.index, fmt::join(survivors, ", "));
-  raft_.carry_on_with(std::move(survivors));
-  wake();
 }
 
 Fitness Replica::fitness() const {
@@ -228,7 +224,7 @@ void Replica::answer_reads() {
 }
 
 void Replica::send(const Address& to, Message::Body body) {
-  Message message{term(), std::move(body), raft_.last_logged_loss()};
+  Message message{term(), std::move(body)};
   if (log_.state_synced() && outbox_.empty()) {
     services_.peers.send(to, id_, std::move(message));
   } else if (outbox_.size() < kOutboxMax) {

@@ -29,6 +29,8 @@ struct Services {
   std::function<void(GroupId)> wake;  // Has Replica::flush() called in this turn of the loop or the next.
   Room room = Room::kEnough;
   Instant voters_current_at = Instant::max();
+  uint32_t first_table = 0;
+  std::function<void(GroupId)> on_diverged = [](GroupId /*group*/) {};
 };
 
 class Replica final : public Group, private Surroundings {
@@ -43,6 +45,7 @@ class Replica final : public Group, private Surroundings {
   LogIndex next_index() const override { return log_.last_index() + 1; }
   LogIndex propose(Bytes command) override;
   bool has_room() const override;
+  bool is_alone() const override { return raft_.members().voters.size() < 2; }
   bool lives_on_reserve() const override;
   bool is_exhausted() const override { return room() == Room::kNone && is_full(); }
   LogIndex applied() const override { return applied_; }
@@ -55,9 +58,6 @@ class Replica final : public Group, private Surroundings {
   std::optional<EntryId> floor_with(const std::vector<Address>& voters) const override;
   bool transfer_leadership(const Address& to) override;
   void rebuild(std::string why) override;
-  void carry_on_with(std::vector<Address> survivors) override;
-  void carry_on_alone() override;
-  void discard_if_diverged() override;
 
   // These may call the machine.
   void on_message(const Address& from, Message message);
@@ -69,9 +69,8 @@ class Replica final : public Group, private Surroundings {
   // Asks for the memory that those calls touch, in all the replicas at once.
   static void prefetch(std::span<Replica* const> replicas);
 
-  bool diverged() const { return raft_.diverged(); }
   bool needs_floor() const;
-  bool may_have_been_given_up_in(Term loss) const { return raft_.may_have_been_given_up_in(loss); }
+  void follow_node(const Rescue* rescue, bool stopped);
   void follow_options(const GroupOptions& options);
 
   // Tries to compact the log through `index`, whatever followers lack if `forced`, and asks the machine to
@@ -111,11 +110,11 @@ class Replica final : public Group, private Surroundings {
   bool is_down_to_reserve() const override { return room() >= Room::kReserve; }
   bool reserve_holds(uint64_t bytes) const override;
   void spend_reserve(uint64_t bytes) override { services_.reserve.spend(bytes); }
-  bool prepare_for_loss() override;
   bool confirm_wanted_voters(Instant since) override;
   void send(const Address& to, Message::Body body) override;
   void load_for(const Address& follower, LogIndex first, LogIndex last) override;
   void on_diverged() override;
+  void on_passed_over() override { rebuild("its group has been recovered from a better copy"); }
   void count(std::string_view metric) override { ++runtime_.metrics()[metric]; }
 
   Room room() const { return essential_ ? Room::kEnough : services_.room; }
@@ -143,6 +142,7 @@ class Replica final : public Group, private Surroundings {
   bool outruns_disk() const;
   // Zero unless the machine is short of memory, and persisting this would free some.
   LogIndex burdensome_command() const;
+  void follow_rescue();
   void apply_committed();
   void apply(LogIndex index, const Entry& entry);
   Task<> load_and_apply();
@@ -154,7 +154,6 @@ class Replica final : public Group, private Surroundings {
   Runtime& runtime_;
   GroupId id_;
   bool essential_;
-  Term loss_before_floor_ = 0;
   StateMachine& machine_;
   GroupLog& log_;
 
@@ -164,7 +163,8 @@ class Replica final : public Group, private Surroundings {
   bool loading_ = false;
   bool restoring_ = false;
   bool installing_ = false;
-  bool falling_back_ = false;     // It is to install its own snapshot, and go on from that alone.
+  bool falling_back_ = false;  // It is to install its own snapshot, and go on from that alone.
+  std::optional<Rescue> rescue_;
   std::string damage_;            // Why the machine must be rebuilt.
   std::string snapshot_failure_;  // The last, for status.
   uint64_t origin_;

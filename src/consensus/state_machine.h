@@ -60,10 +60,6 @@ class StateMachine {
   // While true, the replica leads only if no other can.
   virtual bool cannot_persist() const { return false; }
 
-  // Most replicas are empty, so what was committed may be gone. This replica stands for election only once
-  // that returns true, and it is asked again and again.
-  virtual bool prepare_for_loss() { return true; }
-
   // Whether its own snapshot() is of no use.
   virtual bool damaged() const { return false; }
 

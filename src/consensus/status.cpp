@@ -8,7 +8,6 @@ namespace millrace::consensus {
 using Standing = GroupStatus::Standing;
 
 Standing Replica::standing() const {
-  if (diverged()) return Standing::kDiverged;
   const Membership& newest = raft_.members();
   if (!newest.votes(self()))
     return std::ranges::count(raft_.wanted_voters(), self()) > 0 ? Standing::kJoining : Standing::kLeaving;
@@ -26,7 +25,8 @@ void Replica::note_recognition() {
 
 std::string Replica::why_waiting(const std::vector<Address>& missing) const {
   const Standing standing = this->standing();
-  if (standing == Standing::kDiverged) return "it holds saved records that its leader lacks, and has stopped";
+  if (raft_.awaits_rescue()) return "it is being recovered";
+  if (!raft_.takes_part()) return "it has stopped";
   if (standing == Standing::kUnrecognised && !leader() && !missing.empty()) {
     return fmt::format("its disk may be old or empty, and it must hear from {} before it votes",
                        fmt::join(missing, " and "));
@@ -38,6 +38,8 @@ std::string Replica::why_waiting(const std::vector<Address>& missing) const {
   }
   if (raft_.is_behind_floor() && !leader())
     return "the group has moved, and it must hear from a replica that knows";
+  if (standing == Standing::kUnrecognised && raft_.is_emptied() && !leader())
+    return "its disk is new; if most of its group's are, only `millrace recover` lets it go on";
   if (standing == Standing::kUnrecognised)
     return "its disk may be old or empty, and it is catching up before it votes";
   if (!has_majority()) return "it cannot reach a majority";
@@ -65,7 +67,9 @@ GroupStatus Replica::status() const {
                      .damaged = machine_.damaged(),
                      .has_majority = has_majority(),
                      .behind_floor = raft_.is_behind_floor(),
-                     .needs_floor = needs_floor()};
+                     .needs_floor = needs_floor(),
+                     .is_emptied = raft_.is_emptied(),
+                     .awaits_rescue = raft_.awaits_rescue()};
   if (leading()) {
     status.role = GroupStatus::Role::kLeader;
   } else if (!has_state() ||

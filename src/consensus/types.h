@@ -22,8 +22,6 @@ using Term = uint64_t;
 using Lineage = uint64_t;
 using Lineages = std::map<Address, Lineage>;
 inline constexpr Lineage kNoLineage = 0;
-// Stands for that of a node which `recover` has given up. No replica answers under it.
-inline constexpr Lineage kGivenUp = UINT64_MAX;
 
 // An older answer counts toward no quorum. Otherwise a leader that was frozen could add up the answers of two
 // disks that have since been lost, one after the other.
@@ -67,6 +65,18 @@ struct Membership {
   bool votes(const Address& node) const { return std::ranges::count(voters, node) > 0; }
   bool includes(const Address& node) const { return votes(node) || std::ranges::count(learners, node) > 0; }
   bool operator==(const Membership&) const = default;
+};
+
+// An operator's word that a group goes on from the replicas that are left, though committed entries may be
+// only on others. It holds for a replica until its log has a loss of `term` or later.
+struct Rescue {
+  Term term = 0;  // Later than any that the survivors have seen.
+  // The election needs every one of them, and the best of their logs wins. A lone voter that awaits a
+  // snapshot goes on from what its machine has stored. Any other replica is rebuilt from the winner.
+  std::vector<Address> voters;
+  bool is_held = false;  // While it is, the replica takes no part in its group.
+
+  bool operator==(const Rescue&) const = default;
 };
 
 }  // namespace millrace::consensus

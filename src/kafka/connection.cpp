@@ -111,6 +111,13 @@ void store_connection(Properties properties, const std::optional<Vault>& vault, 
   }
 }
 
+uint64_t offsets_owner(const catalog::State& state) {
+  uint64_t owner = state.cluster;
+  for (const catalog::Incarnation& incarnation : state.incarnations)
+    owner ^= incarnation.is_chosen ? incarnation.id : 0;
+  return owner;
+}
+
 Properties shown_connection(const SourceDef& source, uint64_t cluster) {
   Properties properties;
   for (const auto& [name, value] : source.options) {

@@ -17,6 +17,10 @@ Properties parse_connection(std::string_view text);
 // Adds the properties to the options of `source`, with the secret ones encrypted if there is a vault.
 void store_connection(Properties properties, const std::optional<Vault>& vault, catalog::SourceDef& source);
 
+// What stands for the cluster below. Nodes that had stopped and were recovered may run beside the cluster
+// that they came from, and must not move its offsets.
+uint64_t offsets_owner(const catalog::State& state);
+
 // What was stored, with the name of the default consumer group. Secrets may be missing.
 Properties shown_connection(const catalog::SourceDef& source, uint64_t cluster);
 // With the secrets.

@@ -68,7 +68,7 @@ void Service::follow(const catalog::State& state) {
 
 void Service::place_readers(Subscription& subscription) {
   const auto connection = [this, source = subscription.source] {
-    return whole_connection(*source, catalog_.state()->cluster, vault_);
+    return whole_connection(*source, offsets_owner(*catalog_.state()), vault_);
   };
   for (uint32_t number = 0; number < subscription.settings.readers; ++number) {
     const consensus::Group* group = groups_.find(partition::group_id(subscription.source->table, number));

@@ -63,7 +63,7 @@ Task<Batch> describe(Rpc& rpc, std::shared_ptr<const catalog::State> state, std:
   std::vector<Row> rows;
   for (const auto& [name, source] : state->sources) {
     if (!state->allows(user, Right::kAdmin)) break;
-    const Properties properties = shown_connection(*source, state->cluster);
+    const Properties properties = shown_connection(*source, offsets_owner(*state));
     const uint32_t readers = settings_of(*source, *state).readers;
     for (uint32_t reader = 0; reader < readers; ++reader)
       rows.push_back({source, catalog::find(state->tables, source->table), properties, reader});

@@ -8,18 +8,15 @@ namespace {
 void count_replicas(Storage& node, Metrics& metrics) {
   int64_t without_majority = 0;
   int64_t recovering = 0;
-  int64_t diverged = 0;
   for (const consensus::GroupId id : node.groups.groups()) {
     const consensus::Group* group = node.groups.find(id);
     if (group == nullptr) continue;
     without_majority += group->has_majority() ? 0 : 1;
     const consensus::GroupStatus status = group->status();
     recovering += status.role == consensus::GroupStatus::Role::kRecovering ? 1 : 0;
-    diverged += status.standing == consensus::GroupStatus::Standing::kDiverged ? 1 : 0;
   }
   metrics["replicas_without_majority"] = without_majority;
   metrics["replicas_recovering"] = recovering;
-  metrics["replicas_diverged"] = diverged;
 }
 
 // Beyond the table's lateness, for the worst of the tables with views whose clock this node leads.

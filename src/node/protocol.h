@@ -14,8 +14,8 @@ struct Inspect {
     bool doubted = false;          // What it answered by an older catalog may still count.
     bool has_moves_ahead = false;  // From the catalog's leader.
     std::map<consensus::GroupId, consensus::GroupStatus> replicas;
-    std::vector<std::string> leftovers;    // See catalog::Leftover::describe().
-    std::vector<std::string> lost_tables;  // The names of those that `recover` would discard.
+    bool is_recovering = false;
+    std::optional<std::string> stopped;  // Why.
   };
 
   static constexpr std::string_view kName = "node.inspect";

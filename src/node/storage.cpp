@@ -1,27 +1,29 @@
 #include "node/storage.h"
 
-#include <spdlog/spdlog.h>
-
+#include "catalog/replication/rejoin.h"
 #include "consensus/snapshots.h"
 #include "upgrade/catalog.h"
+#include "upgrade/recoveries.h"
 #include "window/definition/demands.h"
 #include "window/merging/pane_files.h"
 
 namespace millrace::node {
 namespace {
 
-// The log writes as it opens, so a node on a full disk starts only if this goes first.
-Runtime& without_scraps(Runtime& runtime) {
+// The log writes as it opens, so a node on a full disk starts only if the scraps go first.
+Runtime& with_prepared_disk(Runtime& runtime) {
+  catalog::finish_setting_aside(runtime.disk());
   consensus::Snapshots::discard_all(runtime.disk());
   window::PaneFiles::remove_all_if_short_of_room(runtime.disk());
   runtime.disk().remove(std::string(lsm::Storage::kTrash));
+  upgrade::convert_recoveries(runtime.disk(), runtime.network().self());
   return runtime;
 }
 
 }  // namespace
 
 Storage::Storage(Runtime& runtime, const Options& options)
-    : rpc(without_scraps(runtime)),
+    : rpc(with_prepared_disk(runtime)),
       groups(rpc, options.log),
       catalog(rpc, groups, options.catalog, upgrade::converted),
       scheduler(runtime, options.trees),
@@ -61,29 +63,12 @@ Task<> Storage::keep_reporting_sizes() {
   }
 }
 
-// Returns the tables whose replicas must be neither open nor deleted.
-std::set<partition::TableId> Storage::follow_leftovers(const catalog::State& state) {
-  using Fate = catalog::Leftover::Fate;
-  std::set<partition::TableId> shelved;
-  for (const auto& [id, leftover] : catalog.leftovers()) {
-    const Fate fate = leftover.fate_in(state);
-    if (fate == Fate::kLost || fate == Fate::kDiffers) shelved.insert(id);
-    if (fate == Fate::kLacksChanges)
-      tables_[id] = std::make_shared<partition::TableDef>(leftover.mended(state));
-    if (std::string text = leftover.describe(state); !text.empty() && reported_.insert(text).second)
-      spdlog::error("this node {}", text);
-  }
-  return shelved;
-}
-
 void Storage::follow(const catalog::State& state) {
   const auto before = std::exchange(tables_, {});
   for (const auto& [name, table] : state.tables) tables_[table->id] = table;
-  const std::set<partition::TableId> shelved = follow_leftovers(state);
-  partitions.shelve(shelved);
   std::set<partition::TableId> dropped;
   for (const auto& [id, table] : before) {
-    if (!tables_.contains(id) && !shelved.contains(id)) dropped.insert(id);
+    if (!tables_.contains(id)) dropped.insert(id);
   }
   partitions.drop(dropped);
   std::vector<Address> nodes;
@@ -91,12 +76,8 @@ void Storage::follow(const catalog::State& state) {
     if (node.state != catalog::NodeState::kLost) nodes.push_back(node.address);
   }
   partitions.follow_nodes(std::move(nodes));
-  for (const auto& [id, table] : tables_) {
-    if (!shelved.contains(id)) partitions.update(table);
-  }
-  for (const auto& [id, views] : window::demands_of(state)) {
-    if (!shelved.contains(id)) partitions.follow_views(id, views);
-  }
+  for (const auto& [id, table] : tables_) partitions.update(table);
+  for (const auto& [id, views] : window::demands_of(state)) partitions.follow_views(id, views);
 
   // Those that were placed here while the node was down are known only from a current catalog.
   if (ready() && (!first_groups_ || !catalog.is_introduced())) first_groups_ = groups.groups();
@@ -118,7 +99,7 @@ size_t Storage::replicas_unable_to_vote() const {
     if (status.standing == Standing::kLeaving) return false;
     if (status.standing == Standing::kRecognised)
       return status.role == consensus::GroupStatus::Role::kRecovering;
-    return status.standing == Standing::kDiverged || std::ranges::binary_search(*first_groups_, id);
+    return std::ranges::binary_search(*first_groups_, id);
   });
 }
 
@@ -127,14 +108,11 @@ Inspect::Reply Storage::inspect() const {
                        .memory_bytes = rpc.runtime().memory().used_bytes(),
                        .free_disk_bytes = rpc.runtime().disk().free_bytes(),
                        .doubted = catalog.is_doubted(),
-                       .has_moves_ahead = catalog.has_moves_ahead()};
+                       .has_moves_ahead = catalog.has_moves_ahead(),
+                       .is_recovering = catalog.is_recovering()};
+  if (catalog.stop()) reply.stopped = catalog.stop()->reason;
   for (const consensus::GroupId id : groups.groups()) {
     if (const consensus::Group* group = groups.find(id)) reply.replicas[id] = group->status();
-  }
-  for (const auto& [id, leftover] : catalog.leftovers()) {
-    if (std::string text = leftover.describe(*catalog.state()); !text.empty())
-      reply.leftovers.push_back(std::move(text));
-    if (leftover.is_lost) reply.lost_tables.push_back(leftover.table->name);
   }
   return reply;
 }

@@ -43,7 +43,6 @@ class Storage {
   feed::Client feeds;
 
  private:
-  std::set<partition::TableId> follow_leftovers(const catalog::State& state);
   void follow(const catalog::State& state);
   Inspect::Reply inspect() const;
   Task<> keep_reporting_sizes();
@@ -53,7 +52,6 @@ class Storage {
   std::map<partition::TableId, partition::TablePtr> tables_;
   // Those that the process had by the time that the catalog knew it, in order.
   std::optional<std::vector<consensus::GroupId>> first_groups_;
-  std::set<std::string> reported_;  // What has been logged of leftovers.
   bool strays_dropped_ = false;
   std::shared_ptr<void> serving_;
   std::shared_ptr<void> serving_pauses_;

@@ -9,6 +9,7 @@ namespace {
 using Role = consensus::GroupStatus::Role;
 
 constexpr Duration kInspectTimeout = 3s;
+constexpr catalog::Describe kEvenIfStopped{.even_if_stopped = true};
 constexpr Duration kPollInterval = 100ms;
 // A replica that is further behind than this is still catching up.
 constexpr consensus::LogIndex kLagEntriesMax = 256;
@@ -43,7 +44,9 @@ GroupHealth examine(const Survey& survey, consensus::GroupId id, std::string nam
       leader && (leader->members.voters.size() != replicas.size() || !leader->members.learners.empty());
   for (const Address& node : replicas) {
     const consensus::GroupStatus* status = survey.status_on(node, id);
-    if (!status) {
+    if (const auto report = survey.nodes.find(node); report != survey.nodes.end() && report->second.stopped) {
+      health.absent[node] = "stopped";
+    } else if (!status) {
       health.absent[node] = survey.nodes.contains(node) ? "starting" : "down";
     } else if (std::string why = absence(node, *status, leader); !why.empty()) {
       health.absent[node] = std::move(why);
@@ -71,8 +74,6 @@ void note_strays(Survey& survey) {
       const auto group = groups.find(id);
       if (group == groups.end()) continue;
       group->second->moving |= status.needs_floor;
-      if (status.standing == consensus::GroupStatus::Standing::kDiverged)
-        group->second->absent[node] = status.waiting;
     }
   }
 }
@@ -128,21 +129,22 @@ bool Survey::is_settled() const {
   const auto is_whole = [](const GroupHealth& group) {
     return group.leader && group.absent.empty() && !group.moving;
   };
-  const auto has_leftovers = [](const Inspect::Reply& report) { return !report.leftovers.empty(); };
+  const auto is_astray = [](const Inspect::Reply& report) { return report.stopped || report.is_recovering; };
   return std::ranges::all_of(groups, is_whole) &&
-         std::ranges::none_of(std::views::values(nodes), has_leftovers) && rejoining_nodes().empty() &&
+         std::ranges::none_of(std::views::values(nodes), is_astray) && rejoining_nodes().empty() &&
          !has_moves_ahead();
 }
 
 Task<Survey> survey(Rpc& rpc, std::vector<Address> seeds, Duration timeout) {
-  Survey survey{or_throw(co_await catalog::fetch_state(rpc, std::move(seeds), timeout))};
+  Survey survey{or_throw(co_await catalog::fetch_state(rpc, std::move(seeds), timeout, kEvenIfStopped))};
   const catalog::State& state = survey.state;
   co_await inspect_nodes(rpc, survey);
   // The seed may be cut off from the catalog.
   const auto version_of = [](const auto& report) { return report.second.catalog_version; };
   if (const auto newest = std::ranges::max_element(survey.nodes, {}, version_of);
       newest != survey.nodes.end() && version_of(*newest) > state.version) {
-    if (Result<catalog::State> newer = co_await catalog::fetch_state(rpc, {newest->first}, 0s)) {
+    if (Result<catalog::State> newer =
+            co_await catalog::fetch_state(rpc, {newest->first}, 0s, kEvenIfStopped)) {
       survey = {std::move(*newer)};
       co_await inspect_nodes(rpc, survey);
     }

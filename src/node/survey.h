@@ -32,7 +32,7 @@ struct Survey {
   bool is_settled() const;
 };
 
-// Throws if no seed answers within `timeout`.
+// A node that has stopped is surveyed like any other. Throws if no seed answers within `timeout`.
 Task<Survey> survey(Rpc& rpc, std::vector<Address> seeds, Duration timeout = 5s);
 
 // Returns a survey that is_settled() once every replica also has all that was committed when the cluster

@@ -33,6 +33,7 @@ bool proves(std::string proof, std::string_view signature, const catalog::Verifi
 }  // namespace
 
 void require_ready(const Services& services) {
+  services.check_running();
   if (services.ready()) return;
   throw Error(sqlstate::kUnavailable, "this node is not ready: it is starting, or waits for `millrace init`");
 }

@@ -42,6 +42,8 @@ struct Services {
   std::function<std::vector<partition::Slowdown>(partition::TableId)> slowdowns = [](auto) {
     return std::vector<partition::Slowdown>();
   };
+  // Throws if the node has stopped, since its history is not its cluster's.
+  std::function<void()> check_running = [] {};
 };
 
 struct Options {

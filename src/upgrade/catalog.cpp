@@ -1,5 +1,7 @@
 #include "upgrade/catalog.h"
 
+#include "catalog/model/change.h"
+#include "catalog/model/given_up.h"
 #include "upgrade/views.h"
 
 namespace millrace::upgrade {
@@ -28,6 +30,9 @@ catalog::State converted(catalog::State state) {
   follow_zone_rules(state);
   if (state.layout == kLayout) return state;
   suspend_grants_on_ownerless_views(state);
+  for (catalog::NodeDef& node : state.nodes) {
+    if (node.lineage == catalog::GiveUpNodes::kMark) catalog::give_up(node);
+  }
   give_todays_meanings(state);
   log_lost_retentions(state);
   state.layout = kLayout;

@@ -154,6 +154,16 @@ class Node:
         self.kill()
         self.start()
 
+    def rejoin(self) -> None:
+        """Restarts it once with --rejoin."""
+        self.arguments.append("--rejoin")
+        self.restart()
+        self.arguments.pop()
+
+    def has_stopped(self) -> bool:
+        """Whether it runs, but takes no part in its cluster."""
+        return self.metric("millrace_node_stopped") == 1
+
     def pause(self) -> None:
         """Returns once all its threads have stopped, which on a busy machine takes a while."""
         assert self.process
@@ -273,6 +283,11 @@ class Cluster:
     def run(self, command: str, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
         """Runs a client command against this cluster."""
         return millrace(command, "--cluster", self.addresses, *arguments, **options)
+
+    def recover(self, *others: Node, check: bool = True) -> subprocess.CompletedProcess[str]:
+        """Accepts the loss of the nodes that are not running, and of `others`."""
+        names = ",".join(node.address for node in self.nodes if node.process is None or node in others)
+        return self.run("recover", "--accept-loss", *(["--give-up", names] if names else []), check=check)
 
     def begin_drain(self, node: Node) -> bool:
         """Interrupts `millrace drain` once it has begun. False if it failed."""

@@ -132,48 +132,6 @@ def test_a_machine_that_is_rolled_back_with_its_witness_loses_nothing(cluster: C
             pytest.fail("a saved record is missing")
 
 
-@known("K23: a replica cannot tell which of its last entries were acknowledged", is_race=True)
-def test_a_given_up_node_that_holds_nothing_acknowledged_rejoins_by_itself(cluster: Cluster) -> None:
-    meters = create(cluster)
-    *others, leader = leader_last(cluster)
-    meters.node = leader
-    meters.save(reading(1, 1))
-    for node in others:
-        node.pause()
-    assert meters.send(reading(2, 1)).status == 503
-    for node in leader, *others:
-        node.kill()
-    others[0].forget_witness()
-    for node in others:
-        node.start()
-    cluster.run("recover", "--accept-loss")
-    leader.start()
-    expect("the cluster is healthy", lambda: cluster.run("status", "--wait", 1, check=False).returncode == 0)
-
-
-def test_a_given_up_node_keeps_a_saved_record_that_its_disk_does_not_know_for_one(cluster: Cluster,
-                                                                                  tmp_path: Path) -> None:
-    """The three disks end up as in the test above."""
-    meters = create(cluster)
-    old, behind, leader = leader_last(cluster)
-    meters.node = leader
-    old.kill()
-    shutil.copytree(old.data, tmp_path / "old")
-    old.start()
-    cluster.await_health()
-    behind.kill()
-    meters.save(reading(1, 1))
-    leader.kill()
-    old.wipe()
-    shutil.move(tmp_path / "old", old.data)
-    for node in old, behind:
-        node.start()
-    cluster.run("recover", "--accept-loss")
-    leader.start()
-    eventually(lambda: f"partition 0 of {meters.table} has gone on without"
-               in cluster.run("recover", check=False).stdout, 30)
-
-
 def test_a_first_view_runs_on_two_nodes_though_a_later_table_was_dropped(cluster: Cluster) -> None:
     meters, scratch = Meters(cluster[0], view=False), Meters(cluster[0], view=False)
     scratch.save(*(reading(meter, 1) for meter in range(60)))

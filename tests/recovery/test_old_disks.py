@@ -181,27 +181,3 @@ def test_a_witness_that_could_be_restored_with_the_data_is_refused(tmp_path: Pat
         for witness, why in refusals.items():
             done = millrace("node", "--data", data, "--witness", witness, check=False, timeout=20)
             assert done.returncode == 1 and why in done.stderr, done.stderr
-
-
-def test_what_only_a_given_up_node_holds_is_kept_until_that_loss_is_accepted(cluster: Cluster) -> None:
-    cluster[0].sql(TABLE.format(4))
-    save(cluster[0], 1, 100)
-    cluster.await_health()
-    cluster[2].kill()
-    save(cluster[0], 101, 200)
-    cluster[0].kill()
-    cluster[1].wipe()
-    for node in cluster.nodes[1:]:
-        node.start()
-    cluster.run("recover", "--accept-loss")
-
-    cluster[0].start()
-    eventually(lambda: cluster[0].metric("millrace_replicas_diverged") >= 4)
-    assert "holds saved records that its leader lacks" in cluster.run("status").stdout
-    assert "holds saved entries that its leader lacks" in cluster[0].log.read_text()
-    assert cluster[0].http("/health").status == 503
-    assert f"kept on {cluster[0].address}" in cluster.run("recover", check=False).stdout
-
-    cluster.run("recover", "--accept-loss")
-    cluster.await_health()
-    assert cluster[0].sql("SELECT count(*) FROM t") == [(100,)]

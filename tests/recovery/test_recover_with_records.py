@@ -56,20 +56,27 @@ def assert_holds_everywhere(cluster: Cluster, meters: Meters, seconds: int) -> N
         cluster.await_health()
 
 
+def carry_on(cluster: Cluster) -> None:
+    """Without nodes 0 and 1. Node 0 then comes back empty, so that records can be saved."""
+    for node in cluster.nodes[:2]:
+        node.wipe()
+    if cluster[2].process is None:
+        cluster[2].start()
+    cluster.recover()
+    cluster[0].start()
+
+
 def test_a_lone_survivor_keeps_its_records_and_what_is_written_next(cluster: Cluster) -> None:
     meters = create(cluster[2])
     write(meters, range(20))
     cluster.await_health()
-    for node in cluster.nodes[:2]:
-        node.wipe()
-    cluster.run("recover", "--accept-loss")
+    carry_on(cluster)
 
     kept = meters.count()
     assert write(meters, range(20))["duplicate"] >= kept > 0
     write(meters, range(20, 40))
     cluster[2].restart()
-    for node in cluster.nodes[:2]:
-        node.start()
+    cluster[1].start()
     cluster.await_health()
     write(meters, range(40, 50))
     cluster.restart()
@@ -86,7 +93,7 @@ def test_what_a_survivor_had_missed_is_lost_and_can_be_sent_again(cluster: Clust
         node.wipe()
     for node in cluster.nodes:
         node.start()
-    cluster.run("recover", "--accept-loss")
+    cluster.recover()
     cluster.await_health()
 
     kept = meters.count()
@@ -106,16 +113,13 @@ def test_a_subscriber_is_told_of_finals_that_the_clock_has_lost_too(cluster: Clu
     eventually(lambda: meters.send(*records, feed="north", progress=at(30)).status == 200)
     with subscribe(cluster[0], view=meters.view, emit="final") as messages:
         cursor = next_with(messages, window_end=at(30))["cursor"]
-    for node in cluster.nodes[:2]:
-        node.wipe()
-    cluster[2].start()
-    cluster.run("recover", "--accept-loss")
+    carry_on(cluster)
 
     meters.node = cluster[2]
     with subscribe(cluster[2], view=meters.view, emit="final", after=cursor, since=at(0)) as messages:
         for end in 20, 30:
             assert next_with(messages, window_end=at(end), status="restated")["rows"] == []
-        assert meters.send(reading(2, 21, 5), feed="north", progress=at(40)).status == 200
+        meters.save(reading(2, 21, 5), feed="north", progress=at(40))
         assert [row["kw"] for row in next_with(messages, window_end=at(30))["rows"]] == [5]
 
 
@@ -136,7 +140,7 @@ def test_a_subscriber_that_resumes_after_the_clocks_loss_gets_nothing_from_befor
     cluster.await_health()
     for node in cluster.nodes[:2]:
         node.wipe()
-    cluster.run("recover", "--accept-loss")
+    cluster.recover()
 
     with subscribe(cluster[2], view=meters.view, emit="final", after=cursor) as messages:
         assert next_with(messages, status="restated")["window_end"] == at(50)
@@ -150,37 +154,10 @@ def test_lost_saved_windows_bring_a_subscriber_nothing_from_before_it_began(clus
     cluster.await_health()
     with subscribe(cluster[2], view=meters.view, emit="final", since=at(40)) as messages:
         next_with(messages, window_end=at(50))
-        for node in cluster.nodes[:2]:
-            node.wipe()
-        cluster.run("recover", "--accept-loss")
+        carry_on(cluster)
         eventually(lambda: meters.send(reading(1, 51), feed="north", progress=at(60)).status == 200)
         while (window := next_with(messages, type="window"))["window_end"] != at(60):
             assert window["window_end"] == at(50)
-
-
-def test_views_are_restated_when_a_diverged_replica_is_discarded(cluster: Cluster) -> None:
-    """Nothing tells how long ago its group went on without it."""
-    meters = Meters(cluster[1], partitions=1)
-    meters.send(reading(1, 1), feed="north", progress=at(10))
-    cluster.await_health()
-    cluster[2].kill()
-    eventually(lambda: meters.send(reading(1, 11), feed="north").status == 200)
-    cluster[0].kill()
-    cluster[1].wipe()
-    for node in cluster.nodes[1:]:
-        node.start()
-    cluster.run("recover", "--accept-loss")
-    meters.node = cluster[2]
-    meters.node.sql(f"CALL seal('{meters.table}', '{at(10)}')")
-    meters.node.sql(f"CALL restate('{meters.table}', '{at(-1)}', '{at(0)}')")   # It runs after the loss.
-
-    with subscribe(cluster[2], view=meters.view, emit="final", since=at(0)) as messages:
-        final = next_with(messages, window_end=at(10))
-        cluster[0].start()
-        eventually(lambda: f"partition 0 of {meters.table} has gone on without"
-                   in cluster.run("recover", check=False).stdout)
-        cluster.run("recover", "--accept-loss")
-        assert next_with(messages, window_end=at(10), status="restated")["rows"] == final["rows"]
 
 
 @pytest.mark.parametrize("partition", [0, 1])
@@ -210,7 +187,7 @@ def test_views_lose_what_their_table_has_lost(tmp_path: Path, partition: int) ->
             for node in lost:
                 node.wipe()
             behind.start()
-            cluster.run("recover", "--accept-loss")
+            cluster.recover()
 
             assert meters.count() < 6 * METERS
             meters.node.sql(f"CALL seal('{meters.table}', '{at(50)}')")
@@ -255,11 +232,11 @@ def test_a_survivor_that_awaits_a_snapshot_goes_on_from_its_files(
     for node in cluster.nodes if others == "empty" else [survivor]:
         node.start()
 
-    assert "have resumed" in cluster.run("recover", "--accept-loss").stdout
+    assert "have resumed" in cluster.recover().stdout
     assert meters.count() == 10 * METERS
-    assert write(meters, range(30))["duplicate"] >= 10 * METERS
     for node in cluster.nodes[:2] if others == "gone" else []:
         node.start()
+    assert write(meters, range(30))["duplicate"] >= 10 * METERS
     cluster.await_health()
     assert_holds_everywhere(cluster, meters, 30)
 
@@ -286,7 +263,7 @@ def test_a_restatement_that_the_clock_has_lost_leaves_no_wrong_window(
         for node in lost:
             node.wipe()
         behind.start()
-        cluster.run("recover", "--accept-loss")
+        cluster.recover()
 
         left = meters.count()
         assert 1 < left <= METERS
@@ -302,7 +279,7 @@ def test_a_restatement_that_the_clock_has_lost_leaves_no_wrong_window(
     pytest.param(2, True, True, marks=pytest.mark.xfail(
         reason="losses-2: the clock may not have stored the partition's last second",
         raises=pytest.fail.Exception, strict=False))])
-def test_views_follow_a_partition_that_empty_nodes_have_resumed(
+def test_views_follow_a_partition_whose_nodes_come_back_empty_or_old(
         make_cluster: Callable[..., Cluster], tmp_path: Path, disks_lost: int, is_one_old: bool,
         at_once: bool) -> None:
     cluster = make_cluster(6)
@@ -337,6 +314,8 @@ def test_views_follow_a_partition_that_empty_nodes_have_resumed(
             shutil.move(tmp_path / "old", holders[0].data)
         for node in holders:
             node.start()
+        if not is_one_old:
+            cluster.recover()
         cluster.await_health()
 
         left = meters.count()
@@ -446,21 +425,6 @@ def test_a_reboot_of_all_nodes_is_taken_for_no_loss(cluster: Cluster) -> None:
     assert "Nothing expires" not in cluster.run("recover").stdout
 
 
-def test_recover_fails_while_a_group_has_no_replica_left(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = make_cluster(6)
-    cluster.form()
-    meters = Meters(cluster[0], partitions=2, view=False)
-    cluster.await_health()
-    held = meters.node.sql("SELECT node FROM millrace.replicas WHERE partition_id = 0")
-    survivor = next(node for node in cluster.nodes if (node.address,) in held)
-    for node in cluster.nodes:
-        if node is not survivor:
-            node.kill()
-    done = cluster.run("recover", "--accept-loss", check=False)
-    assert "have resumed" in done.stdout and "still have no replica" in done.stdout, done
-    assert done.returncode == 1
-
-
 def test_a_clocks_loss_sends_a_subscriber_only_its_own_windows_and_those_once(cluster: Cluster) -> None:
     meters = Meters(cluster[2])
     meters.save(*(reading(1, second) for second in (1, 11, 21, 31)))
@@ -468,9 +432,7 @@ def test_a_clocks_loss_sends_a_subscriber_only_its_own_windows_and_those_once(cl
     cluster.restart()   # So that the survivor has surely applied that seal.
     with subscribe(meters.node, view=meters.view, emit="final", since=at(20)) as messages:
         next_with(messages, window_end=at(40))
-        for node in cluster.nodes[:2]:
-            node.wipe()
-        cluster.run("recover", "--accept-loss")
+        carry_on(cluster)
         meters.save(reading(1, 41))
         meters.node.sql(f"CALL seal('{meters.table}', '{at(50)}')")
         ends = []
@@ -499,6 +461,7 @@ def test_a_subscriber_outlasts_a_clock_that_starts_anew_after_retention(
             node.wipe()
         for node in holders:
             node.start()
+        cluster.recover()
         cluster.await_health()
 
         meters.save(reading(1, 21))
@@ -509,32 +472,36 @@ def test_a_subscriber_outlasts_a_clock_that_starts_anew_after_retention(
         assert at(old + 10) not in ends
 
 
+def await_second_node(survivor: Node) -> None:
+    eventually(lambda: survivor.http("/v1/sql", "CREATE TABLE IF NOT EXISTS resumed (n int)").status == 200)
+
+
 def test_a_first_view_runs_while_the_nodes_that_were_given_up_are_still_placed(cluster: Cluster) -> None:
     meters = Meters(cluster[2], view=False, partitions=1)
     meters.save(reading(1, 1))
     cluster.restart()   # So that the survivor surely has the record.
-    for node in cluster.nodes[:2]:
-        node.wipe()
-    cluster.run("recover", "--accept-loss")
+    carry_on(cluster)
+    await_second_node(cluster[2])
     meters.create_view(meters.view, "TUMBLE({table}, ts, INTERVAL '10 seconds')")
 
-    said = cluster.run("recover", "--accept-loss").stdout
+    said = cluster.recover().stdout
     meters.node.sql(f"CALL seal('{meters.table}', '{at(10)}')")
     count = f"SELECT count(*) FROM {meters.view} WHERE window_status = 'final'"
     eventually(lambda: meters.node.http("/v1/sql", count).json().get("rows") == [[1]])
-    if " waits for " in said:
-        pytest.fail("the view needed a second recovery")
+    assert " waits for " not in said
 
 
 @pytest.mark.parametrize("relief", ["return empty", "are replaced"])
-def test_a_table_and_roll_up_made_on_a_lone_survivor_run_and_regain_their_replicas(
+def test_a_table_and_roll_up_made_on_two_nodes_run_and_regain_their_replicas(
         make_cluster: Callable[..., Cluster], tmp_path: Path, relief: str) -> None:
-    cluster = make_cluster(3, ["--replace-after", 4] if relief == "are replaced" else [])
+    cluster = make_cluster()
     cluster.form()
     *given_up, survivor = cluster.nodes
     for node in given_up:
         node.wipe()
-    cluster.run("recover", "--accept-loss")
+    cluster.recover()
+    second = cluster.add_node()
+    await_second_node(survivor)
     meters = Meters(survivor, partitions=2)
     survivor.sql(f"ALTER MATERIALIZED VIEW {meters.view} SET (retention = 'forever')")
 
@@ -552,10 +519,10 @@ def test_a_table_and_roll_up_made_on_a_lone_survivor_run_and_regain_their_replic
             node.start()
         meters.node = given_up[0]
     else:
-        meters.node, _ = cluster.add_node(), cluster.add_node()
-        eventually(lambda: len(survivor.sql("SELECT 1 FROM millrace.nodes")) == 5)
-        for node in given_up:
-            eventually(lambda: cluster.run("drain", node.address, "--remove", check=False).returncode == 0)
+        meters.node = second
+        cluster.add_node()
+        left = {(node.address,) for node in cluster.nodes if node not in given_up}
+        eventually(lambda: set(survivor.sql("SELECT node FROM millrace.nodes")) == left)
     cluster.await_health()
     survivor.wipe()   # Its empty replicas must not take their groups for new.
     survivor.start()
@@ -584,19 +551,17 @@ def test_a_table_whose_creation_is_being_retried_during_recover_runs(cluster: Cl
         node.wipe()
     with ThreadPoolExecutor() as pool:
         created = pool.submit(lambda: eventually(lambda: try_to_create(survivor, "retried", timeout_ms=100)))
-        cluster.run("recover", "--accept-loss")
+        cluster.recover()
+        cluster.add_node()
         created.result()
     assert_takes_a_write(survivor, "retried")
 
 
-@pytest.mark.xfail(reason="lone-2: the group names the lineage from before the reboot",
-                   raises=AssertionError, strict=False)
-def test_a_table_whose_creation_a_lone_survivors_reboot_interrupts_runs(cluster: Cluster) -> None:
-    *given_up, survivor = cluster.nodes
-    for node in given_up:
-        node.wipe()
-    cluster.run("recover", "--accept-loss")
-    for delay_ms in range(2, 22, 2):
+def test_a_table_whose_creation_a_survivors_reboot_interrupts_runs(cluster: Cluster) -> None:
+    carry_on(cluster)
+    survivor = cluster[2]
+    await_second_node(survivor)
+    for delay_ms in range(2, 22, 4):
         table = f"after_{delay_ms}"
         with ThreadPoolExecutor() as pool:
             pool.submit(try_to_create, survivor, table)
@@ -608,16 +573,16 @@ def test_a_table_whose_creation_a_lone_survivors_reboot_interrupts_runs(cluster:
         assert_takes_a_write(survivor, table)
 
 
-@pytest.mark.parametrize("when", ["after", pytest.param("during", marks=pytest.mark.xfail(
-    reason="lone-3: the view is made while the loss runs", raises=AssertionError, strict=False))])
+@pytest.mark.parametrize("when", ["after", "during"])
 def test_a_first_view_made_around_recover_sends_each_final_once(cluster: Cluster, when: str) -> None:
     meters = Meters(cluster[2], view=False, partitions=16)
     meters.save(reading(1, 1), reading(1, 11), feed="north", progress=at(30))
     cluster.restart()   # So that the survivor surely has the records.
     for node in cluster.nodes[:2]:
         node.wipe()
+    cluster[0].start()
     with ThreadPoolExecutor() as pool:
-        recovered = pool.submit(cluster.run, "recover", "--accept-loss")
+        recovered = pool.submit(cluster.recover)
         if when == "after":
             recovered.result()
         else:

@@ -75,5 +75,5 @@ def test_a_disk_that_lacks_files_is_healthy_only_once_it_has_them_again(
     assert components(cluster[2])
     for node in cluster.nodes[:2]:
         node.wipe()
-    cluster.run("recover", "--accept-loss")
+    cluster.recover()
     assert cluster[2].sql(f"SELECT count(*) FROM {meters.table}") == [(METERS,)]

@@ -283,7 +283,7 @@ def test_a_change_of_lateness_does_not_wait_for_nodes_that_were_given_up(cluster
     cluster.restart()   # So that the survivor surely has the table.
     for node in cluster.nodes[:2]:
         node.wipe()
-    cluster.run("recover", "--accept-loss")
+    cluster.recover()
     meters.node.sql(f"ALTER TABLE {meters.table} SET (lateness = '1 hour')")
 
 
@@ -292,7 +292,7 @@ def test_a_drop_does_not_wait_for_nodes_that_were_given_up(cluster: Cluster) -> 
     cluster.restart()   # So that the survivor surely has the table.
     for node in cluster.nodes[:2]:
         node.wipe()
-    cluster.run("recover", "--accept-loss")
+    cluster.recover()
     cluster[2].sql("DROP TABLE t")
     cluster[2].sql("DROP TABLE IF EXISTS t")
 
@@ -306,7 +306,7 @@ def test_nor_does_the_drop_of_a_table_that_was_wholly_on_those(make_cluster: Cal
     cluster.restart()   # So that the survivors, which keep the catalog, surely have the tables.
     for node in set(cluster.nodes) - set(survivors):
         node.kill()
-    cluster.run("recover", "--accept-loss", check=False)   # Some groups have no replica left.
+    cluster.recover()
     for table in tables:
         survivors[0].sql(f"DROP TABLE {table}")
 

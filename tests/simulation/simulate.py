@@ -35,7 +35,7 @@ RARE_PATHS = """
     writes_torn_on_all_nodes drains drains_undone moves_back_to_former_nodes newcomers_outlived nodes_added
     nodes_removed returns_to_an_old_machine writes_by_an_old_catalog
     deposed_leaders_with_a_forgetful_follower window_saved_reads_total saved_by_a_longer_retention
-    losses_accepted records_given_up
+    losses_accepted records_given_up recoveries_disturbed nodes_rejoined
 """.split()
 
 

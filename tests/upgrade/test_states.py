@@ -62,3 +62,19 @@ def test_the_survivor_of_a_recovery_keeps_its_records(tmp_path: Path) -> None:
         read = "SELECT extract(second FROM ts)::int, count(*) FROM t GROUP BY 1 ORDER BY 1"
         eventually(lambda: cluster[0].http("/v1/sql", read).status == 200)
         assert cluster[0].sql(read) == [(0, METERS), (2, METERS)]
+
+
+def test_nodes_that_were_given_up_are_an_old_incarnation(tmp_path: Path) -> None:
+    with opened("0.4.0", "given_up", tmp_path) as cluster:
+        survivor, *given_up = cluster.nodes
+        for node in *given_up, survivor:
+            node.start()
+        for node in given_up:
+            eventually(node.has_stopped)
+        for node in given_up:
+            node.rejoin()
+            assert (node.data / "set-aside-1/log").exists()
+        cluster.await_health()
+        for node in cluster.nodes:
+            seconds = node.sql("SELECT extract(second FROM ts)::int, count(*) FROM t GROUP BY 1 ORDER BY 1")
+            assert seconds == [(0, METERS), (2, METERS)]

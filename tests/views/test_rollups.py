@@ -113,7 +113,7 @@ def test_saved_windows_follow_an_accepted_loss(make_cluster: Callable[..., Clust
     for node in wiped:
         node.wipe()
     go_on(behind)
-    cluster.run("recover", "--accept-loss")
+    cluster.recover()
 
     kept = meters.node.sql(f"{meters.select(TUMBLE)} ORDER BY 2")
     assert kept and (len(kept) < 30 or stop is Node.pause)
@@ -147,7 +147,7 @@ def test_a_read_that_waits_across_an_accepted_loss_has_every_whole_window(
         return None
 
     with ThreadPoolExecutor(32) as pool:
-        recovery, reads = pool.submit(cluster.run, "recover", "--accept-loss"), []
+        recovery, reads = pool.submit(cluster.recover), []
         while not wait([recovery], 0.5).done:
             reads.append(pool.submit(count))
         recovery.result()
@@ -418,9 +418,7 @@ def test_taking_a_retention_and_giving_it_again_saves_every_window_anew(cluster:
     assert rows(node, meters.view) == expected and len(expected) == 2
 
 
-@pytest.mark.xfail(reason="K12: the rows of its lost pages exist nowhere", strict=True,
-                   raises=psycopg.errors.DataCorrupted)
-def test_a_saved_window_that_lost_pages_and_records_can_be_read(make_cluster: Callable[..., Cluster]) -> None:
+def test_a_saved_window_that_lost_pages_and_records_is_an_error(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(6)
     cluster.form()
     meters = Meters(cluster[0], view=False, partitions=32)
@@ -441,13 +439,14 @@ def test_a_saved_window_that_lost_pages_and_records_can_be_read(make_cluster: Ca
         node.start()
 
     def has_recovered() -> bool:
-        cluster.run("recover", "--accept-loss", check=False)
+        cluster.recover(check=False)
         return cluster.run("status", "--wait", 5, check=False).returncode == 0
 
     eventually(has_recovered)
     count = f"SELECT count(*) FROM {meters.view} WHERE window_end = "
     assert eventually(lambda: meters.node.sql(f"{count} '{at(10)}'")) == [(1,)]
-    assert meters.node.sql(f"{count} '{at(20)}'") == [(200_000,)]
+    with pytest.raises(psycopg.errors.DataCorrupted):
+        meters.node.sql(f"{count} '{at(20)}'")
 
 
 @pytest.mark.parametrize("is_restated", [False, True])

@@ -96,7 +96,7 @@ Task<> await_hearing(Rpc& rpc, partition::TablePtr table, std::vector<PartitionI
   const Timer timer = rpc.runtime().after(kPatience, [ended] { ended.set(false); });
   const auto is_given_up = [&](const Address& node) {
     const NodeDef* known = state->find_node(node);
-    return known && known->lineage == consensus::kGivenUp;
+    return known && known->is_given_up;
   };
   const auto end_if_heard = [&] {
     std::erase_if(left, [&](PartitionId partition) {

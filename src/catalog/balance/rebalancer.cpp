@@ -94,7 +94,7 @@ std::vector<NodeDef> Rebalancer::nodes_in_touch() const {
   const auto state = catalog_.state();
   std::vector<NodeDef> nodes = state->nodes;
   for (NodeDef& node : nodes) {
-    if (is_overdue(node, *state) || node.lineage == consensus::kGivenUp) node.state = NodeState::kLost;
+    if (is_overdue(node, *state)) node.state = NodeState::kLost;
   }
   return nodes;
 }
@@ -148,7 +148,10 @@ Task<> Rebalancer::judge_nodes() {
   const Duration patience = std::max(replace_after_, 3 * heartbeat_interval(*state));
   for (const NodeDef& node : state->nodes) {
     const bool is_silent = silence(node.address) > patience;
-    if (node.state == NodeState::kActive && is_silent) {
+    if (node.is_given_up) {
+      if (state->replicas_on(node.address) == 0)
+        std::ignore = co_await catalog_.change(RemoveNode{node.address});
+    } else if (node.state == NodeState::kActive && is_silent) {
       spdlog::warn("node {} has been silent for {} s; replacing its replicas", node.address, patience / 1s);
       std::ignore = co_await catalog_.change(SetNodeState{node.address, NodeState::kLost, node.state});
     } else if (node.state == NodeState::kLost && !is_silent && heard_at_.contains(node.address)) {
@@ -165,7 +168,6 @@ Task<> Rebalancer::finish_moves(partition::TableId table, uint64_t version, Plac
     if (!moved) co_return;
     release.placements[partition] = replicas;
     release.floors[partition] = *moved->floor;
-    release.last_losses[partition] = moved->last_loss;
   };
   std::vector<Task<>> checks;
   for (const auto& [partition, replicas] : moving) checks.push_back(check(partition, replicas));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/model/given_up.h"
 #include "catalog/model/logins.h"
 #include "catalog/model/placement.h"
 #include "catalog/model/rollups.h"
@@ -92,6 +93,8 @@ void apply_change(State& state, CreateTable create) {
       rollup && (!find(state.views, rollup->view) || saved_windows_of(state, rollup->view)))
     throw Error(sqlstate::kChangedMeanwhile, "the view was changed by another statement");
   create.table.first_lineages = state.lineages();
+  for (const partition::PartitionId id : create.table.group_ids())
+    found_without_given_up(state, create.table, id);
   add_relation(state, state.tables, std::move(create.table));
   follow_rollups(state);
 }
@@ -347,7 +350,7 @@ void apply_change(State& state, const SetNodeState& set) {
 
 void apply_change(State& state, const GiveUpNodes& given_up) {
   for (NodeDef& node : state.nodes) {
-    if (given_up.nodes.contains(node.address)) node.lineage = consensus::kGivenUp;
+    if (given_up.nodes.contains(node.address)) node.lineage = GiveUpNodes::kMark;
   }
 }
 
@@ -363,10 +366,7 @@ void edit_groups(State& state, partition::TableId id, const Placements& placemen
   if (id == kKeepers) return edit(0, state.keepers, state.keeper_history, placements.at(0));
   TableDef table = existing_table(state.tables, id);
   for (const auto& [partition, placement] : placements) {
-    Replicas& replicas = partition::is_shard_group(partition)
-                             ? table.shards.at(partition::shard_index(partition)).replicas
-                         : partition == partition::kClock ? table.clock
-                                                          : table.partitions.at(partition);
+    Replicas& replicas = replicas_of(table, partition);
     edit(partition, replicas, table.relocations.try_emplace(partition, replicas).first->second, placement);
   }
   ++table.version;
@@ -404,9 +404,6 @@ void apply_change(State& state, const Release& release) {
                 history.leaving.clear();
                 const auto floor = release.floors.find(partition);
                 if (floor != release.floors.end()) history.floor = std::max(history.floor, floor->second);
-                const auto loss = release.last_losses.find(partition);
-                if (loss != release.last_losses.end())
-                  history.last_loss = std::max(history.last_loss, loss->second);
               });
 }
 
@@ -419,6 +416,33 @@ void count_move(State& state, partition::TableId id) {
 
 void apply_change(State& state, const ClearTombstones& clear) {
   for (const uint64_t version : clear.versions) state.tombstones.erase(version);
+}
+
+void apply_change(State& state, const BeginIncarnation& begin) {
+  const RecoveryPlan& plan = begin.plan;
+  if (!precedes(state.incarnations, plan.incarnations)) return;
+  state.incarnations = plan.incarnations;
+  for (NodeDef& node : state.nodes) {
+    if (plan.given_up.contains(node.address)) give_up(node);
+  }
+  std::map<partition::TableId, Placements> voters;
+  for (const auto& [id, group] : plan.groups) {
+    const partition::TablePtr table = find(state.tables, id.table);
+    if (!table && id.table != kKeepers) continue;
+    voters[id.table][id.index] = group.voters;
+    if (table && id.index < table->partitions.size())
+      state.closed[id.table][id.index] = group.has_log ? group.voters : Replicas();
+  }
+  for (const auto& [table, groups] : voters) {
+    edit_groups(state, table, groups,
+                [&](partition::PartitionId, Replicas& replicas, Relocation& history,
+                    const Replicas& survivors) { hold_by_survivors(state, replicas, history, survivors); });
+  }
+}
+
+void apply_change(State& state, const OpenTable& open) {
+  if (!state.incarnations.empty() && state.incarnations.back().id == open.incarnation)
+    state.closed.erase(open.table);
 }
 
 // A relation that has been dropped fails the steps that need it.

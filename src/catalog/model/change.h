@@ -5,7 +5,7 @@
 #include <functional>
 #include <variant>
 
-#include "catalog/model/state.h"
+#include "catalog/model/incarnation.h"
 
 namespace millrace::sqlstate {
 inline constexpr std::string_view kDuplicateTable = "42P07";
@@ -178,9 +178,23 @@ struct SetNodeState {
   std::optional<NodeState> only_from;
 };
 
-// Each has the lineage kGivenUp until it announces its own again, also in the groups founded meanwhile.
+// Only 0.4.0 logged it. It marks nodes by a lineage, which the upgrade converts.
 struct GiveUpNodes {
+  static constexpr consensus::Lineage kMark = UINT64_MAX;
+
   std::set<Address> nodes;
+};
+
+// Logs a plan that its survivors have activated, unless that has been done. Its nodes are given up, its
+// groups are held by their voters, and its partitions are closed.
+struct BeginIncarnation {
+  RecoveryPlan plan;
+};
+
+// Once the loss of the partitions that this incarnation closed has been logged.
+struct OpenTable {
+  partition::TableId table = 0;
+  uint64_t incarnation = 0;
 };
 
 // It must hold no replica.
@@ -206,7 +220,7 @@ struct Release {
   Since<2> since_2;
   std::map<partition::PartitionId, consensus::EntryId> floors;
   Since<5> since_5;
-  std::map<partition::PartitionId, consensus::Term> last_losses;  // As of those.
+  Retired<std::map<partition::PartitionId, consensus::Term>, 6> last_losses;
 };
 
 // Raises the number of shards of a table's views to `count`, a power of two, unless it is that high already.
@@ -260,11 +274,11 @@ struct Together {
 };
 
 // Stored by position: add new kinds at the end.
-using Change =
-    std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable, CreateView,
-                 DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser, Grant, PutNode,
-                 SetNodeState, RemoveNode, Relocate, Release, AddUsers, Together, AddShards, PutPlainView,
-                 NoteReading, GiveUpNodes, ClearTombstones, SetLocked, IssueToken, RevokeToken>;
+using Change = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
+                            CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
+                            Grant, PutNode, SetNodeState, RemoveNode, Relocate, Release, AddUsers, Together,
+                            AddShards, PutPlainView, NoteReading, GiveUpNodes, ClearTombstones, SetLocked,
+                            IssueToken, RevokeToken, BeginIncarnation, OpenTable>;
 
 // The change itself, or those of its steps, if of this kind.
 template <class Kind>

@@ -3,6 +3,7 @@
 #include <bit>
 #include <set>
 
+#include "catalog/model/given_up.h"
 #include "partition/routing/branches.h"
 
 namespace millrace::catalog {
@@ -75,6 +76,8 @@ void add_shards(const State& state, TableDef& table, size_t count) {
     for (Replicas& replicas : place_apart(state.nodes, table, count - table.shards.size()))
       table.shards.push_back({std::move(replicas)});
   }
+  for (size_t index = before; index < count; ++index)
+    found_without_given_up(state, table, partition::shard_group(index));
   const consensus::Lineages lineages = state.lineages();
   for (partition::ShardDef& shard : std::span(table.shards).subspan(before)) {
     for (const Address& node : shard.replicas) {

@@ -30,7 +30,9 @@ struct NodeDef {
   Address sql;
   Address http;
   Since<2> since_2;
-  consensus::Lineage lineage = consensus::kNoLineage;  // The last that it announced, or kGivenUp.
+  consensus::Lineage lineage = consensus::kNoLineage;  // The last that it announced.
+  Since<6> since_6;
+  bool is_given_up = false;  // By `recover`. It is lost, until an empty node joins under its name.
 
   bool operator==(const NodeDef&) const = default;
 };
@@ -155,6 +157,24 @@ struct Loss {
   bool operator==(const Loss&) const = default;
 };
 
+// Each `recover` begins a new incarnation of the cluster. Nodes of different ones exchange no data.
+struct Incarnation {
+  uint64_t id = 0;
+  uint64_t from_version = 0;  // Of the catalog that it went on from.
+  std::set<Address> survivors;
+  bool is_chosen = false;  // Its nodes had stopped, so the operator knew of another history.
+  // The upgrade inferred it from one node's copy, so a predecessor with a newer catalog knows better.
+  bool is_inferred = false;
+
+  bool operator==(const Incarnation&) const = default;
+};
+
+// Oldest first. Empty for a cluster as `init` made it.
+using Incarnations = std::vector<Incarnation>;
+
+// For each partition that may have lost records, the replicas whose logs show how far it had come.
+using LostPartitions = std::map<partition::PartitionId, partition::Replicas>;
+
 // Users have a space of names of their own.
 struct Name {
   std::string text;
@@ -203,6 +223,9 @@ struct State {
   uint32_t layout = 0;  // That it was founded in, or has been converted to. Zero for any before 6.
   std::map<uint64_t, Tombstone> tombstones;  // By the version of their change.
   std::string authority_salt;  // See runtime/tls.h. Empty in a cluster that was formed before 0.5.0.
+  Incarnations incarnations;
+  // These stay closed until the table's clock has logged their loss.
+  std::map<partition::TableId, LostPartitions> closed;
   ZoneRules zone_rules;
 
   // Otherwise it needs upgrade::converted().

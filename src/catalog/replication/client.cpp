@@ -55,6 +55,17 @@ Task<Result<>> choose_cluster(Rpc& rpc, std::set<Address> seeds) {
                  fmt::join(seeds, ", "));
 }
 
+// Returns whether one of `nodes` has been recovered from the client's cluster.
+Task<bool> follow_successor(Rpc& rpc, std::set<Address> nodes) {
+  for (const Address& node : nodes) {
+    const Result<ListTags::Reply> tags = co_await rpc.call(node, ListTags{}, kCallTimeout);
+    if (!tags || std::ranges::count(*tags, rpc.cluster()) == 0) continue;
+    rpc.set_cluster(tags->back());
+    co_return true;
+  }
+  co_return false;
+}
+
 Task<Result<State>> ask_in_turn(Rpc& rpc, const std::vector<Address>& seeds, Duration timeout,
                                 Describe request, Address& asked) {
   if (seeds.empty()) co_return fail(sqlstate::kInvalidParameter, "no address of the cluster was given");
@@ -67,7 +78,7 @@ Task<Result<State>> ask_in_turn(Rpc& rpc, const std::vector<Address>& seeds, Dur
     }
     asked = seeds[(tries - 1) % seeds.size()];
     Result<State> state = co_await rpc.call(asked, request, kCallTimeout);
-    if (state) rpc.set_cluster(Rpc::tag_of(state->cluster));
+    if (state) rpc.set_cluster(tag_of(*state));
     // A node that is cut off may go by an old password.
     if (!state && state.error().is(sqlstate::kWrongPassword)) refusal = state.error();
     if (state || !(state.error().is(sqlstate::kUnavailable) || state.error().is(sqlstate::kWrongPassword)))
@@ -151,7 +162,8 @@ Task<Result<>> check_same_cluster(Rpc& rpc, std::vector<Address> nodes) {
   const std::set<Address> distinct(nodes.begin(), nodes.end());
   const auto counts = co_await count_clusters(rpc, distinct);
   const auto has_taken_over = [&](size_t count) { return count >= kReplicas || 2 * count > distinct.size(); };
-  if (counts.contains(rpc.cluster()) || std::ranges::none_of(std::views::values(counts), has_taken_over))
+  if (counts.empty() || counts.contains(rpc.cluster()) || co_await follow_successor(rpc, distinct) ||
+      std::ranges::none_of(std::views::values(counts), has_taken_over))
     co_return {};
   co_return fail(sqlstate::kOtherCluster, "another cluster has been formed at {}, so start again",
                  fmt::join(distinct, ", "));

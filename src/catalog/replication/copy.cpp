@@ -14,14 +14,15 @@ constexpr Duration kSaveDelay = 500ms;
 bool may_be_saved_later(const State& before, const State& after) {
   return before.tables == after.tables && before.users == after.users && before.nodes == after.nodes &&
          before.keepers == after.keepers && before.keeper_history == after.keeper_history &&
-         before.losses == after.losses;
+         before.losses == after.losses && before.incarnations == after.incarnations &&
+         before.closed == after.closed;
 }
 
 }  // namespace
 
-std::optional<Copy::Stored> Copy::read(Disk& disk) {
+std::optional<State> Copy::read(Disk& disk) {
   try {
-    return recover_document(disk, kPath, kFormatVersion).transform(from_stored<Stored>);
+    return recover_document(disk, kPath, kFormatVersion).transform(from_stored<State>);
   } catch (const Error& error) {
     if (!error.is(sqlstate::kDamaged)) throw;
     spdlog::error("{}; fetching the catalog again from the --join addresses", error.message());
@@ -31,29 +32,18 @@ std::optional<Copy::Stored> Copy::read(Disk& disk) {
 
 Copy::Copy(Runtime& runtime, Duration file_age_max, std::function<void(StatePtr)> publish)
     : runtime_(runtime), file_age_max_(file_age_max), publish_(std::move(publish)), advanced_(runtime) {
-  if (std::optional<Stored> stored = read(runtime.disk())) {
-    newest_ = std::make_shared<State>(std::move(stored->state));
-    leftovers_ = std::move(stored->leftovers);
+  if (std::optional<State> stored = read(runtime.disk())) {
+    newest_ = std::make_shared<State>(std::move(*stored));
   } else if (runtime.disk().exists(kPath)) {
     ++runtime.metrics()["catalog_copies_damaged_total"];
   }
   tasks_.spawn(keep_saved());
 }
 
-void Copy::discard_lost_tables() {
-  must_discard_ = true;
-  advanced_.notify();
-}
-
 void Copy::advance(StatePtr state, Bytes change) {
   if (state->version <= newest_->version || (newest_->cluster != 0 && state->cluster != newest_->cluster))
     return;
-  if (last_resumption(*state) < last_resumption(*newest_)) {
-    if (rival_version_ < newest_->version)
-      spdlog::error("refusing the catalog of nodes that know nothing of this one's recovery");
-    rival_version_ = std::max(rival_version_, state->version);
-    return advanced_.notify();
-  }
+  if (const consensus::Term term = left_behind_in(*newest_, *state); term != 0) return on_left_behind_(term);
   if (change.empty() || state->version != newest_->version + 1) {
     recent_.clear();
     recent_bytes_ = 0;
@@ -70,7 +60,7 @@ void Copy::advance(StatePtr state, Bytes change) {
 bool Copy::absorb(const Update& update) {
   if (update.whole) {
     advance(update.whole);
-    return update.whole->version <= newest_->version || update.whole->version > rival_version_;
+    return update.whole->version <= newest_->version;
   }
   if (update.after > newest_->version) return false;
   for (size_t next = newest_->version - update.after; next < update.changes.size(); ++next) {
@@ -92,30 +82,24 @@ Task<> Copy::keep_saved() {
   StatePtr published = newest_;
   Instant save_at = runtime_.now() + file_age_max_;
   for (;;) {
-    if (published == newest_ && !must_discard_) co_await advanced_.wait_until(save_at);
+    if (published == newest_) co_await advanced_.wait_until(save_at);
     const StatePtr state = newest_;
-    const bool discards = std::exchange(must_discard_, false);
-    Leftovers leftovers = leftovers_;
-    if (discards) std::erase_if(leftovers, [](const auto& kept) { return kept.second.is_lost; });
-    leftovers = carried_over(std::move(leftovers), *published, *state, runtime_.network().self());
     bool saved = false;
     // A full disk must not stop a node from following the catalog: dropping a table is a way to free it.
-    if (runtime_.now() >= save_at || discards || !may_be_saved_later(*published, *state)) {
-      saved = state->version == 0 || co_await save(state, leftovers);
+    if (runtime_.now() >= save_at || !may_be_saved_later(*published, *state)) {
+      saved = state->version == 0 || co_await save(state);
       is_unsaved_ = !saved;
       save_at = runtime_.now() + file_age_max_;
     }
     if (!saved) save_at = std::min(save_at, runtime_.now() + kSaveDelay);
-    leftovers_ = std::move(leftovers);
-    if (state != published || discards) publish_(published = state);
+    if (state != published) publish_(published = state);
   }
 }
 
-Task<bool> Copy::save(StatePtr state, Leftovers leftovers) {
+Task<bool> Copy::save(StatePtr state) {
   try {
-    co_await offload(runtime_, Priority::kFlush, [&disk = runtime_.disk(), state, leftovers] {
-      write_document(disk, kPath, kFormatVersion,
-                     to_stored(Stored{.state = *state, .leftovers = leftovers}).view());
+    co_await offload(runtime_, Priority::kFlush, [&disk = runtime_.disk(), state] {
+      write_document(disk, kPath, kFormatVersion, to_stored(*state).view());
     });
     co_return true;
   } catch (const Error& error) {

@@ -18,13 +18,8 @@ class Copy {
  public:
   static constexpr const char* kPath = "catalog";
 
-  struct Stored {
-    State state;
-    Since<3> since_3;
-    Leftovers leftovers;
-  };
   // Empty if the file is missing or damaged. Throws Error.
-  static std::optional<Stored> read(Disk& disk);
+  static std::optional<State> read(Disk& disk);
 
   // Reads the disk. `publish` is called with each state that the rest of the node may use. The file is
   // written anew at `file_age_max`, in case it has been damaged.
@@ -34,21 +29,20 @@ class Copy {
   // Notified when that changes.
   Signal& advanced() { return advanced_; }
 
-  // As of the last state that was published.
-  const Leftovers& leftovers() const { return leftovers_; }
-  // Soon publishes that state again, without the leftovers that are lost.
-  void discard_lost_tables();
-
   // Whether the last try to write it failed, so that a restart would bring back an older one.
   bool is_unsaved() const { return is_unsaved_; }
 
-  // The latest version that was refused, since it knew nothing of this copy's last loss. It is that of nodes
-  // which the loss left out. Their floors would have replicas deleted that have gone on since.
-  uint64_t rival_version() const { return rival_version_; }
+  // This copy has changes that the catalog went on without, in that term, so it takes no later state: that
+  // would have the node delete what it holds by those changes.
+  void on_left_behind(std::function<void(consensus::Term)> handler) { on_left_behind_ = std::move(handler); }
+
+  // A survivor of the last recovery had this version, so the catalog must not go on from an older one.
+  void require(uint64_t version) { required_version_ = version; }
+  bool is_recent_enough() const { return newest_->version >= required_version_; }
 
   // Both ignore what is no news. `change` led to `state` from the version before, and may be empty.
   void advance(StatePtr state, Bytes change = {});
-  // False if changes are missing between this copy and the update, or if it is a rival's.
+  // False if changes are missing between this copy and the update, or if it has been left behind.
   bool absorb(const Update& update);
 
   // For a copy that is at `version`.
@@ -56,7 +50,7 @@ class Copy {
 
  private:
   Task<> keep_saved();
-  Task<bool> save(StatePtr state, Leftovers leftovers);
+  Task<bool> save(StatePtr state);
 
   Runtime& runtime_;
   Duration file_age_max_;
@@ -64,9 +58,8 @@ class Copy {
   StatePtr newest_ = std::make_shared<State>();
   std::deque<Bytes> recent_;  // The last changes before newest_.
   size_t recent_bytes_ = 0;
-  uint64_t rival_version_ = 0;
-  Leftovers leftovers_;
-  bool must_discard_ = false;
+  std::function<void(consensus::Term)> on_left_behind_ = [](consensus::Term /*term*/) {};
+  uint64_t required_version_ = 0;
   bool is_unsaved_ = false;
   Signal advanced_;
   TaskScope tasks_;

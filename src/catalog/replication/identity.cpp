@@ -35,10 +35,10 @@ std::vector<Address> all_holders(const State& state) {
 }
 
 // Those of `nodes` that do not run in the cluster.
-Task<std::vector<Address>> missing_of(Rpc& rpc, uint64_t cluster, std::vector<Address> nodes) {
+Task<std::vector<Address>> missing_of(Rpc& rpc, Rpc::ClusterTag cluster, std::vector<Address> nodes) {
   std::set<Address> missing;
   co_await for_each_index(rpc.runtime(), nodes.size(), nodes.size(), [&](size_t i) -> Task<> {
-    if (co_await rpc.cluster_of(nodes[i]) != Rpc::tag_of(cluster)) missing.insert(nodes[i]);
+    if (co_await rpc.cluster_of(nodes[i]) != cluster) missing.insert(nodes[i]);
   });
   co_return {missing.begin(), missing.end()};
 }
@@ -63,8 +63,9 @@ Task<> check_name(Runtime& runtime, std::vector<Address> join) {
   const Address& self = runtime.network().self();
   const std::optional<Identity> identity = Identity::read(runtime.disk());
   if (identity && identity->node == self) co_return;
-  const State state = Copy::read(runtime.disk()).value_or(Copy::Stored{}).state;
-  const uint64_t cluster = identity ? identity->cluster : state.cluster;
+  const State state = Copy::read(runtime.disk()).value_or(State{});
+  const Rpc::ClusterTag cluster =
+      identity ? tag_of(identity->cluster, identity->incarnations) : tag_of(state);
   if (identity && state.find_node(self)) {
     throw Error(sqlstate::kInvalidParameter,
                 "the data directory is that of node {}, and {} is another node of its cluster. Start each "

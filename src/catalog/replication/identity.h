@@ -1,7 +1,7 @@
-// Which cluster a data directory belongs to, and under which name.
+// Which cluster and incarnation a data directory belongs to, and under which name.
 #pragma once
 
-#include "base/rpc.h"
+#include "catalog/model/incarnation.h"
 
 namespace millrace::catalog {
 
@@ -15,6 +15,15 @@ struct Identity {
 
   uint64_t cluster = 0;
   Address node;
+  Since<6> since_6;
+  partition::TableId first_table = 0;  // See consensus::Host::set_first_table().
+  Incarnations incarnations;
+  std::vector<RecoveryPlan> stored_plans;  // None of them has been activated here.
+  // The one that began this incarnation, with the groups that this node has yet to rescue. It goes once those
+  // are none, and the catalog has logged it.
+  std::optional<RecoveryPlan> active_plan;
+  consensus::Lineage activated_under = consensus::kNoLineage;
+  std::optional<Stop> stop;
 
   bool operator==(const Identity&) const = default;
 };

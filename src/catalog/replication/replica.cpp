@@ -147,17 +147,6 @@ std::optional<consensus::Term> CatalogReplica::pending_loss() const {
   return std::nullopt;
 }
 
-uint64_t CatalogReplica::rival_lead() const {
-  const uint64_t own = stored_.state->version;
-  return own == copy_.newest()->version && copy_.rival_version() > own ? copy_.rival_version() - own : 0;
-}
-
-bool CatalogReplica::is_superseded() const {
-  const State& copy = *copy_.newest();
-  return stored_.state && !is_current() && copy.losses != stored_.state->losses &&
-         !copy.is_keeper(rpc_.self()) && !pending_loss();
-}
-
 // What is newer in a node's copy would be given up by skipping ahead.
 Task<> CatalogReplica::gather_copies() {
   const StatePtr state = copy_.newest();
@@ -177,8 +166,9 @@ Task<> CatalogReplica::catch_up() {
   bool was_behind = false;
   while (!is_current() || !has_resumed()) {
     Command command = copy_.newest();
-    if (is_superseded()) {
-      co_await sleep(runtime, 100ms);
+    if (!copy_.is_recent_enough()) {
+      co_await gather_copies();
+      co_await sleep(runtime, 20ms);
       continue;
     }
     if (!is_current()) {
@@ -189,9 +179,7 @@ Task<> CatalogReplica::catch_up() {
     } else if (const std::optional<consensus::Term> loss = pending_loss()) {
       command = Resumption::after(*stored_.state, *loss, runtime.wall_time(), runtime.random());
     } else {
-      auto precaution = Precaution::in(*stored_.state, group().term(), runtime.wall_time(), runtime.random());
-      precaution.skip.version += rival_lead();
-      command = precaution;
+      command = Precaution::in(*stored_.state, group().term(), runtime.wall_time(), runtime.random());
     }
     if (!co_await group_.propose(to_stored(command))) co_await sleep(runtime, 100ms);
   }

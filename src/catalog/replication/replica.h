@@ -66,13 +66,7 @@ class CatalogReplica : private consensus::SmallMachine {
   bool is_upgraded() const { return stored_.state->is_of_this_program(); }
   // The term of a loss that the state does not allow for yet.
   std::optional<consensus::Term> pending_loss() const;
-  // How far the state must skip for a rival's nodes to take it.
-  uint64_t rival_lead() const;
-  bool has_resumed() const {
-    return !pending_loss() && !Precaution::is_due(*stored_.state, group().term()) && rival_lead() == 0;
-  }
-  // Whether other keepers have resumed the catalog, not knowing that it had moved here.
-  bool is_superseded() const;
+  bool has_resumed() const { return !pending_loss() && !Precaution::is_due(*stored_.state, group().term()); }
   Task<> gather_copies();
   Task<> catch_up();
   Task<> upgrade();

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/access/visible.h"
+#include "catalog/replication/loss_announcer.h"
 
 namespace millrace::catalog {
 namespace {
@@ -20,6 +21,13 @@ constexpr int kJoinTries = 3;
 constexpr Duration kJoinPauseStep = 200ms;
 constexpr Duration kJoinPauseMax = 3s;
 
+// What is acknowledged must be on two disks. Groups that it makes need two founders too.
+bool needs_two_keepers(const Change& change) {
+  const auto has = [&]<class... Kinds>() { return (!steps_of_kind<Kinds>(change).empty() || ...); };
+  return std::holds_alternative<AddShards>(change) ||
+         has.operator()<CreateTable, CreateView, CreateReferenceTable, ReplaceReferenceTable>();
+}
+
 }  // namespace
 
 ReplicatedService::ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceOptions options,
@@ -31,6 +39,12 @@ ReplicatedService::ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceO
       upgrade_(std::move(upgrade)),
       changes_(runtime_),
       copy_(runtime_, groups.options().file_age_max, [this](StatePtr state) { publish(std::move(state)); }),
+      tracker_(rpc, groups, copy_, options_.join,
+               {.on_activated = [this] { publish(state_); },
+                .on_peer_left_behind =
+                    [this](consensus::Term term) {
+                      if (keeper_) keeper_->hear_of_loss(term);
+                    }}),
       announcer_(rpc, [this](const Announcement& announcement) { hear(announcement); }),
       run_(runtime_.random()) {
   options_.self.address = rpc.self();
@@ -38,10 +52,6 @@ ReplicatedService::ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceO
   groups.note_voters_current_at(Instant::min());
   first_version_ = copy_.newest()->version;
   state_ = std::make_shared<State>(State{.secured = options_.secured});
-  if (!identity_) return;
-  if (const uint64_t cluster = copy_.newest()->cluster; cluster != 0 && cluster != identity_->cluster)
-    throw Error(sqlstate::kInvalidParameter, "the data directory has files of two clusters");
-  rpc.set_cluster(Rpc::tag_of(identity_->cluster));
 }
 
 void ReplicatedService::start(Observer observer) {
@@ -52,7 +62,6 @@ void ReplicatedService::start(Observer observer) {
   handlers_.push_back(rpc_.serve<Describe>(
       [this](Caller caller, Describe request) { return describe(std::move(caller.user), request); }));
   serve<Administer>();
-  serve<DiscardLostTables>();
   serve<CheckMembers>();
   serve<Inquire>();
   serve<Found>();
@@ -65,7 +74,8 @@ void ReplicatedService::start(Observer observer) {
   tasks_.spawn(tombstones_.sweep([this] { return keeper_ && keeper_->leading(); }));
   tasks_.spawn(keep_in_touch());
   tasks_.spawn(keep_asking_silent_nodes());
-  tasks_.spawn(keep_identity_young());
+  tasks_.spawn(log_plan());
+  tasks_.spawn(announce_losses(router_, *this, [this] { return keeper_ && keeper_->leading(); }));
 }
 
 template <class Request>
@@ -80,12 +90,8 @@ void ReplicatedService::publish(StatePtr state) {
     secured->secured = true;
     state = secured;
   }
-  if (const consensus::Term term = left_behind_in(*state_, *state); term != 0) {
-    left_behind_in_ = term;
-    was_member_ = false;  // Its joining may be among what was lost.
-  }
   state_ = state;
-  if (state->cluster != 0) record_identity(state->cluster);
+  tracker_.follow(state);
   try {
     if (CatalogReplica::must_hold(groups_, *state, rpc_.self())) {
       if (!keeper_)
@@ -104,31 +110,10 @@ void ReplicatedService::publish(StatePtr state) {
   changes_.notify();
 }
 
-// On a full disk it is tried again with the next state.
-void ReplicatedService::record_identity(uint64_t cluster) {
-  rpc_.set_cluster(Rpc::tag_of(cluster));
-  const Identity identity{cluster, rpc_.self()};
-  if (identity_ == identity) return;
-  try {
-    identity.write(runtime_.disk());
-    identity_ = identity;
-  } catch (const Error& error) {
-    spdlog::warn("cannot record the node's identity: {}", error.message());
-  }
-}
-
-// In case the file has been damaged.
-Task<> ReplicatedService::keep_identity_young() {
-  for (;;) {
-    co_await sleep(runtime_, groups_.options().file_age_max);
-    if (identity_ != Identity{state_->cluster, rpc_.self()}) continue;
-    try {
-      co_await offload(runtime_, Priority::kFlush,
-                       [&disk = runtime_.disk(), identity = *identity_] { identity.write(disk); });
-    } catch (const Error& error) {
-      spdlog::warn("cannot write the node's identity again: {}", error.message());
-    }
-  }
+void ReplicatedService::check_running() const {
+  if (!stop()) return;
+  throw Error(sqlstate::kUnavailable, "node {} has stopped, and keeps its data: {}", rpc_.self(),
+              stop()->reason);
 }
 
 void ReplicatedService::report_sizes(GroupBytes bytes) {
@@ -140,7 +125,7 @@ bool ReplicatedService::has_moves_ahead() const {
 }
 
 void ReplicatedService::hear(const Announcement& announcement) {
-  if (copy_.newest()->cluster == 0) return;
+  if (copy_.newest()->cluster == 0 || stop()) return;
   leader_ = announcement.leader;
   is_down_ = false;
   if (!copy_.absorb(announcement.update) && !syncing_) tasks_.spawn(run_syncs());
@@ -156,7 +141,6 @@ Task<> ReplicatedService::keep_in_touch() {
       continue;
     }
     co_await announce_self();
-    co_await repeat_lost_changes();
     if (FloorsDue due{groups_.groups_needing_floors()}; !due.groups.empty() && !leader_.empty())
       rpc_.send(leader_, due);
     const Duration interval = heartbeat_interval(*state_);
@@ -166,7 +150,7 @@ Task<> ReplicatedService::keep_in_touch() {
 }
 
 // One that missed the cluster's move to other nodes knows nobody to ask. It may even have been recovered, and
-// so have the catalog that counts. If it was removed meanwhile, only the addresses to join still name it.
+// then the two incarnations must meet. If it was removed meanwhile, only the addresses to join still name it.
 Task<> ReplicatedService::keep_asking_silent_nodes() {
   for (consensus::Term asked_in = 0;;) {
     co_await sleep(runtime_, heartbeat_interval(*state_));
@@ -210,12 +194,12 @@ Task<> ReplicatedService::introduce_self() {
   if (!is_introduced_ && co_await sync()) co_await announce_self();
 }
 
-// Records here have values in lost columns, which a later one must not be given, or need a lost retention.
-Task<> ReplicatedService::repeat_lost_changes() {
-  for (const auto& [id, leftover] : auto(leftovers())) {
-    if (leftover.fate_in(*state_) != Leftover::Fate::kLacksChanges) continue;
-    spdlog::warn("giving table {} the columns and retention that the catalog has lost", leftover.table->name);
-    std::ignore = co_await change(AlterTable{leftover.mended(*state_)});
+// Every survivor asks, so that none is needed for it.
+Task<> ReplicatedService::log_plan() {
+  for (;; co_await sleep(runtime_, kRetryPause)) {
+    while (tracker_.unlogged_plan() == nullptr) co_await changes_.wait();
+    std::ignore = co_await consult(Proposal{runtime_.random(), BeginIncarnation{*tracker_.unlogged_plan()}},
+                                   kChangePatience);
   }
 }
 
@@ -273,7 +257,7 @@ Task<> ReplicatedService::run_syncs() {
 
 Task<Result<>> ReplicatedService::consult(std::optional<Proposal> proposal, Duration patience) {
   const Instant deadline = runtime_.now() + patience;
-  for (int tries = 0; runtime_.now() < deadline; ++tries) {
+  for (int tries = 0; runtime_.now() < deadline && !stop(); ++tries) {
     if (tries > 1) co_await sleep(runtime_, std::min<Duration>(kRetryPause * tries, 200ms));
     const bool was_empty = copy_.newest()->cluster == 0;
     const Address asked = leader_.empty() ? next_to_ask() : leader_;
@@ -282,7 +266,7 @@ Task<Result<>> ReplicatedService::consult(std::optional<Proposal> proposal, Dura
     if (proposal)
       proposal->expiry = {leader_time_.run, leader_time_.at + (deadline - leader_time_heard_at_) * 9 / 10};
     const Result<Consult::Reply> reply =
-        co_await rpc_.call(asked, Consult{rpc_.self(), copy_.newest()->version, proposal, left_behind_in_},
+        co_await rpc_.call(asked, Consult{rpc_.self(), copy_.newest()->version, proposal},
                            was_empty ? kWholeCatalogPatience : patience);
     if (reply && reply->time) {
       leader_time_ = *reply->time;
@@ -322,7 +306,11 @@ Address ReplicatedService::next_to_ask() {
 }
 
 Task<Consult::Reply> ReplicatedService::answer(Consult request) {
+  check_running();
   const uint64_t version = request.version;
+  // It would take the catalog's incarnation for the present one.
+  if (version == 0 && tracker_.unlogged_plan() != nullptr)
+    throw Error(sqlstate::kUnavailable, "the cluster is being recovered");
   const Result<std::optional<Error>> outcome = co_await decide(std::move(request));
   co_return Consult::Reply{
       .update = copy_.update_from(version),
@@ -334,7 +322,6 @@ Task<Consult::Reply> ReplicatedService::answer(Consult request) {
 }
 
 Task<Result<std::optional<Error>>> ReplicatedService::decide(Consult request) {
-  if (keeper_ && request.left_behind_in != 0) keeper_->hear_of_loss(request.left_behind_in);
   if (!keeper_ || !keeper_->leading()) {
     rebalancer_.reset();
     co_return fail(sqlstate::kUnavailable, "this node does not lead the catalog");
@@ -344,8 +331,6 @@ Task<Result<std::optional<Error>>> ReplicatedService::decide(Consult request) {
     rebalancer_.emplace(rpc_, *this, options_.replace_after, options_.slack_bytes);
   }
   rebalancer_->hear_from(request.from);
-  // A node that was recovered apart may take this one for its leader, and is then not silent.
-  if (request.version > copy_.newest()->version) tasks_.spawn(compare_copies(request.from));
 
   // Once a read has shown that a change in doubt was not made, it must never be.
   if (request.proposal ? request.proposal->expiry.run != run_ || request.proposal->expiry.at <= runtime_.now()
@@ -355,6 +340,10 @@ Task<Result<std::optional<Error>>> ReplicatedService::decide(Consult request) {
     const Result<consensus::LogIndex> confirmed = co_await keeper_->group().read_index();
     if (!confirmed) co_return std::unexpected(confirmed.error());
     co_return std::nullopt;
+  }
+  if (keeper_->group().is_alone() && needs_two_keepers(request.proposal->change)) {
+    co_return Error(sqlstate::kUnavailable,
+                    "the cluster has one node left, and saves nothing until a second has joined it");
   }
   const Result<> placed =
       place_new_tables(rebalancer_->nodes_in_touch(), state_->next_id, request.proposal->change);
@@ -372,16 +361,18 @@ Task<State> ReplicatedService::describe(std::string user, Describe request) {
     throw Error(sqlstate::kUnavailable, "node {} belongs to no cluster yet; `millrace init` forms one",
                 rpc_.self());
   }
+  if (!request.even_if_stopped) check_running();
   if (request.whole) {
     or_throw(co_await sync());
     co_return for_backup(*state_);
   }
   // Without the catalog's majority, what this node knows is still good enough to write and read by.
   std::ignore = co_await sync();
-  if (user.empty()) co_return visible_to(user, *state_);
   // Judging thousands of plain views takes a while.
-  co_return co_await offload(runtime_, Priority::kIntake,
-                             [user, state = state_] { return visible_to(user, *state); });
+  const auto show = [user, state = state_] { return visible_to(user, *state); };
+  State shown = user.empty() ? show() : co_await offload(runtime_, Priority::kIntake, show);
+  shown.incarnations = tracker_.incarnations();
+  co_return shown;
 }
 
 Task<std::monostate> ReplicatedService::answer(Administer request) {
@@ -395,12 +386,6 @@ Task<std::monostate> ReplicatedService::answer(Administer request) {
   co_return {};
 }
 
-Task<std::monostate> ReplicatedService::answer(DiscardLostTables /*request*/) {
-  copy_.discard_lost_tables();
-  co_await changes_.wait();
-  co_return {};
-}
-
 Task<CheckMembers::Reply> ReplicatedService::answer(CheckMembers request) {
   consensus::Group* group = groups_.find(request.group);
   if (!group) co_return {};
@@ -409,12 +394,11 @@ Task<CheckMembers::Reply> ReplicatedService::answer(CheckMembers request) {
   group = groups_.find(request.group);
   if (group == nullptr) co_return reply;
   reply.floor = group->floor_with(request.members);
-  reply.last_loss = group->members().last_loss;
   co_return reply;
 }
 
 bool ReplicatedService::is_empty() const {
-  return !identity_ && copy_.newest()->cluster == 0 && groups_.groups().empty() &&
+  return !tracker_.has_cluster() && copy_.newest()->cluster == 0 && groups_.groups().empty() &&
          !runtime_.disk().exists(Copy::kPath);
 }
 

@@ -4,7 +4,7 @@
 #include "catalog/access/fence.h"
 #include "catalog/access/tombstones.h"
 #include "catalog/balance/rebalancer.h"
-#include "catalog/replication/identity.h"
+#include "catalog/replication/incarnation_tracker.h"
 #include "catalog/replication/replica.h"
 #include "partition/routing/router.h"
 
@@ -58,21 +58,23 @@ class ReplicatedService final : public Service {
   bool is_doubted() const { return !has_synced_ || copy_.is_unsaved() || runtime_.now() < doubted_until_; }
   // Whether this node leads the catalog, and may yet move a replica.
   bool has_moves_ahead() const;
-  // As of state().
-  const Leftovers& leftovers() const { return copy_.leftovers(); }
+  // Whether the node has yet to finish its part of a recovery.
+  bool is_recovering() const { return tracker_.is_recovering(); }
+  // Why the node takes no part in its cluster, if it does not.
+  const std::optional<Stop>& stop() const { return tracker_.stop(); }
+  // Throws that, as kUnavailable.
+  void check_running() const;
   // Null unless this node keeps a replica of the catalog.
   consensus::Group* group() const { return keeper_ ? &keeper_->group() : nullptr; }
 
  private:
   void publish(StatePtr state);
-  void record_identity(uint64_t cluster);
-  Task<> keep_identity_young();
   void hear(const Announcement& announcement);
   Task<> keep_in_touch();
   Task<> keep_asking_silent_nodes();
   Task<> compare_copies(Address node);
   Task<> announce_self();
-  Task<> repeat_lost_changes();
+  Task<> log_plan();
   Task<> run_syncs();
   Task<Result<>> consult(std::optional<Proposal> proposal, Duration patience);
   Address next_to_ask();
@@ -82,7 +84,6 @@ class ReplicatedService final : public Service {
   Task<std::monostate> answer(AwaitVersion request);
   Task<State> describe(std::string user, Describe request);
   Task<std::monostate> answer(Administer request);
-  Task<std::monostate> answer(DiscardLostTables request);
   Task<CheckMembers::Reply> answer(CheckMembers request);
   Task<Inquire::Reply> answer(Inquire request);
   Task<std::monostate> answer(Found request);
@@ -99,6 +100,7 @@ class ReplicatedService final : public Service {
   StatePtr state_;
   Signal changes_;
   Copy copy_;
+  IncarnationTracker tracker_;
   Announcer announcer_;
   partition::Router router_{rpc_, [this](partition::TableId id) { return find(state_->tables, id); }};
   std::unique_ptr<CatalogReplica> keeper_;
@@ -106,7 +108,6 @@ class ReplicatedService final : public Service {
   consensus::Term rebalancer_term_ = 0;
 
   const uint64_t run_;
-  std::optional<Identity> identity_ = Identity::read(runtime_.disk());  // As on the disk.
   Instant founding_until_;
   Instant in_touch_until_;
   Address leader_;          // A guess.
@@ -119,7 +120,6 @@ class ReplicatedService final : public Service {
   bool is_introduced_ = false;
   bool is_down_ = false;
   bool was_member_ = false;
-  consensus::Term left_behind_in_ = 0;
   bool syncing_ = false;
   std::vector<Future<Result<>>> sync_waiters_;
 

@@ -46,24 +46,29 @@ void Raft::withdraw() {
 void Raft::await_count() { wait_until_ = std::max(wait_until_, world_.now() + kCountPatience); }
 
 bool Raft::meets_floor(EntryId candidate) const {
-  return forced_members_ || candidate >= log_.ballot().floor;
+  return awaits_rescue() || candidate >= log_.ballot().floor;
 }
 
 // A log that names a lineage was led under the present rule, so it is past every move that left no floor.
 std::optional<std::vector<Address>> Raft::holders_to_ask() const {
-  if (forced_members_ || !members().lineages.empty()) return std::nullopt;
+  if (awaits_rescue()) return std::nullopt;
+  // A lone voter's disk may be a copy from before the group grew back, and it would be all the voters.
+  if (members().voters.size() == 1 && !members().recognises(world_.self(), lineage())) return wanted_voters_;
+  if (!members().lineages.empty()) return std::nullopt;
   return holders_;
 }
 
 bool Raft::may_support(const VoteRequest& request) const {
   const auto is_asked = [&](const Address& node) { return std::ranges::count(*request.holders, node) > 0; };
   if (request.holders && !std::ranges::all_of(holders_, is_asked)) return false;
-  return !diverged_ && request.last >= log_.last() && meets_floor(request.last);
+  return request.last >= log_.last() && meets_floor(request.last);
 }
 
 // Even a learner may stand: it can hold the best log, and be a voter in all the others.
 bool Raft::may_stand() const {
-  return !diverged_ && !is_behind_floor() && (log_.last_index() > 0 || members().votes(world_.self()));
+  if (!takes_part()) return false;
+  if (awaits_rescue()) return members().votes(world_.self());
+  return !is_behind_floor() && (log_.last_index() > 0 || members().votes(world_.self()));
 }
 
 void Raft::stand_soon() {
@@ -87,7 +92,7 @@ void Raft::stand(Candidacy candidacy) {
   if (!has_majority()) return;
   if (candidacy == Candidacy::kReal) {
     world_.count("raft_elections_total");
-    adopt_term(forced_members_ || stands_in_doubt_ ? term_past_all_lost() : term() + 1);
+    adopt_term(awaits_rescue() || stands_in_doubt_ ? term_past_all_lost() : term() + 1);
     log_.set_vote(world_.self());
     wait_until_ = world_.now() + election_patience();
     bid_.emplace();
@@ -98,7 +103,7 @@ void Raft::stand(Candidacy candidacy) {
 void Raft::canvass(Candidacy candidacy) {
   candidacy_ = candidacy;
   supporters_.clear();
-  empty_supporters_.clear();
+  emptied_supporters_.clear();
   stood_at_ = world_.now();
   const bool trial = candidacy == Candidacy::kTrial;
   const VoteRequest request{log_.last(), trial, holders_to_ask(), trial ? 0 : bid_->round};
@@ -109,7 +114,7 @@ void Raft::canvass(Candidacy candidacy) {
     if (request.round == 0 ? elector != world_.self() : bid_->votes.contains(elector))
       world_.send(elector, request);
   }
-  tally(world_.self(), lineage());
+  tally(world_.self(), lineage(), is_emptied());
 }
 
 void Raft::handle(const Address& from, VoteRequest& request) {
@@ -118,8 +123,7 @@ void Raft::handle(const Address& from, VoteRequest& request) {
     if (leadership_) leadership_->poke(from);
     return;
   }
-  if (request.trial && request.last > log_.last() && !bid_) take_back(from);
-  if (!may_support(request) || would_undo_recovery(from, request.last)) {
+  if (!may_support(request) || would_undo_rescue(from, request.last)) {
     stand_soon();
     return;
   }
@@ -132,27 +136,26 @@ void Raft::handle(const Address& from, VoteRequest& request) {
     if (at_once && request.last == log_.last() && world_.self() < from) return;
     if (candidacy_ == Candidacy::kTrial) candidacy_ = Candidacy::kNone;
     stand_at_ = world_.now() + kTrialInterval + up_to(kTrialInterval, world_.random());
-    world_.send(from, VoteGrant{term() + 1, true, lineage(), 0, log_.last_index() == 0});
+    world_.send(from, VoteGrant{term() + 1, true, lineage(), 0, is_emptied()});
     return;
   }
   if (request.round > 0) {
     if (log_.ballot().vote != from) return;
     await_count();
-    return world_.send(from, VoteGrant{term(), false, lineage(), request.round});
+    return world_.send(from, VoteGrant{term(), false, lineage(), request.round, is_emptied()});
   }
   // Not even to the same node twice: it may have won this term already, and forgotten.
   if (!log_.ballot().vote.empty()) return;
   log_.set_vote(from);
   candidacy_ = Candidacy::kNone;
   wait_until_ = world_.now() + election_patience();
-  world_.send(from, VoteGrant{term(), false, lineage()});
+  world_.send(from, VoteGrant{term(), false, lineage(), 0, is_emptied()});
 }
 
 void Raft::handle(const Address& from, VoteGrant& grant) {
   if (grant.trial) {
     if (candidacy_ != Candidacy::kTrial || grant.for_term != term() + 1) return;
-    if (grant.is_empty) empty_supporters_.insert(from);
-    return tally(from, grant.lineage);
+    return tally(from, grant.lineage, grant.is_emptied);
   }
   if (!bid_ || grant.for_term != term()) return;
   if (grant.round == 0) bid_->votes.try_emplace(from, grant.lineage);
@@ -161,7 +164,7 @@ void Raft::handle(const Address& from, VoteGrant& grant) {
   // good as if it had been given just then.
   const bool is_fresh = world_.now() - stood_at_ <= kAnswerLifetime;
   if (is_fresh && candidacy_ == Candidacy::kReal && grant.round == bid_->round) {
-    tally(from, grant.lineage);
+    tally(from, grant.lineage, grant.is_emptied);
   } else if (grant.round == 0 && may_stand()) {
     world_.count("raft_late_votes_total");
     ++bid_->round;
@@ -170,38 +173,27 @@ void Raft::handle(const Address& from, VoteGrant& grant) {
   }
 }
 
-void Raft::tally(const Address& voter, Lineage lineage) {
+void Raft::tally(const Address& voter, Lineage lineage, bool is_emptied) {
   supporters_[voter] = lineage;
+  if (is_emptied) emptied_supporters_.insert(voter);
   Quorum quorum;
   for (const Address& node : members().voters) {
     const auto vote = supporters_.find(node);
     quorum.add(vote == supporters_.end() ? Quorum::Answer{}
-                                         : Quorum::Answer{1, members().recognises(node, vote->second)});
+                                         : Quorum::Answer{1, members().recognises(node, vote->second), true,
+                                                          emptied_supporters_.contains(node)});
   }
   const auto has_voted = [&](const Address& node) { return supporters_.contains(node); };
   if (quorum.value() == 0 || !std::ranges::all_of(awaited_holders_, has_voted)) return;
   if (candidacy_ != Candidacy::kTrial) return win();
   stands_in_doubt_ = doubts_most_logs();
-  stands_after_loss_ = has_lost_most_logs();
-  if (!stands_after_loss_ || world_.prepare_for_loss()) stand(Candidacy::kReal);
+  stand(Candidacy::kReal);
 }
 
 void Raft::win() {
   world_.count("raft_elections_won_total");
-  if (forced_members_) {
-    forced_members_->last_removal = {term(), std::max(world_.applied(), log_.last_index()) + 1};
-    forced_members_->last_loss = term();
-  }
-  if (world_.applied() > log_.last_index()) {
-    // Only after an accepted loss: the machine has commands that no log has. Followers get them by snapshot.
-    world_.count("raft_logs_outrun_total");
-    log_.reset({{term(), world_.applied()}, world_.applied(), members()});
-  }
-  // The machine would take a new command at the index of a lost one for one that it has stored.
-  while (forced_members_ && log_.last_index() < world_.awaited())
-    log_.append({term(), Entry::Kind::kMembership, to_stored(members())});
-  Membership first = members();
-  if (std::exchange(stands_after_loss_, false)) first.last_loss = term();
+  const Membership first = awaits_rescue() ? log_loss() : members();
+  if (world_.applied() > log_.last_index()) outrun_log(first);
   stands_in_doubt_ = false;
   leadership_.emplace(world_, log_, first, lineage());
   leader_ = world_.self();
@@ -209,7 +201,6 @@ void Raft::win() {
   withdraw();
   elections_failed_ = 0;
   wait_until_ = {};
-  forced_members_.reset();
 }
 
 }  // namespace millrace::consensus

@@ -37,6 +37,11 @@ void GroupLog::set_lapse(uint64_t lapse) {
   state_changed_ = true;
 }
 
+void GroupLog::note_admission() {
+  ballot_.was_admitted = true;
+  state_changed_ = true;
+}
+
 const GroupLog::Slot& GroupLog::slot(LogIndex index) const {
   invariant(index > base_.last.index && index <= last_index(), "the log holds the entry");
   // From the end, near which most are sought: that spares a look at the table of blocks.

@@ -27,6 +27,10 @@ struct Ballot {
   Since<2> since_2;
   EntryId floor;       // No log behind this is stood with, or voted for.
   uint64_t lapse = 0;  // Added to the node's lineage. Drawn anew when this replica alone forgets entries.
+  Since<6> since_6;
+  // The group has taken this disk in, as a learner or a named voter. Kept only if the group predates the
+  // disk.
+  bool was_admitted = false;
 };
 
 // Stands for the committed entries that the log no longer holds.
@@ -59,6 +63,7 @@ class GroupLog {
   void set_vote(Address candidate);
   void raise_floor(EntryId floor);
   void set_lapse(uint64_t lapse);
+  void note_admission();
 
   const Base& base() const { return base_; }
   LogIndex last_index() const { return base_.last.index + slots_.size(); }
@@ -76,10 +81,6 @@ class GroupLog {
   const Membership& members_at(LogIndex index) const;
   LogIndex last_membership_index() const;
   Term last_loss() const { return members_at(last_index()).last_loss; }
-  // Whether it knows nothing of the loss in that term, and has a command past the first `kept` entries.
-  bool has_commands_from_before(Term loss, LogIndex kept = 0) const {
-    return loss > last_loss() && last_command_through(last_index()) > kept;
-  }
 
   // Asks for the last two entries, and the room for the next.
   void prefetch_end() const;

@@ -69,6 +69,7 @@ void Leadership::on_reply(const Address& from, const AppendReply& reply) {
   follower.full = reply.full;
   follower.slow = reply.slow;
   follower.down_to_reserve = reply.down_to_reserve;
+  follower.is_emptied = reply.is_emptied;
   follower.round_confirmed = std::max(follower.round_confirmed, reply.stamp.round);
   if (!reply.accepted) {
     world_.count("raft_appends_rejected_total");
@@ -230,8 +231,7 @@ uint64_t Leadership::quorum_value(uint64_t own, uint64_t Follower::* field) cons
   Quorum quorum = start_quorum(own);
   for (const auto& [address, follower] : followers_) {
     if (!follower.votes) continue;
-    quorum.add(
-        {follower.asked_at > expired ? follower.*field : 0, follower.is_recognised(), follower.has_state});
+    quorum.add(follower.answer(follower.asked_at > expired ? follower.*field : 0));
   }
   return quorum.value();
 }
@@ -240,8 +240,9 @@ bool Leadership::is_logged_by_quorum() const {
   const Instant expired = world_.now() - kAnswerLifetime;
   Quorum quorum = start_quorum(log_.synced());
   for (const auto& [address, follower] : followers_) {
-    if (follower.votes)
-      quorum.add({follower.asked_at > expired ? follower.synced : 0, follower.is_recognised()});
+    if (!follower.votes) continue;
+    quorum.add({follower.asked_at > expired ? follower.synced : 0, follower.is_recognised(), true,
+                follower.is_emptied});
   }
   return quorum.value() >= first_index_;
 }
@@ -259,7 +260,8 @@ bool Leadership::reaches(const Address& follower) const {
 bool Leadership::reaches_quorum(std::string_view leaving) const {
   Quorum quorum = start_quorum(1);
   for (const auto& [address, follower] : followers_) {
-    if (follower.votes && address != leaving) quorum.add({reaches(address), follower.is_recognised()});
+    if (follower.votes && address != leaving)
+      quorum.add({reaches(address), follower.is_recognised(), true, follower.is_emptied});
   }
   return quorum.value() > 0;
 }
@@ -267,7 +269,7 @@ bool Leadership::reaches_quorum(std::string_view leaving) const {
 bool Leadership::can_commit() const {
   Quorum quorum = start_quorum(1);
   for (const auto& [address, follower] : followers_) {
-    if (follower.votes) quorum.add({reaches(address), follower.is_recognised(), follower.has_state});
+    if (follower.votes) quorum.add(follower.answer(reaches(address)));
   }
   return quorum.value() > 0;
 }
@@ -276,9 +278,7 @@ bool Leadership::needs_reserves() const {
   if (std::ranges::none_of(std::views::values(followers_), &Follower::down_to_reserve)) return false;
   Quorum quorum = start_quorum(1);
   for (const auto& [address, follower] : followers_) {
-    if (follower.votes)
-      quorum.add(
-          {reaches(address) && !follower.down_to_reserve, follower.is_recognised(), follower.has_state});
+    if (follower.votes) quorum.add(follower.answer(reaches(address) && !follower.down_to_reserve));
   }
   return quorum.value() == 0;
 }

@@ -72,6 +72,7 @@ class Leadership {
     bool full = false;
     bool slow = false;
     bool down_to_reserve = false;
+    bool is_emptied = false;
     bool due = true;
     bool votes = false;
     bool has_state = true;  // Until it says otherwise. It has acknowledged nothing yet.
@@ -87,6 +88,7 @@ class Leadership {
     std::optional<Instant> ready_since;
 
     bool is_recognised() const { return named != kNoLineage && lineage == named; }
+    Quorum::Answer answer(uint64_t value) const { return {value, is_recognised(), has_state, is_emptied}; }
   };
 
   void note_recognition();

@@ -16,28 +16,31 @@ void Raft::take_new_lineage() {
   matched_ = acknowledged_ = 0;
 }
 
-// They are all struck out, so the election needs every one of them, and the best of their logs wins.
-void Raft::carry_on_with(std::vector<Address> survivors) {
-  if (leader_) return;
-  withdraw();
-  forced_members_ = Membership{.voters = std::move(survivors)};
-  forced_at_ = world_.now();
-  stand_soon();
+void Raft::stand_aside() {
+  leadership_ ? resign({}) : lose_leader();
+  wait_until_ = {};
 }
 
-// If not all the survivors were told, they may elect nobody. The group can then go on with a voter that is
-// back.
-void Raft::take_back(const Address& voter) {
-  constexpr Duration kPatience = 10s;
-  if (!forced_members_ || forced_members_->votes(voter) || world_.now() - forced_at_ < kPatience) return;
-  forced_members_.reset();
-  withdraw();
+void Raft::set_stopped(bool stopped) {
+  if (std::exchange(stopped_, stopped) != stopped) stand_aside();
 }
 
-void Raft::carry_on_alone(bool keep_log) {
-  adopt_term(term() + 1);
-  if (!keep_log) log_.reset({});
-  carry_on_with({world_.self()});
+// The voters are all struck out, which is why the election needs every one of them.
+void Raft::set_rescue(const Rescue* rescue) {
+  if (rescue == nullptr) return rescue_.reset();
+  if (rescue_ == *rescue) return;
+  if (log_.last_loss() < rescue->term) stand_aside();
+  rescue_ = *rescue;
+  rescue_members_ = {.voters = rescue->voters};
+}
+
+void Raft::fall_back_on_machine() { log_.reset({}); }
+
+void Raft::note_admission() {
+  const Membership& members = this->members();
+  if (awaits_rescue() || members.recognises(world_.self(), lineage()) ||
+      std::ranges::count(members.learners, world_.self()) > 0)
+    log_.note_admission();
 }
 
 // So it is after most of the voters have rebooted, and just so if their disks are old. Only those outside the
@@ -52,26 +55,40 @@ bool Raft::doubts_most_logs() const {
 // The time puts it past an earlier leap that was lost too.
 Term Raft::term_past_all_lost() {
   const Term by_time = std::max<int64_t>(micros(world_.wall_time()), 0);
-  return std::max(term() + kTermsSkippedInDoubt, by_time) + world_.random() % kTermsSkippedInDoubt;
-}
-
-// All the voters are a quorum whatever their disks, so the group goes on when empty nodes replace most of it.
-// Waiting for `recover` instead would also stop a group that is merely new, and whose founders have rebooted.
-bool Raft::has_lost_most_logs() const {
-  const Membership& members = this->members();
-  const auto has_lost_its_log = [&](const Address& voter) {
-    const bool is_empty = voter == world_.self() ? log_.last_index() == 0 : empty_supporters_.contains(voter);
-    return is_empty && !members.recognises(voter, supporters_.at(voter)) &&
-           (log_.last_index() > 0 || members.lineages.contains(voter));
-  };
-  return !forced_members_ &&
-         std::cmp_greater(2 * std::ranges::count_if(members.voters, has_lost_its_log), members.voters.size());
+  return std::max({term() + kTermsSkippedInDoubt, by_time, awaits_rescue() ? rescue_->term : 0}) +
+         world_.random() % kTermsSkippedInDoubt;
 }
 
 // A survivor that falls back on its files has no log, so even an empty replica's would pass for as good.
-bool Raft::would_undo_recovery(const Address& candidate, EntryId last) const {
-  if (forced_members_) return !forced_members_->votes(candidate);
+bool Raft::would_undo_rescue(const Address& candidate, EntryId last) const {
+  if (awaits_rescue()) return !rescue_members_.votes(candidate) && last.term < rescue_->term;
   return log_.last_index() == 0 && world_.has_state() && last.index < world_.applied();
+}
+
+// Only now that a leader has been elected, since until then another rescue may need what this replica holds.
+void Raft::yield_to_rescue() {
+  rescue_.reset();
+  log_.reset({});
+  take_new_lineage();
+  world_.on_passed_over();
+}
+
+// Returns the members with which the winner of a rescue's election begins its term.
+Membership Raft::log_loss() {
+  Membership members = rescue_members_;
+  members.last_removal = {term(), std::max(world_.applied(), log_.last_index()) + 1};
+  members.last_loss = term();
+  if (world_.applied() > log_.last_index()) outrun_log(members);
+  // The machine would take a new command at the index of a lost one for one that it has stored.
+  while (log_.last_index() < world_.awaited())
+    log_.append({term(), Entry::Kind::kMembership, to_stored(members)});
+  return members;
+}
+
+// Only after a loss does the machine have commands that no log has. Followers get them by snapshot.
+void Raft::outrun_log(const Membership& members) {
+  world_.count("raft_logs_outrun_total");
+  log_.reset({{term(), world_.applied()}, world_.applied(), members});
 }
 
 // Terms never fall along a log, so a later term cannot lie before the base.
@@ -80,69 +97,9 @@ bool Raft::contradicts_committed(EntryId id) const {
   return id.index < log_.base().last.index ? id.term > log_.base().last.term : !log_.holds(id);
 }
 
-// A replica learns late that an entry is committed. One that was given up therefore keeps even the commands
-// that it has no word of.
-bool Raft::was_given_up_for(const Entry& entry, LogIndex index) const {
-  if (entry.kind != Entry::Kind::kMembership || log_.last_command_through(log_.last_index()) < index)
-    return false;
-  const auto members = from_stored<Membership>(entry.data);
-  return members.last_loss == entry.term && !members.votes(world_.self());
-}
-
-// What a leader has had since the loss was not lost. Terms do not tell, since each side counts its own.
-bool Raft::may_have_been_given_up_in(Term loss) const {
-  return log_.has_commands_from_before(loss, agreed_loss_ >= loss ? agreed_ : 0);
-}
-
-bool Raft::was_given_up_before(const Base& base) const {
-  return !base.members.votes(world_.self()) && may_have_been_given_up_in(base.members.last_loss);
-}
-
-// No leader calls on a replica that is not wanted, so none would find it out.
-void Raft::set_voters(std::vector<Address> voters, Term last_loss) {
-  wanted_voters_ = std::move(voters);
-  if (diverged_ || std::ranges::count(wanted_voters_, world_.self()) > 0) return;
-  if (!may_have_been_given_up_in(last_loss)) return;
-  lose_leader();
-  diverge();
-}
-
-// Replicas that the survivors of a loss had given up, or never knew of, can be a majority of their own. Their
-// leader's term may be any. The survivors may have called on only one of its followers, so that tells it too.
-bool Raft::turns_away(const Address& leader, Term last_loss) {
-  const bool survivors_call = world_.now() - superseded_at_ <= kGroupSilenceMax;
-  const Term known =
-      std::max(survivors_call ? superseded_in_ : 0, diverged_ ? 0 : log_.members_at(log_.commit()).last_loss);
-  if (last_loss >= known) return false;
-  world_.send(leader, Hello{known});
-  return true;
-}
-
-// That leader and its followers stop, or they would go on acknowledging writes.
-bool Raft::yields_to(const Address& from, Term loss) {
-  if (loss <= last_logged_loss() || diverged_) return false;
-  if (leadership_ ? !leadership_->reaches_quorum() : leader_ != from) return false;
-  if (leadership_) {
-    for (const Address& voter : members().voters) {
-      if (voter != world_.self() && voter != from) world_.send(voter, Hello{loss});
-    }
-  }
-  lose_leader();
-  diverge();
-  return true;
-}
-
 void Raft::diverge() {
-  diverged_ = true;
-  withdraw();
+  set_stopped(true);
   world_.on_diverged();
-}
-
-bool Raft::discard_if_diverged() {
-  if (!std::exchange(diverged_, false)) return false;
-  log_.reset({});
-  take_new_lineage();
-  return true;
 }
 
 }  // namespace millrace::consensus

@@ -22,8 +22,8 @@ struct VoteGrant {
   Term for_term = 0;
   bool trial = false;
   Lineage lineage = kNoLineage;
-  uint32_t round = 0;     // The request's.
-  bool is_empty = false;  // Its log. Only in a trial.
+  uint32_t round = 0;  // The request's.
+  bool is_emptied = false;
 };
 
 // Echoed by the follower, to say which of the leader's messages it has seen.
@@ -63,6 +63,7 @@ struct AppendReply {
   bool full = false;       // It has no room, and drops the entries that it is sent.
   bool slow = false;       // Its last write was.
   bool down_to_reserve = false;
+  bool is_emptied = false;
 };
 
 // The sender no longer leads. If it names a successor, that should stand without a trial.
@@ -71,17 +72,13 @@ struct Resign {
 };
 
 // The sender has just opened the group, or wants the receiver to see its term.
-struct Hello {
-  // Unless zero, the group went on after a loss in this term, without the receiver's leader.
-  Term superseded_in = 0;
-};
+struct Hello {};
 
 struct Message {
   using Body = std::variant<VoteRequest, VoteGrant, Append, Rebase, AppendReply, Resign, Hello>;
 
   Term term = 0;  // The sender's.
   Body body;
-  Term last_loss = UINT64_MAX;  // The last in the sender's log.
 };
 
 }  // namespace millrace::consensus

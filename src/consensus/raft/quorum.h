@@ -3,7 +3,8 @@
 //
 // A voter is recognised if the membership names the lineage that it answers under. It then remembers all that
 // it was ever counted for, as Raft assumes. Any other may have forgotten, so it counts only together with all
-// the rest, of which one at least shared each of its earlier majorities.
+// the rest, of which one at least shared each of its earlier majorities. If most are known to have lost their
+// disks, a whole majority may have forgotten, and only a Rescue lets the group go on.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -21,6 +22,7 @@ class Quorum {
     bool recognised = false;
     // False while it awaits a snapshot. Its log is then true, but no copy of the data.
     bool has_state = true;
+    bool is_emptied = false;  // See Raft::is_emptied().
   };
 
   // Call once for each voter.
@@ -28,19 +30,21 @@ class Quorum {
     counted_.push_back(answer.recognised && answer.has_state ? answer.value : 0);
     least_ = std::min(least_, answer.value);
     copies_ += answer.has_state ? 1 : 0;
+    emptied_ += answer.is_emptied ? 1 : 0;
   }
 
   // The greatest value that a quorum has reached.
   uint64_t value() {
     const size_t majority = majority_of(counted_.size());
     std::sort(counted_.begin(), counted_.end(), std::greater());
-    return copies_ < majority ? 0 : std::max(counted_[majority - 1], least_);
+    return copies_ < majority ? 0 : std::max(counted_[majority - 1], emptied_ < majority ? least_ : 0);
   }
 
  private:
   boost::container::small_vector<uint64_t, 8> counted_;
   uint64_t least_ = UINT64_MAX;
   size_t copies_ = 0;
+  size_t emptied_ = 0;
 };
 
 }  // namespace millrace::consensus

@@ -22,13 +22,14 @@ Raft::Raft(Surroundings& world, GroupLog& log, Options options)
 }
 
 const Membership& Raft::members() const {
-  if (forced_members_) return *forced_members_;
+  if (awaits_rescue()) return rescue_members_;
   const Membership& logged = log_.members_at(log_.last_index());
   return logged.voters.empty() ? options_.first_members : logged;
 }
 
 bool Raft::has_majority() const {
   if (leadership_) return leadership_->can_commit();
+  if (!takes_part()) return false;
   if (leader_) return true;
   // Only an election shows under which lineages the others answer.
   const Membership& members = this->members();
@@ -49,17 +50,8 @@ void Raft::adopt_floor_term() {
 }
 
 void Raft::on_message(const Address& from, Message message) {
+  if (!takes_part()) return;
   adopt_floor_term();
-  if (is<Append, Rebase>(message) && turns_away(from, message.last_loss)) return;
-  if (const auto* hello = std::get_if<Hello>(&message.body); hello && yields_to(from, hello->superseded_in))
-    return;
-  if (is<Append, Rebase>(message) && leadership_ && message.term >= term())
-    yields_to(from, message.last_loss);
-  // The two sides of a loss count their terms apart, so one term may have a leader on each.
-  if (is<Append, Rebase>(message) && message.term == term() && leader_ && leader_ != from) {
-    if (message.last_loss < last_logged_loss()) return;
-    if (message.last_loss > last_logged_loss()) adopt_term(term() + 1);
-  }
   // A replica that was removed, and does not know it, must not depose the leader.
   const bool from_stranger = is<Hello, VoteRequest>(message) && leader_ && !members().includes(from);
   if (message.term > term() && !from_stranger) adopt_term(message.term);
@@ -68,18 +60,11 @@ void Raft::on_message(const Address& from, Message message) {
     if (message.term < term() && is<Append, Rebase, VoteRequest>(message)) world_.send(from, Hello{});
     return;
   }
-  if (is<Append, Rebase>(message)) leader_loss_ = message.last_loss;
   std::visit([&](auto& body) { handle(from, body); }, message.body);
-  if (diverged_ && is<Append, Rebase>(message)) {
-    superseded_in_ = leader_loss_;
-    superseded_at_ = world_.now();
-  }
 }
 
 void Raft::on_peer_lost(const Address& peer) {
-  if (leader_ != peer) return;
-  lose_leader();
-  superseded_in_ = 0;
+  if (leader_ == peer) lose_leader();
 }
 
 void Raft::on_peer_found(const Address& peer) {
@@ -113,6 +98,7 @@ std::optional<Instant> Raft::deadline() const {
 
 void Raft::flush() {
   adopt_floor_term();
+  if (is_emptied()) note_admission();
   if (leadership_) {
     leadership_->flush(options_.prompt_commits);
     // This does not wait for a tick, since until it is done the group survives no further failure.
@@ -125,6 +111,7 @@ void Raft::flush() {
 
 void Raft::follow(const Address& leader, Stamp stamp) {
   invariant(!leadership_, "a term has one leader");
+  if (awaits_rescue() && !rescue_members_.votes(world_.self())) yield_to_rescue();
   reply_due_ |= !leader_ || stamp.round != stamp_.round || stamp.attempt != stamp_.attempt;
   if (!leader_) leader_ = leader;
   leader_heard_at_ = world_.now();
@@ -132,13 +119,11 @@ void Raft::follow(const Address& leader, Stamp stamp) {
   withdraw();
   elections_failed_ = 0;
   wait_until_ = {};
-  stands_in_doubt_ = stands_after_loss_ = false;
-  forced_members_.reset();
+  stands_in_doubt_ = false;
 }
 
 void Raft::handle(const Address& from, Append& append) {
   follow(from, append.stamp);
-  if (diverged_) return;
   leader_commit_ = append.commit;
   leader_membership_ = append.membership;
   needed_bytes_ = append.needed_bytes;
@@ -147,7 +132,7 @@ void Raft::handle(const Address& from, Append& append) {
     append.entries.clear();
   }
   if (!accept(append)) {
-    reply(false, agreement_hint(append.previous.index));
+    if (leader_) reply(false, agreement_hint(append.previous.index));
     return;
   }
   note_match(append.previous.index + append.entries.size());
@@ -157,11 +142,7 @@ void Raft::handle(const Address& from, Append& append) {
   reply_due_ |= append.entries.empty();
 }
 
-void Raft::note_match(LogIndex index) {
-  matched_ = std::max(matched_, index);
-  agreed_ = matched_;
-  agreed_loss_ = leader_loss_;
-}
+void Raft::note_match(LogIndex index) { matched_ = std::max(matched_, index); }
 
 // A new leader answers no read until its first entry is committed, and a group leaves full disks only by
 // changing its members. So there is always room for the way to those.
@@ -175,7 +156,7 @@ bool Raft::accept(Append& append) {
   if (!log_.holds(append.previous)) {
     if (contradicts_committed(append.previous)) diverge();
     // The base is committed, so what lies before it agrees.
-    if (diverged_ || append.previous.index >= log_.base().last.index) return false;
+    if (stopped_ || append.previous.index >= log_.base().last.index) return false;
   }
   LogIndex index = append.previous.index;
   for (Entry& entry : append.entries) {
@@ -183,7 +164,7 @@ bool Raft::accept(Append& append) {
     if (index <= log_.last_index()) {
       const bool contradicts = contradicts_committed({entry.term, index});
       if (!contradicts && (index < log_.base().last.index || log_.holds({entry.term, index}))) continue;
-      if (contradicts || was_given_up_for(entry, index)) {
+      if (contradicts) {
         diverge();
         return false;
       }
@@ -210,9 +191,8 @@ LogIndex Raft::agreement_hint(LogIndex mismatch) const {
 
 void Raft::handle(const Address& from, Rebase& rebase) {
   follow(from, rebase.stamp);
-  if (diverged_) return;
   const EntryId last = rebase.base.last;
-  if (contradicts_committed(last) || was_given_up_before(rebase.base)) return diverge();
+  if (contradicts_committed(last)) return diverge();
   if (last.index > log_.commit() && !log_.holds(last)) {
     // It costs a write, and frees nothing if the log has been restarted in this term already.
     const bool is_in_vain = log_.last_index() == log_.base().last.index && log_.last().term == term();
@@ -227,11 +207,10 @@ void Raft::handle(const Address& from, Rebase& rebase) {
 void Raft::reply(bool accepted, LogIndex index) {
   reply_due_ = false;
   acknowledged_ = std::min(matched_, log_.synced());
-  if (diverged_) return;
   const Fitness fitness = world_.fitness();
   world_.send(*leader_, AppendReply{stamp_, accepted, index, acknowledged_, lineage(), world_.has_state(),
                                     fitness <= Fitness::kSlow, refuses_entries(), fitness == Fitness::kSlow,
-                                    world_.is_down_to_reserve()});
+                                    world_.is_down_to_reserve(), is_emptied()});
 }
 
 void Raft::handle(const Address& from, AppendReply& reply) {

@@ -14,6 +14,7 @@ class Raft {
     Lineage node_lineage = kNoLineage;
     Membership first_members;  // In force while the log is empty.
     bool prompt_commits = false;
+    bool predates_disk = false;  // See Host::set_first_table().
   };
 
   Raft(Surroundings& world, GroupLog& log, Options options);
@@ -29,13 +30,13 @@ class Raft {
 
   // The log is unreadable from `index`. The replica gives that part up, and takes a new lineage.
   void lose_from(LogIndex index);
-  void carry_on_with(std::vector<Address> survivors);
-  // Even while another leads. Without its log, it goes on from where the machine stands.
-  void carry_on_alone(bool keep_log);
-  // Empties the log if it has diverged(), and returns whether it had.
-  bool discard_if_diverged();
-  // One that is not among them diverges if it may_have_been_given_up_in() the `last_loss`.
-  void set_voters(std::vector<Address> voters, Term last_loss = 0);
+  // Null takes it back.
+  void set_rescue(const Rescue* rescue);
+  // Gives up the log, so that a rescue goes on from where the machine stands.
+  void fall_back_on_machine();
+  // While it is stopped, it neither leads, follows nor votes, and its log stays as it is.
+  void set_stopped(bool stopped);
+  void set_voters(std::vector<Address> voters) { wanted_voters_ = std::move(voters); }
   void set_holders(std::vector<Address> holders) { holders_ = std::move(holders); }
   const std::vector<Address>& wanted_voters() const { return wanted_voters_; }
   // Steps down in favour of `successor`, if that can take over.
@@ -49,16 +50,16 @@ class Raft {
   // The membership in force, which may not be committed yet.
   const Membership& members() const;
   bool has_majority() const;
-  Term last_logged_loss() const { return log_.last_loss(); }
   // Every member has synced the log through here.
   LogIndex replicated() const { return leadership_ ? leadership_->replicated() : replicated_; }
   Lineage lineage() const { return options_.node_lineage + log_.ballot().lapse; }
   // Whether its log is too old to lead from, by what the catalog says of the group's moves.
   bool is_behind_floor() const { return !meets_floor(log_.last()); }
-  // It holds committed entries that its leader lacks. It keeps them, and takes no further part.
-  bool diverged() const { return diverged_; }
-  // Whether it holds commands that the group may have gone on without, at the loss in that term.
-  bool may_have_been_given_up_in(Term loss) const;
+  // Whether its disk is younger than the group, which has yet to take it in. If it votes, it has then lost
+  // whatever it had logged. A founder that has merely logged nothing does not count.
+  bool is_emptied() const { return options_.predates_disk && !log_.ballot().was_admitted; }
+  bool awaits_rescue() const { return rescue_ && log_.last_loss() < rescue_->term; }
+  bool takes_part() const { return !stopped_ && !(awaits_rescue() && rescue_->is_held); }
 
  private:
   enum class Candidacy : uint8_t { kNone, kTrial, kReal };
@@ -92,14 +93,13 @@ class Raft {
   std::optional<std::vector<Address>> holders_to_ask() const;
   bool may_stand() const;
   bool may_support(const VoteRequest& request) const;
-  bool would_undo_recovery(const Address& candidate, EntryId last) const;
   void stand_soon();
   void stand(Candidacy candidacy);
   void canvass(Candidacy candidacy);
   void withdraw();
   bool is_saving_vote() const { return !log_.ballot().vote.empty() && !log_.state_synced(); }
   void await_count();
-  void tally(const Address& voter, Lineage lineage);
+  void tally(const Address& voter, Lineage lineage, bool is_emptied);
   void win();
   Duration election_patience();
 
@@ -114,35 +114,30 @@ class Raft {
 
   // losses.cpp
   void take_new_lineage();
-  void take_back(const Address& voter);
+  void stand_aside();
+  void note_admission();
   bool doubts_most_logs() const;
-  bool has_lost_most_logs() const;
   Term term_past_all_lost();
+  bool would_undo_rescue(const Address& candidate, EntryId last) const;
+  void yield_to_rescue();
+  Membership log_loss();
+  void outrun_log(const Membership& members);
   bool contradicts_committed(EntryId id) const;
-  bool was_given_up_for(const Entry& entry, LogIndex index) const;
-  bool was_given_up_before(const Base& base) const;
-  bool turns_away(const Address& leader, Term last_loss);
-  bool yields_to(const Address& from, Term loss);
   void diverge();
 
   Surroundings& world_;
   GroupLog& log_;
   Options options_;
   std::vector<Address> wanted_voters_;
-  std::vector<Address> holders_;              // See GroupOptions.
-  std::optional<Membership> forced_members_;  // After an accepted loss, until there is a leader.
-  Instant forced_at_;
-  bool diverged_ = false;
-  Term superseded_in_ = 0;  // The last loss of the leader that last found it diverged.
-  Instant superseded_at_;
+  std::vector<Address> holders_;  // See GroupOptions.
+  std::optional<Rescue> rescue_;
+  Membership rescue_members_;
+  bool stopped_ = false;
 
   std::optional<Address> leader_;
   Instant leader_heard_at_;
   Stamp stamp_;
   LogIndex matched_ = 0;  // The log is known to agree with this term's leader through here.
-  Term leader_loss_ = 0;  // The last in the leader's log.
-  LogIndex agreed_ = 0;   // How far it last agreed with a leader, and that one's last loss.
-  Term agreed_loss_ = 0;
   LogIndex acknowledged_ = 0;
   LogIndex replicated_ = 0;
   LogIndex leader_commit_ = 0;
@@ -153,9 +148,8 @@ class Raft {
   Candidacy candidacy_ = Candidacy::kNone;
   std::optional<Bid> bid_;
   Lineages supporters_;
-  std::set<Address> empty_supporters_;  // In the last trial.
+  std::set<Address> emptied_supporters_;
   bool stands_in_doubt_ = false;
-  bool stands_after_loss_ = false;  // One that no operator has accepted.
   std::vector<Address> awaited_holders_;
   Instant stood_at_;
   Instant stand_at_;

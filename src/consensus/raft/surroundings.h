@@ -43,15 +43,14 @@ class Surroundings {
   // checked.
   virtual bool confirm_wanted_voters(Instant since) = 0;
 
-  // See StateMachine.
-  virtual bool prepare_for_loss() { return true; }
-
   // Queues a message, with the current term, until GroupLog::state_synced().
   virtual void send(const Address& to, Message::Body body) = 0;
   // Asks for Raft::on_loaded() with entries that have left memory.
   virtual void load_for(const Address& follower, LogIndex first, LogIndex last) = 0;
   // Committed entries turned out not to be in the leader's log, which no fault within the promises causes.
   virtual void on_diverged() = 0;
+  // The group has been rescued without this replica, so what the machine holds must be replaced.
+  virtual void on_passed_over() {}
   virtual void count(std::string_view metric) = 0;
 };
 

@@ -22,7 +22,7 @@ class Script final : public Surroundings {
   bool confirm_wanted_voters(Instant /*since*/) override { return true; }
   void send(const Address& to, Message::Body body) override { sent_.emplace_back(to, std::move(body)); }
   void load_for(const Address& /*follower*/, LogIndex /*first*/, LogIndex /*last*/) override {}
-  void on_diverged() override {}
+  void on_diverged() override { has_diverged = true; }
   void count(std::string_view /*metric*/) override {}
 
   template <class Body>
@@ -36,6 +36,7 @@ class Script final : public Surroundings {
 
   Instant time{1h};
   LogIndex stored = 0;
+  bool has_diverged = false;
 
  private:
   Address self_ = "a";
@@ -55,8 +56,8 @@ class Clauses : public testing::Test {
     raft.flush();
   }
 
-  void receive(const Address& from, Term term, Message::Body body, Term last_loss = 0) {
-    raft.on_message(from, {term, std::move(body), last_loss});
+  void receive(const Address& from, Term term, Message::Body body) {
+    raft.on_message(from, {term, std::move(body)});
     settle();
   }
 
@@ -104,90 +105,46 @@ class Clauses : public testing::Test {
 };
 
 TEST_F(Clauses, ASurvivorThatGoesOnAloneSupportsNoneThatItHasGivenUp) {
-  raft.carry_on_alone(false);
+  const Rescue alone{100, {"a"}};
+  raft.set_rescue(&alone);
   receive("b", raft.term(), VoteRequest{.trial = true});
   receive("b", raft.term() + 1, VoteRequest{});
   EXPECT_TRUE(world.sent_to<VoteGrant>("b").empty());
 }
 
-// "b" was never told, and so waits for the vote of "c", which has the best log.
-TEST_F(Clauses, TheSurvivorOfAnInterruptedRecoveryVotesForAVoterThatIsBack) {
-  raft.carry_on_with({"a", "b"});
-  receive("c", 1, VoteRequest{.last = {1, 5}, .trial = true});
-  EXPECT_TRUE(world.sent_to<VoteGrant>("c").empty());
+TEST_F(Clauses, AReplicaWhoseRescueIsHeldNeitherStandsNorVotes) {
+  const Rescue held{100, {"a", "b"}, true};
+  raft.set_rescue(&held);
   wait(10s);
-  receive("c", 1, VoteRequest{.last = {1, 5}, .trial = true});
-  receive("c", 2, VoteRequest{.last = {1, 5}});
-  EXPECT_EQ(world.sent_to<VoteGrant>("c").size(), 2);
+  receive("b", 1, VoteRequest{.last = {1, 5}});
+  EXPECT_TRUE(world.sent_to<VoteRequest>("b").empty());
+  EXPECT_TRUE(world.sent_to<VoteGrant>("b").empty());
+}
+
+TEST_F(Clauses, OneThatARescuePassesOverKeepsItsLogUntilALeaderCalls) {
+  receive("c", 1, Rebase{.base = {{1, 10}, 10, {.voters = {"a", "b", "c"}}}});
+  const Rescue rescue{100, {"b"}};
+  raft.set_rescue(&rescue);
+  wait(10s);
+  EXPECT_EQ(log.last_index(), 10);
+  receive("b", 100, Append{.previous = {100, 3}});
+  EXPECT_EQ(log.last_index(), 0);
+  EXPECT_FALSE(world.has_diverged);
+}
+
+TEST_F(Clauses, AReplicaKeepsCommittedEntriesThatItsLeaderLacksAndStops) {
+  receive("c", 1, Rebase{.base = {{1, 10}, 10, {.voters = {"a", "b", "c"}}}});
+  receive("b", 2, Rebase{.base = {{2, 5}, 5, {.voters = {"a", "b", "c"}}}});
+  EXPECT_TRUE(world.has_diverged);
+  receive("b", 2, Rebase{.base = {{2, 20}, 20, {.voters = {"a", "b", "c"}}}});
+  EXPECT_EQ(log.last(), (EntryId{1, 10}));
+  EXPECT_TRUE(world.sent_to<AppendReply>("b").empty());
 }
 
 TEST_F(Clauses, AnElectionByVotersWhoseDisksMayBeOldSkipsTheTermsThatTheyMayHaveForgotten) {
   wait(1s);
   for (const char* voter : {"b", "c"}) receive(voter, 0, VoteGrant{1, true, kSecond});
   EXPECT_GE(raft.term(), kTermsSkippedInDoubt);
-}
-
-TEST_F(Clauses, ALeaderThatKnowsNothingOfALossIsTurnedAwayWhateverItsTerm) {
-  receive("b", 100, Rebase{.base = {{100, 20}, 20, {.voters = {"a", "b"}, .last_loss = 100}}});
-  raft.on_message("c", {200, Append{.previous = {5, 20}}, 0});
-  settle();
-  EXPECT_FALSE(raft.diverged());
-  EXPECT_EQ(raft.leader(), "b");
-  EXPECT_EQ(world.sent_to<Hello>("c").back().superseded_in, 100);
-}
-
-// The survivor may call on no other replica of that side, which has a majority without this one.
-TEST_F(Clauses, AFollowerThatASurvivorHasStoppedTellsItsOldLeader) {
-  receive("b", 5, Rebase{.base = {{5, 20}, 20, {.voters = {"a", "b", "c"}}}});
-  const Membership after{.voters = {"d"}, .learners = {"a"}, .last_loss = 100};
-  receive("d", 100, Rebase{.base = {{100, 10}, 10, after}}, 100);
-  ASSERT_TRUE(raft.diverged());
-
-  for (const Term term : {5, 101}) {
-    receive("b", term, Append{.previous = {5, 20}});
-    EXPECT_EQ(world.sent_to<Hello>("b").back().superseded_in, 100);
-    EXPECT_EQ(raft.leader(), "d");
-  }
-
-  ASSERT_TRUE(raft.discard_if_diverged());
-  receive("b", 102, Rebase{.base = {{5, 20}, 20, {.voters = {"a", "b", "c"}}}});
-  EXPECT_EQ(log.last_index(), 0);
-}
-
-TEST_F(Clauses, ButNotOnceThatSurvivorHasFallenSilentOrEnded) {
-  receive("b", 5, Rebase{.base = {{5, 20}, 20, {.voters = {"a", "b", "c"}}}});
-  for (const bool has_ended : {false, true}) {
-    const Term term = raft.term() + 100;
-    receive("d", term, Rebase{.base = {{100, 10}, 10, {.voters = {"d"}, .last_loss = 100}}}, 100);
-    ASSERT_TRUE(raft.diverged());
-    has_ended ? raft.on_peer_lost("d") : wait(kGroupSilenceMax + 1ms);
-    for (const Term old : {Term{5}, term + 1, term + 1}) receive("b", old, Append{.previous = {5, 20}});
-  }
-  for (const Hello& hello : world.sent_to<Hello>("b")) EXPECT_EQ(hello.superseded_in, 0);
-}
-
-TEST_F(Clauses, ALeaderYieldsToOneOfItsOwnTermThatWentOnAfterALoss) {
-  win_election();
-  raft.on_message("d", {1, Append{}, 1});
-  settle();
-  EXPECT_EQ(raft.leadership(), nullptr);
-  EXPECT_TRUE(raft.diverged());
-}
-
-TEST_F(Clauses, AndToOneOfALaterTermAndItStopsItsFollowers) {
-  win_election();
-  receive("d", 100, Append{}, 100);
-  EXPECT_TRUE(raft.diverged());
-  for (const char* follower : {"b", "c"}) EXPECT_EQ(world.sent_to<Hello>(follower).back().superseded_in, 100);
-}
-
-TEST_F(Clauses, AFollowerDoesNotTakeTwoLeadersOfATermForOne) {
-  receive("b", 100, Append{});
-  const size_t replies = world.sent_to<AppendReply>("b").size();
-  raft.on_message("d", {100, Rebase{.base = {{100, 20}, 20, {.voters = {"d"}, .last_loss = 100}}}, 100});
-  settle();
-  EXPECT_EQ(world.sent_to<AppendReply>("b").size(), replies);
-  EXPECT_NE(raft.leader(), "b");
 }
 
 // As after a crash between giving up its log and leading.
@@ -266,43 +223,6 @@ TEST_F(Clauses, ALeaderCommitsNothingWithAFollowerThatMayHaveForgotten) {
   acknowledge("c", kFirst);
   EXPECT_GT(log.commit(), committed);
   EXPECT_TRUE(raft.members().recognises("b", kSecond));
-}
-
-// It was given up, and came back empty. The leader's log is cut while it catches up, at first before the
-// loss.
-TEST_F(Clauses, WhatALeaderSentAfterALossIsNotTakenForWhatWasGivenUp) {
-  const Membership after{.voters = {"b"}, .learners = {"a"}, .last_loss = 100};
-  receive("b", 100, Rebase{.base = {{1, 10}, 10, {.voters = {"a", "b", "c"}}}}, 100);
-  receive("b", 101, Rebase{.base = {{100, 20}, 20, after}}, 100);
-  EXPECT_FALSE(raft.diverged());
-  EXPECT_EQ(log.last_index(), 20);
-}
-
-TEST_F(Clauses, ButWhatAnEarlierLeaderSentIs) {
-  receive("c", 1, Rebase{.base = {{1, 10}, 10, {.voters = {"a", "b", "c"}}}});
-  receive("b", 100, Rebase{.base = {{100, 20}, 20, {.voters = {"b"}, .learners = {"a"}, .last_loss = 100}}});
-  EXPECT_TRUE(raft.diverged());
-}
-
-TEST_F(Clauses, AndSoIsWhatOneSentWhoseTermHadLeaptPastTheLoss) {
-  receive("c", 200, Rebase{.base = {{200, 10}, 10, {.voters = {"a", "c"}}}});
-  const Membership after{.voters = {"b"}, .learners = {"a"}, .last_loss = 100};
-  receive("b", 201, Rebase{.base = {{100, 20}, 20, after}}, 100);
-  EXPECT_TRUE(raft.diverged());
-}
-
-TEST_F(Clauses, AReplicaThatMissedALossStopsOnceItIsNotWanted) {
-  receive("c", 200, Rebase{.base = {{200, 10}, 10, {.voters = {"a", "c"}}}});
-  raft.set_voters({"a", "b"}, 100);
-  EXPECT_FALSE(raft.diverged());
-  raft.set_voters({"b"}, 100);
-  EXPECT_TRUE(raft.diverged());
-}
-
-TEST_F(Clauses, ButNotALearnerThatHadNotComeAsFarAsTheLoss) {
-  receive("b", 100, Rebase{.base = {{1, 10}, 10, {.voters = {"b", "c", "d"}}}}, 100);
-  raft.set_voters({"b"}, 100);
-  EXPECT_FALSE(raft.diverged());
 }
 
 // It may otherwise vote, be dropped, and vote again or help a deposed leader.

@@ -44,7 +44,22 @@ void Cluster::start_host(size_t node) {
   }
 }
 
+void Cluster::replace_disk(size_t node) {
+  machine(node).wipe_disk();
+  with_new_disks_.insert(node);
+  start(node);
+}
+
+void Cluster::rescue(const std::vector<size_t>& voters, uint32_t group) {
+  const Rescue rescue{static_cast<Term>(micros(machine(voters.front()).runtime().wall_time())),
+                      addresses(voters)};
+  for (size_t node = 0; node < options_.nodes; ++node) {
+    if (up(node)) host(node).set_rescues({{{1, group}, rescue}});
+  }
+}
+
 void Cluster::open_ledgers(size_t node) {
+  host(node).set_first_table(with_new_disks_.contains(node) ? 2 : 0);
   for (uint32_t id = 0; id < options_.groups; ++id) {
     const GroupOptions options{.first_members = addresses(founders(id)), .first_lineages = first_lineages_};
     ledgers_[node].push_back(

@@ -43,6 +43,11 @@ class Cluster {
   // Sets the voters, waits for the move, and informs the nodes that are up.
   bool move(const std::vector<size_t>& nodes, uint32_t group = 0);
 
+  // Gives the group a rescue with these voters, on every node that is up.
+  void rescue(const std::vector<size_t>& voters, uint32_t group = 0);
+  // Restarts the node on an empty disk that is younger than every group.
+  void replace_disk(size_t node);
+
   // The leader with the highest term.
   std::optional<size_t> leader(uint32_t group = 0);
   // Runs until a leader has committed the command. False if none did within `limit`.
@@ -70,6 +75,7 @@ class Cluster {
   std::vector<std::vector<Ledger*>> ledgers_;
   std::vector<Placement> placements_;
   Lineages first_lineages_;
+  std::set<size_t> with_new_disks_;
   std::vector<Metrics*> metrics_;
 };
 

@@ -94,26 +94,9 @@ TEST_F(Floors, AcceptingLossOverridesThem) {
   save_and_lose_the_newcomers();
   cluster.machine(2).wipe_disk();
   cluster.start(2);
-  for (const size_t node : {0, 1, 2}) cluster.group(node).carry_on_with({"n0:1", "n1:1", "n2:1"});
+  cluster.rescue({0, 1, 2});
   cluster.history().commands.clear();
   EXPECT_TRUE(cluster.write("from nothing"));
-}
-
-// The leader of the replicas that were given up can lay one, if the catalog happens to place the group on
-// them.
-TEST_F(Floors, OneThatLacksALossDoesNotSilenceItsSurvivor) {
-  for (const size_t node : {1, 2}) cluster.machine(node).kill();
-  ASSERT_TRUE(cluster.world.run_until([&] { return !cluster.group(0).leader(); }));
-  cluster.group(0).carry_on_with({"n0:1"});
-  ASSERT_TRUE(cluster.write("after the loss"));
-  const Term loss = cluster.group(0).members().last_loss;
-
-  cluster.host(0).follow_options({1, 0}, {.floor = {loss + 1, 100}});
-  EXPECT_TRUE(cluster.write("after the other side's floor"));
-  EXPECT_FALSE(cluster.group(0).status().behind_floor);
-
-  cluster.host(0).follow_options({1, 0}, {.floor = {loss + 1, 100}, .last_loss = loss});
-  EXPECT_TRUE(cluster.group(0).status().behind_floor);
 }
 
 TEST_F(Floors, AGroupThatAnEarlierReleaseMayHaveMovedElectsOnlyWithAllItsHolders) {

@@ -14,7 +14,7 @@ TEST(Losses, ALeaderThatRestartsGivesItsSnapshotToTheOnlyOtherVoter) {
   cluster.machine(1).lose_power();
   cluster.start(1);
   cluster.world.run_for(5s);
-  for (const size_t node : {0, 1}) cluster.group(node).carry_on_with({"n0:1", "n1:1"});
+  cluster.rescue({0, 1});
   cluster.world.run_for(10s);
   ASSERT_EQ(cluster.leader(), 0);
   ASSERT_NE(cluster.group(0).members().last_loss, 0);
@@ -31,6 +31,69 @@ TEST(Losses, ALeaderThatRestartsGivesItsSnapshotToTheOnlyOtherVoter) {
   EXPECT_TRUE(cluster.write("later", 0, 30s)) << cluster.describe();
   EXPECT_EQ(cluster.metric(0, "raft_commits_recalled_total"), 1);
   EXPECT_THAT(cluster.history().violations, IsEmpty());
+}
+
+// Node 0 has missed the last write, which only the disks of the others had.
+class MostDisksLost : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster.write("kept"));
+    ASSERT_TRUE(cluster.converge());
+    ASSERT_EQ(cluster.leader(), 0);
+  }
+
+  void lose_a_write() {
+    const Ledger::Commands kept = cluster.history().commands;
+    cluster.world.run_for(5s);
+    ASSERT_TRUE(cluster.write("lost"));
+    for (const size_t node : {1, 2}) cluster.replace_disk(node);
+    cluster.history().commands = kept;
+  }
+
+  void expect_to_wait_for_a_rescue() {
+    EXPECT_FALSE(cluster.write("too early", 0, 20s));
+    cluster.rescue({0, 1, 2});
+    EXPECT_TRUE(cluster.write("accepted"));
+    EXPECT_TRUE(cluster.converge()) << cluster.describe();
+    EXPECT_THAT(cluster.history().violations, IsEmpty());
+  }
+
+  Cluster cluster;
+};
+
+TEST_F(MostDisksLost, NoLeaderIsElectedUntilTheGroupIsRescued) {
+  cluster.machine(0).kill();
+  lose_a_write();
+  cluster.start(0);
+  expect_to_wait_for_a_rescue();
+}
+
+TEST_F(MostDisksLost, NorDoesALeaderThatSleptThroughItCommitWithThem) {
+  cluster.machine(0).pause();
+  lose_a_write();
+  cluster.machine(0).resume();
+  expect_to_wait_for_a_rescue();
+}
+
+TEST(Losses, DisksThatAreReplacedInTurnNeedNoRescue) {
+  Cluster cluster;
+  for (const size_t node : {0, 1, 2}) {
+    ASSERT_TRUE(cluster.write("saved"));
+    cluster.replace_disk(node);
+    ASSERT_TRUE(cluster.converge()) << cluster.describe();
+  }
+  for (const size_t node : {0, 1, 2}) cluster.machine(node).lose_power();
+  for (const size_t node : {0, 1, 2}) cluster.start(node);
+  EXPECT_TRUE(cluster.write("after a reboot"));
+}
+
+TEST(Losses, NorDoesANewGroupWhoseFoundersRebootBeforeTheyLogAnything) {
+  Cluster cluster;
+  for (const size_t node : {0, 1, 2}) cluster.machine(node).lose_power();
+  for (const size_t node : {0, 1}) cluster.start(node);
+  cluster.replace_disk(2);
+  ASSERT_TRUE(cluster.write("first"));
+  EXPECT_EQ(cluster.group(*cluster.leader()).members().last_loss, 0);
 }
 
 // Nodes 1 and 2 have stored "first". Their logs start far beyond it, and node 0 is gone.
@@ -60,11 +123,10 @@ class CatchingUp : public testing::Test {
 };
 
 TEST_F(CatchingUp, ASurvivorGoesOnFromWhatItHasStored) {
-  cluster.group(2).carry_on_alone();
+  cluster.rescue({2});
   ASSERT_TRUE(cluster.write("alone", 0, 60s)) << cluster.describe();
   EXPECT_EQ(cluster.ledger(2).commands().size(), 2);
   cluster.world.run_for(5s);
-  cluster.group(1).discard_if_diverged();
   cluster.machine(0).wipe_disk();
   cluster.start(0);
   EXPECT_TRUE(cluster.converge()) << cluster.describe();
@@ -73,7 +135,7 @@ TEST_F(CatchingUp, ASurvivorGoesOnFromWhatItHasStored) {
 
 TEST_F(CatchingUp, NoNewCommandTakesTheIndexOfOneThatTheMachineHasSeen) {
   cluster.ledger(2).awaited = 50;
-  cluster.group(2).carry_on_alone();
+  cluster.rescue({2});
   ASSERT_TRUE(cluster.write("alone", 0, 60s)) << cluster.describe();
   EXPECT_GT(cluster.ledger(2).commands().rbegin()->first, 50);
 }

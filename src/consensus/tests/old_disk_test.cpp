@@ -99,13 +99,13 @@ TEST_F(OldDisk, ANewGroupStartsWithoutTheThirdOnlyIfTwoLineagesAreKnown) {
 TEST_F(OldDisk, AcceptingLossLetsTheOthersCarryOn) {
   cluster.machine(1).wipe_disk();
   cluster.start(1);
-  for (const size_t node : {1, 2}) cluster.group(node).carry_on_with({"n1:1", "n2:1"});
+  cluster.rescue({1, 2});
   EXPECT_TRUE(cluster.write("after the loss"));
   EXPECT_EQ(cluster.ledger(2).commands().begin()->second, "first");
 }
 
 TEST_F(OldDisk, AcceptingLossLetsALoneSurvivorCarryOnAndGrowAgain) {
-  cluster.group(2).carry_on_with({"n2:1"});
+  cluster.rescue({2});
   EXPECT_TRUE(cluster.write("alone"));
   for (const size_t node : {0, 1}) {
     cluster.machine(node).wipe_disk();
@@ -113,36 +113,6 @@ TEST_F(OldDisk, AcceptingLossLetsALoneSurvivorCarryOnAndGrowAgain) {
   }
   cluster.history().commands = cluster.ledger(2).commands();
   EXPECT_TRUE(cluster.converge()) << cluster.describe();
-}
-
-// Node 0 cannot know that its last entry was committed, since it was killed before it wrote another.
-TEST_F(OldDisk, AReplicaThatWasGivenUpKeepsWhatTheOthersLackUntilThatLossIsAccepted) {
-  cluster.machine(1).wipe_disk();
-  cluster.start(1);
-  for (const size_t node : {1, 2}) cluster.group(node).carry_on_with({"n1:1", "n2:1"});
-  ASSERT_TRUE(cluster.write("after the loss"));
-  for (int starts = 0; starts < 2; ++starts) {
-    cluster.start(0);
-    cluster.world.run_for(5s);
-    EXPECT_EQ(cluster.group(0).status().standing, GroupStatus::Standing::kDiverged);
-    EXPECT_EQ(cluster.metric(0, "raft_divergences_total"), 1);
-    EXPECT_EQ(cluster.metric(0, "raft_log_truncations_total") + cluster.metric(0, "raft_rebases_total"), 0);
-    EXPECT_TRUE(cluster.write("the others go on"));
-  }
-  cluster.history().commands = cluster.ledger(2).commands();
-  cluster.group(0).discard_if_diverged();
-  EXPECT_TRUE(cluster.converge()) << cluster.describe();
-}
-
-TEST_F(OldDisk, AReplicaThatWasGivenUpIsNotRebasedPastWhatTheOthersLack) {
-  cluster.group(2).carry_on_with({"n2:1"});
-  cluster.set_voters(0, {2});
-  for (int i = 0; i < 400; ++i) ASSERT_TRUE(cluster.write(std::string(3000, 'x')));
-  cluster.start(0);
-  cluster.set_voters(0, {2, 0, 1});
-  cluster.world.run_for(5s);
-  EXPECT_EQ(cluster.group(0).status().standing, GroupStatus::Standing::kDiverged);
-  EXPECT_EQ(cluster.metric(0, "raft_rebases_total"), 0);
 }
 
 TEST(OldMachine, ItsEquallyOldWitnessDoesNotMakeItAVoter) {

@@ -54,7 +54,7 @@ TEST(Reboots, ASoundDiskCannotBeToldFromAnOldOneWhileAnotherReplicaIsMissing) {
 
   for (TwoOfThree* history : {&sound, &old}) {
     history->reunite();
-    for (const size_t node : {0, 1}) history->cluster.group(node).carry_on_with({"n0:1", "n1:1"});
+    history->cluster.rescue({0, 1});
     history->cluster.world.run_until([&] { return history->cluster.leader().has_value(); });
     ASSERT_TRUE(history->cluster.leader());
   }

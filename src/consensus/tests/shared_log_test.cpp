@@ -186,7 +186,8 @@ TEST_F(SharedLogTest, ANewerFormatIsRefused) {
     restart();
     ADD_FAILURE() << "it was opened";
   } catch (const Error& error) {
-    EXPECT_EQ(error.message(), "the log has format 6, and this release reads up to 5");
+    EXPECT_EQ(error.message(),
+              fmt::format("the log has format {}, and this release reads up to {}", kLayout + 1, kLayout));
   }
 }
 

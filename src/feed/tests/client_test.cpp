@@ -72,9 +72,15 @@ class FeedTest : public testing::Test {
     auto& router = route(machine);
     routers_[machine.address()] = &router;
     auto& groups = machine.emplace<consensus::Host>(router.rpc());
+    groups_[machine.address()] = &groups;
     auto& scheduler = machine.emplace<lsm::Scheduler>(machine.runtime(), lsm::Tuning::tiny());
     hosts_[machine.address()] = &machine.emplace<partition::Host>(router, groups, scheduler);
     hosts_[machine.address()]->update(table_);
+  }
+
+  void rescue_clock_on(const Address& node) {
+    groups_.at(node)->set_rescues(
+        {{{table_->id, partition::kClock}, {consensus::kTermsSkippedInDoubt, {node}}}});
   }
 
   // One frame, for the partition of its first row.
@@ -166,6 +172,7 @@ class FeedTest : public testing::Test {
   TablePtr table_;
   sim::World world_;
   std::map<Address, partition::Host*> hosts_;
+  std::map<Address, consensus::Host*> groups_;
   std::map<Address, partition::Router*> routers_;
   partition::Router* router_;
   Client* client_;
@@ -216,14 +223,12 @@ TEST_F(FeedTest, ADeletionUnderWayTakesNoRecordThatALongerRetentionHasSaved) {
   }
 }
 
-// As when `millrace recover` is killed after its first step.
 TEST_F(FeedTest, AClockThatGivesUpReplicasTellsOfTheLossByItself) {
   write({{1, 10}});
   world_.machine("b:1").kill();
   world_.machine("c:1").kill();
   world_.run_for(5s);
-  const consensus::AcceptLoss accept{{table_->id, partition::kClock}, {"a:1"}};
-  ASSERT_TRUE(world_.run(router_->rpc().call("a:1", accept, 4s)));
+  rescue_clock_on("a:1");
   for (int restarts = 0; restarts < 2; ++restarts) {
     EXPECT_EQ(clock().marks.restatements.losses.size(), 1);
     world_.machine("a:1").kill();
@@ -246,8 +251,7 @@ TEST_F(FeedTest, AClockThatGoesBackAfterALossKeepsThePartitionsCutoff) {
   world_.machine("e:1").kill();
   start(world_.machine("f:1"));
   world_.run_for(5s);
-  ASSERT_TRUE(
-      world_.run(router_->rpc().call("f:1", consensus::AcceptLoss{{2, partition::kClock}, {"f:1"}}, 4s)));
+  rescue_clock_on("f:1");
   world_.run_for(5s);
   EXPECT_EQ(world_.run(partition::read_clock(*router_, 2)).marks.cutoff, at(50));
 }

@@ -132,21 +132,6 @@ TEST_P(MovesTest, ADeadNodeIsReplacedAfterTheDelayAndTakesAShareAgainWhenItRetur
   expect_all_stored(0);
 }
 
-TEST_P(MovesTest, TwoDeadNodesCanBeDrained) {
-  found_with_records(3);
-  cluster.world.run_for(1s);
-  for (const size_t node : {0, 1}) cluster.machine(node).lose_power();
-  cluster.world.run_for(5s);
-  for (const consensus::GroupId group : cluster[2].groups.groups())
-    cluster[2].groups.find(group)->carry_on_with({"n2:1"});
-  for (const char* node : {"n0:1", "n1:1"})
-    ASSERT_TRUE(cluster.change(2, catalog::SetNodeState{node, NodeState::kDraining}));
-  for (int node = 0; node < 2; ++node) cluster.add_node();
-  ASSERT_TRUE(cluster.settle());
-  for (const char* node : {"n0:1", "n1:1"}) EXPECT_EQ(cluster[2].catalog.state()->replicas_on(node), 0);
-  expect_all_stored(4);
-}
-
 TEST_P(MovesTest, AZoneThatIsCutOffCostsNoWriteAndGetsItsShareBack) {
   found_with_records(6);
   for (const char* node : {"n0:1", "n3:1"}) cluster.world.isolate(node);
@@ -197,12 +182,13 @@ TEST_P(MovesTest, ASurvivorCarriesOnOnceTheLossIsAccepted) {
   for (const size_t node : {0, 1}) cluster.machine(node).lose_power();
   cluster.world.run_for(5s);
   EXPECT_FALSE(cluster.inspect().groups.back().leader);
-  for (const consensus::GroupId group : cluster[2].groups.groups()) {
-    cluster[2].groups.find(group)->carry_on_with({"n2:1"});
-  }
+  ASSERT_EQ(cluster.recover_without({0, 1}), "");
+  EXPECT_EQ(cluster.write(2, "t", written, 10)[Outcome::kSaved], 0);
+  cluster.add_node();
   write_more(2);
-  for (int node = 0; node < 2; ++node) cluster.add_node();
+  cluster.add_node();
   ASSERT_TRUE(cluster.settle());
+  EXPECT_EQ(cluster[2].catalog.state()->nodes.size(), 3);
   expect_all_stored(4);
 }
 

@@ -3,8 +3,11 @@
 
 #include <gtest/gtest.h>
 
+#include <sstream>
+
 #include "catalog/replication/client.h"
 #include "column/builder.h"
+#include "node/recover.h"
 #include "node/storage.h"
 #include "node/survey.h"
 #include "sim_runtime/world.h"
@@ -51,6 +54,15 @@ class SimulatedCluster {
     return world.run((*this)[via].catalog.change(std::move(change)));
   }
   Survey inspect() { return world.run(survey(client, addresses())); }
+
+  // As `recover --accept-loss --give-up`. Empty if it succeeded, and otherwise what it said.
+  std::string recover_without(std::initializer_list<size_t> nodes) {
+    RecoverOptions options{addresses(), true};
+    for (const size_t node : nodes) options.give_up.insert(address(node));
+    std::ostringstream said;
+    client.set_cluster(0);
+    return world.run(recover(client, options, said)) == 0 ? "" : said.str();
+  }
 
   // Until the cluster has been settled for a while, with nothing changing.
   bool settle(Duration limit = 120s) {

@@ -29,7 +29,7 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
       change_logs_(std::make_shared<ChangeLogPool>(router.runtime().memory())),
       poll_(router.rpc()),
       totals_(router.runtime().metrics()),
-      orphan_cleaner_(groups, shelved_) {
+      orphan_cleaner_(groups) {
   Rpc& rpc = router.rpc();
   handlers_.push_back(rpc.serve<WriteRows>(std::bind_front(&Host::write, this)));
   handlers_.push_back(
@@ -106,18 +106,9 @@ void Host::drop(const std::set<TableId>& tables) {
   for (const TableId table : tables) orphan_cleaner_.sweep(table);
 }
 
-void Host::shelve(std::set<TableId> tables) {
-  for (const TableId table : std::exchange(shelved_, std::move(tables))) {
-    if (!shelved_.contains(table)) drop({table});
-  }
-  for (const TableId table : shelved_) {
-    if (const auto hosted = tables_.extract(table)) hosted.mapped()->shelve();
-  }
-}
-
 void Host::drop_strays() {
   orphan_cleaner_.start();
-  const auto may_go = [&](consensus::GroupId id) { return id.table != 0 && !shelved_.contains(id.table); };
+  const auto may_go = [&](consensus::GroupId id) { return id.table != 0; };
   for (const consensus::GroupId id : groups_.groups()) {
     if (may_go(id) && groups_.find(id) == nullptr) groups_.drop(id);
   }

@@ -44,8 +44,6 @@ class Host {
   void follow_nodes(std::vector<Address> nodes) { poll_.follow_nodes(std::move(nodes)); }
   // Deletes all that this node holds of a table.
   void drop(const std::set<TableId>& tables);
-  // Closes these tables' replicas, and keeps their records. A table that a later call leaves out is dropped.
-  void shelve(std::set<TableId> tables);
 
   // Deletes the log and files of every replica that is not open. Call it once update() has named every table
   // of a current catalog, to clear away what was dropped or moved while the node was down.
@@ -87,7 +85,6 @@ class Host {
   std::shared_ptr<ChangeLogPool> change_logs_;
   ClockPoll poll_;
   OutcomeTotals totals_;
-  std::set<TableId> shelved_;
   OrphanCleaner orphan_cleaner_;
   std::map<TableId, std::shared_ptr<HostedTable>> tables_;
   std::vector<std::shared_ptr<void>> handlers_;

@@ -51,7 +51,6 @@ void HostedTable::update(TablePtr table) {
       if (!held) continue;
       clock();
       replicas_[id] = std::make_shared<Replica>(context_, groups_, id, self);
-      start_if_sole_founder(groups_, group_id(table->id, id), self);
     } else if (held) {
       replica->second->follow_table();
     } else {
@@ -69,7 +68,6 @@ void HostedTable::update(TablePtr table) {
   } else {
     clock();
     clock_replica_ = std::make_shared<ClockReplica>(groups_, router_, context_.group_commit, poll_, table);
-    start_if_sole_founder(groups_, group_id(table->id, kClock), self);
   }
 
   const size_t first_new_shard = std::exchange(has_been_updated_, true) ? shard_groups_.size() : SIZE_MAX;
@@ -83,7 +81,6 @@ void HostedTable::update(TablePtr table) {
     } else {
       if (shard_index(id) >= first_new_shard) groups_.note_new(group_id(table->id, id));
       group = std::make_shared<ShardGroup>(groups_, *table, id);
-      start_if_sole_founder(groups_, group_id(table->id, id), self);
     }
   }
 }
@@ -106,12 +103,6 @@ void HostedTable::destroy(lsm::TrashBatch& trash) {
     if (group) group->destroy();
   }
   if (context_.clock) context_.clock->stop();
-}
-
-void HostedTable::shelve() {
-  for (const auto& [id, replica] : std::exchange(replicas_, {})) replica->close();
-  lsm::TrashBatch trash(context_.runtime);
-  destroy(trash);
 }
 
 HostedTable::~HostedTable() {

@@ -35,8 +35,6 @@ class HostedTable {
   void update(TablePtr table);
   void follow_views(ViewDemands views);
   void destroy(lsm::TrashBatch& trash);
-  // As destroy(), but the partitions' logs and files stay.
-  void shelve();
 
   Task<WriteRows::Reply> write(WriteRows request, const Address& sender, bool is_trusted);
   Task<Views> read(std::vector<PartitionId> partitions, ReadLevel level);

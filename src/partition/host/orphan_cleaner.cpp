@@ -39,7 +39,6 @@ void OrphanCleaner::sweep_pending() {
 }
 
 void OrphanCleaner::delete_strays(const std::string& directory) {
-  if (std::ranges::count(shelved_, directory, directory_of) > 0) return;
   std::set<std::string> kept;
   for (const consensus::GroupId id : groups_.groups()) {
     if (directory_of(id.table) != directory || groups_.find(id) == nullptr) continue;

@@ -11,9 +11,7 @@ namespace millrace::partition {
 
 class OrphanCleaner {
  public:
-  // It leaves the `shelved` tables alone.
-  OrphanCleaner(consensus::Host& groups, const std::set<TableId>& shelved)
-      : groups_(groups), shelved_(shelved) {}
+  explicit OrphanCleaner(consensus::Host& groups) : groups_(groups) {}
 
   // Call it once every replica that a current catalog places here is open. It sweeps all tables.
   void start();
@@ -25,7 +23,6 @@ class OrphanCleaner {
   void delete_strays(const std::string& directory);
 
   consensus::Host& groups_;
-  const std::set<TableId>& shelved_;
   bool started_ = false;
   std::set<std::string> pending_;  // Tables' directories.
   Timer retry_;

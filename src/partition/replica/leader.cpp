@@ -180,7 +180,9 @@ void Leader::propose() {
   // positions for ones that they hold, so entries without rows fill the gap.
   const bool in_gap = group_.next_index() <= store_.seen_through();
   if (in_gap) amend([](PartitionState& /*unchanged*/) {});
-  const bool can_take = !in_gap && context_.scheduler.has_room() && group_.has_room() && time.is_known();
+  // What is acknowledged must be on two disks, also after a recovery.
+  const bool can_take =
+      !in_gap && context_.scheduler.has_room() && group_.has_room() && !group_.is_alone() && time.is_known();
 
   std::vector<Part> taken = can_take ? take_waiting() : std::vector<Part>();
   Proposal proposal{group_.next_index()};

@@ -32,15 +32,9 @@ Replica::~Replica() {
   if (group_ != nullptr) groups_.close(id_);
 }
 
-void Replica::close() {
-  announcing_.cancel();
-  on_leading(false);
-  groups_.close(id_);
-  group_ = nullptr;
-}
-
 void Replica::destroy(lsm::TrashBatch& trash) {
-  close();
+  on_leading(false);
+  group_ = nullptr;
   groups_.drop(id_);
   store_.destroy(trash);
 }
@@ -154,25 +148,6 @@ void Replica::on_leading(bool leading) {
   leader_.reset();
   if (leading) taking_over_.spawn(take_over());
   changed_.notify();
-}
-
-bool Replica::prepare_for_loss() {
-  if (context_.runtime.now() < loss_announced_until_) return true;
-  if (announcing_.size() == 0) announcing_.spawn(announce_own_loss());
-  return false;
-}
-
-// As `recover` would have. For saved windows, all that still have their records are saved again.
-Task<> Replica::announce_own_loss() {
-  constexpr Duration kElectionTimeMax = 10s;
-  try {
-    co_await (context_.table->rollup ? announce_lost_windows(context_.router, context_.saves_windows_of)
-                                     : announce_loss(context_.router, context_.table->id, store_.header()));
-    loss_announced_until_ = context_.runtime.now() + kElectionTimeMax;
-  } catch (const Error& error) {
-    spdlog::warn("partition {} of {} waits to announce a loss: {}", partition_, context_.table->name,
-                 error.message());
-  }
 }
 
 Task<> Replica::take_over() {

@@ -33,8 +33,6 @@ class Replica : private consensus::StateMachine {
 
   // Stops the replica, which then leads nothing and whose reads end, and deletes its log and files.
   void destroy(lsm::TrashBatch& trash);
-  // Stops it, and leaves its log and files.
-  void close();
 
  private:
   void apply(consensus::LogIndex index, Bytes command) override;
@@ -44,7 +42,6 @@ class Replica : private consensus::StateMachine {
   consensus::LogIndex awaited_index() const override { return store_.seen_through(); }
   bool short_of_memory() const override { return context_.scheduler.overflows(); }
   bool cannot_persist() const override { return context_.scheduler.is_stuck(); }
-  bool prepare_for_loss() override;
   bool damaged() const override { return store_.damaged(); }
   consensus::Snapshot snapshot() override { return store_.snapshot(); }
   bool holds(const std::string& file) const override { return store_.holds(file); }
@@ -52,7 +49,6 @@ class Replica : private consensus::StateMachine {
 
   bool is_heir() const;
   Task<std::vector<std::pair<lsm::Position, Bytes>>> reread(lsm::Position first, lsm::Position last);
-  Task<> announce_own_loss();
   Task<> take_over();
   Task<> catch_up_with_epoch();
   void start_restating(TimeRange period, std::optional<uint64_t> token);
@@ -68,10 +64,8 @@ class Replica : private consensus::StateMachine {
   Signal changed_;           // On every entry applied, and every change of leadership.
   std::unique_ptr<Leader> leader_;
   Leading leading_;
-  Instant loss_announced_until_ = Instant::min();
   bool is_restating_ = false;
   std::vector<std::pair<uint64_t, Result<>>> restated_calls_;  // The latest to have ended here, by token.
-  TaskScope announcing_;
   TaskScope taking_over_;
   TaskScope restatement_;
 };

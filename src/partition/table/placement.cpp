@@ -12,8 +12,7 @@ consensus::GroupOptions group_options(const TableDef& table, PartitionId partiti
 
 consensus::GroupOptions group_options(const Replicas& replicas, const Relocation& moved,
                                       const consensus::Lineages& first_lineages) {
-  consensus::GroupOptions options{
-      .first_members = moved.founders, .floor = moved.floor, .last_loss = moved.last_loss};
+  consensus::GroupOptions options{.first_members = moved.founders, .floor = moved.floor};
   if (first_lineages.empty() && moved.floor == consensus::EntryId{}) {
     options.holders = replicas;
     options.holders.insert(options.holders.end(), moved.leaving.begin(), moved.leaving.end());
@@ -31,22 +30,6 @@ bool must_hold(consensus::Host& groups, const TableDef& table, PartitionId parti
   const consensus::GroupOptions options = group_options(table, partition);
   groups.follow_options(id, options);
   return table.is_held_by(self, partition) || groups.must_keep(id, options);
-}
-
-// The others are not recognised, so they cannot have begun without this one. It would remember if they had:
-// its lineage is unbroken, and a replica that was moved away keeps its term.
-void start_if_sole_founder(consensus::Host& groups, consensus::GroupId id, const Address& self) {
-  consensus::Group* group = groups.find(id);
-  if (group == nullptr || group->term() != 0) return;
-  const consensus::GroupStatus status = group->status();
-  const consensus::Membership& founders = status.members;
-  const auto is_given_up = [&](const Address& node) {
-    return founders.lineage_of(node) == consensus::kGivenUp;
-  };
-  const size_t given_up = std::ranges::count_if(founders.voters, is_given_up);
-  if (given_up > 0 && given_up + 1 == founders.voters.size() && !status.behind_floor &&
-      status.standing == consensus::GroupStatus::Standing::kRecognised)
-    group->carry_on_with({self});
 }
 
 std::string directory_of(TableId table) { return fmt::format("{}/{}", kTablesDirectory, table); }

@@ -15,10 +15,6 @@ consensus::GroupOptions group_options(const Replicas& replicas, const Relocation
 // replica of it open.
 bool must_hold(consensus::Host& groups, const TableDef& table, PartitionId partition, const Address& self);
 
-// For a replica that has just been opened. If its group is new, and all the other founders had been given up
-// when it was made, it carries on without them, as `recover` would have let it.
-void start_if_sole_founder(consensus::Host& groups, consensus::GroupId id, const Address& self);
-
 inline constexpr const char* kTablesDirectory = "tables";
 
 std::string directory_of(TableId table);

@@ -56,8 +56,10 @@ TableOptions moving_watermark_as(TableOptions options, const TableOptions& other
 Relocation Relocation::decode(Reader& in) {
   using millrace::decode;
   if (in.layout() >= 2) {
-    return {decode<Replicas>(in), decode<Address>(in), decode<Replicas>(in), decode<consensus::EntryId>(in),
-            in.layout() >= 5 ? decode<consensus::Term>(in) : 0};
+    Relocation moved{decode<Replicas>(in), decode<Address>(in), decode<Replicas>(in),
+                     decode<consensus::EntryId>(in)};
+    if (in.layout() == 5) decode<consensus::Term>(in);
+    return moved;
   }
   Relocation old{decode<Replicas>(in)};
   const auto placed_at = decode<std::map<Address, uint64_t>>(in);

@@ -74,8 +74,6 @@ struct Relocation {
   Replicas leaving;
   // An entry that was committed when the group last had just the replicas that it should.
   consensus::EntryId floor;
-  // The group's when the floor was laid, from layout 5. The floor covers no commands of a log that lacks it.
-  consensus::Term last_loss = 0;
 
   static Relocation decode(Reader& in);
   bool operator==(const Relocation&) const = default;

@@ -122,7 +122,8 @@ Task<> Port::serve_request(Connection& connection) {
 Task<> Port::answer(Connection& connection, const Request& request) {
   const Channel channel = connection.socket().channel();
   refuse_other_sites(request, services_.catalog.state()->requires_login() || !channel.from_loopback);
-  require_ready(services_);
+  // Metrics must tell of a node that has stopped.
+  if (request.path != "/metrics" || !services_.ready()) require_ready(services_);
   if (request.path == "/health") {
     co_await services_.catalog.introduce_self();
     if (const size_t count = services_.replicas_unable_to_vote(); count > 0)

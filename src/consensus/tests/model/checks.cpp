@@ -49,10 +49,12 @@ bool Model::could_read_stale(const State& state) const {
   return std::ranges::any_of(state.nodes, [&](const Node& leader) {
     if (!leader.leads() || leader.commit == 0 || leader.commit >= state.committed.size()) return false;
     PerNode confirming{};
+    PerNode emptied{};
     for (int n = 0; n < options_.nodes; ++n) {
       if (state.nodes[n].term <= leader.term) confirming[n] = state.nodes[n].lineage;
+      emptied[n] = state.nodes[n].is_emptied && &state.nodes[n] != &leader;
     }
-    return is_quorum(leader.log.members(), confirming);
+    return is_quorum(leader.log.members(), confirming, emptied);
   });
 }
 
@@ -88,7 +90,12 @@ bool Model::can_heal(const State& from) const {
 const char* Model::failure_of(const State& state) const {
   if (state.failure != nullptr) return state.failure;
   if (could_read_stale(state)) return "a deposed leader can read";
-  return options_.must_heal && !can_heal(state) ? "the group cannot heal" : nullptr;
+  if (!options_.must_heal || can_heal(state)) return nullptr;
+  // Only then may it need an operator.
+  if (state.losses == 0 && state.recoveries == 0) return "the group cannot heal";
+  State recovered = state;
+  recover(recovered, {Action::kRecover, 0, kEveryone});
+  return can_heal(recovered) ? nullptr : "the group cannot be recovered";
 }
 
 }  // namespace millrace::consensus::model

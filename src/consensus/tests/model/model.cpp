@@ -10,11 +10,17 @@ Model::Model(Options options)
 Trace Model::all_steps() const {
   using enum Action;
   Trace steps;
-  for (int number = 0; number <= std::to_underlying(kOldMachine); ++number) {
+  for (int number = 0; number <= std::to_underlying(kRecover); ++number) {
     const auto action = static_cast<Action>(number);
     const auto among = [&](auto... actions) { return ((action == actions) || ...); };
     if (among(kCommit, kDelay, kDeliver, kCrash) && !options_.fine) continue;
-    const int others = among(kAskForVote, kAppend, kPromote, kRemove, kStrike, kName) ? options_.nodes : 1;
+    if ((action == kEmptyTwoDisks && options_.bounds.losses == 0) ||
+        (action == kRecover && options_.bounds.recoveries == 0))
+      continue;
+    const int others =
+        among(kAskForVote, kAppend, kPromote, kRemove, kStrike, kName, kEmptyTwoDisks, kRecover)
+            ? options_.nodes
+            : 1;
     const bool varied =
         among(kStand, kLearnFloor) || (action == kAppend && options_.fine) ||
         (among(kCopyDisk, kLeaveMachine, kOldDisk, kOldMachine) && options_.bounds.copies > 1);
@@ -23,7 +29,7 @@ Trace Model::all_steps() const {
         steps.push_back({action, node, other});
         if (varied) steps.push_back({action, node, other, 1});
       }
-      if (among(kStrike, kName)) steps.push_back({action, node, kEveryone});
+      if (among(kStrike, kName, kRecover)) steps.push_back({action, node, kEveryone});
     }
   }
   return steps;

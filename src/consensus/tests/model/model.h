@@ -25,7 +25,11 @@ enum class Clause : uint8_t {
   kKeepVote,   // A dropped replica keeps its term and vote.
   kRelearn,    // A bad disk is mended only once it has the floor again.
   kExpiry,     // What a bad disk answered has expired by the time that the next is allowed.
-  kHolders  // Until a group that moved without a floor has one, or names a voter, all its holders must vote.
+  kHolders,  // Until a group that moved without a floor has one, or names a voter, all its holders must vote.
+  kEmptied,  // All voters are no quorum if most are on disks that the group has not taken in.
+  kIncarnation,  // A node that was given up returns only empty.
+  kLone,         // A lone voter that is not recognised needs the votes of all holders.
+  kPlanLineage   // A rescue holds only under the lineage that took its plan.
 };
 
 enum class Origin : uint8_t {
@@ -43,6 +47,8 @@ struct Bounds {
   int reboots = 0;
   int bad_disks = 1;
   int copies = 1;  // Of a disk, or machines that are left.
+  int losses = 0;  // Of two disks at once.
+  int recoveries = 0;
 };
 
 struct Options {
@@ -76,7 +82,9 @@ enum class Action : uint8_t {
   kLeaveMachine,
   kEmptyDisk,
   kOldDisk,
-  kOldMachine
+  kOldMachine,
+  kEmptyTwoDisks,
+  kRecover  // On one node, two or all. The rest are given up.
 };
 
 inline constexpr int kEveryone = kNodesMax;
@@ -110,10 +118,12 @@ class Model {
 
  private:
   // rule.cpp
-  bool is_quorum(Members members, const PerNode& heard) const;
+  bool is_quorum(Members members, const PerNode& heard, const PerNode& emptied) const;
   int committable(const Node& leader) const;
   bool supports(const Node& voter, Mark candidate) const;
-  Members electors_of(const Node& candidate) const;
+  bool awaits_rescue(const State& state, int node) const;
+  Members members_of(const State& state, int node) const;
+  Members electors_of(const State& state, int candidate) const;
   int next_term(const State& state, Step step) const;
   Members renamed(const Node& leader, Step step) const;
   Mark floor_to_learn(const State& state, Step step) const;
@@ -125,6 +135,8 @@ class Model {
   bool allows_fault(const State& state, Step step) const;
   void take_fault(State& state, Step step) const;
   void start_unvouched(State& state, int node) const;
+  void empty_disk(State& state, int node) const;
+  void recover(State& state, Step step) const;
   void allow_next_bad_disk(State& state) const;
 
   // checks.cpp

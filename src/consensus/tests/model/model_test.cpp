@@ -34,6 +34,15 @@ TEST(Model, TheRuleHoldsInLongHistories) {
                30'000);
 }
 
+TEST(Model, OnlyARecoveryLosesWhatWasCommittedWhenTwoDisksAreEmptied) {
+  expect_holds(search(Model({.bounds = {2, 3, 0, 0, 0, 1, 1}, .must_heal = true})), 10'000);
+}
+
+TEST(Model, TheRuleHoldsInLongHistoriesWithRecoveries) {
+  expect_holds(walk(Model({.bounds = {10, 14, 3, 2, 2, 1, 2}, .fine = true, .must_heal = true}), 30'000),
+               30'000);
+}
+
 TEST(Model, DISABLED_TheRuleHoldsInEveryStateOfThreeTerms) {
   expect_holds(search(Model({.bounds = {3, 4, 1, 1, 1}})), 10'000'000);
 }
@@ -142,15 +151,15 @@ TEST(Model, NeedsADroppedReplicaToKeepItsTerm) {
 
 TEST(Model, NeedsARepairedNodeToLearnItsFloorsAgain) {
   Script script;
-  script.elect(A, {B}).replace(A, C, D, {B, D, E}).replace(A, B, E, {B, D, E});
-  script.then({{kEmptyDisk, B}, {kEmptyDisk, A}}).elect(A, {B, C});
+  script.then({{kCopyDisk, A}}).elect(A, {B}).replace(A, C, D, {B, D, E}).replace(A, B, E, {B, D, E});
+  script.then({{kEmptyDisk, B}, {kOldDisk, A}}).elect(A, {B, C});
   expect_needed(Clause::kRelearn, {5, kTwoBadDisks}, script, "a leader lacks a committed entry");
 }
 
 TEST(Model, NeedsAnswersToExpire) {
   Script script;
-  script.elect(A, {B, C}).elect(B, {C}).replace(B, A, D, {C, D}).elect(D, {B, C});
-  script.then({{kEmptyDisk, B}, {kWrite, A}, {kAppend, A, B}, {kAppend, D, B}});
+  script.then({{kCopyDisk, B}}).elect(A, {B, C}).elect(B, {C}).replace(B, A, D, {C, D}).elect(D, {B, C});
+  script.then({{kOldDisk, B}, {kWrite, A}, {kAppend, A, B}, {kAppend, D, B}});
   script.then({{kStrike, D, B}}).feed(D, {B, C}).then({{kName, D, B}}).feed(D, {B, C});
   script.then({{kEmptyDisk, C}, {kAppend, A, C}});
   expect_needed(Clause::kExpiry, {4, kTwoBadDisks}, script, "a committed entry is replaced");
@@ -158,6 +167,36 @@ TEST(Model, NeedsAnswersToExpire) {
 
 TEST(Model, NeedsAllHoldersToVoteAfterAnUpgrade) {
   expect_needed(Clause::kHolders, {5, {2, 6, 0, 0}, Origin::kMovedThenUpgraded}, search,
+                "a committed entry is replaced");
+}
+
+TEST(Model, NeedsToKnowEmptiedDisks) {
+  expect_needed(Clause::kEmptied, {.bounds = {2, 3, 0, 0, 0, 1}}, search, "two leaders win one term");
+}
+
+TEST(Model, NeedsIncarnations) {
+  Script script;
+  script.elect(A, {B}).then({{kRecover, C, C}}).elect(C, {}).then({{kWrite, A}}).feed(A, {B});
+  expect_needed(Clause::kIncarnation, {3, {4, 8, 0, 0, 0, 0, 1}}, script, "a committed entry is replaced");
+}
+
+// A lone survivor's disk is copied, and put back long after the group has three voters again.
+Script regrown(bool is_copied_before_the_election) {
+  Script script;
+  script.then({{kRecover, A, A}});
+  if (is_copied_before_the_election) script.then({{kCopyDisk, A}});
+  script.elect(A, {}).then({{kName, A, A}});
+  if (!is_copied_before_the_election) script.then({{kCopyDisk, A}});
+  script.feed(A, {B}).then({{kPromote, A, B}}).feed(A, {B, C}).then({{kPromote, A, C}}).feed(A, {B, C});
+  return script.then({{kOldDisk, A}}).elect(A, {});
+}
+
+TEST(Model, NeedsADoubtedLoneVoterToAskAllHolders) {
+  expect_needed(Clause::kLone, {3, {4, 8, 0, 1, 1, 0, 1}}, regrown(false), "a committed entry is replaced");
+}
+
+TEST(Model, NeedsAPlanToLapseWithItsLineage) {
+  expect_needed(Clause::kPlanLineage, {3, {4, 8, 0, 1, 1, 0, 1}}, regrown(true),
                 "a committed entry is replaced");
 }
 

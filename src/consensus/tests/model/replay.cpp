@@ -30,7 +30,9 @@ constexpr std::array kPhrases = {"{} stands",
                                  "{} moves to a new machine",
                                  "{} gets an EMPTY disk",
                                  "{} gets its OLD disk",
-                                 "{} returns to its OLD MACHINE"};
+                                 "{} returns to its OLD MACHINE",
+                                 "{} and {} get EMPTY disks",
+                                 "{} and {} are RECOVERED"};
 
 std::string name_of(int node) { return node == kEveryone ? "all" : std::string(1, 'A' + node); }
 

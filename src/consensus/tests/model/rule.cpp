@@ -14,12 +14,14 @@ void adopt_term(Node& node, int term) {
 }
 
 // Returns the index through which the node now agrees with the leader's log.
-int take_entries(Node& node, const Log& log, bool only_one) {
+int take_entries(Node& node, int self, const Log& log, bool only_one) {
   adopt_term(node, term_of(log.last()));
   node.restart();
   const int shared = node.log.shared_with(log);
   const int through = only_one ? std::min(shared + 1, log.size()) : log.size();
   if (shared < through) node.log = log.prefix(through);
+  const int listed = node.log.members()[self];
+  if (listed == node.lineage || (listed == kAbsent && through == log.size())) node.is_emptied = false;
   return through;
 }
 
@@ -27,6 +29,7 @@ void write(Node& leader, int self, Members members) {
   if (members != leader.log.members()) leader.last_change = leader.log.size() + 1;
   leader.log.push(leader.term, members);
   leader.match[self] = leader.log.size();
+  if (members[self] == leader.lineage) leader.is_emptied = false;
 }
 
 // It holds the last change of the membership, which is committed.
@@ -34,15 +37,18 @@ bool has_caught_up(const Node& leader, int node) { return leader.match[node] >= 
 
 }  // namespace
 
-bool Model::is_quorum(Members members, const PerNode& heard) const {
+bool Model::is_quorum(Members members, const PerNode& heard, const PerNode& emptied) const {
   int present = 0;
   int recognised = 0;
+  int lost = 0;
   for (int n = 0; n < options_.nodes; ++n) {
     if (!members.has(n) || heard[n] == kAbsent) continue;
     ++present;
+    lost += has(Clause::kEmptied) ? emptied[n] : 0;
     recognised += heard[n] == members[n] ? 1 : 0;
   }
-  return 2 * recognised > members.count() || (has(Clause::kAll) && present == members.count());
+  return 2 * recognised > members.count() ||
+         (has(Clause::kAll) && present == members.count() && 2 * lost <= present);
 }
 
 int Model::committable(const Node& leader) const {
@@ -51,7 +57,7 @@ int Model::committable(const Node& leader) const {
     PerNode holding{};
     for (int n = 0; n < options_.nodes; ++n)
       holding[n] = leader.match[n] >= index ? leader.heard[n] : kAbsent;
-    if (is_quorum(leader.log.members(), holding)) return index;
+    if (is_quorum(leader.log.members(), holding, leader.emptied)) return index;
   }
   return 0;
 }
@@ -60,8 +66,27 @@ bool Model::supports(const Node& voter, Mark candidate) const {
   return candidate >= voter.log.last() && (!has(Clause::kFloor) || candidate >= voter.floor);
 }
 
+bool Model::awaits_rescue(const State& state, int n) const {
+  const Node& node = state.nodes[n];
+  return state.survivors.has(n) && term_of(node.log.last()) < state.rescue_term &&
+         (state.survivors[n] == node.lineage || !has(Clause::kPlanLineage));
+}
+
+Members Model::members_of(const State& state, int node) const {
+  if (!awaits_rescue(state, node)) return state.nodes[node].log.members();
+  Members members;
+  for (int n = 0; n < options_.nodes; ++n)
+    members = members.with(n, state.survivors.has(n) ? kStruck : kAbsent);
+  return members;
+}
+
 // Those that must all vote, besides a quorum.
-Members Model::electors_of(const Node& candidate) const {
+Members Model::electors_of(const State& state, int self) const {
+  const Node& candidate = state.nodes[self];
+  const Members members = candidate.log.members();
+  if (awaits_rescue(state, self)) return {};
+  if (has(Clause::kLone) && members.count() == 1 && members[self] != candidate.lineage)
+    return {0x111111U >> 4 * (kNodesMax - options_.nodes)};
   if (options_.origin != Origin::kMovedThenUpgraded || !has(Clause::kHolders) || candidate.floor != 0)
     return {};
   return candidate.log.members().names_anyone() ? Members{} : kVotersAfterMove;
@@ -71,7 +96,7 @@ int Model::next_term(const State& state, Step step) const {
   int term = state.nodes[step.node].term;
   for (int n = 0; step.variant == 1 && n < options_.nodes; ++n)
     term = std::max<int>(term, state.nodes[n].term);
-  return term + 1;
+  return std::max<int>(term + 1, awaits_rescue(state, step.node) ? state.rescue_term : 0);
 }
 
 // The members that result from striking out, or naming, one node or all to which that applies.
@@ -110,28 +135,30 @@ Mark Model::floor_to_learn(const State& state, Step step) const {
 
 bool Model::may_drop(const State& state, int n) const {
   const Node& node = state.nodes[n];
-  if (node.floor == 0 || state.committed.members_at(index_of(node.floor)).has(n)) return false;
+  if (node.floor == 0 || awaits_rescue(state, n) || state.committed.members_at(index_of(node.floor)).has(n))
+    return false;
   return node.log.size() > 0 && (node.log.last() <= node.floor || !has(Clause::kDropGuard));
 }
 
 bool Model::allows(const State& state, Step step) const {
   const auto [action, self, other, variant] = step;
   const Node& node = state.nodes[self];
-  const Members members = node.log.members();
+  const Members members = members_of(state, self);
   const bool has_room = node.log.size() < options_.bounds.entries;
   const bool may_change = node.leads() && has_room && node.commit >= node.last_change;
   switch (action) {
     case Action::kStand:
       return (members.has(self) || (has(Clause::kAnyone) && node.log.size() > 0)) &&
-             supports(node, node.log.last()) && next_term(state, step) <= options_.bounds.terms;
+             (supports(node, node.log.last()) || awaits_rescue(state, self)) &&
+             next_term(state, step) <= options_.bounds.terms;
     case Action::kAskForVote:
-      return node.role == Role::kCandidate && (members.has(other) || electors_of(node).has(other)) &&
+      return node.role == Role::kCandidate && (members.has(other) || electors_of(state, self).has(other)) &&
              node.heard[other] == kAbsent && state.nodes[other].term <= node.term;
     case Action::kWin:
       for (int n = 0; n < options_.nodes; ++n) {
-        if (electors_of(node).has(n) && node.heard[n] == kAbsent) return false;
+        if (electors_of(state, self).has(n) && node.heard[n] == kAbsent) return false;
       }
-      return node.role == Role::kCandidate && has_room && is_quorum(members, node.heard);
+      return node.role == Role::kCandidate && has_room && is_quorum(members, node.heard, node.emptied);
     case Action::kWrite:
       return node.leads() && has_room;
     case Action::kAppend: {
@@ -182,7 +209,7 @@ void Model::drop(Node& node) const {
 void Model::take(State& state, Step step) const {
   const auto [action, self, other, variant] = step;
   Node& node = state.nodes[self];
-  const Members members = node.log.members();
+  const Members members = members_of(state, self);
   const int vote = has(Clause::kVote) ? kVoteSpent : self + 1;
   switch (action) {
     case Action::kStand:
@@ -190,13 +217,20 @@ void Model::take(State& state, Step step) const {
       node.role = Role::kCandidate;
       node.vote = vote;
       node.heard[self] = node.lineage;
+      node.emptied[self] = node.is_emptied;
       break;
     case Action::kAskForVote: {
       Node& voter = state.nodes[other];
       adopt_term(voter, node.term);
-      if ((voter.vote != 0 && voter.vote != self + 1) || !supports(voter, node.log.last())) break;
+      const Mark last = node.log.last();
+      const bool is_fit =
+          awaits_rescue(state, other)
+              ? last >= voter.log.last() && (state.survivors.has(self) || term_of(last) >= state.rescue_term)
+              : supports(voter, last);
+      if ((voter.vote != 0 && voter.vote != self + 1) || !is_fit) break;
       voter.vote = vote;
       node.heard[other] = voter.lineage;
+      node.emptied[other] = voter.is_emptied;
       break;
     }
     case Action::kWin:
@@ -211,8 +245,9 @@ void Model::take(State& state, Step step) const {
       write(node, self, members);
       break;
     case Action::kAppend:
-      node.match[other] = take_entries(state.nodes[other], node.log, variant == 1);
+      node.match[other] = take_entries(state.nodes[other], other, node.log, variant == 1);
       node.heard[other] = state.nodes[other].lineage;
+      node.emptied[other] = state.nodes[other].is_emptied;
       break;
     case Action::kCommit:
       commit(state, node);
@@ -239,7 +274,7 @@ void Model::take(State& state, Step step) const {
       state.delayed = node.log;
       break;
     case Action::kDeliver:
-      take_entries(node, state.delayed, false);
+      take_entries(node, self, state.delayed, false);
       break;
     default:
       take_fault(state, step);

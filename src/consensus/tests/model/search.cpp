@@ -61,12 +61,13 @@ uint64_t fingerprint(const Model& model, const State& state) {
   };
   const auto add_disk = [&](const Disk& disk) {
     add_log(disk.log);
-    hash.add(uint64_t{disk.floor} << 24 | disk.term << 16 | disk.vote << 8 | disk.lineage);
+    hash.add(uint64_t{disk.is_emptied} << 40 | uint64_t{disk.floor} << 24 | disk.term << 16 | disk.vote << 8 |
+             disk.lineage);
   };
   for (int n = 0; n < nodes; ++n) {
     const Node& node = state.nodes[order[n]];
     add_disk(node);
-    hash.add(row(node.heard, 8) << 8 | static_cast<int>(node.role));
+    hash.add(row(node.emptied, 1) << 56 | row(node.heard, 8) << 8 | static_cast<int>(node.role));
     if (node.leads()) hash.add(row(node.match, 8) << 16 | node.commit << 8 | node.last_change);
   }
   for (const Copy& copy : state.copies) {
@@ -77,6 +78,7 @@ uint64_t fingerprint(const Model& model, const State& state) {
   add_log(state.committed);
   hash.add(state.terms_won << 32 | state.terms_committed);
   hash.add(row(state.lineages_drawn, 8));
+  hash.add(row(state.survivors, 4) << 24 | state.rescue_term << 16 | state.losses << 8 | state.recoveries);
   hash.add(uint64_t{state.commit_points} << 32 | state.reboots << 24 | state.bad_disks << 16 |
            state.copies_made << 8 | place_of(state.unmended));
   return hash.value() | 1;

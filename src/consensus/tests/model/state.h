@@ -78,6 +78,7 @@ struct Disk {
   uint8_t vote = 0;  // None, kVoteSpent, or a node plus one.
   uint8_t lineage = kFirstLineage;
   Mark floor = 0;
+  bool is_emptied = false;  // And the group has not taken it in since.
 };
 
 enum class Role : uint8_t { kFollower, kCandidate, kLeader };
@@ -85,7 +86,8 @@ using PerNode = std::array<uint8_t, kNodesMax>;
 
 struct Memory {
   Role role = Role::kFollower;
-  PerNode heard{};  // The lineage under which each node voted or acknowledged.
+  PerNode heard{};    // The lineage under which each node voted or acknowledged.
+  PerNode emptied{};  // Whether it then was.
   PerNode match{};
   uint8_t commit = 0;
   uint8_t last_change = 0;
@@ -106,6 +108,9 @@ struct State {
   std::array<Node, kNodesMax> nodes;
   std::array<Copy, kCopiesMax> copies;
   Log delayed;  // An append that is still on its way.
+  // Of the last recovery, with the lineages under which they took its plan.
+  Members survivors;
+  uint8_t rescue_term = 0;
 
   // The rest is known only to the checker.
   Log committed;
@@ -116,6 +121,8 @@ struct State {
   uint8_t reboots = 0;
   uint8_t bad_disks = 0;
   uint8_t copies_made = 0;
+  uint8_t losses = 0;
+  uint8_t recoveries = 0;
   int8_t unmended = -1;  // The node of the last bad disk, until the group is whole.
   const char* failure = nullptr;
 };

@@ -85,6 +85,11 @@ class Walk {
   }
 
   void fault() {
+    const Bounds& bounds = model_.options().bounds;
+    if (bounds.losses > 0 && one_in(4) && attempt({kEmptyTwoDisks, pick(nodes_), pick(nodes_)})) return;
+    if (bounds.recoveries > 0 && one_in(3) &&
+        attempt({kRecover, pick(nodes_), one_in(4) ? kEveryone : pick(nodes_)}))
+      return;
     constexpr std::array kFaults = {kReboot, kEmptyDisk, kCopyDisk, kLeaveMachine, kOldDisk, kOldMachine};
     const Action action = kFaults[pick(kFaults.size())];
     const int copy = model_.options().bounds.copies > 1 ? pick(kCopiesMax) : 0;
