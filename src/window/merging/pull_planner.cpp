@@ -64,6 +64,13 @@ ChangesHeld changes_from_now(const partition::ClockState& marks) {
   return {last_loss(done, marks), done, done};
 }
 
+bool lacks_any(const ChangesHeld& held, const ChangePositions& latest) {
+  return !held.stale.empty() || std::ranges::any_of(latest, [&](const auto& partition) {
+    const auto position = held.positions.find(partition.first);
+    return position == held.positions.end() || position->second.count < partition.second.count;
+  });
+}
+
 size_t cells_in(const PanesFound& found) {
   size_t cells = 0;
   for (const PackedPane& pane : found.panes) cells += pane.cell_count;
@@ -469,6 +476,8 @@ std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round&
   if (progress.phase == Phase::kCaughtUp) progress.phase = Phase::kLive;
   progress.refresh_at = moment.cadence.after(round.started, kRefreshPeriod / 2, kRefreshPeriod);
   progress.refreshes.absorb(round.id);
+  if (progress.refreshes.absorbed == round.id)
+    progress.lacked_changes = lacks_any(progress.changes, found.changes.positions);
   if (found.is_too_much) {
     progress.refresh_from = moment.now + kRefreshPeriod;
     return drop_open(progress);
@@ -479,13 +488,14 @@ std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round&
   progress.receipts = std::move(found.receipts);
   progress.receipts_since = last_round_;
   const bool adds = found.receipts_honoured == asked.receipts.size();
-  return Edit{
-      progress.set->id,
-      Edit::Kind::kRefresh,
-      {.end = progress.sealed_through},
-      adds ? kEndOfTime : frontier,
-      std::move(found.panes),
-      missing_.empty() ? std::optional(Freshness{progress.refreshes.absorbed, frontier}) : std::nullopt};
+  return Edit{progress.set->id,
+              Edit::Kind::kRefresh,
+              {.end = progress.sealed_through},
+              adds ? kEndOfTime : frontier,
+              std::move(found.panes),
+              missing_.empty()
+                  ? std::optional(Freshness{progress.refreshes.absorbed, frontier, progress.lacked_changes})
+                  : std::nullopt};
 }
 
 void PullPlanner::end(const Round& round, const Moment& moment) {

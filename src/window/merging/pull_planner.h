@@ -45,6 +45,7 @@ enum class RoundId : uint64_t {};
 struct Freshness {
   RoundId round;
   Timestamp from;
+  bool lacks_changes = false;  // Whether the partitions then had changes that the sealed panes lacked.
 };
 
 // What a set's sealed panes are good for.
@@ -205,7 +206,8 @@ class PullPlanner {
     std::vector<Receipt> receipts;  // For the open panes.
     RoundId receipts_since{};       // A refresh that is not later than this was based on others.
     ReaderRounds refreshes;
-    Instant refresh_at;  // Even if nobody wants revisions.
+    bool lacked_changes = false;  // At the last of those.
+    Instant refresh_at;           // Even if nobody wants revisions.
     Instant refresh_from;
   };
 

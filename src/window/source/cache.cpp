@@ -270,6 +270,7 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
       }
       all[set].add(has_range ? panes.answer(wanted, terms.shard.index) : PanesFound{.is_too_much = true});
     }
+    all[set].changes.positions = positions_of(reading.views);
   }
   if (terms.purpose == Purpose::kSeal) co_await add_deltas(request, sets, reading, sealed, all);
   co_return all;

@@ -11,6 +11,14 @@ void mark(const PaneSet& set, const TimeRanges& times, ChangesFound& changes) {
 
 }  // namespace
 
+ChangePositions positions_of(std::span<const partition::Snapshot> views) {
+  ChangePositions positions;
+  for (const partition::Snapshot& view : views) {
+    if (view.header.change_count > 0) positions[view.partition] = position_of(view);
+  }
+  return positions;
+}
+
 bool is_ahead_of(const ChangePositions& positions, std::span<const partition::Snapshot> views) {
   return std::ranges::any_of(views, [&](const partition::Snapshot& view) {
     const auto position = positions.find(view.partition);
@@ -64,7 +72,6 @@ void Deltas::add(const PaneSet& set, const SharedCompiledPaneSet& compiled_set, 
     if (header.change_count == 0) continue;
     const auto known = wanted.held.positions.find(view.partition);
     held[view.partition] = known == wanted.held.positions.end() ? ChangePosition() : known->second;
-    found.changes.positions[view.partition] = position_of(view);
     found.changes.last = std::max(found.changes.last, header.restated + (header.has_pending() ? 1 : 0));
   }
   if (!held.empty()) {

@@ -12,6 +12,8 @@ struct SealedAt {
   ChangePositions positions;
 };
 
+// As a merger has them.
+ChangePositions positions_of(std::span<const partition::Snapshot> views);
 // Whether the panes have changes that `views` lack, so that no delta leads there.
 bool is_ahead_of(const ChangePositions& positions, std::span<const partition::Snapshot> views);
 

@@ -88,7 +88,7 @@ struct PanesFound {
   bool is_too_much = false;       // For the memory of a node on the way. There are then no panes.
   std::optional<Error> error;     // With that, if it is rather that the set cannot run on such a node.
   bool is_slow = false;           // Or that others should not wait for it. Ask again apart.
-  ChangesFound changes;           // With a seal.
+  ChangesFound changes;           // With a seal. A refresh has only the positions of its snapshot.
 };
 
 // What all the sets of a pull have in common.
