@@ -43,3 +43,15 @@ I expected every check to be slow. In fact the first took 885 ms, waiting for li
 2 to 7 ms for 16 partitions. A reader now has twice the connections, and an idle cluster with three readers uses about 1.5% of a core more.
 
 None of this has run against Apache Kafka itself. `tests/harness/changing_broker.py` stands in for it.
+
+## When the landmark has expired
+
+Once retention had taken the last committed message, any log passed for the old one, and what had been fetched since was committed unchecked. If the log was replaced just
+then, its messages up to that offset were skipped. Now what the log still has, up to the last message fetched, is read again and must be just what was fetched. Otherwise the partition is read from its
+beginning. Always doing the latter would have been simpler, but would restart the reader whenever a quiet partition woke after its retention.
+
+Two cases cannot be decided without topic ids. In both, the group keeps its offset *n*, which Kafka itself does not do for a deleted topic.
+
+- The new log has already deleted everything before *n*. Its first offset, its end and all that can be fetched are then what the old log would have shown after retention, had the same messages come.
+  So no request tells them apart. Nothing that can still be read is skipped, but the loss is not reported.
+- The new log has the same message at *n* - 1, with the same timestamp. Only reading all of it again could show an earlier difference, and no check of bounded cost does that.

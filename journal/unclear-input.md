@@ -59,3 +59,16 @@ The 2.6 million rows of 100 meters over nine months in Berlin time, with both ch
 for the same in UTC. Each file is all duplicates of the other.
 
 For folding names, ICU would add 30 MB to the bundle. libidn was already there for passwords; its tables are those of Unicode 3.2.
+
+## Four guesses that were withdrawn
+
+The watching for repeated keys gave way to [stated zones](stated-zones.md). These went with it.
+
+- **A compressed pipe** that had no checksum after 10 s was saved unchecked, and a damaged 911 was stored for 111, for good. Refusing it would drop what a live sender cannot send again.
+  So it waits, and says after 3 s how to write a stream that need not.
+- **A repeated hourly line** in the autumn night was saved as both passes. Refusing all equal pairs would refuse every idle meter in a file that is in the order of time. So an equal pair
+  is taken only if other rows lie between the two, and some series with different values shows both passes.
+- **The open column** could be exchanged or forgotten, after which a resend was a conflict. Comparing by any `jsonb` column had been tried, and answered `duplicate` to a different record.
+  Now a table has one such column for life, open or closed. A table that closed it before 0.5.0 has forgotten which it was.
+- **Dates.** Of 3,000 shuffled spellings and every abbreviation before a date, one kind was taken here and refused by PostgreSQL: an abbreviation of summer time, or of a changing offset, before a date with separators.
+  It is refused in loads too. A flag for SQL alone would have had to pass through every helper that reads a loaded time again.

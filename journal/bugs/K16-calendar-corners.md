@@ -10,3 +10,5 @@
   views, such as daily totals read from another zone.
 - **Cost.** None.
 - **Test.** `test_calendar_corners_agree`, expected to fail for the first two. `tests/sql/streams/definitions.sql` holds the third as promised.
+
+It was settled later: see [unclear input](../unclear-input.md).

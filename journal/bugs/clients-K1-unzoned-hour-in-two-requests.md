@@ -16,3 +16,5 @@
 The time of arrival does not tell either, since both come late after an outage. Only the sender knows, and says it with a zone or an offset.
 
 **Test.** `test_without_a_zone_the_repeated_hour_is_no_duplicate_across_requests`, which is expected to fail.
+
+It was settled later: see [stated zones](../stated-zones.md).

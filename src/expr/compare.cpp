@@ -73,7 +73,9 @@ Expr build_comparison(std::string_view name, Expr left, Expr right, const Contex
   return fold(make_call(std::string(name), kBoolean, std::move(args)));
 }
 
-Expr build_in(std::vector<Expr> args, const Context& context) {
+Expr build_in(std::vector<Expr> args, const Context& given) {
+  Context context = given;
+  context.lacks_zone = false;  // The list is evaluated here, and its times are only compared.
   const auto rest = std::ranges::partition(std::span(args).subspan(1), &Expr::is_constant);
   const size_t listed = args.size() - rest.size();
   std::vector<Expr> alternatives;

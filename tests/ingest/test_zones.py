@@ -125,6 +125,8 @@ def test_only_the_event_time_needs_a_zone(shared_cluster: Cluster) -> None:
                 connection.cursor().executemany((into + source).encode(), [values] * 2)
         for source in (f"SELECT * FROM (VALUES (1, timestamptz '{aware}', timestamptz '{LOCAL}')) AS r",
                        f"SELECT meter, ts, seen FROM {meters.table} WHERE ts >= '{LOCAL}'",
+                       f"SELECT meter, ts, seen FROM {meters.table} WHERE ts IN ('{LOCAL}', '2025-01-01')",
+                       f"SELECT meter, ts, seen FROM {meters.table} WHERE ts = ANY('{{{LOCAL},2025-01-01}}')",
                        f"VALUES (1, timestamp '{LOCAL}' AT TIME ZONE 'UTC', '{LOCAL}')",
                        f"VALUES (1, to_timestamp(1751371200), '{LOCAL}')",
                        "VALUES " + ",".join([f"(1, '{aware}', '{LOCAL}')"] * 100)):

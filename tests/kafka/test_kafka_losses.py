@@ -109,21 +109,22 @@ def test_retention_of_what_was_read_is_no_loss(topic: ChangingTopic) -> None:
 
 
 def test_a_log_that_is_replaced_as_its_landmark_expires_has_nothing_skipped(topic: ChangingTopic) -> None:
-    log = read_from_start(topic)
-    fetched, other = topic.messages(10), topic.messages(10)
-    replaced = log + other
+    """Between two checks, the reader gets ten messages of the old log and then goes on in the new one."""
+    log, of_old, after, of_new = (topic.messages(count) for count in (100, 10, 10, 10))
 
     class Fleeting(list[str]):
-        """Is gone as soon as its new messages have been fetched."""
-
         def __len__(self) -> int:
             if topic.broker.served == 110:
-                topic.make(replaced)
+                topic.make(log + of_new + after)
             return super().__len__()
 
+    topic.make([])
+    topic.subscribe("earliest")
+    topic.make(log)
+    eventually(lambda: topic.count() == 100)
     topic.broker.first[topic.table] = 100
-    topic.make(Fleeting(log + fetched))
-    eventually(lambda: topic.node.sql(f"SELECT max(ts) FROM {topic.table}") == [(START + timedelta(0, 119),)])
+    topic.make(Fleeting(log + of_old))
+    eventually(lambda: topic.node.sql(f"SELECT max(ts) FROM {topic.table}") == [(START + timedelta(0, 129),)])
 
 
 @pytest.mark.parametrize("watched", [True, False])

@@ -67,7 +67,7 @@ SELECT * FROM generate_series(9223372036854775806, 9223372036854775807);
 SELECT * FROM current_user;
 > ERROR 0A000: sqlvalue function in FROM is not supported
 SELECT * FROM hop();
-> ERROR 42883: the arguments of HOP are (table, time, slide, size, zone, offset)
+> ERROR 42883: the arguments of HOP are (table, time, slide, size, zone, offset, closed)
 SELECT * FROM tumble(t.*, ts, size => '1 s');
 > ERROR 42601: a name is expected, not star
 SELECT count(*) FROM tumble("table" => 't', "time" => 'ts', size => '1 day', zone => 'Mars');
