@@ -36,6 +36,7 @@ class KeyOrderTest : public testing::Test {
 
   std::vector<bool> sent() const {
     std::vector<bool> all;
+    all.reserve(parts_.size());
     for (const Part& part : parts_) all.push_back(part.is_sent);
     return all;
   }
@@ -82,7 +83,7 @@ TEST_F(KeyOrderTest, AKeyThatStaysUnacknowledgedIsNotSentAgain) {
 
 // Long enough for the table to be rebuilt often, and for the parts' numbers to come round.
 TEST_F(KeyOrderTest, APartIsSentExactlyWhenNoEarlierOneHasItsKeys) {
-  std::mt19937_64 random(1);
+  std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed): repeatable.
   std::vector<Part*> open;
   for (int64_t round = 0; round < 70'000; ++round) {
     Keys keys(1 + random() % 12);
