@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/handle.h"
 #include "partition/host/shard_group.h"
 #include "window/definition/marks.h"
 #include "window/export/writer.h"
@@ -17,6 +18,13 @@ constexpr Duration kReviewEvery = 500ms;
 constexpr Duration kRetryDelayMax = 5min;
 // A long history is reported bit by bit, so that a failure does not undo it.
 constexpr Duration kReportEvery = 10s;
+// Each time that a window is saved again takes its room again, and reads are right without that. So while
+// changes keep coming, the pause between batches is this part of the time that they have lasted.
+constexpr int kLastedPerPause = 4;
+constexpr Duration kBatchPauseMax = 1h;
+constexpr Duration kChangesEndAfter = 10min;
+constexpr int kRestPerWork = 3;
+constexpr Duration kWorkAtOnce = 1s;
 
 bool is_saver(const Context& context, const partition::TableDef& saved_in, const View& view) {
   const size_t shards = context.router.table(view.table())->shards.size();
@@ -29,8 +37,9 @@ bool is_saver(const Context& context, const partition::TableDef& saved_in, const
 
 class Savers::Saver {
  public:
-  Saver(const Context& context, feed::Client& feeds, SharedView view, partition::TableId saved_in)
-      : context_(context), feeds_(feeds), view_(std::move(view)), saved_in_(saved_in) {
+  Saver(const Context& context, feed::Client& feeds, Resaving& resaving, SharedView view,
+        partition::TableId saved_in)
+      : context_(context), feeds_(feeds), resaving_(resaving), view_(std::move(view)), saved_in_(saved_in) {
     tasks_.spawn(run());
   }
 
@@ -40,8 +49,8 @@ class Savers::Saver {
       co_await sleep(context_.runtime, jittered(context_.runtime, pause));
       try {
         co_await catch_up();
-        const std::optional<Duration> retention = context_.router.table(view_->table())->options.retention;
-        pause = retention ? std::clamp<Duration>(*retention / 20, kReviewEvery, kReportEvery) : kReportEvery;
+        pause = std::exchange(awaits_turn_, false) ? kReviewEvery
+                                                   : std::max(short_of_retention(kReportEvery), kReviewEvery);
       } catch (const Error& error) {
         ++context_.runtime.metrics()["window_saves_failed_total"];
         spdlog::warn("view {} cannot save its windows for now: {}", view_->def->name, error.message());
@@ -50,15 +59,23 @@ class Savers::Saver {
     }
   }
 
+  // Records wait for their windows to be saved, and should not outstay their retention by much.
+  Duration short_of_retention(Duration pause) const {
+    const std::optional<Duration> retention = context_.router.table(view_->table())->options.retention;
+    return retention ? std::min(*retention / 20, pause) : pause;
+  }
+
+  ClockState latest_marks() const { return context_.partitions.clock(view_->table())->reading().marks; }
+
   Task<> catch_up() {
-    const ClockState marks = context_.partitions.clock(view_->table())->reading().marks;
+    const ClockState marks = latest_marks();
     const partition::RollupMark* mark = marks.rollups.of_view(view_->def->plan_id());
     if (mark == nullptr || mark->saved_in != saved_in_) co_return;
     if (mark->saved < saved_) co_await report(saved_);  // The clock may have lost it.
     saved_ = std::max(saved_, mark->saved);
     if (saved_.restated > marks.restatements_done()) co_return;
-    if (saved_.restated < marks.restatements_done()) co_await save_restated(marks);
-    while (saved_.through < marks.seal()) co_await save_newer(marks);
+    if (saved_.restated < marks.restatements_done()) co_await follow_restatements(marks);
+    while (saved_.through < marks.seal()) co_await save_newer(marks, saved_.restated);
     co_await report_outlived(marks);
   }
 
@@ -79,14 +96,15 @@ class Savers::Saver {
 
   std::unique_ptr<WindowReader> reader_of(TimeRange ends, const ClockState& marks) const {
     auto reader = std::make_unique<WindowReader>(context_, view_, ReadRequest{view_->def, ends});
-    reader->require(marks.seal(), marks.restatements_done());
+    reader->require({marks.seal(), marks.restatements.done});
     return reader;
   }
 
-  Task<> save_newer(const ClockState& marks) {
+  // The heads claim the restatement `restated`, so that none of an earlier try can stand in for them.
+  Task<> save_newer(const ClockState& marks, uint32_t restated) {
     SavedWindows next{saved_.restated, marks.seal()};
     if (const TimeRange ends = whole({saved_.through + 1us, next.through + 1us}, marks); !is_empty(ends)) {
-      WindowWriter writer(context_, feeds_, view_, saved_in_, head_revision(next.restated));
+      WindowWriter writer(context_, feeds_, view_, saved_in_, head_revision(restated));
       const std::unique_ptr<WindowReader> reader = reader_of(ends, marks);
       const Instant report_at = context_.runtime.now() + kReportEvery;
       while (const SharedWindowVersion window_version = co_await reader->next_window_version()) {
@@ -100,38 +118,78 @@ class Savers::Saver {
     co_await report(next);
   }
 
-  Task<> save_restated(const ClockState& marks) {
-    SavedWindows next{marks.restatements_done(), saved_.through};
-    std::vector<partition::Change> changed_ends;
-    for (const partition::Change& change : marks.restatements.changes.after(saved_.restated))
-      changed_ends.push_back({{change.times.begin + 1us, ends_after_record(change.times.end - 1us)}});
-    bool after_loss = false;
+  Task<> follow_restatements(const ClockState& marks) {
+    EndSet changed;
+    changed.add(marks.restatements.changes.after(saved_.restated), view_->windows);
+    const std::span<const partition::Loss> losses = marks.restatements.losses_after(saved_.restated);
+    if (!losses.empty() && losses.front().number <= marks.restatements.done)
+      co_return co_await save_after_loss(std::move(changed), marks);
+    changed = changed.within(whole({.end = saved_.through + 1us}, marks));
+    if (changed.empty()) co_return co_await report({marks.restatements.done, saved_.through});
+
+    const Instant now = context_.runtime.now();
+    if (batch_due_at_ && now < *batch_due_at_) co_return;
+    awaits_turn_ = resaving_.is_taken || now < resaving_.rested_at;
+    if (awaits_turn_) co_return;
+    if (!batch_due_at_ || now - *batch_due_at_ > kChangesEndAfter) changing_since_ = now;
+    co_await save_batch(changed, marks);
+    batch_due_at_ = context_.runtime.now() + std::min<Duration>((now - changing_since_) / kLastedPerPause,
+                                                                short_of_retention(kBatchPauseMax));
+  }
+
+  // New windows are saved in its rests, so a long batch does not hold them up.
+  Task<> save_batch(const EndSet& changed, const ClockState& marks) {
+    Instant working_since = context_.runtime.now();
+    const auto rested_at = [&] {
+      const Instant now = context_.runtime.now();
+      return now + kRestPerWork * (now - working_since);
+    };
+    resaving_.is_taken = true;
+    const std::shared_ptr<void> turn = on_release([&] { resaving_ = {false, rested_at()}; });
+    const uint32_t restated = marks.restatements.done;
+    const auto rest = [&]() -> Task<> {
+      if (context_.runtime.now() - working_since < kWorkAtOnce) co_return;
+      const Instant until = rested_at();
+      do {
+        working_since = context_.runtime.now();
+        if (const ClockState later = latest_marks(); saved_.through < later.seal())
+          co_await save_newer(later, restated);
+        co_await sleep(context_.runtime,
+                       std::clamp<Duration>(until - context_.runtime.now(), 0us, kReportEvery));
+      } while (context_.runtime.now() < until);
+      working_since = context_.runtime.now();
+    };
+    co_await save_again(changed, marks, saved_.through, rest);
+    co_await report({restated, saved_.through});
+  }
+
+  // Reads trust no saved window until this is done, so it does not rest.
+  Task<> save_after_loss(EndSet changed, const ClockState& marks) {
+    SavedWindows next{marks.restatements.done, saved_.through};
     for (const partition::Loss& loss : marks.restatements.losses_after(saved_.restated)) {
       if (loss.number > next.restated) break;
       // It may have opened windows again.
-      after_loss = true;
       next.through = std::min(next.through, loss.watermark);
-      changed_ends.push_back({{.begin = loss.watermark + 1us}});
+      changed.add({.begin = std::min(loss.from, loss.watermark) + 1us});
     }
-    partition::coalesce(changed_ends);
-    std::vector<TimeRange> changed;
-    std::ranges::transform(changed_ends, std::back_inserter(changed), &partition::Change::times);
-
-    WindowWriter writer(context_, feeds_, view_, saved_in_, head_revision(next.restated));
-    for (const TimeRange range : changed) {
-      const TimeRange ends = whole(intersection(range, {.end = next.through + 1us}), marks);
-      if (is_empty(ends)) continue;
-      const std::unique_ptr<WindowReader> reader = reader_of(ends, marks);
-      while (const SharedWindowVersion window_version = co_await reader->next_window_version())
-        co_await writer.add(window_version, marks);
-    }
-    co_await writer.finish(next.through);
-    if (after_loss) co_await void_stale(changed, marks, next);
+    co_await save_again(changed, marks, next.through, []() -> Task<> { co_return; });
+    co_await void_stale(changed.ranges(), marks, next);
     co_await report(next);
   }
 
-  Timestamp ends_after_record(Timestamp time) const {
-    return view_->windows.last_starting_by(std::min(time, kUsableTime.end)).end + 1us;
+  Task<> save_again(const EndSet& changed, const ClockState& marks, Timestamp through,
+                    std::function<Task<>()> after_each) {
+    WindowWriter writer(context_, feeds_, view_, saved_in_, head_revision(marks.restatements.done));
+    for (const TimeRange range : changed.ranges()) {
+      const TimeRange ends = whole(intersection(range, {.end = through + 1us}), marks);
+      if (is_empty(ends)) continue;
+      const std::unique_ptr<WindowReader> reader = reader_of(ends, marks);
+      while (const SharedWindowVersion window_version = co_await reader->next_window_version()) {
+        co_await writer.add(window_version, marks);
+        if (!reader->has_window_version()) co_await after_each();
+      }
+    }
+    co_await writer.finish(through);
   }
 
   // If the clock and every partition were lost whole, so was the cutoff. It was then no later than the
@@ -172,9 +230,13 @@ class Savers::Saver {
 
   const Context& context_;
   feed::Client& feeds_;
+  Resaving& resaving_;
   SharedView view_;
   partition::TableId saved_in_;
   SavedWindows saved_;
+  bool awaits_turn_ = false;
+  Instant changing_since_;
+  std::optional<Instant> batch_due_at_;  // Nothing before the first.
   Timestamp outlived_before_ = kBeginningOfTime;
   Instant repeat_outlived_at_ = Instant::max();
   TaskScope tasks_;
@@ -199,7 +261,7 @@ bool Savers::follow_catalog() {
         context_.views.find(ViewId{catalog::find(state->views, table->rollup->view)->plan_id()});
     if (!view || !is_saver(context_, *table, *view)) continue;
     std::unique_ptr<Saver>& saver = savers_[table->id] = std::move(before[table->id]);
-    if (!saver) saver = std::make_unique<Saver>(context_, feeds_, view, table->id);
+    if (!saver) saver = std::make_unique<Saver>(context_, feeds_, resaving_, view, table->id);
   }
   return are_any;
 }

@@ -16,12 +16,19 @@ class Savers {
  private:
   class Saver;
 
+  // Changed windows are saved again by one saver at a time, which rests for most of the time.
+  struct Resaving {
+    bool is_taken = false;
+    Instant rested_at;
+  };
+
   Task<> run();
   // Whether there are any roll-ups, on whichever node.
   bool follow_catalog();
 
   const Context& context_;
   feed::Client feeds_;
+  Resaving resaving_;
   std::map<partition::TableId, std::unique_ptr<Saver>> savers_;
   TaskScope tasks_;
 };

@@ -105,8 +105,12 @@ Task<WindowResult> PageReader::next_part() {
   }
   for (size_t index = 0; index < shards_.size(); ++index)
     shards_[index].rows = slice_of(shards_[index].rows, taken[index], SIZE_MAX);
-  co_return co_await offload(context_.runtime, Priority::kScan,
-                             [ready = std::move(ready)] { return united(ready); });
+  co_return co_await offload(context_.runtime, Priority::kScan, [ready = std::move(ready)] {
+    WindowResult part = united(ready);
+    // The reader may know of changes that the pages' label does not show.
+    if (!part.error) part.status = ready.front().status;
+    return part;
+  });
 }
 
 }  // namespace millrace::window

@@ -16,7 +16,7 @@ constexpr Duration kMergerPatience = 6s;
 constexpr Duration kWatchInterval = 500ms;
 constexpr Duration kWatchPatience = 4s;
 constexpr Duration kSealPatience = 2s;
-constexpr Duration kRestatementPatience = 8s;
+constexpr Duration kClockMovedPatience = 8s;
 
 // The answers of shards that may have come differently far.
 ReadWindows::Answer joined(const ReadWindows& request, std::span<const ReadWindows::Answer> shards) {
@@ -62,10 +62,6 @@ Task<ReadWindows::Answer> read_from(const Context& context, ReadWindows request,
     answers[i] = std::move(*answer);
   });
   co_return joined(request, answers);
-}
-
-Error loss_during_read(const View& view) {
-  return {kClockMoved, "a loss was accepted while view \"{}\" was read", view.def->name};
 }
 
 struct Heard {
@@ -115,72 +111,95 @@ WindowReader::WindowReader(const Context& context, SharedView view, ReadRequest 
   request_.ends = intersection(request_.ends, kUsableTime);
 }
 
-void WindowReader::require(Timestamp watermark, uint32_t restated) {
-  watermark_min_ = watermark;
-  restated_min_ = restated;
-}
-
 Duration WindowReader::clock_patience() const {
   return request_.allow_incomplete ? kIncompleteClockPatience : kClockPatience;
+}
+
+Task<> WindowReader::begin() {
+  co_await read_marks();
+  if (is_empty(request_.ends)) co_return;
+  std::vector<Task<>> surveys;
+  if (!required_ && !is_empty(intersection(request_.ends, {sources_.whole.begin, clock_.marks.seal() + 1us})))
+    surveys.push_back(find_pending());
+  if (view_->windows.trimmed(request_.ends).end > clock_.marks.seal() + 1us)
+    surveys.push_back(find_last_open());
+  co_await when_all(context_.runtime, std::move(surveys));
 }
 
 Task<> WindowReader::read_marks() {
   Heard heard = co_await hear_clock(context_, view_->table(), clock_patience());
   clock_is_fresh_ = heard.is_fresh;
-  clock_ = std::move(heard.reading);
+  if (heard.is_fresh || heard.reading.version > clock_.version) clock_ = std::move(heard.reading);
   const partition::ClockState& marks = clock_.marks;
-  if (marks.seal() < watermark_min_ || marks.restatements_done() < restated_min_) {
+  if (required_ && (marks.seal() < required_->watermark || marks.restatements.done < required_->restated))
     throw Error(sqlstate::kUnavailable, "the table's clock cannot be reached");
-  }
-  // A subscriber or a saver says how far the clock must be, and comes to later restatements in turn.
-  const bool may_be_behind = !heard.is_fresh && watermark_min_ == kBeginningOfTime &&
-                             marks.rollups.of_view(view_->def->plan_id()) != nullptr;
-  doubts_saved_ = may_be_behind && co_await may_have_missed_restatement();
   if (stuck_seal_) clock_.marks.watermark = std::min(*stuck_seal_, marks.seal());
   TimeRange& ends = request_.ends;
   if (request_.finals_only) ends.end = std::min(ends.end, marks.seal() + 1us);
+  note_changes();
   find_sources();
 }
 
-// A restatement is done only once every partition has finished it, so any one of them can rule that out.
-Task<bool> WindowReader::may_have_missed_restatement() const {
+// Only a partition knows of the late records that it has acknowledged since the last restatement. If the
+// table saves none, one that does not answer can be done without.
+Task<> WindowReader::find_pending() {
   const partition::TablePtr table = context_.router.table(view_->table());
+  const bool saves_late_records = table->options.allowed_lateness != 0s;
+  const uint32_t done = clock_.marks.restatements.done;
   const Survey found = co_await survey(
-      context_, {table->id, table->partition_ids(), {kEndOfTime - 1us, kEndOfTime}, {.confirmed = true}},
-      kWatchInterval);
-  co_return found.missing.size() == table->partitions.size() ||
-      found.restated > clock_.marks.restatements_done();
+      context_,
+      {table->id, table->partition_ids(), {kEndOfTime - 1us, kEndOfTime}, {.confirmed = true}, done},
+      saves_late_records ? kWatchPatience : kWatchInterval);
+  if (saves_late_records && !found.missing.empty()) {
+    left_out_ = partition::unreachable(*table, found.missing);
+    if (!request_.allow_incomplete) throw Error(*left_out_);
+  }
+  // A restatement is done only once every partition has logged it, so any one of them can rule that out.
+  if (!clock_is_fresh_ && (found.missing.size() == table->partitions.size() || found.restated > done))
+    saved_state_ = SavedState::kDoubted;
+  pending_.add(found.changes, view_->windows);
+  note_changes();
+  find_sources();
+}
+
+// Open windows are read as far as subscribers get them, and far enough to show each record that is not from
+// the future.
+Task<> WindowReader::find_last_open() {
+  TimeRange& ends = request_.ends;
+  const std::optional<TimeRange> records = co_await recomputation_.find_records({.end = kUsableTime.end});
+  const Timestamp reached = std::max({clock_.marks.seal(), clock_.event_time.value_or(kBeginningOfTime),
+                                      records ? records->end - 1us : kBeginningOfTime});
+  ends.end = std::min(ends.end, view_->windows.first_ending_after(reached).end + 1us);
+}
+
+void WindowReader::note_changes() {
+  const partition::ClockState& marks = clock_.marks;
+  altered_ = pending_;
+  altered_.add(marks.restatements.changes.after(0), view_->windows);
+  const partition::RollupMark* rollup = marks.rollups.of_view(view_->def->plan_id());
+  if (rollup == nullptr) return;
+  sources_.outdated = outdated_windows(rollup->saved, marks, view_->windows);
+  for (const TimeRange ends : pending_.ranges()) sources_.outdated.add(ends);
 }
 
 // Also passes over the windows that have no source.
 void WindowReader::find_sources() {
   const partition::ClockState& marks = clock_.marks;
   const Windows& windows = view_->windows;
-  whole_.begin = first_whole_end(windows, marks.cutoff);
-  saved_ = {kEndOfTime, kEndOfTime};
+  const Timestamp first_whole = sources_.whole.begin = first_whole_end(windows, marks.cutoff);
+  sources_.saved = {kEndOfTime, kEndOfTime};
   if (const partition::RollupMark* rollup = marks.rollups.of_view(view_->def->plan_id());
-      rollup && !saved_unreachable_) {
-    const bool is_current = !doubts_saved_ && !may_lack_saved_ && is_in_step(rollup->saved.restated, marks);
-    saved_ = {std::max(first_whole_end(windows, rollup->from), saved_reader_.cutoff()),
-              std::max(whole_.begin, is_current ? rollup->saved.through + 1us : kBeginningOfTime)};
+      rollup && saved_state_ != SavedState::kUnreachable) {
+    const bool is_trusted = saved_state_ == SavedState::kTrusted;
+    sources_.saved = {std::max(first_whole_end(windows, rollup->from), saved_reader_.cutoff()),
+                      std::max(first_whole, is_trusted ? rollup->saved.through + 1us : kBeginningOfTime)};
   }
   TimeRange& ends = request_.ends;
-  const TimeRange before = intersection(ends, {.end = std::min(whole_.begin, saved_.begin)});
+  const TimeRange before = intersection(ends, {.end = std::min(first_whole, sources_.saved.begin)});
   const TimeRange retired = is_empty(before) ? before : windows.trimmed(before);
   if (is_empty(retired)) return;
   last_retired_ = windows.last_ending_by(retired.end - 1us);
   ends.begin = retired.end;
-}
-
-// Open windows are read as far as subscribers get them, and far enough to show each saved record.
-Task<> WindowReader::begin() {
-  co_await read_marks();
-  TimeRange& ends = request_.ends;
-  if (is_empty(ends) || view_->windows.trimmed(ends).end <= clock_.marks.seal() + 1us) co_return;
-  const std::optional<TimeRange> records = co_await recomputation_.find_records({.end = kUsableTime.end});
-  const Timestamp reached = std::max({clock_.marks.seal(), clock_.event_time.value_or(kBeginningOfTime),
-                                      records ? records->end - 1us : kBeginningOfTime});
-  ends.end = std::min(ends.end, view_->windows.first_ending_after(reached).end + 1us);
 }
 
 // The table is scanned only for windows that the mergers say they do not hold, or for a reader that will do
@@ -197,7 +216,9 @@ Task<ReadWindows::Answer> WindowReader::ask_mergers(TimeRange ends) {
                             windows_wanted_,
                             marks.seal(),
                             marks.restatements_done(),
-                            request_.allow_incomplete ? kIncompleteMergerPatience : kMergerPatience};
+                            request_.allow_incomplete ? kIncompleteMergerPatience : kMergerPatience,
+                            pending_.overlaps(ends),
+                            required_ && required_->is_for_subscriber};
   try {
     co_return co_await read_from(context_, request, ShardCombiner::For::kThisNode);
   } catch (const Error& error) {
@@ -210,9 +231,7 @@ Task<ReadWindows::Answer> WindowReader::ask_mergers(TimeRange ends) {
 // Throws kClockMoved if so. The windows that it has not closed are then read as provisional, from the table.
 Task<> WindowReader::check_seal() {
   const Timestamp seal = clock_.marks.seal();
-  if (seal <= checked_seal_ || stuck_seal_ || watermark_min_ > kBeginningOfTime ||
-      !recomputation_.missing().empty())
-    co_return;
+  if (seal <= checked_seal_ || stuck_seal_ || required_ || !recomputation_.missing().empty()) co_return;
   const partition::TablePtr table = context_.router.table(view_->table());
   const SurveyRecords request{
       table->id, table->partition_ids(), {kEndOfTime - 1us, kEndOfTime}, {.confirmed = true}};
@@ -256,34 +275,78 @@ Task<ReadWindows::Answer> WindowReader::ask_mergers_while_sealing(TimeRange ends
   co_return answer;
 }
 
+// It takes nothing if it has only learnt that the source will not do.
 Task<WindowReader::Stretch> WindowReader::take() {
   const TimeRange ends = request_.ends;
-  const bool is_whole = whole_.contains(request_.descending ? ends.end - 1us : ends.begin);
-  const TimeRange some = view_->windows.trimmed(intersection(ends, is_whole ? whole_ : saved_));
-  Stretch stretch = co_await (is_whole ? take_whole(some) : take_saved(some));
+  const SourceChoice choice = choose_source(sources_, ends, request_.descending);
+  const TimeRange some = view_->windows.trimmed(choice.ends);
+  Stretch stretch = co_await (choice.source == Source::kMergers ? take_from_mergers(some)
+                              : choice.source == Source::kSaved ? take_saved(some)
+                                                                : take_recomputed(some));
   stretch.rest = left_of(ends, some, stretch.rest, request_.descending);
+  for (SharedWindowVersion& window_version : stretch.window_versions) {
+    if (!lacks_label(window_version->result)) continue;
+    WindowVersion labelled = *window_version;
+    labelled.result.status = Status::kRestated;
+    window_version = std::make_shared<WindowVersion>(std::move(labelled));
+  }
   co_return stretch;
 }
 
+bool WindowReader::lacks_label(const WindowResult& result) const {
+  return result.status == Status::kFinal && altered_.contains(result.window.end);
+}
+
+Task<WindowReader::Stretch> WindowReader::take_from_mergers(TimeRange ends) {
+  ReadWindows::Answer answer = co_await ask_mergers_while_sealing(ends);
+  if (!answer.rest) {
+    const Timestamp first = request_.descending ? ends.end - 1us : ends.begin;
+    const TimeRange held = answer.held;
+    sources_.unheld = is_empty(held) || held.contains(first) ? TimeRange()
+                      : first < held.begin                   ? TimeRange{.end = held.begin}
+                                                             : TimeRange{.begin = held.end};
+    co_return {.rest = ends};
+  }
+  windows_wanted_ = std::min(4 * windows_wanted_, kWindowsWantedMax);
+  const auto decode = [view = view_, encoded = std::move(answer.window_versions)] {
+    std::vector<SharedWindowVersion> window_versions;
+    window_versions.reserve(encoded.size());
+    for (const SharedWindowVersion& one : encoded) window_versions.push_back(decoded(*view, *one));
+    return window_versions;
+  };
+  co_return {co_await offload_stoppable(context_.runtime, Priority::kScan, decode), *answer.rest};
+}
+
 Task<WindowReader::Stretch> WindowReader::take_saved(TimeRange ends) {
-  const partition::ClockState& marks = clock_.marks;
   SavedReader::Stretch saved{.rest = ends};
   try {
-    saved = co_await saved_reader_.take(marks.rollups.of_view(view_->def->plan_id())->saved_in, ends);
+    saved = co_await saved_reader_.take(clock_.marks.rollups.of_view(view_->def->plan_id())->saved_in, ends);
   } catch (const Error& error) {
     if (error.is(sqlstate::kUndefinedTable) && context_.views.exists(view_->id()))
       throw Error(kClockMoved, "view \"{}\" no longer saves its windows", view_->def->name);
     if (!request_.allow_incomplete || !error.is(sqlstate::kUnavailable)) throw;
-    saved_unreachable_ = error;
+    saved_state_ = SavedState::kUnreachable;
+    left_out_ = error;
   }
   if (has_new_loss(context_.partitions.clock(view_->table())->reading().marks))
     throw loss_during_read(*view_);
-  Stretch stretch{.rest = saved.rest};
-  for (WindowVersion& window_version : saved.window_versions) {
-    if (window_version.result.status == Status::kFinal && is_restated(window_version.result.window, marks))
-      window_version.result.status = Status::kRestated;
-    stretch.window_versions.push_back(std::make_shared<WindowVersion>(std::move(window_version)));
+  if (sources_.whole.contains(ends.begin)) {
+    co_await check_loss_of_saved();
+    if (saved_state_ != SavedState::kTrusted) co_return {.rest = ends};
   }
+  Stretch stretch{.rest = saved.rest};
+  for (WindowVersion& window_version : saved.window_versions)
+    stretch.window_versions.push_back(std::make_shared<WindowVersion>(std::move(window_version)));
+  co_return stretch;
+}
+
+Task<WindowReader::Stretch> WindowReader::take_recomputed(TimeRange ends) {
+  co_await check_seal();
+  ++context_.runtime.metrics()["window_recomputations_total"];
+  Chunk chunk = co_await recomputation_.take(ends, clock_.marks);
+  Stretch stretch{.rest = chunk.rest};
+  for (WindowResult& result : chunk.results)
+    stretch.window_versions.push_back(std::make_shared<WindowVersion>(std::move(result)));
   co_return stretch;
 }
 
@@ -300,48 +363,8 @@ Task<> WindowReader::check_loss_of_saved() {
   Heard heard{.is_fresh = false};
   if (clock_is_fresh_) heard = co_await hear_clock(context_, view_->table(), clock_patience());
   if (has_new_loss(heard.reading.marks)) throw loss_during_read(*view_);
-  may_lack_saved_ = !heard.is_fresh;
+  if (!heard.is_fresh && saved_state_ == SavedState::kTrusted) saved_state_ = SavedState::kDoubted;
   checked_loss_ = loss;
-}
-
-Task<WindowReader::Stretch> WindowReader::take_whole(TimeRange ends) {
-  const bool descending = request_.descending;
-  const Timestamp first = descending ? ends.end - 1us : ends.begin;
-  if (!unheld_.contains(first)) {
-    ReadWindows::Answer answer = co_await ask_mergers_while_sealing(ends);
-    if (answer.rest) {
-      windows_wanted_ = std::min(4 * windows_wanted_, kWindowsWantedMax);
-      co_return {co_await offload_stoppable(
-                     context_.runtime, Priority::kScan,
-                     [view = view_, window_versions = std::move(answer.window_versions)]() mutable {
-                       for (SharedWindowVersion& window_version : window_versions)
-                         window_version = decoded(*view, *window_version);
-                       return std::move(window_versions);
-                     }),
-                 *answer.rest};
-    }
-    const TimeRange held = answer.held;
-    unheld_ = is_empty(held) || held.contains(first) ? TimeRange()
-              : first < held.begin                   ? TimeRange{.end = held.begin}
-                                                     : TimeRange{.begin = held.end};
-  }
-  TimeRange some = intersection(ends, unheld_);
-  if (saved_.contains(first)) {
-    some = intersection(some, saved_);
-    Stretch stretch = co_await take_saved(some);
-    co_await check_loss_of_saved();
-    if (may_lack_saved_) co_return {.rest = ends};
-    stretch.rest = left_of(ends, some, stretch.rest, descending);
-    co_return stretch;
-  }
-  if (!is_empty(saved_) && descending && first >= saved_.end) some.begin = std::max(some.begin, saved_.end);
-  co_await check_seal();
-  ++context_.runtime.metrics()["window_recomputations_total"];
-  Chunk chunk = co_await recomputation_.take(some, clock_.marks);
-  Stretch stretch{.rest = left_of(ends, some, chunk.rest, descending)};
-  for (WindowResult& result : chunk.results)
-    stretch.window_versions.push_back(std::make_shared<WindowVersion>(std::move(result)));
-  co_return stretch;
 }
 
 void WindowReader::add_empty(Stretch& stretch) const {
@@ -366,8 +389,8 @@ void WindowReader::add_empty(Stretch& stretch) const {
 }
 
 Task<SharedWindowVersion> WindowReader::next_window_version() {
-  if (!std::exchange(has_begun_, true)) co_await begin();
-  Instant deadline = context_.runtime.now() + kRestatementPatience;
+  if (std::exchange(stage_, Stage::kReading) == Stage::kUnbegun) co_await begin();
+  Instant deadline = context_.runtime.now() + kClockMovedPatience;
   while (ready_.empty()) {
     request_.ends = view_->windows.trimmed(request_.ends);
     if (is_empty(request_.ends)) co_return nullptr;
@@ -377,7 +400,7 @@ Task<SharedWindowVersion> WindowReader::next_window_version() {
       request_.ends = stretch.rest;
       find_sources();
       std::ranges::move(stretch.window_versions, std::back_inserter(ready_));
-      deadline = context_.runtime.now() + kRestatementPatience;
+      deadline = context_.runtime.now() + kClockMovedPatience;
       continue;
     } catch (const Error& error) {
       if (!error.is(kClockMoved)) throw;
@@ -400,8 +423,9 @@ Task<std::optional<WindowResult>> WindowReader::next_whole() {
 
 // Whether it is closed and has all its records, but its rows did not fit in memory.
 bool WindowReader::needs_parts(const WindowResult& result) const {
-  return result.error && result.error->is(sqlstate::kOutOfMemory) && whole_.contains(result.window.end) &&
-         result.window.end <= clock_.marks.seal() && recomputation_.missing().empty();
+  return result.error && result.error->is(sqlstate::kOutOfMemory) &&
+         sources_.whole.contains(result.window.end) && result.window.end <= clock_.marks.seal() &&
+         recomputation_.missing().empty();
 }
 
 Task<SharedWindowVersion> WindowReader::next_of_any_size() {
@@ -416,8 +440,10 @@ Task<SharedWindowVersion> WindowReader::next_of_any_size() {
 
 Task<WindowResult> WindowReader::next_part() {
   try {
-    Recomputation::Part part = co_await parts_->take_part(parted_window_, clock_.marks);
-    if (part.is_last) parts_.reset();
+    auto& parts = std::get<InParts>(in_hand_);
+    Recomputation::Part part = co_await parts.recomputation.take_part(parts.window, clock_.marks);
+    if (part.is_last) in_hand_.emplace<std::monostate>();
+    if (lacks_label(part.result)) part.result.status = Status::kRestated;
     co_return std::move(part.result);
   } catch (const Error& error) {
     // The parts that were given cannot be taken back.
@@ -428,25 +454,27 @@ Task<WindowResult> WindowReader::next_part() {
 
 Task<std::optional<WindowResult>> WindowReader::next_rows() {
   if (!request_.in_parts) co_return co_await next_whole();
-  if (parts_) co_return co_await next_part();
-  if (!pages_) {
+  if (std::holds_alternative<std::monostate>(in_hand_)) {
     const SharedWindowVersion window_version = co_await next_window_version();
-    if (window_version && needs_parts(window_version->result)) {
-      parts_.emplace(context_, view_, Recomputation::Options());
-      parted_window_ = window_version->result.window;
-      co_return co_await next_part();
+    if (!window_version) co_return std::nullopt;
+    if (needs_parts(window_version->result)) {
+      in_hand_.emplace<InParts>(context_, view_, window_version->result.window);
+    } else if (window_version->is_paged()) {
+      in_hand_.emplace<PageReader>(context_, view_, window_version);
+    } else {
+      co_return window_version->result;
     }
-    if (!window_version || !window_version->is_paged())
-      co_return window_version ? std::optional(window_version->result) : std::nullopt;
-    pages_.emplace(context_, view_, window_version);
   }
-  WindowResult part = co_await pages_->next();
-  if (!pages_->has_more()) pages_.reset();
+  auto* pages = std::get_if<PageReader>(&in_hand_);
+  if (pages == nullptr) co_return co_await next_part();
+  WindowResult part = co_await pages->next();
+  if (!pages->has_more()) in_hand_.emplace<std::monostate>();
   co_return part;
 }
 
 bool WindowReader::has_ready() const {
-  return !pages_ && !parts_ && !ready_.empty() && ready_.front()->result.rows.rows > 0;
+  return std::holds_alternative<std::monostate>(in_hand_) && !ready_.empty() &&
+         ready_.front()->result.rows.rows > 0;
 }
 
 Task<std::optional<WindowResult>> WindowReader::next() {
@@ -489,7 +517,7 @@ Task<> WindowReader::watch_partitions(Future<Outcome> outcome) const {
 }
 
 std::optional<Error> WindowReader::warning() const {
-  if (recomputation_.missing().empty()) return saved_unreachable_;
+  if (recomputation_.missing().empty()) return left_out_;
   return partition::unreachable(*context_.router.table(view_->table()), recomputation_.missing());
 }
 

@@ -3,11 +3,13 @@
 #pragma once
 
 #include <deque>
+#include <variant>
 
 #include "window/merging/protocol.h"
 #include "window/read/pages.h"
 #include "window/read/recomputation.h"
 #include "window/read/saved.h"
+#include "window/read/sources.h"
 #include "window/service.h"
 
 namespace millrace::window {
@@ -29,8 +31,14 @@ class WindowReader final : public Reading {
   // As next_window_version(), with its rows, however many.
   Task<std::optional<WindowResult>> next_whole();
 
-  // Makes the reader fail with kUnavailable unless the clock has come this far.
-  void require(Timestamp watermark, uint32_t restated);
+  struct Required {
+    Timestamp watermark;
+    uint32_t restated;
+    bool is_for_subscriber = false;  // See ReadWindows.
+  };
+  // For those who follow the restatements themselves. The windows then count the changes through `restated`,
+  // and need not count pending ones. The reader fails with kUnavailable unless the clock has come this far.
+  void require(Required required) { required_ = required; }
   // Makes next_window_version() also give the empty windows that end in `ends`. They are closed, and read in
   // order.
   void include_empty(TimeRange ends) { including_empty_ = ends; }
@@ -45,55 +53,73 @@ class WindowReader final : public Reading {
     TimeRange rest;
   };
 
+  enum class Stage : uint8_t { kUnbegun, kReading };
+
+  enum class SavedState : uint8_t {
+    kTrusted,  // But for the windows that are known to be outdated.
+    kDoubted,  // A loss that `clock_` lacks may have outdated any. Those that have records are recomputed.
+    kUnreachable,  // Under allow_incomplete, the reader does without.
+  };
+
+  // A window that is recomputed a part at a time.
+  struct InParts {
+    InParts(const Context& context, const SharedView& view, TimeRange window)
+        : recomputation(context, view, {}), window(window) {}
+
+    Recomputation recomputation;
+    TimeRange window;
+  };
+
   Task<std::optional<WindowResult>> next_rows();
   bool needs_parts(const WindowResult& result) const;
   Task<WindowResult> next_part();
   Task<> find_next(Future<Outcome> outcome);
   Task<> watch_partitions(Future<Outcome> outcome) const;
   Duration clock_patience() const;
-  Task<> read_marks();
-  Task<bool> may_have_missed_restatement() const;
   Task<> begin();
+  Task<> read_marks();
+  Task<> find_pending();
+  Task<> find_last_open();
+  void note_changes();
   void find_sources();
   Task<Stretch> take();
-  Task<Stretch> take_whole(TimeRange ends);
+  Task<Stretch> take_from_mergers(TimeRange ends);
   Task<Stretch> take_saved(TimeRange ends);
+  Task<Stretch> take_recomputed(TimeRange ends);
   Task<> check_loss_of_saved();
   bool has_new_loss(const partition::ClockState& marks) const;
   Task<ReadWindows::Answer> ask_mergers(TimeRange ends);
   Task<> check_seal();
   Task<ReadWindows::Answer> ask_mergers_while_sealing(TimeRange ends);
   void add_empty(Stretch& stretch) const;
+  bool lacks_label(const WindowResult& result) const;
 
   const Context& context_;
   SharedView view_;
   ReadRequest request_;  // Its `ends` are those that are left.
-  Timestamp watermark_min_ = kBeginningOfTime;
-  uint32_t restated_min_ = 0;
+  std::optional<Required> required_;
   TimeRange including_empty_{kEndOfTime, kEndOfTime};
   std::optional<TimeRange> last_retired_;
+  std::optional<Error> left_out_;  // Under allow_incomplete.
 
-  bool has_begun_ = false;
+  Stage stage_ = Stage::kUnbegun;
+  partition::ClockReading clock_;
+  bool clock_is_fresh_ = false;
   Timestamp checked_seal_ = kBeginningOfTime;
   std::optional<Timestamp> stuck_seal_;  // It stands in for the watermark, which a partition does not log.
-  partition::ClockReading clock_;
+  // The windows that were altered by changes which the clock did not have when the read began, and by any.
+  EndSet pending_;
+  EndSet altered_;
+
+  Sources sources_;
   Recomputation recomputation_;
   SavedReader saved_reader_;
-  std::optional<Error> saved_unreachable_;
-  bool doubts_saved_ = false;  // A restatement that `clock_` lacks may have outdated the saved windows.
-  bool clock_is_fresh_ = false;
+  SavedState saved_state_ = SavedState::kTrusted;
   consensus::Term checked_loss_ = 0;  // Of the saved windows' partition. `clock_` is known to tell of it.
-  bool may_lack_saved_ = false;       // That could not be found out.
-  // The ends of the windows that have all their records, and of those that are saved as they are now.
-  TimeRange whole_;
-  TimeRange saved_{kEndOfTime, kEndOfTime};
-  // The mergers are not asked again for a window that ends in here.
-  TimeRange unheld_{kEndOfTime, kEndOfTime};
   uint32_t windows_wanted_ = 8;
+
   std::deque<SharedWindowVersion> ready_;
-  std::optional<PageReader> pages_;     // Of the window in hand.
-  std::optional<Recomputation> parts_;  // Of the window in hand, if it is recomputed a part at a time.
-  TimeRange parted_window_;
+  std::variant<std::monostate, PageReader, InParts> in_hand_;  // The window of which some rows were given.
 };
 
 // Asks every shard's merger, and joins their answers. Throws if one has none.

@@ -32,11 +32,11 @@ SharedWindowVersion failed(WindowResult result, const partition::ClockState& mar
   return std::make_shared<WindowVersion>(std::move(result));
 }
 
-Error restating(const View& view) {
-  return Error(kClockMoved, "a restatement of view \"{}\" is under way", view.def->name);
-}
-
 }  // namespace
+
+Error loss_during_read(const View& view) {
+  return {kClockMoved, "a loss was accepted while view \"{}\" was read", view.def->name};
+}
 
 Error too_large(const View& view) {
   return Error(sqlstate::kOutOfMemory, "a window of view \"{}\" has too many groups for the node's memory",
@@ -161,7 +161,6 @@ Chunk Recomputation::finished(Chunk chunk, TimeRange ends, TimeRange some,
 Task<std::optional<Chunk>> Recomputation::sweep_unrolled(TimeRange some, const partition::ClockState& marks) {
   if (!unrolled_) unrolled_ = std::make_shared<UnrolledView>(*view_, *context_.router.table(view_->table()));
   workspace_ = nullptr;
-  restated_ = marks.restatements_done();
   PanesFound found;
   for (const auto& [set, range] : unrolled_->layers(some)) {
     std::optional<std::vector<PackedPane>> panes = co_await pull_part(set, range, marks);
@@ -193,10 +192,10 @@ Task<Chunk> Recomputation::sweep(TimeRange some, const partition::ClockState& ma
   if (view_->depends_on_window) {
     start_over(for_one_window(*view_, needed, *context_.router.table(view_->table())));
   } else if (!workspace_ || options_.each_alone || slice_.count > 1 ||
-             restated_ != marks.restatements_done()) {
+             last_loss_ != last_loss(marks.restatements.done, marks)) {
     start_over(view_);
   }
-  restated_ = marks.restatements_done();
+  last_loss_ = last_loss(marks.restatements.done, marks);
   co_await load(needed, marks);
   const SweepRequest request{some, options_.descending, kChunkWindowsMax,
                              missing_.empty() ? marks.seal() : kBeginningOfTime,
@@ -401,9 +400,10 @@ Task<> Recomputation::load(TimeRange needed, const partition::ClockState& marks)
 // Nothing if it is too much.
 Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(SharedPaneSet set, TimeRange part,
                                                                       const partition::ClockState& marks) {
-  const partition::ReadLevel level{.confirmed = part.end > marks.seal(),
+  // A deposed leader would lack late records of any time.
+  const partition::ReadLevel level{.confirmed = true,
                                    .sealed_through = std::min(part.end, marks.seal()),
-                                   .restated = restated_};
+                                   .restated = marks.restatements_done()};
   const partition::TablePtr table = context_.router.table(view_->table());
   Pull request{{table->id, PullTerms::Purpose::kOnce, slice_, level, Priority::kScan},
                {{std::move(set), part}}};
@@ -413,7 +413,7 @@ Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(SharedPane
     pulled = co_await pull(context_, request, without(table->partition_ids(), missing_), kPatience);
   } while (pulled.sets[0].is_slow && !std::exchange(is_slow_, true));
   leave_out(pulled.missing);
-  if (!pulled.is_consistent) throw restating(*view_);
+  if (!pulled.is_consistent) throw loss_during_read(*view_);
   if (pulled.cutoff > part.begin)
     throw Error(kClockMoved, "retention has passed part of view \"{}\"", view_->def->name);
   if (pulled.sets[0].error) throw Error(*pulled.sets[0].error);

@@ -1,6 +1,7 @@
 // Computes a view's windows from stored records, with no help from the mergers.
 #pragma once
 
+#include "window/definition/end_set.h"
 #include "window/panes/sweep.h"
 #include "window/read/unrolled_view.h"
 #include "window/results/window_version.h"
@@ -8,13 +9,11 @@
 
 namespace millrace::window {
 
-// Well inside the range of time, so that adding a window's size cannot leave it.
-inline constexpr TimeRange kUsableTime{kBeginningOfTime + 4 * WindowSpec::kSizeMax,
-                                       kEndOfTime - 4 * WindowSpec::kSizeMax};
-
+Error loss_during_read(const View& view);
 Error too_large(const View& view);
 
-// Use it for one pass through the windows, in one direction. Cancel take() only to destroy it.
+// Its results count every record that was acknowledged before it was made. Use it for one pass through the
+// windows, in one direction. Cancel take() only to destroy it.
 class Recomputation {
  public:
   struct Options {
@@ -82,7 +81,7 @@ class Recomputation {
   SharedPanes panes_;
   TimeRange held_{kEndOfTime, kEndOfTime};
   Timestamp watermark_ = kBeginningOfTime;
-  uint32_t restated_ = 0;
+  uint32_t last_loss_ = 0;  // That the panes come after.
   std::vector<partition::PartitionId> missing_;
 
   // The groups that the store is for. A window with too many for this node is computed a part at a time.

@@ -3,11 +3,15 @@
 #include "expr/columns.h"
 #include "expr/value_hash.h"
 #include "window/definition/marks.h"
+#include "window/source/survey.h"
 
 namespace millrace::window {
 namespace {
 
 constexpr Duration kRetryDelay = 50ms;
+constexpr int kTriesOfChangingWindow = 3;
+
+enum class Verdict : uint8_t { kRight, kWrong, kChanging };
 
 // Leaves just a hash of each row, so that a window need not fit in memory.
 void condense(WindowResult& result) {
@@ -53,6 +57,63 @@ Task<std::optional<WindowResult>> next_published(const Context& context, SharedV
                              [parts = std::move(parts)] { return united(parts); });
 }
 
+Recomputation::Options checking(const View& view) {
+  return {.descending = true, .each_alone = true, .condense = view.ranking ? nullptr : condense};
+}
+
+// That a window did not fit in memory says nothing of its rows, so that is thrown.
+Task<bool> are_same(const Context& context, SharedView view, WindowResult a, WindowResult b) {
+  for (const std::optional<Error>& error : {a.error, b.error}) {
+    if (error && error->is(sqlstate::kOutOfMemory)) throw Error(*error);
+  }
+  co_return co_await offload(context.runtime, Priority::kScan, [=] { return agree(*view, a, b); });
+}
+
+Task<WindowResult> recompute(const Context& context, SharedView view, TimeRange ends,
+                             const partition::ClockState& marks) {
+  for (Recomputation recomputation(context, view, checking(*view)); !is_empty(ends);) {
+    Chunk chunk = co_await recomputation.take(ends, marks);
+    if (!chunk.results.empty()) co_return std::move(chunk.results[0]);
+    ends = chunk.rest;
+  }
+  co_return {};
+}
+
+// Whether late records have altered the window since `marks`. Throws kClockMoved after retention or a loss.
+Task<bool> has_changed(const Context& context, const View& view, TimeRange window,
+                       const partition::ClockState& marks) {
+  const partition::TablePtr table = context.router.table(view.table());
+  const uint32_t done = marks.restatements.done;
+  const Survey found = co_await survey(
+      context, {table->id, table->partition_ids(), {kEndOfTime - 1us, kEndOfTime}, {.confirmed = true}, done},
+      kClockPatience);
+  if (!found.missing.empty()) throw partition::unreachable(*table, found.missing);
+  const partition::ClockState later = (co_await latest_clock_reading(context, table->id)).marks;
+  if (later.cutoff > window.begin || !later.restatements.losses_after(done).empty())
+    throw Error(kClockMoved, "view \"{}\" keeps changing while it is verified", view.def->name);
+  co_return std::ranges::any_of(found.changes,
+                                [&](const partition::Change& change) { return change.alters_final(window); });
+}
+
+// For a window that differed. A late record may have come between the two computations, so the window is read
+// again between two recomputations, and is wrong only if those agree with each other.
+Task<Verdict> look_again(const Context& context, SharedView view, TimeRange window,
+                         const partition::ClockState& marks) {
+  if (!co_await has_changed(context, *view, window, marks)) co_return Verdict::kWrong;
+  const TimeRange ends{window.end, window.end + 1us};
+  WindowResult before = co_await recompute(context, view, ends, marks);
+  for (int tries = 0; tries < kTriesOfChangingWindow; ++tries) {
+    WindowReader reader(context, view, {view->def, ends});
+    const WindowResult found = (co_await next_published(context, view, reader)).value_or(WindowResult());
+    if (co_await are_same(context, view, found, before)) co_return Verdict::kRight;
+    WindowResult after = co_await recompute(context, view, ends, marks);
+    if (co_await are_same(context, view, found, after)) co_return Verdict::kRight;
+    if (co_await are_same(context, view, before, after)) co_return Verdict::kWrong;
+    before = std::move(after);
+  }
+  co_return Verdict::kChanging;
+}
+
 // Takes each window that it has compared off the end of `ends`. Throws kClockMoved if it must be called
 // again.
 Task<> compare(const Context& context, SharedView view, TimeRange& ends, int64_t windows_max,
@@ -61,13 +122,11 @@ Task<> compare(const Context& context, SharedView view, TimeRange& ends, int64_t
   const Timestamp retained = view->windows.first_starting_from(std::max(marks.cutoff, kUsableTime.begin)).end;
   ends = intersection(ends, {retained, marks.seal() + 1us});
 
-  Recomputation recomputation(
-      context, view,
-      {.descending = true, .each_alone = true, .condense = view->ranking ? nullptr : condense});
+  Recomputation recomputation(context, view, checking(*view));
   WindowReader reader(context, view, {view->def, ends, true});
   std::optional<WindowResult> published = co_await next_published(context, view, reader);
   std::optional<WindowResult> recomputed;
-  for (TimeRange rest = ends; verification.windows < windows_max;) {
+  for (TimeRange rest = ends; verification.windows + verification.changing < windows_max;) {
     while (!recomputed && !is_empty(rest)) {
       Chunk chunk = co_await recomputation.take(rest, marks);
       rest = chunk.rest;
@@ -85,22 +144,18 @@ Task<> compare(const Context& context, SharedView view, TimeRange& ends, int64_t
     const bool was_published = published && published->window == window;
     const WindowResult expected = taken(recomputed);
     const WindowResult found = taken(published);
-    // That says nothing of the window's rows.
-    for (const std::optional<Error>& error : {found.error, expected.error}) {
-      if (error && error->is(sqlstate::kOutOfMemory)) throw Error(*error);
-    }
-    const bool is_right =
-        co_await offload(context.runtime, Priority::kScan, [=] { return agree(*view, found, expected); });
-    if (!is_right) {
-      const partition::ClockState later = (co_await latest_clock_reading(context, view->table())).marks;
-      if (later.cutoff > window.begin || later.restatements_issued() != marks.restatements_done())
-        throw Error(kClockMoved, "view \"{}\" keeps changing while it is verified", view->def->name);
-      verification.wrong.push_back(window);
-    }
+    Verdict verdict = Verdict::kRight;
+    if (!co_await are_same(context, view, found, expected))
+      verdict = co_await look_again(context, view, window, marks);
     ends.end = window.end;
-    ++verification.windows;
-    verification.rows += expected.rows.rows;
-    if (was_published && verification.windows < windows_max)
+    if (verdict == Verdict::kWrong) verification.wrong.push_back(window);
+    if (verdict == Verdict::kChanging) {
+      ++verification.changing;
+    } else {
+      ++verification.windows;
+      verification.rows += expected.rows.rows;
+    }
+    if (was_published && verification.windows + verification.changing < windows_max)
       published = co_await next_published(context, view, reader);
   }
 }

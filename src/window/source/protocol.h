@@ -148,13 +148,16 @@ struct SurveyRecords {
     std::optional<TimeRange> extent;
     Timestamp cutoff = kBeginningOfTime;  // See PullPanes.
     Timestamp seal = kEndOfTime;          // The least that these partitions have logged.
-    uint32_t restated = 0;                // The last restatement that any of them has finished.
+    uint32_t restated = 0;                // The last restatement that any of them has logged.
+    std::vector<partition::Change> changes;
   };
 
   partition::TableId table;
   std::vector<partition::PartitionId> partitions;
   TimeRange range;
   partition::ReadLevel level;
+  // Asks for the changes of any time that came after this restatement, the pending ones too.
+  uint32_t changes_after = UINT32_MAX;
 };
 
 // The same from a gatherer.

@@ -157,6 +157,7 @@ Task<SurveyRecords::Reply> PaneServer::answer(SurveyRecords request) const {
     reply.cutoff = std::max(reply.cutoff, view.header.cutoff);
     reply.seal = std::min(reply.seal, view.header.seal);
     reply.restated = std::max(reply.restated, view.header.restated);
+    std::ranges::copy(view.header.changes.after(request.changes_after), std::back_inserter(reply.changes));
     const std::optional<TimeRange> extent = view.records.extent(request.range);
     if (extent) widen(reply.extent, intersection(*extent, request.range));
   }
@@ -166,8 +167,11 @@ Task<SurveyRecords::Reply> PaneServer::answer(SurveyRecords request) const {
 Task<GatherSurveys::Reply> PaneServer::answer(GatherSurveys request) const {
   check_known(context_, request.survey.table);
   const Survey found = co_await survey_leaders(context_, std::move(request.survey), request.patience);
-  GatherSurveys::Reply reply{
-      .extent = found.extent, .cutoff = found.cutoff, .seal = found.seal, .restated = found.restated};
+  GatherSurveys::Reply reply{.extent = found.extent,
+                             .cutoff = found.cutoff,
+                             .seal = found.seal,
+                             .restated = found.restated,
+                             .changes = found.changes};
   for (const partition::PartitionId id : found.missing) reply.redirects.push_back({id, {}});
   co_return reply;
 }

@@ -9,9 +9,10 @@ using partition::PartitionId;
 
 // A leader answers within about a second, if only to refuse.
 constexpr Duration kSurveyTimeMax = 2500ms;
+constexpr size_t kChangesMax = 256;
 
 SurveyRecords narrowed(const SurveyRecords& request, std::vector<PartitionId> partitions) {
-  return {request.table, std::move(partitions), request.range, request.level};
+  return {request.table, std::move(partitions), request.range, request.level, request.changes_after};
 }
 
 Task<Result<partition::Redirects>> add_answer(Task<Result<SurveyRecords::Reply>> call, Survey& found) {
@@ -21,6 +22,8 @@ Task<Result<partition::Redirects>> add_answer(Task<Result<SurveyRecords::Reply>>
   found.cutoff = std::max(found.cutoff, reply->cutoff);
   found.seal = std::min(found.seal, reply->seal);
   found.restated = std::max(found.restated, reply->restated);
+  std::ranges::copy(reply->changes, std::back_inserter(found.changes));
+  partition::coalesce(found.changes, kChangesMax);
   co_return std::move(reply->redirects);
 }
 

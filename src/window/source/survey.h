@@ -8,9 +8,10 @@ namespace millrace::window {
 struct Survey {
   std::optional<TimeRange> extent;  // Covers every record in the range. Nothing if there is none.
   std::vector<partition::PartitionId> missing;
-  Timestamp cutoff = kBeginningOfTime;  // Of the time before this it can tell nothing.
-  Timestamp seal = kEndOfTime;          // The least that a partition has logged.
-  uint32_t restated = 0;                // The last restatement that any has finished.
+  Timestamp cutoff = kBeginningOfTime;     // Of the time before this it can tell nothing.
+  Timestamp seal = kEndOfTime;             // The least that a partition has logged.
+  uint32_t restated = 0;                   // The last restatement that any has logged.
+  std::vector<partition::Change> changes;  // See SurveyRecords::changes_after.
 };
 
 Task<Survey> survey(const Context& context, SurveyRecords request, Duration patience);

@@ -104,10 +104,12 @@ Backlog::Backlog(Runtime& runtime)
     : runtime_(runtime),
       limit_bytes_(runtime.memory().windows_bytes_max() / 2),
       turns_(runtime, std::max(kTurnsMin, limit_bytes_ / kTurnBytes)),
+      change_turns_(runtime, kTurnsMin),
       memory_turns_(runtime, 1),
       freed_(runtime),
       charge_(runtime.memory()),
-      kept_charge_(runtime.memory()) {}
+      kept_charge_(runtime.memory()),
+      baselines_(runtime) {}
 
 Task<Turns::Turn> Backlog::wait_for_memory() {
   Turns::Turn turn = co_await memory_turns_.take();

@@ -8,6 +8,7 @@
 #include "window/definition/event.h"
 #include "window/definition/turns.h"
 #include "window/service.h"
+#include "window/subscribe/baselines.h"
 
 namespace millrace::window {
 
@@ -48,12 +49,14 @@ class Backlog {
 
   explicit Backlog(Runtime& runtime);
 
-  // A turn to read history, which lasts as long as the result.
-  Task<Turns::Turn> take_turn() { return turns_.take(); }
+  // Reads of changed windows take turns apart, so that no final waits for one.
+  enum class Lane : uint8_t { kFinals, kChanges };
+
+  Turns& history_turns(Lane lane) { return lane == Lane::kFinals ? turns_ : change_turns_; }
+  Baselines& baselines() { return baselines_; }
   // For events that cannot wait on disk: a turn that comes once there is room, or it is time to try the disk
   // again.
   Task<Turns::Turn> wait_for_memory();
-  bool has_queue() const { return turns_.waiting() > 0; }
   // Whether any subscriber may add these: there is room, or they are held already. There is twice the room
   // for those that all subscribers of a view are about to get.
   bool has_room_for(std::span<const EventPtr> events, bool are_for_all) const;
@@ -73,6 +76,7 @@ class Backlog {
   Runtime& runtime_;
   size_t limit_bytes_;
   Turns turns_;
+  Turns change_turns_;
   Turns memory_turns_;
   Signal freed_;
   uint64_t spooled_bytes_ = 0;
@@ -81,6 +85,7 @@ class Backlog {
   MemoryCharge charge_;
   std::list<std::function<void()>> kept_;
   MemoryCharge kept_charge_;
+  Baselines baselines_;
   TaskScope tasks_;
 };
 

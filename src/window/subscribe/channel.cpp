@@ -25,28 +25,51 @@ Task<std::optional<Timestamp>> find_records_end(const Context& context,
 
 Channel::Channel(const Context& context, SharedView view, std::shared_ptr<ShardCombiner> combiner,
                  const partition::ClockState& marks, const std::optional<Cursor>& cursor)
-    : context_(context), view_(std::move(view)), combiner_(std::move(combiner)) {
+    : context_(context),
+      view_(std::move(view)),
+      combiner_(std::move(combiner)),
+      clock_(context.partitions.clock(view_->table())),
+      restated_(context.runtime) {
   const Timestamp closed = closed_through(view_->windows, marks.seal());
   Timestamp before = closed_through(view_->windows, std::max(closed - 1us, kBeginningOfTime));
-  if (cursor && cursor->restated == marks.restatements_done() && cursor->through >= before - kResumedSpanMax)
+  if (cursor && marks.restatements.losses_after(cursor->restated).empty() &&
+      cursor->through >= before - kResumedSpanMax)
     before = std::min(before, cursor->through);
   const uint32_t restated = marks.restatements_done();
   outlet_ = combiner_->log_set().follow({}, {view_->id(), before, restated, last_loss(restated, marks)},
                                         Instant::max());
+  tasks_.spawn(follow_log());
+  tasks_.spawn(follow_clock());
   if (view_->depends_on_window) tasks_.spawn(revise_here());
 }
 
-std::shared_ptr<Channel> Channel::join(std::shared_ptr<Channel> channel, bool wants_revisions) {
-  channel->count(1, wants_revisions);
-  return {on_release([channel, wants_revisions] { channel->count(-1, wants_revisions); }), channel.get()};
+std::shared_ptr<Channel> Channel::join(std::shared_ptr<Channel> channel, Emit emit) {
+  channel->count(1, emit);
+  return {on_release([channel, emit] { channel->count(-1, emit); }), channel.get()};
 }
 
-void Channel::count(int subscribers, bool wants_revisions) {
-  subscribers_ += subscribers;
-  revision_subscribers_ += wants_revisions ? subscribers : 0;
-  Seen seen{.view = view_->id(), .subscribers = subscribers_};
-  if (revision_subscribers_ > 0) seen.provisional.emplace();
-  combiner_->log_set().follow({}, seen, subscribers_ > 0 ? Instant::max() : context_.runtime.now());
+void Channel::count(int subscribers, Emit emit) {
+  subscribers_[emit] += subscribers;
+  Seen seen{.view = view_->id(), .wants_changes = subscribers_[Emit::kChanges] > 0};
+  for (const int some : std::views::values(subscribers_)) seen.subscribers += some;
+  if (subscribers_[Emit::kAll] > 0) seen.provisional.emplace();
+  combiner_->log_set().follow({}, seen, seen.subscribers > 0 ? Instant::max() : context_.runtime.now());
+}
+
+Task<> Channel::follow_log() {
+  for (uint32_t known = result_log().restated();;) {
+    co_await changed().wait();
+    if (std::exchange(known, result_log().restated()) != known) restated_.notify();
+  }
+}
+
+Task<> Channel::follow_clock() {
+  for (uint32_t known = marks().restatements.done;;) {
+    co_await clock_->changed().wait();
+    const uint32_t before = std::exchange(known, marks().restatements.done);
+    if (known != before) restated_.notify();
+    if (last_loss(known, marks()) > before) changed().notify();
+  }
 }
 
 void Channel::tick() {
@@ -88,7 +111,7 @@ Task<> Channel::revise_here() {
   for (bool is_first = true;; is_first = false) {
     const Instant since = context_.runtime.now();
     while (co_await context_.catalog.changes().wait_until(since + (is_first ? 100ms : period()))) continue;
-    if (revision_subscribers_ == 0) continue;
+    if (subscribers_[Emit::kAll] == 0) continue;
     WindowReader reader(context_, view_,
                         {view_->def, {.begin = result_log.through() + 1us}, true, false, true});
     std::vector<SharedWindowVersion> newest;
@@ -126,15 +149,14 @@ std::shared_ptr<ShardCombiner> Channels::combiner(partition::TableId table, Shar
   return combiner;
 }
 
-std::shared_ptr<Channel> Channels::join(const SharedView& view, bool wants_revisions,
-                                        const partition::ClockState& marks,
+std::shared_ptr<Channel> Channels::join(const SharedView& view, Emit emit, const partition::ClockState& marks,
                                         const std::optional<Cursor>& cursor) {
   std::shared_ptr<Channel> channel = channels_[view->id()].lock();
   if (!channel)
     channel = std::make_shared<Channel>(
         context_, view, combiner(view->table(), ShardCombiner::For::kThisNode), marks, cursor);
   channels_[view->id()] = channel;
-  return Channel::join(std::move(channel), wants_revisions);
+  return Channel::join(std::move(channel), emit);
 }
 
 Task<> Channels::beat() {

@@ -14,13 +14,18 @@ class Channel {
           const partition::ClockState& marks, const std::optional<Cursor>& cursor);
 
   // The caller counts as a subscriber for as long as it keeps the result.
-  static std::shared_ptr<Channel> join(std::shared_ptr<Channel> channel, bool wants_revisions);
+  static std::shared_ptr<Channel> join(std::shared_ptr<Channel> channel, Emit emit);
 
   const ResultLog& result_log() const { return outlet_->result_log; }
   // The groups that results are waiting for.
   const std::vector<partition::PartitionId>& missing() const { return combiner_->log_set().missing(); }
-  // Notified when the result log has changed.
+  // As this node last heard them. They may be behind or ahead of the result log.
+  const partition::ClockFollower& clock() const { return *clock_; }
+  const partition::ClockState& marks() const { return clock_->reading().marks; }
+  // Notified when the result log has changed, or the marks have a new loss.
   Signal& changed() { return outlet_->changed; }
+  // Notified when either has a new restatement.
+  Signal& restated() { return restated_; }
   // Call every second or two.
   void tick();
 
@@ -31,15 +36,18 @@ class Channel {
                                      const std::optional<expr::Expr>& filter);
 
  private:
-  void count(int subscribers, bool wants_revisions);
+  void count(int subscribers, Emit emit);
+  Task<> follow_log();
+  Task<> follow_clock();
   Task<> revise_here();
 
   const Context& context_;
   SharedView view_;
   std::shared_ptr<ShardCombiner> combiner_;
+  std::shared_ptr<partition::ClockFollower> clock_;
   SharedOutlet outlet_;
-  int subscribers_ = 0;
-  int revision_subscribers_ = 0;
+  Signal restated_;
+  std::map<Emit, int> subscribers_;
   std::vector<std::pair<std::shared_ptr<History>, Instant>> histories_;  // With when each was last in use.
   std::map<std::pair<std::string, std::optional<expr::Expr>>, std::weak_ptr<Renderer>> renderers_;
   TaskScope tasks_;
@@ -51,8 +59,8 @@ class Channels {
   explicit Channels(const Context& context);
   ~Channels();
 
-  std::shared_ptr<Channel> join(const SharedView& view, bool wants_revisions,
-                                const partition::ClockState& marks, const std::optional<Cursor>& cursor);
+  std::shared_ptr<Channel> join(const SharedView& view, Emit emit, const partition::ClockState& marks,
+                                const std::optional<Cursor>& cursor);
   std::shared_ptr<ShardCombiner> combiner(partition::TableId table, ShardCombiner::For audience);
   // The end of the newest record before `time`, if there is one and every partition can tell.
   Task<std::optional<Timestamp>> records_end(partition::TableId table, Timestamp time) {

@@ -19,12 +19,13 @@ History::History(const Context& context, const SharedView& view, Timestamp after
       extended_(context.runtime),
       charge_(context) {
   ++context.runtime.metrics()["window_history_reads_total"];
-  reader_->require(through, terms.restated);
+  reader_->require({through, terms.restated, terms.takes_rows});
   reader_->include_empty(terms.including_empty);
 }
 
 bool History::can_go_on_from(Timestamp after, const Terms& terms) const {
-  return !is_abandoned_ && terms == terms_ && windows_.from() <= after &&
+  return !is_abandoned_ && terms.restated <= terms_.restated && (terms_.takes_rows || !terms.takes_rows) &&
+         terms.including_empty == terms_.including_empty && windows_.from() <= after &&
          (after < windows_.through() || (after == windows_.through() && reader_));
 }
 

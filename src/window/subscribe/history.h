@@ -10,12 +10,11 @@ namespace millrace::window {
 class History {
  public:
   struct Terms {
-    // It is read as of no fewer restatements than these.
+    // The windows have at least the changes through this restatement.
     uint32_t restated = 0;
+    bool takes_rows = false;  // Its subscribers go on with the mergers' row changes.
     // Windows that end here are included even if they have no records.
     TimeRange including_empty{kEndOfTime, kEndOfTime};
-
-    bool operator==(const Terms&) const = default;
   };
 
   // The windows that end after `after` and by `through`.

@@ -132,6 +132,10 @@ class JsonLine {
     out_.append("]");
   }
 
+  void restatement(const Event& event) {
+    if (event.restatement) format::print_integer(field("restatement"), *event.restatement);
+  }
+
   Bytes finish() {
     out_.append("}\n");
     return out_.share();
@@ -147,6 +151,8 @@ Bytes window_json(const View& view, const Event& event, const Batch& replaced) {
   line.time("window_end", event.window.end);
   line.text("status", name_of(event.status));
   format::print_integer(line.field("revision"), event.revision);
+  line.restatement(event);
+  if (event.restatement) line.field("whole").append(event.whole ? "true" : "false");
   line.rows("rows", view.json, event.rows);
   line.rows("removed", view.json, event.removed);
   if (replaced.rows > 0) line.rows("replaced", view.json, replaced);
@@ -180,28 +186,48 @@ WindowResult passing(const WindowResult& all, const std::optional<expr::Evaluato
   return result;
 }
 
-// The first event has up to `count` rows. `take` is given each, and says how many the next may have.
-void make_events(const View& view, const std::optional<expr::Evaluator>& filter, const Delivery& delivery,
-                 size_t count, const std::function<size_t(Event)>& take) {
-  const WindowResult result = passing(delivery.window_version->result, filter);
-  const Changes changes = delivery.previous
+uint64_t digest_of_passing(const View& view, const WindowResult& result) {
+  if (result.error) return checksum(result.error->message()) | 1;
+  if (result.rows.rows == 0) return 0;
+  std::vector<uint64_t> hashes(result.rows.rows);
+  if (view.ranking) std::iota(hashes.begin(), hashes.end(), 0);  // The order of a top is part of it.
+  for (const Column& column : result.rows.columns) mix_hashes(column, hashes);
+  return std::reduce(hashes.begin(), hashes.end());
+}
+
+bool tells_anything(const Delivery& delivery, const WindowResult& result, const Changes& changes) {
+  const SharedWindowVersion& previous = delivery.previous;
+  if (changes.changed.rows > 0 || changes.removed.rows > 0) return true;
+  if (error_of(result) != (previous ? error_of(previous->result) : "")) return true;
+  if (delivery.more) return false;
+  if (is_closed(result.status)) return !previous;
+  return result.rows.rows > 0 && previous->result.status != result.status;
+}
+
+// The first event has up to `count` rows. `take` is given each, and says how many the next may have. Returns
+// the digest.
+uint64_t make_events(const View& view, const std::optional<expr::Evaluator>& filter, const Delivery& delivery,
+                     size_t count, const std::function<size_t(Event)>& take) {
+  WindowResult result = passing(delivery.window_version->result, filter);
+  if (delivery.is_restated && result.status == Status::kFinal) result.status = Status::kRestated;
+  const uint64_t digest = is_closed(result.status) ? digest_of_passing(view, result) : 0;
+  const bool whole = is_closed(result.status) && (!delivery.previous || result.error);
+  if (digest == delivery.known_digest) return digest;
+  const Changes changes = delivery.previous && !whole
                               ? changes_between(view, passing(delivery.previous->result, filter), result)
                               : Changes{result.rows};
-  const std::string known_error = delivery.previous ? error_of(delivery.previous->result) : "";
-  if (changes.changed.rows == 0 && changes.removed.rows == 0 && error_of(result) == known_error) {
-    const bool is_relabelled = result.rows.rows > 0 && delivery.previous->result.status != result.status;
-    if (delivery.more || !(is_closed(result.status) || is_relabelled)) return;
-  }
+  if (!tells_anything(delivery, result, changes)) return digest;
 
   const size_t rows = std::max(changes.changed.rows, changes.removed.rows);
   for (size_t first = 0; first == 0 || first < rows;) {
     Event event{.view = view.def,
+                .restatement = delivery.restatement,
                 .window = view.plan.window.shown(result.window),
                 .status = result.status,
                 .revision = delivery.revision,
                 .rows = part_of(changes.changed, first, count),
                 .removed = part_of(changes.removed, first, count),
-                .whole = is_closed(result.status),
+                .whole = whole,
                 .missing_feeds = result.missing_feeds,
                 .more = (delivery.more && !result.error) || first + count < rows,
                 .error = result.error};
@@ -209,18 +235,23 @@ void make_events(const View& view, const std::optional<expr::Evaluator>& filter,
     if (delivery.json) event.json = window_json(view, event, part_of(changes.replaced, first, count));
     first += std::exchange(count, take(std::move(event)));
   }
+  return digest;
 }
 
 }  // namespace
 
-std::vector<EventPtr> render(const View& view, const std::optional<expr::Evaluator>& filter,
-                             const Delivery& delivery) {
-  std::vector<EventPtr> events;
-  make_events(view, filter, delivery, Event::kRowsMax, [&](Event event) {
-    events.push_back(std::make_shared<Event>(std::move(event)));
+uint64_t digest_of(const View& view, const std::optional<expr::Evaluator>& filter,
+                   const WindowResult& result) {
+  return digest_of_passing(view, passing(result, filter));
+}
+
+Rendered render(const View& view, const std::optional<expr::Evaluator>& filter, const Delivery& delivery) {
+  Rendered rendered;
+  rendered.digest = make_events(view, filter, delivery, Event::kRowsMax, [&](Event event) {
+    rendered.events.push_back(std::make_shared<Event>(std::move(event)));
     return Event::kRowsMax;
   });
-  return events;
+  return rendered;
 }
 
 void render(const View& view, const std::optional<expr::Evaluator>& filter, const Delivery& delivery,
@@ -238,15 +269,23 @@ void render(const View& view, const std::optional<expr::Evaluator>& filter, cons
   });
 }
 
-EventPtr render_progress(Event progress, bool json) {
-  if (json) {
-    JsonLine line("progress", progress);
-    line.time("watermark", progress.watermark);
-    line.time("final_through", progress.final_through);
-    line.texts("waiting_for", progress.waiting_for);
-    progress.json = line.finish();
+EventPtr render_notice(Event notice, bool json) {
+  if (json && notice.type == Event::Type::kChanged) {
+    JsonLine line("changed", notice);
+    line.time("window_start", notice.window.begin);
+    line.time("window_end", notice.window.end);
+    line.restatement(notice);
+    line.text("cursor", notice.cursor);
+    notice.json = line.finish();
+  } else if (json) {
+    JsonLine line("progress", notice);
+    line.time("watermark", notice.watermark);
+    line.time("final_through", notice.final_through);
+    line.texts("waiting_for", notice.waiting_for);
+    line.restatement(notice);
+    notice.json = line.finish();
   }
-  return std::make_shared<Event>(std::move(progress));
+  return std::make_shared<Event>(std::move(notice));
 }
 
 }  // namespace millrace::window

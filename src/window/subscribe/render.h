@@ -12,25 +12,38 @@ inline constexpr size_t kSpooledEventBytes = size_t{32} << 10;
 // One window for one subscriber. Equal ones give equal events.
 struct Delivery {
   SharedWindowVersion window_version;
-  SharedWindowVersion previous;  // The provisional window version that the subscriber has, if any.
+  SharedWindowVersion previous;  // What the subscriber has, if it is to get only the rows that differ.
   uint32_t revision = 0;
   Cursor cursor;
   bool json = false;
-  bool more = false;  // The window version is only some of the window's rows, and not the last.
+  bool more = false;         // The window version is only some of the window's rows, and not the last.
+  bool is_restated = false;  // The subscriber has passed its final.
+  std::optional<uint64_t> known_digest;  // Of what the subscriber has. If it is the same, nothing is sent.
+  std::optional<uint32_t> restatement;   // As in Event.
 
   bool is_spooled = false;
 
   bool operator==(const Delivery&) const = default;
 };
 
-// None if a provisional window version, or a page, tells nothing new. Not for the event loop.
-std::vector<EventPtr> render(const View& view, const std::optional<expr::Evaluator>& filter,
-                             const Delivery& delivery);
+struct Rendered {
+  std::vector<EventPtr> events;  // None if the delivery tells nothing new.
+  uint64_t digest = 0;           // If the window is closed.
+};
+
+// Tells versions of a window apart by their error, or by their rows that pass the filter. It is zero for no
+// rows, and those of a window's pages add up to the window's. Not for the event loop, and neither is
+// render().
+uint64_t digest_of(const View& view, const std::optional<expr::Evaluator>& filter,
+                   const WindowResult& result);
+
+Rendered render(const View& view, const std::optional<expr::Evaluator>& filter, const Delivery& delivery);
 
 // The same rows in small events, each a page of `spool`. They lack their view.
 void render(const View& view, const std::optional<expr::Evaluator>& filter, const Delivery& delivery,
             Spool& spool);
 
-EventPtr render_progress(Event progress, bool json);
+// For kProgress and kChanged.
+EventPtr render_notice(Event notice, bool json);
 
 }  // namespace millrace::window

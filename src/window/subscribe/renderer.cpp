@@ -18,13 +18,19 @@ Renderer::Renderer(const Context& context, Backlog& backlog, SharedView view,
       view_(std::move(view)),
       filter_(filter) {}
 
-Task<std::vector<EventPtr>> Renderer::events_for(Delivery delivery, Priority priority) {
-  co_return (co_await rendering_of(std::move(delivery), priority))->events;
+Task<Rendered> Renderer::events_for(Delivery delivery, Priority priority) {
+  co_return (co_await rendering_of(std::move(delivery), priority))->rendered;
 }
 
 Task<SharedSpool> Renderer::spool_for(Delivery delivery, Priority priority) {
   delivery.is_spooled = true;
   co_return or_throw(Result<SharedSpool>((co_await rendering_of(std::move(delivery), priority))->spool));
+}
+
+Task<uint64_t> Renderer::digest_of(WindowResult result) const {
+  co_return co_await offload_stoppable(runtime_, Priority::kScan, [view = view_, filter = filter_, result] {
+    return window::digest_of(*view, filter, result);
+  });
 }
 
 Task<std::shared_ptr<Renderer::Rendering>> Renderer::rendering_of(Delivery delivery, Priority priority) {
@@ -57,7 +63,7 @@ Task<> Renderer::run(std::shared_ptr<Rendering> rendering, Priority priority) {
       rendering->spool = std::unexpected(error);
     }
   } else {
-    rendering->events = co_await offload_stoppable(
+    rendering->rendered = co_await offload_stoppable(
         runtime_, priority, [view = view_, filter = filter_, delivery = rendering->delivery] {
           return render(*view, filter, delivery);
         });
@@ -74,7 +80,7 @@ void Renderer::count(const std::shared_ptr<Rendering>& rendering) {
   for (const SharedWindowVersion& window_version :
        {rendering->delivery.window_version, rendering->delivery.previous})
     bytes += window_version ? window_version->memory_bytes() : 0;
-  kept->counted = backlog_.keep(rendering->events, bytes, [this, kept] { renderings_.erase(kept); });
+  kept->counted = backlog_.keep(rendering->rendered.events, bytes, [this, kept] { renderings_.erase(kept); });
 }
 
 void Renderer::tick() {

@@ -16,9 +16,10 @@ class Renderer : public std::enable_shared_from_this<Renderer> {
            const std::optional<expr::Expr>& filter);
 
   // Subscribers that are at the same place share one rendering.
-  Task<std::vector<EventPtr>> events_for(Delivery delivery, Priority priority);
+  Task<Rendered> events_for(Delivery delivery, Priority priority);
   // The same, on disk. Throws if that fails or is full.
   Task<SharedSpool> spool_for(Delivery delivery, Priority priority);
+  Task<uint64_t> digest_of(WindowResult result) const;
   // Call every second or two.
   void tick();
 
@@ -28,7 +29,7 @@ class Renderer : public std::enable_shared_from_this<Renderer> {
     Instant started;
     Signal done;
     bool is_done = false;
-    std::vector<EventPtr> events;
+    Rendered rendered;
     Result<SharedSpool> spool;
   };
 

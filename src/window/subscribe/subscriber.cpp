@@ -5,14 +5,13 @@ namespace millrace::window {
 Subscriber::Subscriber(const Context& context, Channels& channels, Backlog& backlog,
                        const SubscribeRequest& request)
     : outbox_(context.runtime, backlog, request.is_reading) {
-  if (request.emit == Emit::kChanges) throw Error(sqlstate::kUnsupported, "emit=changes is not supported");
   std::map<uint32_t, ViewSubscription::Options> options;
   for (const ViewPtr& view : request.views) {
     const auto from =
         request.from.transform([&](Timestamp shown) { return shown + window_of(view->plan).lag(); });
-    options[view->id] = {request.emit != Emit::kAll, request.json, {}, from};
+    options[view->id] = {{request.emit, request.json}, {}, from};
   }
-  for (const auto& [view, filter] : request.filters) options.at(view).filter = filter;
+  for (const auto& [view, filter] : request.filters) options.at(view).sending.filter = filter;
   if (options.empty()) throw Error(sqlstate::kInvalidParameter, "name a view to subscribe to");
   for (const std::string& text : request.after) {
     Cursor cursor = Cursor::parse(text);

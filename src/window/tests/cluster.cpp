@@ -63,6 +63,14 @@ void Told::take(const Event& event, size_t key_count) {
     final_through = std::max(final_through, event.final_through.value_or(kBeginningOfTime));
     return;
   }
+  EXPECT_GE(event.restatement.value_or(restatement), restatement);
+  restatement = event.restatement.value_or(0);
+  if (event.type == Event::Type::kChanged) {
+    EXPECT_TRUE(parts.empty());
+    changed.push_back(event.window);
+    cursor = event.cursor;
+    return;
+  }
   parts.push_back(event);
   EXPECT_EQ(event.more, event.cursor.empty());
   if (event.more) return;
@@ -72,10 +80,13 @@ void Told::take(const Event& event, size_t key_count) {
 
   Window& window = windows[event.window.end];
   window.status = event.status;
-  if (is_closed(event.status)) window.rows.clear();
+  if (event.whole) window.rows.clear();
   for (const Event& part : std::exchange(parts, {})) {
-    for (const std::string& line : lines_of(part.removed))
-      EXPECT_EQ(window.rows.erase(key_of(line, key_count)), 1);
+    for (const std::string& line : lines_of(part.removed)) {
+      // One that got a closed window whole may have got it without the row already.
+      const bool was_there = window.rows.erase(key_of(line, key_count)) > 0;
+      EXPECT_TRUE(was_there || is_closed(event.status));
+    }
     for (const std::string& line : lines_of(part.rows)) window.rows[key_of(line, key_count)] = line;
   }
 }

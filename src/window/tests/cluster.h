@@ -30,6 +30,8 @@ struct Told {
   std::map<Timestamp, Window> windows;
   std::vector<Event> parts;  // Of a window whose last message is yet to come.
   Timestamp final_through = kBeginningOfTime;
+  std::vector<TimeRange> changed;  // The periods that it was told of without their rows.
+  uint32_t restatement = 0;
   std::string cursor;
   std::vector<EventPtr> events;
 };

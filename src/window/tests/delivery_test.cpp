@@ -1,6 +1,4 @@
 // A reader gets each final whole and as it will stay, or an error.
-#include <gtest/gtest-spi.h>
-
 #include "partition/clock/client.h"
 #include "window/definition/cursor.h"
 #include "window/definition/demands.h"
@@ -40,6 +38,12 @@ class Deliveries : public ClusterTest {
   void expect_retired() {
     ASSERT_TRUE(world->run_until([&] { return subscription_error.has_value(); }, 60s));
     EXPECT_EQ(subscription_error->code(), "72000");
+  }
+
+  void expect_changed(const TestView& view, TimeRange period) {
+    world->run_for(30s);
+    EXPECT_THAT(told[view.def->id].changed, testing::ElementsAre(period));
+    EXPECT_FALSE(subscription_error);
   }
 
   ViewPtr replace(const TestView& view, const ModelView& model) {
@@ -134,9 +138,9 @@ TEST(Cursors, AnyTextIsRefusedOrMeansWhatItIsWrittenAs) {
   EXPECT_GT(taken, 5000);
 }
 
-TEST_F(Deliveries, ASubscriberThatMissedARestatementIsToldThatItsWindowIsGone) {
+TEST_F(Deliveries, ASubscriberThatMissedARestatementOfAWindowThatIsGoneIsToldOfItsPeriod) {
   form();
-  const TestView& view = create({.window = {10s, 10s}});
+  const TestView& view = create({.window = {10s, 10s}, .restate_within = 3h});
   write(std::vector<Record>{{1, kHour}, {1, kHour + 1h}}, kHour + 2h);
   const std::string cursor = first_cursor(all_views());
   write(std::vector<Record>{{2, kHour}}, {});
@@ -144,12 +148,12 @@ TEST_F(Deliveries, ASubscriberThatMissedARestatementIsToldThatItsWindowIsGone) {
   world->run(partition::expire(*router, table->id, kHour + 1min));
   world->run_for(10s);
   subscribe(1, {.views = {view.def}, .after = {cursor}});
-  expect_retired();
+  expect_changed(view, {kHour, kHour + 10s});
 }
 
 TEST_F(Deliveries, SoIsOneWhoseNodeWasCutOffMeanwhile) {
   form();
-  const TestView& view = create({.window = {10s, 10s}});
+  const TestView& view = create({.window = {10s, 10s}, .restate_within = 3h});
   write(std::vector<Record>{{1, kHour}, {1, kHour + 1h}}, kHour + 2h);
   subscribe(2, {.views = {view.def}, .from = kBeginningOfTime});
   world->run_for(5s);
@@ -160,7 +164,7 @@ TEST_F(Deliveries, SoIsOneWhoseNodeWasCutOffMeanwhile) {
   world->run(partition::expire(*router, table->id, kHour + 1min));
   world->run_for(10s);
   world->heal();
-  expect_retired();
+  expect_changed(view, {kHour, kHour + 10s});
 }
 
 TEST_F(Deliveries, ARestatementOfAWindowThatWasCutBeforeEndsNoSubscription) {
@@ -306,8 +310,7 @@ TEST_F(Deliveries, ACursorOutlastsAShorterReplacementAndTheDropOfALongerView) {
   EXPECT_FALSE(subscription_error);
 }
 
-// Expected to fail (core-28): only progress has a newer cursor, and SQL and lines of JSON leave that out.
-TEST_F(Deliveries, TheCursorOfAQuietViewsLastFinalOutlastsRetention) {
+TEST_F(Deliveries, TheLastCursorOfAQuietViewOutlastsRetention) {
   form();
   const TestView& view = create(
       {.window = {10s, 10s}, .terms = {{compare("district", "=", "1"), [](auto&&...) { return true; }}}});
@@ -319,8 +322,22 @@ TEST_F(Deliveries, TheCursorOfAQuietViewsLastFinalOutlastsRetention) {
   ASSERT_FALSE(subscription_error);
   subscribe(1, {.views = {view.def}, .after = {told[view.def->id].cursor}});
   world->run_for(10s);
-  const std::string code = subscription_error ? std::string(subscription_error->code()) : "ok";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, "ok"), "72000");
+  EXPECT_FALSE(subscription_error);
+}
+
+TEST_F(Deliveries, AQuietViewsSubscriberCanStayAwayForMuchOfTheRetention) {
+  form(3, 1, {.retention = 4min});
+  const TestView& view = create(
+      {.window = {10s, 10s}, .terms = {{compare("district", "=", "77"), [](auto&&...) { return true; }}}});
+  subscribe(0, {.views = {view.def}, .emit = Emit::kFinal, .from = kBeginningOfTime});
+  write(std::vector<Record>{{1, kStart, 77}}, kStart);
+  feed_for(10min, 2);
+  EXPECT_LE(std::ranges::count(told[view.def->id].events, Event::Type::kWindow, &Event::type), 8);
+  nodes[0].machine->kill();
+  feed_for(100s, 2);
+  subscribe(1, {.views = {view.def}, .after = {told[view.def->id].cursor}});
+  world->run_for(10s);
+  EXPECT_FALSE(subscription_error);
 }
 
 class HealedAfterSeconds : public Deliveries, public testing::WithParamInterface<int> {};

@@ -123,6 +123,7 @@ ViewPlan ModelView::plan() const {
     plan.having = expr::call(
         "<>", {expr::call("%", {count, expr::number("3")}), expr::number(std::to_string(*skipped))});
   if (top) plan.top = Top{.order = {{count, true}}, .ties = top->ties, .count = top->count};
+  plan.restate_within = restate_within;
   return plan;
 }
 

@@ -55,6 +55,7 @@ struct ModelView {
   std::vector<std::string> keys;  // Of meter, district and tariff.
   std::optional<int> skipped;
   std::optional<Best> top;
+  std::optional<Duration> restate_within;
 };
 
 ModelView random_view(sim::Random& random);

@@ -106,7 +106,7 @@ TEST_F(Restatements, NorDoesItPublishThemAsFinal) {
 
 TEST_F(Restatements, LiveFinalsOvertakeOneThatTakesLongToSend) {
   form();
-  const TestView& view = create({.window = {1s, 1s}});
+  const TestView& view = create({.window = {1s, 1s}, .restate_within = 4h});
   write({}, kStart);
   const std::unique_ptr<Subscription> first =
       nodes[0].windows->subscribe({.views = {view.def}, .emit = Emit::kFinal, .from = kStart});
@@ -136,10 +136,11 @@ TEST_F(Restatements, LiveFinalsOvertakeOneThatTakesLongToSend) {
 TEST_F(Restatements, OneThatTakesLongToFindItsFirstWindowArrivesBesideLiveFinals) {
   costs = {.cores = 4, .job = 100ms};
   form();
-  const TestView& view = create(
-      {.window = {1s, 1s}, .terms = {{compare("district", "=", "1"), [](const Record& record, TimeRange) {
-                                        return record.district == 1;
-                                      }}}});
+  const TestView& view =
+      create({.window = {1s, 1s},
+              .terms = {{compare("district", "=", "1"),
+                         [](const Record& record, TimeRange) { return record.district == 1; }}},
+              .restate_within = 100h});
   write({}, kStart);
   subscribe(0, {.views = {view.def}, .emit = Emit::kFinal, .from = kStart});
   world->run_for(3s);

@@ -1,0 +1,30 @@
+#include "window/read/sources.h"
+
+namespace millrace::window {
+
+SourceChoice choose_source(const Sources& sources, TimeRange ends, bool descending) {
+  const Timestamp first = descending ? ends.end - 1us : ends.begin;
+  if (!sources.whole.contains(first))
+    return {Source::kSaved, intersection(ends, {sources.saved.begin, sources.whole.begin})};
+  ends = intersection(ends, sources.whole);
+  if (!sources.unheld.contains(first)) return {Source::kMergers, ends};
+
+  EndSet unsaved = sources.outdated;
+  unsaved.add({.end = sources.saved.begin});
+  unsaved.add({.begin = sources.saved.end});
+  return {unsaved.contains(first) ? Source::kRecords : Source::kSaved,
+          intersection(intersection(ends, sources.unheld), unsaved.stretch_around(first))};
+}
+
+EndSet outdated_windows(const partition::SavedWindows& saved, const partition::ClockState& marks,
+                        const Windows& windows) {
+  EndSet outdated;
+  if (!marks.restatements.losses_after(saved.restated).empty() || saved.restated > marks.restatements.done) {
+    outdated.add(TimeRange());
+  } else {
+    outdated.add(marks.restatements.changes.after(saved.restated), windows);
+  }
+  return outdated;
+}
+
+}  // namespace millrace::window

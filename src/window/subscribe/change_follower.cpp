@@ -1,0 +1,166 @@
+#include "window/subscribe/change_follower.h"
+
+#include "window/definition/marks.h"
+#include "window/subscribe/history_walk.h"
+
+namespace millrace::window {
+namespace {
+
+constexpr Duration kRetryDelay = 200ms;
+
+}  // namespace
+
+ChangeFollower::ChangeFollower(const Context& context, SharedView view, Channel& channel, Outbox& outbox,
+                               Sender& sender, Timestamp began_after)
+    : context_(context),
+      view_(std::move(view)),
+      channel_(channel),
+      outbox_(outbox),
+      sender_(sender),
+      began_after_(began_after) {
+  tasks_.spawn(run());
+}
+
+Task<> ChangeFollower::run() {
+  while (true) {
+    try {
+      while (true) co_await follow_next();
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kUnavailable) || outbox_.has_failed()) co_return outbox_.fail(error);
+    }
+    co_await sleep(context_.runtime, kRetryDelay);
+  }
+}
+
+Task<> ChangeFollower::follow_next() {
+  co_await outbox_.wait_for_room();
+  std::optional<Restatement> restatement = next_restatement();
+  if (!restatement) {
+    co_await channel_.restated().wait();
+  } else if (const Instant due = due_at(*restatement); due > context_.runtime.now()) {
+    co_await sleep(context_.runtime, due - context_.runtime.now());
+  } else {
+    while (sender_.cursor().through < restatement->finals_through) co_await sender_.advanced().wait();
+    co_await send(std::move(*restatement));
+  }
+}
+
+// One that was begun is finished first, so that a subscriber which keeps losing its node still gets ahead.
+std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() const {
+  const Cursor& cursor = sender_.cursor();
+  const partition::ClockState& marks = channel_.marks();
+  const ResultLog& result_log = channel_.result_log();
+  const bool follows_rows = sender_.options().emit == Emit::kChanges;
+  const uint32_t latest = follows_rows ? result_log.restated() : marks.restatements.done;
+  Restatement next{.number = cursor.restating != 0 ? cursor.restating : latest, .place = place_};
+  if (next.number <= cursor.restated || next.number > std::min(latest, marks.restatements.done) ||
+      last_loss(marks.restatements.done, marks) > cursor.restated)
+    return std::nullopt;
+
+  const Timestamp covered_after =
+      follows_rows && cursor.restated >= result_log.exact_after() ? result_log.covered_after() : kEndOfTime;
+  // Its options can change while its results stay.
+  const SharedView current = context_.views.find(view_->id());
+  const Duration within = (current ? current : view_)->restate_within();
+  for (const partition::Change& change : marks.restatements.changes.after(cursor.restated, next.number)) {
+    const TimeRange ends = ends_altered_by(change, view_->windows);
+    if (is_empty(ends)) continue;
+    const Timestamp horizon = change.seal - within;
+    next.announced.add_windows(intersection(ends, {.end = horizon + 1us}), view_->windows);
+    next.to_read.add_windows(intersection(ends, {horizon + 1us, covered_after + 1us}), view_->windows);
+    next.finals_through = std::max(next.finals_through, ends.end - 1us);
+  }
+  for (Stamp place = next.place; follows_rows; next.place = place) {
+    const SharedRowChanges changes = result_log.next_changes(cursor.restated, place);
+    if (!changes || changes->number > next.number) break;
+    next.finals_through = std::max(next.finals_through, changes->through);
+    for (const WindowChange& change : changes->windows) next.rows[change.window.end].push_back(change);
+  }
+  // A change from before a loss may have been folded into a later one, and its windows opened again.
+  next.finals_through = std::min(next.finals_through, closed_through(view_->windows, marks.seal()));
+  return next;
+}
+
+Instant ChangeFollower::due_at(const Restatement& restatement) {
+  const Instant now = context_.runtime.now();
+  while (!sent_whole_.empty() && now - sent_whole_.front().first >= kWholePeriod) sent_whole_.pop_front();
+  for (const auto& [sent_at, end] : std::views::reverse(sent_whole_)) {
+    if (restatement.to_read.contains(end)) return sent_at + kWholePeriod;
+  }
+  return now;
+}
+
+// In the order of the windows' ends, so that the cursor can say how far it has come.
+Task<> ChangeFollower::send(Restatement restatement) {
+  sender_.begin_restatement(restatement.number);
+  const TimeRange left{sender_.cursor().restating_through + 1us, sender_.cursor().through + 1us};
+  for (const auto& [end, changes] : restatement.rows) {
+    if (!sender_.can_take_rows(end, began_after_) ||
+        std::ranges::any_of(changes, &WindowChange::must_be_read))
+      restatement.to_read.add_windows({end, end + 1us}, view_->windows);
+  }
+  const EndSet to_read = restatement.to_read.within(left);
+  std::erase_if(restatement.rows,
+                [&](const auto& rows) { return !left.contains(rows.first) || to_read.contains(rows.first); });
+
+  if (const EndSet announced = restatement.announced.within(left); !announced.empty()) {
+    const Timestamp first_sent =
+        std::min(to_read.empty() ? kEndOfTime : to_read.ranges().front().begin,
+                 restatement.rows.empty() ? kEndOfTime : restatement.rows.begin()->first);
+    const TimeRange period = period_of(announced);
+    co_await sender_.send_changed(period, std::min(period.end, first_sent - 1us));
+  }
+  for (const TimeRange ends : to_read.ranges()) {
+    co_await send_rows_before(ends.begin, restatement);
+    co_await send_read(ends, restatement.number);
+  }
+  co_await send_rows_before(kEndOfTime, restatement);
+  sender_.end_restatement();
+  place_ = restatement.place;
+}
+
+Task<> ChangeFollower::send_rows_before(Timestamp end, Restatement& restatement) {
+  for (auto& rows = restatement.rows; !rows.empty() && rows.begin()->first < end; rows.erase(rows.begin())) {
+    const std::vector<WindowChange>& changes = rows.begin()->second;
+    for (const WindowChange& change : changes) {
+      co_await outbox_.wait_for_room();
+      co_await sender_.send_rows(change, &change == &changes.back());
+    }
+  }
+}
+
+Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
+  HistoryWalk walk{ends.begin - 1us, ends.end - 1us, {number, sender_.sends_rows()}, Backlog::Lane::kChanges};
+  walk.send = [this](SharedWindowVersion window_version) -> Task<> {
+    const Timestamp end = window_version->result.window.end;
+    const bool was_sent = co_await sender_.send_restated(std::move(window_version));
+    if (was_sent && sender_.options().emit != Emit::kChanges)
+      sent_whole_.emplace_back(context_.runtime.now(), end);
+  };
+  walk.on_retired = [this, &walk](TimeRange last) -> Task<> {
+    const TimeRange period =
+        view_->windows.covered_by({walk.after + 1us, std::min(last.end, walk.through) + 1us});
+    if (period.end > walk.after) co_await sender_.send_changed(period, period.end);
+  };
+  while (!co_await walk.run(context_.runtime, channel_, outbox_)) co_await outbox_.wait_for_room();
+  sender_.restate_through(walk.through);
+}
+
+TimeRange ChangeFollower::period_of(const EndSet& ends) const {
+  return view_->windows.covered_by({ends.ranges().front().begin, ends.ranges().back().end});
+}
+
+void ChangeFollower::announce_overdue() {
+  const partition::RestatementLog& log = channel_.marks().restatements;
+  const Instant now = context_.runtime.now();
+  const uint32_t told = std::max(announced_, sender_.cursor().restated);
+  while (!untold_.empty() && untold_.front().second <= told) untold_.pop_front();
+  if (log.done > (untold_.empty() ? told : untold_.back().second)) untold_.emplace_back(now, log.done);
+  if (untold_.empty() || now - untold_.front().first < kAnnounceAfter) return;
+  EndSet altered;
+  altered.add(log.changes.after(told), view_->windows);
+  if (!altered.empty()) sender_.notify({.type = Event::Type::kChanged, .window = period_of(altered)});
+  announced_ = log.done;
+}
+
+}  // namespace millrace::window

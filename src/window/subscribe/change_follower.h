@@ -1,0 +1,60 @@
+// Tells one subscriber how restatements have changed the windows of one view that it has had.
+#pragma once
+
+#include <deque>
+
+#include "window/definition/end_set.h"
+#include "window/subscribe/sender.h"
+
+namespace millrace::window {
+
+// It runs beside the sending of finals, which never waits for it. Instead it waits for them: it begins a
+// restatement only once the subscriber has had every window that this alters. So no later final can lack it.
+class ChangeFollower {
+ public:
+  // A window comes whole no more often than this.
+  static constexpr Duration kWholePeriod = 30s;
+  // A change whose rows have taken this long is announced without them.
+  static constexpr Duration kAnnounceAfter = 45s;
+
+  // The subscriber has had no window that ends by `began_after`. Destroy it only while `sender` is paused.
+  ChangeFollower(const Context& context, SharedView view, Channel& channel, Outbox& outbox, Sender& sender,
+                 Timestamp began_after);
+
+  // Call every second or two, but not within a window.
+  void announce_overdue();
+
+ private:
+  // What the subscriber lacks of the restatements through `number`.
+  struct Restatement {
+    uint32_t number = 0;
+    Timestamp finals_through = kBeginningOfTime;  // These must be sent first.
+    EndSet announced;                             // They are before restate_within.
+    EndSet to_read;
+    std::map<Timestamp, std::vector<WindowChange>> rows;  // By end.
+    Stamp place = 0;                                      // In the result log's changes, after these.
+  };
+
+  Task<> run();
+  Task<> follow_next();
+  std::optional<Restatement> next_restatement() const;
+  Instant due_at(const Restatement& restatement);
+  Task<> send(Restatement restatement);
+  Task<> send_rows_before(Timestamp end, Restatement& restatement);
+  Task<> send_read(TimeRange ends, uint32_t number);
+  TimeRange period_of(const EndSet& ends) const;
+
+  const Context& context_;
+  SharedView view_;
+  Channel& channel_;
+  Outbox& outbox_;
+  Sender& sender_;
+  Timestamp began_after_;
+  Stamp place_ = 0;
+  std::deque<std::pair<Instant, Timestamp>> sent_whole_;  // When, and which end. Of the last kWholePeriod.
+  std::deque<std::pair<Instant, uint32_t>> untold_;       // The restatements that it has heard of, and when.
+  uint32_t announced_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::window

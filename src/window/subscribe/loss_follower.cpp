@@ -1,0 +1,78 @@
+#include "window/subscribe/loss_follower.h"
+
+#include "window/definition/marks.h"
+#include "window/subscribe/history_walk.h"
+
+namespace millrace::window {
+namespace {
+
+// Nobody knows which windows had the records that a loss took, so this many are announced even if empty.
+constexpr int kEmptyWindowsMax = 10'000;
+
+// The windows that end later have no final any more.
+Timestamp least_watermark(uint32_t restated, const partition::RestatementLog& log) {
+  Timestamp least = kEndOfTime;
+  for (const partition::Loss& loss : log.losses_after(restated)) {
+    if (loss.number <= log.done) least = std::min(least, loss.watermark);
+  }
+  return least;
+}
+
+// Those of the windows that end in `ends` which are sent even if they are empty.
+TimeRange worth_announcing(TimeRange ends, const Windows& windows, std::optional<Timestamp> from) {
+  const Timestamp newest = ends.end - kEmptyWindowsMax * windows.spec().slide;
+  return intersection(ends, {.begin = std::max(newest, from.value_or(kBeginningOfTime) + 1us)});
+}
+
+// A table clock that has lost its last states opens windows again. Their finals are void, and will come anew.
+Task<> withdraw_after(Timestamp watermark, const Context& context, const View& view, Outbox& outbox,
+                      Sender& sender, std::optional<Timestamp> from) {
+  const Windows& windows = view.windows;
+  // Those that retention has cut into cannot, so they stay as they were sent.
+  const partition::ClockState marks = (co_await latest_clock_reading(context, view.table())).marks;
+  if (const Timestamp cut = std::max(marks.cutoff, marks.expiring_before); cut > kUsableTime.begin)
+    watermark = std::max(watermark, windows.last_starting_by(cut - 1us).end);
+  const Timestamp through = sender.cursor().through;
+  if (from >= through || through <= watermark) co_return;
+  const TimeRange ends = worth_announcing({watermark + 1us, through + 1us}, windows, from);
+  for (TimeRange window = windows.first_ending_after(ends.begin - 1us); window.end < ends.end;
+       window = windows.next(window)) {
+    co_await outbox.wait_for_room();
+    co_await sender.withdraw(window);
+  }
+  sender.go_back_to(std::max(watermark, from.value_or(watermark)));
+}
+
+}  // namespace
+
+Task<> follow_losses(const Context& context, SharedView view, Channel& channel, Outbox& outbox,
+                     Sender& sender, partition::ClockState marks, SubscriptionStart start) {
+  const partition::RestatementLog& log = marks.restatements;
+  const uint32_t restated = sender.cursor().restated;
+  const Timestamp watermark = least_watermark(restated, log);
+  // It goes on with one that it had begun only if that has these very losses.
+  const uint32_t begun = sender.cursor().restating;
+  const bool goes_on = begun > restated && begun <= log.done && last_loss(log.done, marks) <= begun;
+  sender.begin_restatement(goes_on ? begun : log.done);
+  sender.forget_windows();
+
+  const Timestamp first =
+      std::max(sender.cursor().restating_through, std::min(start.began_after, sender.earliest_end() - 1us));
+  EndSet altered;
+  altered.add(log.changes.after(restated), view->windows);
+  altered = altered.within({first + 1us, std::min(sender.cursor().through, watermark) + 1us});
+  for (const TimeRange ends : altered.ranges()) {
+    HistoryWalk walk{ends.begin - 1us,
+                     ends.end - 1us,
+                     {log.done, sender.sends_rows(), worth_announcing(ends, view->windows, start.from)}};
+    walk.send = [&](SharedWindowVersion window_version) -> Task<> {
+      co_await sender.send_restated(std::move(window_version));
+    };
+    walk.on_retired = [](TimeRange) -> Task<> { co_return; };
+    while (!co_await walk.run(context.runtime, channel, outbox)) co_await outbox.wait_for_room();
+  }
+  co_await withdraw_after(watermark, context, *view, outbox, sender, start.from);
+  sender.end_restatement();
+}
+
+}  // namespace millrace::window

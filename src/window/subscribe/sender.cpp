@@ -1,0 +1,298 @@
+#include "window/subscribe/sender.h"
+
+#include <spdlog/spdlog.h>
+
+namespace millrace::window {
+namespace {
+
+// It remembers the windows of restate_within, and a few more that the watermark may pass meanwhile.
+constexpr int64_t kWindowsRememberedMax = 4096;
+constexpr int64_t kWindowsRememberedBeyond = 64;
+
+SharedWindowVersion empty_window(TimeRange window, Status status) {
+  return std::make_shared<WindowVersion>(WindowResult{window, status});
+}
+
+}  // namespace
+
+Sender::Sender(const Context& context, Outbox& outbox, Options options)
+    : context_(context),
+      outbox_(outbox),
+      options_(std::move(options)),
+      advanced_(context.runtime),
+      sent_(context.runtime),
+      posting_(context.runtime, 1) {}
+
+void Sender::begin(SharedView view, Channel& channel, Cursor cursor, Timestamp retained_from,
+                   bool is_resumed) {
+  view_ = std::move(view);
+  renderer_ = channel.renderer(outbox_.backlog(), view_, options_.filter);
+  cursor_ = cursor;
+  retained_from_ = retained_from;
+  if (is_resumed && !given_through_) given_through_ = cursor.through;
+  restatement_ = std::max(cursor.restated, cursor.restating);
+  forget_windows();
+}
+
+void Sender::forget_windows() {
+  const int64_t within = view_->restate_within() / view_->plan.window.slide;
+  sent_.begin(cursor_.through, std::min(within, kWindowsRememberedMax) + kWindowsRememberedBeyond);
+}
+
+Task<Turns::Turn> Sender::take_turn() {
+  Turns::Turn turn = co_await posting_.take();
+  restatement_ = std::max(cursor_.restated, cursor_.restating);
+  co_return turn;
+}
+
+Delivery Sender::delivery_of(SharedWindowVersion window_version, uint32_t revision,
+                             const Cursor& next) const {
+  Delivery delivery{std::move(window_version), nullptr, revision, as_given(next), options_.json};
+  if (options_.emit == Emit::kChanges) delivery.restatement = restatement_;
+  return delivery;
+}
+
+Cursor Sender::as_given(Cursor cursor) const {
+  cursor.cluster = context_.catalog.state()->cluster;
+  if (retained_from_ > kUsableTime.begin &&
+      cursor.through < view_->windows.last_starting_by(retained_from_ - 1us).end)
+    cursor.claims_from = retained_from_;
+  return cursor;
+}
+
+Task<> Sender::send_final(SharedWindowVersion window_version, Priority priority, bool more_follows) {
+  const Turns::Turn turn = co_await take_turn();
+  const WindowResult& result = window_version->result;
+  const Timestamp end = result.window.end;
+  retained_from_ = std::min(retained_from_, result.window.begin);
+  const auto revised = provisional_.find(end);
+  const uint32_t last_revision = revised == provisional_.end() ? 0 : revised->second.revision;
+  // An empty window needs a message only to replace one that had rows.
+  if (result.rows.rows > 0 || window_version->is_paged() || result.error || last_revision > 0) {
+    Cursor next = cursor_;
+    next.through = end;
+    co_await send_closed(delivery_of(window_version, last_revision + 1, next), priority, more_follows);
+  }
+  advance(end);
+}
+
+void Sender::advance(Timestamp through) {
+  cursor_.through = through;
+  provisional_.erase(provisional_.begin(), provisional_.upper_bound(through));
+  advanced_.notify();
+}
+
+Task<> Sender::renew_cursor(Status status) {
+  const Turns::Turn turn = co_await take_turn();
+  const TimeRange window = view_->windows.last_ending_by(cursor_.through);
+  if (window.end <= given_through_) co_return;
+  co_await send_closed(delivery_of(empty_window(window, status), 1, cursor_), Priority::kPane);
+}
+
+void Sender::begin_restatement(uint32_t number) {
+  if (std::exchange(cursor_.restating, number) != number) cursor_.restating_through = kBeginningOfTime;
+}
+
+void Sender::restate_through(Timestamp through) { cursor_ = after_restated(through); }
+
+void Sender::end_restatement() {
+  cursor_.restated = std::exchange(cursor_.restating, 0);
+  cursor_.restating_through = kBeginningOfTime;
+}
+
+Cursor Sender::after_restated(Timestamp end) const {
+  Cursor next = cursor_;
+  next.restating_through = std::max(next.restating_through, end);
+  return next;
+}
+
+// Rows that do not show their groups can be replaced only by `replaced`, which JSON alone has.
+bool Sender::sends_rows() const {
+  return options_.emit == Emit::kChanges && (options_.json || shows_groups(view_->plan));
+}
+
+Task<bool> Sender::send_restated(SharedWindowVersion window_version) {
+  const Timestamp end = window_version->result.window.end;
+  const SentWindow had = sent_.find(end);
+  bool differs = true;
+  if (window_version->is_paged() && had.digest)
+    differs = co_await digest_of_pages(window_version) != had.digest;
+  if (differs) {
+    const Turns::Turn turn = co_await take_turn();
+    Delivery delivery = delivery_of(window_version, had.revision + 1, after_restated(end));
+    delivery.is_restated = true;
+    if (!window_version->is_paged()) {
+      delivery.known_digest = had.digest;
+      if (had.baseline) delivery.previous = *had.baseline;
+    }
+    differs = co_await send_closed(std::move(delivery), Priority::kScan);
+  }
+  restate_through(end);
+  co_return differs;
+}
+
+// A filter may have made it fail, for all that is known of a window from before the subscription resumed.
+bool Sender::can_take_rows(Timestamp end, Timestamp began_after) const {
+  const SentWindow had = sent_.find(end);
+  return sends_rows() && !had.has_failed && (!had.is_unknown() || (end > began_after && !options_.filter));
+}
+
+Task<> Sender::send_rows(WindowChange change, bool is_last_of_window) {
+  const Turns::Turn turn = co_await take_turn();
+  const Timestamp end = change.window.end;
+  const SentWindow had = sent_.find(end);
+  Delivery delivery =
+      delivery_of(change.after, had.revision + 1, is_last_of_window ? after_restated(end) : cursor_);
+  delivery.is_restated = true;
+  // The rows that differ from none are all that there are, so a window's first message is whole.
+  if (had.revision == 0) {
+    delivery.known_digest = 0;
+  } else {
+    delivery.previous = change.before;
+  }
+  const Posted posted = co_await post(delivery, Priority::kRevision);
+  if (posted.reach != Posted::Reach::kNothing)
+    sent_.note({.end = end, .revision = delivery.revision, .has_failed = posted.has_failed});
+  if (is_last_of_window) restate_through(end);
+}
+
+Task<> Sender::send_changed(TimeRange period, Timestamp restating_through) {
+  const Turns::Turn turn = co_await take_turn();
+  restate_through(restating_through);
+  notify({.type = Event::Type::kChanged, .window = period});
+}
+
+Task<> Sender::withdraw(TimeRange window) {
+  const Turns::Turn turn = co_await take_turn();
+  const uint32_t revision = sent_.find(window.end).revision + 1;
+  co_await send_closed(delivery_of(empty_window(window, Status::kRestated), revision, cursor_),
+                       Priority::kScan);
+}
+
+void Sender::go_back_to(Timestamp through) {
+  cursor_.through = through;
+  if (given_through_) given_through_ = std::min(*given_through_, through);
+}
+
+void Sender::notify(Event event) {
+  event.view = view_->def;
+  if (event.type == Event::Type::kChanged) event.window = view_->plan.window.shown(event.window);
+  event.cursor = as_given(cursor_).to_string();
+  if (options_.emit == Emit::kChanges) event.restatement = restatement_;
+  outbox_.add(render_notice(std::move(event), options_.json));
+}
+
+// The caller has the turn. False if there was nothing to tell.
+Task<bool> Sender::send_closed(Delivery delivery, Priority priority, bool more_follows) {
+  const SharedWindowVersion window_version = delivery.window_version;
+  const Posted posted =
+      co_await (window_version->is_paged() ? post_pages(delivery) : post(delivery, priority, more_follows));
+  if (posted.reach == Posted::Reach::kNothing) co_return false;
+  SentWindow sent{.end = window_version->result.window.end,
+                  .revision = delivery.revision,
+                  .has_failed = posted.has_failed,
+                  .digest = posted.digest};
+  if (sends_rows() && !posted.has_failed) sent.baseline = outbox_.backlog().baselines().keep(window_version);
+  sent_.note(std::move(sent));
+  co_return true;
+}
+
+Task<uint64_t> Sender::digest_of_pages(SharedWindowVersion window_version) {
+  uint64_t digest = 0;
+  for (PageReader pages(context_, view_, window_version); pages.has_more();)
+    digest += co_await renderer_->digest_of(co_await pages.next());
+  co_return digest;
+}
+
+Task<Sender::Posted> Sender::post_pages(Delivery delivery) {
+  Posted all;
+  try {
+    for (PageReader pages(context_, view_, delivery.window_version);
+         pages.has_more() && all.reach != Posted::Reach::kEnd;) {
+      co_await outbox_.wait_for_room();
+      delivery.window_version = std::make_shared<WindowVersion>(co_await pages.next());
+      delivery.more = pages.has_more();
+      const Posted page = co_await post(delivery, Priority::kScan);
+      if (page.reach == Posted::Reach::kNothing) continue;
+      all = {page.reach, page.has_failed, all.digest + page.digest};
+      is_within_window_ = page.reach == Posted::Reach::kPart;
+    }
+  } catch (const Error& error) {
+    // A window that has been begun cannot be begun again, nor followed by another.
+    if (is_within_window_) outbox_.fail(error);
+    throw;
+  }
+  co_return all;
+}
+
+// Events for which other subscribers have left no memory wait on disk.
+Task<Sender::Posted> Sender::post(Delivery delivery, Priority priority, bool more_follows) {
+  const bool is_for_all = priority != Priority::kScan && !options_.filter;
+  Posted posted;
+  for (Turns::Turn with_memory;;) {
+    auto [events, digest] = co_await renderer_->events_for(delivery, priority);
+    with_memory = nullptr;
+    if (events.empty()) co_return {};
+    posted = {events.back()->more ? Posted::Reach::kPart : Posted::Reach::kEnd,
+              events.back()->error.has_value(), digest};
+    if (outbox_.admits(events, is_for_all)) {
+      for (EventPtr& event : events) outbox_.add(std::move(event), more_follows);
+      break;
+    }
+    events.clear();
+    if (!outbox_.has_room()) {
+      co_await outbox_.wait_for_room();
+      continue;
+    }
+    try {
+      co_await outbox_.add(renderer_->spool_for(delivery, priority), view_->def);
+      break;
+    } catch (const Error& error) {
+      spdlog::debug("a subscriber's events cannot wait on disk: {}", error.message());
+    }
+    with_memory = co_await outbox_.backlog().wait_for_memory();
+  }
+  given_through_ = delivery.cursor.through;
+  earliest_end_ = std::min(earliest_end_, delivery.window_version->result.window.end);
+  co_return posted;
+}
+
+Task<bool> Sender::send_revision(const ResultLog& result_log) {
+  for (const auto& [end, latest] : result_log.provisional()) {
+    const SharedWindowVersion window_version = latest;  // The result log may change meanwhile.
+    if (end <= cursor_.through) continue;
+    Revised& revised = provisional_[end];
+    if (revised.window_version == window_version) continue;
+    const Turns::Turn turn = co_await take_turn();
+    co_await revise(revised, window_version);
+    co_return true;
+  }
+  // Windows that the result log has given up revising need only their revision numbers.
+  for (auto& [end, revised] : provisional_) {
+    if (end < result_log.revised_from()) revised.window_version = nullptr;
+  }
+  co_return false;
+}
+
+Task<> Sender::withdraw_revisions() {
+  for (auto& [end, revised] : provisional_) {
+    if (!revised.window_version) continue;
+    WindowResult none = slice_of(revised.window_version->result, 0, 0);
+    none.error.reset();
+    const Turns::Turn turn = co_await take_turn();
+    co_await revise(revised, std::make_shared<WindowVersion>(std::move(none)));
+    revised.window_version = nullptr;
+  }
+}
+
+Task<> Sender::revise(Revised& revised, SharedWindowVersion window_version) {
+  Delivery delivery = delivery_of(window_version, revised.revision + 1, cursor_);
+  delivery.previous = revised.window_version;
+  if (delivery.previous || window_version->result.rows.rows > 0 || window_version->result.error) {
+    if ((co_await post(delivery, Priority::kRevision)).reach != Posted::Reach::kNothing)
+      revised.revision = delivery.revision;
+  }
+  revised.window_version = std::move(window_version);
+}
+
+}  // namespace millrace::window

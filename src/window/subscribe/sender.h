@@ -1,0 +1,121 @@
+// Puts one view's windows into one subscriber's outbox, and so knows what that subscriber has.
+#pragma once
+
+#include "window/subscribe/channel.h"
+#include "window/subscribe/outbox.h"
+#include "window/subscribe/sent_windows.h"
+
+namespace millrace::window {
+
+// Two tasks may send at once, and each window's messages stay together.
+class Sender {
+ public:
+  struct Options {
+    Emit emit = Emit::kAll;
+    bool json = false;
+    std::optional<expr::Expr> filter;
+  };
+
+  Sender(const Context& context, Outbox& outbox, Options options);
+
+  const Options& options() const { return options_; }
+  // Whether it can be sent just the rows that differ.
+  bool sends_rows() const;
+  const Cursor& cursor() const { return cursor_; }
+  // Notified when cursor().through has moved.
+  Signal& advanced() { return advanced_; }
+  // The subscriber has no claim to windows that start earlier: they had been cut into when it began.
+  Timestamp retained_from() const { return retained_from_; }
+  // The `through` of the last cursor that a window's message has had, or that the subscriber came with.
+  std::optional<Timestamp> given_through() const { return given_through_; }
+  // Of the windows that it has sent.
+  Timestamp earliest_end() const { return earliest_end_; }
+  uint32_t restatement() const { return restatement_; }
+  // No other message of this view may be added meanwhile.
+  bool is_within_window() const { return is_within_window_; }
+
+  // Call it first, and again for each query that replaces the view's.
+  void begin(SharedView view, Channel& channel, Cursor cursor, Timestamp retained_from, bool is_resumed);
+  // While the result lives nothing is sent, so a task that sends may be cancelled.
+  Task<Turns::Turn> pause() { return posting_.take(); }
+
+  // The next window that has records.
+  Task<> send_final(SharedWindowVersion window_version, Priority priority, bool more_follows = false);
+  // No window between the cursor and `through` has records.
+  void advance(Timestamp through);
+  // An empty message for the newest closed window, which has had none.
+  Task<> renew_cursor(Status status);
+
+  // Sends the first provisional window that the subscriber has an older version of. False if there is none.
+  Task<bool> send_revision(const ResultLog& result_log);
+  // Removes all the provisional rows that it has.
+  Task<> withdraw_revisions();
+
+  // Between these two, the windows that the restatements through `number` have altered are sent in order.
+  // With another number than the cursor's, it begins from the first.
+  void begin_restatement(uint32_t number);
+  void end_restatement();
+  // None is left to send that ends by `through`.
+  void restate_through(Timestamp through);
+  // Sends nothing if the subscriber is known to have it so. Under Emit::kChanges, sends only the rows that
+  // differ if those are known. False if it has sent nothing.
+  Task<bool> send_restated(SharedWindowVersion window_version);
+  // Whether the subscriber has a version of that window to which rows can be added.
+  bool can_take_rows(Timestamp end, Timestamp began_after) const;
+  Task<> send_rows(WindowChange change, bool is_last_of_window);
+  // Tells of a period whose rows are not sent. That completes the windows that end by `restating_through`.
+  Task<> send_changed(TimeRange period, Timestamp restating_through);
+
+  // After a loss, no window counts as unchanged.
+  void forget_windows();
+  // Empties a window whose final is void.
+  Task<> withdraw(TimeRange window);
+  // The windows that end after `through` will have finals again.
+  void go_back_to(Timestamp through);
+
+  // Adds a message that has no rows at once, with the cursor as it is. Not within a window.
+  void notify(Event event);
+
+ private:
+  struct Revised {
+    SharedWindowVersion window_version;
+    uint32_t revision = 0;
+  };
+
+  // What has gone into the outbox for a window, or for one page of it.
+  struct Posted {
+    enum class Reach : uint8_t { kNothing, kPart, kEnd };
+
+    Reach reach = Reach::kNothing;
+    bool has_failed = false;
+    uint64_t digest = 0;
+  };
+
+  Task<Turns::Turn> take_turn();
+  Delivery delivery_of(SharedWindowVersion window_version, uint32_t revision, const Cursor& next) const;
+  Cursor after_restated(Timestamp end) const;
+  Task<bool> send_closed(Delivery delivery, Priority priority, bool more_follows = false);
+  Task<uint64_t> digest_of_pages(SharedWindowVersion window_version);
+  Task<Posted> post_pages(Delivery delivery);
+  Task<Posted> post(Delivery delivery, Priority priority, bool more_follows = false);
+  Task<> revise(Revised& revised, SharedWindowVersion window_version);
+  Cursor as_given(Cursor cursor) const;
+
+  const Context& context_;
+  Outbox& outbox_;
+  Options options_;
+  SharedView view_;
+  std::shared_ptr<Renderer> renderer_;
+  Cursor cursor_;
+  Signal advanced_;
+  Timestamp retained_from_ = kBeginningOfTime;
+  std::optional<Timestamp> given_through_;
+  Timestamp earliest_end_ = kEndOfTime;
+  uint32_t restatement_ = 0;  // What messages carry. It follows the cursor only between them, so never falls.
+  SentWindows sent_;
+  std::map<Timestamp, Revised> provisional_;  // By end.
+  Turns posting_;
+  bool is_within_window_ = false;
+};
+
+}  // namespace millrace::window

@@ -1,0 +1,36 @@
+#include "window/subscribe/sent_windows.h"
+
+namespace millrace::window {
+
+void SentWindows::begin(Timestamp through, size_t count_max) {
+  while (!windows_.empty()) forget_oldest();
+  complete_after_ = through;
+  count_max_ = count_max;
+}
+
+SentWindow SentWindows::find(Timestamp end) const {
+  const auto found = std::ranges::lower_bound(windows_, end, {}, &SentWindow::end);
+  if (found != windows_.end() && found->end == end) return *found;
+  if (end > complete_after_) return {.end = end, .digest = 0};
+  return {end, forgotten_revision_};
+}
+
+void SentWindows::note(SentWindow window) {
+  window.was_sent = true;
+  const auto place = std::ranges::lower_bound(windows_, window.end, {}, &SentWindow::end);
+  if (place != windows_.end() && place->end == window.end) {
+    *place = std::move(window);
+  } else {
+    windows_.insert(place, std::move(window));
+  }
+  if (windows_.size() > count_max_) forget_oldest();
+  charge_.set(windows_.size() * sizeof(SentWindow));
+}
+
+void SentWindows::forget_oldest() {
+  complete_after_ = std::max(complete_after_, windows_.front().end);
+  forgotten_revision_ = std::max(forgotten_revision_, windows_.front().revision);
+  windows_.pop_front();
+}
+
+}  // namespace millrace::window

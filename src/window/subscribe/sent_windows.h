@@ -1,0 +1,41 @@
+// What one subscriber has of a view's latest closed windows, so that none is sent again unchanged.
+#pragma once
+
+#include <deque>
+
+#include "window/subscribe/baselines.h"
+
+namespace millrace::window {
+
+struct SentWindow {
+  // The subscriber may have any version of it, or none.
+  bool is_unknown() const { return revision > 0 && !was_sent; }
+
+  Timestamp end;
+  uint32_t revision = 0;  // Of its last message, or one that is no lower. Zero if it has had none.
+  bool was_sent = false;
+  bool has_failed = false;
+  std::optional<uint64_t> digest;  // Of its rows, if that is known. See digest_of().
+  Baselines::Baseline baseline;
+};
+
+class SentWindows {
+ public:
+  explicit SentWindows(Runtime& runtime) : charge_(runtime.memory()) {}
+
+  // Forgets all, and from now on keeps `count_max`. Those that end after `through` are yet to be sent.
+  void begin(Timestamp through, size_t count_max);
+  SentWindow find(Timestamp end) const;
+  void note(SentWindow window);
+
+ private:
+  void forget_oldest();
+
+  size_t count_max_ = 0;
+  std::deque<SentWindow> windows_;  // By end.
+  Timestamp complete_after_;        // A window that ends later, and is not among them, has had no message.
+  uint32_t forgotten_revision_ = 1;
+  MemoryCharge charge_;
+};
+
+}  // namespace millrace::window

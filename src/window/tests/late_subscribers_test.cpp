@@ -1,0 +1,237 @@
+// What subscribers hear of late records.
+#include "partition/clock/client.h"
+#include "window/definition/cursor.h"
+#include "window/subscribe/change_follower.h"
+#include "window/tests/cluster.h"
+
+namespace millrace::window {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Timestamp kHour = sim::World::kStart - 3h;
+
+class LateSubscribers : public ClusterTest {
+ protected:
+  void SetUp() override { form(3, 1, {.allowed_lateness = std::nullopt}); }
+
+  // Three meters in each window of ten seconds, for a minute, which the subscriber then has.
+  void follow_a_minute(const TestView& view, Emit emit, SubscribeRequest request = {}) {
+    write({}, kHour);
+    request.views = {view.def};
+    request.emit = emit;
+    request.from = kHour;
+    subscribe(0, request);
+    std::vector<Record> some;
+    for (Timestamp time = kHour; time < kHour + 1min; time += 10s) {
+      for (int64_t meter = 1; meter <= 3; ++meter) some.push_back({meter, time, 1, "day", meter});
+    }
+    write(some, kHour + 1min);
+    ASSERT_TRUE(world->run_until([&] { return told[view.def->id].final_through >= kHour + 1min; }, 5s));
+    news(view);
+  }
+
+  void write_late(std::vector<Record> late, Duration wait = 10s) {
+    write(late, {});
+    world->run_for(wait);
+  }
+
+  // The windows' messages since the last call.
+  std::vector<EventPtr> news(const TestView& view) {
+    std::vector<EventPtr> events = std::exchange(told[view.def->id].events, {});
+    std::erase_if(events, [](const EventPtr& event) { return event->type != Event::Type::kWindow; });
+    return events;
+  }
+
+  // Each as "second of its end: rows - removed", or "second whole: rows".
+  Lines news_as_text(const TestView& view) {
+    Lines lines;
+    for (const EventPtr& event : news(view)) {
+      EXPECT_EQ(event->status, Status::kRestated);
+      lines.push_back(fmt::format("{}{}: {}", (event->window.end - kHour) / 1s, event->whole ? " whole" : "",
+                                  fmt::join(lines_of(event->rows), " ")));
+      for (const std::string& line : lines_of(event->removed)) lines.back() += " - " + line;
+    }
+    return lines;
+  }
+
+  static ModelView::Term in_district_1() {
+    return {compare("district", "=", "1"),
+            [](const Record& record, TimeRange) { return record.district == 1; }};
+  }
+};
+
+TEST_F(LateSubscribers, AChangedWindowComesWholeAndNoOtherDoes) {
+  const TestView& view = create({.window = {10s, 10s}, .terms = {in_district_1()}, .keys = {"meter"}});
+  follow_a_minute(view, Emit::kFinal);
+  write_late({{2, kHour + 11s, 1, "day", 7}, {2, kHour + 31s, 2, "day", 7}});
+  EXPECT_THAT(news_as_text(view), ElementsAre("20 whole: 1|1|1|1| 2|2|9|7| 3|1|3|3|"));
+  EXPECT_THAT(told[view.def->id].changed, IsEmpty());
+}
+
+TEST_F(LateSubscribers, AWindowComesWholeAtMostEveryThirtySecondsAndOthersAtOnce) {
+  const TestView& view = create({.window = {10s, 10s}});
+  follow_a_minute(view, Emit::kAll);
+  write_late({{1, kHour + 1s}}, 5s);
+  write_late({{1, kHour + 11s}}, 5s);
+  EXPECT_EQ(news(view).size(), 2);
+  std::vector<Duration> sent_at;
+  for (int record = 0; record < 1000; ++record) {
+    write_late({{100 + record, kHour + 21s}}, 100ms);
+    if (!news(view).empty()) sent_at.push_back(world->elapsed());
+  }
+  ASSERT_GE(sent_at.size(), 4);
+  for (size_t i = 1; i < sent_at.size(); ++i) EXPECT_GT(sent_at[i] - sent_at[i - 1], 29'500ms);
+  world->run_for(35s);
+  expect_finals(view);
+  EXPECT_THAT(told[view.def->id].changed, IsEmpty());
+}
+
+TEST_F(LateSubscribers, OnlyTheRowsThatChangeOrLeaveAreSent) {
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}, .skipped = 0});
+  follow_a_minute(view, Emit::kChanges);
+  write_late({{2, kHour + 11s, 1, "day", 7}});
+  EXPECT_THAT(news_as_text(view), ElementsAre("20: 2|2|9|7|"));
+  const uint32_t first = told[view.def->id].restatement;
+  write_late({{2, kHour + 12s}});
+  EXPECT_THAT(news_as_text(view), ElementsAre("20:  - 2|2|9|7|"));
+  EXPECT_GT(told[view.def->id].restatement, first);
+  expect_finals(view);
+}
+
+TEST_F(LateSubscribers, AGroupThatDropsOutOfATopIsRemoved) {
+  const TestView& view =
+      create({.window = {10s, 10s}, .keys = {"meter"}, .top = ModelView::Best{2, Top::Ties::kByKeys}});
+  follow_a_minute(view, Emit::kChanges);
+  write_late({{3, kHour + 11s}});
+  EXPECT_THAT(news_as_text(view), ElementsAre("20: 3|2|3|3| - 2|1|2|2|"));
+  write_late({{9, kHour + 11s}});
+  EXPECT_THAT(news(view), IsEmpty());
+}
+
+TEST_F(LateSubscribers, ARowThatStopsPassingTheFilterIsRemoved) {
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
+  SubscribeRequest request;
+  request.filters[view.def->id] = expr::call("=", {expr::column(1, expr::kBigint), expr::number("1")});
+  follow_a_minute(view, Emit::kChanges, request);
+  write_late({{2, kHour + 11s}});
+  EXPECT_THAT(news_as_text(view), ElementsAre("20:  - 2|1|2|2|"));
+  write_late({{2, kHour + 12s}});
+  EXPECT_THAT(news(view), IsEmpty());
+}
+
+TEST_F(LateSubscribers, AViewWithoutPanesSendsOnlyChangedRowsToo) {
+  const TestView& view =
+      create({.window = {10s, 10s},
+              .terms = {{expr::call(">=", {col("ts"), col("window_start")}), [](auto&&...) { return true; }}},
+              .keys = {"meter"}});
+  follow_a_minute(view, Emit::kChanges);
+  write_late({{2, kHour + 11s}});
+  EXPECT_THAT(news_as_text(view), ElementsAre("20: 2|2|2|2|"));
+}
+
+class LateSubscribersOf : public LateSubscribers, public testing::WithParamInterface<Emit> {};
+INSTANTIATE_TEST_SUITE_P(, LateSubscribersOf, testing::Values(Emit::kAll, Emit::kFinal, Emit::kChanges));
+
+TEST_P(LateSubscribersOf, AClosedWindowsFirstRowsComeWhole) {
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
+  follow_a_minute(view, GetParam());
+  write({}, kHour + 2min);
+  world->run_for(3s);
+  write_late({{2, kHour + 71s}, {2, kHour - 15s}});
+  EXPECT_THAT(news_as_text(view), ElementsAre("-10 whole: 2|1|||", "80 whole: 2|1|||"));
+}
+
+TEST_P(LateSubscribersOf, ChangesBeforeRestateWithinAreOneMessageWithoutRows) {
+  const TestView& view = create({.window = {10s, 10s}, .restate_within = 20s});
+  follow_a_minute(view, GetParam());
+  write_late({{1, kHour + 1s}, {1, kHour + 39s}, {1, kHour + 41s}});
+  EXPECT_THAT(told[view.def->id].changed, ElementsAre(TimeRange{kHour, kHour + 40s}));
+  EXPECT_THAT(news_as_text(view), ElementsAre(testing::StartsWith("50")));
+}
+
+TEST_P(LateSubscribersOf, TheLastCursorBringsNothingAgainAndMissesNothing) {
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
+  follow_a_minute(view, GetParam());
+  write_late({{1, kHour + 1s}, {1, kHour + 41s}});
+  nodes[0].machine->kill();
+  EXPECT_EQ(news(view).size(), 2);
+  write_late({{1, kHour + 21s}});
+  subscribe(1, {.views = {view.def}, .emit = GetParam(), .after = {told[view.def->id].cursor}});
+  world->run_for(10s);
+  EXPECT_THAT(news_as_text(view), ElementsAre(testing::StartsWith("30")));
+  expect_finals(view);
+}
+
+// It takes one message from each subscription, so it would never end if a restatement were begun again.
+TEST_P(LateSubscribersOf, CursorsFromTheMiddleOfRestatementsMissNoChange) {
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
+  follow_a_minute(view, GetParam());
+  nodes[0].machine->kill();
+  Told& subscriber = told[view.def->id];
+  const auto take_one = [&](size_t node) {
+    const std::unique_ptr<Subscription> subscription = nodes[node].windows->subscribe(
+        {.views = {view.def}, .emit = GetParam(), .after = {subscriber.cursor}});
+    for (int waits = 0; waits < 4; ++waits) {
+      for (const EventPtr& event : world->run(subscription->next())) {
+        if (event->type == Event::Type::kProgress) continue;
+        subscriber.take(*event, 1);
+        return true;
+      }
+    }
+    return false;
+  };
+  for (int round = 1; round <= 4; ++round) {
+    std::vector<Record> late;
+    for (Timestamp time = kHour; time < kHour + 1min; time += 10s) late.push_back({round, time + 1s});
+    write_late(late);
+    for (int taken = 0; taken < 2; ++taken) ASSERT_TRUE(take_one(1 + taken));
+    EXPECT_NE(Cursor::parse(subscriber.cursor).restating, 0);
+  }
+  for (int taken = 0; take_one(1 + taken % 2); ++taken) ASSERT_LT(taken, 30);
+  EXPECT_EQ(subscriber.closed(), view.model.results(records, {}));
+}
+
+TEST_P(LateSubscribersOf, FinalsAreOnTimeBesideConstantLateRecordsAndAllEndsRight) {
+  create({.window = {20s, 5s}, .keys = {"meter"}, .skipped = 1});
+  create({.window = {5s, 5s}, .keys = {"district"}, .top = ModelView::Best{2, Top::Ties::kShareRank}});
+  feed_for(15s);
+  SubscribeRequest request = all_views();
+  request.emit = GetParam();
+  request.from = kBeginningOfTime;
+  subscribe(0, request);
+  for (int second = 0; second < 90; ++second) {
+    const Timestamp passed = watermark();
+    for (int half = 0; half < 2; ++half) {
+      feed_for(500ms);
+      write(std::vector{random_record(world->random(), passed - Duration(world->random().below(60'000'000)))},
+            {});
+    }
+    for (const TestView& view : views) {
+      if (second > 5) EXPECT_GT(told[view.def->id].final_through, passed - 5s - 2s);
+    }
+  }
+  world->run_for(GetParam() == Emit::kChanges ? 10s : 40s);
+  for (const TestView& view : views) {
+    expect_finals(view);
+    EXPECT_THAT(told[view.def->id].changed, IsEmpty());
+  }
+}
+
+TEST_F(LateSubscribers, AChangeWhoseRowsCannotBeHadIsAnnouncedFirst) {
+  const TestView& view = create({.window = {10s, 10s}});
+  follow_a_minute(view, Emit::kFinal);
+  write_late({{1, kHour + 1s}}, 5s);
+  write_late({{2, kHour + 1s}}, 5s);
+  // Its rows wait for the window's thirty seconds, and then for the other nodes.
+  world->isolate(nodes[0].machine->address());
+  world->run_for(ChangeFollower::kAnnounceAfter);
+  EXPECT_THAT(told[view.def->id].changed, ElementsAre(TimeRange{kHour, kHour + 10s}));
+  world->heal();
+  world->run_for(20s);
+  expect_finals(view);
+}
+
+}  // namespace
+}  // namespace millrace::window
