@@ -136,6 +136,9 @@ Task<> Feeds::send_request(size_t index, uint64_t run, feed::Client& client, par
   if (unanswered.size() < readings.size()) stage_.on_cue(Stage::Cue::kAcknowledged);
   if (feed.run == run) feed.unanswered = unanswered;
 
+  feed.claimed = std::max(feed.claimed, progress);
+  if (!stage_.scenario.feed_timeout)
+    stage_.model.limit_watermark(std::ranges::min_element(feeds_, {}, &Feed::claimed)->claimed);
   const bool states = !stage_.scenario.feed_timeout || index == 0 || progress == last_progress_;
   co_await request.finish(states ? feed::Progress{feed::Progress::Kind::kStated, progress}
                                  : feed::Progress{});
@@ -183,15 +186,27 @@ void Feeds::make_readings(Feed& feed) {
                                                     : random.between(0s, now - feed.made_through + 1s));
     // Whole seconds are the edges of windows.
     if (random.chance(0.1)) time = floor_to(time, 1s) + 1s;
-    const Reading reading{{time, static_cast<int32_t>(random.below(stage_.scenario.meters))},
-                          static_cast<int32_t>(random.below(Scenario::kLoadMax))};
-    if (stage_.model.offer(reading, straggles || stage_.scenario.feed_timeout))
-      feed.unanswered.push_back(reading);
+    make_reading(feed, time, straggles);
+  }
+  if (!stage_.scenario.allowed_lateness && random.chance(0.15)) {
+    // Now and then they are so many that partitions only mark their times.
+    const bool is_bulk = random.chance(0.02);
+    stage_.counters[is_bulk ? "bulk_loads_of_history" : "old_records_sent"] += 1;
+    const Duration age = random.between(1s, now - Scenario::kFirstEventTime + Scenario::kHistory);
+    for (size_t left = is_bulk ? 300 * stage_.scenario.partitions : 1; left > 0; --left)
+      make_reading(feed, now - age + random.between(0s, std::min<Duration>(age, 10s)), true);
   }
   if (random.chance(0.1))
     feed.unanswered.push_back({{Scenario::kFuture + (now - Scenario::kFirstEventTime),
                                 static_cast<int32_t>(random.below(stage_.scenario.meters))}});
   feed.made_through = now;
+}
+
+void Feeds::make_reading(Feed& feed, Timestamp time, bool straggles) {
+  const Reading reading{{time, static_cast<int32_t>(stage_.random.below(stage_.scenario.meters))},
+                        static_cast<int32_t>(stage_.random.below(Scenario::kLoadMax))};
+  if (stage_.model.offer(reading, straggles || stage_.scenario.feed_timeout))
+    feed.unanswered.push_back(reading);
 }
 
 }  // namespace millrace::simulation

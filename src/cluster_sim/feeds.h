@@ -16,7 +16,7 @@ class Feeds {
   // Nothing new is made, and each feed ends by stating `progress`.
   void finish(Timestamp progress) { last_progress_ = progress; }
   bool finished() const;
-  // No record that is still to be made will be older.
+  // No record that is still to be made will be older, unless the table saves all late ones.
   Timestamp made_from() const;
 
  private:
@@ -24,6 +24,7 @@ class Feeds {
     Seat seat;
     sim::Machine* machine = nullptr;  // Of a native client. Others go through a node.
     Timestamp made_through = Scenario::kFirstEventTime;
+    Timestamp claimed = Scenario::kFirstEventTime;  // The most progress that it has tried to state.
     Timestamp recorded = Scenario::kFirstEventTime;
     std::vector<Reading> unanswered;
     Duration waited{};  // For the outcomes of those.
@@ -37,6 +38,7 @@ class Feeds {
   Task<> send_request(size_t index, uint64_t run, feed::Client& client, partition::TablePtr table,
                       sim::Machine& machine);
   void make_readings(Feed& feed);
+  void make_reading(Feed& feed, Timestamp time, bool straggles);
   Duration check_delay(const sim::Machine& sender, Duration sent_at, Duration waited_before) const;
   void note_progress(Feed& feed, Timestamp progress);
 

@@ -224,7 +224,7 @@ class Loss {
       const ViewSpec& view = listener.view;
       Windows expected;
       for (Timestamp end = floor_to(kBeforeAllWindows, view.slide); end <= watermark_; end += view.slide) {
-        WindowRows rows = *model.window(view, end, Model::WindowVersion::kRestated);
+        WindowRows rows = *model.window(view, end);
         if (!rows.empty()) expected[end] = std::move(rows);
       }
       Windows read;

@@ -1,5 +1,7 @@
 #include "cluster_sim/model.h"
 
+#include <numeric>
+
 namespace millrace::simulation {
 namespace {
 
@@ -9,14 +11,34 @@ std::string show(const Key& key) {
   return fmt::format("meter {} at {}", key.meter, simulation::show(key.time));
 }
 
+Totals with(const Totals& totals, int32_t load) {
+  return {totals.count + 1, totals.total + load, std::max(totals.top, load)};
+}
+
+// The search is exhaustive. Where it would be long, only the limits are checked.
+bool can_reach(const Totals& row, const Totals& counted, std::span<const int32_t> loads, int& steps_left) {
+  if (counted.count == row.count) return counted == row;
+  if (counted.count + std::ssize(loads) < row.count || counted.total > row.total || counted.top > row.top)
+    return false;
+  return --steps_left < 0 || can_reach(row, with(counted, loads.front()), loads.subspan(1), steps_left) ||
+         can_reach(row, counted, loads.subspan(1), steps_left);
+}
+
 }  // namespace
+
+bool Bounds::admits(const Totals& row) const {
+  const Totals all = std::accumulate(optional.begin(), optional.end(), required, with);
+  if (row.count < required.count || row.total > all.total || row.top > all.top) return false;
+  int steps_left = 4000;
+  return can_reach(row, required, optional, steps_left);
+}
 
 std::string show(Timestamp time) {
   return fmt::format("{}", std::chrono::duration<double>(time - Scenario::kFirstEventTime).count());
 }
 
 bool Model::offer(const Reading& reading, bool may_be_late) {
-  return records_.try_emplace(reading.key, Record{reading.load, may_be_late}).second;
+  return records_.try_emplace(reading.key, Record{reading.load, may_be_late, world_.elapsed()}).second;
 }
 
 std::optional<Reading> Model::answered_near(Timestamp time, bool saved) const {
@@ -29,7 +51,11 @@ std::optional<Reading> Model::answered_near(Timestamp time, bool saved) const {
 
 void Model::note_saved(const Key& key, Record& record) {
   require(!record.late || record.restating, "{} was set aside as late, and is in the table", show(key));
-  if (!record.saved_at) record.saved_at = ++moment_;
+  if (record.saved_at) return;
+  record.saved_at = ++moment_;
+  record.saved_before = record.may_be_late ? watermark_max_ : key.time;
+  if (scenario_.allowed_lateness && !record.restating)
+    record.saved_before = std::min(record.saved_before, key.time + *scenario_.allowed_lateness);
 }
 
 void Model::on_outcome(const Reading& reading, Outcome outcome) {
@@ -44,7 +70,9 @@ void Model::on_outcome(const Reading& reading, Outcome outcome) {
     if (reading.key.time < kept_from()) return outcome != Outcome::kFuture;
     if (reading.load != record.load) return outcome == Outcome::kConflict;
     if (outcome == Outcome::kSaved || outcome == Outcome::kDuplicate) return true;
-    return outcome == Outcome::kLate && record.may_be_late && (!record.saved_at || record.restating);
+    const std::optional<Duration> lateness = scenario_.allowed_lateness;
+    return outcome == Outcome::kLate && record.may_be_late && lateness &&
+           reading.key.time + *lateness < watermark_max_ && (!record.saved_at || record.restating);
   };
   require(allowed(), "{} got the outcome {}{}", show(reading.key), name_of(outcome),
           record.saved_at ? ", and was saved before" : "");
@@ -54,13 +82,16 @@ void Model::on_outcome(const Reading& reading, Outcome outcome) {
 }
 
 bool Model::begin_restatement(TimeRange period) {
-  const std::ranges::subrange within(records_.lower_bound({period.begin}),
-                                     records_.lower_bound({period.end}));
-  if (std::ranges::any_of(within,
+  const std::ranges::subrange held_records(records_.lower_bound({period.begin}),
+                                           records_.lower_bound({period.end}));
+  if (std::ranges::any_of(held_records,
                           [](const auto& held) { return !held.second.saved_at && !held.second.late; })) {
     return false;
   }
-  for (auto& [key, record] : within) record.restating = record.late;
+  for (auto& [key, record] : held_records) {
+    record.restating = record.late;
+    if (record.late) record.possible_at = world_.elapsed();
+  }
   return true;
 }
 
@@ -88,33 +119,37 @@ void Model::check_scan(const std::vector<Reading>& rows, Timestamp from, Moment 
 
 void Model::close() { known_from_ = kept_from(); }
 
-template <class Counts>
-WindowRows Model::aggregate(const ViewSpec& view, Timestamp end, Counts counts) const {
-  WindowRows rows;
-  for (auto next = records_.lower_bound({end - view.size}); next != records_.lower_bound({end}); ++next) {
-    const auto& [key, record] = *next;
-    if (!counts(record) || record.load < view.load_min) continue;
-    Totals& totals = rows[view.by_meter ? key.meter : Reading{key}.feeder()];
-    totals = {totals.count + 1, totals.total + record.load, std::max(totals.top, record.load)};
+std::optional<std::map<int32_t, Bounds>> Model::bounds(const ViewSpec& view, Timestamp end, bool is_closed,
+                                                       std::optional<Moment> read_at,
+                                                       Duration seen_at) const {
+  std::map<int32_t, Bounds> groups;
+  for (const auto& [key, record] : within({end - view.size, end})) {
+    if (key.time < known_from_ && !record.saved_at && !record.late) return std::nullopt;
+    if (!record.saved_at || record.load < view.load_min) continue;
+    Bounds& group = groups[view.by_meter ? key.meter : Reading{key}.feeder()];
+    if (record.saved_at <= read_at || (is_closed && record.saved_before < end)) {
+      group.required = with(group.required, record.load);
+    } else if (record.possible_at <= seen_at) {
+      group.optional.push_back(record.load);
+    }
   }
-  std::erase_if(rows, [&](const auto& row) { return row.second.count < view.count_min; });
+  return groups;
+}
+
+std::optional<WindowRows> Model::window(const ViewSpec& view, Timestamp end) const {
+  const auto groups = bounds(view, end, true, moment_, Duration::max());
+  if (!groups) return std::nullopt;
+  WindowRows rows;
+  for (const auto& [group, records] : *groups) {
+    if (records.required.count >= view.count_min) rows[group] = records.required;
+  }
   return rows;
 }
 
-std::optional<WindowRows> Model::window(const ViewSpec& view, Timestamp end,
-                                        WindowVersion window_version) const {
-  for (auto next = records_.lower_bound({end - view.size}); next != records_.lower_bound({end}); ++next) {
-    const auto& [key, record] = *next;
-    if (key.time < known_from_ && !record.saved_at && !record.late) return std::nullopt;
-  }
-  return aggregate(view, end, [&](const Record& record) {
-    return record.saved_at && (window_version == WindowVersion::kRestated || !record.restating);
+bool Model::may_have_changed(const ViewSpec& view, Timestamp end) const {
+  return std::ranges::any_of(within({end - view.size, end}), [&](const auto& held) {
+    return held.second.saved_at && held.second.saved_before >= end;
   });
-}
-
-WindowRows Model::window_as_of(const ViewSpec& view, Timestamp end, Moment moment) const {
-  return aggregate(view, end,
-                   [&](const Record& record) { return record.saved_at && *record.saved_at <= moment; });
 }
 
 }  // namespace millrace::simulation

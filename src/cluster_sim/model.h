@@ -36,6 +36,15 @@ struct Totals {
 // A window's rows, by group.
 using WindowRows = std::map<int32_t, Totals>;
 
+// What one answer must count of a group's records, and the loads of those that it may count too.
+struct Bounds {
+  // Whether `row` is an aggregate of all the former and some of the latter.
+  bool admits(const Totals& row) const;
+
+  Totals required;
+  std::vector<int32_t> optional;
+};
+
 // A time as seconds of the scenario's event time.
 std::string show(Timestamp time);
 
@@ -60,6 +69,8 @@ class Model {
   bool offer(const Reading& reading, bool may_be_late);
   // A reading that has had an outcome, or that is known to be saved, near `time`.
   std::optional<Reading> answered_near(Timestamp time, bool saved) const;
+  // The watermark cannot be beyond this, until the next call.
+  void limit_watermark(Timestamp limit) { watermark_max_ = limit; }
   void on_outcome(const Reading& reading, partition::Outcome outcome);
 
   // The late records of `period` may now move into the table. False if some outcome there is still unknown.
@@ -71,30 +82,36 @@ class Model {
   // After a last scan of the whole table: what that did not find was never stored.
   void close();
 
-  // These need close().
-  enum class WindowVersion : uint8_t { kFirst, kRestated };
-  // Empty if retention has made it unknowable.
-  std::optional<WindowRows> window(const ViewSpec& view, Timestamp end, WindowVersion window_version) const;
-  // Of the records known to be saved at `moment`.
-  WindowRows window_as_of(const ViewSpec& view, Timestamp end, Moment moment) const;
+  // These need close(). Each is empty if retention has made the window unknowable.
+  std::optional<WindowRows> window(const ViewSpec& view, Timestamp end) const;
+  // By group, before HAVING, for an answer that came at `seen_at`. A closed window must count what was saved
+  // before the watermark passed its end, and a read what was saved before it began.
+  std::optional<std::map<int32_t, Bounds>> bounds(const ViewSpec& view, Timestamp end, bool is_closed,
+                                                  std::optional<Moment> read_at, Duration seen_at) const;
+  // Whether a record of the window may have been saved after the watermark had passed its end.
+  bool may_have_changed(const ViewSpec& view, Timestamp end) const;
 
  private:
   struct Record {
     int32_t load = 0;
     bool may_be_late = false;
+    Duration possible_at{};  // It cannot have been saved earlier.
     std::optional<Moment> saved_at;
+    Timestamp saved_before = kEndOfTime;  // The watermark had not passed this when it was saved.
     bool late = false;
     bool restating = false;
   };
 
   void note_saved(const Key& key, Record& record);
-  template <class Counts>
-  WindowRows aggregate(const ViewSpec& view, Timestamp end, Counts counts) const;
+  auto within(TimeRange times) const {
+    return std::ranges::subrange(records_.lower_bound({times.begin}), records_.lower_bound({times.end}));
+  }
 
   const Scenario& scenario_;
   const sim::World& world_;
   std::map<Key, Record> records_;
   Moment moment_ = 0;
+  Timestamp watermark_max_ = kEndOfTime;
   Timestamp known_from_ = kEndOfTime;
 };
 

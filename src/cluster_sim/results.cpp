@@ -1,5 +1,7 @@
 #include "cluster_sim/results.h"
 
+#include <fmt/ranges.h>
+
 namespace millrace::simulation {
 namespace {
 
@@ -10,15 +12,9 @@ std::string show(const WindowRows& rows) {
   return text.empty() ? " nothing" : text;
 }
 
-// Whether `part` could be an aggregate of some of the records of `whole`.
-bool is_within(const WindowRows& part, const WindowRows& whole) {
-  return std::ranges::all_of(part, [&](const auto& row) {
-    const auto found = whole.find(row.first);
-    if (found == whole.end()) return false;
-    const Totals& some = row.second;
-    const Totals& all = found->second;
-    return some == all || (some.count < all.count && some.total <= all.total && some.top <= all.top);
-  });
+std::string show(const Bounds& bounds) {
+  return fmt::format("{}/{}/{} and perhaps some of [{}]", bounds.required.count, bounds.required.total,
+                     bounds.required.top, fmt::join(bounds.optional, " "));
 }
 
 }  // namespace
@@ -31,25 +27,21 @@ void add_row(WindowRows& rows, const Batch& batch, size_t row) {
 }
 
 void judge(const Model& model, const Sighting& sighting) {
-  using window::Status;
-  const auto first = model.window(*sighting.view, sighting.end, Model::WindowVersion::kFirst);
-  const auto restated = model.window(*sighting.view, sighting.end, Model::WindowVersion::kRestated);
-  if (!first) return;
-  const std::string what =
-      fmt::format("the {} window of {} ending at {}, {} at {} ms, has{}", name_of(sighting.status),
-                  sighting.view->name, simulation::show(sighting.end),
-                  sighting.read_at ? "read" : "published", sighting.seen_at / 1ms, show(sighting.rows));
-
-  if (sighting.status == Status::kProvisional || sighting.status == Status::kIncomplete) {
-    require(is_within(sighting.rows, *restated), "{}, but the table has only{}", what, show(*restated));
-  } else {
-    // A final that was computed after the restatement already has its records.
-    require(sighting.rows == *restated || (sighting.status == Status::kFinal && sighting.rows == *first),
-            "{}, but the table has{}", what, show(*restated));
+  const ViewSpec& view = *sighting.view;
+  auto groups =
+      model.bounds(view, sighting.end, is_closed(sighting.status), sighting.read_at, sighting.seen_at);
+  if (!groups) return;
+  for (const int32_t group : std::views::keys(sighting.rows)) groups->try_emplace(group);
+  for (const auto& [group, bounds] : *groups) {
+    const auto row = sighting.rows.find(group);
+    if (row == sighting.rows.end() ? bounds.required.count < view.count_min
+                                   : row->second.count >= view.count_min && bounds.admits(row->second))
+      continue;
+    require(false, "the {} window of {} ending at {}, {} at {} ms, has{}, but group {} must count {}",
+            name_of(sighting.status), view.name, simulation::show(sighting.end),
+            sighting.read_at ? "read" : "published", sighting.seen_at / 1ms, show(sighting.rows), group,
+            show(bounds));
   }
-  if (!sighting.read_at) return;
-  const WindowRows saved = model.window_as_of(*sighting.view, sighting.end, *sighting.read_at);
-  require(is_within(saved, sighting.rows), "{}, but before the read there was{}", what, show(saved));
 }
 
 }  // namespace millrace::simulation

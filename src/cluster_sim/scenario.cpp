@@ -41,6 +41,7 @@ Scenario::Scenario(sim::Random& random)
       speed(static_cast<int64_t>(1 + random.below(5))),
       feed_timeout(mild || random.chance(0.7) ? std::nullopt : std::optional(3s)),
       retention(mild || random.chance(0.85) ? std::nullopt : std::optional(kHeadStart + 10s)),
+      allowed_lateness(random.chance(0.6) ? std::nullopt : std::optional(random.chance(0.5) ? 0s : 3s)),
       duration(retention ? 90s : random.between(10s, moves ? 45s : 30s)),
       fault_gap(random.between(500ms, 5s)),
       replace_after(mild || random.chance(0.5) ? 5min : 4s),
@@ -58,8 +59,10 @@ Scenario::Scenario(sim::Random& random)
 std::string Scenario::create_statement() const {
   return fmt::format(
       "CREATE TABLE readings (meter int, ts timestamptz, feeder int, load int, PRIMARY KEY (meter, ts)) "
-      "WITH (event_time = 'ts', lateness = '2 seconds', partitions = {}, feed_timeout = '{}'{})",
+      "WITH (event_time = 'ts', lateness = '2 seconds', partitions = {}, feed_timeout = '{}', "
+      "allowed_lateness = '{}'{})",
       partitions, feed_timeout ? fmt::format("{} seconds", *feed_timeout / 1s) : "never",
+      allowed_lateness ? fmt::format("{} seconds", *allowed_lateness / 1s) : "forever",
       retention ? fmt::format(", retention = '{} seconds'", *retention / 1s) : "");
 }
 

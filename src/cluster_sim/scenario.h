@@ -32,7 +32,9 @@ struct Scenario {
   static constexpr Timestamp kFirstEventTime = sim::World::kStart - kHeadStart;
   // Beyond max_ahead throughout a run, but not for most of the clocks that are wrong by hours.
   static constexpr Timestamp kFuture = sim::World::kStart + 2h;
-  // How far behind its feed's progress a straggler may be.
+  // Late records go back this far before that.
+  static constexpr Duration kHistory = 50s;
+  // How far behind its feed's progress a straggler may be. Where all are saved, some are of any age.
   static constexpr Duration kStragglerAge = 8s;
 
   explicit Scenario(sim::Random& random);
@@ -56,6 +58,7 @@ struct Scenario {
   // late.
   std::optional<Duration> feed_timeout;
   std::optional<Duration> retention;
+  std::optional<Duration> allowed_lateness;
   Duration duration;
   Duration fault_gap;
   Duration replace_after;

@@ -17,6 +17,7 @@ constexpr Duration kTick = 100ms;
 constexpr Duration kPatience = 60s;
 // Past the end of every window that has records.
 constexpr Duration kLongestWindow = 30s;
+constexpr Duration kChangeDelayMax = 60s;
 constexpr double kLossChance = 0.2;
 
 class Run {
@@ -31,10 +32,7 @@ class Run {
   Verdict play() {
     stage_.check([&] {
       set_up();
-      run_until("the end of the faults", stage_.scenario.duration + kTick,
-                [&, end = stage_.world.elapsed() + stage_.scenario.duration] {
-                  return stage_.world.elapsed() >= end;
-                });
+      run_for(stage_.scenario.duration);
       faults_->heal();
       finish_work();
       judge();
@@ -75,6 +73,7 @@ class Run {
     last_end_ = floor_to(stage_.scenario.event_time(stage_.world.elapsed()), 1s) + kLongestWindow;
     feeds_.finish(last_end_ + kLongestWindow);
     run_until("the feeds to finish", kPatience, [&] { return feeds_.finished(); });
+    changed_until_ = stage_.world.elapsed();
     run_until("the last finals", kPatience, [&] {
       return std::ranges::all_of(subscribers_,
                                  [&](const Subscriber& one) { return one.final_through() >= last_end_; });
@@ -94,6 +93,7 @@ class Run {
     const TimeRange all{Scenario::kFirstEventTime - 1min, last_end_};
     read_somewhere([&](size_t at) { return sql_.scan(at, all.begin); });
     stage_.model.close();
+    for (const Subscriber& subscriber : subscribers_) await_changes(subscriber);
     read_somewhere([&](size_t at) { return column_adder_.read_back(at); });
     for (const ViewSpec& view : stage_.scenario.views) {
       read_somewhere([&](size_t at) { return sql_.read_view(at, view, all); });
@@ -107,7 +107,23 @@ class Run {
     require(stage_.model.now() == closed_at, "a second reading of the table found more records");
 
     sql_.judge_all();
-    for (const Subscriber& subscriber : subscribers_) subscriber.judge_all(last_end_);
+    for (const Subscriber& subscriber : subscribers_) subscriber.judge_all();
+  }
+
+  void await_changes(const Subscriber& subscriber) {
+    const Duration deadline = changed_until_ + kChangeDelayMax;
+    while (const std::optional<Timestamp> end = subscriber.outdated(last_end_)) {
+      if (stage_.world.elapsed() > deadline) subscriber.judge_all();
+      require(stage_.world.elapsed() <= deadline,
+              "a subscriber never had the last word on the window of {} ending at {}", subscriber.view().name,
+              show(*end));
+      run_for(1s);
+    }
+  }
+
+  void run_for(Duration time) {
+    run_until("time to pass", time + kTick,
+              [&, end = stage_.world.elapsed() + time] { return stage_.world.elapsed() >= end; });
   }
 
   void read_somewhere(const std::function<Task<bool>(size_t at)>& read) {
@@ -160,6 +176,7 @@ class Run {
   std::list<Subscriber> subscribers_;
   std::optional<Faults> faults_;
   Timestamp last_end_;
+  Duration changed_until_{};  // When the last record had been saved.
 };
 
 }  // namespace

@@ -52,11 +52,8 @@ Task<std::optional<std::vector<Batch>>> attempt_sql(Stage& stage, size_t at, std
   } catch (const Error& error) {
     ++stage.counters["statements_failed_" + error.code()];
     spdlog::debug("{}: {}", sql, error.message());
-    // A restatement is asked for again and again while it cannot run, and only so many may wait.
-    const bool is_one_too_many = error.is(sqlstate::kLimitExceeded) && sql.starts_with("CALL restate");
     // A node that is cut off from the catalog may not know of a view yet.
-    const bool excused = is_one_too_many || error.is(sqlstate::kUnavailable) ||
-                         error.is(sqlstate::kUndefinedTable) ||
+    const bool excused = error.is(sqlstate::kUnavailable) || error.is(sqlstate::kUndefinedTable) ||
                          (!stage.scenario.mild && (error.is(sqlstate::kIo) || error.is(sqlstate::kDamaged)));
     if (!excused && machine.running())
       stage.fail(fmt::format("{} failed with {}: {}", sql, error.code(), error.message()));
@@ -177,6 +174,7 @@ Task<> SqlClients::churn_schema(size_t at) {
 
 // Once a run, and repeated until it is known to have happened.
 Task<> SqlClients::restate(size_t at) {
+  if (!stage_.scenario.allowed_lateness) co_return;
   if (!restating_) {
     const Timestamp end = feeds_.made_from();
     const TimeRange period{end - stage_.random.between(1s, 30s), end};

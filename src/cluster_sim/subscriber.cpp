@@ -5,8 +5,10 @@
 namespace millrace::simulation {
 namespace {
 
+using window::Emit;
 using window::Status;
 
+constexpr std::array kEmits = {Emit::kAll, Emit::kFinal, Emit::kChanges};
 constexpr Duration kFinalDelayMax = 5s;
 constexpr Timestamp kBeforeAllWindows = Scenario::kFirstEventTime - 1min;
 
@@ -15,7 +17,7 @@ constexpr Timestamp kBeforeAllWindows = Scenario::kFirstEventTime - 1min;
 Subscriber::Subscriber(Stage& stage, const ViewSpec& view)
     : stage_(stage),
       view_(view),
-      finals_only_(stage.random.chance(0.3)),
+      emit_(stage.random.pick(kEmits)),
       dawdles_(stage.random.chance(0.3)),
       seat_(stage) {}
 
@@ -40,9 +42,7 @@ void Subscriber::tick() {
 Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uint64_t seat) {
   if (seat != seat_.number()) co_return;
   sim::Machine& machine = stage_.nodes.machine(at);
-  window::SubscribeRequest request{.views = {view},
-                                   .emit = finals_only_ ? window::Emit::kFinal : window::Emit::kAll,
-                                   .from = kBeforeAllWindows};
+  window::SubscribeRequest request{.views = {view}, .emit = emit_, .from = kBeforeAllWindows};
   if (cursor_.empty()) {
     latest_.clear();
     final_through_ = kBeginningOfTime;
@@ -51,6 +51,8 @@ Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uin
     ++stage_.counters["subscriptions_resumed"];
   }
   partial_.clear();
+  removed_.clear();
+  restatement_ = 0;
   reading_on_ = at;
   reading_since_ = stage_.world.elapsed();
   try {
@@ -68,7 +70,10 @@ Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uin
     }
   } catch (const Error& error) {
     if (seat != seat_.number() || !machine.running()) co_return;
-    if (final_through_ - view_.size >= stage_.model.kept_from(view_))
+    // A late record may have changed a window that retention took before the subscriber had it again.
+    const Timestamp needed_from =
+        stage_.scenario.allowed_lateness ? final_through_ - view_.size : kBeforeAllWindows;
+    if (!error.is("72000") || needed_from >= stage_.model.kept_from(view_))
       stage_.fail("a subscription failed: " + error.message());
     ++stage_.counters["subscriptions_overtaken_by_retention"];
     cursor_.clear();
@@ -84,10 +89,20 @@ void Subscriber::take(const window::Event& event) {
     final_through_ = std::max(final_through_, event.final_through.value_or(kBeginningOfTime));
     return;
   }
+  if (event.type == window::Event::Type::kChanged) {
+    // All windows are within restate_within, so their rows must follow.
+    ++stage_.counters["periods_changed"];
+    if (!event.cursor.empty()) cursor_ = event.cursor;
+    return;
+  }
   ++stage_.counters[fmt::format("windows_{}", name_of(event.status))];
   require(event.status != Status::kFailed, "a window failed: {}", event.error ? event.error->message() : "");
   for (size_t row = 0; row < event.rows.rows; ++row) add_row(partial_, event.rows, row);
+  if (emit_ == Emit::kChanges) {
+    for (size_t row = 0; row < event.removed.rows; ++row) add_row(removed_, event.removed, row);
+  }
   if (event.more) return;
+  if (emit_ == Emit::kChanges) partial_ = with_changes(event);
   spdlog::debug("{} has a {} window ending at {}", view_.name, name_of(event.status), show(event.window.end));
   if (!event.cursor.empty()) cursor_ = event.cursor;
   sightings_.push_back(
@@ -97,9 +112,24 @@ void Subscriber::take(const window::Event& event) {
   } else if (event.status == Status::kRestated) {
     latest_[event.window.end] = sightings_.back().rows;
   } else {
-    require(!finals_only_ && !latest_.contains(event.window.end),
+    require(emit_ == Emit::kAll && !latest_.contains(event.window.end),
             "the window of {} ending at {} was revised out of turn", view_.name, show(event.window.end));
   }
+}
+
+WindowRows Subscriber::with_changes(const window::Event& event) {
+  const std::string what =
+      fmt::format("a change to the window of {} ending at {}", view_.name, show(event.window.end));
+  require(std::exchange(restatement_, event.restatement.value()) <= event.restatement,
+          "{} has a lower number", what);
+  const WindowRows removed = std::exchange(removed_, {});
+  if (event.whole) return partial_;
+  require(event.status == Status::kRestated, "{} is {}", what, name_of(event.status));
+  ++stage_.counters["changed_rows_sent"];
+  WindowRows rows = latest_[event.window.end];
+  for (const int32_t group : std::views::keys(removed)) rows.erase(group);
+  for (const auto& [group, totals] : partial_) rows[group] = totals;
+  return rows;
 }
 
 void Subscriber::take_final(const window::Event& event) {
@@ -123,19 +153,22 @@ void Subscriber::check_timeliness() const {
           passed->second / 1ms, view_.name, *reading_on_);
 }
 
-void Subscriber::judge_all(Timestamp through) const {
-  for (const Sighting& sighting : sightings_) judge(stage_.model, sighting);
-  for (Timestamp end = floor_to(kBeforeAllWindows, view_.slide); end <= through; end += view_.slide) {
-    const auto expected = stage_.model.window(view_, end, Model::WindowVersion::kRestated);
+std::optional<Timestamp> Subscriber::outdated(Timestamp through) const {
+  for (Timestamp end = floor_to(kBeforeAllWindows, view_.slide) + view_.slide; end <= through;
+       end += view_.slide) {
+    const auto expected = stage_.model.window(view_, end);
     if (!expected || end - view_.size < owed_from_) continue;
     const auto found = latest_.find(end);
     if (found != latest_.end() ? found->second == *expected : expected->empty()) continue;
     // Retention may take a window before its restatement is published.
-    require(end - view_.size < stage_.model.kept_from(view_) &&
-                expected != stage_.model.window(view_, end, Model::WindowVersion::kFirst),
-            "the window of {} ending at {} was never {}", view_.name, show(end),
-            found == latest_.end() ? "published" : "restated");
+    if (end - view_.size >= stage_.model.kept_from(view_) || !stage_.model.may_have_changed(view_, end))
+      return end;
   }
+  return std::nullopt;
+}
+
+void Subscriber::judge_all() const {
+  for (const Sighting& sighting : sightings_) judge(stage_.model, sighting);
 }
 
 }  // namespace millrace::simulation

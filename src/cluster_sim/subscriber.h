@@ -13,18 +13,22 @@ class Subscriber {
 
   void tick();
   Timestamp final_through() const { return final_through_; }
-  // Throws if a window that ends by `through` was wrong or is missing. Needs Model::close().
-  void judge_all(Timestamp through) const;
+  // A window that ends by `through`, and of which it lacks the last word. Needs Model::close().
+  std::optional<Timestamp> outdated(Timestamp through) const;
+  const ViewSpec& view() const { return view_; }
+  // Throws if a window was wrong. Needs Model::close().
+  void judge_all() const;
 
  private:
   Task<> follow(node::Node& node, size_t at, window::ViewPtr view, uint64_t seat);
   void take(const window::Event& event);
+  WindowRows with_changes(const window::Event& event);
   void take_final(const window::Event& event);
   void check_timeliness() const;
 
   Stage& stage_;
   const ViewSpec& view_;
-  const bool finals_only_;
+  const window::Emit emit_;
   const bool dawdles_;
   Seat seat_;
   std::optional<size_t> reading_on_;
@@ -32,6 +36,8 @@ class Subscriber {
 
   std::string cursor_;
   WindowRows partial_;                      // Of a window that comes in several events.
+  WindowRows removed_;                      // Likewise.
+  uint32_t restatement_ = 0;                // The highest of this subscription.
   Timestamp owed_from_ = kBeginningOfTime;  // Retention may have taken windows that start earlier.
   Timestamp final_through_ = kBeginningOfTime;
   std::map<Timestamp, WindowRows> latest_;  // Final or restated, by end.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import random
 import threading
 import time
@@ -27,6 +28,7 @@ class Run:
     began: int = field(default_factory=now_ms)
     load_over: threading.Event = field(default_factory=threading.Event)   # Feeds and readers stop.
     given_up: threading.Event = field(default_factory=threading.Event)    # So do those who insist.
+    load_ended_at: float = math.inf
     sealed: int | None = None                                             # Subscribers stop on reaching it.
 
 

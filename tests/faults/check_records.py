@@ -6,7 +6,7 @@ import math
 from bisect import bisect_left, bisect_right
 from collections import Counter
 
-from .history import FEED_TIMEOUT_S, MAX_AHEAD_MS, Count, NamedWrite, Record, TableRead, Write
+from .history import ALLOWED_LATENESS_MS, MAX_AHEAD_MS, Count, NamedWrite, Record, TableRead
 from .ledger import Ledger
 from .verdict import Verdict
 
@@ -62,22 +62,14 @@ def check_added_columns(ledger: Ledger, verdict: Verdict) -> None:
 
 
 def check_lateness(ledger: Ledger, verdict: Verdict) -> None:
-    """A record at or after its feed's progress is late only by a seal, or after the feed's timeout."""
-    seals = ledger.calls("seal")
+    """A record within the allowed lateness of its feed's progress is late only by a seal or a timeout."""
     for feed in {write.feed for write in ledger.writes}:
-        heard: Write | None = None
-        excused_until = 0.0
-        for write in (write for write in ledger.writes if write.feed == feed):
-            if heard is None or write.end - heard.start >= FEED_TIMEOUT_S:
-                excused_until = write.end * 1000
+        for write, unheld in ledger.unheld_watermarks(feed):
             for record, outcome in zip(write.records, write.outcomes):
-                if outcome == "late" and heard:
-                    sealed = max((call.until for call in seals if call.start < write.end), default=0)
+                if outcome == "late":
                     verdict.expect("3: the watermark waits for a feed",
-                                   record.ts < max(write.most_progress, excused_until, sealed),
+                                   record.ts + ALLOWED_LATENESS_MS < max(write.most_progress, unheld),
                                    feed, record, "was late at", write.end, "on node", write.node)
-            if write.settled:
-                heard = write
 
 
 def check_table_reads(ledger: Ledger, verdict: Verdict) -> None:

@@ -30,7 +30,7 @@ def differences(ledger: Ledger, view: View, window_end: int, rows: list[list[Any
         group, row = groups.get(member), got.get(member)
         if group and row == group.aggregates and group.possible <= end:
             continue
-        bounds = ledger.bounds(group.records if group else [], start, end, final)
+        bounds = ledger.bounds(group.records if group else [], start, end, window_end if final else -math.inf)
         is_outranked = row is None and sum(record.value for record in bounds.required) <= least_total
         if not is_outranked and not bounds.admits(row):
             found.append(f"group {member} has {row}, not {bounds}")
@@ -68,8 +68,8 @@ class Follower:
         wrong = differences(self.ledger, self.view, window.end, window.rows, 0, window.at,
                             window.status in CLOSED)
         if window.status == "restated":
-            began = [call for call in self.ledger.calls("restate") if call.start < window.at]
-            self.verdict.expect("3: only restate changes a final", began, where)
+            self.verdict.expect("3: only a late record changes a final",
+                                self.ledger.first_change < window.at, where)
         else:
             self.verdict.expect("3: finals come once each, in order", window.end > self.through, where,
                                 "after", self.through)

@@ -10,7 +10,7 @@ from typing import Any
 
 from .actor import Actor, Run, now_ms
 from .client import Failed, time_text
-from .history import FEED_TIMEOUT_S, KILLED, LATENESS_MS, MAX_AHEAD_MS, Record, Write
+from .history import ALLOWED_LATENESS_MS, FEED_TIMEOUT_S, KILLED, LATENESS_MS, MAX_AHEAD_MS, Record, Write
 from .schema import METERS, SITES, VALUES
 
 DISORDER_MS = 500
@@ -148,7 +148,9 @@ class UntidyFeed(Feed):
         odd = [again, again, again._replace(value=self.random.randrange(VALUES)),
                self.record_at(self.made_until - self.random.randrange(30_000)),
                self.record_at(self.made_until + 1000 * MAX_AHEAD_MS)]
-        return [*batch, self.random.choice(odd)]
+        late = [self.record_at(self.made_until - self.random.randrange(ALLOWED_LATENESS_MS))
+                for _ in range(self.random.choice([0, 0, 0, 1, 5]))]
+        return [*batch, *late, self.random.choice(odd)]
 
 
 class DenseFeed(UntidyFeed):

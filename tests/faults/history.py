@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
 LATENESS_MS = 1000
+ALLOWED_LATENESS_MS = 20_000   # So some late records are saved, and some set aside.
 FEED_TIMEOUT_S = 10
 MAX_AHEAD_MS = 600_000
 RETENTION_MS, RECENT_VIEW_SIZE_MS = 30_000, 5000
@@ -135,7 +136,7 @@ class Subscription:
 
 @dataclass
 class Window:
-    """A whole window as a subscriber got it. A row is its group, then its aggregates."""
+    """A whole window as a subscriber has it, changes applied. A row is its group, then its aggregates."""
     at: float
     node: int
     subscriber: str

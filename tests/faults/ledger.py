@@ -5,12 +5,12 @@ from __future__ import annotations
 import math
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from itertools import accumulate
 from typing import Any, NamedTuple
 
-from .history import Call, History, Record, Stored, View, Write
+from .history import ALLOWED_LATENESS_MS, FEED_TIMEOUT_S, Call, History, Record, Stored, View, Write
 from .schema import aggregate
 
 
@@ -23,6 +23,7 @@ class Fate:
     restated: float = math.inf       # When the first one that had to move it returned.
     promised: float = math.inf       # From when every read must see it.
     possible: float = math.inf       # From when a read may see it.
+    saved_before: float = math.inf   # An event time that the watermark had not passed when it was saved.
 
 
 @dataclass
@@ -77,9 +78,15 @@ class Ledger:
         self._groups: dict[tuple[str, int], dict[int, Group]] = {}
         self._enter_writes()
         self._enter_restatements()
-        for fate in self.fates.values():
+        self._enter_watermarks()
+        for record, fate in self.fates.items():
+            if fate.restating == math.inf:
+                fate.saved_before = min(fate.saved_before, record.ts + ALLOWED_LATENESS_MS)
             fate.promised = min(fate.acknowledged, fate.restated)
             fate.possible = fate.sent if fate.late == math.inf else max(fate.sent, fate.restating)
+        self.first_change = min((fate.possible for record, fate in self.fates.items()
+                                 if fate.saved_before > record.ts and record.key in self.table),
+                                default=math.inf)
 
     def _enter_writes(self) -> None:
         for write in self.writes:
@@ -102,6 +109,30 @@ class Ledger:
                 if call.done and call.since <= record.ts < call.until and fate.late < call.start:
                     fate.restated = min(fate.restated, call.end)
 
+    def _enter_watermarks(self) -> None:
+        """A feed's progress passes a new record only once that has its outcome."""
+        for feed in {write.feed for write in self.writes}:
+            progress_before: dict[Record, float] = {}
+            progress = -math.inf
+            for write, unheld in self.unheld_watermarks(feed):
+                for record, outcome in zip(write.records, write.outcomes):
+                    limit = max(progress_before.setdefault(record, progress), unheld)
+                    if outcome == "stored":
+                        self.fates[record].saved_before = min(self.fates[record].saved_before, limit)
+                progress = write.most_progress
+
+    def unheld_watermarks(self, feed: str) -> Iterator[tuple[Write, float]]:
+        """The feed's writes, each with how far a seal or the feed's timeout may have let the watermark go."""
+        seals = self.calls("seal")
+        heard_at = self.writes[0].start   # Silence counts only while other feeds deliver.
+        timed_out = 0.0
+        for write in (write for write in self.writes if write.feed == feed):
+            if write.end - heard_at >= FEED_TIMEOUT_S:
+                timed_out = write.end * 1000
+            yield write, max([timed_out, *(call.until for call in seals if call.start < write.end)])
+            if write.settled:
+                heard_at = write.start
+
     def calls(self, procedure: str) -> list[Call]:
         return [call for call in self.history.all(Call) if call.procedure == procedure]
 
@@ -109,15 +140,16 @@ class Ledger:
         """The stored records with times in [since, until)."""
         return self._by_time[bisect_left(self._times, since):bisect_left(self._times, until)]
 
-    def bounds(self, records: Iterable[Record], start: float, end: float, final: bool = False) -> Bounds:
+    def bounds(self, records: Iterable[Record], start: float, end: float,
+               closed_at: float = -math.inf) -> Bounds:
         """For an answer asked for at `start` and received at `end`.
 
-        A final must have all that is ever stored, other than by a restatement.
+        A closed window, which ends at `closed_at`, must have all that was saved before the watermark passed.
         """
         bounds = Bounds([], [])
         for record in records:
             fate = self.fates[record]
-            if fate.promised < start or (final and fate.restating == math.inf):
+            if fate.promised < start or fate.saved_before < closed_at:
                 bounds.required.append(record)
             elif fate.possible <= end:
                 bounds.optional.append(record)

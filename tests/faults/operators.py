@@ -6,7 +6,7 @@ import time
 
 from .actor import Actor, Run, now_ms
 from .client import time_text
-from .history import Call, View
+from .history import ALLOWED_LATENESS_MS, Call, View
 from .readers import Subscriber
 from .schema import VALUES, create_view
 
@@ -52,7 +52,7 @@ class Caller(Actor):
 class Restater(Caller):
     def __call__(self) -> None:
         for _ in self.ticks(5, 20):
-            since = now_ms() - self.random.randrange(5000, 60_000)
+            since = now_ms() - self.random.randrange(ALLOWED_LATENESS_MS, 60_000)
             self.call_until_done("restate", since, since + self.random.randrange(500, 4000))
 
 

@@ -12,6 +12,8 @@ from .client import Failed, time_of, time_text
 from .history import Count, Progress, Record, Refusal, Subscription, TableRead, View, ViewRead, Window
 from .schema import AGGREGATES, METERS, SITES, STANDING_VIEWS
 
+# How long a subscriber stays for what the last records changed. Whole windows come at most every 30 s.
+CHANGES_S, RESTATED_S = 20, 45
 VIEW_COLUMNS = ["member", *AGGREGATES]
 # The same rows, grouped and sorted on disk. A record that is counted twice fails the HAVING, and is missed.
 SPILLING = ("SET work_mem = '1kB'; SELECT * FROM ({}) AS chosen "
@@ -117,6 +119,7 @@ class Subscriber(Actor):
         self.since = run.began - 60_000
         self.cursor = ""
         self.end_seen = 0
+        self.held: dict[int, dict[int, list[Any]]] = {}   # The rows of each window, by group.
 
     def __call__(self) -> None:
         self.follow(to_the_end=True)
@@ -133,8 +136,8 @@ class Subscriber(Actor):
                 time.sleep(0.2)
 
     def finished(self) -> bool:
-        # A few more messages than needed, for restatements that are still on their way.
-        return self.run.given_up.is_set() or self.end_seen >= 3
+        last_change_due = self.run.load_ended_at + (CHANGES_S if self.emit == "changes" else RESTATED_S)
+        return self.run.given_up.is_set() or (self.end_seen >= 3 and time.time() > last_change_due)
 
     def stay_s(self) -> float:
         return self.random.uniform(1, 15) if self.node is None else float("inf")
@@ -143,19 +146,33 @@ class Subscriber(Actor):
         position = f"after={self.cursor}" if self.cursor else f"from={time_text(self.since)}"
         leave_at = time.time() + self.stay_s()
         rows: list[list[Any]] = []
+        removed: list[int] = []
         for message in self.run.client.stream(
                 node, f"/v1/subscribe?view={self.view.name}&emit={self.emit}&{position}", silence_s=5):
             if message["type"] == "error":
                 raise Failed(200, message["error"])
             if message["type"] == "progress":
                 self.on_progress(node, message)
+            elif message["type"] == "changed":
+                self.cursor = message.get("cursor") or self.cursor
             else:
                 rows += [[row[column] for column in VIEW_COLUMNS] for row in message["rows"]]
+                removed += [row["member"] for row in message.get("removed", [])]
                 if not message["more"]:
-                    self.on_window(node, message, rows)
-                    rows = []
+                    self.on_window(node, message, self.with_changes(message, rows, removed))
+                    rows, removed = [], []
             if self.finished() or time.time() > leave_at:
                 return
+
+    def with_changes(self, message: dict[str, Any], rows: list[list[Any]],
+                     removed: list[int]) -> list[list[Any]]:
+        if self.emit != "changes":
+            return rows
+        end = time_of(message["window_end"])
+        kept = {} if message["whole"] else self.held.get(end, {})
+        self.held[end] = {member: row for member, row in kept.items() if member not in removed}
+        self.held[end] |= {row[0]: row for row in rows}
+        return rows if message["whole"] else list(self.held[end].values())
 
     def on_progress(self, node: int, message: dict[str, Any]) -> None:
         through = time_of(message["final_through"])

@@ -42,6 +42,9 @@ class Clients:
             *(Subscriber(run, f"on_node_{n}", EACH_SECOND, n) for n in nodes),
             Subscriber(run, "roamer", SLIDING), Subscriber(run, "finals_only", EACH_SECOND, emit="final"),
             Subscriber(run, "wide_roamer", BY_METER, emit="final"), Sleeper(run, "sleeper", BY_METER),
+            Subscriber(run, "changes", BY_METER, 0, emit="changes"),
+            Subscriber(run, "roaming_changes", SLIDING, emit="changes"),
+            Subscriber(run, "top_changes", TOP_METERS, 1, emit="changes"),
             Subscriber(run, "top_roamer", TOP_METERS, emit="final"), RecentReader(run, "recent_reader")])
 
     def finish(self) -> None:
@@ -64,6 +67,7 @@ class Clients:
     def _read_back(self) -> None:
         for thread in self._load:
             thread.join()
+        self._run.load_ended_at = time.time()
         time.sleep(2)
         sealed = now_ms() - 1000
         self._caller.call_until_done("seal", 0, sealed)

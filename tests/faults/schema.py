@@ -6,7 +6,7 @@ import math
 from collections.abc import Sequence
 from typing import Any
 
-from .history import FEED_TIMEOUT_S, LATENESS_MS, Record, View
+from .history import ALLOWED_LATENESS_MS, FEED_TIMEOUT_S, LATENESS_MS, Record, View
 
 METERS, SITES, VALUES = 200, 4, 1_000_000
 AGGREGATES = {"n": "count(*)", "total": "sum(value)", "low": "min(value)", "meters": "count(DISTINCT meter)",
@@ -22,7 +22,7 @@ CREATE_TABLE = f"""
     CREATE TABLE IF NOT EXISTS readings (meter bigint, ts timestamptz, site int, value bigint,
                                          PRIMARY KEY (meter, ts))
     WITH (event_time = 'ts', partitions = 10, lateness = '{LATENESS_MS} milliseconds',
-          feed_timeout = '{FEED_TIMEOUT_S} seconds')"""
+          feed_timeout = '{FEED_TIMEOUT_S} seconds', allowed_lateness = '{ALLOWED_LATENESS_MS} ms')"""
 
 
 def create_view(view: View) -> str:

@@ -37,7 +37,7 @@ class Story:
         self.second = Write(102.0, 102.1, 1, "f", [C], ["stored"], 1, 102_000, 102_000)
         self.final = Window(102.5, 0, "s", "v", 101_000, "final", [ROW_AB])
         self.next_final = Window(102.6, 0, "s", "v", 102_000, "final", [ROW_C])
-        self.late = Write(103.0, 103.1, 1, "f", [LATE], ["late"], 0, 102_000, 102_000)
+        self.late = Write(103.0, 103.1, 1, "f", [LATE], ["late"], 0, 102_000, 121_000)
         self.restate = Call(104.0, 104.1, "restate", 100_000, 101_000, done=True)
         self.restated = Window(104.2, 0, "s", "v", 101_000, "restated", [ROW_RESTATED])
         self.progress = Progress(120.0, 0, "s", "v", 102_000, 102_000)
@@ -117,7 +117,7 @@ def test_an_honest_history_passes() -> None:
     ("3: finals come once each, in order", add(Story().provisional)),
     ("3: no final is missing", drop("final")),
     ("3: no final is missing", drop("next_final")),
-    ("3: only restate changes a final", change("next_final", status="restated")),
+    ("3: only a late record changes a final", change("next_final", status="restated")),
     ("3: a subscriber is left with every restatement", drop("restated")),
     ("3: a subscriber reaches the end", change("stored", sealed=103_000)),
     ("3: a final names the feeds", change("second", most_progress=101_500)),
@@ -148,6 +148,21 @@ def test_a_doctored_history_fails(rule: str, doctor: Callable[[Story], None]) ->
     story = Story()
     doctor(story)
     assert rule in story.violated()
+
+
+@pytest.mark.parametrize("sent_at, final, is_right", [
+    (101.7, ROW_AB, False), (101.7, ROW_RESTATED, True), (102.2, ROW_AB, True), (102.2, ROW_RESTATED, True),
+    (103.0, ROW_AB, True), (103.0, ROW_RESTATED, False)])
+def test_a_final_must_count_a_late_record_only_if_that_came_before_the_watermark(
+        sent_at: float, final: list[float], is_right: bool) -> None:
+    story = Story()
+    progress = 100_600 if sent_at < 102 else 102_000
+    story.late = Write(sent_at, sent_at + 0.1, 1, "f", [LATE], ["stored"], 1, progress, progress)
+    drop("restate")(story)
+    story.final.rows = [final]
+    if final == ROW_RESTATED:
+        drop("restated")(story)
+    assert (story.violated() == "") == is_right
 
 
 @pytest.mark.parametrize("meters, is_right", [([2], True), ([1], False), ([], False), ([1, 2], False)])
