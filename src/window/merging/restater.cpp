@@ -116,7 +116,7 @@ void Restater::publish(const PaneSnapshot& holding, const partition::ClockState&
     const View& view = *served.binding->view;
     const bool has_followed = std::exchange(served.outlet->last_comparison, last_job_) == job_before;
     Cover cover{has_followed ? 0 : last_, holding.unheld_through(view.windows)};
-    if (marks.seal() != kBeginningOfTime) cover.narrow({0, marks.seal() - view.restate_within() - 1us});
+    if (marks.seal() != kBeginningOfTime) cover.narrow({0, marks.seal() - view.restate_within()});
     job.targets.push_back({std::move(served), cover, {}, job.versions.empty()});
   }
   restated_ = changes.restated;
