@@ -175,7 +175,8 @@ Task<Table> tables(Engine& engine, std::string user) {
          interval(table->options.retention),
          time(clock.marks.cutoff == kBeginningOfTime ? std::nullopt : std::optional(clock.marks.cutoff)),
          text_or_null(clock.retention_held_by),
-         text_or_null(table->rollup ? state->name_of(table->rollup->view).value_or("") : "")});
+         text_or_null(table->rollup ? state->name_of(table->rollup->view).value_or("") : ""),
+         interval(table->options.allowed_lateness), time(table->options.frozen_before)});
   }
   co_return rows;
 }
@@ -283,7 +284,9 @@ void add_system_views(Engine& engine) {
        {"retention", kInterval},
        {"retained_from", kTimestamp},
        {"retention_held_by", kText},
-       {"saved_windows_of", kText}});
+       {"saved_windows_of", kText},
+       {"allowed_lateness", kInterval},
+       {"frozen_before", kTimestamp}});
   add(engine, "feeds", feeds,
       {{"table_name", kText},
        {"feed", kText},

@@ -57,6 +57,9 @@ SELECT id, aside_reason FROM t_aside;
 > 2 | conflict
 CREATE TABLE settled (ts timestamptz PRIMARY KEY) WITH (event_time = 'ts', partitions = 1, frozen_before = '2025-12-01Z');
 > CREATE TABLE
+SELECT table_name, allowed_lateness, frozen_before FROM millrace.tables ORDER BY 1;
+> settled | NULL | 2025-12-01 00:00:00+00
+> t | NULL | NULL
 INSERT INTO settled VALUES ('2025-11-30Z'), ('2025-12-01Z');
 > ERROR 22000: 1 row was set aside (1 late); 1 saved. See settled_aside. A row is late if it is further behind the watermark than the table's allowed_lateness, or before its frozen_before
 
