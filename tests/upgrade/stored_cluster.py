@@ -84,6 +84,16 @@ CREATE OR REPLACE MATERIALIZED VIEW counts AS
 CREATE VIEW named_sites AS SELECT name FROM sites WHERE name IS NOT NULL;
 """
 
+# Since 0.5.0. Each minute has a punctual record of each meter, and a late one.
+LATE_METERS, LATE_MINUTES = 100, 3
+LATE_SCHEMA = """
+CREATE TABLE backdated (meter int, ts timestamptz, PRIMARY KEY (meter, ts))
+  WITH (event_time = 'ts', partitions = 2, lateness = '1 day', zone = 'Europe/Berlin',
+        frozen_before = '2023-01-01Z');
+CREATE MATERIALIZED VIEW backdated_counts WITH (retention = 'forever', restate_within = '1 hour') AS
+  SELECT window_end, count(*) AS n FROM TUMBLE(backdated, ts, '1 minute', closed => 'right') GROUP BY 1;
+"""
+
 
 def cluster_in(directory: Path, ports: list[int] = NODE_PORTS) -> Cluster:
     def claim() -> list[Port]:
@@ -123,10 +133,26 @@ def roll_up(node: Node) -> None:
     eventually(lambda: node.sql("SELECT count(*) FROM energy") == [(0,)])
 
 
+def backdate(node: Node, minutes: range, second: int, **login: str) -> None:
+    for minute in minutes:
+        node.sql(f"INSERT INTO backdated SELECT g, '{START + timedelta(minutes=minute, seconds=second)}' "
+                 f"FROM generate_series(1, {LATE_METERS}) g", **login)
+
+
+def restate_a_minute(node: Node) -> None:
+    for statement in LATE_SCHEMA.split(";")[:-1]:
+        node.sql(statement)
+    backdate(node, range(LATE_MINUTES), 1)
+    node.sql(f"CALL seal('backdated', '{SEAL}')")
+    backdate(node, range(1), 2)
+    node.sql(f"CALL restate('backdated', '{START}', '{SEAL}')")
+
+
 def fill(cluster: Cluster) -> None:
     node = cluster[0]
     for statement in SCHEMA.split(";")[:-1]:
         node.sql(statement)
+    node.sql("ALTER TABLE readings SET (allowed_lateness = '0')")
     node.sql("INSERT INTO sites VALUES (0, 'north'), (1, 'south'), (2, NULL)")
 
     for rows in MERGED:
@@ -139,9 +165,12 @@ def fill(cluster: Cluster) -> None:
     node.http("/v1/tables/readings/records?on_error=aside", f"id,ts,site\n0,{START},2\nnonsense,,\n",
               {"Content-Type": "text/csv"})
     roll_up(node)
+    restate_a_minute(node)
     node.sql("CREATE USER root PASSWORD 'his'")
     node.sql("CREATE USER ann PASSWORD 'hers'; GRANT SELECT ON by_site TO ann", **ADMIN)
     send(node, ONLY_LOGGED, **ADMIN)
+    # Last, so that no restatement has numbered them yet.
+    backdate(node, range(1, LATE_MINUTES), 2, **ADMIN)
 
 
 def archive_in(folder: Path, suffix: str = "") -> Path:

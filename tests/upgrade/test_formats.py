@@ -62,6 +62,15 @@ def check_views_since_0_3(ask: Callable[[str], list[Row]]) -> None:
     assert ask("SELECT * FROM named_sites ORDER BY 1") == [("north",), ("south",)]
 
 
+def check_late_records_since_0_5(ask: Callable[[str], list[Row]]) -> None:
+    ask("INSERT INTO backdated VALUES (0, '2024-01-01 01:01')")
+    ask(f"CALL restate('backdated', '{stored.START}', '{stored.SEAL}')")
+    assert ask("SELECT n FROM backdated_counts ORDER BY window_end") == [
+        (2 * stored.LATE_METERS + (minute == 0),) for minute in range(stored.LATE_MINUTES)]
+    with pytest.raises(psycopg.DataError, match="frozen_before"):
+        ask("INSERT INTO backdated VALUES (0, '2022-01-01')")
+
+
 def check_whole(node: Node, archive: Path) -> None:
     def ask(statement: str) -> list[Row]:
         return node.sql(statement, **ADMIN)
@@ -83,6 +92,8 @@ def check_whole(node: Node, archive: Path) -> None:
         node.sql("SELECT 1", user="ann", password="not hers")
     if not archive.name.startswith(("0.1.", "0.2.")):
         check_views_since_0_3(ask)
+    if not archive.name.startswith(("0.1.", "0.2.", "0.3.", "0.4.")):
+        check_late_records_since_0_5(ask)
 
     # Keys still hash to the partitions that hold them, so what is sent again is not stored again.
     stored.send(node, stored.RECORDS[::50], **ADMIN)
@@ -93,6 +104,20 @@ def check_whole(node: Node, archive: Path) -> None:
 def test_a_stored_cluster_opens_whole(unpacked: Cluster, archive: Path) -> None:
     stored.resume(unpacked)
     check_whole(unpacked[1], archive)
+
+
+def test_so_would_one_that_this_program_stored_and_its_backup(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    stored.fill(cluster)
+    for node in cluster.nodes:
+        node.kill()
+    stored.resume(cluster)
+    stored.run_as_admin(cluster, "backup", tmp_path / "backup")
+    restored = make_cluster()
+    restored.form()
+    restored.run("restore", tmp_path / "backup")
+    for node in cluster[1], restored[1]:
+        check_whole(node, Path("unreleased"))
 
 
 @pytest.mark.parametrize("archive", sorted(stored.BACKUPS.glob("*.tar.xz")), ids=lambda path: path.name)
