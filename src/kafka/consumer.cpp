@@ -298,12 +298,12 @@ void Consumer::unassign(const TopicPartition& partition) {
   expect_success(rd_kafka_incremental_unassign(handle_, list_of(Offsets{{partition, 0}}).get()));
 }
 
-std::map<TopicPartition, Messages> Consumer::poll(size_t bytes_max) {
+std::map<TopicPartition, Messages> Consumer::poll(size_t bytes_max, size_t records_max) {
   std::map<TopicPartition, Messages> polled;
   TopicPartition last;
   Messages* run = nullptr;  // Of `last`. Messages come in long runs.
   Clock::time_point deadline = Clock::now() + kWaitForFirst;
-  for (size_t bytes = 0; bytes < bytes_max;) {
+  for (size_t bytes = 0, records = 0; bytes < bytes_max && records < records_max;) {
     const Message message = receive(handle_, deadline);
     if (!message) break;
     if (message->rkt == nullptr || message->partition < 0) {
@@ -331,8 +331,11 @@ std::map<TopicPartition, Messages> Consumer::poll(size_t bytes_max) {
     } else {
       run->next_offset = message->offset + 1;
       run->digest.add(landmark_of(*message));
-      if (message->len > 0)
-        run->payloads.emplace_back(static_cast<const char*>(message->payload), message->len);
+      if (message->len > 0) {
+        const std::string& payload =
+            run->payloads.emplace_back(static_cast<const char*>(message->payload), message->len);
+        records += std::ranges::count(payload, '{');
+      }
       bytes += sizeof(std::string) + message->len;
     }
   }

@@ -62,8 +62,9 @@ class Consumer {
 
   // Starts to read these too: each from its bookmark, or else from its beginning.
   void assign(const std::vector<TopicPartition>& partitions, const Bookmarks& bookmarks);
-  // Waits a moment for a first message, and then briefly for more, up to about `bytes_max`.
-  std::map<TopicPartition, Messages> poll(size_t bytes_max);
+  // Waits a moment for a first message, and then briefly for more, up to about `bytes_max`, or as many as
+  // may hold `records_max` JSON objects.
+  std::map<TopicPartition, Messages> poll(size_t bytes_max, size_t records_max);
   // No other offsets are ever committed. The first only starts to, and a failure is a complaint.
   void commit(const Bookmarks& bookmarks);
   void commit_and_wait(const Bookmarks& bookmarks);

@@ -13,8 +13,8 @@ namespace {
 
 class Decoder {
  public:
-  explicit Decoder(format::ReadOptions options)
-      : options_(std::move(options)), records_(types_of(options_.schema)) {
+  Decoder(format::ReadOptions options, size_t bytes_max)
+      : options_(std::move(options)), bytes_max_(bytes_max), records_(types_of(options_.schema)) {
     options_.keep_invalid = true;
   }
 
@@ -69,15 +69,26 @@ class Decoder {
     reader.push(text);
     reader.finish();
     std::vector<format::Records> runs;
-    while (std::optional<format::Records> run = reader.next()) runs.push_back(std::move(*run));
+    std::map<size_t, Bytes> packed;  // In place of those runs' batches.
+    for (size_t bytes = 0; std::optional<format::Records> run = reader.next();) {
+      bytes += run->batch.memory_bytes();
+      if (bytes > bytes_max_ && run->batch.rows > 0)
+        packed[runs.size()] = to_bytes(std::exchange(run->batch, {}));
+      runs.push_back(std::move(*run));
+    }
     // Which messages are polled together is chance, and a producer may repeat one. So their order proves
     // nothing about an hour that comes twice.
     if (syntax == format::Syntax::kNdjson && std::ranges::any_of(runs, &format::Records::rest_on_others))
       throw Error(sqlstate::kInvalidText, "messages must be read one by one");
     std::optional<Error> of_a_long_one;  // Whose raw text may be cut.
-    for (format::Records& run : runs) {
-      decoded_.spellings.append(run.spellings, records_.size());
-      if (run.batch.rows > 0) records_.append(run.batch);
+    for (size_t index = 0; format::Records& run : runs) {
+      if (const auto found = packed.find(index++); found != packed.end()) {
+        pack_records();
+        decoded_.earlier.push_back({found->second, std::move(run.spellings)});
+      } else if (run.batch.rows > 0) {
+        decoded_.spellings.append(run.spellings, records_.size());
+        records_.append(run.batch);
+      }
       for (format::InvalidRecord& record : run.invalid) {
         if (syntax == format::Syntax::kJson && record.raw.size() + 4 > format::kRecordBytesMax) {
           of_a_long_one = record.cause;
@@ -87,6 +98,12 @@ class Decoder {
       }
     }
     if (of_a_long_one) reject_whole(text.view(), *of_a_long_one);
+  }
+
+  void pack_records() {
+    if (records_.size() == 0) return;
+    decoded_.earlier.push_back({to_bytes(records_.view()), std::exchange(decoded_.spellings, {})});
+    records_ = BatchBuilder(types_of(options_.schema));
   }
 
   // The message's offset will be committed, so all of it is kept.
@@ -104,6 +121,7 @@ class Decoder {
   }
 
   format::ReadOptions options_;
+  size_t bytes_max_;
   Buffer lines_;
   BatchBuilder records_;
   Decoded decoded_;
@@ -111,8 +129,8 @@ class Decoder {
 
 }  // namespace
 
-Decoded decode(std::span<const std::string> payloads, format::ReadOptions options) {
-  Decoder decoder(std::move(options));
+Decoded decode(std::span<const std::string> payloads, format::ReadOptions options, size_t bytes_max) {
+  Decoder decoder(std::move(options), bytes_max);
   for (const std::string& payload : payloads) decoder.add(payload);
   return decoder.finish();
 }

@@ -8,6 +8,7 @@
 
 #include "base/handle.h"
 #include "format/readers/local_times.h"
+#include "lsm/rows/shape.h"
 #include "partition/clock/client.h"
 #include "server/record_stream.h"
 #include "server/running.h"
@@ -254,8 +255,10 @@ Task<> Reader::keep_reading() {
 
 Task<> Reader::fetch(Load& load) {
   co_await resume_stopped();
-  auto polled = co_await blocking(
-      runtime_, [consumer = consumer_, bytes = queue_bytes(runtime_) / 8] { return consumer->poll(bytes); });
+  // A record takes every column's width once it is decoded, however short its message is.
+  const size_t records = queue_bytes(runtime_) / lsm::slot_bytes(types_of(router_.table(table_)->schema)) + 1;
+  auto polled = co_await blocking(runtime_, [consumer = consumer_, bytes = queue_bytes(runtime_) / 8,
+                                             records] { return consumer->poll(bytes, records); });
   committed_.merge(consumer_->take_committed());
   co_await find_landmarks();
   for (const auto& [partition, messages] : polled) co_await note_polled(partition, messages);
@@ -271,13 +274,14 @@ Task<> Reader::fetch(Load& load) {
         server::read_options_for(*load.table, settings_.values, settings_.conventions);
     load.terms = server::terms_for(options);
     try {
-      load.parcels = co_await offload(runtime_, Priority::kIntake, [messages, options] {
-        std::vector<Parcel> parcels;
-        parcels.reserve(messages->size());
-        for (const auto& [partition, some] : *messages)
-          parcels.push_back({partition, decode(some.payloads, options), *some.next_offset});
-        return parcels;
-      });
+      load.parcels =
+          co_await offload(runtime_, Priority::kIntake, [messages, options, bytes = queue_bytes(runtime_)] {
+            std::vector<Parcel> parcels;
+            parcels.reserve(messages->size());
+            for (const auto& [partition, some] : *messages)
+              parcels.push_back({partition, decode(some.payloads, options, bytes), *some.next_offset});
+            return parcels;
+          });
       co_return;
     } catch (const format::MissingZone& refusal) {
       // Setting the message aside would only be followed by the whole topic. Meanwhile watch() keeps the
@@ -424,13 +428,18 @@ Task<> Reader::deliver(Load load) {
 
 Task<> Reader::deliver(const Load& load, Parcel parcel) {
   Position& position = positions_.at(parcel.partition);
-  auto& [records, spellings, invalid, last_cause] = parcel.decoded;
-  if (records.rows > 0 || !invalid.empty()) {
+  auto& [earlier, records, spellings, invalid, last_cause] = parcel.decoded;
+  if (!earlier.empty() || records.rows > 0 || !invalid.empty()) {
     position.last_message_at = runtime_.now();
     feed::Request request = feeds_.begin(load.table, feed_of(parcel.partition), load.terms);
     if (!invalid.empty()) {
       status_.last_invalid = fmt::format("{}: {}", feed_of(parcel.partition), last_cause);
       co_await request.write_invalid(std::move(invalid), feed::Request::kForever, true);
+    }
+    for (Decoded::Packed& part : earlier) {
+      Batch unpacked = co_await offload(runtime_, Priority::kIntake,
+                                        [bytes = part.records] { return from_bytes<Batch>(bytes); });
+      co_await request.write(std::move(unpacked), feed::Request::kForever, {}, std::move(part.spellings));
     }
     if (records.rows > 0)
       co_await request.write(std::move(records), feed::Request::kForever, {}, std::move(spellings));

@@ -8,11 +8,20 @@ namespace millrace::lsm {
 namespace {
 
 constexpr int kHitsNeeded = 3;
+// More than a block takes as it was stored. One is read in parts only if many columns have been added since.
+constexpr size_t kBatchBytesMax = size_t{4} << 20;
+
+size_t batch_rows_max(const Shape& shape, const ScanSpec& spec) {
+  size_t row_bytes = 1;
+  for (const uint32_t column : spec.columns) row_bytes += shape.types[column].width();
+  return kBatchBytesMax / row_bytes + 1;
+}
 
 // What the cursors of one scan share.
 struct Scan {
   Shape shape;
   ScanSpec spec;
+  size_t rows_max = batch_rows_max(shape, spec);
 };
 
 // Covers the times in `within` of the slice's rows from `first` on.
@@ -47,7 +56,7 @@ class SliceCursor final : public SievingCursor {
 
   std::optional<Batch> next() override {
     if (end_ == slice_.size()) return std::nullopt;
-    begin_ = std::exchange(end_, slice_.rows.chunk_end(end_));
+    begin_ = std::exchange(end_, std::min(slice_.rows.chunk_end(end_), end_ + scan_->rows_max));
     if (end_ < slice_.size()) prefetch_next();
     Batch batch = block_filter_.read(*this, slice_.time);
     had_rows_ = batch.rows > 0;
@@ -86,6 +95,7 @@ class ComponentCursor final : public SievingCursor {
   std::optional<Batch> next() override {
     if (!reader_) return std::nullopt;
     if (!root_) root_ = reader_->root();
+    if (page_ && end_ < page_->rows[block_]) return read_from(end_);
     if (page_ && !seek(*page_, ++block_)) page_ = nullptr;
     if (!page_) {
       if (!seek(*root_, page_number_)) {
@@ -94,18 +104,27 @@ class ComponentCursor final : public SievingCursor {
       }
       page_ = reader_->page(*root_, page_number_++);
       block_ = stretch_end_ = 0;
-      if (!seek(*page_, block_)) return block_filter_.no_rows();
+      if (!seek(*page_, block_)) {
+        page_ = nullptr;
+        return block_filter_.no_rows();
+      }
     }
     if (stretch_end_ <= block_) {
       for (stretch_end_ = block_ + 1; stretch_end_ < page_->size() && may_match(*page_, stretch_end_);)
         ++stretch_end_;
     }
+    return read_from(0);
+  }
+
+ private:
+  Batch read_from(size_t row) {
+    begin_ = row;
+    end_ = std::min<size_t>(page_->rows[block_], row + scan_->rows_max);
     Batch batch = block_filter_.read(*this, page_->extent(block_, scan_->shape.time));
     hits_needed_ = batch.rows == 0 ? kHitsNeeded : std::max(hits_needed_ - 1, 0);
     return batch;
   }
 
- private:
   bool may_match(const Index& index, size_t entry) const {
     return index.extent(entry, scan_->shape.time).overlaps(extent_) &&
            index.may_match(entry, block_filter_.bounds());
@@ -116,9 +135,13 @@ class ComponentCursor final : public SievingCursor {
     return entry < index.size();
   }
 
-  size_t size() const override { return page_->rows[block_]; }
+  size_t size() const override { return end_ - begin_; }
 
   Column read(uint32_t column, const FieldPick* pick, size_t begin, size_t end) override {
+    if (column >= page_->zones.columns.size())
+      return Column::all_null(pick != nullptr ? pick->type() : scan_->shape.types[column], end - begin);
+    begin += begin_;
+    end += begin_;
     reader_->read_ahead_to(block_filter_.sifts(column) || hits_needed_ == 0 ? stretch_end_ : 0);
     if (pick != nullptr) return reader_->read_field(*page_, block_, column, *pick).slice(begin, end);
     return reader_->open(*page_, block_, column, scan_->shape.types[column]).slice(begin, end);
@@ -129,6 +152,8 @@ class ComponentCursor final : public SievingCursor {
   std::shared_ptr<const Index> page_;
   size_t page_number_ = 0;  // The next to consider.
   size_t block_ = 0;
+  size_t begin_ = 0;  // The rows of that block which are being read.
+  size_t end_ = 0;
   size_t stretch_end_ = 0;  // The index rules out no block from `block_` up to this.
   // Other columns than those that are sifted are read ahead once this many more blocks have had rows of
   // interest.

@@ -169,7 +169,7 @@ def test_workers_that_divide_a_scan_do_not_count_on_the_same_room(make_cluster: 
     scan_with_eight_workers(make_cluster, 8)
 
 
-@pytest.mark.xfail(reason="paused-7: scans for different views do not take turns at growing", strict=False)
+@pytest.mark.xfail(reason="paused-7: the node that reads them takes too much at once", strict=False)
 def test_scans_of_several_views_do_not_count_on_the_same_room(make_cluster: MakeCluster) -> None:
     cluster = scan_with_eight_workers(make_cluster, 6)
     views = {"a": "id % 1000 AS k, count(*) FROM TUMBLE(t, ts, '1 second') GROUP BY 1, 2",
@@ -382,28 +382,38 @@ def test_many_copies_at_once_into_a_wide_table(small: Cluster) -> None:
     assert max(map(peak_mib, small.nodes)) <= LIMIT_MIB
 
 
-@pytest.mark.xfail(reason="begun-3: a fetch becomes one batch", raises=AssertionError, strict=False)
-def test_a_kafka_backlog_into_a_wide_table(small: Cluster) -> None:
+@pytest.mark.parametrize("per_message", [1, 25_000])
+def test_a_kafka_backlog_into_a_wide_table(small: Cluster, per_message: int) -> None:
     create_table(small[0], wide_columns(900), partitions=2)
     with closing(Broker()) as broker:
         broker.create_topic("t", 1)
-        broker.produce("t", 0, (json.dumps({"id": row, "ts": "2020-01-01T00:00Z"}) for row in range(50_000)))
+        rows = [json.dumps({"id": row, "ts": row}) for row in range(50_000)]
+        broker.produce("t", 0, (rows[first] if per_message == 1
+                                else f"[{','.join(rows[first:first + per_message])}]"
+                                for first in range(0, len(rows), per_message)))
         small[0].sql(f"""CREATE SUBSCRIPTION s CONNECTION 'bootstrap.servers={broker.address} group.id=g'
-                         PUBLICATION t WITH (table = 't', readers = 1)""")
+                         PUBLICATION t WITH (table = 't', readers = 1, epoch = 's')""")
         eventually(lambda: max(map(peak_mib, small.nodes)) > LIMIT_MIB
                    or small[0].sql("SELECT count(*) FROM t") == [(50_000,)])
     assert max(map(peak_mib, small.nodes)) <= LIMIT_MIB
 
 
-@pytest.mark.xfail(reason="begun-4: they are read with every column", raises=AssertionError, strict=False)
-def test_a_backup_of_what_a_wide_table_has_set_aside(small: Cluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("lateness, relation, is_stored", [
+    ("0", "t_aside", False), ("forever", "t", False), ("forever", "t", True)])
+def test_a_backup_of_rows_that_have_gained_many_columns(small: Cluster, tmp_path: Path, lateness: str,
+                                                        relation: str, is_stored: bool) -> None:
     create_table(small[0], "extra jsonb", partitions=8)
-    small[0].sql("ALTER TABLE t SET (open_column = 'extra')")
+    small[0].sql(f"ALTER TABLE t SET (open_column = 'extra', allowed_lateness = '{lateness}')")
     small[0].sql("CALL seal('t', now())")
     rows = "".join(f"{row},2020-01-01T00:00Z,{row}\n" for row in range(100_000))
     small[0].http("/v1/tables/t/records?on_error=aside", "id,ts,c0\n" + rows)
+    if is_stored:
+        eventually(lambda: total(small, "lsm_flushed_bytes_total"))
     small[0].sql("ALTER TABLE t ADD COLUMN " + wide_columns(900).replace(", c", ", ADD COLUMN c"))
     small.run("backup", tmp_path / "backup")
+    added = ", ".join(f"c{number}" for number in range(900))
+    assert small[0].sql(f"""SELECT count(DISTINCT id), count(*) FROM {relation}
+                            WHERE coalesce({added}, id) = (extra ->> 'c0')::int""") == [(100_000, 100_000)]
     assert max(map(peak_mib, small.nodes)) <= LIMIT_MIB
 
 
