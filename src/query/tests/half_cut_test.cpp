@@ -88,7 +88,8 @@ TEST_F(CutFromTheClock, AReadThatWaitsAcrossAnAcceptedLossHasEveryWholeWindow) {
   sim::Machine& laptop = world.add_client();
   std::ostringstream said;
   const auto recover = [&]() -> Task<> {
-    co_await node::recover(laptop.emplace<Rpc>(laptop.runtime()), {SqlCluster::address(0)}, true, said);
+    co_await node::recover(laptop.emplace<Rpc>(laptop.runtime()),
+                           {{SqlCluster::address(0)}, true, {saving[1], saving[2]}}, said);
   };
   TaskScope recovering;
   recovering.spawn(recover());
