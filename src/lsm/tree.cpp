@@ -7,8 +7,8 @@
 #include "lsm/background/merge_policy.h"
 #include "lsm/background/upkeep.h"
 #include "lsm/copy/mirror.h"
-#include "lsm/disk/key_filter.h"
 #include "lsm/read/snapshot_state.h"
+#include "lsm/read/stored_keys.h"
 #include "lsm/rows/keys.h"
 #include "lsm/rows/logged_rows.h"
 
@@ -16,28 +16,6 @@ namespace millrace::lsm {
 namespace {
 
 constexpr size_t kEncodedBytesMax = 64 << 10;
-
-// The event times that have rows on disk.
-class FlushedTimes {
- public:
-  FlushedTimes() = default;
-  explicit FlushedTimes(const Components& components) {
-    for (const ComponentPtr& component : components) {
-      const TimeRange range = component->info.extent;
-      if (ranges_.empty() || range.begin > end_) ranges_.push_back(range);
-      ranges_.back().end = end_ = std::max(end_, range.end);
-    }
-  }
-
-  Timestamp end() const { return end_; }
-  bool contains(Timestamp time) const {
-    return time < end_ && std::ranges::upper_bound(ranges_, time, {}, &TimeRange::end)->contains(time);
-  }
-
- private:
-  std::vector<TimeRange> ranges_;
-  Timestamp end_ = kBeginningOfTime;
-};
 
 }  // namespace
 
@@ -95,10 +73,10 @@ class Tree::Impl {
         contents.positions_known_after(), std::move(slices), store.components()}));
   }
 
-  const FlushedTimes& flushed_times() {
-    if (std::exchange(flushed_times_version_, store.version()) != store.version())
-      flushed_times_ = FlushedTimes(*store.components());
-    return flushed_times_;
+  const StoredKeys& stored_keys() {
+    if (std::exchange(stored_keys_version_, store.version()) != store.version())
+      stored_keys_ = StoredKeys(*store.components());
+    return stored_keys_;
   }
 
   // Gives each row the verdict that it is to have unless its key is in memory.
@@ -106,7 +84,7 @@ class Tree::Impl {
                Verdict* verdicts) {
     const TimeRange insertable = offer.rules.insertable;
     const bool any_flushed = vectorized([=, begin = micros(insertable.begin), end = micros(insertable.end),
-                                         flushed_end = micros(flushed_times().end())] {
+                                         flushed_end = micros(stored_keys().end())] {
       Verdict* __restrict const to = verdicts;
       bool early = false;
       for (size_t i = 0; i < times.size(); ++i) {
@@ -118,7 +96,7 @@ class Tree::Impl {
     });
     const uint64_t searched = offer.rules.searched.value_or(0);
     if (!any_flushed || searched == store.generation()) return;
-    for (const uint32_t row : rows_maybe_stored(*store.components(), searched, times, hashes))
+    for (const uint32_t row : stored_keys().maybe_among(consecutive(times.size()), times, hashes, searched))
       verdicts[row] = Verdict::kUnknown;
   }
 
@@ -175,8 +153,8 @@ class Tree::Impl {
   std::shared_ptr<void> paused_;  // While damaged, installing or destroyed.
   Timer notice_;
   bool installing_ = false;
-  FlushedTimes flushed_times_;
-  uint64_t flushed_times_version_ = 0;
+  StoredKeys stored_keys_;
+  uint64_t stored_keys_version_ = 0;
 };
 
 Tree::Tree(Scheduler& scheduler, std::string directory, Shape shape, OnDamage on_damage)
@@ -209,7 +187,13 @@ Bytes Tree::admit(Position position, std::span<const Offer> offers) {
   return staged;
 }
 
-bool Tree::may_be_on_disk(Timestamp time) const { return impl_->flushed_times().contains(time); }
+uint64_t Tree::sift(const Arrival& arrival, RowSpan rows, std::span<Verdict> verdicts) const {
+  for (const uint32_t row : rows) verdicts[row] = Verdict::kAbsent;
+  for (const uint32_t row :
+       impl_->stored_keys().maybe_among(Rows(rows.begin(), rows.end()), arrival.times(), arrival.hashes(), 0))
+    verdicts[row] = Verdict::kUnknown;
+  return impl_->store.generation();
+}
 
 void Tree::prefetch() const { millrace::prefetch(impl_.get(), sizeof(Impl)); }
 

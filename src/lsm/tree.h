@@ -49,8 +49,9 @@ class Tree {
   // be logged (see logged_rows.h), or nothing: what followers are to defer(). One call for many offers is far
   // cheaper than a call for each. The first call after a time as follower builds the identity sets.
   Bytes admit(Position position, std::span<const Offer> offers);
-  // If not, admit() calls no row of that time kUnknown.
-  bool may_be_on_disk(Timestamp time) const;
+  // Calls each of `rows` kUnknown if its key may be on disk, and otherwise kAbsent. It reads nothing. Returns
+  // the generation that this holds for, as AdmitRules::searched.
+  uint64_t sift(const Arrival& arrival, RowSpan rows, std::span<Verdict> verdicts) const;
   // Stages every row unchecked. In a replay, rows that are already durable are skipped. A batch with more
   // columns widens the tree.
   void append(Position position, const Batch& batch);

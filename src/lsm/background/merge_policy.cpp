@@ -22,6 +22,23 @@ Components pick(Components candidates, size_t count_min, size_t count_max) {
   return candidates;
 }
 
+// Of those that fit in no narrow bucket, the ones that cover the time which most of them do.
+Components deepest_pile(const Components& components) {
+  Components wide;
+  std::vector<std::pair<Timestamp, int>> edges;
+  for (const ComponentPtr& component : components) {
+    const auto [begin, end] = component->info.extent;
+    if (end <= floor_to(begin, kBucketWidths[0]) + kBucketWidths[0]) continue;
+    wide.push_back(component);
+    edges.insert(edges.end(), {{begin, 1}, {end, -1}});
+  }
+  std::ranges::sort(edges);
+  std::pair<int, Timestamp> deepest;
+  for (int depth = 0; const auto& [time, step] : edges) deepest = std::max(deepest, {depth += step, time});
+  std::erase_if(wide, [&](const ComponentPtr& c) { return !c->info.extent.contains(deepest.second); });
+  return wide;
+}
+
 }  // namespace
 
 std::vector<Components> plan_merges(const Components& components, MergeMarks marks, const Tuning& tuning) {
@@ -64,7 +81,10 @@ std::vector<Components> plan_merges(const Components& components, MergeMarks mar
       }
     }
   }
-  plan(std::move(spanning), std::max<size_t>(2, tuning.merge_inputs_max / 4));
+  const size_t several = std::max<size_t>(2, tuning.merge_inputs_max / 4);
+  plan(std::move(spanning), several);
+  // Late records make small components that overlap, and each new one must be checked against them all.
+  plan(deepest_pile(left), several);
   return merges;
 }
 

@@ -15,6 +15,8 @@ constexpr Duration kFlushDelayMax = 5s;
 // Reusing memory is cheaper than touching more, so flushes are kept only while someone reads them.
 constexpr uint64_t kFreshTicks = 15s / kTick;
 constexpr uint64_t kSearchAidTicks = 3s / kTick;
+// A trickle of late records comes back to each component only now and then.
+constexpr uint64_t kSearchAidRounds = 20;
 constexpr size_t kFlushBytesPerRow = 64;  // For its keys, sorting them, and one more column.
 constexpr size_t kFlushBytesPerBlockColumn = 384;
 constexpr size_t kLongStringBytes = 128;  // Enough to fill a block. Longer ones make it shorter.
@@ -125,7 +127,7 @@ void Scheduler::tick() {
   const auto hangs = [](const Member* member) { return member->flush_delay() > kFlushDelayMax; };
   has_hung_ = (has_hung_ || !has_room()) && std::ranges::any_of(members_, hangs);
   if (++ticks_ % kFreshTicks == 0) storage_->fresh_files.forget_idle();
-  if (ticks_ % kSearchAidTicks == 0) storage_->search_aids.forget_idle();
+  if (ticks_ % kSearchAidTicks == 0) storage_->search_aids.forget_idle(kSearchAidRounds);
   merge_pace_.let_pass(kTick);
   routine_flushes_max_ = std::max(kRoutineFlushes, 2 * flushes_running_);
   runtime_.metrics()["lsm_memory_bytes"] = slices_memory_.bytes();

@@ -21,8 +21,10 @@ class Cache {
   size_t bytes_max() const { return bytes_max_; }
   size_t size();
   void forget(Key key);
-  // Forgets what has not been used since the last call.
-  void forget_idle();
+  // Begins a new round, and forgets what has not been used in the last `rounds`.
+  void forget_idle(uint64_t rounds = 1);
+  // Whether adding so much would push out something that was used in this round or the last.
+  bool is_too_busy_for(size_t bytes);
 
   // Null on a miss.
   template <class T>
@@ -35,6 +37,12 @@ class Cache {
     auto shared = std::make_shared<const T>(std::move(value));
     insert({key, shared, bytes + kEntryBytes});
     return shared;
+  }
+
+  template <class T>
+  void put_shared(Key key, std::shared_ptr<const T> value) {
+    const size_t bytes = value->memory_bytes() + kEntryBytes;
+    insert({key, std::move(value), bytes});
   }
 
   // Calls `load` on a miss. T has memory_bytes().
@@ -53,7 +61,7 @@ class Cache {
     Key key;
     std::shared_ptr<const void> value;
     size_t bytes;
-    bool used = true;
+    uint64_t used_in = 0;
   };
 
   std::shared_ptr<const void> touch(Key key);
@@ -63,6 +71,7 @@ class Cache {
   const size_t bytes_max_;
   std::mutex mutex_;
   MemoryCharge charge_;
+  uint64_t round_ = 0;
   std::list<Entry> entries_;  // The most recent first.
   boost::unordered_flat_map<Key, std::list<Entry>::iterator> places_;
 };

@@ -68,6 +68,12 @@ std::shared_ptr<const Bytes> fresh_bytes(const Component& component) {
   return component.folder->storage().fresh_files.find<Bytes>({component.info.file, 0});
 }
 
+Component::~Component() {
+  for (const uint64_t aid : {kFilterPlace, kExcerptPlace})
+    folder->storage().search_aids.forget({info.file, aid});
+  if (!in_manifest) folder->discard(info.file);
+}
+
 Error Component::report_damage(const Error& cause) const {
   Error error(sqlstate::kDamaged, "{} is damaged: {}", Folder::name_of(info.file), cause.message());
   failed_check = true;

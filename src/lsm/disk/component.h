@@ -9,11 +9,13 @@ namespace millrace::lsm {
 
 // Keeps its file on disk for as long as it lives. Thread-safe.
 struct Component {
+  // Of its aids, in Storage::search_aids.
+  static constexpr uint64_t kFilterPlace = 0;
+  static constexpr uint64_t kExcerptPlace = 1;
+
   Component(std::shared_ptr<Folder> folder, ComponentInfo info, uint64_t generation)
       : folder(std::move(folder)), info(std::move(info)), generation(generation) {}
-  ~Component() {
-    if (!in_manifest) folder->discard(info.file);
-  }
+  ~Component();
 
   // Orders the components of a tree.
   std::pair<TimeRange, uint64_t> place() const { return {info.extent, info.file}; }
@@ -30,6 +32,7 @@ struct Component {
   mutable std::atomic<bool> failed_check = false;
   // Those that were looked for in its blocks, since it was last weighed whether it needs a search aid.
   mutable std::atomic<uint64_t> keys_sought = 0;
+  mutable std::atomic<bool> needs_bloom = false;  // KeyFilter::by_series() has been tried in vain.
 };
 
 using ComponentPtr = std::shared_ptr<const Component>;

@@ -16,7 +16,9 @@ struct Excerpt {
   // Nothing if it would take far more than `bytes`. Throws as ComponentReader does.
   static std::optional<Excerpt> read(const ComponentPtr& component, const Shape& shape, TimeRange time,
                                      size_t bytes);
-  static Cache::Key place_of(const Component& component) { return {component.info.file, 1}; }
+  static Cache::Key place_of(const Component& component) {
+    return {component.info.file, Component::kExcerptPlace};
+  }
 
   Batch take(RowSpan rows) const;
   size_t memory_bytes() const;

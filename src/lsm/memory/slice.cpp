@@ -123,11 +123,11 @@ void Slice::build_identity(const Shape& shape, const Slice& strays, size_t more)
   const PackedRows::View own = rows_.view(size());
   for (size_t begin = 0; begin < size(); begin = own.chunk_end(begin)) {
     const Batch keys = own.read(shape.key, begin, own.chunk_end(begin));
-    const Bytes hashes = identity_hashes(keys, key_columns);
+    const Bytes hashes = identity_hashes(keys, key_columns, time_in_key);
     set.add_all(keys.columns[time_in_key].as<int64_t>(), hashes.as<uint32_t>(), begin);
   }
   if (among_strays.rows == 0) return;
-  const Bytes hashes = identity_hashes(among_strays, key_columns);
+  const Bytes hashes = identity_hashes(among_strays, key_columns, time_in_key);
   for (size_t i = 0; i < among_strays.rows; ++i)
     set.add(among_strays.columns[time_in_key].as<int64_t>()[i], hashes.as<uint32_t>()[i],
             IdentitySet::kElsewhere);

@@ -84,8 +84,16 @@ class BlockSearch {
     const auto times = sought_.times();
     if (std::ranges::none_of(keys, [&](uint32_t key) { return extent.contains(timestamp(times[key])); }))
       return;
-    Batch stored{.rows = page.rows[block]};
-    for (const uint32_t column : order_) stored.columns.push_back(*reader_.read_cached(page, block, column));
+    Batch stored{.columns = {*reader_.read_cached(page, block, order_[0])}, .rows = page.rows[block]};
+    // The other columns are not read for keys whose first value the block lacks.
+    const auto may_be_there = [&](uint32_t key) {
+      const size_t row =
+          gallop(stored.rows, [&](size_t i) { return compare_keys(stored, i, sought_.keys, key) < 0; });
+      return row < stored.rows && compare_keys(stored, row, sought_.keys, key) == 0;
+    };
+    if (std::ranges::none_of(keys, may_be_there)) return;
+    for (const uint32_t column : order_.subspan(1))
+      stored.columns.push_back(*reader_.read_cached(page, block, column));
 
     // Each side skips ahead in turn: a load of history seeks long runs of keys that all fall into one gap.
     matches_.clear();
@@ -169,12 +177,12 @@ class Search {
     const auto filter = KeyFilter::of(*component_);
     if (filter) use(*filter);
     if (const auto excerpt = aids_.find<Excerpt>(Excerpt::place_of(*component_))) use(*excerpt);
-    const uint64_t rows = component_->info.rows;
     component_->keys_sought += keys_.size();
-    if (!keys_.empty() && component_->keys_sought * storage_.tuning.block_rows > rows) {
+    if (!keys_.empty() && has_paid_for_an_aid()) {
       component_->keys_sought = 0;
-      const bool filter_fits = rows * KeyFilter::kBytesPerKey <= aids_.bytes_max() / 4;
-      !filter && filter_fits && are_mostly_new() ? make_filter() : make_excerpt();
+      const bool has_filtered =
+          (!filter || !filter->is_bloom()) && are_mostly_new() && make_filter(filter != nullptr);
+      if (!has_filtered) make_excerpt();
     }
     storage_.runtime.metrics()["lsm_keys_read_total"] += keys_.size();
     BlockSearch(component_, order_, sought_).run(keys_);
@@ -183,11 +191,18 @@ class Search {
  private:
   static constexpr size_t kSampledKeys = 8;
 
+  // If aids that are in use would have to go, it takes far more. Or they would be made in turn without end.
+  bool has_paid_for_an_aid() const {
+    constexpr uint64_t kPriceIfBusy = 32;
+    const uint64_t rows = component_->info.rows;
+    const uint64_t paid = component_->keys_sought * storage_.tuning.block_rows;
+    return paid > rows * kPriceIfBusy ||
+           (paid > rows && !aids_.is_too_busy_for(std::min(rows, aids_.bytes_max() / 4)));
+  }
+
   void use(const KeyFilter& filter) {
-    if (sought_.hashes.empty()) {
-      const Batch keys = project(sought_.records, sought_.shape.key).take(sought_.places);
-      sought_.hashes = identity_hashes(keys, consecutive(keys.columns.size()));
-    }
+    if (sought_.hashes.empty())
+      sought_.hashes = identity_hashes(sought_.keys, consecutive(order_.size()), order_.size() - 1);
     filter.sift(sought_.times(), sought_.hashes.as<uint32_t>(), keys_);
   }
 
@@ -204,10 +219,22 @@ class Search {
     return 2 * BlockSearch(component_, order_, sought_).run(sample) < sample.size();
   }
 
-  void make_filter() {
+  // A filter by series that lets many new keys through gives way to a Bloom filter. Returns whether one fits.
+  bool make_filter(bool has_one_by_series) {
+    const size_t bytes_max = aids_.bytes_max() / 4;
+    KeyFilter::Pointer filter;
+    if (!has_one_by_series && !component_->needs_bloom) {
+      filter = KeyFilter::by_series(component_, sought_.shape, bytes_max);
+      component_->needs_bloom = !filter;
+    }
+    if (!filter && component_->info.rows * KeyFilter::kBloomBytesPerKey <= bytes_max)
+      filter = KeyFilter::bloom(component_, sought_.shape);
+    if (!filter) return false;
     ++storage_.runtime.metrics()["lsm_filters_total"];
-    use(*aids_.get<KeyFilter>(KeyFilter::place_of(*component_),
-                              [this] { return KeyFilter(component_, sought_.shape); }));
+    aids_.forget(KeyFilter::place_of(*component_));
+    aids_.put_shared(KeyFilter::place_of(*component_), filter);
+    use(*filter);
+    return true;
   }
 
   // Not for a trickle of repeats, nor for keys that are scattered over time.

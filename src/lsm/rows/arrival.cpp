@@ -29,15 +29,20 @@ Arrival::Arrival(Bytes bytes, std::vector<RowFrame> frames, const Batch& keys, s
                  uint32_t time)
     : Arrival(std::move(bytes), std::move(frames)) {
   times_ = keys.columns[time].values;
-  hashes_ = identity_hashes(keys, key);
+  hashes_ = identity_hashes(keys, key, time);
 }
 
 // The upper half of a hash may have chosen the partition.
-Bytes identity_hashes(const Batch& keys, std::span<const uint32_t> columns) {
-  const std::vector<uint64_t> whole = hash_rows(keys, columns);
+Bytes identity_hashes(const Batch& keys, std::span<const uint32_t> columns, uint32_t time) {
+  std::vector<uint64_t> series(keys.rows);
+  for (const uint32_t column : columns) {
+    if (column != time) mix_hashes(keys.columns[column], series);
+  }
   Buffer hashes;
-  vectorized([from = whole.data(), to = hashes.extend<uint32_t>(keys.rows), rows = keys.rows] {
-    for (size_t row = 0; row < rows; ++row) to[row] = static_cast<uint32_t>(from[row]);
+  vectorized([from = series.data(), times = keys.columns[time].as<int64_t>().data(),
+              to = hashes.extend<uint32_t>(keys.rows), rows = keys.rows] {
+    for (size_t row = 0; row < rows; ++row)
+      to[row] = static_cast<uint32_t>(from[row]) ^ hash_of_time(times[row]);
   });
   return hashes.share();
 }

@@ -32,8 +32,15 @@ class Arrival {
   Bytes hashes_;
 };
 
-// What identity knows each row's key by: a uint32_t for each. `columns` are the key's, in its order.
-Bytes identity_hashes(const Batch& keys, std::span<const uint32_t> columns);
+// What identity knows each row's key by: a uint32_t for each. `columns` are the key's, and include `time`.
+Bytes identity_hashes(const Batch& keys, std::span<const uint32_t> columns, uint32_t time);
+
+// A series is the records whose keys differ only in time. A record's identity hash is that of its series, XOR
+// this of its time. So a filter can have one entry for a series, and be asked without the key's values.
+inline uint32_t hash_of_time(int64_t time) {
+  const uint64_t mixed = static_cast<uint64_t>(time) * 0x9e3779b97f4a7c15;
+  return ((mixed ^ mixed >> 32) * 0xbf58476d1ce4e5b9) >> 32;
+}
 
 struct AdmitRules {
   // A new key whose time is outside this is kAbsent rather than inserted.

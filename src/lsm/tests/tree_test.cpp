@@ -166,6 +166,82 @@ TEST_F(TreeTest, ABacklogOfNewRowsIsNotSearchedFor) {
   EXPECT_LT(std::ranges::count(verdicts, Verdict::kUnknown), 10);
 }
 
+// One merged component, in which each meter reports every 20 s and lacks one reading.
+class SteadySeries : public TreeTest {
+ protected:
+  SteadySeries() {
+    for (int64_t round = 0; round < 30; ++round) {
+      Records records;
+      for (int64_t meter = 0; meter < 2000; ++meter) {
+        const int64_t jitter = (meter * 31 + round * 17) % 1000 * 1000;
+        const Record record{std::to_string(meter), round * 20 * kSecond + meter * 9000 + jitter, meter};
+        (meter % 30 == round ? missing : records).push_back(record);
+      }
+      replica.write(records);
+      stored.insert(stored.end(), records.begin(), records.end());
+    }
+    replica.persist();
+    world.run_for(5min);
+    EXPECT_EQ(replica.tree->stats().components, 1);
+    EXPECT_THAT(find({missing.begin(), missing.begin() + 40}), testing::Each(Verdict::kAbsent));
+  }
+
+  std::vector<Verdict> find(const Records& records) const {
+    return replica.tree->disk_snapshot().find(batch_of(records));
+  }
+  size_t in_doubt(const Records& records) const {
+    std::vector<Verdict> verdicts(records.size());
+    replica.tree->sift(arrival_of(batch_of(records)), all_rows(records.size()), verdicts);
+    return std::ranges::count(verdicts, Verdict::kUnknown);
+  }
+
+  Replica replica{world, "c:1", {.carried_rows_max = 0}};
+  Records stored;
+  Records missing;
+};
+
+TEST_F(SteadySeries, TheFilterClearsMissingReadingsAndNoStoredOne) {
+  EXPECT_EQ(in_doubt(stored), stored.size());
+  EXPECT_LT(in_doubt(missing), 10);
+  world.run_for(30s);
+  EXPECT_LT(in_doubt(missing), 10);
+  EXPECT_EQ(replica.metric("lsm_filters_total"), 1);
+}
+
+TEST_F(SteadySeries, ReadingsBetweenTheStoredOnesGetABloomFilter) {
+  Records between = stored;
+  for (Record& record : between) ++record.time;
+  EXPECT_GT(in_doubt(between), between.size() * 9 / 10);
+  EXPECT_THAT(find(between), testing::Each(Verdict::kAbsent));
+  EXPECT_LT(in_doubt(between), 100);
+  EXPECT_EQ(in_doubt(stored), stored.size());
+}
+
+TEST_F(TreeTest, LateRowsMakeFewComponentsThatOverlap) {
+  Replica replica(world, "c:1", {.stray_rows_max = 100, .carried_rows_max = 8});
+  uint64_t most = 0;
+  for (int64_t flush = 0; flush < 100; ++flush, world.run_for(1s)) {
+    Records late;
+    for (int64_t row = 0; row < 100; ++row) late.push_back({std::to_string(flush), row * 36 * kSecond, row});
+    replica.write(late);
+    most = std::max(most, replica.tree->stats().components);
+  }
+  EXPECT_LT(most, 20);
+  EXPECT_EQ(replica.tree->stats().records, 100 * 100);
+}
+
+TEST(Cache, IsTooBusyOnlyWhileWhatWouldGoIsInUse) {
+  sim::World world;
+  Cache cache(world.add_node("a:1").runtime().memory(), 10'000);
+  cache.put({1, 0}, 1, 6'000);
+  EXPECT_FALSE(cache.is_too_busy_for(1'000));
+  EXPECT_TRUE(cache.is_too_busy_for(6'000));
+  for (int round = 0; round < 2; ++round) cache.forget_idle(20);
+  EXPECT_FALSE(cache.is_too_busy_for(6'000));
+  EXPECT_TRUE(cache.find<int>({1, 0}));
+  EXPECT_TRUE(cache.is_too_busy_for(6'000));
+}
+
 TEST_F(TreeTest, AStreamThatLosesMostOfItsFeedsKeepsItsSlices) {
   Replica replica(world, "c:1", {});
   replica.write(readings(0, 10'000));

@@ -71,11 +71,9 @@ Leader::~Leader() { store_.records().discard_staged(); }
 void Leader::submit(Part part) {
   if (part.write->earliest < context_.settled_before) {
     // Searching now, rather than when the beat finds the need, saves these rows a second wait.
-    const auto times = part.write->rows.times();
-    const int64_t settled_before = micros(context_.settled_before);
-    search_later(part.split_off([&](uint32_t row) {
-      return times[row] < settled_before && store_.records().may_be_on_disk(timestamp(times[row]));
-    }));
+    Write& write = *part.write;
+    part.sifted = store_.records().sift(write.rows, part.rows, write.verdicts);
+    search_later(take_unknown(part));
   }
   if (part.rows.empty()) return;
   waiting_.push_back(std::move(part));
@@ -253,7 +251,7 @@ Bytes Leader::admit(consensus::LogIndex index, std::span<const Part> parts, cons
     if (part.searched)
       undecided.split_off([&](uint32_t row) { return write.verdicts[row] != Verdict::kAbsent; });
     const lsm::AdmitRules rules{{std::max(late_before(write), limits.expired_before), limits.saved_before},
-                                part.searched};
+                                part.searched ? part.searched : part.sifted};
     offers.push_back({&write.rows, part.frame, undecided.rows, rules, write.verdicts});
   }
   return store_.records().admit(index, offers);

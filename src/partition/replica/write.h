@@ -71,6 +71,7 @@ struct Part {
   Instant arrived_at;
   // The generation of the components that were searched for these rows; Write::verdicts has the findings.
   std::optional<uint64_t> searched;
+  std::optional<uint64_t> sifted;  // Likewise, if filters alone showed that all are absent.
 };
 
 // For the parts' rows, numbered through all of them.
