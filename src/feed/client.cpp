@@ -9,6 +9,17 @@
 #include "partition/routing/protocol.h"
 
 namespace millrace::feed {
+namespace {
+
+// The median of a few, which a straggler or a wrong clock among them does not move.
+Timestamp typical_of(std::span<const int64_t> times) {
+  std::array<int64_t, 9> few{};
+  for (size_t i = 0; i < few.size(); ++i) few[i] = times[(2 * i + 1) * times.size() / (2 * few.size())];
+  std::ranges::sort(few);
+  return timestamp(few[few.size() / 2]);
+}
+
+}  // namespace
 
 void check_resend(Progress progress) {
   if (progress.is_stated()) throw Error(sqlstate::kInvalidParameter, "a resend cannot state progress");
@@ -85,6 +96,8 @@ Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> asid
   const auto times = aside_as ? std::span<const int64_t>() : event_times.as<int64_t>();
   const std::shared_ptr<void> writing = number_ ? reporter->note_write(*number_) : nullptr;
   if (number_) keep_hold(rows.rows);
+  if (number_ && !times.empty() && !table_->options.allowed_lateness)
+    reporter->note_typical(*number_, typical_.emplace(typical_of(times)));
   ++writes_unfinished_;
   if (number_) co_await reporter->announce(*number_);
   std::vector<Outcome> outcomes = co_await sender_.send({.feeds = {{reporter->feed()}},

@@ -112,6 +112,7 @@ class Request {
   std::optional<uint64_t> number_;  // In the reporter, which is not told of a resend.
   Tally tally_;
   Timestamp earliest_saved_ = kEndOfTime;
+  std::optional<Timestamp> typical_;  // Of its latest write.
   bool is_stream_ = false;
   size_t writes_unfinished_ = 0;  // Those that threw or were cancelled stay counted.
 };

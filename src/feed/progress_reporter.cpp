@@ -60,6 +60,12 @@ void ProgressReporter::hold_from(uint64_t request, Timestamp time) {
   earliest = std::min(earliest.value_or(time), time);
 }
 
+void ProgressReporter::note_typical(uint64_t request, Timestamp time) {
+  Account& account = accounts_.at(request);
+  if (!account.first_typical) account.first_typical = time;
+  account.typical = std::max(time, *account.first_typical);
+}
+
 std::shared_ptr<void> ProgressReporter::note_write(uint64_t request) {
   next_.active = true;
   ++writes_;
@@ -273,12 +279,14 @@ Task<Result<ReportReceipt>> ProgressReporter::deliver(FeedReport report, std::op
     report.leaving = leaving_;
     report.running.clear();
     report.earliest.clear();
+    report.typical.clear();
     report.ages.clear();
     report.renewed_ago.clear();
     for (const auto& [number, account] : accounts_) {
       if (account.is_passed) continue;
       report.running.push_back(number);
       report.ages[number] = age_of(number);
+      if (account.typical) report.typical[number] = *account.typical;
       if (named()) break;  // The others count after it.
       if (account.earliest) report.earliest[number] = *account.earliest;
       if (account.renewed_at) report.renewed_ago[number] = runtime_.now() - *account.renewed_at;

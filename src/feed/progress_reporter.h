@@ -24,6 +24,8 @@ class ProgressReporter {
   [[nodiscard]] std::shared_ptr<void> note_write(uint64_t request);
   // Keeps the watermark from passing `time` while the request runs, if it is unnamed.
   void hold_from(uint64_t request, Timestamp time);
+  // Says where in time the request's latest write is. See FeedReport::typical.
+  void note_typical(uint64_t request, Timestamp time);
   // Says that the request has input which it cannot send yet, so that its hold's timeout begins again.
   void renew_hold(uint64_t request) { accounts_.at(request).renewed_at = runtime_.now(); }
   Duration age_of(uint64_t request) const { return runtime_.now() - accounts_.at(request).began_at; }
@@ -56,6 +58,8 @@ class ProgressReporter {
     std::optional<Instant> renewed_at;
     partition::TimeSample times;
     std::optional<Timestamp> earliest;
+    std::optional<Timestamp> first_typical;
+    std::optional<Timestamp> typical;
     bool announced = false;
     // Rows of an earlier request were left unacknowledged while this one ran.
     bool overtakes = false;

@@ -131,6 +131,22 @@ def test_where_late_records_are_saved_a_transaction_counts_however_it_ends(share
     assert meters.send(reading(9, 1)).json()["saved"] == 1
 
 
+@pytest.mark.parametrize("way", ["file", "transaction"])
+def test_a_load_of_history_holds_no_live_final(shared_cluster: Cluster, way: str) -> None:
+    meters = Meters(shared_cluster[0], FORGIVING)
+    meters.save(feed="north", progress=at(100))
+    with ExitStack() as stack:
+        if way == "file":
+            load = stack.enter_context(start_feed(shared_cluster, meters, "--hold"))
+            assert load.stdin
+            load.stdin.write(readings(10))
+        else:
+            stack.enter_context(meters.node.connect(autocommit=False)).execute(insert_five(meters, 10))
+        eventually(lambda: meters.count() == 5)
+        meters.save(feed="north", progress=at(500))
+        eventually(lambda: meters.watermark() == at(500))
+
+
 def test_a_goodbye_is_no_commit(shared_cluster: Cluster) -> None:
     """A pooler says goodbye for a client that has vanished."""
     meters = Meters(shared_cluster[0], STRICT)

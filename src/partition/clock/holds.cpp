@@ -18,7 +18,7 @@ auto Holds::in_force(bool named) const {
   return senders_ | std::views::values |
          std::views::filter([named](const Sender& sender) { return sender.named == named; }) |
          std::views::transform(&Sender::holds) | std::views::join | std::views::values |
-         std::views::filter([](const Hold& hold) { return !hold.expired; });
+         std::views::filter([](const Hold& hold) { return !hold.expired && !hold.is_behind; });
 }
 
 Holds::Holds(const HoldingSenders& senders, Instant now) : term_began_at_(now) {
@@ -45,6 +45,7 @@ void Holds::hear(const FeedReport& report, Instant now, std::optional<Timestamp>
     if (report.renewed_ago.contains(request)) hold.began_at = now - report.renewed_ago.at(request);
     // A named feed is waited for until it has been silent for the timeout.
     if (sender.named && report.active) hold = {now};
+    hold.is_behind = report.typical.contains(request) && report.typical.at(request) < watermark;
     const auto earliest = report.earliest.find(request);
     if (earliest != report.earliest.end() && earliest->second >= watermark)
       hold.limit = std::min(hold.limit, {earliest->second});

@@ -9,7 +9,8 @@ namespace millrace::partition {
 using HoldingSenders = std::map<uint64_t, Duration>;
 
 // A running write keeps the watermark where the feeds were when it began, and behind FeedReport::earliest. So
-// writes that overlap without a break do not stop it.
+// writes that overlap without a break do not stop it. One whose FeedReport::typical is behind it holds
+// nothing.
 class Holds {
  public:
   // `senders` are those that the last leader waited for. Each holds the watermark until it reports.
@@ -31,6 +32,7 @@ class Holds {
     Instant began_at;
     std::optional<Timestamp> limit;  // Without one, the watermark stays where it is.
     bool expired = false;
+    bool is_behind = false;
   };
   struct Sender {
     Instant heard_at;

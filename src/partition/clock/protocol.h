@@ -25,6 +25,8 @@ struct FeedReport {
   std::vector<uint64_t> running;  // The requests under way, by the sender's numbers.
   // The earliest record that each has saved, on a table that sets late records aside.
   std::map<uint64_t, Timestamp> earliest;
+  // On any other table: a typical time of each one's first records or of its latest, whichever is later.
+  std::map<uint64_t, Timestamp> typical;
   std::map<uint64_t, Duration> ages;
   // Of those whose input had to be held back: how long ago that last happened. The timeout runs from then.
   std::map<uint64_t, Duration> renewed_ago;

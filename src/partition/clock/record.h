@@ -20,6 +20,9 @@ struct ViewHold {
 // All that a table clock replicates. Each log entry replaces it whole.
 struct ClockRecord {
   enum class FeedState : uint8_t { kOpen, kSilent, kClosed };
+  // How a feed's records have stood to the watermark since it opened. Where late records are always saved,
+  // one that has only been behind is loading history, and is not waited for.
+  enum class Standing : uint8_t { kHasKeptUp, kUnknown, kBehind };
 
   struct Feed {
     FeedState state = FeedState::kOpen;
@@ -28,7 +31,9 @@ struct ClockRecord {
     bool is_retired = false;  // It was closed by RetireFeeds, or its lease ran out.
     Since<6> since_6;
     bool is_leased = false;  // See lease_feed().
+    Standing standing = Standing::kHasKeptUp;
 
+    bool counts() const { return state == FeedState::kOpen && standing != Standing::kBehind; }
     bool operator==(const Feed&) const = default;
   };
 
@@ -76,9 +81,7 @@ struct ClockRecord {
   static ClockRecord from_saved(Bytes saved);
 
   bool is_open(const std::string& feed) const;
-  bool holds_watermark(const Feed& feed) const {
-    return feed.state == FeedState::kOpen && feed.progress <= marks.watermark;
-  }
+  bool holds_watermark(const Feed& feed) const { return feed.counts() && feed.progress <= marks.watermark; }
   std::vector<FeedStatus> feed_status() const;
   bool operator==(const ClockRecord&) const = default;
 };

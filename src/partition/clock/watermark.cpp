@@ -6,6 +6,7 @@ namespace millrace::partition {
 namespace {
 
 using FeedState = ClockRecord::FeedState;
+using Standing = ClockRecord::Standing;
 
 // The newest holds may not have been replicated, so a new leader gives senders this long to renew them.
 constexpr Duration kHoldRenewal = 600ms;
@@ -59,6 +60,10 @@ void Watermark::advance(const Moment& moment) {
   holds_.expire(moment.now, moment.options.feed_timeout);
   record_.holding_senders = holds_.senders();
   end_leases(moment.now);
+  for (ClockRecord::Feed& feed : std::views::values(record_.feeds)) {
+    if (moment.options.allowed_lateness && feed.standing == Standing::kBehind)
+      feed.standing = Standing::kHasKeptUp;
+  }
   follow_feeds(moment);
 }
 
@@ -83,7 +88,10 @@ Refusals Watermark::hear(const FeedReport& report, const Moment& moment) {
     const FeedState state = known->second.state;
     if (state == FeedState::kClosed || (state == FeedState::kSilent && !report.active)) return {};
   }
-  if (!report.feed.empty()) open(report.feed, moment.now);
+  if (!report.feed.empty()) {
+    open(report.feed, moment.now);
+    judge_standing(report, moment);
+  }
   Activity& activity = activity_[report.feed];
 
   if (report.active || report.opens) {
@@ -112,6 +120,24 @@ Refusals Watermark::hear(const FeedReport& report, const Moment& moment) {
     }
   }
   return refusals;
+}
+
+void Watermark::judge_standing(const FeedReport& report, const Moment& moment) {
+  ClockRecord::Feed& feed = record_.feeds.at(report.feed);
+  if (feed.standing == Standing::kHasKeptUp) return;
+  const std::optional<Timestamp> watermark = record_.marks.watermark;
+  std::optional<Timestamp> reached = report.event_time;
+  if (!report.times.empty()) raise(reached, TimeSample(report.times).median());
+  if (!report.stated.empty()) raise(reached, *report.stated.rbegin());
+  if (report.caught_up_ago || moment.options.allowed_lateness) reached = kEndOfTime;
+
+  if (reached) {
+    feed.standing = reached < watermark ? Standing::kBehind : Standing::kHasKeptUp;
+  } else if (!report.typical.empty()) {
+    // A request that is still running may yet go back.
+    feed.standing = report.typical.begin()->second < watermark ? Standing::kBehind : Standing::kUnknown;
+  }
+  raise(feed.progress, watermark);
 }
 
 // Every step of progress that passes a stalled request is marked here, so the mark ends where that does.
@@ -144,6 +170,7 @@ void Watermark::open(const std::string& name, Instant now) {
   end_absences_of(name);
   // What a closed feed promised ended with it. A silent one takes up where it left off.
   if (feed.state == FeedState::kClosed) feed.progress.reset();
+  if (is_new || feed.state == FeedState::kClosed) feed.standing = Standing::kUnknown;
   feed.state = FeedState::kOpen;
   closed_at_.erase(name);
   raise(feed.progress, record_.marks.watermark);
@@ -164,6 +191,7 @@ void Watermark::add_absences(const std::vector<std::string>& names, Timestamp th
     if (absence.through == kEndOfTime) absent.insert(absence.feed);
   }
   for (const std::string& name : names) {
+    if (record_.feeds.at(name).standing == Standing::kBehind) continue;
     const Timestamp after = absent_after(name);
     // An absence without an end may get one before `through`.
     if (after < through && (through < kEndOfTime || !absent.contains(name)))
@@ -205,12 +233,13 @@ void Watermark::move_watermark(std::optional<Timestamp> to) {
   if (to <= record_.marks.watermark) return;
   // One that has its end already is of a stalled request, which the feed's progress does not make up for.
   end_absences([&](const Absence& absence) {
-    return absence.through == kEndOfTime && record_.is_open(absence.feed) &&
-           record_.feeds.at(absence.feed).progress >= record_.marks.watermark;
+    if (absence.through != kEndOfTime || !record_.is_open(absence.feed)) return false;
+    const ClockRecord::Feed& feed = record_.feeds.at(absence.feed);
+    return !feed.counts() || feed.progress >= record_.marks.watermark;
   });
   std::vector<std::string> passed;
   for (const auto& [name, feed] : record_.feeds) {
-    if (feed.state == FeedState::kOpen && feed.progress < to) passed.push_back(name);
+    if (feed.counts() && feed.progress < to) passed.push_back(name);
   }
   add_absences(passed);
   record_.marks.watermark = to;
@@ -387,7 +416,7 @@ void Watermark::give_up_on_silent_feeds(const Moment& moment) {
 std::optional<Timestamp> Watermark::least_progress() const {
   std::optional<Timestamp> least = kEndOfTime;
   for (const auto& [name, feed] : record_.feeds) {
-    if (feed.state == FeedState::kOpen) least = std::min(least, feed.progress);
+    if (feed.counts()) least = std::min(least, feed.progress);
   }
   if (least != kEndOfTime) return least;
   return std::max(record_.reached_by_closed, record_.unnamed ? record_.unnamed->progress : std::nullopt);

@@ -40,6 +40,7 @@ class Watermark {
   };
 
   void open(const std::string& name, Instant now);
+  void judge_standing(const FeedReport& report, const Moment& moment);
   void raise_progress(const std::string& name, Timestamp to, std::optional<Timestamp> incomplete_through);
   void follow_median(const std::string& name, Timestamp median, const Moment& moment);
   void close(const std::string& name, Instant now);

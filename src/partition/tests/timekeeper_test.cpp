@@ -424,6 +424,55 @@ TEST_F(TimekeeperTest, ALeasedFeedEndsWithItsSenderAndFinalsSaySo) {
   EXPECT_TRUE(keeper_->record().is_open("load"));
 }
 
+class LoadingHistory : public TimekeeperTest {
+ protected:
+  LoadingHistory() {
+    moment_.options.allowed_lateness.reset();
+    state("live", 1'000);
+  }
+};
+
+TEST_F(LoadingHistory, AFeedIsWaitedForOnlyOnceItHasReachedTheWatermark) {
+  send("history", std::vector<int64_t>(5, 100));
+  fail_over();
+  state("live", 2'000);
+  EXPECT_EQ(marks().watermark, at(2'000));
+  send("history", std::vector<int64_t>(5, 2'010));
+  send("history", std::vector<int64_t>(50, 100));
+  state("live", 3'000);
+  EXPECT_EQ(marks().watermark, at(2'000));
+  EXPECT_THAT(marks().absences, IsEmpty());
+}
+
+TEST_F(LoadingHistory, ARunningRequestHoldsNothingWhileItIsBehind) {
+  for (int64_t second = 2'000; const std::string feed : {"history", ""}) {
+    hear({.feed = feed, .sender = 7, .running = {1}});
+    state("live", second);
+    EXPECT_LT(marks().watermark, at(second));
+    hear({.feed = feed, .sender = 7, .running = {1}, .typical = {{1, at(100)}}});
+    EXPECT_EQ(marks().watermark, at(second));
+    second += 1'000;
+  }
+  hear({.feed = "history", .sender = 8, .running = {1}, .typical = {{1, at(3'500)}}});
+  hear({.sender = 7});
+  state("live", 4'000);
+  EXPECT_EQ(marks().watermark, at(3'000));
+}
+
+TEST_F(LoadingHistory, NoFinalNamesAFeedThatFallsSilentWhileItIsBehind) {
+  send("history", {100});
+  for (int64_t second = 0; second < 20; ++second, pass(1s)) state("live", 2'000 + second);
+  EXPECT_FALSE(keeper_->record().is_open("history"));
+  EXPECT_THAT(marks().absences, IsEmpty());
+}
+
+TEST_F(LoadingHistory, ItIsWaitedForOnceLateRecordsWouldBeSetAside) {
+  send("history", {100});
+  moment_.options.allowed_lateness = 1h;
+  state("live", 2'000);
+  EXPECT_EQ(marks().watermark, at(1'000));
+}
+
 TEST_F(TimekeeperTest, LeasedFeedsThatHaveEndedAreForgotten) {
   for (int load = 0; load < 100; ++load, pass(1min)) {
     perform(ClockCommand::OpenFeed{.feed = std::to_string(load), .is_leased = true});
