@@ -10,7 +10,8 @@ namespace {
 
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kRoomCheckInterval = 5ms;
-// How long a slice must go without new rows to be flushed: after the owner's hint, and without one.
+// How long a slice must go to be flushed: with only a trickle after the owner's hint, and with no rows
+// without one.
 constexpr Duration kHintedQuietMin = 500ms;
 constexpr Duration kQuietMin = 40s;
 // And to go before the others when memory is short. Longer than a flush holds up writes.
@@ -94,9 +95,9 @@ bool Upkeep::can_flush() const {
 // A slice that the watermark is yet to reach may be owed rows by a feed that is behind, each of which would
 // have to be searched for. So it stays while any rows come, unless memory or the log is short.
 bool Upkeep::is_quiet(const Slice& slice) const {
-  const Duration quiet = runtime_.now() - slice.touched;
-  if (slice.time().end <= std::max(flush_before_, contents_.cutoff())) return quiet >= kHintedQuietMin;
-  if (quiet < kQuietMin) return false;
+  if (slice.time().end <= std::max(flush_before_, contents_.cutoff()))
+    return runtime_.now() - slice.filled >= kHintedQuietMin;
+  if (runtime_.now() - slice.touched < kQuietMin) return false;
   return slice.time().end > flush_before_ + kLeadMax ||
          std::ranges::all_of(contents_.memory().slices(),
                              [&](const auto& other) { return runtime_.now() - other->touched >= kQuietMin; });
@@ -138,7 +139,7 @@ Upkeep::FlushPlan Upkeep::plan_flush(bool to_free_memory) const {
   // The oldest slices are the least likely to get more rows, unless a backlog is filling them. Then those go
   // first that live feeds have left and it has yet to reach.
   const auto is_left = [&](const auto& slice) {
-    return slice->committed() >= tuning_.slice_rows_min && runtime_.now() - slice->touched >= kLeftAfter;
+    return slice->committed() >= tuning_.slice_rows_min && runtime_.now() - slice->filled >= kLeftAfter;
   };
   const bool any_is_left = std::ranges::any_of(memory.slices(), is_left);
   const size_t bytes_wanted = to_free_memory ? memory.memory_bytes() / 8 + 1 : 0;

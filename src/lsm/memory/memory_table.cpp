@@ -134,6 +134,12 @@ std::vector<Route> MemoryTable::route(Position position, std::span<const int64_t
   return routes;
 }
 
+// Late records come to every period for hours, and must not keep their slices in memory.
+void MemoryTable::touch(const Route& route, Instant now) const {
+  route.slice->touch(route.rows.size(), std::max(route.slice->size() / 256, tuning_.slice_rows_min / 64),
+                     now);
+}
+
 void MemoryTable::ensure_identity(Slice& slice, size_t more) {
   if (slice.has_identity_for(more)) return;
   fill_slices();
@@ -158,7 +164,7 @@ Bytes MemoryTable::admit(Position position, Offered& offered, Instant now) {
     }
     for (uint32_t& row : route.rows) row += first;
     route.slice->announce(position, route.rows);
-    route.slice->touched = now;
+    touch(route, now);
   }
   waiting_.add(entry);
   return entry.logged;
@@ -175,7 +181,7 @@ void MemoryTable::append(Position position, const Batch& batch, RowSpan rows, In
   fill_slices();
   for (const Route& route : route(position, batch.columns[shape_.time].as<int64_t>(), rows, {})) {
     route.slice->append(position, batch, route.rows);
-    route.slice->touched = now;
+    touch(route, now);
   }
 }
 

@@ -56,6 +56,7 @@ class MemoryTable {
   std::vector<Route> split(std::span<const int64_t> times, RowSpan rows);
   void count_strays(std::span<const int64_t> times, RowSpan rows, std::span<const Verdict> verdicts);
   bool open_ripe_slices();
+  void touch(const Route& route, Instant now) const;
   void ensure_identity(Slice& slice, size_t more);
 
   Shape shape_;

@@ -71,7 +71,16 @@ class Slice {
   void retain(Rows rows, size_t rest, const Commit& preceding);
   SliceView view() const;
 
+  // Call when it has been given `rows` more. Fewer than `trickle` at a time do not count as filling it.
+  void touch(size_t rows, size_t trickle, Instant now) {
+    touched = now;
+    if ((trickled_ += rows) < trickle) return;
+    trickled_ = 0;
+    filled = now;
+  }
+
   Instant touched;
+  Instant filled;
 
  private:
   std::span<Mark> marks() const;
@@ -81,6 +90,7 @@ class Slice {
   TimeRange time_;
   size_t size_ = 0;
   size_t committed_ = 0;
+  size_t trickled_ = 0;  // Since `filled`.
   Position last_position_ = 0;
   Buffer marks_;
   size_t committed_marks_ = 0;

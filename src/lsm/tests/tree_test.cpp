@@ -217,6 +217,14 @@ TEST_F(SteadySeries, ReadingsBetweenTheStoredOnesGetABloomFilter) {
   EXPECT_EQ(in_doubt(stored), stored.size());
 }
 
+TEST_F(TreeTest, ATrickleOfLateRowsKeepsNoSliceInMemory) {
+  Replica replica(world, "c:1", {});
+  replica.write(readings(0, 20'000));
+  replica.tree->flush_before(timestamp(10 * kSecond));
+  for (int64_t late = 0; late < 30; ++late, world.run_for(100ms)) replica.write({{"late", late, 1}});
+  EXPECT_GE(scan(replica.tree->disk_snapshot()).size(), 20'000);
+}
+
 TEST_F(TreeTest, LateRowsMakeFewComponentsThatOverlap) {
   Replica replica(world, "c:1", {.stray_rows_max = 100, .carried_rows_max = 8});
   uint64_t most = 0;
