@@ -71,6 +71,8 @@ void complete(Options& options) {
     const int64_t seconds = (start - run.workload.begin) / kSecond + *options.retention_seconds;
     add_table_option(run, fmt::format("retention = '{} seconds'", seconds));
   }
+  run.workload.takes_stale =
+      !run.table_options.contains("retention") && !run.table_options.contains("allowed_lateness");
   if ((run.pace.outage_seconds > 0 || run.hold_at) && !run.table_options.contains("feed_timeout"))
     add_table_option(run, "feed_timeout = 'never'");
   if (run.resend_at && run.pace.event_seconds(std::min<double>(*run.resend_at, options.seconds)) * kSecond <

@@ -8,7 +8,7 @@ using partition::Outcome;
 
 Outcome Ledger::expected(ReadingId id) const {
   const Fleet::Clock clock = workload_.fleet().clock(id.meter);
-  if (clock == Fleet::Clock::kDaysBehind) return Outcome::kLate;
+  if (clock == Fleet::Clock::kDaysBehind && !workload_.options().takes_stale) return Outcome::kLate;
   return clock == Fleet::Clock::kYearsAhead ? Outcome::kFuture : Outcome::kSaved;
 }
 

@@ -59,6 +59,8 @@ void Subscriber::on_message(simdjson::dom::element message) {
   }
   const bool has_late = target_.workload.options().late_percent > 0;
   if (message["type"].get_string().value() == "changed") {
+    // Clocks that are days behind change only windows from before the run.
+    if (time_of(message["window_end"]) < target_.workload.options().begin - kJitterMax) return;
     if (!has_late) listener_.wrong.add(simdjson::minify(message));
     return on_changed(stream, message);
   }

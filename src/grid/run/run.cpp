@@ -104,11 +104,7 @@ std::vector<int> Run::own_share_of(int count) const {
 void Run::create_schema() {
   stage(fmt::format("Creating the table {} and {} views", options_.table, views_.size()));
   const WorkloadOptions& workload = workload_.options();
-  // Readings from clocks that are days behind are to be set aside, and no others.
-  const int64_t allowed = workload.late_percent > 0 ? workload.late_seconds + kHour / kSecond : 0;
-  const std::string more = fmt::format("allowed_lateness = '{} seconds'{}{}", allowed,
-                                       options_.table_options.empty() ? "" : ", ", options_.table_options);
-  http_.sql(create_table_sql(options_.table, workload, more));
+  http_.sql(create_table_sql(options_.table, workload, options_.table_options));
   // So that readings from clocks that are days behind are late from the first moment, as on a running system.
   http_.sql(
       fmt::format("CALL seal('{}', timestamptz '{}')", options_.table, time_text(workload.begin - kMinute)));

@@ -27,6 +27,7 @@ class CheckerTest : public testing::Test {
       outcomes.push_back(refused == outcomes.size() ? Outcome::kLate : ledger_.expected(id));
       const Record record = workload_.record(id);
       if (resent || outcomes.back() != Outcome::kSaved || record[kLoad] == kNull) continue;
+      if (record[kTs] < kBegin - kHour) continue;  // The subscriber began long after its windows.
       const int64_t first_end = (record[kTs] / kSlide + 1) * kSlide;
       for (int64_t end = first_end; end <= std::min(first_end + 2 * kSlide, workload_.options().end);
            end += kSlide) {

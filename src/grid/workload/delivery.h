@@ -19,6 +19,8 @@ struct WorkloadOptions {
   // time.
   double late_percent = 0;
   int64_t late_seconds = 3600;
+  // Whether the table takes the readings of clocks that are days behind, as it does by default.
+  bool takes_stale = true;
   bool hot_group = false;
   // One feed in eight has a single meter, which reports as often as all of that feed's meters would have.
   bool hot_keys = false;
