@@ -39,7 +39,8 @@ Only the last was built. The others were rejected by reasoning from the figures 
   The alternative was to acknowledge a late row only once the clock knows of it, which is a tenth of a second and a second majority on the write path.
 - An accepted loss now restates all time, if the table saves late records. A result may have counted a row that was lost before the clock heard of its time.
 - The history is most of a clock's reading, which goes to every node ten times a second. At first a seal cost 38.8 KB after 170 restatements, and 21.2 KB after 70. It is now sent only when a restatement is done.
-- A partition's header grows by up to 1.2 KB, and is logged with every entry that has a change.
+- The same went for the logs. The clock's entries had up to 14 KB of history, and a partition's 1.2 KB. The simulation found that in 2 seeds of 1,200: a follower that caught up took over 256 KiB into a
+  log that was full. A clock's entry now has the history only if it has changed, and a partition's replicas derive theirs from the entries.
 
 ## Retention
 

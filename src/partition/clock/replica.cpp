@@ -59,7 +59,10 @@ void ClockReplica::destroy(lsm::TrashBatch& trash) {
 }
 
 Bytes ClockReplica::apply(consensus::LogIndex /*index*/, Bytes command) {
+  ChangeHistory history = std::move(committed_.marks.restatements.changes);
   load(std::move(command));
+  if (ChangeHistory& logged = committed_.marks.restatements.changes; logged.entries.empty())
+    logged = std::move(history);
   changed_.notify();
   return {};
 }
@@ -105,6 +108,10 @@ Task<> ClockReplica::keep_time() {
     const bool moves = record.marks != committed_.marks || record.event_time != committed_.event_time;
     if (record != committed_) {
       if (moves) ++record.version;
+      // It is most of the record and seldom changes, so apply() keeps it where an entry has none.
+      if (ChangeHistory& history = record.marks.restatements.changes;
+          history == committed_.marks.restatements.changes)
+        history = {};
       if (!co_await group_->propose(to_stored(record))) continue;
     }
     term.rounds_ended = round;

@@ -31,12 +31,6 @@ void LateRows::add(const Part& part) {
   }
 }
 
-std::vector<Change> LateRows::changes() const {
-  std::vector<Change> changes;
-  for (const Row& row : rows_) note(changes, row.time, seal_);
-  return changes;
-}
-
 LoggedChanges LateRows::logged(uint64_t count, std::span<const Type> types, Timestamp needed_from,
                                bool room_for_older) const {
   const auto is_older = [&](const Row& row) { return row.time < needed_from; };
@@ -47,6 +41,7 @@ LoggedChanges LateRows::logged(uint64_t count, std::span<const Type> types, Time
   BatchBuilder kept(types);
   BorrowedRow record;
   for (const Row& row : rows_) {
+    note(logged.changes, row.time, seal_);
     if (!keeps_older && is_older(row)) {
       note(marked, row.time, seal_);
       continue;
@@ -56,6 +51,7 @@ LoggedChanges LateRows::logged(uint64_t count, std::span<const Type> types, Time
     logged.extent = lsm::hull(logged.extent, {row.time, row.time + 1us});
   }
   if (kept.size() > 0) logged.rows = to_bytes(kept.view());
+  coalesce(logged.changes, PartitionState::kChangeLimits.changes_per_entry);
   coalesce(marked, kMarkedMax);
   for (const Change& change : marked) logged.marked.push_back(change.times);
   return logged;

@@ -13,8 +13,8 @@ class LateRows {
   // The part's rows have their outcomes. Its Write must outlive this.
   void add(const Part& part);
   bool empty() const { return rows_.empty(); }
+  Timestamp earliest() const { return empty() ? kEndOfTime : std::ranges::min(rows_, {}, &Row::time).time; }
 
-  std::vector<Change> changes() const;
   // Rows before `needed_from` are in no window that has yet to close. They are only marked if they are a bulk
   // load, or if there is no `room_for_older`.
   LoggedChanges logged(uint64_t count, std::span<const Type> types, Timestamp needed_from,

@@ -12,8 +12,6 @@ using lsm::Verdict;
 constexpr Duration kWaitMax = 2s;
 constexpr Duration kSearchedWaitMax = 30s;
 constexpr size_t kEntryBytesMax = 16 << 20;
-// The history is part of the header, which many entries carry.
-constexpr ChangeHistory::Limits kChangeLimits{.changes_per_entry = 16, .changes = 48};
 // Panes are sealed up to a slide ahead of their windows, and mergers may be behind.
 constexpr Duration kSealingMargin = 1min;
 
@@ -63,6 +61,7 @@ Leader::Leader(TableContext& context, consensus::Group& group, Store& store)
       store_(store),
       header_(store.header()),
       on_beat_(std::make_shared<Callback>([this] { propose(); })) {
+  header_.changes = {};
   follow_table();
 }
 
@@ -85,7 +84,6 @@ void Leader::follow_clock() {
   follow_retention(marks);
   if (marks.restatements_issued() > header_.restated) {
     amend([&](PartitionState& header) {
-      header.changes.renumber(header.restated, marks.restatements_issued());
       header.restated = marks.restatements_issued();
       if (!marks.restatements.losses.empty()) header.last_loss = marks.restatements.losses.back().number;
     });
@@ -151,13 +149,15 @@ Timestamp Leader::late_before(const Write& write) const {
 
 Timestamp Leader::unchanged_before() const {
   const uint32_t known = context_.clock->reading().marks.restatements_done();
-  return std::min(header_.changes.earliest_after(known), expired_before(context_.clock->time().earliest));
+  Timestamp before = std::min(store_.header().changes.earliest_after(known),
+                              expired_before(context_.clock->time().earliest));
+  for (const Proposal& proposal : proposals_) before = std::min(before, proposal.earliest_change);
+  return before;
 }
 
 // Returns Entry::changes.
 Bytes Leader::note_changes(const LateRows& late) {
   if (late.empty()) return {};
-  header_.changes.add(header_.restated + 1, late.changes(), kChangeLimits);
   header_changed_ = true;
   const bool has_views = context_.window_size > 0s;
   const Timestamp needed_from = has_views ? header_.seal - context_.window_size - kSealingMargin : kEndOfTime;
@@ -213,6 +213,7 @@ void Leader::propose() {
   }
 
   proposal.entry.changes = note_changes(late);
+  proposal.earliest_change = late.earliest();
   // Even if every row is a duplicate there is an entry, so that only a majority can answer.
   if (std::exchange(header_changed_, false) || aside) proposal.entry.header = to_stored(header_);
   if (aside) proposal.entry.aside = to_bytes(aside->finish());

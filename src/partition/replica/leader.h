@@ -55,6 +55,7 @@ class Leader {
     consensus::LogIndex index;
     Entry entry;  // Without its records, which the tree has staged.
     std::vector<PendingOutcomes> pending_outcome_sets;
+    Timestamp earliest_change = kEndOfTime;
   };
 
   // What the rows of one entry are judged against.
@@ -81,7 +82,7 @@ class Leader {
   TableContext& context_;
   consensus::Group& group_;
   Store& store_;
-  PartitionState header_;  // As of the next entry.
+  PartitionState header_;  // As of the next entry, and as that has it: without its changes.
   bool header_changed_ = false;
 
   std::vector<Part> waiting_;

@@ -61,19 +61,32 @@ Task<> Store::catch_up() {
 }
 
 void Store::commit(lsm::Position position, const Entry& entry, Instant now) {
-  records_.commit(position, entry.header.empty() ? records_.note() : entry.header);
+  records_.commit(position, take_header(entry, now));
   aside_.commit_encoded(position, entry.aside.view());
   if (!entry.header.empty()) adopt(records_.note());
-  if (!entry.changes.empty()) change_log_.add(from_bytes<LoggedChanges>(entry.changes), now);
 }
 
 void Store::follow(lsm::Position position, const Entry& entry, Instant now) {
-  // The header is kept, and would pin the whole message.
-  records_.defer(position, entry.records.view(),
-                 entry.header.empty() ? records_.note() : Bytes::copy_of(entry.header.view()));
+  records_.defer(position, entry.records.view(), take_header(entry, now));
   aside_.defer(position, entry.aside.view());
   if (!entry.header.empty()) adopt(records_.note());
-  if (!entry.changes.empty()) change_log_.add(from_bytes<LoggedChanges>(entry.changes), now);
+}
+
+// Returns the stored state after `entry`, and keeps the rows that it has changed.
+Bytes Store::take_header(const Entry& entry, Instant now) {
+  if (entry.header.empty()) return records_.note();
+  // The header is kept, and would pin the whole message.
+  if (entry.changes.empty() && header_.changes.entries.empty()) return Bytes::copy_of(entry.header.view());
+
+  auto header = from_stored<PartitionState>(entry.header);
+  header.changes = header_.changes;
+  if (header.restated > header_.restated) header.changes.renumber(header_.restated, header.restated);
+  if (!entry.changes.empty()) {
+    auto logged = from_bytes<LoggedChanges>(entry.changes);
+    header.changes.add(header.restated + 1, logged.changes, PartitionState::kChangeLimits);
+    change_log_.add(std::move(logged), now);
+  }
+  return to_stored(header);
 }
 
 void Store::adopt(const Bytes& header) {

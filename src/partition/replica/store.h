@@ -50,6 +50,7 @@ class Store {
   void destroy(lsm::TrashBatch& trash);
 
  private:
+  Bytes take_header(const Entry& entry, Instant now);
   void adopt(const Bytes& header);
 
   lsm::Tree records_;

@@ -34,6 +34,7 @@ void ChangeLog::add(LoggedChanges changes, Instant now) {
   if (shared_ && shared_->entries.back().changes.count + 1 != changes.count) clear();
   if (!shared_) shared_ = std::make_shared<Shared>();
   changes.rows = Bytes::copy_of(changes.rows.view());  // Or it would pin the whole entry.
+  changes.changes = std::vector<Change>();
   Kept kept{std::move(changes), now};
   set_bytes(bytes_ + kept.bytes());
   {

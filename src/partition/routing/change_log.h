@@ -23,6 +23,7 @@ struct LoggedChanges {
   TimeRange extent;               // Of `rows`.
   Bytes rows;                     // An encoded Batch, or nothing.
   std::vector<TimeRange> marked;  // The times of rows that are left out, as those of a bulk load are.
+  std::vector<Change> changes;    // Of all its rows, for PartitionState::changes. The log does not keep them.
 };
 
 struct ChangedRows {

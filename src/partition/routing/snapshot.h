@@ -15,8 +15,11 @@ struct Moved {
   bool operator==(const Moved&) const = default;
 };
 
-// A partition's state apart from its rows. A log entry that changes it carries it whole.
+// A partition's state apart from its rows. A log entry that changes it carries it whole, but for
+// `changes`, which each replica derives.
 struct PartitionState {
+  static constexpr ChangeHistory::Limits kChangeLimits{.changes_per_entry = 16, .changes = 64};
+
   // A record that is saved before this is a change: panes of its time may be sealed already.
   Timestamp seal = kBeginningOfTime;
   // Records before this are past retention. Some may still be stored, so readers must leave them out.
