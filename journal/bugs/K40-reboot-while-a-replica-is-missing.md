@@ -1,4 +1,4 @@
-# After a reboot, a group waits for a missing replica (open)
+# After a reboot, a group waits for a missing replica
 
 - **Found by** a model's review of the limits that the manual stated.
 - **How it showed.** With one node down, another reboots with a sound disk. Writes and finals stop until the first is back, though two of three are up.
@@ -21,5 +21,6 @@
 
   Only a counter that no image includes would do, as in a TPM. `recover --accept-loss` is how an operator says that it is the first history.
 - **Cost.** None.
-- **Test.** test_writes_go_on_after_a_reboot_while_another_node_is_down, which is expected to fail. Reboots.ASoundDiskCannotBeToldFromAnOldOneWhileAnotherReplicaIsMissing
+- **Test.** Reboots.ASoundDiskCannotBeToldFromAnOldOneWhileAnotherReplicaIsMissing
   runs both histories. It finds the two survivors' disks equal byte for byte, and shows that going on loses a saved command in one and nothing in the other. The next test shows that waiting keeps it.
+- **Since.** This holds for a crash. An orderly reboot [hands its witness over](../witness-outside.md).

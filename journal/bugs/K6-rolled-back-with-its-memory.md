@@ -1,4 +1,4 @@
-# A machine that is rolled back with its memory passes for current (open)
+# A machine that is rolled back with its memory passes for current
 
 - **Found by** a model's review of the limits that the manual stated.
 - **How it showed.** A node is given back an earlier disk and the witness of that time. It votes with a replica that missed a saved record, while the third is down,
@@ -12,4 +12,4 @@
   other node remember each node's last write helps only where one of them heard it, and three nodes have no other. What would close the gap is to await all three
   replicas for each write or each election, and the promises rule out both.
 - **Cost.** None.
-- **Test.** test_a_machine_that_is_rolled_back_with_its_witness_loses_nothing, which is expected to fail.
+- **Since.** The proof assumes that a machine which stood still must keep its vote. [Giving that up](../witness-outside.md) closed most of the gap.

@@ -14,4 +14,4 @@
   beside a disk whose syncs take that long. Striking out in the term's first entry would save one of the three, but changes the members before a commit in that term, which the model's rule forbids. It was not built.
 - **Test.** PushingBack.ARebootedLeaderIsReplacedThoughAnotherDiskIsSlow, which failed without the fix, three tests in `clauses_test.cpp`, and
   test_writes_go_on_after_a_reboot_beside_a_slow_disk. That one had allowed 10 s, which is less than three such syncs, and allows 60 s.
-  Reboots.ALeaderIsReplacedWithinAFewSyncsOfASlowDisk holds the three syncs in simulated time, and expects 5 s to be missed.
+  Reboots.ALeaderIsReplacedWithinAFewSyncsOfASlowDisk holds the three syncs in simulated time. An [orderly reboot](../witness-outside.md) needs none of them.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/time.h"
 
 namespace millrace {
 
@@ -54,11 +55,17 @@ class Disk {
   virtual void remove(const std::string& path) = 0;
   virtual void sync_directory(const std::string& path) = 0;
   virtual uint64_t free_bytes() = 0;
+  // How long the oldest unfinished read of a file has taken so far.
+  virtual Duration read_delay() const { return {}; }
 
   // The witness: a few bytes outside the data directory that outlast the process but not a reboot. Writing
   // is atomic and costs about as much as a copy.
   virtual std::optional<Bytes> read_witness() = 0;
   virtual void write_witness(std::string_view bytes) = 0;
+  // A larger value that lies beside the witness, and lasts as long.
+  static constexpr size_t kWitnessNotesBytesMax = 30'000;
+  virtual std::optional<Bytes> read_witness_notes() = 0;
+  virtual void write_witness_notes(std::string_view bytes) = 0;
 };
 
 // Throws kIo unless `kept_bytes` would still be free after `bytes` more. A node stops if its log cannot be

@@ -2,6 +2,7 @@
 // disks and the network only through here, so that a seeded simulation can run all of it on one thread.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 
@@ -21,6 +22,21 @@ enum class Priority : uint8_t { kLog, kIntake, kFlush, kPane, kRevision, kOverdu
 // Destroying it cancels the callback, if that has not run.
 using Timer = std::shared_ptr<void>;
 
+// A time in which a node stood still. Its clients may have given up meanwhile, and had another do their work.
+struct Pause {
+  static constexpr Duration kLengthMin = 1s;
+  // For this long afterwards, input may be from before it.
+  static constexpr Duration kAftermath = 1s;
+
+  Instant began = Instant::min();
+  Instant ended = Instant::min();
+
+  // The time as of which to judge a request that is read `now`.
+  Instant date_input(Instant now) const { return now - kAftermath < ended ? began : now; }
+  // One that begins in the aftermath of another prolongs that.
+  void add(Instant from, Instant until) { *this = {std::min(from, date_input(from)), until}; }
+};
+
 // One event loop, which owns all of a node's state, and workers beside it. Call it only on the loop, except
 // where noted.
 class Runtime {
@@ -30,6 +46,16 @@ class Runtime {
   virtual Instant now() const = 0;
   virtual Timestamp wall_time() const = 0;
   virtual uint64_t random() = 0;
+
+  // How long the machine has run, by a clock that nothing adjusts. Only its differences mean anything.
+  virtual Duration uptime() const = 0;
+  // Changes before a virtual machine resumes from a snapshot, if its hypervisor tells. Costs a load.
+  virtual uint64_t machine_generation() const = 0;
+
+  // The latest, even if it has ended only just now. What was done before it has a time no later than `began`.
+  virtual Pause last_pause() = 0;
+  // Tells of one that has just ended, and in which the machine's own clock stood still.
+  virtual void note_pause(Instant began) = 0;
 
   // Runs `callback` on the loop, after those posted before it. May be called from any thread.
   virtual void post(Callback callback) = 0;

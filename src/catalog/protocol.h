@@ -42,6 +42,9 @@ struct Proposal {
   Change change;
   // Only that leader takes it, and only until then, which is before its sender gives up.
   LeaderTime expiry;
+  // If its request has outlived a pause: the version that its sender had before. It is refused if a statement
+  // of another node has been committed since, which may have been the same request's second try.
+  std::optional<uint64_t> judged_at;
 };
 
 // Any node answers with what it knows. Only the leader makes the change, and confirms that there is no more.

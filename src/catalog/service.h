@@ -19,6 +19,11 @@ class Service {
   // Returns once state() shows the change, which is made at most once, and no request can get past it. After
   // kUnavailable it may or may not have been made.
   virtual Task<Result<>> change(Change change) = 0;
+  // The same for a client's request, dated by Pause::date_input(). If the node has paused since, it fails
+  // with kUnavailable unless no statement has been committed through another node meanwhile.
+  virtual Task<Result<>> change_for_request(Change wanted, Instant /*asked_at*/) {
+    return change(std::move(wanted));
+  }
   // For a statement that finds nothing to do: waits until any change that took the name away holds on all
   // nodes.
   virtual Task<Result<>> await_removal_of(Name /*name*/) { co_return {}; }

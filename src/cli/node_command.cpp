@@ -24,6 +24,7 @@ namespace millrace::cli {
 namespace {
 
 constexpr size_t kMemoryBytesMin = size_t{128} << 20;
+constexpr Duration kStopTimeMax = 5s;  // The disk may hang.
 
 struct Options {
   std::string data;
@@ -157,11 +158,19 @@ size_t threads_for(const Options& options) {
   if (authority) tasks.spawn(issue_certificates());
   if (!options.key_file.empty())
     tasks.spawn(keep_certificate_current(runtime, tls, options.certificate_file, options.key_file));
+  bool machine_stops = false;
+  bool is_stopping = false;
+  Timer stop_deadline;
   const auto stop = [&] -> Task<> {
     co_await node.feeds.leave();
+    stop_deadline = runtime.after(kStopTimeMax, [&] { runtime.stop(); });
+    co_await node.groups.prepare_to_stop(machine_stops);
     runtime.stop();
   };
-  runtime.on_interrupt([&] { tasks.spawn(stop()); });
+  runtime.on_signal(SIGUSR1, [&] { machine_stops = true; });
+  runtime.on_interrupt([&] {
+    if (!std::exchange(is_stopping, true)) tasks.spawn(stop());
+  });
   runtime.run();
 
   // All that was acknowledged is on disk, so stopping is the same as a crash, and as well tested.

@@ -164,7 +164,17 @@ void Faults::wipe_disk(size_t /*node*/) {
   afflict(bad_disk_, [] {}, draw_restart_delay());
 }
 
-void Faults::copy_disk(size_t /*node*/) { copies_[bad_disk_] = machine(bad_disk_).copy_disk(); }
+void Faults::copy_disk(size_t /*node*/) { copies_[bad_disk_] = machine(bad_disk_).take_image(); }
+
+// The hypervisor tells of it. Peers alone would not do here, since they too lose their memory.
+void Faults::roll_back_machine(size_t /*node*/) {
+  spdlog::warn("n{} is rolled back with its memory", bad_disk_);
+  ++harms_;
+  machine(bad_disk_).roll_back(copies_.at(bad_disk_));
+  ++machine(bad_disk_).generation;
+  stage_.nodes.note_old_disk(bad_disk_);
+  afflict(bad_disk_, [] {}, draw_restart_delay());
+}
 
 void Faults::restore_disk(size_t /*node*/) {
   const bool reboots = stage_.random.chance(0.5);
@@ -172,7 +182,7 @@ void Faults::restore_disk(size_t /*node*/) {
   ++stage_.counters[reboots ? "old_disks_with_reboot" : "old_disks_without_reboot"];
   ++harms_;
   if (reboots) machine(bad_disk_).lose_power();
-  machine(bad_disk_).restore_disk(copies_.at(bad_disk_));
+  machine(bad_disk_).restore_disk(copies_.at(bad_disk_).disk);
   stage_.nodes.note_old_disk(bad_disk_);
   afflict(bad_disk_, [] {}, draw_restart_delay());
 }
@@ -182,7 +192,8 @@ void Faults::change_machine(size_t /*node*/) {
   spdlog::warn("n{} moves to a new machine", bad_disk_);
   sim::Machine& machine = this->machine(bad_disk_);
   machine.kill();
-  old_machines_[bad_disk_] = {machine.copy_disk(), std::exchange(machine.witness(), std::nullopt)};
+  old_machines_[bad_disk_] = machine.take_image();
+  machine.roll_back({.disk = machine.copy_disk()});
   afflict(bad_disk_, [] {}, draw_restart_delay());
 }
 
@@ -194,10 +205,8 @@ void Faults::return_to_old_machine(size_t /*node*/) {
   ++harms_;
   sim::Machine& machine = this->machine(bad_disk_);
   machine.kill();
-  const Hardware old = std::exchange(old_machines_[bad_disk_], {machine.copy_disk(), machine.witness()});
-  machine.restore_disk(old.disk);
+  machine.roll_back(std::exchange(old_machines_[bad_disk_], machine.take_image()));
   stage_.nodes.note_old_disk(bad_disk_);
-  machine.witness() = old.witness;
   afflict(bad_disk_, [] {}, draw_restart_delay());
 }
 

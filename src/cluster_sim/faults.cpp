@@ -62,6 +62,9 @@ const std::vector<Faults::Fault> Faults::kWild = {
     {"swap_majority_on_old_machine", &Faults::swap_majority_on_old_machine, 2},
     {"strand_leader", &Faults::strand_leader, 3},
     {"wake_leader_to_a_forgetful_follower", &Faults::wake_leader_to_a_forgetful_follower, 2},
+    {"freeze", &Faults::freeze, 2},
+    {"shut_down", &Faults::shut_down, 3},
+    {"roll_back_machine", &Faults::roll_back_machine, 3},
     {"skew_clock", &Faults::skew_clock, 2},
 };
 
@@ -284,6 +287,25 @@ void Faults::kill(size_t node) {
 void Faults::pause(size_t node) {
   stage_.nodes.pause(node);
   afflict(node, [this, node] { stage_.nodes.resume(node); });
+}
+
+// The whole machine stands still, with its clock.
+void Faults::freeze(size_t node) {
+  stage_.nodes.pause(node);
+  afflict(node, [this, node, began = stage_.world.elapsed(), run = stage_.nodes.run(node)] {
+    if (stage_.nodes.run(node) == run && machine(node).running())
+      machine(node).uptime_lost += stage_.world.elapsed() - began;
+    stage_.nodes.resume(node);
+  });
+}
+
+// An orderly reboot, which gives the node a moment to hand its witness over.
+void Faults::shut_down(size_t node) {
+  node::Node* stopping = stage_.nodes.node(node);
+  if (stopping == nullptr) return;
+  stage_.nodes.spawn(node, [stopping] { return stopping->groups.prepare_to_stop(true); });
+  afflict(node, [this, node] { machine(node).lose_power(); }, stage_.random.between(0s, 300ms));
+  afflict(node);
 }
 
 void Faults::apply_cuts() {

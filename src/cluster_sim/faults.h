@@ -32,12 +32,6 @@ class Faults {
     std::vector<std::pair<const Metrics::Value*, int64_t>> watched;  // By node, with the value last seen.
   };
 
-  // A node's disk and witness.
-  struct Hardware {
-    sim::Volume disk;
-    std::optional<Bytes> witness;
-  };
-
   static const std::vector<Fault> kMild;
   static const std::vector<Fault> kWild;
   static const std::vector<Fault> kHarmless;
@@ -75,6 +69,9 @@ class Faults {
   void delay_messages(size_t node);
   void strand_leader(size_t node);
   void wake_to_reads(size_t node);
+  void freeze(size_t node);
+  void shut_down(size_t node);
+  void roll_back_machine(size_t node);
   void skew_clock(size_t node);
   void cut(std::vector<std::pair<size_t, size_t>> links, size_t node, std::optional<Duration> length = {});
   void apply_cuts();
@@ -140,8 +137,8 @@ class Faults {
   std::vector<size_t> afflictions_;
   std::multiset<std::pair<size_t, size_t>> cuts_;
   Duration next_move_at_;
-  std::map<size_t, sim::Volume> copies_;     // By node.
-  std::map<size_t, Hardware> old_machines_;  // By node.
+  std::map<size_t, sim::Machine::Image> copies_;        // By node.
+  std::map<size_t, sim::Machine::Image> old_machines_;  // By node.
   // The promises cover one bad disk at a time, and one wrong clock.
   size_t bad_disk_;
   uint64_t harms_ = 0;  // To it, since the cluster was last healthy.

@@ -5,6 +5,9 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/static_vector.hpp>
 
+#include <set>
+
+#include "consensus/protocol.h"
 #include "consensus/replica.h"
 
 namespace millrace::consensus {
@@ -18,6 +21,11 @@ constexpr size_t kPrefetchedMax = 256;  // Replicas. More would push each other 
 // A tick comes this much early if the replicas are at work anyway, which saves a wake-up with a cold cache.
 constexpr Duration kTickSlack = Peers::kTickInterval / 5;
 
+// After a reboot, messages wait up to this long for a peer to hand the witness back. An answer under the new
+// lineage would get the old one struck out.
+constexpr Duration kDepositWait = 250ms;
+constexpr Duration kStopPatience = 1s;  // For each answer.
+
 uint64_t disk_reserve_bytes(const HostOptions& options) { return options.log_bytes_max / 32; }
 
 }  // namespace
@@ -28,13 +36,19 @@ class Host::Impl {
       : runtime(rpc.runtime()),
         options(options),
         log(runtime, options.segment_bytes, [this](GroupId id) { on_synced(id); }),
-        peers_(rpc, {std::bind_front(&Impl::on_messages, this), std::bind_front(&Impl::on_peer_event, this)}),
+        continuity_(runtime, log),
+        peers_(rpc, {std::bind_front(&Impl::on_messages, this), std::bind_front(&Impl::on_peer_event, this),
+                     std::bind_front(&Continuity::testimony_for, &continuity_),
+                     std::bind_front(&Impl::on_testimony, this)}),
         snapshots_(rpc, {options.snapshot_bytes_per_second, 2 * disk_reserve_bytes(options)},
                    std::bind_front(&Impl::take_snapshot, this)),
         services_{rpc, log, peers_, snapshots_, reserve_, voters_doubted, [this](GroupId id) { wake(id); }},
         oldest_since_(runtime.now()),
         log_bytes_(runtime.metrics()["log_bytes"]),
-        log_full_(runtime.metrics()["log_full"]) {
+        log_full_(runtime.metrics()["log_full"]),
+        keeping_witnesses_(rpc.serve<KeepWitness>(std::bind_front(&Impl::keep_witness, this))) {
+    if (continuity_.awaits_deposit()) held_messages_.emplace();
+    check_machine();
     note_whether_full(free_disk_bytes());
     tasks_.spawn(keep_ticking());
   }
@@ -99,6 +113,22 @@ class Host::Impl {
   std::vector<Address> peers_in_touch() const { return peers_.in_touch(); }
   bool is_full() const { return services_.room >= Room::kReserve; }
 
+  Task<> prepare_to_stop(bool machine_stops) {
+    is_stopping_ = true;
+    const std::set<Address> voters = other_voters();
+    std::vector<Address> present;
+    const auto ask = [&](Address peer) -> Task<> {
+      if (co_await services_.rpc.call(peer, HasLost{}, kStopPatience)) present.push_back(peer);
+    };
+    std::vector<Task<>> asking;
+    asking.reserve(voters.size());
+    for (const Address& peer : voters) asking.push_back(ask(peer));
+    co_await when_all(runtime, std::move(asking));
+    // A witness that stays serves a restart whichever peer fails meanwhile.
+    if (!present.empty() && (machine_stops || present.size() < voters.size()))
+      co_await hand_over_witness(present);
+  }
+
   Runtime& runtime;
   const HostOptions options;
   SharedLog log;
@@ -107,6 +137,8 @@ class Host::Impl {
   bool stopped = false;
 
  private:
+  using HeldMessages = std::vector<std::pair<Address, Peers::Messages>>;
+
   // A machine may open and close other groups when it is called, so no iterator is kept across the call.
   template <class Visit>
   void for_each_replica(Visit visit) {
@@ -126,7 +158,93 @@ class Host::Impl {
     Replica::prefetch({replicas.data(), replicas.size()});
   }
 
+  std::set<Address> other_voters() const {
+    std::set<Address> voters;
+    for (const auto& [id, replica] : replicas_)
+      std::ranges::copy(replica->members().voters, std::inserter(voters, voters.end()));
+    voters.erase(services_.rpc.self());
+    return voters;
+  }
+
+  // There is never more than one copy, or each could vouch for another history.
+  Task<> hand_over_witness(std::vector<Address> peers) {
+    co_await log.close();
+    if (continuity_.was_restored()) co_return;
+    const Witness witness = log.position();
+    runtime.disk().write_witness({});
+    for (const Address& peer : peers) {
+      const Result<bool> kept = co_await services_.rpc.call(
+          peer, KeepWitness{continuity_.process(), witness.lineage, witness.sequence}, kStopPatience);
+      if (kept && *kept) spdlog::info("{} keeps this node's witness", peer);
+      if (!kept || *kept) co_return;
+    }
+    runtime.disk().write_witness(to_bytes(witness).view());
+  }
+
+  Task<bool> keep_witness(Caller caller, KeepWitness request) {
+    co_return !is_stopping_ &&
+        continuity_.keep(caller.address, request.process, {request.lineage, request.sequence});
+  }
+
+  bool on_testimony(const Address& from, const Testimony& testimony, bool has_heard_me) {
+    check_machine();
+    if (testimony.deposit) reclaim(*testimony.deposit);
+    if (continuity_.is_behind(testimony.receiver)) {
+      runtime.note_pause(peers_.heard_at(from));
+      renew_lineage(fmt::format("{} remembers a later state of this node", from));
+    }
+    if (held_messages_) hold_for_deposit(from, testimony);
+    return continuity_.hear(from, testimony.sender, has_heard_me);
+  }
+
+  void check_machine() {
+    if (!continuity_.was_restored()) return;
+    if (!replicas_.empty()) runtime.note_pause(tick_due_ - Peers::kTickInterval);
+    renew_lineage("the machine was restored from a snapshot");
+  }
+
+  void renew_lineage(std::string_view why) {
+    spdlog::warn("{}, so replicas must be recognised by their peers again", why);
+    ++runtime.metrics()["log_rollbacks_suspected_total"];
+    log.take_lineage(runtime.random() | 1);
+    continuity_.begin_lineage();
+    peers_.begin_anew();
+    if (held_messages_) held_messages_->clear();
+    for_each_replica([](Replica& replica) { replica.renew(); });
+  }
+
+  void reclaim(const Deposit& deposit) {
+    const std::optional<Lineage> lineage = continuity_.reclaim(deposit);
+    // It is too late once the new lineage is being named.
+    if (!lineage || std::ranges::any_of(std::views::values(replicas_), &Replica::counts)) return;
+    spdlog::info("a peer has handed the witness back");
+    ++runtime.metrics()["log_witnesses_reclaimed_total"];
+    log.take_lineage(*lineage);
+    continuity_.begin_lineage();
+    for_each_replica([](Replica& replica) { replica.resume(); });
+    release_messages();
+  }
+
+  void hold_for_deposit(const Address& from, const Testimony& testimony) {
+    if (!holding_messages_) {
+      possible_keepers_ = other_voters();
+      holding_messages_ = runtime.after(kDepositWait, [this] { release_messages(); });
+    }
+    if (!testimony.deposit) possible_keepers_.erase(from);
+    if (possible_keepers_.empty()) release_messages();
+  }
+
+  void release_messages() {
+    if (!held_messages_) return;
+    HeldMessages held = *std::exchange(held_messages_, std::nullopt);
+    for (auto& [from, messages] : held) on_messages(from, std::move(messages));
+  }
+
   void on_messages(const Address& from, Peers::Messages messages) {
+    if (held_messages_) {
+      held_messages_->emplace_back(from, std::move(messages));
+      return;
+    }
     prefetch(std::views::keys(messages));
     for (auto& [id, message] : messages) {
       if (Replica* replica = find(id)) replica->on_message(from, std::move(message));
@@ -134,6 +252,8 @@ class Host::Impl {
   }
 
   void on_peer_event(const Address& peer, Peers::Event event) {
+    if (held_messages_ && event == Peers::Event::kRestarted)
+      std::erase_if(*held_messages_, [&](const auto& held) { return held.first == peer; });
     for_each_replica([&](Replica& replica) { replica.on_peer_event(peer, event); });
   }
 
@@ -159,6 +279,7 @@ class Host::Impl {
   }
 
   void flush() {
+    check_machine();
     std::vector<GroupId> woken = std::exchange(woken_, {});
     std::ranges::sort(woken);
     woken.erase(std::ranges::unique(woken).begin(), woken.end());
@@ -177,6 +298,7 @@ class Host::Impl {
       for_each_replica([](Replica& replica) { replica.tick(); });
       flush();
       peers_.tick();
+      continuity_.tick();
       snapshots_.tick();
       log_bytes_ = static_cast<int64_t>(log.bytes());
       const uint64_t free_bytes = free_disk_bytes();
@@ -266,6 +388,7 @@ class Host::Impl {
     closed.set_lapse(runtime.random());
   }
 
+  Continuity continuity_;
   Peers peers_;
   Snapshots snapshots_;
   Reserve reserve_{disk_reserve_bytes(options)};
@@ -279,6 +402,11 @@ class Host::Impl {
   bool awaits_only_commits_ = false;  // Before the oldest segment can go.
   Metrics::Value& log_bytes_;
   Metrics::Value& log_full_;
+  bool is_stopping_ = false;
+  std::optional<HeldMessages> held_messages_;
+  std::set<Address> possible_keepers_;
+  Timer holding_messages_;
+  std::shared_ptr<void> keeping_witnesses_;
   std::shared_ptr<void> alive_ = std::make_shared<bool>();
   TaskScope tasks_;
 };
@@ -292,6 +420,8 @@ Runtime& Host::runtime() const { return impl_->runtime; }
 const HostOptions& Host::options() const { return impl_->options; }
 
 Lineage Host::lineage() const { return impl_->log.lineage(); }
+
+Task<> Host::prepare_to_stop(bool machine_stops) { return impl_->prepare_to_stop(machine_stops); }
 
 Group& Host::open(GroupId id, const GroupOptions& options, StateMachine& machine) {
   return impl_->open(id, options, machine);

@@ -54,8 +54,11 @@ class Host {
   Runtime& runtime() const;
   const HostOptions& options() const;
 
-  // It lasts for as long as the witness vouches for the disk.
+  // It lasts for as long as the witness vouches for the disk, and can change while the node runs.
   Lineage lineage() const;
+  // For a process that is about to end. Moves the witness to one peer if the machine stops too, or if a peer
+  // is missing, so that a reboot would stop a group. The log may sync nothing more afterwards.
+  Task<> prepare_to_stop(bool machine_stops);
 
   // Starts a replica, which replays its log after machine.durable_index(). The machine must outlive it.
   Group& open(GroupId id, const GroupOptions& options, StateMachine& machine);

@@ -30,6 +30,7 @@ struct Peers::Envelope {
     uint64_t to_run = 0;
     bool watching = false;  // The sender expects heartbeats.
     bool unheard = false;   // And has long had none.
+    Testimony testimony;
   };
 
   Head head;
@@ -48,7 +49,7 @@ struct Peers::Envelope {
   }
 
   void encode(Buffer& out) const {
-    out.reserve(out.size() + (1 + messages.size()) * kOverheadBytes);
+    out.reserve(out.size() + (2 + messages.size()) * kOverheadBytes);
     millrace::encode(out, head);
     millrace::encode(out, messages);
     out.append({reinterpret_cast<const char*>(data_sizes.data()), data_sizes.size() * sizeof(uint32_t)});
@@ -120,8 +121,22 @@ void Peers::flush() {
   }
 }
 
+void Peers::begin_anew() {
+  run_ = rpc_.runtime().random() | 1;
+  for (auto& [address, peer] : peers_) {
+    peer.queue.clear();
+    peer.queued_bytes = 0;
+  }
+}
+
+Instant Peers::heard_at(const Address& peer) const {
+  const auto found = peers_.find(peer);
+  return found == peers_.end() ? rpc_.runtime().now() : found->second.heard_at;
+}
+
 void Peers::send_envelope(const Address& to, Peer& peer) {
-  Envelope envelope{{run_, peer.run, peer.watched, peer.silent}, std::move(peer.queue)};
+  Envelope envelope{{run_, peer.run, peer.watched, peer.silent, listener_.testify(to)},
+                    std::move(peer.queue)};
   const std::vector<Bytes> data = envelope.detach_data();
   rpc_.send(to, envelope, data);
   peer.queued_bytes = 0;
@@ -133,6 +148,7 @@ void Peers::send_envelope(const Address& to, Peer& peer) {
 
 void Peers::receive(const Address& from, Envelope envelope) {
   const Envelope::Head& head = envelope.head;
+  const bool is_current = listener_.on_testimony(from, head.testimony, head.to_run == run_);
   const auto [found, added] = peers_.try_emplace(from);
   Peer& peer = found->second;
   peer.heard_at = rpc_.runtime().now();
@@ -153,9 +169,9 @@ void Peers::receive(const Address& from, Envelope envelope) {
   // Two nodes may disagree on whether they share a group, and then only one of them sends heartbeats unasked.
   const bool owes_heartbeat = head.watching && !peer.watched && peer.heard_at - peer.sent_at >= kTickInterval;
   // Answer at once, so that the peer need not wait for a heartbeat to learn of this process.
-  if (head.to_run != run_ || !was_heard || owes_heartbeat) send_envelope(from, peer);
+  if (head.to_run != run_ || new_run || !was_heard || owes_heartbeat) send_envelope(from, peer);
   if (is_mutual && (new_run || !was_heard)) listener_.on_event(from, Event::kFound);
-  if (head.to_run != run_ && head.to_run != 0) return;
+  if (!is_current || (head.to_run != run_ && head.to_run != 0)) return;
   listener_.on_messages(from, std::move(envelope.messages));
 }
 

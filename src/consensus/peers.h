@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/rpc.h"
+#include "consensus/continuity.h"
 #include "consensus/raft/messages.h"
 
 namespace millrace::consensus {
@@ -18,6 +19,10 @@ class Peers {
   struct Listener {
     std::function<void(const Address& from, Messages messages)> on_messages;
     std::function<void(const Address& peer, Event event)> on_event;
+    std::function<Testimony(const Address& to)> testify = [](const Address&) { return Testimony{}; };
+    // Comes first for each envelope. Its messages are dropped unless this returns true.
+    std::function<bool(const Address& from, const Testimony& testimony, bool has_heard_me)> on_testimony =
+        [](const Address&, const Testimony&, bool) { return true; };
   };
 
   static constexpr Duration kTickInterval = 100ms;
@@ -31,6 +36,11 @@ class Peers {
   std::vector<Address> in_touch() const;
   void send(const Address& to, GroupId group, Message message);
   void flush();
+  // From here on this passes for another process. Nothing that the old one had to say or to hear gets
+  // through.
+  void begin_anew();
+  // When the peer last spoke.
+  Instant heard_at(const Address& peer) const;
   void tick();
 
  private:

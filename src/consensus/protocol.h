@@ -27,4 +27,15 @@ struct Reaches {
   Address peer;
 };
 
+// Asks a peer to keep the sender's witness until it is back. False means that it has not taken it.
+struct KeepWitness {
+  static constexpr std::string_view kName = "consensus.keep_witness";
+  static constexpr Lane kLane = Lane::kUrgent;
+  using Reply = bool;
+
+  uint64_t process = 0;
+  Lineage lineage = kNoLineage;
+  uint64_t sequence = 0;
+};
+
 }  // namespace millrace::consensus

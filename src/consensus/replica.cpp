@@ -127,6 +127,19 @@ bool Replica::transfer_leadership(const Address& to) {
   return true;
 }
 
+void Replica::renew() {
+  outbox_.clear();
+  raft_.renew(services_.log.lineage());
+  note_recognition();
+  after_event();
+}
+
+void Replica::resume() {
+  raft_.resume(services_.log.lineage());
+  note_recognition();
+  after_event();
+}
+
 Fitness Replica::fitness() const {
   if (!has_state() || services_.log.write_delay() > kWriteDelayWhenFit || room() != Room::kEnough ||
       machine_.cannot_persist())

@@ -59,6 +59,14 @@ class Replica final : public Group, private Surroundings {
   bool transfer_leadership(const Address& to) override;
   void rebuild(std::string why) override;
 
+  // As Raft's, with the log's lineage.
+  void renew();
+  void resume();
+  // Whether it leads, or the membership names its present lineage.
+  bool counts() const {
+    return raft_.leadership() != nullptr || raft_.members().recognises(self(), raft_.lineage());
+  }
+
   // These may call the machine.
   void on_message(const Address& from, Message message);
   void on_peer_event(const Address& peer, Peers::Event event);

@@ -66,6 +66,9 @@ class Session {
   // Without parameters.
   Task<std::unique_ptr<Execution>> execute(Statement statement);
 
+  // Dates the request that follows. Its changes to the catalog may be refused if the node has paused since.
+  void note_input(Instant arrived_at);
+
   // Outside a transaction block, each statement commits by itself. From this call on they are one transaction
   // instead, until commit_group() or note_failure().
   void group_statements();

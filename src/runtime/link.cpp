@@ -178,12 +178,9 @@ void Link::rewatch() {
   fail_after(kRedialPause, "the kernel cannot watch more sockets", Blame::kSetup);
 }
 
-// A link that has just been read costs no system call.
 bool Link::was_given_up() const {
-  if (ends_->side != Stream::Side::kAccepted || !is_reading()) return false;
-  if (phase_ == Phase::kOpen && std::chrono::steady_clock::now() - heard_at_ < kLongUnread) return false;
-  return has_hung_up(stream_->socket()) &&
-         time_since(stream_->socket(), &tcp_info::tcpi_last_data_recv) >= kLongUnread;
+  return ends_->side == Stream::Side::kAccepted && is_reading() && poller_.pauses().is_in_aftermath() &&
+         has_hung_up(stream_->socket());
 }
 
 // The rest of a frame goes straight to its place, and whatever follows it to the stream's scratch.

@@ -21,6 +21,8 @@ class LinkPoller {
   LinkPoller(boost::asio::io_context& io, PostQueue& posts);
   ~LinkPoller();
 
+  PauseWatch& pauses() { return posts_.pauses(); }
+
   // False if the kernel has no room, and the link is then not watched.
   [[nodiscard]] bool rewatch(Link& link, int socket, Watch before, Watch after);
   // Calls link->write() at the end of the turn.

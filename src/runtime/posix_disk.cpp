@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <list>
 
 #include "runtime/witness.h"
 
@@ -13,6 +14,7 @@ namespace millrace {
 namespace {
 
 namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
 
 void check(const std::error_code& error, std::string_view action, const fs::path& path) {
   if (!error) return;
@@ -43,9 +45,40 @@ int flags_of(OpenMode mode) {
   return mode == OpenMode::kRead || mode == OpenMode::kReadDirect ? O_RDONLY : O_RDWR | O_CREAT;
 }
 
+class RunningReads {
+ public:
+  // The read counts as running for as long as this lives.
+  class Entry {
+   public:
+    explicit Entry(RunningReads& reads) : reads_(reads) {
+      const std::scoped_lock lock(reads_.mutex_);
+      place_ = reads_.starts_.insert(reads_.starts_.end(), Clock::now());
+    }
+    Entry(const Entry&) = delete;
+    ~Entry() {
+      const std::scoped_lock lock(reads_.mutex_);
+      reads_.starts_.erase(place_);
+    }
+
+   private:
+    RunningReads& reads_;
+    std::list<Clock::time_point>::iterator place_;
+  };
+
+  Duration longest() {
+    const std::scoped_lock lock(mutex_);
+    return starts_.empty() ? Duration::zero() : std::chrono::floor<Duration>(Clock::now() - starts_.front());
+  }
+
+ private:
+  std::mutex mutex_;
+  std::list<Clock::time_point> starts_;
+};
+
 class PosixFile final : public File {
  public:
-  PosixFile(std::string path, OpenMode mode) : path_(std::move(path)), cached_(path_, flags_of(mode)) {
+  PosixFile(std::string path, OpenMode mode, std::shared_ptr<RunningReads> reads)
+      : reads_(std::move(reads)), path_(std::move(path)), cached_(path_, flags_of(mode)) {
     if (mode != OpenMode::kDirect && mode != OpenMode::kReadDirect) return;
     // A file system without O_DIRECT refuses the flag, and then writes simply go through the cache.
     fcntl(direct_.emplace(path_, flags_of(mode)).number(), F_SETFL, O_DIRECT);
@@ -64,6 +97,7 @@ class PosixFile final : public File {
     buffer.extend(size + (direct ? kDirectAlignment : 0));
     const size_t start = direct ? -reinterpret_cast<uintptr_t>(buffer.data()) % kDirectAlignment : 0;
     size_t done = 0;
+    const RunningReads::Entry running(*reads_);
     while (done < size) {
       const int file = (direct && done % kDirectAlignment == 0 ? *direct_ : cached_).number();
       const ssize_t count = pread(file, buffer.data() + start + done, size - done, offset + done);
@@ -88,6 +122,7 @@ class PosixFile final : public File {
   }
 
  private:
+  std::shared_ptr<RunningReads> reads_;
   std::string path_;
   Descriptor cached_;
   std::optional<Descriptor> direct_;
@@ -105,7 +140,7 @@ class PosixDisk final : public Disk {
   }
 
   std::shared_ptr<File> open(const std::string& path, OpenMode mode) override {
-    return std::make_shared<PosixFile>(root_ / path, mode);
+    return std::make_shared<PosixFile>(root_ / path, mode, reads_);
   }
 
   bool exists(const std::string& path) override {
@@ -149,13 +184,18 @@ class PosixDisk final : public Disk {
     return status.f_blocks == 0 ? uint64_t{1} << 50 : status.f_bavail * status.f_frsize;
   }
 
+  Duration read_delay() const override { return reads_->longest(); }
+
   std::optional<Bytes> read_witness() override { return witness_.value().read(); }
   void write_witness(std::string_view bytes) override { witness_.value().write(bytes); }
+  std::optional<Bytes> read_witness_notes() override { return witness_.value().read_notes(); }
+  void write_witness_notes(std::string_view bytes) override { witness_.value().write_notes(bytes); }
 
  private:
   fs::path root_;
   Descriptor lock_;
   std::optional<Witness> witness_;
+  std::shared_ptr<RunningReads> reads_ = std::make_shared<RunningReads>();
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/runtime.h"
+#include "runtime/pause_watch.h"
 
 namespace millrace {
 
@@ -14,7 +15,9 @@ namespace millrace {
 // they send leave together.
 class PostQueue {
  public:
-  explicit PostQueue(boost::asio::io_context& io) : io_(io) {}
+  explicit PostQueue(boost::asio::io_context& io) : io_(io), pauses_(io) {}
+
+  PauseWatch& pauses() { return pauses_; }
 
   void add(Callback callback);
   // Runs `callback` when the others of this turn have run. Only on the loop.
@@ -43,6 +46,7 @@ class PostQueue {
   bool rest_if_idle();
 
   boost::asio::io_context& io_;
+  PauseWatch pauses_;
   std::vector<Callback> running_;
   std::vector<Callback> last_;
   std::weak_ptr<std::function<bool()>> pulse_;

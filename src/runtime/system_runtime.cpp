@@ -12,6 +12,7 @@
 #include "runtime/posix_disk.h"
 #include "runtime/post_queue.h"
 #include "runtime/timer_queue.h"
+#include "runtime/vm_clock.h"
 #include "runtime/worker_pool.h"
 
 namespace millrace {
@@ -48,6 +49,9 @@ struct SystemRuntime::Parts {
         network(make_tcp_network(io, posts, metrics, options.network)) {
     if (!options.data_directory.empty())
       disk = open_posix_disk(options.data_directory, network->self(), options.witness_directory);
+    if (options.network.listen.empty()) return;
+    posts.pauses().start();
+    vm_clock.emplace();
   }
 
   size_t threads;
@@ -56,12 +60,14 @@ struct SystemRuntime::Parts {
   Metrics metrics;
   CpuMeter cpu{metrics};
   std::mt19937_64 engine = seeded_engine();
+  std::optional<VmClock> vm_clock;
   std::unique_ptr<Disk> disk;
   asio::io_context io{1};
   asio::executor_work_guard<asio::io_context::executor_type> keep_running{io.get_executor()};
   PostQueue posts{io};
   TimerQueue timers{io, posts};
   std::optional<asio::signal_set> signals;
+  std::optional<asio::signal_set> other_signal;
   std::unique_ptr<Network> network;
   WorkerPool log{"log", 1, memory.limit_bytes()};
   // These jobs wait for syncs, so on a slow disk they would take every worker from the finals.
@@ -94,6 +100,10 @@ void SystemRuntime::on_interrupt(std::function<void()> handler) {
   await_signal(parts_->signals.emplace(parts_->io, SIGINT, SIGTERM), std::move(handler));
 }
 
+void SystemRuntime::on_signal(int number, std::function<void()> handler) {
+  await_signal(parts_->other_signal.emplace(parts_->io, number), std::move(handler));
+}
+
 Instant SystemRuntime::now() const { return std::chrono::floor<Duration>(std::chrono::steady_clock::now()); }
 
 Timestamp SystemRuntime::wall_time() const {
@@ -101,6 +111,22 @@ Timestamp SystemRuntime::wall_time() const {
 }
 
 uint64_t SystemRuntime::random() { return parts_->engine(); }
+
+// A time service may speed up the steady clock by several percent.
+Duration SystemRuntime::uptime() const {
+  timespec time{};
+  clock_gettime(CLOCK_MONOTONIC_RAW, &time);
+  return std::chrono::seconds(time.tv_sec) +
+         std::chrono::floor<Duration>(std::chrono::nanoseconds(time.tv_nsec));
+}
+
+uint64_t SystemRuntime::machine_generation() const {
+  return parts_->vm_clock ? parts_->vm_clock->generation() : 0;
+}
+
+Pause SystemRuntime::last_pause() { return parts_->posts.pauses().last_pause(); }
+
+void SystemRuntime::note_pause(Instant began) { parts_->posts.pauses().note_pause(began); }
 
 void SystemRuntime::post(Callback callback) { parts_->posts.add(std::move(callback)); }
 

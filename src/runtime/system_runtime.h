@@ -48,10 +48,16 @@ class SystemRuntime final : public Runtime {
 
   // From now on, SIGINT and SIGTERM call `handler` on the loop instead of ending the process.
   void on_interrupt(std::function<void()> handler);
+  // Likewise for one other signal.
+  void on_signal(int number, std::function<void()> handler);
 
   Instant now() const override;
   Timestamp wall_time() const override;
   uint64_t random() override;
+  Duration uptime() const override;
+  uint64_t machine_generation() const override;
+  Pause last_pause() override;
+  void note_pause(Instant began) override;
   void post(Callback callback) override;
   Timer after(Duration delay, Callback callback) override;
   Timer keep_pulse(std::function<bool()> pulse) override;

@@ -11,17 +11,18 @@
 
 namespace millrace {
 
-// A request that has lain unread for this long, and whose sender has hung up, is taken to have been given up.
-// Its sender may have had another node carry it out, and gone on from there.
-inline constexpr Duration kLongUnread = 1s;
-
 // Whether the peer has closed its end.
 inline bool has_hung_up(int socket) {
   pollfd watch{.fd = socket, .events = POLLRDHUP};
   return ::poll(&watch, 1, 0) > 0;
 }
 
-// `event` is such as tcpi_last_data_recv.
+inline bool has_input(int socket) {
+  pollfd watch{.fd = socket, .events = POLLIN};
+  return ::poll(&watch, 1, 0) > 0;
+}
+
+// `event` is such as tcpi_last_data_sent.
 inline std::optional<Duration> time_since(int socket, uint32_t tcp_info::* event) {
   tcp_info info{};
   socklen_t size = sizeof info;

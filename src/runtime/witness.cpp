@@ -11,15 +11,40 @@
 
 namespace millrace {
 
+namespace {
+
 // A write fills the spare slot and then counts itself, so a kill at any moment leaves a whole value.
-struct Witness::Page {
+template <size_t kBytesMax>
+class SharedValue {
+ public:
+  std::optional<Bytes> read() const {
+    const Slot& slot = slots_[writes_ % 2];
+    if (writes_ == 0 || slot.size > kBytesMax) return std::nullopt;
+    return Bytes::copy_of({slot.bytes, slot.size});
+  }
+
+  void write(std::string_view bytes) {
+    invariant(bytes.size() <= kBytesMax, "the witness is small");
+    Slot& slot = slots_[(writes_ + 1) % 2];
+    slot.size = bytes.copy(slot.bytes, bytes.size());
+    ++writes_;
+  }
+
+ private:
   struct Slot {
     uint32_t size;
-    char bytes[2040];
+    char bytes[kBytesMax];
   };
 
-  std::atomic<uint64_t> writes;
-  Slot slots[2];
+  std::atomic<uint64_t> writes_;
+  Slot slots_[2];
+};
+
+}  // namespace
+
+struct Witness::Page {
+  SharedValue<2040> witness;
+  SharedValue<Disk::kWitnessNotesBytesMax> notes;
 };
 
 void Witness::check_directory(const std::string& directory) {
@@ -58,17 +83,22 @@ Witness::~Witness() { munmap(page_, sizeof(Page)); }
 
 std::optional<Bytes> Witness::read() {
   const std::scoped_lock lock(mutex_);
-  const Page::Slot& slot = page_->slots[page_->writes % 2];
-  if (page_->writes == 0 || slot.size > sizeof slot.bytes) return std::nullopt;
-  return Bytes::copy_of({slot.bytes, slot.size});
+  return page_->witness.read();
 }
 
 void Witness::write(std::string_view bytes) {
   const std::scoped_lock lock(mutex_);
-  Page::Slot& slot = page_->slots[(page_->writes + 1) % 2];
-  invariant(bytes.size() <= sizeof slot.bytes, "the witness is small");
-  slot.size = bytes.copy(slot.bytes, bytes.size());
-  ++page_->writes;
+  page_->witness.write(bytes);
+}
+
+std::optional<Bytes> Witness::read_notes() {
+  const std::scoped_lock lock(mutex_);
+  return page_->notes.read();
+}
+
+void Witness::write_notes(std::string_view bytes) {
+  const std::scoped_lock lock(mutex_);
+  page_->notes.write(bytes);
 }
 
 }  // namespace millrace

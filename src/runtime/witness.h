@@ -1,4 +1,4 @@
-// A few bytes in shared memory, which outlast the process but not a reboot.
+// Two small values in shared memory, which outlast the process but not a reboot.
 #pragma once
 
 #include <mutex>
@@ -23,6 +23,8 @@ class Witness {
 
   std::optional<Bytes> read();
   void write(std::string_view bytes);
+  std::optional<Bytes> read_notes();
+  void write_notes(std::string_view bytes);
 
  private:
   struct Page;

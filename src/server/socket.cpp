@@ -48,11 +48,6 @@ class TcpSocket final : public Socket {
     if (peer.is_v6() && peer.to_v6().is_v4_mapped())
       peer = make_address_v4(asio::ip::v4_mapped, peer.to_v6());
     from_loopback_ = peer.is_loopback();
-    // Until something is sent, the kernel counts from the connection's start.
-    const Instant connected_at = time_of(&tcp_info::tcpi_last_data_sent);
-    if (runtime_.now() - connected_at < kLongUnread) return;
-    waiting_since_ = connected_at;
-    kept_waiting_until_ = runtime_.now();
   }
 
   Channel channel() const override { return {from_loopback_, encrypted()}; }
@@ -65,10 +60,9 @@ class TcpSocket final : public Socket {
   }
 
   Instant input_arrived_at() const override { return input_arrived_at_; }
-  Instant input_began_at() const override { return input_began_at_; }
 
   void refuse_if_given_up() override {
-    if (!was_kept_waiting() || !hung_up()) return;
+    if (!has_outlived_pause_ || !hung_up()) return;
     throw Error(sqlstate::kUnavailable,
                 "the request waited for this node, and its connection was closed meanwhile; send it again");
   }
@@ -98,7 +92,6 @@ class TcpSocket final : public Socket {
   }
 
   Task<> write(std::vector<std::string_view> pieces) override {
-    kept_waiting_until_ = Instant::min();
     co_await (encrypted() ? write_tls(pieces) : write_plain(pieces));
   }
 
@@ -124,27 +117,14 @@ class TcpSocket final : public Socket {
   bool encrypted() const { return tls_ != nullptr; }
   int descriptor() { return socket_.native_handle(); }
 
-  // Never before the event, though the kernel's clock is coarse.
-  Instant time_of(uint32_t tcp_info::* event) {
-    constexpr Duration kTick = 10ms;
-    const Duration age = std::max(time_since(descriptor(), event).value_or(kTick), kTick) - kTick;
-    return runtime_.now() - age;
-  }
-
-  // It lasts a moment, since the peer's close is seen only behind the rest of a long request.
-  bool was_kept_waiting() const { return runtime_.now() - kLongUnread < kept_waiting_until_; }
-
-  // Input that lies behind the peer's own earlier requests is not kept waiting, so that counts only from this
-  // call, or from the reply just before it.
   Task<bool> wait_for_input(Instant deadline) {
-    const Instant awaited_since = std::exchange(sent_at_, std::nullopt).value_or(runtime_.now());
+    // Requests can lie behind the peer's earlier ones for long after a pause.
+    const bool is_backlog = input_arrived_at_ < runtime_.last_pause().ended && has_input(descriptor());
     if (!co_await wait(tcp::socket::wait_read, deadline)) co_return false;
-    const Instant arrived_at = time_of(&tcp_info::tcpi_last_data_recv);
-    input_arrived_at_ = arrived_at;
-    input_began_at_ = was_kept_waiting() ? waiting_since_.value_or(arrived_at) : arrived_at;
-    waiting_since_.reset();
-    if (runtime_.now() - std::max(arrived_at, awaited_since) >= kLongUnread)
-      kept_waiting_until_ = runtime_.now();
+    const Instant now = runtime_.now();
+    const Pause pause = runtime_.last_pause();
+    input_arrived_at_ = is_backlog ? pause.began : pause.date_input(now);
+    has_outlived_pause_ = input_arrived_at_ < now;
     co_return true;
   }
 
@@ -203,7 +183,6 @@ class TcpSocket final : public Socket {
         vectors.push_back({const_cast<char*>(piece.data()), piece.size()});
       }
       const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-      sent_at_ = runtime_.now();
       const ssize_t result = ::sendmsg(descriptor(), &message, MSG_NOSIGNAL);
       if (result < 0 && errno != EAGAIN && errno != EINTR) throw Disconnected();
       size_t sent = std::max<ssize_t>(result, 0);
@@ -219,10 +198,7 @@ class TcpSocket final : public Socket {
   // OpenSSL cannot gather, and each call costs a record and a system call, so small pieces are joined.
   Task<> write_tls(std::span<const std::string_view> pieces) {
     std::string record;
-    const auto send = [&] {
-      sent_at_ = runtime_.now();
-      return SSL_write(tls_.get(), record.data(), static_cast<int>(record.size()));
-    };
+    const auto send = [&] { return SSL_write(tls_.get(), record.data(), static_cast<int>(record.size())); };
     for (std::string_view piece : pieces) {
       while (record.size() + piece.size() >= kTlsRecordBytes) {
         const size_t room = kTlsRecordBytes - record.size();
@@ -241,11 +217,8 @@ class TcpSocket final : public Socket {
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
   bool from_loopback_ = false;
   std::optional<Instant> idle_since_;
-  std::optional<Instant> sent_at_;        // If nothing has been read since.
-  std::optional<Instant> waiting_since_;  // If it was long in being accepted, until the first read.
-  Instant input_arrived_at_;
-  Instant input_began_at_;
-  Instant kept_waiting_until_ = Instant::min();
+  Instant input_arrived_at_ = runtime_.last_pause().date_input(runtime_.now());
+  bool has_outlived_pause_ = false;
   size_t read_bytes_ = kReadBytesMin;  // Follows the sender's pace, so that quiet connections stay small.
 };
 

@@ -29,13 +29,10 @@ class Socket {
   virtual bool hung_up() = 0;
   // Whether any bytes have left for the peer in that long. None do while it reads nothing and is full.
   virtual bool has_sent_within(Duration time) = 0;
-  // When the input that was last read reached this machine. That is long before, if the node stood still.
+  // When input was last read, or the beginning of a pause of the node, if that input may be as old.
   virtual Instant input_arrived_at() const = 0;
-  // The same, or the connection's start if the node kept that waiting: a TLS handshake or a slow body then
-  // hides how old the first request is.
-  virtual Instant input_began_at() const = 0;
-  // Throws Error if that input was kept waiting, and the peer has closed its end. It may have given up and
-  // had another node do the same, which must not happen again now. Call it after a read.
+  // Throws Error in the latter case, if the peer has closed its end. It may have given up and had another
+  // node do the same, which must not happen again now. Call it after a read.
   virtual void refuse_if_given_up() = 0;
 
   // While a connection has no session and no request, a full port may close it to take another.

@@ -69,12 +69,24 @@ std::optional<std::string> Machine::cut_file_short(std::string_view part) {
   return damage(part, &Inode::cut_short);
 }
 
+Machine::Image Machine::take_image() const {
+  return {copy_disk(), disk_->witness, disk_->witness_notes, world_.elapsed() - uptime_lost};
+}
+
+void Machine::roll_back(const Image& image) {
+  restore_disk(image.disk);
+  disk_->witness = image.witness;
+  disk_->witness_notes = image.witness_notes;
+  uptime_lost = world_.elapsed() - image.uptime;
+}
+
 void Machine::end_process(bool power_lost) {
   if (running()) {
     // The ended process keeps the old disk, open files and all, so nothing more that it writes is seen.
     auto survivor = std::make_shared<MemoryDisk>();
     survivor->volume = disk_->volume.copy();
     survivor->witness = disk_->witness;
+    survivor->witness_notes = disk_->witness_notes;
     disk_.swap(survivor);
     process().end();
     world_.links_.close_all(address_, power_lost);
@@ -87,6 +99,8 @@ void Machine::end_process(bool power_lost) {
   disk_faults.crash.reset();
   disk_->volume.lose_power(world_.random());
   disk_->witness.reset();
+  disk_->witness_notes.reset();
+  uptime_lost = world_.elapsed();
 }
 
 void Machine::destroy_objects() {

@@ -72,6 +72,8 @@ class Machine {
   void resume();
 
   Duration clock_offset{};  // Of its wall clock. Change it for a jump.
+  Duration uptime_lost{};   // Raise it for a time in which the whole machine stood still.
+  uint64_t generation = 0;  // Raise it if the hypervisor tells of a rollback.
   DiskFaults disk_faults;
 
   Volume& volume() { return disk_->volume; }
@@ -80,6 +82,16 @@ class Machine {
   // These two kill the process. The witness stays, unless the power is lost too.
   void restore_disk(const Volume& copy);
   void wipe_disk() { restore_disk({}); }
+  // All that a snapshot of a virtual machine holds, but for the process.
+  struct Image {
+    Volume disk;
+    std::optional<Bytes> witness;
+    std::optional<Bytes> witness_notes;
+    Duration uptime{};
+  };
+  Image take_image() const;
+  // Kills the process.
+  void roll_back(const Image& image);
   // These damage a random file whose path contains `part`, and return the path, or nothing if there is none.
   std::optional<std::string> flip_bit(std::string_view part = "");
   std::optional<std::string> spoil_sector(std::string_view part = "");

@@ -19,6 +19,7 @@ class MemoryDisk final : public Disk {
  public:
   Volume volume;
   std::optional<Bytes> witness;
+  std::optional<Bytes> witness_notes;
   std::function<std::optional<uint64_t>()> capacity_bytes = [] { return std::nullopt; };
   // Called before each read, write, sync or change of names. `changes` is false for a read.
   std::function<Fate(const std::string& path, bool changes)> decide = [](const std::string&, bool) {
@@ -35,6 +36,8 @@ class MemoryDisk final : public Disk {
   uint64_t free_bytes() override;
   std::optional<Bytes> read_witness() override { return witness; }
   void write_witness(std::string_view bytes) override { witness = Bytes::copy_of(bytes); }
+  std::optional<Bytes> read_witness_notes() override { return witness_notes; }
+  void write_witness_notes(std::string_view bytes) override { witness_notes = Bytes::copy_of(bytes); }
 
  private:
   void change(const std::string& path, const std::function<void(const std::string&)>& action);

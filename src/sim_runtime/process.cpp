@@ -21,8 +21,12 @@ Process::Process(Machine& machine)
   if (machine.options_.costs) processor_.emplace(*machine.options_.costs, metrics_);
 }
 
+void Process::pause() {
+  if (!std::exchange(paused_, true)) paused_at_ = now();
+}
+
 void Process::resume() {
-  paused_ = false;
+  if (std::exchange(paused_, false) && now() - paused_at_ > Pause::kLengthMin) note_pause(paused_at_);
   post([] {});
 }
 
@@ -88,6 +92,8 @@ void Process::receive_break(const Address& peer) {
 }
 
 Instant Process::now() const { return origin_ + world_.elapsed(); }
+
+Duration Process::uptime() const { return world_.elapsed() - machine_.uptime_lost; }
 
 Timestamp Process::wall_time() const { return world_.wall_time() + machine_.clock_offset; }
 

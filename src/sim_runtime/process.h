@@ -15,7 +15,7 @@ class Process final : public Runtime, private Network {
   const Address& name() const { return machine_.address(); }
   bool ended() const { return ended_; }
   void end() { ended_ = true; }
-  void pause() { paused_ = true; }
+  void pause();
   void resume();
   // Runs an event of this process, keeps it until the process is neither paused nor busy, or drops it.
   void handle(Callback callback);
@@ -29,6 +29,10 @@ class Process final : public Runtime, private Network {
   Instant now() const override;
   Timestamp wall_time() const override;
   uint64_t random() override;
+  Duration uptime() const override;
+  uint64_t machine_generation() const override { return machine_.generation; }
+  Pause last_pause() override { return last_pause_; }
+  void note_pause(Instant began) override { last_pause_.add(began, now()); }
   void post(Callback callback) override;
   Timer after(Duration delay, Callback callback) override;
   void submit(Priority priority, Callback work, Callback done) override;
@@ -74,6 +78,8 @@ class Process final : public Runtime, private Network {
   Receiver receiver_{[](const Address&, Bytes) {}, [](const Address&) {}};
   bool ended_ = false;
   bool paused_ = false;
+  Instant paused_at_;
+  Pause last_pause_;
   std::deque<Callback> held_;
   std::deque<Job> log_jobs_;  // The first is running.
 

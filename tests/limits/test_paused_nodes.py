@@ -85,9 +85,8 @@ def test_a_resumed_node_drops_what_its_clients_gave_up(meters: Meters) -> None:
     assert meters.count() == 1
 
 
-@pytest.mark.xfail(reason="core-44: the kernel tells only when the last bytes came", raises=AssertionError)
 def test_a_statement_given_up_at_the_end_of_a_pause_is_dropped(meters: Meters) -> None:
-    for _ in range(3):  # A node that happens to resume slowly does drop it.
+    for _ in range(3):
         session = log_in(meters.node)
         meters.node.pause()
         session.sendall(query(f"INSERT INTO {meters.table} (meter, ts) VALUES (1, '{at(0)}')"))
@@ -95,6 +94,39 @@ def test_a_statement_given_up_at_the_end_of_a_pause_is_dropped(meters: Meters) -
         half_close(session, TERMINATE)
         meters.node.resume()
         assert b"closed meanwhile" in rest_of(session)
+
+
+@pytest.mark.parametrize("way", ["http", "sql", "read before"])
+def test_a_statement_that_outlives_a_pause_does_not_undo_its_second_try(cluster: Cluster, way: str) -> None:
+    """The client's close never reaches the node."""
+    script = """DROP TABLE IF EXISTS u; CREATE TABLE u (id int, ts timestamptz, PRIMARY KEY (id, ts))
+                WITH (event_time = 'ts', partitions = 1)"""
+    sound, paused = cluster[0], cluster[2]
+    connection = connect(paused.http_port) if way == "http" else log_in(paused)
+    if way == "read before":
+        connection.sendall(query("SELECT count(*) FROM generate_series(1, 200000000); " + script) + TERMINATE)
+        eventually(lambda: sound.sql("SELECT 1 FROM pg_stat_activity WHERE query LIKE 'SELECT count%'"))
+    with standing_still(paused):
+        if way != "read before":
+            connection.sendall(post("/v1/sql", script) if way == "http" else query(script) + TERMINATE)
+        eventually(lambda: sound.http("/v1/sql", script).status == 200)
+        eventually(lambda: sound.http("/v1/sql", f"INSERT INTO u VALUES (1, '{at(0)}')").status == 200)
+    if way == "http":
+        with connection:
+            response = http.client.HTTPResponse(connection)
+            response.begin()
+            assert b"57P03" in response.read()
+    else:
+        assert b"57P03" in rest_of(connection)
+    assert sound.sql("SELECT count(*) FROM u") == [(1,)]
+
+
+def test_statements_that_outlive_a_pause_run_if_no_other_node_has_had_any(cluster: Cluster) -> None:
+    cluster.await_health()
+    session = log_in(cluster[2])
+    with standing_still(cluster[2]):
+        session.sendall(query("CREATE VIEW a AS SELECT 1") + query("CREATE VIEW b AS SELECT 2") + TERMINATE)
+    assert rest_of(session).count(b"CREATE VIEW") == 2
 
 
 def test_a_client_may_close_its_end_behind_slow_statements(shared_cluster: Cluster) -> None:
@@ -109,10 +141,7 @@ def test_a_client_may_close_its_end_behind_slow_statements(shared_cluster: Clust
     eventually(lambda: b"200 OK" in rest_of(half_close(connect(meters.node.http_port), upload)))
 
 
-@pytest.mark.parametrize("kept_alive, trickles", [
-    (False, True), (True, False),
-    pytest.param(True, True, marks=pytest.mark.xfail(
-        reason="core-43: the kernel dates only the last bytes", raises=AssertionError, strict=True))])
+@pytest.mark.parametrize("kept_alive, trickles", [(False, True), (True, False), (True, True)])
 def test_now_is_when_the_request_arrived(meters: Meters, kept_alive: bool, trickles: bool) -> None:
     meters.save(feed="f", progress=at(0))
     with closing(http.client.HTTPConnection(meters.node.http_address, timeout=60)) as connection:

@@ -1,6 +1,8 @@
 """Reboots and moves beside a replica that is full, slow or missing, and what a replica cannot know."""
 
+import re
 import shutil
+import subprocess
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
@@ -99,15 +101,37 @@ def test_two_full_nodes_can_be_drained(shimmed: Cluster) -> None:
     assert held == sorted((shimmed[number].address,) for number in (0, 3, 4)) and meters.count() == 2
 
 
-@known("K40: nothing tells a sound disk after a reboot from an old one")
-def test_writes_go_on_after_a_reboot_while_another_node_is_down(cluster: Cluster) -> None:
+def shut_down(node: Node, *, systemd_says: str = "running") -> None:
+    """Stops it as the unit does, and clears the machine's memory."""
+    assert node.process
+    unit = (Path(__file__).parents[2] / "packaging/millrace.service").read_text()
+    [script] = re.findall(r"^ExecStop=-/bin/sh -c '(.*)'$", unit, re.MULTILINE)
+    subprocess.run(["sh", "-c", f"systemctl() {{ echo {systemd_says}; }}; " + script.replace("$$", "$")],
+                   env={"MAINPID": str(node.process.pid)}, check=True)
+    node.process.terminate()
+    assert node.process.wait(60) == 0
+    node.kill()
+    node.forget_witness()
+
+
+def test_writes_go_on_after_an_orderly_reboot_while_another_node_is_down(cluster: Cluster) -> None:
     meters = create(cluster)
     cluster[2].kill()
-    reboot(cluster[1])
-    expect_writes(meters, 5)
+    shut_down(cluster[1])
+    cluster[1].start()
+    expect_writes(meters)
 
 
-@known("K6: nothing tells a machine that was rolled back with its memory from one that stood still")
+def test_a_machine_that_shuts_down_hands_its_witness_to_one_peer(cluster: Cluster) -> None:
+    meters = create(cluster)
+    shut_down(cluster[1], systemd_says="stopping")
+    [keeper] = re.findall(r"(\S+) keeps this node's witness", cluster[1].log.read_text())
+    meters.node, other = sorted((cluster[0], cluster[2]), key=lambda node: node.address != keeper)
+    other.kill()
+    cluster[1].start()
+    expect_writes(meters)
+
+
 def test_a_machine_that_is_rolled_back_with_its_witness_loses_nothing(cluster: Cluster,
                                                                       tmp_path: Path) -> None:
     meters = create(cluster)

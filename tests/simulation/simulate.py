@@ -24,6 +24,7 @@ RARE_PATHS = """
     damage_to_.component damage_to_catalog damage_to_clock damage_to_log/ damage_to_manifest
     disks_wiped_in_turn feeds_died feeds_resending_elsewhere feeds_stalled log_damaged_total
     log_entries_damaged_total log_entries_moved_total log_fillings_total log_starts_behind_witness_total
+    log_rollbacks_suspected_total log_witnesses_reclaimed_total
     lsm_adoptions_total lsm_damage_found_total lsm_expired_components_total lsm_failed_writes_total
     lsm_merges_total lsm_scrub_failed_reads_total lsm_scrub_findings_total old_disks_with_reboot
     old_disks_without_reboot query_attempts_failed_total raft_appends_dropped_total raft_handovers_total

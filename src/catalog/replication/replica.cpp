@@ -56,11 +56,18 @@ void CatalogReplica::Pending::answer(const Verdict& verdict) const {
 }
 
 // A sender asks again whenever its link breaks. Even a full log would have to take each of those.
-Task<CatalogReplica::Verdict> CatalogReplica::propose(Proposal proposal) {
+Task<CatalogReplica::Verdict> CatalogReplica::propose(Proposal proposal, Address origin) {
   if (const auto* outcome = outcome_of(proposal.id)) co_return *outcome;
+  if (!pending_.contains(proposal.id) && is_stale(proposal, origin)) {
+    co_return Error(
+        sqlstate::kUnavailable,
+        "the node stood still with this request while other statements were committed; send it again");
+  }
   const auto [pending, is_first] = pending_.try_emplace(proposal.id, proposal.expiry.at);
   const Future<Verdict> verdict = pending->second.waiters.emplace_back(rpc_.runtime());
   if (is_first) {
+    pending->second.origin = std::move(origin);
+    pending->second.is_statement = LastStatements::is_statement(proposal.change);
     const Result<Bytes> logged =
         co_await group_.propose(to_stored(Command(std::pair(proposal.id, to_stored(proposal.change)))));
     // With a verdict, this keeper may be gone. Without one, the log has refused the proposal at
@@ -72,6 +79,15 @@ Task<CatalogReplica::Verdict> CatalogReplica::propose(Proposal proposal) {
     }
   }
   co_return co_await verdict;
+}
+
+bool CatalogReplica::is_stale(const Proposal& proposal, const Address& origin) const {
+  const auto may_be_second_try = [&](const Pending& other) {
+    return other.is_statement && other.origin != origin;
+  };
+  return proposal.judged_at && LastStatements::is_statement(proposal.change) &&
+         (last_statements_.version_apart_from(origin) > *proposal.judged_at ||
+          std::ranges::any_of(std::views::values(pending_), may_be_second_try));
 }
 
 bool CatalogReplica::has_overdue_proposal() const {
@@ -110,6 +126,9 @@ std::optional<Error> CatalogReplica::apply_once(uint64_t id, const Bytes& change
   if (const auto* outcome = outcome_of(id)) return *outcome;
   Result<State> next = replayed(*stored_.state, change);
   if (next) {
+    const auto pending = pending_.find(id);
+    if (LastStatements::is_statement(from_stored<Change>(change)))
+      last_statements_.note(next->version, pending == pending_.end() ? Address() : pending->second.origin);
     stored_.state = std::make_shared<State>(std::move(*next));
     copy_.absorb({.after = stored_.state->version - 1, .changes = {change}});
     copy_.advance(stored_.state);
@@ -120,7 +139,9 @@ std::optional<Error> CatalogReplica::apply_once(uint64_t id, const Bytes& change
 
 void CatalogReplica::load(Bytes saved) {
   stored_ = from_stored<Stored>(std::move(saved));
-  if (stored_.state) copy_.advance(stored_.state);
+  if (!stored_.state) return;
+  last_statements_.note(stored_.state->version, {});
+  copy_.advance(stored_.state);
 }
 
 void CatalogReplica::on_leading(bool leading) {

@@ -3,6 +3,7 @@
 
 #include "catalog/replication/announcer.h"
 #include "catalog/replication/copy.h"
+#include "catalog/replication/stale_requests.h"
 #include "consensus/small_group.h"
 
 namespace millrace::catalog {
@@ -28,7 +29,7 @@ class CatalogReplica : private consensus::SmallMachine {
   bool leading() const { return group().leading() && is_current() && has_resumed() && is_upgraded(); }
 
   // Returns the refusal of the change, if there is one. Fails if this replica does not lead.
-  Task<Verdict> propose(Proposal proposal);
+  Task<Verdict> propose(Proposal proposal, Address origin);
   // Whether the log may yet commit a proposal whose sender has been told that it is in doubt.
   bool has_overdue_proposal() const;
   // A node has had changes that the catalog went on without, in `term`.
@@ -49,6 +50,8 @@ class CatalogReplica : private consensus::SmallMachine {
     void answer(const Verdict& verdict) const;
 
     Instant expiry;
+    Address origin;
+    bool is_statement = false;
     std::vector<Future<Verdict>> waiters;
   };
 
@@ -57,6 +60,7 @@ class CatalogReplica : private consensus::SmallMachine {
 
   Bytes apply(consensus::LogIndex index, Bytes command) override;
   std::optional<Error> apply_once(uint64_t id, const Bytes& change);
+  bool is_stale(const Proposal& proposal, const Address& origin) const;
   const std::optional<Error>* outcome_of(uint64_t id) const;
   Bytes save() const override { return to_stored(stored_); }
   void load(Bytes saved) override;
@@ -77,6 +81,7 @@ class CatalogReplica : private consensus::SmallMachine {
   Announcer& announcer_;
   Upgrade upgrade_;
   Stored stored_;
+  LastStatements last_statements_;
   consensus::Term proven_loss_ = 0;
   std::map<uint64_t, Pending> pending_;  // By id.
   consensus::SmallGroup group_;

@@ -90,6 +90,7 @@ void ReplicatedService::publish(StatePtr state) {
     secured->secured = true;
     state = secured;
   }
+  versions_.note(runtime_, state->version);
   state_ = state;
   tracker_.follow(state);
   try {
@@ -178,6 +179,7 @@ Task<> ReplicatedService::compare_copies(Address node) {
 
 // A node that an operator removes while it runs does not put itself back.
 Task<> ReplicatedService::announce_self() {
+  options_.self.lineage = groups_.lineage();
   NodeDef self = options_.self;
   if (const NodeDef* known = state_->find_node(self.address)) {
     was_member_ = true;
@@ -203,12 +205,12 @@ Task<> ReplicatedService::log_plan() {
   }
 }
 
-Task<Result<>> ReplicatedService::change(Change change) {
+Task<Result<>> ReplicatedService::change_for_request(Change change, Instant asked_at) {
   if (state_->cluster == 0) co_return fail(sqlstate::kUnavailable, "this node belongs to no cluster yet");
   const Result<> is_free = co_await tombstones_.await_named(names_given_by(change));
   if (!is_free) co_return is_free;
   const StatePtr before = state_;
-  const Result<> made = co_await consult(Proposal{runtime_.random(), change}, kChangePatience);
+  const Result<> made = co_await consult(Proposal{runtime_.random(), change}, kChangePatience, asked_at);
   if (!made) co_return made;
   const StatePtr after = state_;
   Result<> fenced = co_await await_fences(router_, before, after);
@@ -255,13 +257,15 @@ Task<> ReplicatedService::run_syncs() {
   syncing_ = false;
 }
 
-Task<Result<>> ReplicatedService::consult(std::optional<Proposal> proposal, Duration patience) {
+Task<Result<>> ReplicatedService::consult(std::optional<Proposal> proposal, Duration patience,
+                                          Instant asked_at) {
   const Instant deadline = runtime_.now() + patience;
   for (int tries = 0; runtime_.now() < deadline && !stop(); ++tries) {
     if (tries > 1) co_await sleep(runtime_, std::min<Duration>(kRetryPause * tries, 200ms));
     const bool was_empty = copy_.newest()->cluster == 0;
     const Address asked = leader_.empty() ? next_to_ask() : leader_;
     if (asked.empty() || (was_empty && (tries >= kJoinTries || runtime_.now() < founding_until_))) break;
+    if (asked_at < runtime_.last_pause().ended) proposal->judged_at = versions_.at(asked_at);
     // Machines' clocks run at slightly different rates.
     if (proposal)
       proposal->expiry = {leader_time_.run, leader_time_.at + (deadline - leader_time_heard_at_) * 9 / 10};
@@ -348,7 +352,7 @@ Task<Result<std::optional<Error>>> ReplicatedService::decide(Consult request) {
   const Result<> placed =
       place_new_tables(rebalancer_->nodes_in_touch(), state_->next_id, request.proposal->change);
   if (!placed) co_return placed.error();
-  co_return co_await keeper_->propose(std::move(*request.proposal));
+  co_return co_await keeper_->propose(std::move(*request.proposal), request.from);
 }
 
 Task<std::monostate> ReplicatedService::answer(AwaitVersion request) {
@@ -382,7 +386,9 @@ Task<std::monostate> ReplicatedService::answer(Administer request) {
     create->table.shards.clear();
     create->table.former_shard_count = 0;
   }
-  or_throw(co_await change(std::visit([](auto held) { return Change(std::move(held)); }, request.change)));
+  or_throw(co_await change_for_request(
+      std::visit([](auto held) { return Change(std::move(held)); }, request.change),
+      runtime_.last_pause().date_input(runtime_.now())));
   co_return {};
 }
 

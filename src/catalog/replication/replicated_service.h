@@ -6,6 +6,7 @@
 #include "catalog/balance/rebalancer.h"
 #include "catalog/replication/incarnation_tracker.h"
 #include "catalog/replication/replica.h"
+#include "catalog/replication/stale_requests.h"
 #include "partition/routing/router.h"
 
 namespace millrace::catalog {
@@ -33,7 +34,10 @@ class ReplicatedService final : public Service {
 
   StatePtr state() const override { return state_; }
   Signal& changes() override { return changes_; }
-  Task<Result<>> change(Change change) override;
+  Task<Result<>> change(Change change) override {
+    return change_for_request(std::move(change), Instant::max());
+  }
+  Task<Result<>> change_for_request(Change change, Instant asked_at) override;
   Task<Result<>> await_removal_of(Name name) override { return tombstones_.await_named({std::move(name)}); }
   Task<Result<>> sync() override;
   Task<> sync_if_out_of_touch() override;
@@ -76,7 +80,8 @@ class ReplicatedService final : public Service {
   Task<> announce_self();
   Task<> log_plan();
   Task<> run_syncs();
-  Task<Result<>> consult(std::optional<Proposal> proposal, Duration patience);
+  Task<Result<>> consult(std::optional<Proposal> proposal, Duration patience,
+                         Instant asked_at = Instant::max());
   Address next_to_ask();
 
   Task<Consult::Reply> answer(Consult request);
@@ -107,6 +112,7 @@ class ReplicatedService final : public Service {
   std::optional<Rebalancer> rebalancer_;
   consensus::Term rebalancer_term_ = 0;
 
+  VersionHistory versions_;
   const uint64_t run_;
   Instant founding_until_;
   Instant in_touch_until_;

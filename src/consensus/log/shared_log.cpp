@@ -54,7 +54,8 @@ SharedLog::SharedLog(Runtime& runtime, uint64_t segment_bytes, std::function<voi
   groups_ = std::move(contents.groups);
   segments_ = std::move(contents.segments);
   sequence_ = contents.last_sequence;
-  if (!witness_vouches_for(contents)) node_.lineage = runtime_.random() | 1;
+  was_vouched_for_ = witness_vouches_for(contents);
+  if (!was_vouched_for_) node_.lineage = runtime_.random() | 1;
 
   // The last segment may end in a torn frame, so it is never continued.
   for (Segment& segment : segments_) segment.started_at = runtime.now();
@@ -62,6 +63,17 @@ SharedLog::SharedLog(Runtime& runtime, uint64_t segment_bytes, std::function<voi
   WriteJob job = prepare_write();
   job.run(runtime.disk());
   finish_write(job);
+}
+
+void SharedLog::take_lineage(Lineage lineage) {
+  node_.lineage = lineage;
+  checkpoint_due_ = urgent_ = true;
+  write();
+}
+
+Task<> SharedLog::close() {
+  closed_ = true;
+  while (writing_) co_await written_.wait();
 }
 
 void SharedLog::start_segment() {
@@ -84,6 +96,7 @@ bool SharedLog::witness_vouches_for(const LogContents& contents) {
   if (contents.damaged) {
     ++runtime_.metrics()["log_damaged_total"];
   } else if (!witness) {
+    if (!groups_.empty()) found_without_witness_ = {node_.lineage, sequence_};
     if (!groups_.empty())
       spdlog::info(
           "there is no witness, as after a reboot, so replicas must be recognised by their peers again");
@@ -158,7 +171,7 @@ void SharedLog::note_change(GroupId id, const GroupLog& log) {
 }
 
 void SharedLog::write() {
-  if (writing_ || (changed_.empty() && dropped_.empty() && !checkpoint_due_)) return;
+  if (writing_ || closed_ || (changed_.empty() && dropped_.empty() && !checkpoint_due_)) return;
   uint64_t bytes = 0;
   for (const auto& [id, waiting] : changed_) bytes += waiting;
   const Instant now = runtime_.now();
@@ -286,6 +299,7 @@ Place SharedLog::add_entry(GroupId id, const GroupLog& log, LogIndex index, Byte
 
 void SharedLog::finish_write(const WriteJob& job) {
   segments_.back().file = job.file;
+  synced_sequence_ = job.witness.sequence;
   if (!job.released_path.empty()) spares_.push_back({job.released_path + kSpareSuffix, runtime_.now()});
   ++syncs_;
   bytes_written_ += static_cast<int64_t>(job.frame.size());

@@ -17,6 +17,16 @@ class SharedLog {
   SharedLog(Runtime& runtime, uint64_t segment_bytes, std::function<void(GroupId)> on_synced);
 
   Lineage lineage() const { return node_.lineage; }
+  // The present lineage, and the last frame that is known to be synced.
+  Witness position() const { return {node_.lineage, synced_sequence_}; }
+  // Whether the witness vouched for the disk at the start.
+  bool was_vouched_for() const { return was_vouched_for_; }
+  // Only if the start found a sound log and no witness at all: where that log ended.
+  const std::optional<Witness>& found_without_witness() const { return found_without_witness_; }
+  // The next write, which it starts, records this.
+  void take_lineage(Lineage lineage);
+  // Syncs nothing more, ever. Returns once position() is final.
+  Task<> close();
 
   // Made blank if it is new. The reference lasts until forget().
   GroupLog& group(GroupId id);
@@ -92,6 +102,10 @@ class SharedLog {
   std::deque<Segment> segments_;
   std::deque<Spare> spares_;
   uint64_t sequence_ = 0;
+  uint64_t synced_sequence_ = 0;
+  bool was_vouched_for_ = false;
+  std::optional<Witness> found_without_witness_;
+  bool closed_ = false;
 
   // For the next frame.
   boost::container::flat_map<GroupId, uint64_t> changed_;  // With the bytes that wait.

@@ -196,6 +196,7 @@ void Raft::win() {
   if (world_.applied() > log_.last_index()) outrun_log(first);
   stands_in_doubt_ = false;
   leadership_.emplace(world_, log_, first, lineage());
+  first_led_ = log_.last();
   leader_ = world_.self();
   elected_at_ = majority_at_ = world_.now();
   withdraw();

@@ -10,6 +10,21 @@ void Raft::lose_from(LogIndex index) {
   take_new_lineage();
 }
 
+// A leader that has gone back may have given other entries the same term and indexes before. Nobody has
+// counted its own copies of those that are not committed, so it can drop them as a crash could have.
+void Raft::renew(Lineage node_lineage) {
+  options_.node_lineage = node_lineage;
+  if (leadership_) resign({});
+  const LogIndex doubted = std::max(log_.commit() + 1, first_led_.index);
+  if (log_.last().term == first_led_.term && doubted <= log_.last_index()) log_.truncate_from(doubted);
+  take_new_lineage();
+}
+
+void Raft::resume(Lineage node_lineage) {
+  options_.node_lineage = node_lineage;
+  withdraw();
+}
+
 void Raft::take_new_lineage() {
   log_.set_lapse(world_.random());
   withdraw();

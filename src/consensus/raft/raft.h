@@ -30,6 +30,10 @@ class Raft {
 
   // The log is unreadable from `index`. The replica gives that part up, and takes a new lineage.
   void lose_from(LogIndex index);
+  // The node may have gone back in time, and has taken this lineage in place of its last.
+  void renew(Lineage node_lineage);
+  // The node has turned out to have forgotten nothing that it did under this earlier lineage.
+  void resume(Lineage node_lineage);
   // Null takes it back.
   void set_rescue(const Rescue* rescue);
   // Gives up the log, so that a rescue goes on from where the machine stands.
@@ -159,6 +163,7 @@ class Raft {
   std::optional<Leadership> leadership_;
   Instant majority_at_;
   Instant elected_at_;
+  EntryId first_led_;  // The first entry of the last term that this process won.
 };
 
 }  // namespace millrace::consensus

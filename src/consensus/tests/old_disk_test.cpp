@@ -119,8 +119,7 @@ TEST(OldMachine, ItsEquallyOldWitnessDoesNotMakeItAVoter) {
   Cluster cluster;
   ASSERT_TRUE(cluster.write("first"));
   ASSERT_TRUE(cluster.converge());
-  const sim::Volume old_disk = cluster.machine(1).copy_disk();
-  const Bytes old_witness = *cluster.machine(1).runtime().disk().read_witness();
+  const sim::Machine::Image old_machine = cluster.machine(1).take_image();
   cluster.machine(1).lose_power();
   cluster.start(1);
   ASSERT_TRUE(cluster.converge());
@@ -128,9 +127,7 @@ TEST(OldMachine, ItsEquallyOldWitnessDoesNotMakeItAVoter) {
   ASSERT_TRUE(cluster.write("saved"));
   cluster.machine(0).kill();
 
-  cluster.machine(1).restore_disk(old_disk);
-  cluster.machine(1).start();
-  cluster.machine(1).runtime().disk().write_witness(old_witness.view());
+  cluster.machine(1).roll_back(old_machine);
   for (const size_t node : {1, 2}) cluster.start(node);
   ASSERT_EQ(cluster.metric(1, "log_starts_behind_witness_total") +
                 cluster.metric(1, "log_starts_without_witness_total"),

@@ -150,8 +150,11 @@ TEST(PushingBack, SmallCommandsDoNotUseUpTheReserve) {
   for (int seal = 0; seal < 3000; ++seal) ASSERT_TRUE(cluster.write("a seal")) << seal;
 }
 
-TEST(PushingBack, SnapshotsThatFitOnlyOneAtATimeDoNotFillTheDisk) {
-  Cluster cluster({.groups = 3, .host = {.log_bytes_max = 4 << 20, .segment_bytes = 256 << 10}});
+void expect_snapshots_one_at_a_time(uint64_t seed) {
+  // The leaders' logs must age away, or their entries would take the room that the snapshots compete for.
+  Cluster cluster({.seed = seed,
+                   .groups = 3,
+                   .host = {.log_bytes_max = 4 << 20, .segment_bytes = 256 << 10, .file_age_max = 2s}});
   ASSERT_TRUE(cluster.converge());
   cluster.machine(2).kill();
   for (const uint32_t id : {0, 1, 2}) ASSERT_TRUE(cluster.write(std::string(3 << 20, 'x'), id));
@@ -166,6 +169,10 @@ TEST(PushingBack, SnapshotsThatFitOnlyOneAtATimeDoNotFillTheDisk) {
   EXPECT_EQ(cluster.metric(2, "raft_snapshots_installed_total"), 1);
   small.disk_faults = {};
   EXPECT_TRUE(cluster.converge()) << cluster.describe();
+}
+
+TEST(PushingBack, SnapshotsThatFitOnlyOneAtATimeDoNotFillTheDisk) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) expect_snapshots_one_at_a_time(seed);
 }
 
 TEST(PushingBack, ARebootedReplicaIsRecognisedThoughAnotherIsFull) {

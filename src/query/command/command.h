@@ -94,8 +94,9 @@ struct Session::State {
   Settings settings;
   std::map<std::string, std::string> reported_settings;
   TransactionState draft{engine};
-  bool grouping = false;                  // See Session::group_statements().
-  std::optional<Timestamp> text_arrived;  // While the statements of one text run.
+  bool grouping = false;                      // See Session::group_statements().
+  Instant input_arrived_at = Instant::max();  // See Session::note_input().
+  std::optional<Timestamp> text_arrived;      // While the statements of one text run.
   Timestamp statement_began;
   std::optional<Current> current;
   std::optional<Block> block;

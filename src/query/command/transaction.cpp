@@ -200,6 +200,7 @@ SessionState::SettingsAfter& SessionState::save_settings() {
 Task<> SessionState::commit() {
   TransactionState taken = take_draft();
   if (taken.empty()) co_return;
+  taken.set_asked_at(input_arrived_at);
   check_login();
   ++commits;
   try {
@@ -213,6 +214,7 @@ Task<> SessionState::commit() {
 // The statement goes on afterwards, and can be cancelled again.
 Task<partition::TablePtr> SessionState::commit_definition(partition::TablePtr table) {
   ++commits;
+  draft.set_asked_at(input_arrived_at);
   try {
     table = co_await draft.save_definition(table);
   } catch (const Error& error) {
@@ -233,6 +235,8 @@ Task<> SessionState::commit_unless_in_transaction() {
 }
 
 uint64_t Session::commits() const { return state_->commits; }
+
+void Session::note_input(Instant arrived_at) { state_->input_arrived_at = arrived_at; }
 
 void Session::group_statements() { state_->grouping = true; }
 

@@ -219,7 +219,7 @@ Task<> TransactionState::propose() {
   catalog::Service& service = engine_->catalog;
   for (Contention contention(engine_->runtime());; co_await contention.pause()) {
     co_await catalog();
-    const Result<> saved = co_await service.change(change(*base_));
+    const Result<> saved = co_await service.change_for_request(change(*base_), asked_at_);
     if (saved) break;
     if (saved.error().is(sqlstate::kUnavailable) || service.state() == base_) throw Error(saved.error());
     if (contention.is_over()) throw conflict(saved.error());
@@ -255,6 +255,7 @@ Task<partition::TablePtr> TransactionState::save_definition(partition::TablePtr 
 
 Task<> TransactionState::save_part(TransactionState part, const std::string& table) const {
   part.authority_ = authority_;
+  part.asked_at_ = asked_at_;
   const CatalogPtr committed = engine_->catalog.state();
   if (const auto alone = drafted(*committed, part.change(*committed)); !alone) {
     if (alone.error().is(sqlstate::kChangedMeanwhile) || is_no_conflict(alone.error()))

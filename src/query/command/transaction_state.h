@@ -14,6 +14,8 @@ class TransactionState {
   explicit TransactionState(Engine& engine) : engine_(&engine) {}
 
   bool empty() const { return edits_.empty(); }
+  // Dates the request that will save it. See catalog::Service::change_for_request().
+  void set_asked_at(Instant time) { asked_at_ = time; }
 
   // This node's copy of the catalog, with the draft's changes. Throws kChangedMeanwhile if they no longer
   // fit. It moves added rows onto the newest table, so it is not for the middle of a statement.
@@ -59,6 +61,7 @@ class TransactionState {
   Task<> save_part(TransactionState part, const std::string& table) const;
 
   Engine* engine_;
+  Instant asked_at_ = Instant::max();
   Edits edits_;
   catalog::Authority authority_;
   // The state that the edits were last applied to, and their result. Null if that must be done again.

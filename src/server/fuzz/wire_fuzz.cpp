@@ -18,7 +18,6 @@ class ScriptedSocket final : public Socket {
   bool hung_up() override { return true; }
   bool has_sent_within(Duration) override { return true; }
   Instant input_arrived_at() const override { return {}; }
-  Instant input_began_at() const override { return {}; }
   void refuse_if_given_up() override {}
   Task<bool> starts_with_tls(Instant) override { co_return false; }
   Task<> accept_tls(TlsContext, Instant) override { co_return; }

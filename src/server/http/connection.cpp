@@ -119,6 +119,7 @@ Task<bool> Connection::receive_body(size_t bytes_max, Instant deadline) {
 
 Task<Request> Connection::read_request() {
   constexpr size_t kHeadReadBytes = 4096;
+  constexpr uint64_t kSocketBytesMin = 32 << 10;
   parser_ = std::make_unique<Parser>();
   head_charge_.set(0);
   if (parsed_ == input_.size()) {  // An idle connection holds no buffer.
@@ -138,8 +139,11 @@ Task<Request> Connection::read_request() {
   socket_.set_idle(false);
   socket_.refuse_if_given_up();
   Request request = std::move(parser_->request);
-  request.arrived_at = socket_.input_arrived_at();
-  request.began_at = socket_.input_began_at();
+  request.began_at = socket_.input_arrived_at();
+  // The close of a client that has given up is hidden behind a body that its socket cannot hold.
+  const bool is_wanted =
+      parser_->is_done() || parser_->content_length().value_or(UINT64_MAX) <= kSocketBytesMin;
+  request.arrived_at = is_wanted ? runtime_.now() : request.began_at;
   if (!request.header("transfer-encoding").empty() && !parser_->chunked()) {
     throw Error(sqlstate::kProtocolViolation, "the only transfer encoding is chunked");
   }

@@ -16,8 +16,8 @@ struct Request {
   std::multimap<std::string, std::string, std::less<>> parameters;
   std::map<std::string, std::string, std::less<>> headers;  // By lower-case name.
   // As Socket has them.
-  Instant arrived_at;
-  Instant began_at;
+  Instant arrived_at;  // Its sender still wanted it then.
+  Instant began_at;    // See Socket::input_arrived_at().
 
   // Fills `path` and `parameters`. Throws if the encoding is wrong.
   void set_target(std::string_view target);

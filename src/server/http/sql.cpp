@@ -50,6 +50,7 @@ class SqlCall {
       : call_(call), session_(call.services.queries, call.login), body_(call.connection, {}) {}
 
   Task<> run() {
+    session_.note_input(call_.request.began_at);
     session_.on_interrupt([this](query::Session::Interrupt how) {
       cancelled_ = true;
       (how == query::Session::Interrupt::kCancel ? wake_ : terminated_).notify();

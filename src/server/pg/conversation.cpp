@@ -145,6 +145,7 @@ Task<Message> Conversation::next_message() {
 
 Task<> Conversation::handle(Message message) {
   using namespace from_client;
+  session_.note_input(wire_.socket().input_arrived_at());
   if (!inserts_.empty() && !kOfBatch.contains(message.type())) co_await inserts_.run();
   switch (message.type()) {
     case kQuery:
