@@ -6,6 +6,7 @@
 - **Cause.** Not proved. Only the workers of one scan take turns at growing, so separate scans count on the same room.
 - **Fix.** None yet. Having all of a node's scans of history take turns (`patches/shared-growth.patch`) changed nothing: the highest peaks of three runs were 248, 267 and 257 MiB with it,
   and 257, 249 and 257 without. In five of those six the peak was on the node that the views were read through, and the others mostly stayed under 225. So the cause is more likely in how
-  readers take in their answers.
+  readers take in their answers. Step by step, the read of the `count(DISTINCT)` view alone took that node from 121 to 228 MiB, and in another run from 149 to 225, before it was refused.
+  All three reads at once reached no more, 223 and 231. That node also began up to 57 MiB above the others, after it had run the `INSERT`s.
 - **Cost.** None.
 - **Test.** `test_scans_of_several_views_do_not_count_on_the_same_room` is expected to fail, and does in most runs.

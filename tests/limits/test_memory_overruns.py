@@ -169,7 +169,7 @@ def test_workers_that_divide_a_scan_do_not_count_on_the_same_room(make_cluster: 
     scan_with_eight_workers(make_cluster, 8)
 
 
-@pytest.mark.xfail(reason="paused-7: the node that reads them takes too much at once", strict=False)
+@pytest.mark.xfail(reason="paused-7: the cause is not known", strict=False)
 def test_scans_of_several_views_do_not_count_on_the_same_room(make_cluster: MakeCluster) -> None:
     cluster = scan_with_eight_workers(make_cluster, 6)
     views = {"a": "id % 1000 AS k, count(*) FROM TUMBLE(t, ts, '1 second') GROUP BY 1, 2",
