@@ -94,6 +94,10 @@ void Restater::publish(const PaneSnapshot& holding, const partition::ClockState&
                        std::vector<Served> views, const Publisher& publisher) {
   const ChangesHeld& changes = holding.changes;
   const bool is_new = changes.restated > restated_;
+  // A change without an end is not of records, but of what the views' queries mean.
+  const std::vector<partition::Change> known = marks.restatements.changes.after(restated_, changes.restated);
+  if (is_new && !known.empty() && known.back().times.end == kEndOfTime)
+    exact_after_ = std::max(exact_after_, changes.restated);
   std::erase_if(views, [&](const Served& view) {
     const bool is_compared = view.outlet->wants_changes() && !publisher.is_slow(view.binding->view->id());
     if (is_compared && (is_new || is_busy_)) return false;
