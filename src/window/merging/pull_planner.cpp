@@ -128,8 +128,7 @@ void PullPlanner::refresh_now() {
 }
 
 SealedStatus PullPlanner::status_of(const Progress& progress) {
-  return {progress.changes, !progress.owed.empty(), progress.confirmations.absorbed,
-          progress.has_reached_watermark};
+  return {progress.changes, !progress.owed.empty(), progress.confirmations.absorbed, progress.sealable};
 }
 
 Edit PullPlanner::start(Progress& progress, PaneCopy sealed, Timestamp watermark) {
@@ -139,7 +138,7 @@ Edit PullPlanner::start(Progress& progress, PaneCopy sealed, Timestamp watermark
   progress.held_from = progress.needed_from = range.begin;
   progress.changes = std::move(sealed.state.changes);
   progress.owed = progress.changes.stale.within(range);
-  progress.has_reached_watermark = false;
+  progress.sealable.reset();
   progress.seal_span = kSealSpan;
   progress.sealing_by.reset();
   forget_open(progress);
@@ -412,8 +411,7 @@ Edit PullPlanner::absorb_seal(Progress& progress, const Round& round, const Pull
     progress.seal_span = (rereads ? progress.seal_span : range.end - range.begin) / 4;
     return progress.seal_span < kSealSpanMin ? suspend(progress, moment.now) : drop_open(progress);
   }
-  progress.has_reached_watermark = range.end == progress.seal_target;
-  if (progress.has_reached_watermark && !rereads) {
+  if (range.end == progress.seal_target && !rereads) {
     if (progress.phase == Phase::kCatchingUp) progress.phase = Phase::kCaughtUp;
     progress.seal_span = std::min(progress.seal_span, kSealSpan);
   } else if (is_small(found)) {
@@ -438,6 +436,7 @@ Edit PullPlanner::absorb_seal(Progress& progress, const Round& round, const Pull
 void PullPlanner::absorb_changes(Progress& progress, const Round& round, const Pull::Set& asked,
                                  ChangesFound found, Edit& edit) {
   ChangesHeld& changes = progress.changes;
+  progress.sealable = found.seal == kEndOfTime ? asked.range.end : sealable(*progress.set, found.seal);
   const bool goes_forward = asked.held.stale.empty();
   if (goes_forward) {
     changes.restated = round.pull.terms.level.restated;

@@ -54,7 +54,8 @@ struct SealedStatus {
   // Some of the stale stretches lack changes that finals, or the restatement, must count.
   bool awaits_rereading = false;
   RoundId confirmed_by{};  // They have every change that was acknowledged before this round began.
-  bool has_reached_watermark = false;  // As it was when their last round began.
+  // As far as any merger can have sealed by the time of their last round. Nothing before the first.
+  std::optional<Timestamp> sealable;
 };
 
 // A change to one set's merged panes. Apply them in order.
@@ -196,8 +197,8 @@ class PullPlanner {
     // history would hold up its finals for good.
     TimeRanges owed;
     ReaderRounds confirmations;
-    bool has_reached_watermark = false;
-    Duration seal_span;  // The most that one round seals.
+    std::optional<Timestamp> sealable;  // As in SealedStatus.
+    Duration seal_span;                 // The most that one round seals.
     std::optional<RoundId> sealing_by;
     Timestamp sealing_through;
     Timestamp seal_target;  // As far as the watermark would have let that round go.

@@ -66,11 +66,18 @@ void Restater::note_edit(const MergedPanes::Applied& applied, Timestamp sealed_t
     versions_.push_back({unpatched, deltas_.size(), std::exchange(given_, {}), all_through});
     std::ranges::copy(holding.panes->last_patch, std::back_inserter(deltas_));
   }
-  // Other panes gave out no window beyond the watermark, and had no change that these lack once they reach
-  // it.
-  if (is_in_doubt_) exact_after_ = std::max(exact_after_, holding.changes.last);
-  is_in_doubt_ &= !holding.has_reached_watermark;
+  if (is_in_doubt_) {
+    exact_after_ = std::max(exact_after_, holding.changes.last);
+    if (!doubt_through_) doubt_through_ = holding.sealable;
+    is_in_doubt_ = !doubt_through_ || holding.sealed.end < *doubt_through_;
+  }
   weigh(holding);
+}
+
+void Restater::doubt(const PaneSnapshot& holding) {
+  is_in_doubt_ = true;
+  doubt_through_.reset();
+  exact_after_ = std::max(exact_after_, holding.changes.last);
 }
 
 // The panes that only the first version has are most of what it holds on to.
@@ -100,6 +107,7 @@ void Restater::publish(const PaneSnapshot& holding, const partition::ClockState&
     exact_after_ = std::max(exact_after_, changes.restated);
   std::erase_if(views, [&](const Served& view) {
     const bool is_compared = view.outlet->wants_changes() && !publisher.is_slow(view.binding->view->id());
+    if (is_compared && view.outlet->result_log.skipped_through() > holding.sealed.end) doubt(holding);
     if (is_compared && (is_new || is_busy_)) return false;
     // One that comes to be compared will get the changes since the last job.
     ResultLog& result_log = view.outlet->result_log;

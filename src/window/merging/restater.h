@@ -31,8 +31,9 @@ class Restater {
   void note_edit(const MergedPanes::Applied& applied, Timestamp sealed_through);
   // These closed windows are given out from the panes as they are now.
   void note_given(const WindowSpec& window, TimeRange ends);
-  // Other panes may have given out the same windows, with other changes.
-  void doubt() { is_in_doubt_ = true; }
+  // Other panes have given out the same windows. If they sealed one before a change and these after it, no
+  // delta tells. So it vouches for no restatement until these have sealed as far as those can have.
+  void doubt(const PaneSnapshot& holding);
 
   // Brings the logs of `views` to the restatement of `holding`, whose finals have just been published. Rows
   // are compared in the background, and only for views that `publisher` does not find slow.
@@ -97,6 +98,7 @@ class Restater {
   uint32_t last_ = 0;         // As in its RowChanges.
   uint32_t exact_after_ = 0;  // For every view.
   bool is_in_doubt_ = true;
+  std::optional<Timestamp> doubt_through_;  // Known from the next round.
   bool is_busy_ = false;
   bool is_due_ = false;
   uint64_t numbering_ = 0;

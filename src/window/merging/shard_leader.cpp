@@ -129,7 +129,7 @@ void ShardLeader::assign(std::span<const SharedPaneSet> sets, std::map<ViewId, M
   for (const auto& [id, member] : members) {
     const auto old = members_.find(id);
     if (member.set && old != members_.end() && old->second.set != member.set)
-      sets_.at(*member.set)->restater.doubt();
+      sets_.at(*member.set)->restater.doubt(sets_.at(*member.set)->holding);
   }
   members_ = std::move(members);
   for (const auto& [id, member] : members_) {
@@ -346,7 +346,7 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
   const Edit::Kind kind = edit.kind;
   const Timestamp sealed_through = set.holding.sealed.end;
   if (kind == Edit::Kind::kStart) {
-    set.restater.doubt();
+    set.restater.doubt(set.holding);
     set.copied.clear();
     for (const PackedPane& pane : edit.added) set.copied.push_back(pane.id);
   }
@@ -494,7 +494,20 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
   note_demand(*set);
 }
 
+// A merger that has been deposed may have gone on for a while, so this can come at any time.
+void ShardLeader::note_former_merger(const Seen& seen) {
+  const SharedSet set = set_of(seen.view);
+  if (!set || !seen.wants_changes || seen.changes == 0) return;
+  const auto outlet = log_set_.outlets().find(seen.view);
+  if (outlet != log_set_.outlets().end()) {
+    if (!outlet->second->result_log.is_foreign(seen)) return;
+    outlet->second->result_log.narrow_cover({set->holding.changes.last});
+  }
+  set->restater.doubt(set->holding);
+}
+
 Task<std::optional<FollowReply>> ShardLeader::answer(Address node, Follow request) {
+  for (const Seen& seen : request.interest.views) note_former_merger(seen);
   FollowReply letter = co_await log_set_.answer(std::move(node), std::move(request.interest));
   if (is_stopped_) co_return std::nullopt;
   for (const ResultDelta& news : letter.news) {

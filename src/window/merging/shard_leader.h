@@ -94,6 +94,7 @@ class ShardLeader {
   void give_up(Set& set, const Error& error);
   bool is_current(const Set& set) const;
 
+  void note_former_merger(const Seen& seen);
   SharedSet set_of(ViewId view) const;
   Task<ReadWindows::Answer> answer_from(Set& set, ShardRead read, Readiness ready);
 

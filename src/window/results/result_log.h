@@ -114,6 +114,10 @@ class ResultLog {
   // `bytes_max`. The newest final stays.
   void trim(Instant added_by, size_t bytes_max = 0);
 
+  // Whether a copy has had news from another log.
+  bool is_foreign(const Seen& seen) const {
+    return seen.changes != 0 && (seen.changes < first_stamp_ || seen.changes > last_changes_stamp_);
+  }
   Seen seen(ViewId view, bool wants_provisional, bool wants_changes) const;
   // The finals that a copy lacks, as far as `bytes_max` goes but at least one, and likewise the changes.
   ResultDelta finals_for(const Seen& seen, size_t bytes_max) const;

@@ -69,6 +69,7 @@ void Deltas::add(const PaneSet& set, const SharedCompiledPaneSet& compiled_set, 
   ChangePositions held;
   for (const partition::Snapshot& view : views_) {
     const partition::PartitionState& header = view.header;
+    found.changes.seal = std::min(found.changes.seal, header.seal);
     if (header.change_count == 0) continue;
     const auto known = wanted.held.positions.find(view.partition);
     held[view.partition] = known == wanted.held.positions.end() ? ChangePosition() : known->second;

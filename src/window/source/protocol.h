@@ -43,13 +43,15 @@ struct ChangesFound {
     marked.add(other.marked);
     positions.merge(other.positions);
     last = std::max(last, other.last);
+    seal = std::min(seal, other.seal);
   }
 
   std::vector<PackedPane> deltas;  // The records that the held panes have gained.
   // Whole stretches between edges, held or newly sealed, that have changed in a way which no delta tells.
   TimeRanges marked;
-  ChangePositions positions;  // That all the panes then have.
-  uint32_t last = 0;          // The last restatement that any change up to there belongs to.
+  ChangePositions positions;    // That all the panes then have.
+  uint32_t last = 0;            // The last restatement that any change up to there belongs to.
+  Timestamp seal = kEndOfTime;  // The least that the partitions have logged.
 };
 
 // One pane set's part in a pull.

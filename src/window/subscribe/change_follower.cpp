@@ -11,13 +11,14 @@ constexpr Duration kRetryDelay = 200ms;
 }  // namespace
 
 ChangeFollower::ChangeFollower(const Context& context, SharedView view, Channel& channel, Outbox& outbox,
-                               Sender& sender, Timestamp began_after)
+                               Sender& sender, Timestamp began_after, uint32_t exact_after)
     : context_(context),
       view_(std::move(view)),
       channel_(channel),
       outbox_(outbox),
       sender_(sender),
-      began_after_(began_after) {
+      began_after_(began_after),
+      exact_after_(exact_after) {
   tasks_.spawn(run());
 }
 
@@ -58,7 +59,9 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
     return std::nullopt;
 
   const Timestamp covered_after =
-      follows_rows && cursor.restated >= result_log.exact_after() ? result_log.covered_after() : kEndOfTime;
+      follows_rows && cursor.restated >= std::max(exact_after_, result_log.exact_after())
+          ? result_log.covered_after()
+          : kEndOfTime;
   // Its options can change while its results stay.
   const SharedView current = context_.views.find(view_->id());
   const Duration within = (current ? current : view_)->restate_within();

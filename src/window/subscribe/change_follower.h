@@ -17,9 +17,10 @@ class ChangeFollower {
   // A change whose rows have taken this long is announced without them.
   static constexpr Duration kAnnounceAfter = 45s;
 
-  // The subscriber has had no window that ends by `began_after`. Destroy it only while `sender` is paused.
+  // The subscriber has had no window that ends by `began_after`. `exact_after` is as in the result log, for
+  // windows that other mergers may have given it. Destroy it only while `sender` is paused.
   ChangeFollower(const Context& context, SharedView view, Channel& channel, Outbox& outbox, Sender& sender,
-                 Timestamp began_after);
+                 Timestamp began_after, uint32_t exact_after);
 
   // Call every second or two, but not within a window.
   void announce_overdue();
@@ -50,6 +51,7 @@ class ChangeFollower {
   Outbox& outbox_;
   Sender& sender_;
   Timestamp began_after_;
+  uint32_t exact_after_;
   Stamp place_ = 0;
   std::deque<std::pair<Instant, Timestamp>> sent_whole_;  // When, and which end. Of the last kWholePeriod.
   std::deque<std::pair<Instant, uint32_t>> untold_;       // The restatements that it has heard of, and when.

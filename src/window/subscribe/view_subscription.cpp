@@ -118,7 +118,8 @@ void ViewSubscription::begin_following(const partition::ClockState& marks) {
   altered.add(marks.restatements.changes.after(0, std::max(cursor.restated, cursor.restating)),
               view_->windows);
   history_through_ = altered.empty() ? kBeginningOfTime : altered.ranges().back().end - 1us;
-  changes_.emplace(context_, view_, *channel_, outbox_, sender_, began_after_);
+  changes_.emplace(context_, view_, *channel_, outbox_, sender_, began_after_,
+                   after_ ? marks.restatements.issued + 1 : 0);
   stage_ = Stage::kFollowing;
 }
 

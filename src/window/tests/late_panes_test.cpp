@@ -93,8 +93,11 @@ class LatePanesBySeed : public LatePanes, public testing::WithParamInterface<int
         started_at_ = world->elapsed();
         return follow_changes(from);
       case 5:
-        if (table->shards.size() < 4) or_throw(world->run(catalog->change(catalog::AddShards{table->id, 4})));
+        // This catalog knows no lineages, so a new group needs all its replicas to begin.
+        if (victim_ || table->shards.size() == 4) return;
+        or_throw(world->run(catalog->change(catalog::AddShards{table->id, 4})));
         table = catalog::find(catalog->state()->tables, table->id);
+        started_at_ = world->elapsed();
         return;
       case 6:
         return write_late(3000, watermark() - 2min, 20s);  // So many are only marked in the change logs.
