@@ -20,13 +20,9 @@ struct UserOptions {
 // The parser has names of its own for some options.
 std::string keyword_of(const std::string& option, bool is_on) {
   static const std::map<std::string_view, std::string_view> kKeywords = {
-      {"canlogin", "LOGIN"},
-      {"isreplication", "REPLICATION"},
-      {"connectionlimit", "CONNECTION LIMIT"},
-      {"validUntil", "VALID UNTIL"},
-      {"addroleto", "IN ROLE"},
-      {"rolemembers", "ROLE"},
-      {"adminmembers", "ADMIN"}};
+      {"isreplication", "REPLICATION"}, {"connectionlimit", "CONNECTION LIMIT"},
+      {"validUntil", "VALID UNTIL"},    {"addroleto", "IN ROLE"},
+      {"rolemembers", "ROLE"},          {"adminmembers", "ADMIN"}};
   const auto found = kKeywords.find(option);
   return fmt::format("{}{}", is_on ? "" : "NO",
                      found == kKeywords.end() ? absl::AsciiStrToUpper(option) : std::string(found->second));

@@ -204,7 +204,8 @@ TEST_F(DefinitionTest, ErrorsNameWhatIsNotSupported) {
   run({std::string("CREATE MATERIALIZED VIEW") + kVolts, "CREATE USER ann PASSWORD 'a'"});
   const std::map<std::string, std::string> errors = {
       {"ALTER USER ann SET statement_timeout = 5", "ALTER USER ... SET, is not supported"},
-      {"CREATE USER bob NOLOGIN", "NOLOGIN for a user is not supported"},
+      {"CREATE USER bob NOLOGIN", "a role without LOGIN is not supported"},
+      {"CREATE USER bob NOREPLICATION", "NOREPLICATION for a user is not supported"},
       {"CREATE USER bob CONNECTION LIMIT 3", "CONNECTION LIMIT for a user is not supported"},
       {"CREATE MATERIALIZED VIEW w AS SELECT window_end, count(*) FROM TUMBLE(v, window_end, '1 day') GROUP "
        "BY 1",
