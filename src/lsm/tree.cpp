@@ -188,6 +188,7 @@ Bytes Tree::admit(Position position, std::span<const Offer> offers) {
 }
 
 uint64_t Tree::sift(const Arrival& arrival, RowSpan rows, std::span<Verdict> verdicts) const {
+  impl_->upkeep.expect_late_rows();
   for (const uint32_t row : rows) verdicts[row] = Verdict::kAbsent;
   for (const uint32_t row :
        impl_->stored_keys().maybe_among(Rows(rows.begin(), rows.end()), arrival.times(), arrival.hashes(), 0))

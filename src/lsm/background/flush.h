@@ -42,6 +42,7 @@ class FlushPart {
   void add(const SliceView& slice, size_t begin, size_t end);
 
   size_t rows() const { return rows_; }
+  bool has_only_strays() const { return stretches_.empty(); }
   Position last_position() const { return last_position_; }
   RowSource source() &&;
 

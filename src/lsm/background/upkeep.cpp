@@ -4,6 +4,7 @@
 
 #include "base/handle.h"
 #include "lsm/background/merge.h"
+#include "lsm/disk/key_filter.h"
 
 namespace millrace::lsm {
 namespace {
@@ -185,10 +186,19 @@ Task<ComponentPtr> Upkeep::write(FlushPart part, const Shape& shape) {
   const Store& store = contents_.store();
   auto writer = std::make_shared<ComponentWriter>(
       store.new_component(store.generation() + 1, part.last_position(), false), shape);
-  return offload(runtime_, Priority::kFlush, [writer = std::move(writer), rows = std::move(part).source()] {
-    writer->add(rows);
-    return writer->finish();
-  });
+  // It covers much time, so without one nearly every request that is waiting for the beat would miss it.
+  const bool needs_filter = part.has_only_strays() && part.rows() <= 2 * tuning_.carried_rows_max &&
+                            std::exchange(expects_late_rows_, false);
+  return offload(runtime_, Priority::kFlush,
+                 [writer = std::move(writer), rows = std::move(part).source(), needs_filter, shape] {
+                   writer->add(rows);
+                   const ComponentPtr component = writer->finish();
+                   if (needs_filter) {
+                     component->folder->storage().search_aids.put_shared(KeyFilter::place_of(*component),
+                                                                         KeyFilter::bloom(component, shape));
+                   }
+                   return component;
+                 });
 }
 
 Task<> Upkeep::run_flush(bool to_free_memory) {

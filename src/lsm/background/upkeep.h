@@ -25,6 +25,8 @@ class Upkeep final : public Scheduler::Member {
   void forget_requests() { persist_through_ = 0; }
   // After a commit.
   void check_strays();
+  // Late rows are coming, so the next strays that are flushed get a filter at once.
+  void expect_late_rows() { expects_late_rows_ = true; }
   // Between the steps of a replay. It returns at once unless memory is full and flushes can free some.
   Task<> await_room();
 
@@ -73,6 +75,7 @@ class Upkeep final : public Scheduler::Member {
   Timestamp closed_through_ = kBeginningOfTime;
   size_t pauses_ = 0;
   bool following_ = false;
+  bool expects_late_rows_ = false;
   bool leader_merges_ = false;
   bool flushing_ = false;
   bool merging_ = false;

@@ -225,6 +225,19 @@ TEST_F(TreeTest, ATrickleOfLateRowsKeepsNoSliceInMemory) {
   EXPECT_GE(scan(replica.tree->disk_snapshot()).size(), 20'000);
 }
 
+TEST_F(TreeTest, LateRowsThatAreFlushedNeedNoSearchToClearTheNext) {
+  Replica replica(world, "c:1", {});
+  Records late;
+  for (int64_t row = 0; row < 20'000; ++row) late.push_back({std::to_string(row), row * kSecond, row});
+  const Arrival next = arrival_of(batch_of({late[5], {"new", late[5].time, 1}}));
+  std::vector<Verdict> verdicts(2);
+  replica.tree->sift(next, all_rows(2), verdicts);
+  replica.write(late);
+  replica.persist();
+  replica.tree->sift(next, all_rows(2), verdicts);
+  EXPECT_EQ(verdicts, (std::vector{Verdict::kUnknown, Verdict::kAbsent}));
+}
+
 TEST_F(TreeTest, LateRowsMakeFewComponentsThatOverlap) {
   Replica replica(world, "c:1", {.stray_rows_max = 100, .carried_rows_max = 8});
   uint64_t most = 0;
