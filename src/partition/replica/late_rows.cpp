@@ -1,6 +1,7 @@
 #include "partition/replica/late_rows.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/codec.h"
 #include "column/borrowed_row.h"
@@ -14,9 +15,28 @@ namespace {
 constexpr size_t kBulkRows = 256;
 constexpr size_t kMarkedMax = 8;
 
-// Rows often share their time with the one before.
-void note(std::vector<Change>& changes, Timestamp time, Timestamp seal) {
-  if (changes.empty() || changes.back().times.begin != time) changes.push_back({{time, time + 1us}, seal});
+// Covers the times. Sorting a bulk load's would cost a quarter of its write, and they end up as a few ranges
+// anyway. So those that fall into one of so many even cells become one change.
+std::vector<Change> changes_at(std::span<const Timestamp> times, Timestamp seal) {
+  constexpr size_t kCells = 1024;
+  std::vector<Change> changes;
+  if (times.size() <= kCells) {
+    for (const Timestamp time : times) {
+      if (changes.empty() || changes.back().times.begin != time)
+        changes.push_back({{time, time + 1us}, seal});
+    }
+    return changes;
+  }
+  const auto [first, last] = std::ranges::minmax(times);
+  const auto offset_of = [&](Timestamp time) { return uint64_t(micros(time)) - uint64_t(micros(first)); };
+  const int shift = std::bit_width(offset_of(last) / kCells);
+  changes.assign(kCells, {lsm::kNoTime, seal});
+  for (const Timestamp time : times) {
+    TimeRange& cell = changes[offset_of(time) >> shift].times;
+    cell = lsm::hull(cell, {time, time + 1us});
+  }
+  std::erase_if(changes, [](const Change& change) { return lsm::is_empty(change.times); });
+  return changes;
 }
 
 }  // namespace
@@ -37,13 +57,15 @@ LoggedChanges LateRows::logged(uint64_t count, std::span<const Type> types, Time
   const bool keeps_older = room_for_older && size_t(std::ranges::count_if(rows_, is_older)) <= kBulkRows;
 
   LoggedChanges logged{count, seal_, lsm::kNoTime};
-  std::vector<Change> marked;
+  std::vector<Timestamp> times;
+  times.reserve(rows_.size());
+  std::vector<Timestamp> left_out;
   BatchBuilder kept(types);
   BorrowedRow record;
   for (const Row& row : rows_) {
-    note(logged.changes, row.time, seal_);
+    times.push_back(row.time);
     if (!keeps_older && is_older(row)) {
-      note(marked, row.time, seal_);
+      left_out.push_back(row.time);
       continue;
     }
     row.write->rows.frames()[row.frame].load(row.number, row.write->types, record);
@@ -51,7 +73,9 @@ LoggedChanges LateRows::logged(uint64_t count, std::span<const Type> types, Time
     logged.extent = lsm::hull(logged.extent, {row.time, row.time + 1us});
   }
   if (kept.size() > 0) logged.rows = to_bytes(kept.view());
+  logged.changes = changes_at(times, seal_);
   coalesce(logged.changes, PartitionState::kChangeLimits.changes_per_entry);
+  std::vector<Change> marked = changes_at(left_out, seal_);
   coalesce(marked, kMarkedMax);
   for (const Change& change : marked) logged.marked.push_back(change.times);
   return logged;
