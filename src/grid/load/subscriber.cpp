@@ -57,10 +57,11 @@ void Subscriber::on_message(simdjson::dom::element message) {
     if (!message["final_through"].is_null()) advance(stream, time_of(message["final_through"]));
     return;
   }
-  const bool has_late = target_.workload.options().late_percent > 0;
+  const WorkloadOptions& workload = target_.workload.options();
+  // Clocks that are days behind change windows from before the run. The checker does not follow those.
+  if (workload.takes_stale && time_of(message["window_end"]) < workload.begin - kJitterMax) return;
+  const bool has_late = workload.late_percent > 0;
   if (message["type"].get_string().value() == "changed") {
-    // Clocks that are days behind change only windows from before the run.
-    if (time_of(message["window_end"]) < target_.workload.options().begin - kJitterMax) return;
     if (!has_late) listener_.wrong.add(simdjson::minify(message));
     return on_changed(stream, message);
   }
