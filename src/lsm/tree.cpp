@@ -74,8 +74,11 @@ class Tree::Impl {
   }
 
   const StoredKeys& stored_keys() {
-    if (std::exchange(stored_keys_version_, store.version()) != store.version())
+    // Not by the manifest's version: an install can bring the same one, with other copies of its components.
+    if (stored_keys_of_.lock() != store.components()) {
       stored_keys_ = StoredKeys(*store.components());
+      stored_keys_of_ = store.components();
+    }
     return stored_keys_;
   }
 
@@ -154,7 +157,7 @@ class Tree::Impl {
   Timer notice_;
   bool installing_ = false;
   StoredKeys stored_keys_;
-  uint64_t stored_keys_version_ = 0;
+  std::weak_ptr<const Components> stored_keys_of_;
 };
 
 Tree::Tree(Scheduler& scheduler, std::string directory, Shape shape, OnDamage on_damage)

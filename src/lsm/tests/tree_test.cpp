@@ -238,6 +238,16 @@ TEST_F(TreeTest, LateRowsThatAreFlushedNeedNoSearchToClearTheNext) {
   EXPECT_EQ(verdicts, (std::vector{Verdict::kUnknown, Verdict::kAbsent}));
 }
 
+TEST_F(SteadySeries, ACopyOfAComponentIsNotJudgedByTheOneThatItReplaced) {
+  ASSERT_LT(in_doubt(missing), 10);
+  {
+    const Export own = replica.tree->export_durable();
+    world.run(replica.tree->install(own.meta, replica.receive(own)));
+    EXPECT_GT(in_doubt(missing), missing.size() / 2);  // The copy has no filter yet.
+  }
+  EXPECT_EQ(in_doubt(stored), stored.size());
+}
+
 TEST_F(TreeTest, LateRowsMakeFewComponentsThatOverlap) {
   Replica replica(world, "c:1", {.stray_rows_max = 100, .carried_rows_max = 8});
   uint64_t most = 0;
