@@ -7,3 +7,4 @@
   sent in parts. Both change how every failure is noticed.
 - **Cost.** None.
 - **Test.** `test_an_entry_that_takes_seconds_on_a_link_deposes_nobody` is expected to fail.
+- **Since 0.5.0** it is saved at that speed, and only much slower links still cause elections: see [large changes in pieces](../large-changes-in-pieces.md).

@@ -47,7 +47,19 @@ def test_a_record_whose_numbers_grow_too_long_is_set_aside(cluster: Cluster) -> 
     assert (reply.get("saved"), [row["row"] for row in reply.get("aside", [])]) == (1, [1, 2])
 
 
-@pytest.mark.xfail(reason="core-62: heartbeats wait behind an entry, which is sent whole",
+def test_a_reference_table_of_26_mb_is_saved_over_links_of_100_mbit(
+        make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    for node in cluster.nodes:
+        node.environment = {"LD_PRELOAD": str(cluster.compile_library("slow_line.c")),
+                            "SLOW_LINE_BYTES": "12500000"}
+    cluster.form()
+    cluster[0].sql("CREATE TABLE tariffs (id int PRIMARY KEY, name text)")
+    cluster[0].sql("INSERT INTO tariffs SELECT i, md5(i::text) FROM generate_series(1, 650000) i")
+    assert cluster[0].sql("SELECT count(*) FROM tariffs") == [(650000,)]
+
+
+@pytest.mark.xfail(reason="core-62: on so slow a link, heartbeats wait behind even one piece",
                    raises=AssertionError, strict=False)
 def test_an_entry_that_takes_seconds_on_a_link_deposes_nobody(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster()

@@ -13,6 +13,7 @@ constexpr const char* kPath = "catalog-replica";
 constexpr size_t kOutcomesKept = 4096;
 // Between two rounds of updates, so that a burst of changes costs the cluster a bounded number of messages.
 constexpr Duration kPausePerNode = 100us;
+constexpr size_t kPieceBytes = 512 << 10;
 constexpr Duration kGatherPatience = 500ms;
 
 consensus::GroupOptions options_in(const State& state) {
@@ -58,18 +59,26 @@ void CatalogReplica::Pending::answer(const Verdict& verdict) const {
 // A sender asks again whenever its link breaks. Even a full log would have to take each of those.
 Task<CatalogReplica::Verdict> CatalogReplica::propose(Proposal proposal, Address origin) {
   if (const auto* outcome = outcome_of(proposal.id)) co_return *outcome;
-  if (!pending_.contains(proposal.id) && is_stale(proposal, origin)) {
+  const bool is_statement = LastStatements::is_statement(proposal.change);
+  const std::optional<uint64_t> judged_at = is_statement ? proposal.judged_at : std::nullopt;
+  if (!pending_.contains(proposal.id) && is_stale(judged_at, origin)) {
     co_return Error(
         sqlstate::kUnavailable,
         "the node stood still with this request while other statements were committed; send it again");
   }
   const auto [pending, is_first] = pending_.try_emplace(proposal.id, proposal.expiry.at);
   const Future<Verdict> verdict = pending->second.waiters.emplace_back(rpc_.runtime());
-  if (is_first) {
-    pending->second.origin = std::move(origin);
-    pending->second.is_statement = LastStatements::is_statement(proposal.change);
-    const Result<Bytes> logged =
-        co_await group_.propose(to_stored(Command(std::pair(proposal.id, to_stored(proposal.change)))));
+  if (!is_first) co_return co_await verdict;
+  pending->second.origin = std::move(origin);
+  pending->second.is_statement = is_statement;
+  pending->second.judged_at = judged_at;
+  Bytes change = to_stored(proposal.change);
+  // The log itself refuses one that is too large.
+  if (change.size() > kPieceBytes && change.size() <= consensus::Group::kCommandBytesMax) {
+    large_changes_.emplace_back(proposal.id, std::move(change));
+    large_change_came_.notify();
+  } else {
+    const Result<Bytes> logged = co_await group_.propose(to_stored(Command(std::pair(proposal.id, change))));
     // With a verdict, this keeper may be gone. Without one, the log has refused the proposal at
     // once.
     if (!logged && !verdict.ready()) {
@@ -81,13 +90,37 @@ Task<CatalogReplica::Verdict> CatalogReplica::propose(Proposal proposal, Address
   co_return co_await verdict;
 }
 
-bool CatalogReplica::is_stale(const Proposal& proposal, const Address& origin) const {
+bool CatalogReplica::is_stale(std::optional<uint64_t> judged_at, const Address& origin) const {
   const auto may_be_second_try = [&](const Pending& other) {
     return other.is_statement && other.origin != origin;
   };
-  return proposal.judged_at && LastStatements::is_statement(proposal.change) &&
-         (last_statements_.version_apart_from(origin) > *proposal.judged_at ||
-          std::ranges::any_of(std::views::values(pending_), may_be_second_try));
+  return judged_at && (last_statements_.version_apart_from(origin) > *judged_at ||
+                       std::ranges::any_of(std::views::values(pending_), may_be_second_try));
+}
+
+// Not in the proposer's task, which a broken link would end with the proposal pending for good.
+Task<> CatalogReplica::log_large_changes() {
+  for (;;) {
+    if (!stored_.pieces.empty()) std::ignore = co_await group_.propose(to_stored(Command(Piece())));
+    while (large_changes_.empty()) co_await large_change_came_.wait();
+    auto [id, change] = std::move(large_changes_.front());
+    large_changes_.pop_front();
+    co_await log_in_pieces(id, std::move(change));
+  }
+}
+
+Task<> CatalogReplica::log_in_pieces(uint64_t id, Bytes change) {
+  const auto count = static_cast<uint32_t>((change.size() + kPieceBytes - 1) / kPieceBytes);
+  for (uint32_t index = 0; index < count; ++index) {
+    const std::string_view bytes = change.view().substr(index * kPieceBytes, kPieceBytes);
+    // Smaller changes overtake it, and one of them may be its sender's second try.
+    const Pending& pending = pending_.at(id);
+    if (rpc_.runtime().now() >= pending.expiry || is_stale(pending.judged_at, pending.origin) ||
+        !co_await group_.propose(to_stored(Command(Piece{id, index, count, Bytes::copy_of(bytes)})))) {
+      pending_.erase(id);
+      co_return;
+    }
+  }
 }
 
 bool CatalogReplica::has_overdue_proposal() const {
@@ -106,8 +139,11 @@ Bytes CatalogReplica::apply(consensus::LogIndex /*index*/, Bytes command) {
   // What is decoded shares these bytes for as long as the state lives.
   const auto decoded = from_stored<Command>(Bytes::copy_of(command.view()));
   if (const auto* proposal = std::get_if<1>(&decoded)) {
-    const std::optional<Error> outcome = apply_once(proposal->first, proposal->second);
-    if (const auto pending = pending_.extract(proposal->first)) pending.mapped().answer(outcome);
+    apply_proposal(proposal->first, proposal->second);
+    return {};
+  }
+  if (const auto* piece = std::get_if<Piece>(&decoded)) {
+    apply_piece(*piece);
     return {};
   }
   const auto after = [&](const auto& leap) {
@@ -120,6 +156,20 @@ Bytes CatalogReplica::apply(consensus::LogIndex /*index*/, Bytes command) {
                                       : std::get<StatePtr>(decoded);
   if (!stored_.state || stored_.state->version < whole->version) copy_.advance(stored_.state = whole);
   return {};
+}
+
+// A leader begins each change at its first piece, so the log has no piece without those before it.
+void CatalogReplica::apply_piece(Piece piece) {
+  if (piece.index == 0) stored_.pieces.clear();
+  if (piece.count == 0) return;
+  stored_.pieces.push_back(std::move(piece.bytes));
+  if (stored_.pieces.size() == piece.count)
+    apply_proposal(piece.id, joined(std::exchange(stored_.pieces, {})));
+}
+
+void CatalogReplica::apply_proposal(uint64_t id, const Bytes& change) {
+  const std::optional<Error> outcome = apply_once(id, change);
+  if (const auto pending = pending_.extract(id)) pending.mapped().answer(outcome);
 }
 
 std::optional<Error> CatalogReplica::apply_once(uint64_t id, const Bytes& change) {
@@ -147,7 +197,10 @@ void CatalogReplica::load(Bytes saved) {
 void CatalogReplica::on_leading(bool leading) {
   leading_.cancel();
   pending_.clear();
-  if (leading) leading_.spawn(lead());
+  large_changes_.clear();
+  if (!leading) return;
+  leading_.spawn(lead());
+  leading_.spawn(log_large_changes());
 }
 
 void CatalogReplica::hear_of_loss(consensus::Term term) {

@@ -39,6 +39,17 @@ class CatalogReplica : private consensus::SmallMachine {
   struct Stored {
     StatePtr state;                                                  // Null until the first command.
     std::deque<std::pair<uint64_t, std::optional<Error>>> outcomes;  // Of the latest proposals, by id.
+    Since<6> since_6;
+    std::vector<Bytes> pieces;  // Of the change that is being logged.
+  };
+
+  // A large change is logged in pieces, one after the other, since heartbeats wait behind an entry on a link.
+  // The last one makes it. The first drops what is left of an earlier change, and may do just that.
+  struct Piece {
+    uint64_t id = 0;
+    uint32_t index = 0;
+    uint32_t count = 0;
+    Bytes bytes;
   };
 
   // A proposal that this leader has logged and not yet applied.
@@ -52,15 +63,18 @@ class CatalogReplica : private consensus::SmallMachine {
     Instant expiry;
     Address origin;
     bool is_statement = false;
+    std::optional<uint64_t> judged_at;  // As in Proposal, for a statement.
     std::vector<Future<Verdict>> waiters;
   };
 
   // The first state is logged too, so that the log alone can rebuild a replica.
-  using Command = std::variant<StatePtr, std::pair<uint64_t, Bytes>, Resumption, Precaution>;
+  using Command = std::variant<StatePtr, std::pair<uint64_t, Bytes>, Resumption, Precaution, Piece>;
 
   Bytes apply(consensus::LogIndex index, Bytes command) override;
+  void apply_piece(Piece piece);
+  void apply_proposal(uint64_t id, const Bytes& change);
   std::optional<Error> apply_once(uint64_t id, const Bytes& change);
-  bool is_stale(const Proposal& proposal, const Address& origin) const;
+  bool is_stale(std::optional<uint64_t> judged_at, const Address& origin) const;
   const std::optional<Error>* outcome_of(uint64_t id) const;
   Bytes save() const override { return to_stored(stored_); }
   void load(Bytes saved) override;
@@ -71,6 +85,8 @@ class CatalogReplica : private consensus::SmallMachine {
   // The term of a loss that the state does not allow for yet.
   std::optional<consensus::Term> pending_loss() const;
   bool has_resumed() const { return !pending_loss() && !Precaution::is_due(*stored_.state, group().term()); }
+  Task<> log_large_changes();
+  Task<> log_in_pieces(uint64_t id, Bytes change);
   Task<> gather_copies();
   Task<> catch_up();
   Task<> upgrade();
@@ -83,7 +99,9 @@ class CatalogReplica : private consensus::SmallMachine {
   Stored stored_;
   LastStatements last_statements_;
   consensus::Term proven_loss_ = 0;
-  std::map<uint64_t, Pending> pending_;  // By id.
+  std::map<uint64_t, Pending> pending_;                   // By id.
+  std::deque<std::pair<uint64_t, Bytes>> large_changes_;  // Pending, and not begun.
+  Signal large_change_came_{rpc_.runtime()};
   consensus::SmallGroup group_;
   TaskScope leading_;
 };

@@ -28,6 +28,17 @@ bool needs_two_keepers(const Change& change) {
          has.operator()<CreateTable, CreateView, CreateReferenceTable, ReplaceReferenceTable>();
 }
 
+// A reference table's rows go to the leader, to its followers, and then to every node, one after the other.
+Duration patience_for(const Change& change) {
+  constexpr Duration kPerMebibyte = 500ms;
+  size_t bytes = 0;
+  for (const auto* step : steps_of_kind<CreateReferenceTable>(change))
+    bytes += step->table.rows.memory_bytes();
+  for (const auto* step : steps_of_kind<ReplaceReferenceTable>(change))
+    bytes += step->table.rows.memory_bytes();
+  return kChangePatience + kPerMebibyte * static_cast<int64_t>(bytes >> 20);
+}
+
 }  // namespace
 
 ReplicatedService::ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceOptions options,
@@ -210,7 +221,7 @@ Task<Result<>> ReplicatedService::change_for_request(Change change, Instant aske
   const Result<> is_free = co_await tombstones_.await_named(names_given_by(change));
   if (!is_free) co_return is_free;
   const StatePtr before = state_;
-  const Result<> made = co_await consult(Proposal{runtime_.random(), change}, kChangePatience, asked_at);
+  const Result<> made = co_await consult(Proposal{runtime_.random(), change}, patience_for(change), asked_at);
   if (!made) co_return made;
   const StatePtr after = state_;
   Result<> fenced = co_await await_fences(router_, before, after);

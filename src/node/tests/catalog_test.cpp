@@ -1,3 +1,5 @@
+#include <random>
+
 #include "catalog/replication/remote_table.h"
 #include "node/tests/simulated_cluster.h"
 
@@ -52,6 +54,40 @@ TEST(CatalogTest, AChangeMadeThroughOneNodeIsSeenThroughAnotherAfterSync) {
   ASSERT_TRUE(cluster.world.run(cluster[4].catalog.sync()));
   EXPECT_TRUE(cluster[4].catalog.state()->has_relation("t"));
   EXPECT_TRUE(cluster.change(4, cluster.table("t", 4)).error().is(sqlstate::kDuplicateTable));
+}
+
+TEST(CatalogTest, LargeChangesAreMadeWholeThoughTheLeaderCrashesBetweenTheirPieces) {
+  std::vector<int64_t> noise(400'000);  // Seven pieces.
+  std::ranges::generate(noise, std::mt19937_64());
+  BatchBuilder numbers(std::vector<Type>{{TypeId::kBigint}});
+  for (const int64_t number : noise) numbers[0].add(number);
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    SimulatedCluster cluster(4, seed);
+    ASSERT_TRUE(cluster.found() && cluster.settle());
+    size_t leader = 0;
+    while (!cluster[leader].catalog.group() || !cluster[leader].catalog.group()->leading()) ++leader;
+    const consensus::LogIndex crash_at = cluster[leader].catalog.group()->status().commit_index + 1 + seed;
+    const auto act = [&](size_t task) -> Task<> {
+      if (task < 2) {
+        const catalog::CreateReferenceTable create{
+            {.name = std::to_string(task), .columns = {{"n", {TypeId::kBigint}}}, .rows = numbers.view()}};
+        EXPECT_TRUE(co_await cluster[(leader + 1) % 4].catalog.change(create)) << seed;
+        co_return;
+      }
+      while (cluster[leader].catalog.group()->status().commit_index < crash_at)
+        co_await sleep(cluster.laptop.runtime(), 100us);
+      cluster.world.schedule(0s, [&] { cluster.machine(leader).kill(); });
+    };
+    cluster.world.run(for_each_index(cluster.laptop.runtime(), 3, 3, act));
+    cluster.restart(leader);
+    ASSERT_TRUE(cluster.settle()) << seed;
+    for (size_t node = 0; node < 4; ++node) {
+      for (const char* name : {"0", "1"}) {
+        const Batch& rows = cluster[node].catalog.state()->reference_tables.at(name)->rows;
+        EXPECT_TRUE(std::ranges::equal(rows.columns[0].as<int64_t>(), noise));
+      }
+    }
+  }
 }
 
 TEST(CatalogTest, EachChangeIsMadeOnceThoughLinksBreakAndKeepersCrash) {
