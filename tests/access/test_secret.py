@@ -231,6 +231,30 @@ def test_a_node_that_missed_a_drop_shows_the_user_no_status(secured: Secured) ->
     assert "No leader" in secured.cluster.run("status", "--secret-file", secured.secret).stdout
 
 
+def test_a_loss_of_the_catalog_brings_back_no_access_unreviewed(secured: Secured) -> None:
+    survivor, *lost = secured.cluster.nodes
+    operator = ["--secret-file", secured.secret]
+    secured.sql("CREATE USER gone PASSWORD 'hers' SUPERUSER")
+    secured.cluster.run("status", "--wait", 60, *operator)
+    survivor.kill()
+    lost[0].sql("DROP USER gone", user="admin", password=secured.password)
+    for node in lost:
+        node.kill()
+    survivor.start()
+    given_up = ",".join(node.address for node in lost)
+    assert "unlock" in secured.cluster.run("recover", "--accept-loss", "--give-up", given_up, *operator).stdout
+    for user, password in ("gone", "hers"), ("admin", secured.password):
+        assert survivor.http("/v1/views", headers=basic(user, password)).status == 403
+    assert "Locked: gone (admin on everything)" in secured.cluster.run("unlock", "admin", *operator).stdout
+    secured.sql("DROP USER gone")
+
+
+def test_without_a_secret_the_nodes_account_is_the_operator(cluster: Cluster) -> None:
+    cluster[0].sql("CREATE USER boss PASSWORD 'his'")
+    assert "--user" in cluster.run("status", check=False).stderr
+    assert cluster.run("unlock").stdout == "No user is locked.\n"
+
+
 def test_a_locked_user_is_refused_everywhere_until_the_operator_lets_them_in(secured: Secured) -> None:
     node, login = secured.cluster[1], basic("ann", "hers")
     secured.sql("CREATE USER ann PASSWORD 'hers'; GRANT read TO ann")

@@ -449,12 +449,14 @@ def test_an_alarm_that_has_cleared_is_not_the_newest_result(node: Node, page: Pa
     page.shows("#rows", "9.000")
 
 
-# While `isMuted`, a subscription stays open and nothing comes through it.
-MUTE = """
+# Lists the subscriptions in `asked`. While `isMuted`, they stay open and nothing comes through them.
+TAP = """
+    window.asked = [];
     const original = fetch;
     window.fetch = async (address, options) => {
       const response = await original(address, options);
       if (!String(address).includes('v1/subscribe')) return response;
+      asked.push(String(address));
       const transform = (bytes, out) => window.isMuted || out.enqueue(bytes);
       return new Response(response.body.pipeThrough(new TransformStream({transform})));
     };"""
@@ -463,7 +465,7 @@ MUTE = """
 def test_a_subscription_that_goes_silent_is_marked_and_made_anew(node: Node, page: Page) -> None:
     meters = Meters(node)
     meters.save(reading(1, 1, 2), feed="north")
-    page.browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": MUTE})
+    page.browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": TAP})
     page.browser.get(node.url)
     page.draws(2)
     page.shows("#health", "3 of 3 nodes up")
@@ -517,6 +519,23 @@ def test_late_records_restate_the_chart_and_remove_its_rows(node: Node, page: Pa
     page.draws(1, 3, 2)
     page.shows("#window", "restated")
     assert page.text("#rows tbody").split() == ["1", "2.000"]
+
+
+def test_a_period_that_has_changed_is_read_again(node: Node, page: Page) -> None:
+    meters = Meters(node, ", allowed_lateness = 'forever'", view=False)
+    node.sql(shown_view(meters, group="meter HAVING sum(kw) < 5").replace(
+        "WITH (", "WITH (restate_within = '10 seconds', "))
+    meters.save(reading(1, 1, 1), reading(1, 11, 2), reading(1, 31, 3), reading(1, 61, 4),
+                feed="north", progress=at(70))
+    page.browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": TAP})
+    page.browser.get(node.url)
+    page.draws(1, 2, None, 3, None, None, 4)
+    meters.save(reading(1, 2, 1), reading(1, 12, 9), reading(1, 21, 4), feed="north")
+    page.draws(2, None, 4, 3, None, None, 4)
+    meters.save(reading(1, 71, 1), feed="north", progress=at(80))
+    page.draws(2, None, 4, 3, None, None, 4, 1)
+    assert any("emit=final" in address for address in page.browser.execute_script("return asked"))
+    assert page.browser.get_log("browser") == []
 
 
 def test_an_event_source_outlasts_a_node_that_cannot_serve_it(cluster: Cluster, page: Page) -> None:
