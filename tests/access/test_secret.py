@@ -124,7 +124,7 @@ def test_secrets_differ_are_private_and_are_never_overwritten(tmp_path: Path) ->
     assert secret.stat().st_mode & 0o077 == 0
     assert len({text, millrace("secret").stdout, millrace("secret").stdout}) == 3
     assert "exists" in millrace("secret", secret, check=False).stderr and secret.read_text() == text
-    for damaged in text[:-2], text[:30] + text[31:], text[:30] + "xy"[text[30] == "x"] + text[31:]:
+    for damaged in text[:-2], text[:30] + text[31:], text[:30] + "x" + text[31:]:
         secret.write_text(damaged)
         refused = millrace("status", "--cluster", Port(), "--secret-file", secret, check=False)
         assert "checksum" in refused.stderr
@@ -242,7 +242,8 @@ def test_a_loss_of_the_catalog_brings_back_no_access_unreviewed(secured: Secured
         node.kill()
     survivor.start()
     given_up = ",".join(node.address for node in lost)
-    assert "unlock" in secured.cluster.run("recover", "--accept-loss", "--give-up", given_up, *operator).stdout
+    recovery = secured.cluster.run("recover", "--accept-loss", "--give-up", given_up, *operator)
+    assert "millrace unlock" in recovery.stdout
     for user, password in ("gone", "hers"), ("admin", secured.password):
         assert survivor.http("/v1/views", headers=basic(user, password)).status == 403
     assert "Locked: gone (admin on everything)" in secured.cluster.run("unlock", "admin", *operator).stdout

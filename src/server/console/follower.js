@@ -130,12 +130,13 @@ export class Follower {
 
   #noteChange(message) {
     if (this.#from === null) return;
-    const start = Math.max(Date.parse(message.window_start) || EARLIEST, this.#from);
+    const periodStart = Date.parse(message.window_start) || EARLIEST;
+    const start = Math.max(periodStart, this.#from);
     const newest = Math.max(this.#through ?? EARLIEST, ...this.#closed().map(endOf));
     const end = Math.min(Date.parse(message.window_end) || Infinity, newest);
     if (start >= end) return;
     this.#changed = {start: Math.min(start, this.#changed?.start ?? start), end: Math.max(end, this.#changed?.end ?? end)};
-    for (const window of this.#closed()) window.isOutdated ||= endOf(window) > start && endOf(window) <= end;
+    for (const window of this.#closed()) window.isOutdated ||= Date.parse(window.start) >= periodStart && endOf(window) <= end;
   }
 
   // The cursor stays where it is, so that no other change is missed meanwhile.
