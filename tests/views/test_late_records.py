@@ -211,6 +211,21 @@ def test_an_event_stream_resumes_after_a_changed_period(meters: Meters) -> None:
         assert until_changed(response)[1] == at(-9000)
 
 
+def test_restate_within_changes_under_a_subscriber(meters: Meters) -> None:
+    with subscribe(meters.node, view=meters.view, emit="changes", since=at(0)) as opened:
+        messages = past_finals(opened)
+        meters.node.sql(f"ALTER MATERIALIZED VIEW {meters.view} SET (restate_within = '0')")
+        meters.save(reading(2, 21))
+        assert next(messages)["type"] == "changed"
+        meters.node.sql(f"ALTER MATERIALIZED VIEW {meters.view} SET (restate_within = 'forever')")
+        meters.save(reading(2, -9000), reading(3, 22))
+        first = next_with(messages, type="window", window_end=at(-8990))
+        assert loads(first["rows"]) == {2: 1}
+        # It has been told to read that window again, and need not have done so.
+        again = next_with(messages, type="window", window_end=at(30))
+        assert again["whole"] and loads(again["rows"]) == {1: 1, 2: 2, 3: 2}
+
+
 def test_bad_choices_are_refused(meters: Meters) -> None:
     for query, words in [("emit=rows", "changes"), ("after=1.2.0", "before 0.4.0")]:
         response = meters.node.http(f"/v1/subscribe?view={meters.view}&{query}")

@@ -22,6 +22,16 @@ Timestamp needed_for_restatements_from(const ClockState& marks, const Moment& mo
   return marks.rollups.needed_from(from);
 }
 
+// The last restatement that a roll-up must have saved before the records up to `due` can go.
+uint32_t last_change_in_the_way(const ClockState& marks, Timestamp due) {
+  const RestatementLog& log = marks.restatements;
+  uint32_t last = log.losses.empty() ? 0 : log.losses.back().number;
+  for (const ChangeHistory::Entry& entry : log.changes.entries) {
+    if (entry.changes.front().times.begin < due) last = std::max(last, entry.last);
+  }
+  return last;
+}
+
 }  // namespace
 
 Retention::Retention(ClockRecord& record, Instant now)
@@ -112,8 +122,8 @@ std::string Retention::held_by(const Moment& moment) const {
   const Timestamp due = moment.cluster_time - *moment.options.retention;
   const std::optional<Timestamp> watermark = record_.marks.watermark;
   const RollupMarks& rollups = record_.marks.rollups;
-  if (const RollupMark* behind =
-          rollups.behind(record_.marks.restatements_issued(), watermark >= due ? due : kBeginningOfTime))
+  if (const RollupMark* behind = rollups.behind(last_change_in_the_way(record_.marks, due),
+                                                watermark >= due ? due : kBeginningOfTime))
     return fmt::format("view {}, which has yet to save its windows", behind->name);
   if (former_size() > record_.window_size_max && watermark < due + former_size())
     return "a view whose windows were lately made shorter";

@@ -18,15 +18,29 @@ partition::TablePtr administered_table(const Environment& environment, const cat
 }
 
 // Without a value if it is reset.
-Option retention_in(const PgQuery__AlterTableStmt& alter) {
+Option option_in(const PgQuery__AlterTableStmt& alter) {
   const PgQuery__AlterTableCmd& command = *alter.cmds[0]->alter_table_cmd;
   const bool sets = command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions;
   const bool resets = command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions;
   const std::vector<Option> options =
       sets || resets ? options_of(items_of(*command.def)) : std::vector<Option>();
-  refuse_if(alter.n_cmds != 1 || options.size() != 1 || options[0].name != "retention",
-            "ALTER of a view other than RENAME, and SET or RESET of its retention,");
-  return {"retention", sets ? std::optional(options[0].value.value_or("")) : std::nullopt};
+  refuse_if(alter.n_cmds != 1 || options.size() != 1 ||
+                (options[0].name != "retention" && options[0].name != "restate_within"),
+            "ALTER of a view other than RENAME, and SET or RESET of its retention or restate_within,");
+  return {options[0].name, sets ? std::optional(options[0].value.value_or("")) : std::nullopt};
+}
+
+catalog::Step step_for(const Environment& environment, const catalog::ViewDef& view, const Option& option) {
+  if (option.name == "retention") {
+    administered_table(environment, view);
+    return option.value ? give_retention(environment, view, option) : catalog::ResetRetention{view.id};
+  }
+  environment.require(Right::kOwn, view.id, view.name);
+  window::ViewPlan plan = window::parse_plan(view.plan);
+  plan.restate_within = option.value ? std::optional(restate_within_of(option)) : std::nullopt;
+  catalog::ReplaceView replace{.view = view, .keeps_results = true};
+  replace.view.plan = to_bytes(plan);
+  return replace;
 }
 
 }  // namespace
@@ -40,6 +54,10 @@ std::optional<Duration> length_of(const Option& option) {
   interval.days = static_cast<int32_t>(
       std::clamp<int64_t>(interval.days + months / 12 * 366 + months % 12 * 31, INT32_MIN, INT32_MAX));
   return duration_of(interval, option.name);
+}
+
+Duration restate_within_of(const Option& option) {
+  return length_of(option).value_or(kEndOfTime - Timestamp());
 }
 
 std::optional<Duration> retention_of(const Option& option) {
@@ -67,15 +85,10 @@ catalog::Step give_retention(const Environment& environment, const catalog::View
 Task<std::string> alter_view(SessionState& session, Binder& binder, const PgQuery__AlterTableStmt& alter) {
   const Environment& environment = binder.environment;
   const catalog::State& state = *environment.catalog;
-  const Option option = retention_in(alter);
+  const Option option = option_in(alter);
   const std::string name = relation_name(*alter.relation);
   if (const auto view = catalog::find(state.views, name)) {
-    administered_table(environment, *view);
-    if (option.value) {
-      co_await change_catalog(session, environment, {give_retention(environment, *view, option)});
-    } else {
-      co_await change_catalog(session, environment, {catalog::ResetRetention{view->id}});
-    }
+    co_await change_catalog(session, environment, {step_for(environment, *view, option)});
   } else if (state.has_relation(name)) {
     throw Error(code::kWrongObjectType, "\"{}\" is not a materialized view", name);
   } else if (alter.missing_ok) {

@@ -9,6 +9,7 @@ namespace millrace::query {
 std::optional<Duration> length_of(const Option& option);
 // The same, but not zero.
 std::optional<Duration> retention_of(const Option& option);
+Duration restate_within_of(const Option& option);
 
 // The step that gives `view` a retention. It may be a view that the steps before it create.
 catalog::Step give_retention(const Environment& environment, const catalog::ViewDef& view,

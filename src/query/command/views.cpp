@@ -153,7 +153,7 @@ catalog::ViewDef define_view(Binder& binder, const PgQuery__CreateTableAsStmt& c
     if (option.name == "revise_every") {
       options.revise_every = duration_of(option);
     } else if (option.name == "restate_within") {
-      options.restate_within = length_of(option).value_or(kEndOfTime - Timestamp());
+      options.restate_within = restate_within_of(option);
     } else if (option.name != "retention") {
       throw Error(sqlstate::kInvalidParameter,
                   "unrecognized view option \"{}\"; there are restate_within, retention and revise_every",

@@ -13,7 +13,7 @@ void EndSet::add(TimeRange ends) {
   if (is_empty(ends)) return;
   const auto first = std::ranges::lower_bound(ranges_, ends.begin, {}, &TimeRange::end);
   const auto last = std::ranges::upper_bound(ranges_, ends.end, {}, &TimeRange::begin);
-  if (first != last) ends = hull(ends, {first->begin, std::prev(last)->end});
+  if (first != last) ends = window::hull(ends, {first->begin, std::prev(last)->end});
   ranges_.insert(ranges_.erase(first, last), ends);
 }
 

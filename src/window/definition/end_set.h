@@ -24,6 +24,8 @@ class EndSet {
   // In order. None is empty, and none touches another.
   const std::vector<TimeRange>& ranges() const { return ranges_; }
   bool empty() const { return ranges_.empty(); }
+  // It must not be empty.
+  TimeRange hull() const { return {ranges_.front().begin, ranges_.back().end}; }
   bool contains(Timestamp end) const { return overlaps({end, end + 1us}); }
   bool overlaps(TimeRange ends) const;
   EndSet within(TimeRange ends) const;

@@ -146,10 +146,8 @@ Task<> WindowReader::find_pending() {
   const partition::TablePtr table = context_.router.table(view_->table());
   const bool saves_late_records = table->options.allowed_lateness != 0s;
   const uint32_t done = clock_.marks.restatements.done;
-  const Survey found = co_await survey(
-      context_,
-      {table->id, table->partition_ids(), {kEndOfTime - 1us, kEndOfTime}, {.confirmed = true}, done},
-      saves_late_records ? kWatchPatience : kWatchInterval);
+  const Survey found = co_await survey_changes(context_, table->id, done,
+                                               saves_late_records ? kWatchPatience : kWatchInterval);
   if (saves_late_records && !found.missing.empty()) {
     left_out_ = partition::unreachable(*table, found.missing);
     if (!request_.allow_incomplete) throw Error(*left_out_);
@@ -285,10 +283,7 @@ Task<WindowReader::Stretch> WindowReader::take() {
                                                                 : take_recomputed(some));
   stretch.rest = left_of(ends, some, stretch.rest, request_.descending);
   for (SharedWindowVersion& window_version : stretch.window_versions) {
-    if (!lacks_label(window_version->result)) continue;
-    WindowVersion labelled = *window_version;
-    labelled.result.status = Status::kRestated;
-    window_version = std::make_shared<WindowVersion>(std::move(labelled));
+    if (lacks_label(window_version->result)) window_version = as_restated(*window_version);
   }
   co_return stretch;
 }

@@ -84,9 +84,7 @@ Task<bool> has_changed(const Context& context, const View& view, TimeRange windo
                        const partition::ClockState& marks) {
   const partition::TablePtr table = context.router.table(view.table());
   const uint32_t done = marks.restatements.done;
-  const Survey found = co_await survey(
-      context, {table->id, table->partition_ids(), {kEndOfTime - 1us, kEndOfTime}, {.confirmed = true}, done},
-      kClockPatience);
+  const Survey found = co_await survey_changes(context, table->id, done, kClockPatience);
   if (!found.missing.empty()) throw partition::unreachable(*table, found.missing);
   const partition::ClockState later = (co_await latest_clock_reading(context, table->id)).marks;
   if (later.cutoff > window.begin || !later.restatements.losses_after(done).empty())

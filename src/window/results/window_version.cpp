@@ -64,6 +64,11 @@ SharedWindowVersion encoded(WindowResult result, Basis basis, size_t piece_bytes
   return std::make_shared<WindowVersion>(std::move(result), basis, std::vector{piece});
 }
 
+SharedWindowVersion as_restated(WindowVersion final) {
+  final.result.status = Status::kRestated;
+  return std::make_shared<WindowVersion>(std::move(final));
+}
+
 SharedWindowVersion joined(std::span<const SharedWindowVersion> shards) {
   if (shards.size() == 1) return shards[0];
   WindowVersion all{.basis = {.restated = UINT32_MAX}};

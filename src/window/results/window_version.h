@@ -55,6 +55,7 @@ using SharedWindowVersion = std::shared_ptr<const WindowVersion>;
 
 // A merger's window version of its own rows. Not for the event loop.
 SharedWindowVersion encoded(WindowResult result, Basis basis, size_t piece_bytes_max);
+SharedWindowVersion as_restated(WindowVersion final);
 // One window version with the pieces of each shard's.
 SharedWindowVersion joined(std::span<const SharedWindowVersion> shards);
 // Not for the event loop.

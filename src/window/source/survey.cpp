@@ -54,4 +54,15 @@ Task<Survey> survey(const Context& context, SurveyRecords request, Duration pati
   co_return found;
 }
 
+Task<Survey> survey_changes(const Context& context, partition::TableId table, uint32_t number,
+                            Duration patience) {
+  return survey(context,
+                {table,
+                 context.router.table(table)->partition_ids(),
+                 {kEndOfTime - 1us, kEndOfTime},
+                 {.confirmed = true},
+                 number},
+                patience);
+}
+
 }  // namespace millrace::window

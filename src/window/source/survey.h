@@ -15,6 +15,9 @@ struct Survey {
 };
 
 Task<Survey> survey(const Context& context, SurveyRecords request, Duration patience);
+// Finds all the changes after restatement `number` that were acknowledged before the call.
+Task<Survey> survey_changes(const Context& context, partition::TableId table, uint32_t number,
+                            Duration patience);
 // Straight from the leaders, for a node that gathers for another.
 Task<Survey> survey_leaders(const Context& context, SurveyRecords request, Duration patience);
 

@@ -65,19 +65,25 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
   // Its options can change while its results stay.
   const SharedView current = context_.views.find(view_->id());
   const Duration within = (current ? current : view_)->restate_within();
+  EndSet recent;
   for (const partition::Change& change : marks.restatements.changes.after(cursor.restated, next.number)) {
     const TimeRange ends = ends_altered_by(change, view_->windows);
     if (is_empty(ends)) continue;
     const Timestamp horizon = change.seal - within;
     next.announced.add_windows(intersection(ends, {.end = horizon + 1us}), view_->windows);
-    next.to_read.add_windows(intersection(ends, {horizon + 1us, covered_after + 1us}), view_->windows);
-    next.finals_through = std::max(next.finals_through, ends.end - 1us);
+    recent.add_windows(intersection(ends, {.begin = horizon + 1us}), view_->windows);
+    if (cursor.restating == 0) next.finals_through = std::max(next.finals_through, ends.end - 1us);
   }
+  next.to_read = recent.within({.end = covered_after + 1us});
   for (Stamp place = next.place; follows_rows; next.place = place) {
     const SharedRowChanges changes = result_log.next_changes(cursor.restated, place);
     if (!changes || changes->number > next.number) break;
     next.finals_through = std::max(next.finals_through, changes->through);
-    for (const WindowChange& change : changes->windows) next.rows[change.window.end].push_back(change);
+    for (const WindowChange& change : changes->windows) {
+      // The mergers may have yet to hear of a shorter restate_within.
+      const Timestamp end = change.window.end;
+      if (recent.contains(end) || !next.announced.contains(end)) next.rows[end].push_back(change);
+    }
   }
   // A change from before a loss may have been folded into a later one, and its windows opened again.
   next.finals_through = std::min(next.finals_through, closed_through(view_->windows, marks.seal()));
@@ -106,7 +112,8 @@ Task<> ChangeFollower::send(Restatement restatement) {
   std::erase_if(restatement.rows,
                 [&](const auto& rows) { return !left.contains(rows.first) || to_read.contains(rows.first); });
 
-  if (const EndSet announced = restatement.announced.within(left); !announced.empty()) {
+  if (const EndSet announced = restatement.announced.within(left);
+      !announced.empty() && !is_empty(view_->windows.trimmed(announced.hull()))) {
     const Timestamp first_sent =
         std::min(to_read.empty() ? kEndOfTime : to_read.ranges().front().begin,
                  restatement.rows.empty() ? kEndOfTime : restatement.rows.begin()->first);
@@ -133,6 +140,7 @@ Task<> ChangeFollower::send_rows_before(Timestamp end, Restatement& restatement)
 }
 
 Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
+  if (is_empty(view_->windows.trimmed(ends))) co_return;
   HistoryWalk walk{ends.begin - 1us, ends.end - 1us, {number, sender_.sends_rows()}, Backlog::Lane::kChanges};
   walk.send = [this](SharedWindowVersion window_version) -> Task<> {
     const Timestamp end = window_version->result.window.end;
@@ -150,7 +158,7 @@ Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
 }
 
 TimeRange ChangeFollower::period_of(const EndSet& ends) const {
-  return view_->windows.covered_by({ends.ranges().front().begin, ends.ranges().back().end});
+  return view_->windows.covered_by(ends.hull());
 }
 
 void ChangeFollower::announce_overdue() {

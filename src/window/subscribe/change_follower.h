@@ -10,6 +10,7 @@ namespace millrace::window {
 
 // It runs beside the sending of finals, which never waits for it. Instead it waits for them: it begins a
 // restatement only once the subscriber has had every window that this alters. So no later final can lack it.
+// One that the cursor has begun already goes on at once, so the subscription must see to that for its finals.
 class ChangeFollower {
  public:
   // A window comes whole no more often than this.

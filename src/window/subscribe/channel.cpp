@@ -21,6 +21,11 @@ Task<std::optional<Timestamp>> find_records_end(const Context& context,
   co_return found.extent&& found.missing.empty() ? std::optional(found.extent->end) : std::nullopt;
 }
 
+Task<std::vector<partition::Change>> find_changes(const Context& context,
+                                                  std::pair<partition::TableId, uint32_t> after) {
+  co_return (co_await survey_changes(context, after.first, after.second, 1s)).changes;
+}
+
 }  // namespace
 
 Channel::Channel(const Context& context, SharedView view, std::shared_ptr<ShardCombiner> combiner,
@@ -135,6 +140,7 @@ Task<> Channel::revise_here() {
 Channels::Channels(const Context& context)
     : context_(context),
       surveys_(context.runtime, [&context](auto before) { return find_records_end(context, before); }),
+      change_surveys_(context.runtime, [&context](auto after) { return find_changes(context, after); }),
       heartbeat_(context.runtime) {
   tasks_.spawn(beat());
 }

@@ -66,6 +66,10 @@ class Channels {
   Task<std::optional<Timestamp>> records_end(partition::TableId table, Timestamp time) {
     return surveys_.get({table, time});
   }
+  // The changes after restatement `number`, also pending ones, in the partitions that answer.
+  Task<std::vector<partition::Change>> changes_after(partition::TableId table, uint32_t number) {
+    return change_surveys_.get({table, number});
+  }
 
   // Notified when every subscriber is due to be told of progress.
   Signal& heartbeat() { return heartbeat_; }
@@ -77,6 +81,7 @@ class Channels {
   std::map<std::pair<partition::TableId, ShardCombiner::For>, std::shared_ptr<ShardCombiner>> combiners_;
   std::map<ViewId, std::weak_ptr<Channel>> channels_;
   SharedCalls<std::pair<partition::TableId, Timestamp>, std::optional<Timestamp>> surveys_;
+  SharedCalls<std::pair<partition::TableId, uint32_t>, std::vector<partition::Change>> change_surveys_;
   Signal heartbeat_;
   TaskScope tasks_;
 };

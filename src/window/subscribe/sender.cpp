@@ -13,6 +13,10 @@ SharedWindowVersion empty_window(TimeRange window, Status status) {
   return std::make_shared<WindowVersion>(WindowResult{window, status});
 }
 
+SentWindow::State state_after(bool has_failed) {
+  return has_failed ? SentWindow::State::kInDoubt : SentWindow::State::kSent;
+}
+
 }  // namespace
 
 Sender::Sender(const Context& context, Outbox& outbox, Options options)
@@ -98,6 +102,7 @@ void Sender::restate_through(Timestamp through) { cursor_ = after_restated(throu
 void Sender::end_restatement() {
   cursor_.restated = std::exchange(cursor_.restating, 0);
   cursor_.restating_through = kBeginningOfTime;
+  advanced_.notify();
 }
 
 Cursor Sender::after_restated(Timestamp end) const {
@@ -131,10 +136,12 @@ Task<bool> Sender::send_restated(SharedWindowVersion window_version) {
   co_return differs;
 }
 
-// A filter may have made it fail, for all that is known of a window from before the subscription resumed.
+// A window from before the subscription resumed may have failed by its filter, or be of a replaced query.
 bool Sender::can_take_rows(Timestamp end, Timestamp began_after) const {
   const SentWindow had = sent_.find(end);
-  return sends_rows() && !had.has_failed && (!had.is_unknown() || (end > began_after && !options_.filter));
+  if (!sends_rows() || had.state == SentWindow::State::kInDoubt) return false;
+  return had.state == SentWindow::State::kSent ||
+         (end > began_after && !options_.filter && view_->def->replacement == 0);
 }
 
 Task<> Sender::send_rows(WindowChange change, bool is_last_of_window) {
@@ -152,13 +159,14 @@ Task<> Sender::send_rows(WindowChange change, bool is_last_of_window) {
   }
   const Posted posted = co_await post(delivery, Priority::kRevision);
   if (posted.reach != Posted::Reach::kNothing)
-    sent_.note({.end = end, .revision = delivery.revision, .has_failed = posted.has_failed});
+    sent_.note({.end = end, .revision = delivery.revision, .state = state_after(posted.has_failed)});
   if (is_last_of_window) restate_through(end);
 }
 
 Task<> Sender::send_changed(TimeRange period, Timestamp restating_through) {
   const Turns::Turn turn = co_await take_turn();
   restate_through(restating_through);
+  sent_.doubt({view_->windows.first_starting_from(period.begin).end, period.end + 1us});
   notify({.type = Event::Type::kChanged, .window = period});
 }
 
@@ -190,7 +198,7 @@ Task<bool> Sender::send_closed(Delivery delivery, Priority priority, bool more_f
   if (posted.reach == Posted::Reach::kNothing) co_return false;
   SentWindow sent{.end = window_version->result.window.end,
                   .revision = delivery.revision,
-                  .has_failed = posted.has_failed,
+                  .state = state_after(posted.has_failed),
                   .digest = posted.digest};
   if (sends_rows() && !posted.has_failed) sent.baseline = outbox_.backlog().baselines().keep(window_version);
   sent_.note(std::move(sent));

@@ -22,7 +22,7 @@ class Sender {
   // Whether it can be sent just the rows that differ.
   bool sends_rows() const;
   const Cursor& cursor() const { return cursor_; }
-  // Notified when cursor().through has moved.
+  // Notified when cursor().through has moved, or a restatement has ended.
   Signal& advanced() { return advanced_; }
   // The subscriber has no claim to windows that start earlier: they had been cut into when it began.
   Timestamp retained_from() const { return retained_from_; }

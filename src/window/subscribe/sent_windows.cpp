@@ -11,12 +11,19 @@ void SentWindows::begin(Timestamp through, size_t count_max) {
 SentWindow SentWindows::find(Timestamp end) const {
   const auto found = std::ranges::lower_bound(windows_, end, {}, &SentWindow::end);
   if (found != windows_.end() && found->end == end) return *found;
-  if (end > complete_after_) return {.end = end, .digest = 0};
-  return {end, forgotten_revision_};
+  if (end <= doubted_through_) return {end, forgotten_revision_, SentWindow::State::kInDoubt};
+  if (end <= complete_after_) return {end, forgotten_revision_, SentWindow::State::kEarlier};
+  return {.end = end, .digest = 0};
+}
+
+void SentWindows::doubt(TimeRange ends) {
+  doubted_through_ = std::max(doubted_through_, ends.end - 1us);
+  for (auto next = std::ranges::lower_bound(windows_, ends.begin, {}, &SentWindow::end);
+       next != windows_.end() && next->end < ends.end; ++next)
+    *next = {next->end, next->revision, SentWindow::State::kInDoubt};
 }
 
 void SentWindows::note(SentWindow window) {
-  window.was_sent = true;
   const auto place = std::ranges::lower_bound(windows_, window.end, {}, &SentWindow::end);
   if (place != windows_.end() && place->end == window.end) {
     *place = std::move(window);

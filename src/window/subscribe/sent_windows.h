@@ -8,13 +8,15 @@
 namespace millrace::window {
 
 struct SentWindow {
-  // The subscriber may have any version of it, or none.
-  bool is_unknown() const { return revision > 0 && !was_sent; }
+  enum class State : uint8_t {
+    kSent,     // By this subscription. Or it was empty, and has had no message.
+    kEarlier,  // If the subscriber has it, that is from an earlier subscription, or from long ago.
+    kInDoubt,  // It has failed, or has changed without its rows being sent. So it must next come whole.
+  };
 
   Timestamp end;
   uint32_t revision = 0;  // Of its last message, or one that is no lower. Zero if it has had none.
-  bool was_sent = false;
-  bool has_failed = false;
+  State state = State::kSent;
   std::optional<uint64_t> digest;  // Of its rows, if that is known. See digest_of().
   Baselines::Baseline baseline;
 };
@@ -27,6 +29,8 @@ class SentWindows {
   void begin(Timestamp through, size_t count_max);
   SentWindow find(Timestamp end) const;
   void note(SentWindow window);
+  // The subscriber was told that these have changed, so it may have any version of them.
+  void doubt(TimeRange ends);
 
  private:
   void forget_oldest();
@@ -34,6 +38,7 @@ class SentWindows {
   size_t count_max_ = 0;
   std::deque<SentWindow> windows_;  // By end.
   Timestamp complete_after_;        // A window that ends later, and is not among them, has had no message.
+  Timestamp doubted_through_ = kBeginningOfTime;
   uint32_t forgotten_revision_ = 1;
   MemoryCharge charge_;
 };

@@ -10,6 +10,9 @@ namespace {
 
 constexpr std::string_view kRetired = "72000";
 constexpr Duration kRetryDelay = 200ms;
+// One that resumes gets the changes that it missed before the history that it missed, unless they take
+// longer.
+constexpr Duration kChangesFirstFor = 2s;
 
 std::vector<std::string> waiting_for(const partition::ClockFollower& clock, const Channel* channel) {
   std::vector<std::string> causes;
@@ -114,10 +117,14 @@ void ViewSubscription::begin_following(const partition::ClockState& marks) {
     stage_ = Stage::kMending;
     return;
   }
+  if (cursor.restating == 0 && cursor.restated < marks.restatements.done)
+    sender_.begin_restatement(marks.restatements.done);
+  history_waits_until_ = context_.runtime.now() + kChangesFirstFor;
+  if (after_) passed_through_ = marks.seal();
   EndSet altered;
   altered.add(marks.restatements.changes.after(0, std::max(cursor.restated, cursor.restating)),
               view_->windows);
-  history_through_ = altered.empty() ? kBeginningOfTime : altered.ranges().back().end - 1us;
+  history_through_ = altered.empty() ? kBeginningOfTime : altered.hull().end - 1us;
   changes_.emplace(context_, view_, *channel_, outbox_, sender_, began_after_,
                    after_ ? marks.restatements.issued + 1 : 0);
   stage_ = Stage::kFollowing;
@@ -162,7 +169,8 @@ Task<bool> ViewSubscription::step() {
   if (result_log.last_loss() < last_loss_) co_return false;
   if (through >= result_log.through()) {
     if (needs_new_cursor()) {
-      const bool was_reported = closed_through(view_->windows, through) <= reported_through_;
+      const bool was_reported =
+          closed_through(view_->windows, through) <= std::max(reported_through_, passed_through_);
       co_await sender_.renew_cursor(was_reported ? Status::kRestated : Status::kFinal);
       co_return true;
     }
@@ -179,10 +187,28 @@ Task<bool> ViewSubscription::step() {
   co_return true;
 }
 
+// A window that progress has passed must not come as a final. It has rows only by a change, which no
+// restatement may have yet. Progress did not pass the first window that had rows all along.
+Task<> ViewSubscription::send_final(SharedWindowVersion final, Priority priority, bool more_follows) {
+  const WindowResult& result = final->result;
+  if (result.window.end <= passed_through_ && result.status == Status::kFinal &&
+      (result.rows.rows > 0 || final->is_paged())) {
+    const std::vector<partition::Change> later =
+        co_await channels_.changes_after(view_->table(), channel_->marks().restatements.done);
+    const auto alters = [&](const partition::Change& change) { return change.alters_final(result.window); };
+    if (is_restated(result.window, channel_->marks()) || std::ranges::any_of(later, alters)) {
+      final = as_restated(*final);
+    } else {
+      passed_through_ = kBeginningOfTime;
+    }
+  }
+  co_await sender_.send_final(std::move(final), priority, more_follows);
+}
+
 Task<> ViewSubscription::send_live(SharedWindowVersion final) {
   const Timestamp end = final->result.window.end;
   try {
-    co_await sender_.send_final(final, Priority::kPane, channel_->result_log().final_after(end) != nullptr);
+    co_await send_final(final, Priority::kPane, channel_->result_log().final_after(end) != nullptr);
   } catch (const Error&) {
     history_through_ = std::max(history_through_, end);
     throw;
@@ -191,11 +217,11 @@ Task<> ViewSubscription::send_live(SharedWindowVersion final) {
 
 Task<> ViewSubscription::send_history(Timestamp through) {
   const Cursor& cursor = sender_.cursor();
+  while (cursor.restating != 0 && context_.runtime.now() < history_waits_until_)
+    co_await sender_.advanced().wait_until(history_waits_until_);
   HistoryWalk walk{
       cursor.through, through, {std::max(cursor.restated, cursor.restating), sender_.sends_rows()}};
-  walk.send = [this](SharedWindowVersion final) {
-    return sender_.send_final(std::move(final), Priority::kScan);
-  };
+  walk.send = [this](SharedWindowVersion final) { return send_final(std::move(final), Priority::kScan); };
   walk.on_retired = [this, retained_from = sender_.retained_from()](TimeRange last) -> Task<> {
     if (last.begin < retained_from) co_return;
     throw Error(kRetired, "retention has removed windows of view \"{}\" that the subscriber has not had",

@@ -39,6 +39,7 @@ class ViewSubscription {
   Task<> mend();
   bool lacks_loss() const;
   Task<bool> step();
+  Task<> send_final(SharedWindowVersion final, Priority priority, bool more_follows = false);
   Task<> send_live(SharedWindowVersion final);
   Task<> send_history(Timestamp through);
   bool needs_new_cursor() const;
@@ -61,6 +62,9 @@ class ViewSubscription {
   Timestamp history_through_ = kBeginningOfTime;
   Timestamp closed_through_ = kBeginningOfTime;  // The furthest that the result log has been.
   Timestamp reported_through_ = kBeginningOfTime;
+  // Before it resumed, progress may have passed windows as far as this, which were empty then.
+  Timestamp passed_through_ = kBeginningOfTime;
+  Instant history_waits_until_;
   std::optional<ChangeFollower> changes_;
 };
 

@@ -164,6 +164,21 @@ TEST_P(LateSubscribersOf, TheLastCursorBringsNothingAgainAndMissesNothing) {
   expect_finals(view);
 }
 
+TEST_P(LateSubscribersOf, AWindowThatProgressHasPassedIsNoFinalAfterAResume) {
+  const TestView& view = create({.window = {10s, 10s}});
+  follow_a_minute(view, GetParam());
+  write({}, kHour + 2min);
+  world->run_for(3s);
+  nodes[0].machine->kill();
+  world->run_for(5s);
+  // The first takes a restatement at once, so the second is still pending.
+  write_late({{1, kHour + 61s}}, 1s);
+  write(std::vector<Record>{{1, kHour + 81s}}, {});
+  subscribe(1, {.views = {view.def}, .emit = GetParam(), .after = {told[view.def->id].cursor}});
+  world->run_for(10s);
+  EXPECT_THAT(news_as_text(view), ElementsAre("70 whole: 1|||", "90 whole: 1|||"));
+}
+
 // It takes one message from each subscription, so it would never end if a restatement were begun again.
 TEST_P(LateSubscribersOf, CursorsFromTheMiddleOfRestatementsMissNoChange) {
   const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
