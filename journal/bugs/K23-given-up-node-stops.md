@@ -1,4 +1,4 @@
-# A node that was given up stops its replicas, even if it holds nothing saved (open)
+# A node that was given up stops its replicas, even if it holds nothing saved
 
 - **Found by** a model's review of the limits that the manual stated.
 - **How it showed.** A leader logs a write that is never acknowledged, dies, and is given up. When it returns, its replica stops until `recover --accept-loss` is run
@@ -16,3 +16,5 @@
 - **Cost.** None.
 - **Test.** test_a_given_up_node_that_holds_nothing_acknowledged_rejoins_by_itself, which is expected to fail. Its twin is
   test_a_given_up_node_keeps_a_saved_record_that_its_disk_does_not_know_for_one.
+
+This is the state of 0.4.0. [Incarnations](../incarnations.md) have since ended it.

@@ -1,4 +1,4 @@
-# Rare losses under several faults at once may remain (open)
+# Rare losses under several faults at once may remain
 
 - **Found by** no one: most runs of 100,000 seeds before 0.3.0 had found a new fault.
 - **How it showed.** It has not. 100,000 fresh seeds from 4,000,000 on 7aebedf, and 245,000 on earlier builds of 0.4.0, lost no record.
@@ -7,3 +7,5 @@
 - **Fix.** None. So many seeds can still miss a fault of 1 in 100,000, which is how rare the last ones were.
 - **Cost.** None.
 - **Test.** `tests/simulation/simulate.py --first 4000000 --seeds 100000`.
+
+This is the state of 0.4.0. `recover` has since been added to the model, and is struck by other faults in the simulation: see [incarnations](../incarnations.md).

@@ -1,4 +1,4 @@
-# A node that was replaced before a loss is said to hold lost writes (open)
+# A node that was replaced before a loss is said to hold lost writes
 
 - **Found by** a model tester of the fix of [tools-37](tools-37-replicas-discarded-without-a-report.md), which brought it.
 - **How it showed.** A node was down and drained. Later two others were lost and the rest recovered. When the first returned, its replicas stopped, `status` failed, and `recover` named
@@ -10,3 +10,5 @@
 - **Fix.** None was built. For the seed's case a membership would have to name the last entry that outlasted its loss, which changes the log's format. For the other, the catalog could keep the last floor from before each loss, and let go of what lies under that. The fix of tools-37 stays, since without it records are deleted unreported.
 - **Cost.** None.
 - **Test.** test_a_node_that_was_replaced_before_a_loss_returns_quietly is expected to fail.
+
+This is the state of 0.4.0. [Incarnations](../incarnations.md) have since ended it.

@@ -1,4 +1,4 @@
-# A table never starts if a lone survivor reboots while creating it (open)
+# A table never starts if a lone survivor reboots while creating it
 
 - **Found by** a model tester of the fix of [tools-41](tools-41-view-placed-on-nodes-given-up.md). In 0.3.0 such a table did not start even without the reboot.
 - **How it showed.** After `recover`, the survivor was killed and lost its witness within 10 ms of a `CREATE TABLE`. The table's writes got 503 until `recover --accept-loss` was run again.
@@ -7,3 +7,5 @@
 - **Fix.** None was tried. The unbroken lineage is what proves that the group has not begun, so without it an old disk could start the group anew with no records. It is akin to K40.
 - **Cost.** None.
 - **Test.** `test_a_table_whose_creation_a_lone_survivors_reboot_interrupts_runs` is expected to fail.
+
+This is the state of 0.4.0. [Incarnations](../incarnations.md) have since ended it.

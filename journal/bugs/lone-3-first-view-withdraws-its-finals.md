@@ -1,4 +1,4 @@
-# A first view made right after `recover` withdraws its finals and sends them again (narrowed)
+# A first view made right after `recover` withdraws its finals and sends them again
 
 - **Found by** a model tester of the fix of [tools-41](tools-41-view-placed-on-nodes-given-up.md). 0.3.0 has it too, with four nodes.
 - **How it showed.** A subscriber got five finals, the same five as `restated` without rows, and the finals again. One without `from` got 10,000 empty windows and then all history.
@@ -10,3 +10,5 @@
   the cluster found by itself. Ending that means changing the seal that a loss carries, in the clock, which was not tried.
 - **Cost.** `recover` takes up to about a second longer, and at worst 15 s and one call to a clock.
 - **Test.** `test_a_first_view_made_around_recover_sends_each_final_once`. Its case `after` failed before, and `during` is expected to fail.
+
+This is the state of 0.4.0. No final is now made while a loss is unfinished, and a subscriber that begins then has none to withdraw.

@@ -20,3 +20,5 @@
   test_a_subscriber_is_told_when_no_node_remembers_what_was_lost is expected to fail. So is the case `at_once` of
   test_views_follow_a_partition_that_empty_nodes_have_resumed, which does not wait for the clock's entry and restarts its leader. That is a race, lost in one run of eight. With the
   leader left running, none of eleven failed.
+
+This is the state of 0.4.0. A cursor now proves the loss where no node does: see [incarnations](../incarnations.md#old-disks-and-cursors).

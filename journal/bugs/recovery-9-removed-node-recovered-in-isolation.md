@@ -1,4 +1,4 @@
-# A removed node that is recovered in isolation takes its cluster back (open)
+# A removed node that is recovered in isolation takes its cluster back
 
 - **Found by** a model developer, as a cost of the fix of [tools-36](tools-36-two-clusters-after-recover.md), and reproduced by another.
 - **How it showed.** A keeper was removed while it was down, and more records were saved. It was then started alone and recovered. Once it reached the others, every node
@@ -22,3 +22,5 @@
   - The recovered side yields if Y is empty, as it is in this bug's test. The histories do not rule that out. It needs all its groups to agree on that, and to undo a loss that each has committed.
 - **Cost.** None. Since [tools-37](tools-37-replicas-discarded-without-a-report.md), the others delete nothing before the next `recover --accept-loss`.
 - **Test.** test_recovering_a_removed_node_leaves_its_cluster_alone is expected to fail.
+
+This is the state of 0.4.0. [Incarnations](../incarnations.md) have since ended it.

@@ -42,6 +42,8 @@ struct GroupOptions {
   // It takes commands even when the log is full. For a group whose commands are rare, and may be what makes
   // room.
   bool essential = false;
+  // All that it holds can be made again, so it waits for no rescue when most of its disks have been emptied.
+  bool is_expendable = false;
 };
 
 class Host {

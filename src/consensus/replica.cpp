@@ -21,7 +21,7 @@ constexpr Duration kUnreadableRetry = 200ms;
 Raft::Options raft_options(const GroupOptions& options, Lineage node_lineage, bool predates_disk) {
   Membership founders{.voters = options.first_members, .lineages = options.first_lineages};
   if (!options.first_lineages.empty()) founders.last_removal = EntryId{};
-  return {node_lineage, std::move(founders), options.prompt_commits, predates_disk};
+  return {node_lineage, std::move(founders), options.prompt_commits, predates_disk && !options.is_expendable};
 }
 
 }  // namespace

@@ -99,20 +99,28 @@ Diagnosis::Diagnosis(Survey surveyed) : survey(std::move(surveyed)) {
     if (!survey.nodes.contains(node.address) && !node.is_given_up) silent.insert(node.address);
   }
 
+  const auto note_heard = [&](const GroupStatus& status) {
+    for (const Address& voter : status.members.voters) {
+      if (silent.contains(voter) && !stopped.contains(voter) &&
+          std::ranges::count(status.missing, voter) == 0)
+        still_heard.insert(voter);
+    }
+  };
   for (const GroupHealth& health : survey.groups) {
-    if (health.leader) continue;
+    // Its leader may be one that counts as silent.
+    if (health.leader && survey.nodes.contains(*health.leader)) {
+      note_heard(*survey.status_on(*health.leader, health.id));
+      continue;
+    }
     const Statuses statuses = statuses_of(survey, health.id);
     StuckGroup group{health.id, health.name};
     for (const Address& holder : health.holders) {
       if (!survey.nodes.contains(holder)) group.gone.insert(holder);
     }
     for (const GroupStatus* status : std::views::values(statuses)) {
+      note_heard(*status);
       for (const Address& voter : status->members.voters) {
-        if (survey.nodes.contains(voter)) continue;
-        group.gone.insert(voter);
-        if (silent.contains(voter) && !stopped.contains(voter) &&
-            std::ranges::count(status->missing, voter) == 0)
-          still_heard.insert(voter);
+        if (!survey.nodes.contains(voter)) group.gone.insert(voter);
       }
     }
     if (!all_have_stopped && group.gone.empty() && (statuses.empty() || !needs_operator(statuses))) continue;
@@ -122,7 +130,9 @@ Diagnosis::Diagnosis(Survey surveyed) : survey(std::move(surveyed)) {
 }
 
 bool Diagnosis::is_recovering() const {
-  return std::ranges::any_of(std::views::values(survey.nodes), &Inspect::Reply::is_recovering);
+  return std::ranges::any_of(std::views::values(survey.nodes), [](const Inspect::Reply& report) {
+    return std::ranges::any_of(std::views::values(report.replicas), &GroupStatus::awaits_rescue);
+  });
 }
 
 bool Diagnosis::holds_stuck_data(const Address& node) const {

@@ -46,7 +46,7 @@ def test_nothing_expires_until_a_retention_that_may_be_stale_is_set_again(
 
     survivor.sql("ALTER TABLE t ADD COLUMN volts int, SET (lateness = '1 minute')")
     cluster.restart()
-    eventually(lambda: "held back by an accepted loss" in cluster.run("status", check=False).stdout)
+    eventually(lambda: "or an accepted loss" in cluster.run("status", check=False).stdout)
     survivor.sql("ALTER TABLE t SET (retention = '3 seconds')")
     eventually(lambda: survivor.sql("SELECT count(*) FROM t") == [(0,)])
 
@@ -80,7 +80,7 @@ def test_a_rollup_has_its_own_doubt_which_a_restore_keeps(
     cluster[1].start()
 
     def doubts(where: Cluster = cluster) -> int:
-        return where.run("status", check=False).stdout.count("held back by an accepted loss")
+        return where.run("status", check=False).stdout.count("or an accepted loss")
 
     eventually(lambda: doubts() == 2)
     cluster.run("backup", tmp_path / "backup")

@@ -2,7 +2,6 @@
 
 import json
 import shutil
-import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
@@ -386,8 +385,6 @@ def test_views_and_rollups_follow_a_partition_that_old_disks_have_resumed(
     eventually(lambda: any(node.metric("millrace_raft_losses_unaccepted_total") for node in cluster.nodes))
 
 
-@pytest.mark.xfail(reason="losses-2: the cluster is bit for bit as it was before",
-                   raises=pytest.fail.Exception, strict=True)
 def test_a_subscriber_is_told_when_no_node_remembers_what_was_lost(cluster: Cluster) -> None:
     meters = Meters(cluster[0], partitions=1)
     put_backs = [save_disk(cluster, node) for node in cluster.nodes[:2]]
@@ -401,8 +398,8 @@ def test_a_subscriber_is_told_when_no_node_remembers_what_was_lost(cluster: Clus
     meters.save(reading(1, 11), feed="north", progress=at(20))
     assert meters.count() == 1
     with subscribe(meters.node, view=meters.view, emit="final", after=cursor, since=at(0)) as messages:
-        if next_with(messages, type="window")["window_end"] != at(10):
-            pytest.fail("the subscriber keeps a record that is lost")
+        told = next_with(messages, type="window")
+        assert (told["window_end"], told["status"], told["rows"]) == (at(10), "restated", [])
 
 
 def test_a_reboot_of_all_nodes_is_taken_for_no_loss(cluster: Cluster) -> None:
@@ -557,20 +554,20 @@ def test_a_table_whose_creation_is_being_retried_during_recover_runs(cluster: Cl
     assert_takes_a_write(survivor, "retried")
 
 
-def test_a_table_whose_creation_a_survivors_reboot_interrupts_runs(cluster: Cluster) -> None:
-    carry_on(cluster)
-    survivor = cluster[2]
-    await_second_node(survivor)
-    for delay_ms in range(2, 22, 4):
-        table = f"after_{delay_ms}"
-        with ThreadPoolExecutor() as pool:
-            pool.submit(try_to_create, survivor, table)
-            time.sleep(delay_ms / 1000)
-            survivor.kill()
-        survivor.forget_witness()
-        survivor.start()
-        eventually(lambda: try_to_create(survivor, table))
-        assert_takes_a_write(survivor, table)
+def test_a_lone_survivor_that_reboots_waits_for_the_operator_again(cluster: Cluster) -> None:
+    """Its disk may be a copy from before the cluster grew back."""
+    *given_up, survivor = cluster.nodes
+    for node in given_up:
+        node.wipe()
+    cluster.recover()
+    assert not try_to_create(survivor, "early")
+    survivor.kill()
+    survivor.forget_witness()
+    survivor.start()
+    assert "have resumed" in cluster.run("recover", "--accept-loss").stdout
+    cluster.add_node()
+    eventually(lambda: try_to_create(survivor, "early"))
+    assert_takes_a_write(survivor, "early")
 
 
 @pytest.mark.parametrize("when", ["after", "during"])

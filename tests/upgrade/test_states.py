@@ -59,6 +59,7 @@ def test_logins_and_subscriptions_stay_under_the_old_secret(tmp_path: Path) -> N
 def test_the_survivor_of_a_recovery_keeps_its_records(tmp_path: Path) -> None:
     with opened("0.4.0", "given_up", tmp_path) as cluster:
         cluster[0].start()
+        cluster.recover()   # The archive has no witness, so this is a lone survivor's reboot.
         read = "SELECT extract(second FROM ts)::int, count(*) FROM t GROUP BY 1 ORDER BY 1"
         eventually(lambda: cluster[0].http("/v1/sql", read).status == 200)
         assert cluster[0].sql(read) == [(0, METERS), (2, METERS)]
@@ -71,6 +72,7 @@ def test_nodes_that_were_given_up_are_an_old_incarnation(tmp_path: Path) -> None
             node.start()
         for node in given_up:
             eventually(node.has_stopped)
+        cluster.recover(*given_up)   # As above.
         for node in given_up:
             node.rejoin()
             assert (node.data / "set-aside-1/log").exists()

@@ -124,8 +124,10 @@ void ReplicatedService::publish(StatePtr state) {
 
 void ReplicatedService::check_running() const {
   if (!stop()) return;
-  throw Error(sqlstate::kUnavailable, "node {} has stopped, and keeps its data: {}", rpc_.self(),
-              stop()->reason);
+  throw Error(sqlstate::kUnavailable,
+              "node {} has stopped, and keeps its data: {}. Only `millrace node --rejoin` or `millrace "
+              "recover` ends that",
+              rpc_.self(), stop()->reason);
 }
 
 void ReplicatedService::report_sizes(GroupBytes bytes) {

@@ -25,8 +25,8 @@ uint64_t VersionHistory::at(Instant time) const {
 }
 
 bool LastStatements::is_statement(const Change& change) {
-  return !is_any_of<PutNode, SetNodeState, Relocate, Release, AddShards, NoteReading, ClearTombstones>(
-      change);
+  return !is_any_of<PutNode, SetNodeState, Relocate, Release, AddShards, NoteReading, ClearTombstones,
+                    BeginIncarnation, OpenTable>(change);
 }
 
 void LastStatements::note(uint64_t version, const Address& origin) {

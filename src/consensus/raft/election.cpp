@@ -51,10 +51,7 @@ bool Raft::meets_floor(EntryId candidate) const {
 
 // A log that names a lineage was led under the present rule, so it is past every move that left no floor.
 std::optional<std::vector<Address>> Raft::holders_to_ask() const {
-  if (awaits_rescue()) return std::nullopt;
-  // A lone voter's disk may be a copy from before the group grew back, and it would be all the voters.
-  if (members().voters.size() == 1 && !members().recognises(world_.self(), lineage())) return wanted_voters_;
-  if (!members().lineages.empty()) return std::nullopt;
+  if (awaits_rescue() || !members().lineages.empty()) return std::nullopt;
   return holders_;
 }
 
@@ -106,10 +103,11 @@ void Raft::canvass(Candidacy candidacy) {
   emptied_supporters_.clear();
   stood_at_ = world_.now();
   const bool trial = candidacy == Candidacy::kTrial;
-  const VoteRequest request{log_.last(), trial, holders_to_ask(), trial ? 0 : bid_->round};
+  const VoteRequest request{log_.last(), trial, holders_to_ask(), trial ? 0 : bid_->round, awaits_rescue()};
   awaited_holders_ = request.holders.value_or(std::vector<Address>());
   std::set<Address> electors(members().voters.begin(), members().voters.end());
   electors.insert(awaited_holders_.begin(), awaited_holders_.end());
+  if (members().voters.size() < kVotersMin) electors.insert(wanted_voters_.begin(), wanted_voters_.end());
   for (const Address& elector : electors) {
     if (request.round == 0 ? elector != world_.self() : bid_->votes.contains(elector))
       world_.send(elector, request);
@@ -123,7 +121,7 @@ void Raft::handle(const Address& from, VoteRequest& request) {
     if (leadership_) leadership_->poke(from);
     return;
   }
-  if (!may_support(request) || would_undo_rescue(from, request.last)) {
+  if (!may_support(request) || would_undo_rescue(request)) {
     stand_soon();
     return;
   }
@@ -185,6 +183,15 @@ void Raft::tally(const Address& voter, Lineage lineage, bool is_emptied) {
   }
   const auto has_voted = [&](const Address& node) { return supporters_.contains(node); };
   if (quorum.value() == 0 || !std::ranges::all_of(awaited_holders_, has_voted)) return;
+  // Fewer voters, as after a rescue, are no quorum merely by being all. One disk may be a copy from before
+  // the group grew back, and the other a replica that has missed that.
+  const auto is_recognised = [&](const Address& node) {
+    return members().recognises(node, supporters_.at(node));
+  };
+  if (members().voters.size() < kVotersMin && !awaits_rescue() &&
+      !std::ranges::all_of(members().voters, is_recognised) &&
+      !std::ranges::all_of(wanted_voters_, has_voted))
+    return;
   if (candidacy_ != Candidacy::kTrial) return win();
   stands_in_doubt_ = doubts_most_logs();
   stand(Candidacy::kReal);

@@ -51,9 +51,10 @@ void Raft::set_rescue(const Rescue* rescue) {
 
 void Raft::fall_back_on_machine() { log_.reset({}); }
 
+// A rescue admits it only once its loss is logged, since until then the rescue may lapse.
 void Raft::note_admission() {
   const Membership& members = this->members();
-  if (awaits_rescue() || members.recognises(world_.self(), lineage()) ||
+  if ((rescue_ && !awaits_rescue()) || members.recognises(world_.self(), lineage()) ||
       std::ranges::count(members.learners, world_.self()) > 0)
     log_.note_admission();
 }
@@ -74,10 +75,10 @@ Term Raft::term_past_all_lost() {
          world_.random() % kTermsSkippedInDoubt;
 }
 
-// A survivor that falls back on its files has no log, so even an empty replica's would pass for as good.
-bool Raft::would_undo_rescue(const Address& candidate, EntryId last) const {
-  if (awaits_rescue()) return !rescue_members_.votes(candidate) && last.term < rescue_->term;
-  return log_.last_index() == 0 && world_.has_state() && last.index < world_.applied();
+bool Raft::would_undo_rescue(const VoteRequest& request) const {
+  if (awaits_rescue()) return !request.is_rescue && request.last.term < rescue_->term;
+  // A survivor that falls back on its files has no log, so even an empty replica's would pass for as good.
+  return log_.last_index() == 0 && world_.has_state() && request.last.index < world_.applied();
 }
 
 // Only now that a leader has been elected, since until then another rescue may need what this replica holds.

@@ -15,6 +15,7 @@ struct VoteRequest {
   std::optional<std::vector<Address>> holders;
   // Above zero, it asks for no vote but whether one still stands that the sender has received.
   uint32_t round = 0;
+  bool is_rescue = false;  // The winner will log a loss.
 };
 
 // Refusals are not sent.

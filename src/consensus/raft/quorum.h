@@ -13,6 +13,9 @@
 
 namespace millrace::consensus {
 
+// With fewer, a voter that has lost its disk and one that has missed a commit would be all the voters.
+inline constexpr size_t kVotersMin = 3;
+
 constexpr size_t majority_of(size_t voters) { return voters / 2 + 1; }
 
 class Quorum {

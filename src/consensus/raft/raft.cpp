@@ -98,7 +98,7 @@ std::optional<Instant> Raft::deadline() const {
 
 void Raft::flush() {
   adopt_floor_term();
-  if (is_emptied()) note_admission();
+  if (awaits_admission()) note_admission();
   if (leadership_) {
     leadership_->flush(options_.prompt_commits);
     // This does not wait for a tick, since until it is done the group survives no further failure.

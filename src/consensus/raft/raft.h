@@ -61,8 +61,10 @@ class Raft {
   bool is_behind_floor() const { return !meets_floor(log_.last()); }
   // Whether its disk is younger than the group, which has yet to take it in. If it votes, it has then lost
   // whatever it had logged. A founder that has merely logged nothing does not count.
-  bool is_emptied() const { return options_.predates_disk && !log_.ballot().was_admitted; }
-  bool awaits_rescue() const { return rescue_ && log_.last_loss() < rescue_->term; }
+  bool is_emptied() const { return awaits_admission() && !rescue_; }
+  bool awaits_rescue() const {
+    return rescue_ && std::max(log_.last_loss(), log_.ballot().floor.term) < rescue_->term;
+  }
   bool takes_part() const { return !stopped_ && !(awaits_rescue() && rescue_->is_held); }
 
  private:
@@ -119,10 +121,11 @@ class Raft {
   // losses.cpp
   void take_new_lineage();
   void stand_aside();
+  bool awaits_admission() const { return options_.predates_disk && !log_.ballot().was_admitted; }
   void note_admission();
   bool doubts_most_logs() const;
   Term term_past_all_lost();
-  bool would_undo_rescue(const Address& candidate, EntryId last) const;
+  bool would_undo_rescue(const VoteRequest& request) const;
   void yield_to_rescue();
   Membership log_loss();
   void outrun_log(const Membership& members);

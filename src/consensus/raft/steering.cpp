@@ -10,8 +10,6 @@ constexpr Duration kMinorityPatience = 250ms;
 // The preferred leader must have been ready this long, so that a flapping node does not drag leadership with
 // it.
 constexpr Duration kHandBackDelay = 2s;
-// With fewer, a voter that has lost its disk and one that has missed a commit would be all the voters.
-constexpr size_t kVotersMin = 3;
 
 }  // namespace
 

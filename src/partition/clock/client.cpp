@@ -162,6 +162,10 @@ Task<> announce_lost_windows(Router& router, TableId table) {
   co_await command(router, table, ClockCommand::Lose{kBeginningOfTime, router.runtime().random(), true});
 }
 
+Task<> recall(Router& router, TableId table, Sighting sighting) {
+  co_await command(router, table, ClockCommand::Recall{sighting});
+}
+
 void check_feed_name(std::string_view feed) {
   const auto is_control = [](char c) { return static_cast<unsigned char>(c) < ' '; };
   if (feed.size() > kFeedNameBytesMax || std::ranges::any_of(feed, is_control) ||

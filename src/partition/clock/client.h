@@ -61,5 +61,7 @@ Task<> announce_loss(Router& router, TableId table, PartitionState kept);
 // The same for partitions of a roll-up of `table`. Nobody knows which windows they had, so all that still
 // have their records are saved again.
 Task<> announce_lost_windows(Router& router, TableId table);
+// If the clock has forgotten what was seen, that is a loss too.
+Task<> recall(Router& router, TableId table, Sighting sighting);
 
 }  // namespace millrace::partition

@@ -149,6 +149,10 @@ struct ClockCommand {
     uint64_t token = 0;
     bool of_saved_windows = false;  // It is a roll-up's partitions that do, and no record is lost.
   };
+  // Has all windows restated if the clock has forgotten what was seen.
+  struct Recall {
+    Sighting sighting;
+  };
   struct NoteSaved {
     TableId saved_in;
     SavedWindows saved;
@@ -162,7 +166,7 @@ struct ClockCommand {
     std::vector<Absence> absences;
   };
   using Action = std::variant<Read, OpenFeed, CloseFeed, RetireFeeds, FollowViews, Seal, Restate, Expire,
-                              Lose, NoteSaved, NoteOutlived, RestoreAbsences>;
+                              Lose, NoteSaved, NoteOutlived, RestoreAbsences, Recall>;
 
   struct Answer {
     ClockReading reading;

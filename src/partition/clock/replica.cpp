@@ -76,6 +76,7 @@ void ClockReplica::on_leading(bool leading) {
   const Instant now = runtime_.now();
   term_ =
       std::make_shared<Term>(NodeReports(table_->partitions.size(), now), Timekeeper(committed_, now), now);
+  term_->timekeeper.restatements().begin_term(group_->group().term());
   poll_clocks();
   tasks_.spawn(keep_time());
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/codec.h"
+#include "consensus/types.h"
 #include "partition/table/changes.h"
 
 namespace millrace::partition {
@@ -19,6 +20,25 @@ struct Loss {
   bool operator==(const Loss&) const = default;
 };
 
+// How far somebody outside the cluster has seen a table's clock come.
+struct Sighting {
+  consensus::Term resumed_in = 0;  // The clock's last Resumption at that time.
+  Timestamp seal = kBeginningOfTime;
+  uint32_t restated = 0;
+
+  bool operator==(const Sighting&) const = default;
+};
+
+// Where the clock stood when its group went on from disks that may have been old. No node can tell that from
+// a reboot, but whoever saw it further on before then can.
+struct Resumption {
+  consensus::Term term = 0;
+  Timestamp seal;
+  uint32_t issued = 0;
+
+  bool operator==(const Resumption&) const = default;
+};
+
 // A restatement moves no rows. The clock issues a number, and each partition logs it, which gives that number
 // to the changes that it has had since the last. Whatever is labelled with a number has all the changes
 // through that one, and perhaps some later ones.
@@ -28,6 +48,9 @@ struct RestatementLog {
   // The losses after `number`, oldest first, whether or not they are done.
   std::span<const Loss> losses_after(uint32_t number) const;
   bool has_unfinished_loss() const { return !losses_after(done).empty(); }
+  consensus::Term resumed_in() const { return resumptions.empty() ? 0 : resumptions.back().term; }
+  // Whether it shows a loss that is not yet among the `losses`.
+  bool has_forgotten(const Sighting& sighting) const;
 
   static RestatementLog decode(Reader& in);
   bool operator==(const RestatementLog&) const = default;
@@ -37,6 +60,7 @@ struct RestatementLog {
   uint32_t done = 0;         // The last that every partition has logged.
   ChangeHistory changes;     // Of those that are done, losses included.
   std::vector<Loss> losses;  // Oldest first. The first also stands for those that have been forgotten.
+  std::vector<Resumption> resumptions;  // The last few, oldest first.
 };
 
 }  // namespace millrace::partition

@@ -7,6 +7,14 @@ namespace millrace::partition {
 Restatements::Restatements(ClockRecord& record, Instant now)
     : record_(record), landmarks_(record_.landmarks), landmarks_recorded_at_(now) {}
 
+// Only an election that may have lost entries skips so many terms.
+void Restatements::begin_term(consensus::Term term) {
+  if (term < log().resumed_in() + consensus::kTermsSkippedInDoubt) return;
+  std::vector<Resumption>& resumptions = log().resumptions;
+  if (resumptions.size() == kResumptionsMax) resumptions.erase(resumptions.begin());
+  resumptions.push_back({term, record_.marks.seal(), log().issued});
+}
+
 void Restatements::advance(const Moment& moment) {
   if (moment.views.meaning > record_.meaning) {
     record_.meaning = moment.views.meaning;
@@ -41,7 +49,8 @@ void Restatements::record_findings(const Moment& moment) {
   // Or every write would cost a log entry here.
   constexpr Duration kRecordingPeriod = 1s;
   if (!partitions_lost_ && !has_gone_back_ && moment.now - landmarks_recorded_at_ < kRecordingPeriod) return;
-  if (std::exchange(has_gone_back_, false) && !is_taking_precaution()) add_precaution(moment);
+  if (std::exchange(has_gone_back_, false))
+    is_taking_precaution() ? forget_resumptions() : add_precaution(moment);
   if (const auto lost = std::exchange(partitions_lost_, std::nullopt)) add_loss(*lost, false, moment);
   record_.landmarks = landmarks_;
   landmarks_recorded_at_ = moment.now;
@@ -56,11 +65,27 @@ void Restatements::apply(const ClockCommand::Lose& command, const Moment& moment
   add_loss(command.seal, command.of_saved_windows, moment);
 }
 
+void Restatements::apply(const ClockCommand::Recall& command, const Moment& /*moment*/) {
+  has_gone_back_ |= log().has_forgotten(command.sighting);
+}
+
+void Restatements::add_precaution(const Moment& moment) {
+  add_loss(kBeginningOfTime, true, moment);
+  forget_resumptions();
+}
+
+// A precaution covers whatever this clock has forgotten, so no sighting has to prove that again.
+void Restatements::forget_resumptions() {
+  if (log().resumed_in() != 0) log().resumptions = {{log().resumed_in(), kEndOfTime, UINT32_MAX}};
+}
+
 // This clock may itself have lost its last states, whose numbers other nodes still hold. So both numbers go
 // on from the time of day. If frequent restatements have outrun that, follow_partitions() raises the number.
 void Restatements::add_loss(Timestamp seal, bool is_precaution, const Moment& moment) {
   const ClockState& marks = record_.marks;
-  const Duration since_epoch = std::max(moment.cluster_time.time_since_epoch(), Duration::zero());
+  // The term of a resumption is a time too, and is known even if too few nodes are left to tell the
+  // cluster's.
+  const Duration since_epoch = std::max(moment.cluster_time.time_since_epoch(), Duration(log().resumed_in()));
   record_.version = std::max<uint64_t>(record_.version, since_epoch.count());
   // Results may have counted late records that were lost before this clock heard of their times.
   const bool may_have_had_late_records = moment.options.allowed_lateness != 0s || log().issued > 0;

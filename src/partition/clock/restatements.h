@@ -12,9 +12,12 @@ class Restatements {
   // While records keep changing, a restatement is issued this often.
   static constexpr Duration kPeriod = 2s;
   static constexpr size_t kLossesMax = 32;
+  static constexpr size_t kResumptionsMax = 8;
 
   Restatements(ClockRecord& record, Instant now);
 
+  // Call it first, with the term of the clock's group.
+  void begin_term(consensus::Term term);
   void hear_of_node(const NodeReport& report);
   void advance(const Moment& moment);
 
@@ -34,13 +37,15 @@ class Restatements {
 
   void apply(const ClockCommand::Restate& command, const Moment& moment);
   void apply(const ClockCommand::Lose& command, const Moment& moment);
+  void apply(const ClockCommand::Recall& command, const Moment& moment);
 
  private:
   RestatementLog& log() const { return record_.marks.restatements; }
   void issue(Instant now);
   void finish(std::vector<Change> changes);
   void add_loss(Timestamp seal, bool is_precaution, const Moment& moment);
-  void add_precaution(const Moment& moment) { add_loss(kBeginningOfTime, true, moment); }
+  void add_precaution(const Moment& moment);
+  void forget_resumptions();
   bool is_taking_precaution() const;
 
   ClockRecord& record_;

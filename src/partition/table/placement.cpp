@@ -5,9 +5,12 @@ namespace millrace::partition {
 consensus::GroupOptions group_options(const TableDef& table, PartitionId partition) {
   const Replicas& replicas = table.replicas(partition);
   const auto moved = table.relocations.find(partition);
-  return group_options(
+  consensus::GroupOptions options = group_options(
       replicas, moved == table.relocations.end() ? Relocation{replicas} : moved->second,
       is_shard_group(partition) ? table.shards[shard_index(partition)].first_lineages : table.first_lineages);
+  // A shard may also be younger than a disk that its table predates, and would then pass for lost.
+  options.is_expendable = is_shard_group(partition);
+  return options;
 }
 
 consensus::GroupOptions group_options(const Replicas& replicas, const Relocation& moved,

@@ -23,6 +23,12 @@ bool read_time(std::string_view text, Timestamp& time) {
   return TimeRange().contains(time);
 }
 
+bool read_origin(std::string_view text, Cursor& cursor) {
+  const size_t dot = text.find('.');
+  return read_number(text.substr(0, dot), cursor.cluster, 16) &&
+         (dot == std::string_view::npos || read_number(text.substr(dot + 1), cursor.clock_term, 16));
+}
+
 std::string time_text(Timestamp time) { return time == kBeginningOfTime ? "" : std::to_string(micros(time)); }
 
 }  // namespace
@@ -33,14 +39,13 @@ Cursor Cursor::parse(std::string_view whole) {
   const std::vector<std::string> parts =
       absl::StrSplit(std::string(text.substr(0, std::min<size_t>(mark, 100))), '.');
   Cursor cursor;
-  const bool is_valid =
-      parts.size() >= 3 && parts.size() <= 6 && read_number(parts[0], cursor.view) &&
-      read_time(parts[1], cursor.through) && read_number(parts[2], cursor.restated) &&
-      (parts.size() == 3 || read_time(parts[3], cursor.restating_through)) &&
-      (parts.size() < 5 || read_time(parts[4], cursor.claims_from)) &&
-      (parts.size() < 6 || read_number(parts[5], cursor.restating)) &&
-      (mark == std::string_view::npos || read_number(text.substr(mark + 1), cursor.cluster, 16)) &&
-      (text == whole || read_time(whole.substr(text.size() + 1), cursor.began_after));
+  const bool is_valid = parts.size() >= 3 && parts.size() <= 6 && read_number(parts[0], cursor.view) &&
+                        read_time(parts[1], cursor.through) && read_number(parts[2], cursor.restated) &&
+                        (parts.size() == 3 || read_time(parts[3], cursor.restating_through)) &&
+                        (parts.size() < 5 || read_time(parts[4], cursor.claims_from)) &&
+                        (parts.size() < 6 || read_number(parts[5], cursor.restating)) &&
+                        (mark == std::string_view::npos || read_origin(text.substr(mark + 1), cursor)) &&
+                        (text == whole || read_time(whole.substr(text.size() + 1), cursor.began_after));
   if (!is_valid) throw Error(sqlstate::kInvalidParameter, "\"{}\" is not a cursor", whole.substr(0, 100));
   if (mark == std::string_view::npos) {
     throw Error(sqlstate::kInvalidParameter,
@@ -61,8 +66,9 @@ std::string Cursor::to_string() const {
   if (restating != 0 || claims_from != kBeginningOfTime)
     text += fmt::format(".{}.{}", time_text(restating_through), time_text(claims_from));
   if (restating != 0) text += fmt::format(".{}", restating);
-  return fmt::format("{}_{:x}{}", text, cluster,
-                     began_after == kBeginningOfTime ? "" : suffix_for(began_after));
+  text += fmt::format("_{:x}", cluster);
+  if (clock_term != 0) text += fmt::format(".{:x}", clock_term);
+  return began_after == kBeginningOfTime ? text : text + suffix_for(began_after);
 }
 
 std::string Cursor::suffix_for(Timestamp began_after) { return "~" + time_text(began_after); }

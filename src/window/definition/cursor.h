@@ -27,6 +27,10 @@ struct Cursor {
   // they share leave it out, and the text has it at the end.
   Timestamp began_after = kBeginningOfTime;
 
+  // The term in which the table's clock had last resumed, so that the cursor can show what the clock forgets.
+  static constexpr uint64_t kUnknownTerm = UINT64_MAX;
+  uint64_t clock_term = 0;
+
   static std::string suffix_for(Timestamp began_after);
 
   auto operator<=>(const Cursor&) const = default;

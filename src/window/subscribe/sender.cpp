@@ -5,6 +5,7 @@
 namespace millrace::window {
 namespace {
 
+constexpr Duration kReadingPatience = 100ms;
 // It remembers the windows of restate_within, and a few more that the watermark may pass meanwhile.
 constexpr int64_t kWindowsRememberedMax = 4096;
 constexpr int64_t kWindowsRememberedBeyond = 64;
@@ -30,6 +31,7 @@ Sender::Sender(const Context& context, Outbox& outbox, Options options)
 void Sender::begin(SharedView view, Channel& channel, Cursor cursor, Timestamp retained_from,
                    bool is_resumed) {
   view_ = std::move(view);
+  clock_ = context_.partitions.clock(view_->table());
   renderer_ = channel.renderer(outbox_.backlog(), view_, options_.filter);
   cursor_ = cursor;
   retained_from_ = retained_from;
@@ -58,6 +60,11 @@ Delivery Sender::delivery_of(SharedWindowVersion window_version, uint32_t revisi
 
 Cursor Sender::as_given(Cursor cursor) const {
   cursor.cluster = context_.catalog.state()->cluster;
+  // A reading that is behind the cursor may have missed a resumption too.
+  const partition::ClockState& marks = clock_->reading().marks;
+  const bool is_covered = cursor.through <= marks.seal() &&
+                          std::max(cursor.restated, cursor.restating) <= marks.restatements.issued;
+  cursor.clock_term = is_covered ? marks.restatements.resumed_in() : Cursor::kUnknownTerm;
   if (retained_from_ > kUsableTime.begin &&
       cursor.through < view_->windows.last_starting_by(retained_from_ - 1us).end)
     cursor.claims_from = retained_from_;
@@ -65,9 +72,11 @@ Cursor Sender::as_given(Cursor cursor) const {
 }
 
 Task<> Sender::send_final(SharedWindowVersion window_version, Priority priority, bool more_follows) {
-  const Turns::Turn turn = co_await take_turn();
   const WindowResult& result = window_version->result;
   const Timestamp end = result.window.end;
+  // The final has overtaken this node's reading, without which its cursor could show no loss.
+  if (clock_->reading().marks.seal() < end) co_await clock_->changed().wait_for(kReadingPatience);
+  const Turns::Turn turn = co_await take_turn();
   retained_from_ = std::min(retained_from_, result.window.begin);
   const auto revised = provisional_.find(end);
   const uint32_t last_revision = revised == provisional_.end() ? 0 : revised->second.revision;

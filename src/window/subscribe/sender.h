@@ -105,6 +105,7 @@ class Sender {
   Outbox& outbox_;
   Options options_;
   SharedView view_;
+  std::shared_ptr<partition::ClockFollower> clock_;
   std::shared_ptr<Renderer> renderer_;
   Cursor cursor_;
   Signal advanced_;

@@ -1,6 +1,7 @@
 #include "window/subscribe/view_subscription.h"
 
 #include "catalog/model/rollups.h"
+#include "partition/clock/client.h"
 #include "window/definition/marks.h"
 #include "window/subscribe/history_walk.h"
 #include "window/subscribe/loss_follower.h"
@@ -67,7 +68,17 @@ Task<> ViewSubscription::run() {
 }
 
 Task<> ViewSubscription::start() {
-  const partition::ClockState marks = (co_await latest_clock_reading(context_, view_->table())).marks;
+  partition::ClockState marks = (co_await latest_clock_reading(context_, view_->table())).marks;
+  if (after_) {
+    const partition::Sighting seen{after_->clock_term, after_->through,
+                                   std::max(after_->restated, after_->restating)};
+    if (marks.restatements.has_forgotten(seen)) {
+      co_await partition::recall(context_.router, view_->table(), seen);
+      throw clock_is_behind();
+    }
+    // Until it is done, nobody knows whether the cursor's finals still stand.
+    if (marks.restatements.has_unfinished_loss()) throw clock_is_behind();
+  }
   channel_ = channels_.join(view_, sender_.options().emit, marks, after_);
   Cursor cursor;
   Timestamp retained_from = marks.cutoff;
@@ -141,6 +152,7 @@ Task<> ViewSubscription::move_to(SharedView successor) {
   if (stage_ != Stage::kStarting) {
     co_await stop_following(Stage::kStarting);
     after_ = sender_.cursor();
+    after_->clock_term = Cursor::kUnknownTerm;
     if (after_->through > kUsableTime.begin)
       replaced_from_ = view_->windows.first_ending_after(after_->through).begin;
   }

@@ -120,7 +120,8 @@ TEST(Cursors, OneOfTheLastReleaseBeginsItsRestatementAgain) {
 TEST(Cursors, AnyTextIsRefusedOrMeansWhatItIsWrittenAs) {
   constexpr std::string_view kLetters = "0123456789..._~-af ";
   sim::Random random(1);
-  const std::string good = Cursor{2, timestamp(90), 7, timestamp(50), 9, 0xab, timestamp(10)}.to_string();
+  const std::string good =
+      Cursor{2, timestamp(90), 7, timestamp(50), 9, 0xab, timestamp(10), kBeginningOfTime, 0xcd}.to_string();
   int taken = 0;
   for (int round = 0; round < 20'000; ++round) {
     std::string text = good;

@@ -54,7 +54,6 @@ void Model::recover(State& state, Step step) const {
     if (n == step.node || n == step.other || step.other == kEveryone) {
       state.survivors = state.survivors.with(n, node.lineage);
       node.restart();
-      node.is_emptied = false;
       kept = std::max(kept, node.log.shared_with(state.committed));
     } else if (has(Clause::kIncarnation)) {
       empty_disk(state, n);

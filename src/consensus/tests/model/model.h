@@ -28,7 +28,7 @@ enum class Clause : uint8_t {
   kHolders,  // Until a group that moved without a floor has one, or names a voter, all its holders must vote.
   kEmptied,  // All voters are no quorum if most are on disks that the group has not taken in.
   kIncarnation,  // A node that was given up returns only empty.
-  kLone,         // A lone voter that is not recognised needs the votes of all holders.
+  kFew,          // Fewer than three voters need the votes of all holders, unless they are recognised.
   kPlanLineage   // A rescue holds only under the lineage that took its plan.
 };
 

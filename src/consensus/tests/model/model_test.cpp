@@ -57,6 +57,11 @@ TEST(Model, DISABLED_TheRuleHoldsInMillionsOfLongHistories) {
       8'000'000);
 }
 
+TEST(Model, DISABLED_TheRuleHoldsInMillionsOfHistoriesWithRecoveries) {
+  expect_holds(walk(Model({.bounds = {10, 14, 3, 2, 2, 1, 2}, .fine = true, .must_heal = true}), 2'000'000),
+               2'000'000);
+}
+
 // Histories that are too deep for a quick search.
 class Script {
  public:
@@ -191,8 +196,8 @@ Script regrown(bool is_copied_before_the_election) {
   return script.then({{kOldDisk, A}}).elect(A, {});
 }
 
-TEST(Model, NeedsADoubtedLoneVoterToAskAllHolders) {
-  expect_needed(Clause::kLone, {3, {4, 8, 0, 1, 1, 0, 1}}, regrown(false), "a committed entry is replaced");
+TEST(Model, NeedsFewDoubtedVotersToAskAllHolders) {
+  expect_needed(Clause::kFew, {3, {4, 8, 0, 1, 1, 0, 1}}, regrown(false), "a committed entry is replaced");
 }
 
 TEST(Model, NeedsAPlanToLapseWithItsLineage) {

@@ -68,7 +68,7 @@ bool Model::supports(const Node& voter, Mark candidate) const {
 
 bool Model::awaits_rescue(const State& state, int n) const {
   const Node& node = state.nodes[n];
-  return state.survivors.has(n) && term_of(node.log.last()) < state.rescue_term &&
+  return state.survivors.has(n) && term_of(std::max(node.log.last(), node.floor)) < state.rescue_term &&
          (state.survivors[n] == node.lineage || !has(Clause::kPlanLineage));
 }
 
@@ -85,7 +85,10 @@ Members Model::electors_of(const State& state, int self) const {
   const Node& candidate = state.nodes[self];
   const Members members = candidate.log.members();
   if (awaits_rescue(state, self)) return {};
-  if (has(Clause::kLone) && members.count() == 1 && members[self] != candidate.lineage)
+  bool is_any_doubted = false;
+  for (int n = 0; n < options_.nodes; ++n)
+    is_any_doubted |= members.has(n) && candidate.heard[n] != members[n];
+  if (has(Clause::kFew) && state.recoveries > 0 && members.count() < 3 && is_any_doubted)
     return {0x111111U >> 4 * (kNodesMax - options_.nodes)};
   if (options_.origin != Origin::kMovedThenUpgraded || !has(Clause::kHolders) || candidate.floor != 0)
     return {};
@@ -217,7 +220,7 @@ void Model::take(State& state, Step step) const {
       node.role = Role::kCandidate;
       node.vote = vote;
       node.heard[self] = node.lineage;
-      node.emptied[self] = node.is_emptied;
+      node.emptied[self] = node.is_emptied && !awaits_rescue(state, self);
       break;
     case Action::kAskForVote: {
       Node& voter = state.nodes[other];
@@ -225,12 +228,12 @@ void Model::take(State& state, Step step) const {
       const Mark last = node.log.last();
       const bool is_fit =
           awaits_rescue(state, other)
-              ? last >= voter.log.last() && (state.survivors.has(self) || term_of(last) >= state.rescue_term)
+              ? last >= voter.log.last() && (awaits_rescue(state, self) || term_of(last) >= state.rescue_term)
               : supports(voter, last);
       if ((voter.vote != 0 && voter.vote != self + 1) || !is_fit) break;
       voter.vote = vote;
       node.heard[other] = voter.lineage;
-      node.emptied[other] = voter.is_emptied;
+      node.emptied[other] = voter.is_emptied && !awaits_rescue(state, other);
       break;
     }
     case Action::kWin:
@@ -247,7 +250,7 @@ void Model::take(State& state, Step step) const {
     case Action::kAppend:
       node.match[other] = take_entries(state.nodes[other], other, node.log, variant == 1);
       node.heard[other] = state.nodes[other].lineage;
-      node.emptied[other] = state.nodes[other].is_emptied;
+      node.emptied[other] = state.nodes[other].is_emptied && state.survivors[other] != node.heard[other];
       break;
     case Action::kCommit:
       commit(state, node);
@@ -278,6 +281,10 @@ void Model::take(State& state, Step step) const {
       break;
     default:
       take_fault(state, step);
+  }
+  for (int n = 0; n < options_.nodes; ++n) {
+    if (state.survivors[n] == state.nodes[n].lineage && !awaits_rescue(state, n))
+      state.nodes[n].is_emptied = false;
   }
   if (!options_.fine && node.leads()) commit(state, node);
   if (state.unmended >= 0 && is_whole(state)) allow_next_bad_disk(state);
