@@ -74,7 +74,8 @@ class Slice {
   // Call when it has been given `rows` more. Fewer than `trickle` at a time do not count as filling it.
   void touch(size_t rows, size_t trickle, Instant now) {
     touched = now;
-    if ((trickled_ += rows) < trickle) return;
+    trickled_ += rows;
+    if (trickled_ < trickle) return;
     trickled_ = 0;
     filled = now;
   }
