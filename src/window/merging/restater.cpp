@@ -62,8 +62,9 @@ void Restater::note_edit(const MergedPanes::Applied& applied, Timestamp sealed_t
     given_.clear();
     exact_after_ = std::max(exact_after_, holding.changes.last);
   } else if (unpatched) {
-    const Timestamp all_through = versions_.empty() ? sealed_through : kBeginningOfTime;
-    versions_.push_back({unpatched, deltas_.size(), std::exchange(given_, {}), all_through});
+    const TimeRange sealed{versions_.empty() ? kBeginningOfTime : versions_.back().sealed.end,
+                           sealed_through + 1us};
+    versions_.push_back({unpatched, deltas_.size(), std::exchange(given_, {}), sealed});
     std::ranges::copy(holding.panes->last_patch, std::back_inserter(deltas_));
   }
   if (is_in_doubt_) {
@@ -194,7 +195,7 @@ Task<> Restater::compare(Job& job) {
       request.deltas.assign(job.deltas.begin() + static_cast<ptrdiff_t>(version.first_delta),
                             job.deltas.end());
       TimeRanges ends = version.ends[likeness.window];
-      ends.add({.end = version.all_through + 1us});
+      ends.add(version.sealed);
       for (const TimeRange some :
            ends.within({likeness.covered_after + 1us, job.holding.sealed.end + 1us}).list) {
         request.ends = some;

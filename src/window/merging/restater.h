@@ -49,7 +49,9 @@ class Restater {
     SharedPanes panes;
     size_t first_delta;
     std::map<WindowSpec, TimeRanges> ends;
-    Timestamp all_through;  // Any window that ends by this may have been, too.
+    // The ends that were sealed since the version before, or all for the first. Another merger may have given
+    // those out.
+    TimeRange sealed;
   };
 
   // One view's part in a job.
