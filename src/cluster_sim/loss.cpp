@@ -103,6 +103,7 @@ class Loss {
     Faults faults(stage_);
     faults.heal();
     std::vector<std::shared_ptr<void>> down;
+    down.reserve(away.size());
     for (const size_t index : away) down.push_back(faults.keep_down(index));
     const auto run_for = [&](Duration time, const std::function<bool()>& done) {
       for (const Duration end = stage_.world.elapsed() + time; stage_.world.elapsed() < end && !done();) {

@@ -45,7 +45,9 @@ class Replica final : public Group, private Surroundings {
   LogIndex next_index() const override { return log_.last_index() + 1; }
   LogIndex propose(Bytes command) override;
   bool has_room() const override;
-  bool is_alone() const override { return raft_.members().voters.size() < 2; }
+  bool is_alone() const override {
+    return raft_.members().voters.size() < 2 && raft_.members().last_loss != 0;
+  }
   bool lives_on_reserve() const override;
   bool is_exhausted() const override { return room() == Room::kNone && is_full(); }
   LogIndex applied() const override { return applied_; }
