@@ -1,5 +1,3 @@
-#include <random>
-
 #include "catalog/replication/remote_table.h"
 #include "node/tests/simulated_cluster.h"
 
@@ -58,7 +56,7 @@ TEST(CatalogTest, AChangeMadeThroughOneNodeIsSeenThroughAnotherAfterSync) {
 
 TEST(CatalogTest, LargeChangesAreMadeWholeThoughTheLeaderCrashesBetweenTheirPieces) {
   std::vector<int64_t> noise(400'000);  // Seven pieces.
-  std::ranges::generate(noise, std::mt19937_64());
+  std::ranges::generate(noise, [number = uint64_t{1}] mutable { return number *= 0x9e3779b97f4a7c15; });
   BatchBuilder numbers(std::vector<Type>{{TypeId::kBigint}});
   for (const int64_t number : noise) numbers[0].add(number);
   for (uint64_t seed = 0; seed < 10; ++seed) {

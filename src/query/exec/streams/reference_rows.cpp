@@ -53,7 +53,8 @@ class MomentStream : public Stream {
       *moment_ = co_await run_.catalog();
     }
     co_await run_.rights->check();
-    is_within_window_ = rows->columns.back().is_null(rows->rows - 1);  // Its last row has the cursor.
+    // Its last row has the cursor.
+    is_within_window_ = rows->columns[cursor_place(rows->columns.size())].is_null(rows->rows - 1);
     co_return rows;
   }
 
@@ -185,7 +186,7 @@ size_t count_followed(const Plan& plan) {
 
 // Tells each join of a subscription where its cursor is.
 void trace_cursor(Plan& plan) {
-  std::vector<Expr> cursors{expr::column(plan.source_columns.size() - 1, expr::kText)};
+  std::vector<Expr> cursors{expr::column(cursor_place(plan.source_columns.size()), expr::kText)};
   bool is_hidden = false;  // Within another value.
   for (Op& op : plan.ops) {
     if (auto* join = std::get_if<Join>(&op); join && !join->adds_mark()) {

@@ -29,6 +29,8 @@ std::unique_ptr<Stream> open_view(Run& run, window::ReadRequest request);
 // Its columns end with the window's edges, and then with `restatement` and `whole`.
 inline constexpr size_t kEdgeColumns = 2;
 inline constexpr size_t kChangeColumns = 2;
+// The cursor comes just before those.
+constexpr size_t cursor_place(size_t columns) { return columns - kChangeColumns - kEdgeColumns - 1; }
 Schema subscription_columns(const catalog::ViewDef& view);
 std::unique_ptr<Stream> open_subscription(Run& run, window::SubscribeRequest request);
 
