@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing
 from datetime import datetime, timezone
@@ -132,6 +133,29 @@ def test_http_subscribers_get_the_window_or_its_changed_rows(shared_cluster: Clu
         missed = next_with(messages, type="window")
     assert (missed["window_end"], loads(missed["rows"])[1]) == (at(30), 2)
     assert len(missed["rows"]) == (3 if missed["whole"] else 1)
+
+
+def test_rows_that_hide_their_groups_are_replaced_once(shared_cluster: Cluster) -> None:
+    """Between two restatements, other subscribers get versions of the window that this one never has."""
+    node = shared_cluster[0]
+    meters = Meters(node, FOREVER, view=False)
+    node.sql(f"""CREATE MATERIALIZED VIEW {meters.view} AS SELECT window_end, count(*) AS n
+                 FROM TUMBLE({meters.table}, ts, '10 seconds') GROUP BY window_end, meter""")
+    meters.save(reading(1, 0), progress=at(10))
+    with subscribe(node, view=meters.view, emit="changes", since=at(0)) as messages:
+        held = Counter(row["n"] for row in next_with(messages, type="window")["rows"])
+        for counts in range(2, 3), range(3, 6), range(6, 9):
+            for count in counts:
+                meters.save(reading(1, count), resend="true")
+                assert node.sql(f"SELECT n FROM {meters.view}") == [(count,)]
+                elsewhere = shared_cluster[count % 3]
+                with subscribe(elsewhere, view=meters.view, emit="changes", since=at(0)) as other:
+                    next_with(other, type="window")
+            while counts[-1] not in held:
+                message = next_with(messages, type="window")
+                replaced = held if message["whole"] else Counter(row["n"] for row in message["replaced"])
+                assert replaced <= held, message
+                held = held - replaced + Counter(row["n"] for row in message["rows"])
 
 
 def test_one_late_reading_of_a_large_window_sends_one_row(shared_cluster: Cluster) -> None:

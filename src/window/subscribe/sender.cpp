@@ -145,10 +145,11 @@ Task<bool> Sender::send_restated(SharedWindowVersion window_version) {
   co_return differs;
 }
 
+// The mergers may repeat a change that the subscriber has, which is harmless only if rows show their groups.
 // A window from before the subscription resumed may have failed by its filter, or be of a replaced query.
 bool Sender::can_take_rows(Timestamp end, Timestamp began_after) const {
   const SentWindow had = sent_.find(end);
-  if (!sends_rows() || had.state == SentWindow::State::kInDoubt) return false;
+  if (!sends_rows() || !shows_groups(view_->plan) || had.state == SentWindow::State::kInDoubt) return false;
   return had.state == SentWindow::State::kSent ||
          (end > began_after && !options_.filter && view_->def->replacement == 0);
 }
