@@ -137,8 +137,8 @@ Task<> Feeds::send_request(size_t index, uint64_t run, feed::Client& client, par
   if (feed.run == run) feed.unanswered = unanswered;
 
   feed.claimed = std::max(feed.claimed, progress);
-  if (!stage_.scenario.feed_timeout)
-    stage_.model.limit_watermark(std::ranges::min_element(feeds_, {}, &Feed::claimed)->claimed);
+  const auto [slowest, fastest] = std::ranges::minmax_element(feeds_, {}, &Feed::claimed);
+  stage_.model.limit_watermark((stage_.scenario.feed_timeout ? fastest : slowest)->claimed);
   const bool states = !stage_.scenario.feed_timeout || index == 0 || progress == last_progress_;
   co_await request.finish(states ? feed::Progress{feed::Progress::Kind::kStated, progress}
                                  : feed::Progress{});

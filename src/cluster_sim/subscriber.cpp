@@ -10,6 +10,7 @@ using window::Status;
 
 constexpr std::array kEmits = {Emit::kAll, Emit::kFinal, Emit::kChanges};
 constexpr Duration kFinalDelayMax = 5s;
+constexpr Duration kWholePeriod = 30s;
 constexpr Timestamp kBeforeAllWindows = Scenario::kFirstEventTime - 1min;
 
 }  // namespace
@@ -52,7 +53,7 @@ Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uin
   }
   partial_.clear();
   removed_.clear();
-  restatement_ = 0;
+  had_here_.clear();
   reading_on_ = at;
   reading_since_ = stage_.world.elapsed();
   try {
@@ -70,10 +71,7 @@ Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uin
     }
   } catch (const Error& error) {
     if (seat != seat_.number() || !machine.running()) co_return;
-    // A late record may have changed a window that retention took before the subscriber had it again.
-    const Timestamp needed_from =
-        stage_.scenario.allowed_lateness ? final_through_ - view_.size : kBeforeAllWindows;
-    if (!error.is("72000") || needed_from >= stage_.model.kept_from(view_))
+    if (!error.is("72000") || final_through_ - view_.size >= stage_.model.kept_from(view_))
       stage_.fail("a subscription failed: " + error.message());
     ++stage_.counters["subscriptions_overtaken_by_retention"];
     cursor_.clear();
@@ -86,11 +84,11 @@ void Subscriber::take(const window::Event& event) {
     spdlog::debug("{} is final through {}, the watermark is {}, and it waits for {}", view_.name,
                   show(event.final_through.value_or(kBeginningOfTime)),
                   show(event.watermark.value_or(kBeginningOfTime)), fmt::join(event.waiting_for, ", "));
-    final_through_ = std::max(final_through_, event.final_through.value_or(kBeginningOfTime));
-    return;
+    return pass_through(event.final_through.value_or(kBeginningOfTime));
   }
   if (event.type == window::Event::Type::kChanged) {
-    // All windows are within restate_within, so their rows must follow.
+    // All windows are within restate_within, so their rows must follow unless retention takes them.
+    changed_periods_.push_back(event.window);
     ++stage_.counters["periods_changed"];
     if (!event.cursor.empty()) cursor_ = event.cursor;
     return;
@@ -108,9 +106,9 @@ void Subscriber::take(const window::Event& event) {
   sightings_.push_back(
       {&view_, event.window.end, event.status, std::exchange(partial_, {}), {}, stage_.world.elapsed()});
   if (event.status == Status::kFinal) {
-    take_final(event);
+    take_final(event.window.end, sightings_.back().rows);
   } else if (event.status == Status::kRestated) {
-    latest_[event.window.end] = sightings_.back().rows;
+    take_restated(event.window.end, sightings_.back().rows);
   } else {
     require(emit_ == Emit::kAll && !latest_.contains(event.window.end),
             "the window of {} ending at {} was revised out of turn", view_.name, show(event.window.end));
@@ -132,12 +130,39 @@ WindowRows Subscriber::with_changes(const window::Event& event) {
   return rows;
 }
 
-void Subscriber::take_final(const window::Event& event) {
-  require(event.window.end > final_through_,
-          "the final of {} ending at {} came again, or after those through {}", view_.name,
-          show(event.window.end), show(final_through_));
-  final_through_ = event.window.end;
-  latest_[event.window.end] = sightings_.back().rows;
+void Subscriber::take_final(Timestamp end, WindowRows rows) {
+  require(end > final_through_, "the final of {} ending at {} came again, or after those through {}",
+          view_.name, show(end), show(final_through_));
+  pass_through(end - 1us);
+  final_through_ = end;
+  latest_[end] = std::move(rows);
+  had_here_.try_emplace(end);
+}
+
+void Subscriber::take_restated(Timestamp end, WindowRows rows) {
+  // A window that had changed before the subscriber reached it comes as restated the first time.
+  if (end > final_through_) return take_final(end, std::move(rows));
+  const Duration now = stage_.world.elapsed();
+  if (const auto had = had_here_.find(end); had != had_here_.end() && emit_ != Emit::kChanges) {
+    require(rows != latest_[end], "the window of {} ending at {} came again unchanged", view_.name,
+            show(end));
+    // A stall or a pause may have held up the earlier message.
+    const Duration steady_since = std::max(reading_since_, stage_.sound_since[*reading_on_].value_or(now));
+    if (const std::optional<Duration> before = had->second; before && *before - 1s > steady_since) {
+      require(now - *before >= kWholePeriod - 1s, "the window of {} ending at {} was restated after {} ms",
+              view_.name, show(end), (now - *before) / 1ms);
+    }
+  }
+  latest_[end] = std::move(rows);
+  had_here_[end] = now;
+}
+
+// A window that is passed without a message had an empty final.
+void Subscriber::pass_through(Timestamp through) {
+  const Timestamp after = std::max({final_through_, kBeforeAllWindows, owed_from_ + view_.size - 1us});
+  for (Timestamp end = floor_to(after, view_.slide) + view_.slide; end <= through; end += view_.slide)
+    sightings_.push_back({&view_, end, Status::kFinal, {}, {}, stage_.world.elapsed()});
+  final_through_ = std::max(final_through_, through);
 }
 
 // Promise 3, for a subscriber that has been reading on a sound node ever since the watermark passed.
@@ -160,8 +185,11 @@ std::optional<Timestamp> Subscriber::outdated(Timestamp through) const {
     if (!expected || end - view_.size < owed_from_) continue;
     const auto found = latest_.find(end);
     if (found != latest_.end() ? found->second == *expected : expected->empty()) continue;
-    // Retention may take a window before its restatement is published.
-    if (end - view_.size >= stage_.model.kept_from(view_) || !stage_.model.may_have_changed(view_, end))
+    // Retention may take a window before its restatement is published. Then its period must have been told.
+    const bool was_told = std::ranges::any_of(
+        changed_periods_, [&](TimeRange period) { return period.begin < end && end <= period.end; });
+    if (!was_told || end - view_.size >= stage_.model.kept_from(view_) ||
+        !stage_.model.may_have_changed(view_, end))
       return end;
   }
   return std::nullopt;

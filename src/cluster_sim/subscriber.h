@@ -23,7 +23,9 @@ class Subscriber {
   Task<> follow(node::Node& node, size_t at, window::ViewPtr view, uint64_t seat);
   void take(const window::Event& event);
   WindowRows with_changes(const window::Event& event);
-  void take_final(const window::Event& event);
+  void take_final(Timestamp end, WindowRows rows);
+  void take_restated(Timestamp end, WindowRows rows);
+  void pass_through(Timestamp through);
   void check_timeliness() const;
 
   Stage& stage_;
@@ -37,10 +39,13 @@ class Subscriber {
   std::string cursor_;
   WindowRows partial_;                      // Of a window that comes in several events.
   WindowRows removed_;                      // Likewise.
-  uint32_t restatement_ = 0;                // The highest of this subscription.
+  uint32_t restatement_ = 0;                // The highest that it has had.
   Timestamp owed_from_ = kBeginningOfTime;  // Retention may have taken windows that start earlier.
   Timestamp final_through_ = kBeginningOfTime;
   std::map<Timestamp, WindowRows> latest_;  // Final or restated, by end.
+  // The closed windows that have come since it last resumed, and when each was last restated.
+  std::map<Timestamp, std::optional<Duration>> had_here_;
+  std::vector<TimeRange> changed_periods_;
   std::vector<Sighting> sightings_;
 };
 

@@ -62,14 +62,14 @@ class Follower:
         self.view = ledger.views[subscription.view]
         self.through = subscription.since
         self.held: dict[int, Window] = {}
+        self.restatement = 0
 
     def on_window(self, window: Window) -> None:
         where = f"{window.subscriber} on node {window.node} at {window.at}: {window.status} {window.end}"
         wrong = differences(self.ledger, self.view, window.end, window.rows, 0, window.at,
                             window.status in CLOSED)
         if window.status == "restated":
-            self.verdict.expect("3: only a late record changes a final",
-                                self.ledger.first_change < window.at, where)
+            self.on_restated(window, where)
         else:
             self.verdict.expect("3: finals come once each, in order", window.end > self.through, where,
                                 "after", self.through)
@@ -77,8 +77,20 @@ class Follower:
             self.verdict.expect("2: a provisional result counts no record twice", not wrong, where, wrong)
             return
         self.verdict.expect("3: a final equals the recomputation", not wrong, where, wrong)
+        if window.restatement is not None:
+            self.verdict.expect("3: restatement numbers rise", window.restatement >= self.restatement, where)
+            self.restatement = window.restatement
         self.held[window.end] = window
         self.pass_through(window.end, window.at)
+
+    def on_restated(self, window: Window, where: str) -> None:
+        """A window that came over an earlier connection, or as changed rows, may come again as it was."""
+        had = self.held.get(window.end)
+        if had and had.connection == window.connection and window.restatement is None:
+            is_right = sorted(had.rows) != sorted(window.rows)
+        else:
+            is_right = self.ledger.first_change < window.at
+        self.verdict.expect("3: only a late record changes a final", is_right, where)
 
     def pass_through(self, through: int, at: float) -> None:
         for end in window_ends(self.view, self.through, through):

@@ -145,6 +145,8 @@ class Window:
     status: str
     rows: list[list[Any]]
     missing_feeds: list[str] = field(default_factory=list)
+    connection: int = 0              # Counts the subscriber's connections.
+    restatement: int | None = None   # Under emit=changes.
 
 
 @dataclass

@@ -119,6 +119,7 @@ class Subscriber(Actor):
         self.since = run.began - 60_000
         self.cursor = ""
         self.end_seen = 0
+        self.connections = 0
         self.held: dict[int, dict[int, list[Any]]] = {}   # The rows of each window, by group.
 
     def __call__(self) -> None:
@@ -145,6 +146,7 @@ class Subscriber(Actor):
     def listen(self, node: int) -> None:
         position = f"after={self.cursor}" if self.cursor else f"from={time_text(self.since)}"
         leave_at = time.time() + self.stay_s()
+        self.connections += 1
         rows: list[list[Any]] = []
         removed: list[int] = []
         for message in self.run.client.stream(
@@ -184,7 +186,8 @@ class Subscriber(Actor):
         self.cursor = message.get("cursor") or self.cursor
         end = time_of(message["window_end"])
         self.run.recorder.add(Window(time.time(), node, self.name, self.view.name, end, message["status"],
-                                     rows, message["missing_feeds"]))
+                                     rows, message["missing_feeds"], self.connections,
+                                     message.get("restatement")))
 
 
 class Sleeper(Subscriber):

@@ -118,6 +118,8 @@ def test_an_honest_history_passes() -> None:
     ("3: no final is missing", drop("final")),
     ("3: no final is missing", drop("next_final")),
     ("3: only a late record changes a final", change("next_final", status="restated")),
+    ("3: only a late record changes a final", add(replace(Story().restated, at=105.0))),
+    ("3: restatement numbers rise", change("restated", restatement=-1)),
     ("3: a subscriber is left with every restatement", drop("restated")),
     ("3: a subscriber reaches the end", change("stored", sealed=103_000)),
     ("3: a final names the feeds", change("second", most_progress=101_500)),
