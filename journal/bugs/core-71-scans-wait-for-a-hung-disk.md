@@ -7,7 +7,6 @@
 - **Fix.** A fragment fails as if its disk could not be read, and so is run again at the leaders, once three things hold: one of its jobs has taken a second, the log's write is
   overdue, and the node leads none of the table's partitions. Pieces count each record once, as after any lost node. Ending it at every change of leader was weighed and not built:
   hand-backs and drains would restart long scans on sound nodes.
-- **Left.** By the code, a scan still waits while the node leads one of its partitions, as when only reads hang or the node has nothing to log. So does a large grouping
-  whose scans had ended before the hang, since gathering its shards is not watched.
+- **Left.** A large grouping whose scans had ended before the hang still waits, since gathering its shards is not watched. [Hung reads](../waiting-for-partitions.md) were mended later.
 - **Cost.** A timer for each fragment. A slow step on a node whose syncs take over 2 s is done again elsewhere, and counts as a lost node against the query's patience.
-- **Test.** `test_a_scan_leaves_a_node_whose_disk_hangs` in `tests/recovery/test_failing_storage.py`. Its case with nothing to log is an expected failure.
+- **Test.** `test_a_scan_leaves_a_node_whose_disk_hangs` in `tests/recovery/test_failing_storage.py`.

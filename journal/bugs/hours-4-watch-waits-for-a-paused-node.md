@@ -5,5 +5,4 @@
 - **Cause.** A client sits out 5 s of silence during a transfer. A load asks another node whether the peer is lost, and `watch` did not.
 - **Fix.** `watch` and `verify` ask as a load does, through `Router::inquire_after`.
 - **Cost.** A second link while a node is silent. They still sit out the 5 s at a node that has no partition of the table, or that `--cluster` calls by another name than its own.
-  And they try the nodes of `--cluster` and then all the catalog's, so a lone first node is left after a second, tried again, and given its 5 s then.
-- **Test.** `test_a_watcher_soon_leaves_a_node_that_hangs_within_a_final`, which was seen to fail first. Its line trickles, so that it needs no stopwatch. Its cases "first node" and "no partition" are expected to fail.
+- **Test.** `test_a_watcher_soon_leaves_a_node_that_hangs_within_a_final`, which was seen to fail first. Its line trickles, so that it needs no stopwatch. Its case "no partition" is expected to fail.

@@ -18,7 +18,9 @@ class ViewClient {
     if (!view_) throw Error(sqlstate::kUndefinedTable, "view \"{}\" does not exist", name);
     table_ = catalog::find(state.tables, view_->table);
     nodes_ = client_.seeds;
-    for (const catalog::NodeDef& node : state.nodes) nodes_.push_back(node.address);
+    for (const catalog::NodeDef& node : state.nodes) {
+      if (std::ranges::count(nodes_, node.address) == 0) nodes_.push_back(node.address);
+    }
   }
 
   SystemRuntime& runtime() { return client_.runtime; }

@@ -10,7 +10,7 @@
 namespace millrace::consensus {
 
 struct GroupStatus {
-  // As `waiting`, only if the log's write is overdue, and the group has a majority and a leader.
+  // As `waiting`, only if a read or the log's write is overdue, and the group has a majority and a leader.
   static constexpr const char* kDiskHangs = "its disk is not answering";
 
   enum class Role : uint8_t { kLeader, kFollower, kRecovering };

@@ -13,7 +13,7 @@ constexpr uint64_t kPendingBytesMax = 16 << 20;
 // Synced entries that wait to be applied or sent stay in memory up to this much.
 constexpr uint64_t kCachedBytesMax = 4 << 20;
 constexpr uint64_t kReplayBytesWhenFit = 2 << 20;
-constexpr Duration kWriteDelayWhenFit = 2s;
+constexpr Duration kDiskDelayWhenFit = 2s;
 // Messages that wait for a hung disk are dropped beyond this.
 constexpr size_t kOutboxMax = 1024;
 constexpr Duration kUnreadableRetry = 200ms;
@@ -141,11 +141,12 @@ void Replica::resume() {
 }
 
 Fitness Replica::fitness() const {
-  if (!has_state() || services_.log.write_delay() > kWriteDelayWhenFit || room() != Room::kEnough ||
-      machine_.cannot_persist())
+  if (!has_state() ||
+      std::max(services_.log.write_delay(), runtime_.disk().read_delay()) > kDiskDelayWhenFit ||
+      room() != Room::kEnough || machine_.cannot_persist())
     return Fitness::kUnfit;
   if (log_.bytes_between(applied_, log_.commit()) > kReplayBytesWhenFit) return Fitness::kBehind;
-  return services_.log.last_write_delay() > kWriteDelayWhenFit ? Fitness::kSlow : Fitness::kFit;
+  return services_.log.last_write_delay() > kDiskDelayWhenFit ? Fitness::kSlow : Fitness::kFit;
 }
 
 // Each pass finds its addresses in what the last one asked for.

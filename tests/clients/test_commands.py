@@ -157,10 +157,8 @@ class Trickling(Network):
                     await asyncio.sleep(3)
 
 
-@pytest.mark.parametrize("twist", [None, *(
-    pytest.param(twist, marks=pytest.mark.xfail(reason=f"hours-4: {why}", strict=False))
-    for twist, why in [("first node", "the node that it has left is the next that it tries"),
-                       ("no partition", "only the other replicas of the node's partitions are asked")])])
+@pytest.mark.parametrize("twist", [None, "first node", pytest.param("no partition", marks=pytest.mark.xfail(
+    reason="hours-4: only the other replicas of the node's partitions are asked", strict=False))])
 def test_a_watcher_soon_leaves_a_node_that_hangs_within_a_final(
         make_cluster: Callable[..., Cluster], twist: str | None) -> None:
     cluster = make_cluster(6 if twist == "no partition" else 3)
@@ -170,7 +168,7 @@ def test_a_watcher_soon_leaves_a_node_that_hangs_within_a_final(
     node.arguments += ["--advertise", node.address]
     for each in cluster.nodes:
         each.arguments[each.arguments.index("--join") + 1] = cluster.addresses
-    patience = 8 if twist else 90
+    patience = 8 if twist == "no partition" else 90
 
     with closing(Trickling(front.number, back, cluster)) as network:
         cluster.form()

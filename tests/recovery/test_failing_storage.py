@@ -89,10 +89,7 @@ def test_a_crash_after_a_flush_in_the_middle_of_a_replay(make_cluster: Callable[
 
 @pytest.mark.parametrize("select, writes", [
     ("count(*), max(note) FROM t", True), ("id, note FROM t", True),
-    pytest.param("id, note FROM t", False, marks=pytest.mark.xfail(
-        reason="core-71: a node with nothing to log does not find that its disk hangs", strict=False)),
-    pytest.param("* FROM v", True, marks=pytest.mark.xfail(
-        reason="end-3: a reader's own pulls are not watched", strict=False))])
+    ("id, note FROM t", False), ("* FROM v", True), ("* FROM v", False)])
 def test_a_scan_leaves_a_node_whose_disk_hangs(make_cluster: Callable[..., Cluster], select: str,
                                                writes: bool) -> None:
     cluster = make_cluster()

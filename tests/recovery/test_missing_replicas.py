@@ -170,7 +170,6 @@ def test_a_first_view_runs_on_two_nodes_though_a_later_table_was_dropped(cluster
     eventually(lambda: cluster[0].http("/v1/sql", finals).json().get("rows") == [[1]], 30)
 
 
-@pytest.mark.xfail(reason="core-60: a query keeps its turn while it seeks a leader", raises=AssertionError)
 def test_many_reads_without_a_majority_are_refused_in_time(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(5)
     cluster.form()

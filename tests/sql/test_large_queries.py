@@ -94,7 +94,6 @@ def test_a_join_spills_however_many_keys_are_null(loaded: Cluster) -> None:
         assert connection.execute(join).fetchall() == [(ROWS + 10, 10)]
 
 
-@pytest.mark.xfail(reason="core-64: the partner's failure is taken for the leader's", raises=AssertionError)
 def test_a_large_join_names_the_table_that_lacks_a_majority(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(6, arguments=["--memory", "1GiB"])
     cluster.form()

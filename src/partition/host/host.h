@@ -62,7 +62,7 @@ class Host {
 
   // The partitions' replicas on this node, without the clocks'.
   std::vector<ReplicaStatus> status() const;
-  // Whether the log's write is overdue, and others now lead all of the table's partitions.
+  // Whether a read or the log's write is overdue, and others now lead all of the table's partitions.
   bool has_handed_over_for_its_disk(TableId table) const;
   std::vector<Slowdown> slowdowns(TableId table) const { return admission_queue_.slowdowns(table); }
   // Feeds with a backlog give way to finals that `are_late`, until the result is destroyed.

@@ -140,13 +140,29 @@ Task<> Router::seek_detour(Address node, Address via) {
   sought_.erase(node);
 }
 
+Instant Router::note_failure(TableId table, PartitionId partition) {
+  // While nobody asks, nothing is known.
+  constexpr Duration kGapMax = 2s;
+  const Instant now = runtime().now();
+  const auto is_over = [&](const auto& outage) { return now - outage.second.last_seen > kGapMax; };
+  if (now - outages_swept_at_ > kGapMax) {
+    outages_swept_at_ = now;
+    std::erase_if(outages_, is_over);
+  }
+  const auto outage = outages_.try_emplace({table, partition}, now, now).first;
+  outage->second = {is_over(*outage) ? now : outage->second.began, now};
+  return outage->second.began;
+}
+
 namespace {
 
 class Scatter {
  public:
-  Scatter(Router& router, TableId table, Duration patience, Attempt attempt)
+  Scatter(Router& router, TableId table, Duration patience, Attempt attempt, Instant waiting_since)
       : router_(router),
         table_(table),
+        patience_(patience),
+        waiting_since_(waiting_since),
         deadline_(router.runtime().now() + patience),
         attempt_(std::move(attempt)),
         ended_(router.runtime()) {}
@@ -162,6 +178,8 @@ class Scatter {
   }
 
  private:
+  static constexpr int kTriesMin = 4;
+
   void start(std::span<const PartitionId> partitions, int failures) {
     const TablePtr table = router_.table(table_);
     std::map<Address, std::vector<PartitionId>> by_node;
@@ -189,8 +207,14 @@ class Scatter {
       waiting_.erase(place);
       if (!answer && !answer.error().is(sqlstate::kUnavailable)) throw Error(answer.error());
       if (!answer) {
+        if (answer.error().message() == disk_hangs().message() && !std::exchange(has_met_hung_disk_, true))
+          deadline_ = router_.runtime().now() + patience_;
         answer.emplace();
         for (const PartitionId partition : partitions) answer->push_back({partition, {}});
+      }
+      for (const PartitionId partition : partitions) {
+        if (std::ranges::count(*answer, partition, &Redirect::partition) == 0)
+          router_.note_success(table_, partition);
       }
       settle(partitions.size() - answer->size());
       if (!answer->empty()) co_await retry(node, std::move(*answer), failures);
@@ -202,12 +226,17 @@ class Scatter {
   Task<> retry(const Address& node, Redirects redirects, int failures) {
     const TablePtr table = router_.table(table_);
     std::vector<PartitionId> partitions;
+    Instant failing_since = waiting_since_;
     for (const Redirect& redirect : redirects) {
       router_.redirect(*table, node, redirect);
       partitions.push_back(redirect.partition);
+      failing_since = std::max(failing_since, router_.note_failure(table_, redirect.partition));
     }
     const Duration pause = failures == 0 ? 0ms : std::min<Duration>(2ms * (1 << std::min(failures, 6)), 80ms);
-    if (router_.runtime().now() + pause >= deadline_) {
+    const Instant next_try = router_.runtime().now() + pause;
+    // The outage may have just ended, so each replica is still asked.
+    const bool has_waited_enough = failures >= kTriesMin && next_try - patience_ >= failing_since;
+    if (next_try >= deadline_ || has_waited_enough) {
       unserved_.insert(unserved_.end(), partitions.begin(), partitions.end());
       settle(partitions.size());
       co_return;
@@ -223,7 +252,10 @@ class Scatter {
 
   Router& router_;
   TableId table_;
+  Duration patience_;
+  Instant waiting_since_;
   Instant deadline_;
+  bool has_met_hung_disk_ = false;
   Attempt attempt_;
   size_t left_ = 0;
   std::vector<PartitionId> unserved_;
@@ -236,10 +268,12 @@ class Scatter {
 }  // namespace
 
 Task<std::vector<PartitionId>> scatter(Router& router, TableId table, std::vector<PartitionId> partitions,
-                                       Duration patience, Attempt attempt) {
-  Scatter scatter(router, table, patience, std::move(attempt));
+                                       Duration patience, Attempt attempt, Instant waiting_since) {
+  Scatter scatter(router, table, patience, std::move(attempt), waiting_since);
   co_return co_await scatter.run(std::move(partitions));
 }
+
+Error disk_hangs() { return {sqlstate::kUnavailable, "{}", consensus::GroupStatus::kDiskHangs}; }
 
 Error unreachable(const TableDef& table, std::span<const PartitionId> partitions) {
   if (partitions.front() == kClock) {

@@ -62,7 +62,16 @@ class Router {
   // take its own second to find out, and only then open a link to the successor.
   void inquire_after(const TableDef& table, const Address& asked, PartitionId partition);
 
+  // Notes how an attempt at a partition has ended. Returns since when all attempts have failed.
+  Instant note_failure(TableId table, PartitionId partition);
+  void note_success(TableId table, PartitionId partition) { outages_.erase({table, partition}); }
+
  private:
+  struct Outage {
+    Instant began;
+    Instant last_seen;
+  };
+
   struct Guess {
     Address leader;
     // Without a hint, replicas take turns. Hints leave the turn alone, or a wrong one could keep leading back
@@ -83,6 +92,8 @@ class Router {
   Nodes nodes_;
   std::map<TableId, std::vector<Guess>> guesses_;  // By partition, then the clock's and the shards'.
   std::map<TableId, Branches> branches_;
+  std::map<std::pair<TableId, PartitionId>, Outage> outages_;
+  Instant outages_swept_at_;
   std::set<Address> inquired_after_;
   std::set<Address> sought_;  // Those to which a detour is being sought.
   TaskScope inquiries_;
@@ -95,9 +106,15 @@ using Attempt = std::function<Task<Result<Redirects>>(Address node, std::vector<
 // Has each of `partitions` served exactly once, by its leader, with one attempt per node side by side.
 // Partitions that are redirected, or whose attempt fails with kUnavailable, are tried again until `patience`
 // has passed since the call; any other error is thrown, and cancels the other attempts. Returns the
-// partitions that were never served, in order.
+// partitions that were never served, in order. The time since `waiting_since` counts too, as far as others
+// found a partition unreachable in it, so a queue of callers does not wait once for each.
 Task<std::vector<PartitionId>> scatter(Router& router, TableId table, std::vector<PartitionId> partitions,
-                                       Duration patience, Attempt attempt);
+                                       Duration patience, Attempt attempt,
+                                       Instant waiting_since = Instant::max());
+
+// With this a node gives up an attempt because its disk hangs and others lead now. The time that the attempt
+// took costs no patience.
+Error disk_hangs();
 
 // The error for partitions that scatter() did not reach.
 Error unreachable(const TableDef& table, std::span<const PartitionId> partitions);

@@ -151,7 +151,9 @@ Task<std::optional<Batch>> Rowset::next() {
   });
   interrupted_ = true;
   std::shared_ptr<void> turn;
+  const Instant asked_at = run_.engine.runtime().now();
   if (traits_.heavy) turn = co_await run_.engine.admission.enter();
+  run_.waited_for_turn = run_.engine.runtime().now() - asked_at;
   std::optional<Batch> batch;
   std::optional<Error> failure;
   try {

@@ -10,8 +10,8 @@ constexpr Duration kSetsRememberedFor = 1min;
 // While a pull has taken this long, the disk is asked after at this interval.
 constexpr Duration kLookAtDiskEvery = 1s;
 
-// A node whose disk hangs still answers, so a merger would wait for it. A change of leader alone is no reason
-// to give way, since the views stay good and a long pull might never end.
+// A node whose disk hangs still answers, so a merger or a reader would wait for it. A change of leader alone
+// is no reason to give way, since the views stay good and a long pull might never end.
 Task<PullPanes::Reply> unless_disk_hangs(const Context& context, partition::TableId table,
                                          Task<PullPanes::Reply> answer) {
   const Future<std::exception_ptr> ended(context.runtime);
@@ -28,21 +28,13 @@ Task<PullPanes::Reply> unless_disk_hangs(const Context& context, partition::Tabl
     do {
       co_await sleep(context.runtime, kLookAtDiskEvery);
     } while (!context.partitions.has_handed_over_for_its_disk(table));
-    ended.set(
-        std::make_exception_ptr(Error(sqlstate::kUnavailable, "{}", consensus::GroupStatus::kDiskHangs)));
+    ended.set(std::make_exception_ptr(partition::disk_hangs()));
   };
   TaskScope tasks;
   tasks.spawn(work());
   tasks.spawn(watch());
   if (const std::exception_ptr failure = co_await ended) std::rethrow_exception(failure);
   co_return reply;
-}
-
-// A merger asks again for as long as it takes. A reader would fail if its pull had outlasted its patience.
-Task<PullPanes::Reply> watched(const Context& context, const PullTerms& terms,
-                               Task<PullPanes::Reply> answer) {
-  if (terms.purpose == PullTerms::Purpose::kOnce) return answer;
-  return unless_disk_hangs(context, terms.table, std::move(answer));
 }
 
 // The catalog may not have told this node of a new table yet.
@@ -133,8 +125,8 @@ Task<PullPanes::Reply> PaneServer::answer_with(PullPanes request, Find find) {
 
 Task<PullPanes::Reply> PaneServer::answer(PullPanes request) {
   const PullTerms terms = request.terms;
-  return watched(context_, terms,
-                 answer_with(std::move(request), std::bind_front(&PaneCache::answer, &cache_)));
+  return unless_disk_hangs(context_, terms.table,
+                           answer_with(std::move(request), std::bind_front(&PaneCache::answer, &cache_)));
 }
 
 Task<GatherPanes::Reply> PaneServer::answer(GatherPanes request) {
@@ -146,7 +138,7 @@ Task<GatherPanes::Reply> PaneServer::answer(GatherPanes request) {
                            std::move(wanted.held)});
     return gather(context_, std::move(pull), std::move(asked.partitions), patience);
   };
-  return watched(context_, terms, answer_with(std::move(request.pull), find));
+  return unless_disk_hangs(context_, terms.table, answer_with(std::move(request.pull), find));
 }
 
 Task<SurveyRecords::Reply> PaneServer::answer(SurveyRecords request) const {

@@ -1,4 +1,5 @@
 #include "query/exec/remote/dispatch.h"
+#include "partition/routing/protocol.h"
 
 #include "query/engine.h"
 #include "query/exec/streams/sources.h"
@@ -19,6 +20,7 @@ struct Patience {
   // A node that fails late in a long scan costs none of it, unless that goes on happening to no avail.
   void note_failure(Instant started, Instant now, bool made_progress) {
     constexpr int kRenewalsMax = 3;
+    waiting_since = Instant::max();
     if (made_progress) renewals = 0;
     if (made_progress || (now - started > kPatience / 2 && ++renewals <= kRenewalsMax))
       deadline = now + kPatience;
@@ -26,6 +28,7 @@ struct Patience {
 
   Instant deadline;
   int renewals = 0;
+  Instant waiting_since = Instant::max();  // See partition::scatter().
 };
 
 class Dispatch {
@@ -43,7 +46,8 @@ class Dispatch {
 
   Task<> run() {
     for (const PartitionId partition : partitions_) unread_[partition] = kEndOfTime;
-    spawn(place(partitions_, {runtime_.now() + kPatience}));
+    spawn(place(partitions_, {.deadline = runtime_.now() + kPatience,
+                              .waiting_since = runtime_.now() - run_.waited_for_turn}));
     if (const std::exception_ptr failure = co_await ended_) std::rethrow_exception(failure);
     if (!missing_.empty())
       run_.warn(Error(code::kWarning, "the result is incomplete: {}", unreachable().message()));
@@ -72,7 +76,7 @@ class Dispatch {
       return outcome_of(started);
     };
     give_up(co_await partition::scatter(run_.engine.router(), table_, std::move(partitions),
-                                        patience.deadline - runtime_.now(), attempt));
+                                        patience.deadline - runtime_.now(), attempt, patience.waiting_since));
   }
 
   static Task<Result<Redirects>> outcome_of(Future<Result<Redirects>> started) { co_return co_await started; }
@@ -100,8 +104,27 @@ class Dispatch {
     if (!inbox->disk_trouble().empty()) disk_trouble_ = "; " + inbox->disk_trouble();
     for (const auto& [partition, time] : inbox->reached()) unread_[partition] = time;
     if (!started.ready()) co_return started.set(std::unexpected(reply.error()));
+    if (runtime_.now() - asked > kPatience * 9 / 10 && !run_.engine.router().rpc().suspects(node))
+      co_await check_partners(partitions);
     patience.note_failure(asked, runtime_.now(), inbox->has_delivered() || inbox->was_held_up());
     co_await place_again(partitions, patience);
+  }
+
+  // A leader that joins waits for the other table's partition as long as this would, and then fails. Asking
+  // it again helps only if that partition can be reached from here.
+  Task<> check_partners(Partitions partitions) {
+    if (run_.allow_incomplete) co_return;
+    partition::Router& router = run_.engine.router();
+    const auto fragment = from_bytes<Fragment>(fragment_);
+    for (const Op& op : fragment.ops) {
+      const auto* join = std::get_if<Join>(&op);
+      if (!join || join->partner.empty()) continue;
+      const partition::TableId partner = from_bytes<Fragment>(join->partner).table;
+      Partitions missing =
+          co_await partition::await_level(router, partner, {.confirmed = true}, kPatience / 2);
+      std::erase_if(missing, [&](PartitionId id) { return std::ranges::count(partitions, id) == 0; });
+      if (!missing.empty()) throw partition::unreachable(*router.table(partner), missing);
+    }
   }
 
   Task<> place_again(Partitions partitions, Patience patience) {

@@ -29,6 +29,7 @@ struct Run {
   std::function<Task<std::shared_ptr<const catalog::State>>()> catalog;
   Statistics statistics;
   std::map<uint32_t, std::shared_ptr<SharedRows>> shared;  // By Shared::number.
+  Duration waited_for_turn{};                              // For its present one.
 };
 
 // Lives on the event loop, and leaves real work to the workers.
