@@ -35,6 +35,11 @@ The first explains the failed hour. The checker took a saved future record for t
 | Delete only up to the newest saved record, less the retention | A table that is no longer written would keep its records for ever. Time that a steady clock has counted needs no confirmation |
 | Let the table's event time confirm a leap | `progress=now` raises it from the cluster's clock, which would then confirm itself |
 
+## Tests
+
+The simulation's feeds send records from the future, and a wrong clock may come with a restart. That seldom meets the first fault: with the fallback put back, 400 seeds passed.
+`tests/operations/test_wrong_clocks.py` has a case for each row above, and the first three fail on 0.4.0.
+
 ## Limits
 
 If under half of the nodes are up and none remembers the time, all their clocks may be the wrong minority. Nothing tells that from right clocks, so writes wait.
