@@ -40,8 +40,11 @@ inline Error for_caller(const Error& error) {
   return is_storage ? Error(sqlstate::kUnavailable, "{}", error.message()) : error;
 }
 
+struct Survey;
+
 struct Context {
   using ClockReads = SharedCalls<partition::TableId, partition::ClockReading>;
+  using Surveys = SharedCalls<std::string, std::shared_ptr<const Survey>>;
 
   Context(catalog::Service& catalog, CompiledViews& views, partition::Host& partitions,
           partition::Router& router)
@@ -67,6 +70,7 @@ struct Context {
   std::shared_ptr<SpillSpace> spill;
   std::shared_ptr<SlowWork> slow_work;
   std::unique_ptr<ClockReads> clock_reads;
+  mutable std::unique_ptr<Surveys> surveys;  // Made by the first shared_survey().
 };
 
 // Bytes counted against both the layer's budget and the node's. Use it only on the event loop.

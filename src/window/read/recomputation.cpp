@@ -80,8 +80,10 @@ void Recomputation::leave_out(std::vector<partition::PartitionId> missing) {
 Task<std::optional<TimeRange>> Recomputation::find_records(TimeRange range, Timestamp sealed_through) {
   const partition::TablePtr table = context_.router.table(view_->table());
   const partition::ReadLevel level{.confirmed = true, .sealed_through = sealed_through};
-  Survey found = co_await survey(
-      context_, {table->id, without(table->partition_ids(), missing_), range, level}, kPatience);
+  // Where the open windows end, each reader asks for itself, so that it fails in time if a partition is down.
+  const auto ask = sealed_through == kBeginningOfTime ? survey : shared_survey;
+  Survey found =
+      co_await ask(context_, {table->id, without(table->partition_ids(), missing_), range, level}, kPatience);
   leave_out(std::move(found.missing));
   widen(found.extent, intersection(range, {.end = found.cutoff}));
   co_return found.extent;

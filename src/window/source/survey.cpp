@@ -27,6 +27,11 @@ Task<Result<partition::Redirects>> add_answer(Task<Result<SurveyRecords::Reply>>
   co_return std::move(reply->redirects);
 }
 
+Task<std::shared_ptr<const Survey>> survey_as_encoded(const Context& context, std::string encoded) {
+  auto [request, patience] = from_bytes<std::pair<SurveyRecords, Duration>>(Bytes::copy_of(encoded));
+  co_return std::make_shared<Survey>(co_await survey(context, std::move(request), patience));
+}
+
 }  // namespace
 
 Task<Survey> survey_leaders(const Context& context, SurveyRecords request, Duration patience) {
@@ -52,6 +57,13 @@ Task<Survey> survey(const Context& context, SurveyRecords request, Duration pati
   found.missing = co_await partition::scatter_to_agents(context.router, request.table, request.partitions,
                                                         checksum(context.rpc.self()), patience, attempt);
   co_return found;
+}
+
+Task<Survey> shared_survey(const Context& context, SurveyRecords request, Duration patience) {
+  if (!context.surveys)
+    context.surveys = std::make_unique<Context::Surveys>(
+        context.runtime, std::bind_front(survey_as_encoded, std::cref(context)));
+  co_return *co_await context.surveys->get(std::string(to_bytes(std::pair(request, patience)).view()));
 }
 
 Task<Survey> survey_changes(const Context& context, partition::TableId table, uint32_t number,

@@ -18,6 +18,9 @@ Task<Survey> survey(const Context& context, SurveyRecords request, Duration pati
 // Finds all the changes after restatement `number` that were acknowledged before the call.
 Task<Survey> survey_changes(const Context& context, partition::TableId table, uint32_t number,
                             Duration patience);
+// The same, shared with all on this node who ask alike, as the views of one kind of window do after a
+// restatement. It may wait for one that is under way first.
+Task<Survey> shared_survey(const Context& context, SurveyRecords request, Duration patience);
 // Straight from the leaders, for a node that gathers for another.
 Task<Survey> survey_leaders(const Context& context, SurveyRecords request, Duration patience);
 

@@ -93,8 +93,8 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
 Instant ChangeFollower::due_at(const Restatement& restatement) {
   const Instant now = context_.runtime.now();
   while (!sent_whole_.empty() && now - sent_whole_.front().first >= kWholePeriod) sent_whole_.pop_front();
-  for (const auto& [sent_at, end] : std::views::reverse(sent_whole_)) {
-    if (restatement.to_read.contains(end)) return sent_at + kWholePeriod;
+  for (const auto& [sent_at, ends] : std::views::reverse(sent_whole_)) {
+    if (restatement.to_read.overlaps(ends)) return sent_at + kWholePeriod;
   }
   return now;
 }
@@ -146,7 +146,7 @@ Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
     const Timestamp end = window_version->result.window.end;
     const bool was_sent = co_await sender_.send_restated(std::move(window_version));
     if (was_sent && sender_.options().emit != Emit::kChanges)
-      sent_whole_.emplace_back(context_.runtime.now(), end);
+      sent_whole_.emplace_back(context_.runtime.now(), TimeRange{end, end + 1us});
   };
   walk.on_retired = [this, &walk](TimeRange last) -> Task<> {
     const TimeRange period =
@@ -154,6 +154,9 @@ Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
     if (period.end > walk.after) co_await sender_.send_changed(period, period.end);
   };
   while (!co_await walk.run(context_.runtime, channel_, outbox_)) co_await outbox_.wait_for_room();
+  // A window that comes out unchanged or empty has cost as much, and a meter with a wrong clock changes the
+  // same old windows in every restatement.
+  if (sender_.options().emit != Emit::kChanges) sent_whole_.emplace_back(context_.runtime.now(), ends);
   sender_.restate_through(walk.through);
 }
 

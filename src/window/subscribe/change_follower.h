@@ -54,8 +54,9 @@ class ChangeFollower {
   Timestamp began_after_;
   uint32_t exact_after_;
   Stamp place_ = 0;
-  std::deque<std::pair<Instant, Timestamp>> sent_whole_;  // When, and which end. Of the last kWholePeriod.
-  std::deque<std::pair<Instant, uint32_t>> untold_;       // The restatements that it has heard of, and when.
+  // When, and which ends, were read to be sent whole. Of the last kWholePeriod.
+  std::deque<std::pair<Instant, TimeRange>> sent_whole_;
+  std::deque<std::pair<Instant, uint32_t>> untold_;  // The restatements that it has heard of, and when.
   uint32_t announced_ = 0;
   TaskScope tasks_;
 };
