@@ -20,9 +20,9 @@ class LatePanes : public ClusterTest {
     SubscribeRequest request = all_views();
     request.emit = Emit::kChanges;
     request.from = from;
-    for (const auto& [id, subscriber] : told) {
-      if (!subscriber.cursor.empty()) request.after.push_back(subscriber.cursor);
-    }
+    // Without a cursor it begins anew, and a window that has since got its first rows comes as a final.
+    std::erase_if(told, [](const auto& subscriber) { return subscriber.second.cursor.empty(); });
+    for (const auto& [id, subscriber] : told) request.after.push_back(subscriber.cursor);
     subscribe(0, request);
   }
 
