@@ -144,8 +144,9 @@ Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
   HistoryWalk walk{ends.begin - 1us, ends.end - 1us, {number, sender_.sends_rows()}, Backlog::Lane::kChanges};
   walk.send = [this](SharedWindowVersion window_version) -> Task<> {
     const Timestamp end = window_version->result.window.end;
+    const bool is_large = window_version->is_paged() || window_version->result.rows.rows > Event::kRowsMax;
     const bool was_sent = co_await sender_.send_restated(std::move(window_version));
-    if (was_sent && sender_.options().emit != Emit::kChanges)
+    if (was_sent && (sender_.options().emit != Emit::kChanges || (is_large && !sender_.has_baseline(end))))
       sent_whole_.emplace_back(context_.runtime.now(), TimeRange{end, end + 1us});
   };
   walk.on_retired = [this, &walk](TimeRange last) -> Task<> {

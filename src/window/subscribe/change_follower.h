@@ -13,7 +13,7 @@ namespace millrace::window {
 // One that the cursor has begun already goes on at once, so the subscription must see to that for its finals.
 class ChangeFollower {
  public:
-  // A window comes whole no more often than this.
+  // A window comes whole no more often than this. Under Emit::kChanges that holds only for large ones.
   static constexpr Duration kWholePeriod = 30s;
   // A change whose rows have taken this long is announced without them.
   static constexpr Duration kAnnounceAfter = 45s;

@@ -145,6 +145,11 @@ Task<bool> Sender::send_restated(SharedWindowVersion window_version) {
   co_return differs;
 }
 
+bool Sender::has_baseline(Timestamp end) const {
+  const Baselines::Baseline baseline = sent_.find(end).baseline;
+  return baseline && *baseline;
+}
+
 // The mergers may repeat a change that the subscriber has, which is harmless only if rows show their groups.
 // A window from before the subscription resumed may have failed by its filter, or be of a replaced query.
 bool Sender::can_take_rows(Timestamp end, Timestamp began_after) const {

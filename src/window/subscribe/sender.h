@@ -30,7 +30,6 @@ class Sender {
   std::optional<Timestamp> given_through() const { return given_through_; }
   // Of the windows that it has sent.
   Timestamp earliest_end() const { return earliest_end_; }
-  uint32_t restatement() const { return restatement_; }
   // No other message of this view may be added meanwhile.
   bool is_within_window() const { return is_within_window_; }
 
@@ -60,6 +59,8 @@ class Sender {
   // Sends nothing if the subscriber is known to have it so. Under Emit::kChanges, sends only the rows that
   // differ if those are known. False if it has sent nothing.
   Task<bool> send_restated(SharedWindowVersion window_version);
+  // Whether a window that is read again can be compared with what the subscriber has.
+  bool has_baseline(Timestamp end) const;
   // Whether the subscriber has a version of that window to which rows can be added.
   bool can_take_rows(Timestamp end, Timestamp began_after) const;
   Task<> send_rows(WindowChange change, bool is_last_of_window);

@@ -279,7 +279,8 @@ void ViewSubscription::report_progress() {
     if (!error.is(sqlstate::kUnavailable)) throw;
   }
   if (stage_ == Stage::kStarting) {
-    if (sender_.options().emit == Emit::kChanges) progress.restatement = sender_.restatement();
+    if (sender_.options().emit == Emit::kChanges)
+      progress.restatement = after_ ? std::max(after_->restated, after_->restating) : 0;
     return outbox_.add(render_notice(std::move(progress), sender_.options().json));
   }
   if (changes_) changes_->announce_overdue();

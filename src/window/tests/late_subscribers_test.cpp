@@ -131,6 +131,24 @@ TEST_F(LateSubscribers, AViewWithoutPanesSendsOnlyChangedRowsToo) {
   EXPECT_THAT(news_as_text(view), ElementsAre("20: 2|2|2|2|"));
 }
 
+TEST_F(LateSubscribers, ALargeWindowThatMustComeWholeDoesSoAtMostEveryThirtySeconds) {
+  const TestView& view =
+      create({.window = {10s, 10s},
+              .terms = {{expr::call(">=", {col("ts"), col("window_start")}), [](auto&&...) { return true; }}},
+              .keys = {"meter"}});
+  // Too large for the node to keep, to compare with.
+  std::vector<Record> many(70'000, {.time = kHour - 5s});
+  for (int64_t meter = 0; Record& record : many) record.meter = meter++;
+  write(many, {});
+  follow_a_minute(view, Emit::kChanges);
+  for (int64_t meter = 0; meter < 5; ++meter) write_late({{meter, kHour - 4s}}, 4s);
+  const auto windows_sent = [&] { return std::ranges::count(news(view), false, &Event::more); };
+  EXPECT_EQ(windows_sent(), 1);
+  world->run_for(20s);
+  EXPECT_EQ(windows_sent(), 1);
+  expect_finals(view);
+}
+
 class LateSubscribersOf : public LateSubscribers, public testing::WithParamInterface<Emit> {};
 INSTANTIATE_TEST_SUITE_P(, LateSubscribersOf, testing::Values(Emit::kAll, Emit::kFinal, Emit::kChanges));
 
