@@ -273,6 +273,7 @@ Task<SharedWindowVersion> Recomputation::spool_parts(TimeRange window, const par
   WindowVersion window_version{.result = {window}, .spool = spool};
   annotate(window_version.result, marks);
   ranked_ = {};
+  ranked_records_.clear();
   const size_t page_rows = 2 * Piece::kPageRows / slice_.count;
   bool is_last = false;
   for (uint32_t index = 0; !is_last; ++index) {
@@ -343,8 +344,15 @@ Task<Recomputation::Part> Recomputation::sweep_part_of_top(TimeRange window,
   Charge charge(context_);
   Batch next;
   size_t rows_max = SIZE_MAX;
+  const bool is_first = ranked_records_.empty();
+  std::set<uint64_t> records = ranked_records_;
   for (slice_.index = 0; slice_.index < slice_.count; ++slice_.index) {
-    for (WindowResult& slice : (co_await sweep({window.end, window.end + 1us}, marks)).results) {
+    Chunk chunk = co_await sweep({window.end, window.end + 1us}, marks);
+    // A late record could move a group past the ranks that were given, so that it came twice or never.
+    records.insert(panes_->records_within(window));
+    if (!is_first && records.size() > 1)
+      throw Error(kClockMoved, "a large top of view \"{}\" changed while it was read", view_->def->name);
+    for (WindowResult& slice : chunk.results) {
       if (slice.error) co_return Part{std::move(slice)};
       if (slice.rows.rows == 0) continue;
       rows_max = std::min(rows_max, 1 + bytes_max / (1 + slice.rows.memory_bytes() / slice.rows.rows));
@@ -355,6 +363,7 @@ Task<Recomputation::Part> Recomputation::sweep_part_of_top(TimeRange window,
       charge.set(2 * next.memory_bytes());
     }
   }
+  ranked_records_ = std::move(records);
   Part part{{.window = window, .status = Status::kFinal}, next.rows < rows_max};
   part.result.rows = std::move(next);
   std::tie(part.result, ranked_) = co_await offload(

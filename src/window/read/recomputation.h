@@ -86,8 +86,9 @@ class Recomputation {
 
   // The groups that the store is for. A window with too many for this node is computed a part at a time.
   Shard slice_;
-  Batch last_key_;            // That take_part() has given.
-  Ranking::Progress ranked_;  // The same for a top.
+  Batch last_key_;                     // That take_part() has given.
+  Ranking::Progress ranked_;           // The same for a top.
+  std::set<uint64_t> ranked_records_;  // How many records the window had in each scan for those ranks.
   bool should_skip_ = true;
   bool is_slow_ = false;
   Duration chunk_span_;  // Of window ends. It grows for as long as the panes stay small.

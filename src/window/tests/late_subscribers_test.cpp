@@ -137,7 +137,7 @@ TEST_F(LateSubscribers, ALargeWindowThatMustComeWholeDoesSoAtMostEveryThirtySeco
               .terms = {{expr::call(">=", {col("ts"), col("window_start")}), [](auto&&...) { return true; }}},
               .keys = {"meter"}});
   // Too large for the node to keep, to compare with.
-  std::vector<Record> many(70'000, {.time = kHour - 5s});
+  std::vector<Record> many(240'000, {.time = kHour - 5s});
   for (int64_t meter = 0; Record& record : many) record.meter = meter++;
   write(many, {});
   follow_a_minute(view, Emit::kChanges);

@@ -88,5 +88,21 @@ TEST_F(TopViews, ASubscriberGetsMoreTiesThanFitInMemory) {
   EXPECT_GT(metric("query_spilled_bytes_total"), 0);
 }
 
+TEST_F(TopViews, OneThatALateRecordChangesBetweenItsPartsIsNotReadOn) {
+  form(3, 1, {.allowed_lateness = std::nullopt}, size_t{8} << 20);
+  const TestView& view =
+      create({.window = {10s, 10s}, .keys = {"meter"}, .top = {{1, Top::Ties::kShareRank}}});
+  std::vector<Record> some(2000, {.time = kStart - 15s});
+  for (int64_t meter = 0; meter < 96'000; write(some, {})) {
+    for (Record& record : some) record.meter = meter++;
+  }
+  write({}, kStart);
+  const std::unique_ptr<Reading> reading = nodes[0].windows->read({.view = view.def, .in_parts = true});
+  ASSERT_LT(world->run(reading->next())->rows.rows, 96'000);
+  write(std::vector<Record>{{95'999, kStart - 14s}}, {});
+  EXPECT_THAT([&] { world->run(reading->next()); },
+              testing::Throws<Error>(testing::Property(&Error::code, sqlstate::kUnavailable)));
+}
+
 }  // namespace
 }  // namespace millrace::window
