@@ -198,7 +198,7 @@ def test_a_node_that_was_replaced_before_the_loss_rejoins_like_any_other(cluster
 def test_a_running_feed_follows_its_cluster_into_the_next_incarnation(cluster: Cluster) -> None:
     meters = save_everywhere(cluster)
     meters.node = cluster[2]
-    command = [PROGRAM, "feed", "--cluster", cluster.addresses, meters.table, "--format", "ndjson"]
+    command = [str(PROGRAM), "feed", "--cluster", cluster.addresses, meters.table, "--format", "ndjson"]
     with subprocess.Popen(command, stdin=subprocess.PIPE, text=True) as feed:
         assert feed.stdin
         feed.stdin.write(ndjson([reading(1, 1)]))

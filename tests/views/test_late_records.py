@@ -113,10 +113,10 @@ def test_http_subscribers_get_the_window_or_its_changed_rows(shared_cluster: Clu
         changes = [follow(1, emit="changes"), follow(2, emit="changes")]
         filtered = follow(2, emit="changes", where="kw = 1")
         meters.save(reading(2, 11, 4))
-        for message in map(next, whole):
+        for message in [next(each) for each in whole]:
             assert (message["window_end"], message["status"]) == (at(20), "restated")
             assert loads(message["rows"]) == {1: 1, 2: 5, 3: 1}
-        first, same = map(next, changes)
+        first, same = [next(each) for each in changes]
         assert (first["status"], first["whole"], first["removed"]) == ("restated", False, [])
         assert loads(first["rows"]) == {2: 5}
         assert same == first
