@@ -116,7 +116,7 @@ def test_http_subscribers_get_the_window_or_its_changed_rows(shared_cluster: Clu
         for message in [next(each) for each in whole]:
             assert (message["window_end"], message["status"]) == (at(20), "restated")
             assert loads(message["rows"]) == {1: 1, 2: 5, 3: 1}
-        first, same = [next(each) for each in changes]
+        first, same = next(changes[0]), next(changes[1])
         assert (first["status"], first["whole"], first["removed"]) == ("restated", False, [])
         assert loads(first["rows"]) == {2: 5}
         assert same == first
@@ -236,7 +236,7 @@ def test_an_event_stream_resumes_after_a_changed_period(meters: Meters) -> None:
 
 
 def test_restate_within_changes_under_a_subscriber(meters: Meters) -> None:
-    with subscribe(meters.node, view=meters.view, emit="changes", since=at(0)) as opened:
+    with subscribe(meters.node, view=meters.view, emit="changes", since=at(-9999)) as opened:
         messages = past_finals(opened)
         meters.node.sql(f"ALTER MATERIALIZED VIEW {meters.view} SET (restate_within = '0')")
         meters.save(reading(2, 21))
@@ -248,6 +248,16 @@ def test_restate_within_changes_under_a_subscriber(meters: Meters) -> None:
         # It has been told to read that window again, and need not have done so.
         again = next_with(messages, type="window", window_end=at(30))
         assert again["whole"] and loads(again["rows"]) == {1: 1, 2: 2, 3: 2}
+
+
+def test_windows_before_a_chosen_start_come_only_as_a_period(meters: Meters) -> None:
+    with subscribe(meters.node, view=meters.view, emit="final", since=at(10)) as messages:
+        cursor = next_with(messages, window_end=at(30))["cursor"]
+    meters.save(reading(2, 1), reading(2, 11))
+    with subscribe(meters.node, view=meters.view, emit="final", after=cursor) as messages:
+        told = (each for each in messages if each["type"] != "progress")
+        assert {(each["type"], each["window_end"]) for each in (next(told), next(told))} == {
+            ("changed", at(10)), ("window", at(20))}
 
 
 def test_bad_choices_are_refused(meters: Meters) -> None:

@@ -9,6 +9,8 @@
 namespace millrace::window {
 namespace {
 
+constexpr std::string_view kChosen = "f";
+
 template <class T>
 bool read_number(std::string_view text, T& value, int base = 10) {
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value, base);
@@ -29,6 +31,11 @@ bool read_origin(std::string_view text, Cursor& cursor) {
          (dot == std::string_view::npos || read_number(text.substr(dot + 1), cursor.clock_term, 16));
 }
 
+bool read_suffix(std::string_view text, Cursor& cursor) {
+  cursor.chose_beginning = text.size() > 1 && text.ends_with(kChosen);
+  return read_time(text.substr(0, text.size() - (cursor.chose_beginning ? 1 : 0)), cursor.began_after);
+}
+
 std::string time_text(Timestamp time) { return time == kBeginningOfTime ? "" : std::to_string(micros(time)); }
 
 }  // namespace
@@ -45,7 +52,7 @@ Cursor Cursor::parse(std::string_view whole) {
                         (parts.size() < 5 || read_time(parts[4], cursor.claims_from)) &&
                         (parts.size() < 6 || read_number(parts[5], cursor.restating)) &&
                         (mark == std::string_view::npos || read_origin(text.substr(mark + 1), cursor)) &&
-                        (text == whole || read_time(whole.substr(text.size() + 1), cursor.began_after));
+                        (text == whole || read_suffix(whole.substr(text.size() + 1), cursor));
   if (!is_valid) throw Error(sqlstate::kInvalidParameter, "\"{}\" is not a cursor", whole.substr(0, 100));
   if (mark == std::string_view::npos) {
     throw Error(sqlstate::kInvalidParameter,
@@ -68,9 +75,12 @@ std::string Cursor::to_string() const {
   if (restating != 0) text += fmt::format(".{}", restating);
   text += fmt::format("_{:x}", cluster);
   if (clock_term != 0) text += fmt::format(".{:x}", clock_term);
-  return began_after == kBeginningOfTime ? text : text + suffix_for(began_after);
+  return began_after == kBeginningOfTime ? text : text + suffix_for(began_after, chose_beginning);
 }
 
-std::string Cursor::suffix_for(Timestamp began_after) { return "~" + time_text(began_after); }
+std::string Cursor::suffix_for(Timestamp began_after, bool chose_beginning) {
+  return fmt::format("~{}{}", time_text(began_after),
+                     chose_beginning && began_after != kBeginningOfTime ? kChosen : "");
+}
 
 }  // namespace millrace::window

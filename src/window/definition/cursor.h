@@ -31,7 +31,10 @@ struct Cursor {
   static constexpr uint64_t kUnknownTerm = UINT64_MAX;
   uint64_t clock_term = 0;
 
-  static std::string suffix_for(Timestamp began_after);
+  // It asked to begin there, and so wants no rows of earlier windows. This too is at the end.
+  bool chose_beginning = false;
+
+  static std::string suffix_for(Timestamp began_after, bool chose_beginning);
 
   auto operator<=>(const Cursor&) const = default;
 };

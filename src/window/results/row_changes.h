@@ -13,6 +13,8 @@ struct WindowChange {
   // Both have only the groups whose rows differ. A group that has left is only in `before`.
   SharedWindowVersion before;
   SharedWindowVersion after;
+
+  bool operator==(const WindowChange&) const = default;
 };
 
 struct RowChanges {

@@ -11,14 +11,13 @@ constexpr Duration kRetryDelay = 200ms;
 }  // namespace
 
 ChangeFollower::ChangeFollower(const Context& context, SharedView view, Channel& channel, Outbox& outbox,
-                               Sender& sender, Timestamp began_after, uint32_t exact_after)
+                               Sender& sender, Start start)
     : context_(context),
       view_(std::move(view)),
       channel_(channel),
       outbox_(outbox),
       sender_(sender),
-      began_after_(began_after),
-      exact_after_(exact_after) {
+      start_(start) {
   tasks_.spawn(run());
 }
 
@@ -59,17 +58,18 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
     return std::nullopt;
 
   const Timestamp covered_after =
-      follows_rows && cursor.restated >= std::max(exact_after_, result_log.exact_after())
+      follows_rows && cursor.restated >= std::max(start_.exact_after, result_log.exact_after())
           ? result_log.covered_after()
           : kEndOfTime;
   // Its options can change while its results stay.
   const SharedView current = context_.views.find(view_->id());
   const Duration within = (current ? current : view_)->restate_within();
+  const Timestamp wanted_after = start_.chose_beginning ? start_.began_after : kBeginningOfTime;
   EndSet recent;
   for (const partition::Change& change : marks.restatements.changes.after(cursor.restated, next.number)) {
     const TimeRange ends = ends_altered_by(change, view_->windows);
     if (is_empty(ends)) continue;
-    const Timestamp horizon = change.seal - within;
+    const Timestamp horizon = std::max(change.seal - within, wanted_after);
     next.announced.add_windows(intersection(ends, {.end = horizon + 1us}), view_->windows);
     recent.add_windows(intersection(ends, {.begin = horizon + 1us}), view_->windows);
     if (cursor.restating == 0) next.finals_through = std::max(next.finals_through, ends.end - 1us);
@@ -82,7 +82,8 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
     for (const WindowChange& change : changes->windows) {
       // The mergers may have yet to hear of a shorter restate_within.
       const Timestamp end = change.window.end;
-      if (recent.contains(end) || !next.announced.contains(end)) next.rows[end].push_back(change);
+      if (end > wanted_after && (recent.contains(end) || !next.announced.contains(end)))
+        next.rows[end].push_back(change);
     }
   }
   // A change from before a loss may have been folded into a later one, and its windows opened again.
@@ -104,7 +105,7 @@ Task<> ChangeFollower::send(Restatement restatement) {
   sender_.begin_restatement(restatement.number);
   const TimeRange left{sender_.cursor().restating_through + 1us, sender_.cursor().through + 1us};
   for (const auto& [end, changes] : restatement.rows) {
-    if (!sender_.can_take_rows(end, began_after_) ||
+    if (!sender_.can_take_rows(end, start_.began_after) ||
         std::ranges::any_of(changes, &WindowChange::must_be_read))
       restatement.to_read.add_windows({end, end + 1us}, view_->windows);
   }
@@ -131,11 +132,8 @@ Task<> ChangeFollower::send(Restatement restatement) {
 
 Task<> ChangeFollower::send_rows_before(Timestamp end, Restatement& restatement) {
   for (auto& rows = restatement.rows; !rows.empty() && rows.begin()->first < end; rows.erase(rows.begin())) {
-    const std::vector<WindowChange>& changes = rows.begin()->second;
-    for (const WindowChange& change : changes) {
-      co_await outbox_.wait_for_room();
-      co_await sender_.send_rows(change, &change == &changes.back());
-    }
+    co_await outbox_.wait_for_room();
+    co_await sender_.send_rows(rows.begin()->second);
   }
 }
 

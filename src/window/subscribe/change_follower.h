@@ -18,10 +18,15 @@ class ChangeFollower {
   // A change whose rows have taken this long is announced without them.
   static constexpr Duration kAnnounceAfter = 45s;
 
-  // The subscriber has had no window that ends by `began_after`. `exact_after` is as in the result log, for
-  // windows that other mergers may have given it. Destroy it only while `sender` is paused.
+  struct Start {
+    Timestamp began_after;  // These two are as in Cursor.
+    bool chose_beginning;
+    uint32_t exact_after;  // As in the result log, for the windows that the subscriber came with.
+  };
+
+  // Destroy it only while `sender` is paused.
   ChangeFollower(const Context& context, SharedView view, Channel& channel, Outbox& outbox, Sender& sender,
-                 Timestamp began_after, uint32_t exact_after);
+                 Start start);
 
   // Call every second or two, but not within a window.
   void announce_overdue();
@@ -31,7 +36,7 @@ class ChangeFollower {
   struct Restatement {
     uint32_t number = 0;
     Timestamp finals_through = kBeginningOfTime;  // These must be sent first.
-    EndSet announced;                             // They are before restate_within.
+    EndSet announced;                             // They are before restate_within, or a chosen beginning.
     EndSet to_read;
     std::map<Timestamp, std::vector<WindowChange>> rows;  // By end.
     Stamp place = 0;                                      // In the result log's changes, after these.
@@ -51,8 +56,7 @@ class ChangeFollower {
   Channel& channel_;
   Outbox& outbox_;
   Sender& sender_;
-  Timestamp began_after_;
-  uint32_t exact_after_;
+  Start start_;
   Stamp place_ = 0;
   // When, and which ends, were read to be sent whole. Of the last kWholePeriod.
   std::deque<std::pair<Instant, TimeRange>> sent_whole_;

@@ -186,6 +186,33 @@ WindowResult passing(const WindowResult& all, const std::optional<expr::Evaluato
   return result;
 }
 
+// The rows of `result` whose groups are not in `other`.
+WindowResult without(WindowResult result, const WindowResult& other) {
+  if (result.rows.rows == 0 || other.rows.rows == 0) return result;
+  const Rows matches = match_rows(other.keys, result.keys);
+  const Rows kept = rows_where(matches.size(), [&](size_t row) { return matches[row] == kNoRow; });
+  result.rows = result.rows.take(kept);
+  result.keys = result.keys.take(kept);
+  return result;
+}
+
+// One change that has the effect of all, on whichever of their versions the subscriber has. Its `before` has
+// only the groups that leave.
+WindowChange sum_of(std::span<const WindowChange> changes, const std::optional<expr::Evaluator>& filter) {
+  WindowResult changed = slice_of(changes.back().after->result, 0, 0);
+  WindowResult removed = changed;
+  for (const WindowChange& change : changes) {
+    const WindowResult after = passing(change.after->result, filter);
+    if (after.error) return change;
+    WindowResult gone = without(passing(change.before->result, filter), after);
+    gone.error.reset();
+    changed = united({after, without(without(changed, change.before->result), change.after->result)});
+    removed = united({gone, without(without(removed, gone), after)});
+  }
+  return {changed.window, std::make_shared<WindowVersion>(std::move(removed)),
+          std::make_shared<WindowVersion>(std::move(changed))};
+}
+
 uint64_t digest_of_passing(const View& view, const WindowResult& result) {
   if (result.error) return checksum(result.error->message()) | 1;
   if (result.rows.rows == 0) return 0;
@@ -206,8 +233,13 @@ bool tells_anything(const Delivery& delivery, const WindowResult& result, const 
 
 // The first event has up to `count` rows. `take` is given each, and says how many the next may have. Returns
 // the digest.
-uint64_t make_events(const View& view, const std::optional<expr::Evaluator>& filter, const Delivery& delivery,
+uint64_t make_events(const View& view, const std::optional<expr::Evaluator>& filter, Delivery delivery,
                      size_t count, const std::function<size_t(Event)>& take) {
+  if (!delivery.changes.empty()) {
+    const WindowChange sum = sum_of(delivery.changes, filter);
+    delivery.window_version = sum.after;
+    if (delivery.previous) delivery.previous = sum.before;
+  }
   WindowResult result = passing(delivery.window_version->result, filter);
   if (delivery.is_restated && result.status == Status::kFinal) result.status = Status::kRestated;
   const uint64_t digest = is_closed(result.status) ? digest_of_passing(view, result) : 0;

@@ -19,6 +19,7 @@ struct Delivery {
   bool more = false;         // The window version is only some of the window's rows, and not the last.
   bool is_restated = false;  // The subscriber has passed its final.
   std::optional<uint64_t> known_digest;  // Of what the subscriber has. If it is the same, nothing is sent.
+  std::vector<WindowChange> changes;     // If the window has several, their sum is sent in place of the last.
   std::optional<uint32_t> restatement;   // As in Event.
 
   bool is_spooled = false;

@@ -159,23 +159,23 @@ bool Sender::can_take_rows(Timestamp end, Timestamp began_after) const {
          (end > began_after && !options_.filter && view_->def->replacement == 0);
 }
 
-Task<> Sender::send_rows(WindowChange change, bool is_last_of_window) {
+Task<> Sender::send_rows(std::vector<WindowChange> changes) {
   const Turns::Turn turn = co_await take_turn();
-  const Timestamp end = change.window.end;
+  const Timestamp end = changes.back().window.end;
   const SentWindow had = sent_.find(end);
-  Delivery delivery =
-      delivery_of(change.after, had.revision + 1, is_last_of_window ? after_restated(end) : cursor_);
+  Delivery delivery = delivery_of(changes.back().after, had.revision + 1, after_restated(end));
   delivery.is_restated = true;
   // The rows that differ from none are all that there are, so a window's first message is whole.
   if (had.revision == 0) {
     delivery.known_digest = 0;
   } else {
-    delivery.previous = change.before;
+    delivery.previous = changes.back().before;
   }
+  if (changes.size() > 1) delivery.changes = std::move(changes);
   const Posted posted = co_await post(delivery, Priority::kRevision);
   if (posted.reach != Posted::Reach::kNothing)
     sent_.note({.end = end, .revision = delivery.revision, .state = state_after(posted.has_failed)});
-  if (is_last_of_window) restate_through(end);
+  restate_through(end);
 }
 
 Task<> Sender::send_changed(TimeRange period, Timestamp restating_through) {

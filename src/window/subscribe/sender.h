@@ -63,7 +63,8 @@ class Sender {
   bool has_baseline(Timestamp end) const;
   // Whether the subscriber has a version of that window to which rows can be added.
   bool can_take_rows(Timestamp end, Timestamp began_after) const;
-  Task<> send_rows(WindowChange change, bool is_last_of_window);
+  // All of one window, in order. They make one message.
+  Task<> send_rows(std::vector<WindowChange> changes);
   // Tells of a period whose rows are not sent. That completes the windows that end by `restating_through`.
   Task<> send_changed(TimeRange period, Timestamp restating_through);
 

@@ -9,7 +9,7 @@ Subscriber::Subscriber(const Context& context, Channels& channels, Backlog& back
   for (const ViewPtr& view : request.views) {
     const auto from =
         request.from.transform([&](Timestamp shown) { return shown + window_of(view->plan).lag(); });
-    options[view->id] = {{request.emit, request.json}, {}, from};
+    options[view->id] = {{request.emit, request.json}, {}, from, from.has_value()};
   }
   for (const auto& [view, filter] : request.filters) options.at(view).sending.filter = filter;
   if (options.empty()) throw Error(sqlstate::kInvalidParameter, "name a view to subscribe to");
@@ -24,6 +24,7 @@ Subscriber::Subscriber(const Context& context, Channels& channels, Backlog& back
     if (text.contains('~')) {
       const Timestamp began_after = std::exchange(cursor.began_after, kBeginningOfTime);
       found->second.from = std::min(began_after, found->second.from.value_or(kEndOfTime));
+      found->second.chose_beginning = std::exchange(cursor.chose_beginning, false);
     }
     found->second.after = cursor;
   }
@@ -38,7 +39,7 @@ Subscriber::Subscriber(const Context& context, Channels& channels, Backlog& back
 }
 
 std::string Subscriber::cursor_suffix(const Event& event) const {
-  return event.cursor.empty() ? "" : Cursor::suffix_for(views_.at(event.view->id).began_after());
+  return event.cursor.empty() ? "" : views_.at(event.view->id).cursor_suffix();
 }
 
 Task<> Subscriber::report_progress(Signal& heartbeat) {

@@ -1,5 +1,6 @@
 #include "window/subscribe/view_subscription.h"
 
+#include "base/handle.h"
 #include "catalog/model/rollups.h"
 #include "partition/clock/client.h"
 #include "window/definition/marks.h"
@@ -42,6 +43,7 @@ ViewSubscription::ViewSubscription(const Context& context, Channels& channels, O
       after_(options.after),
       from_(options.from),
       began_after_(options.from.value_or(kBeginningOfTime)),
+      chose_beginning_(options.chose_beginning),
       sender_(context, outbox, std::move(options.sending)) {}
 
 Task<> ViewSubscription::run() {
@@ -136,8 +138,9 @@ void ViewSubscription::begin_following(const partition::ClockState& marks) {
   altered.add(marks.restatements.changes.after(0, std::max(cursor.restated, cursor.restating)),
               view_->windows);
   history_through_ = altered.empty() ? kBeginningOfTime : altered.hull().end - 1us;
-  changes_.emplace(context_, view_, *channel_, outbox_, sender_, began_after_,
-                   after_ ? marks.restatements.issued + 1 : 0);
+  changes_.emplace(
+      context_, view_, *channel_, outbox_, sender_,
+      ChangeFollower::Start{began_after_, chose_beginning_, after_ ? marks.restatements.issued + 1 : 0});
   stage_ = Stage::kFollowing;
 }
 
@@ -183,6 +186,8 @@ Task<bool> ViewSubscription::step() {
     if (needs_new_cursor()) {
       const bool was_reported =
           closed_through(view_->windows, through) <= std::max(reported_through_, passed_through_);
+      is_renewing_cursor_ = true;
+      const std::shared_ptr<void> renewing = on_release([this] { is_renewing_cursor_ = false; });
       co_await sender_.renew_cursor(was_reported ? Status::kRestated : Status::kFinal);
       co_return true;
     }
@@ -269,7 +274,7 @@ void ViewSubscription::report_progress() {
   } else if (!context_.views.exists(view_->id())) {
     return outbox_.fail(Error(sqlstate::kUndefinedTable, "view \"{}\" has been dropped", view_->def->name));
   }
-  if (sender_.is_within_window()) return;
+  if (sender_.is_within_window() || is_renewing_cursor_) return;
   Event progress{.type = Event::Type::kProgress, .view = view_->def, .waiting_for = {"table clock"}};
   try {
     const std::shared_ptr<partition::ClockFollower> clock = context_.partitions.clock(view_->table());

@@ -14,6 +14,7 @@ class ViewSubscription {
     Sender::Options sending;
     std::optional<Cursor> after;
     std::optional<Timestamp> from;
+    bool chose_beginning = false;  // As in Cursor.
   };
 
   ViewSubscription(const Context& context, Channels& channels, Outbox& outbox, SharedView view,
@@ -22,7 +23,7 @@ class ViewSubscription {
   // Never ends, except by failing the outbox.
   Task<> run();
   void report_progress();
-  Timestamp began_after() const { return began_after_; }
+  std::string cursor_suffix() const { return Cursor::suffix_for(began_after_, chose_beginning_); }
 
  private:
   enum class Stage : uint8_t {
@@ -50,7 +51,8 @@ class ViewSubscription {
   SharedView view_;
   std::optional<Cursor> after_;
   std::optional<Timestamp> from_;
-  Timestamp began_after_;  // It has been sent no window that ends by this.
+  Timestamp began_after_;  // It has been sent no final that ends by this.
+  bool chose_beginning_;
 
   Stage stage_ = Stage::kStarting;
   std::shared_ptr<Channel> channel_;  // Null at first.
@@ -65,6 +67,7 @@ class ViewSubscription {
   // Before it resumed, progress may have passed windows as far as this, which were empty then.
   Timestamp passed_through_ = kBeginningOfTime;
   Instant history_waits_until_;
+  bool is_renewing_cursor_ = false;  // No progress may overtake that window.
   std::optional<ChangeFollower> changes_;
 };
 

@@ -100,6 +100,25 @@ TEST_F(LateSubscribers, OnlyTheRowsThatChangeOrLeaveAreSent) {
   expect_finals(view);
 }
 
+TEST_F(LateSubscribers, AChangeIsOneMessageThoughOthersWereGivenVersionsInBetween) {
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}, .skipped = 0});
+  follow_a_minute(view, Emit::kChanges);
+  // It takes a restatement at once, so the others are pending together.
+  write_late({{1, kHour + 1s}}, 700ms);
+  news(view);
+  std::vector<std::unique_ptr<Subscription>> others;
+  for (const Record& late : {Record{2, kHour + 11s}, Record{3, kHour + 11s}, Record{2, kHour + 12s}}) {
+    write({&late, 1}, {});
+    read(1, {.view = view.def, .ends = {kHour + 20s, kHour + 21s}});
+    others.push_back(nodes[others.size()].windows->subscribe(
+        {.views = {view.def}, .emit = Emit::kChanges, .from = kHour}));
+    world->run_for(100ms);
+  }
+  world->run_for(10s);
+  EXPECT_THAT(news_as_text(view), ElementsAre(testing::StartsWith("20: 3|2|3|3| - 2|")));
+  expect_finals(view);
+}
+
 TEST_F(LateSubscribers, AGroupThatDropsOutOfATopIsRemoved) {
   const TestView& view =
       create({.window = {10s, 10s}, .keys = {"meter"}, .top = ModelView::Best{2, Top::Ties::kByKeys}});
@@ -137,11 +156,12 @@ TEST_F(LateSubscribers, ALargeWindowThatMustComeWholeDoesSoAtMostEveryThirtySeco
               .terms = {{expr::call(">=", {col("ts"), col("window_start")}), [](auto&&...) { return true; }}},
               .keys = {"meter"}});
   // Too large for the node to keep, to compare with.
-  std::vector<Record> many(240'000, {.time = kHour - 5s});
+  std::vector<Record> many(240'000, {.time = kHour + 5s});
   for (int64_t meter = 0; Record& record : many) record.meter = meter++;
+  write({}, kHour);
   write(many, {});
   follow_a_minute(view, Emit::kChanges);
-  for (int64_t meter = 0; meter < 5; ++meter) write_late({{meter, kHour - 4s}}, 4s);
+  for (int64_t meter = 0; meter < 5; ++meter) write_late({{meter, kHour + 6s}}, 4s);
   const auto windows_sent = [&] { return std::ranges::count(news(view), false, &Event::more); };
   EXPECT_EQ(windows_sent(), 1);
   world->run_for(20s);
@@ -157,8 +177,32 @@ TEST_P(LateSubscribersOf, AClosedWindowsFirstRowsComeWhole) {
   follow_a_minute(view, GetParam());
   write({}, kHour + 2min);
   world->run_for(3s);
-  write_late({{2, kHour + 71s}, {2, kHour - 15s}});
-  EXPECT_THAT(news_as_text(view), ElementsAre("-10 whole: 2|1|||", "80 whole: 2|1|||"));
+  write_late({{2, kHour + 71s}});
+  EXPECT_THAT(news_as_text(view), ElementsAre("80 whole: 2|1|||"));
+}
+
+TEST_P(LateSubscribersOf, WindowsBeforeTheBeginningComeOnlyIfThatWasNotChosenAlsoAfterAResume) {
+  const TestView& chosen = create({.window = {10s, 10s}});
+  const TestView& other = create({.window = {10s, 10s}, .keys = {"meter"}});
+  follow_a_minute(chosen, GetParam());
+  subscribe(0, {.views = {other.def}, .emit = GetParam()});
+  world->run_for(3s);
+  news(other);
+  for (size_t node = 0; node < 2; ++node) {
+    const Timestamp time = kHour - 1min * (node + 1);
+    write_late({{2, time}});
+    EXPECT_THAT(news(chosen), IsEmpty());
+    EXPECT_THAT(std::exchange(told[chosen.def->id].changed, {}), ElementsAre(TimeRange{time, time + 10s}));
+    EXPECT_THAT(news_as_text(other), ElementsAre(testing::EndsWith("whole: 2|1|||")));
+    if (node > 0) break;
+    nodes[0].machine->kill();
+    // The ways out add this to each cursor.
+    subscribe(1, {.views = {chosen.def, other.def},
+                  .emit = GetParam(),
+                  .after = {told[chosen.def->id].cursor + Cursor::suffix_for(kHour, true),
+                            told[other.def->id].cursor + Cursor::suffix_for(kHour + 50s, false)}});
+    world->run_for(5s);
+  }
 }
 
 TEST_P(LateSubscribersOf, ChangesBeforeRestateWithinAreOneMessageWithoutRows) {

@@ -109,7 +109,7 @@ TEST_F(Restatements, LiveFinalsOvertakeOneThatTakesLongToSend) {
   const TestView& view = create({.window = {1s, 1s}, .restate_within = 4h});
   write({}, kStart);
   const std::unique_ptr<Subscription> first =
-      nodes[0].windows->subscribe({.views = {view.def}, .emit = Emit::kFinal, .from = kStart});
+      nodes[0].windows->subscribe({.views = {view.def}, .emit = Emit::kFinal});
   Told& subscriber = told[view.def->id];
   const auto read_for_a_second = [&] {
     for (const EventPtr& event : world->run(first->next())) subscriber.take(*event, 0);
@@ -142,7 +142,7 @@ TEST_F(Restatements, OneThatTakesLongToFindItsFirstWindowArrivesBesideLiveFinals
                          [](const Record& record, TimeRange) { return record.district == 1; }}},
               .restate_within = 100h});
   write({}, kStart);
-  subscribe(0, {.views = {view.def}, .emit = Emit::kFinal, .from = kStart});
+  subscribe(0, {.views = {view.def}, .emit = Emit::kFinal});
   world->run_for(3s);
   std::vector<Record> late(60);
   for (Timestamp time = kStart - 61h; Record& record : late) record.time = time += 1h;
