@@ -33,6 +33,9 @@ A zone that is stated falsely cannot be noticed, since the input is then the sam
 | A flag on expressions | They are stored field by field, so it would change a format |
 | **Convert each local time twice, in two zones, within a call that fails if they differ** | Chosen. It folds away for a constant with an offset, and checks text row by row. After binding, the checks that do not flow into the event time are taken out. One that is overlooked refuses, and never stores |
 
+The first version followed only values of type `timestamptz`, and stopped at plain views. Both stored local times as UTC: `to_timestamp(extract(epoch ...))`, and a cast in a view.
+Now everything but conditions is followed. A view cannot take the statement's zone, since a reader could then change which rows it shows. So one in UTC is checked unless the statement states UTC.
+
 A text parameter is parsed before the statement is bound, when the table's zone may still change. So one without an offset travels as a `timestamp`, and is converted at binding.
 
 With a table's zone, the whole `INSERT` runs in it. Applying it only to the stored value would shift `now()::timestamp`, which is made in one zone and read in another.

@@ -51,6 +51,7 @@ Type common_numeric_type(std::span<const Expr> values) {
 Expr with_zone_check(Context context, const std::function<Expr(const Context&)>& read) {
   context.lacks_zone = false;
   Expr time = read(context);
+  if (context.zone != "UTC") return time;  // Somebody has chosen it, since it is not the default.
   context.zone = "<+01>-01";
   Expr elsewhere = read(context);
   if (time == elsewhere) return time;

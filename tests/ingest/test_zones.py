@@ -23,6 +23,9 @@ SOURCES = {
     "timestamp": "VALUES (1, timestamp '{}')",
     "sum": "VALUES (1, timestamptz '{}' + interval '1 hour' - interval '60 minutes')",
     "template": "VALUES (1, to_timestamp('{}', 'YYYY-MM-DD HH24:MI:SS'))",
+    "epoch": "VALUES (1, to_timestamp(floor(extract(epoch FROM timestamptz '{}') / 900) * 900))",
+    "epoch column": "SELECT 1, to_timestamp(max(extract(epoch FROM t::timestamptz))) "
+                    "FROM (VALUES ('{}'::text)) AS times(t)",
     "fields": "VALUES (1, make_timestamptz(2025, 7, 1, 12, 0, 0))",
     "selected": "SELECT 1, '{}'",
     "column": "SELECT 1, t FROM (VALUES (timestamp '{}')) AS times(t)",
@@ -103,6 +106,35 @@ def test_a_time_that_the_tables_zone_has_twice_is_refused(shared_cluster: Cluste
     with meters.node.connect() as connection, pytest.raises(psycopg.DataError, match="comes twice"):
         write(connection, meters.table, way, "2025-10-26 02:30:00")
     assert hours(meters) == []
+
+
+@pytest.mark.parametrize("zone", ["", BERLIN])
+def test_a_plain_view_does_not_make_a_local_time_utc(shared_cluster: Cluster, zone: str) -> None:
+    meters = Meters(shared_cluster[0], zone, view=False, partitions=1)
+    local = f"FROM (VALUES ('{LOCAL}'::text)) AS times(t)"
+    with meters.node.connect() as connection:
+        def create(query: str) -> None:
+            connection.execute(f"CREATE OR REPLACE VIEW {meters.view} AS {query}".encode())
+
+        def insert() -> None:
+            connection.execute(f"INSERT INTO {meters.table} (meter, ts) TABLE {meters.view}".encode())
+
+        create(f"SELECT 1 AS meter, t::timestamptz {local}")
+        for setting in "DEFAULT", "'Asia/Tokyo'":
+            connection.execute(f"SET TimeZone = {setting}".encode())
+            with pytest.raises(psycopg.errors.InvalidDatetimeFormat, match="plain view.*AT TIME ZONE"):
+                insert()
+        assert hours(meters) == []
+        connection.execute("SET TimeZone = 'UTC'")
+        insert()
+        connection.execute("SET TimeZone = 'Asia/Tokyo'")
+        create(f"SELECT 1 AS meter, t::timestamptz {local}")
+        connection.execute("RESET TimeZone")
+        insert()
+        create(f"""SELECT 1 AS meter, t::timestamp AT TIME ZONE 'Europe/Berlin' AS t {local}
+                   WHERE t::timestamptz < now()""")
+        insert()
+    assert hours(meters) == [3, 10, 12]
 
 
 def test_a_startup_parameter_gives_the_zone(shared_cluster: Cluster) -> None:

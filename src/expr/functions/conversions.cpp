@@ -259,8 +259,11 @@ void add_conversions(Registry& registry) {
   registry.add_generic("clear time", clear_time);
   define(registry, std::string(kZoneCheck), [](Timestamp in_utc, Timestamp elsewhere) {
     if (in_utc == elsewhere) return in_utc;
-    throw format::MissingZone(
+    const format::MissingZone missing(
         absl::FormatTime("%Y-%m-%d %H:%M:%E*S", absl::FromUnixMicros(micros(in_utc)), absl::UTCTimeZone()));
+    throw format::MissingZone(Error(missing.code(),
+                                    "{}. A plain view takes no zone from these: use AT TIME ZONE in it",
+                                    missing.message()));
   });
   registry.add_generic("cast", prepare_cast).can_fail = [](const Expr& call) {
     const Type from = call.args[0].type;

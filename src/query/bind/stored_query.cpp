@@ -111,7 +111,6 @@ Plan bind_plain_view(Binder& binder, const PlainView& view) {
   inner.catalog_outside_view = inner.whole_catalog();
   inner.catalog = catalog_within(view, *inner.catalog_outside_view);
   inner.context.zone = view.zone;
-  inner.context.lacks_zone = false;
   inner.context.date_order = date_order_in(view.date_style);
   const Statement create = Statement::parse(view.sql).at(0);
   Plan rows = bind_within(binder, std::move(inner), create, *create.tree().view_stmt->query);

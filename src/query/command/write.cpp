@@ -256,8 +256,10 @@ Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
   std::set<size_t> listed;
   if (target.stream) {
     take_zone_of(*target.stream, environment);
-    environment.context.lacks_zone =
-        environment.parameters && !environment.settings.has_zone() && !target.stream->options.zone;
+    // Another zone does not reach into a plain view, which keeps its creator's: by default, UTC.
+    const bool states_utc =
+        environment.context.zone == "UTC" && (environment.settings.has_zone() || target.stream->options.zone);
+    environment.context.lacks_zone = environment.parameters && !states_utc;
     if (insert.select_stmt) note_listed_parameters(*insert.select_stmt->select_stmt, listed);
   }
   expr::Context storing = environment.context;

@@ -8,7 +8,7 @@ namespace {
 
 using Columns = std::set<uint32_t>;
 
-// Follows columns of a plan back to where their values come from, for as long as those are timestamptz.
+// Follows columns of a plan back to where their values come from, but not into conditions.
 class CheckFinder {
  public:
   void follow(Plan& plan, Columns wanted) {
@@ -33,7 +33,7 @@ class CheckFinder {
 
  private:
   void follow(const Expr& value, Columns& used) {
-    if (value.type != expr::kTimestamp) return;
+    if (value.type == expr::kBoolean) return;
     if (value.is_column()) used.insert(value.index);
     if (value.kind == Expr::Kind::kParameter) parameters_.insert(value.index);
     if (value.is_call(expr::kZoneCheck)) checks_.insert(value);
