@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kPatience = 4s;
 constexpr Duration kPullSpanMin = 100ms;
+constexpr int kFirstChunkSlides = 4;
 constexpr Duration kChunkSpanMax = 100 * WindowSpec::kSizeMax;
 constexpr uint32_t kChunkWindowsMax = 1024;
 constexpr uint64_t kSmallChunkRecords = 1 << 24;
@@ -47,7 +48,7 @@ Recomputation::Recomputation(const Context& context, SharedView view, Options op
     : context_(context),
       view_(std::move(view)),
       options_(options),
-      chunk_span_(4 * view_->plan.window.slide),
+      chunk_span_(kFirstChunkSlides * view_->plan.window.slide),
       charge_(context) {
   may_unroll_ = !options_.each_alone && UnrolledView::suits(*view_);
   options_.each_alone |= view_->depends_on_window;
@@ -104,7 +105,9 @@ Task<Chunk> Recomputation::take(TimeRange ends, partition::ClockState marks) {
   const Windows& windows = view_->windows;
   // Panes that were pulled while they were open may lack records.
   if (std::exchange(watermark_, marks.seal()) != marks.seal()) workspace_ = nullptr;
-  if (std::exchange(should_skip_, false)) ends = co_await skip_empty(ends, marks.seal());
+  // A survey costs about as much as the one pull that it could spare.
+  if (std::exchange(should_skip_, false) && ends.begin + kFirstChunkSlides * windows.spec().slide < ends.end)
+    ends = co_await skip_empty(ends, marks.seal());
   ends = windows.trimmed(ends);
   if (is_empty(ends)) co_return {.rest = ends};
 
