@@ -211,3 +211,23 @@ def test_a_running_feed_follows_its_cluster_into_the_next_incarnation(cluster: C
         cluster[0].start()
         feed.communicate(ndjson([{"meter": 2, "ts": at(2)}]))
     assert feed.returncode == 0 and meters_in(cluster[2], meters) == [0, 1, 2]
+
+
+def test_empty_founders_do_not_found_a_shard_again_that_has_gone_on_elsewhere(
+        make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(5)
+    cluster.form()
+    *wiped, survivor = cluster.nodes
+    tables = [Meters(survivor, partitions=6) for _ in range(12)]   # So that it founds only some shards.
+    cluster.await_health()
+    for node in wiped:
+        node.wipe()
+    cluster.recover()
+    survivor.pause()   # So that they all join at once.
+    for node in wiped:
+        node.start()
+    survivor.resume()
+    cluster.await_health()
+    for meters in tables:
+        meters.save(reading(0, 1))
+    assert not any(node.has_stopped() for node in cluster.nodes)
