@@ -4,26 +4,36 @@ Each file here records one design decision: the problem, the options that were t
 [`bugs/`](bugs) has a note for each bug, and `patches/` the code of designs that were built and not chosen.
 Entries use the names that the code had when they were written.
 
+- [The console says only what it knows](a-console-that-tells-the-truth.md)
 - [Rows set aside are deduplicated when read](aside-without-identity.md)
 - [Backups are logical](backup.md)
 - [The baseline](baseline.md)
 - [The benchmark's design](benchmark.md)
 - [The catalog and placement](catalog.md)
 - [Making any set of views cheap](cheap-views.md)
+- [Windows that are closed on the right](closed-windows.md)
 - [Damage that nobody reads, and disks that take no more](disks.md)
 - [Months, a top N, filters and replacing a view](everyday-views.md)
 - [Expressions and aggregate states](expressions.md)
 - [The fault run on real processes](fault-run.md)
 - [Figures from before 0.3.0](figures-of-0.2.0.md)
+- [An upload's first values win](first-values-win.md)
 - [What a flush, a merge and a copy cost](flush-and-merge.md)
+- [Readers and subscribers follow changes, and no final waits for one](following-changes.md)
+- [Each recovery begins a new incarnation](incarnations.md)
 - [Knowing which Kafka log an offset counts in](kafka-landmarks.md)
 - [Kafka subscriptions](kafka.md)
+- [The catalog logs a large change in pieces](large-changes-in-pieces.md)
 - [A group for each of thirty million meters](large-views.md)
+- [Late records are ordinary rows, and a restatement moves nothing](late-records.md)
+- [Looking up and storing late rows](late-rows-on-disk.md)
+- [Ordered folders, ordinary names, and checks that run side by side](layout-and-ci.md)
 - [A voter is a node and a lineage](lineages.md)
 - [From socket to log to reply](links-and-beats.md)
 - [Losing a zone, and the busiest node](losing-a-zone.md)
 - [Mergers that a failure cannot multiply](mergers.md)
 - [One event loop a node, with workers beside it](one-loop-and-workers.md)
+- [One SQL text has one meaning](one-meaning.md)
 - [Past the peak](overload.md)
 - [Calls go around a broken link](partial-cuts.md)
 - [Query plans](query-plans.md)
@@ -31,7 +41,10 @@ Entries use the names that the code had when they were written.
 - [Fewer events: relays, leaders and groups](relays-and-leaders.md)
 - [Faults found by rereading the manual's caveats](release-review.md)
 - [Raft on one shared log](replication.md)
+- [A request is judged as of the pause that it outlived](requests-and-pauses.md)
+- [A restore changes nothing that it can keep](restores.md)
 - [What the table clock must take back](retention-and-loss.md)
+- [Retention waits for reports](retention-holds.md)
 - [Taking a right away](rights.md)
 - [Views that outlive their records](rollups.md)
 - [The runtime and its simulation](runtime.md)
@@ -39,18 +52,26 @@ Entries use the names that the code had when they were written.
 - [Scans](scans.md)
 - [Fencing writes against an old catalog](schema-fence.md)
 - [Searching components](searches.md)
+- [A certificate that says nothing about the secret, and tokens that can be revoked](secrets-and-tokens.md)
 - [The SQL and HTTP ports](server.md)
+- [One hold on the watermark](simpler-holds.md)
 - [Costs in the simulation](simulated-costs.md)
 - [The whole-cluster simulation](simulation.md)
 - [Clients and name servers that stall](stalled-clients.md)
 - [Stalls that were seen once, on machines that are gone](stalls-seen-once.md)
+- [A time without an offset needs a stated zone](stated-zones.md)
 - [Storage](storage.md)
 - [The table clock commits conclusions, not reports](table-clock.md)
+- [The cluster's time is an interval](time-as-an-interval.md)
+- [Drops leave tombstones](tombstones.md)
 - [Transactions over the catalog](transactions.md)
 - [Input that can be read in two ways](unclear-input.md)
 - [Reading and printing values](value-formats.md)
 - [Standing queries](views.md)
+- [What counts against a caller's patience](waiting-for-partitions.md)
 - [Text is cut in runs and read by the vector, and no odd input may lose by the frames](ways-in.md)
+- [What cannot be confirmed is refused](what-cannot-be-confirmed.md)
 - [What followers keep](what-followers-keep.md)
 - [What the fixes of 0.4.0 cost](what-the-fixes-cost.md)
+- [A witness outside the machine](witness-outside.md)
 - [The write path: where a record's time goes](write-path.md)
