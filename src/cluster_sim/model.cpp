@@ -20,7 +20,8 @@ bool can_reach(const Totals& row, const Totals& counted, std::span<const int32_t
   if (counted.count == row.count) return counted == row;
   if (counted.count + std::ssize(loads) < row.count || counted.total > row.total || counted.top > row.top)
     return false;
-  return --steps_left < 0 || can_reach(row, with(counted, loads.front()), loads.subspan(1), steps_left) ||
+  if (--steps_left < 0) return true;
+  return can_reach(row, with(counted, loads.front()), loads.subspan(1), steps_left) ||
          can_reach(row, counted, loads.subspan(1), steps_left);
 }
 

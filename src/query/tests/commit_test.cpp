@@ -7,7 +7,6 @@ namespace millrace::query {
 namespace {
 
 using testing::ElementsAre;
-using testing::HasSubstr;
 
 constexpr const char* kStream =
     "CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = ts, partitions = 2, "

@@ -63,6 +63,7 @@ class LatePanes : public ClusterTest {
   void write_meters(int64_t meters, TimeRange times) {
     for (Timestamp time = times.begin; time < times.end; time += 10s) {
       std::vector<Record> some;
+      some.reserve(meters);
       for (int64_t meter = 0; meter < meters; ++meter) some.push_back({meter, time, 1, "day", meter % 100});
       write(some, time + 10s);
       world->run_for(1s);
