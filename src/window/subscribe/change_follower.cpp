@@ -37,12 +37,20 @@ Task<> ChangeFollower::follow_next() {
   std::optional<Restatement> restatement = next_restatement();
   if (!restatement) {
     co_await channel_.restated().wait();
-  } else if (const Instant due = due_at(*restatement); due > context_.runtime.now()) {
+    co_return;
+  }
+  while (sender_.cursor().through < restatement->finals_through) co_await sender_.advanced().wait();
+  if (const Instant due = due_at(*restatement); due > context_.runtime.now()) {
+    restatement.reset();
     co_await sleep(context_.runtime, due - context_.runtime.now());
   } else {
-    while (sender_.cursor().through < restatement->finals_through) co_await sender_.advanced().wait();
     co_await send(std::move(*restatement));
   }
+}
+
+void ChangeFollower::note_restated(Timestamp end) {
+  if (sender_.options().emit != Emit::kChanges)
+    sent_whole_.emplace_back(context_.runtime.now(), TimeRange{end, end + 1us});
 }
 
 // One that was begun is finished first, so that a subscriber which keeps losing its node still gets ahead.

@@ -28,6 +28,8 @@ class ChangeFollower {
   ChangeFollower(const Context& context, SharedView view, Channel& channel, Outbox& outbox, Sender& sender,
                  Start start);
 
+  // The subscription is about to send this window as restated by itself, which counts for kWholePeriod.
+  void note_restated(Timestamp end);
   // Call every second or two, but not within a window.
   void announce_overdue();
 

@@ -186,6 +186,7 @@ Task<bool> ViewSubscription::step() {
     if (needs_new_cursor()) {
       const bool was_reported =
           closed_through(view_->windows, through) <= std::max(reported_through_, passed_through_);
+      if (was_reported) changes_->note_restated(closed_through(view_->windows, through));
       is_renewing_cursor_ = true;
       const std::shared_ptr<void> renewing = on_release([this] { is_renewing_cursor_ = false; });
       co_await sender_.renew_cursor(was_reported ? Status::kRestated : Status::kFinal);
@@ -219,6 +220,8 @@ Task<> ViewSubscription::send_final(SharedWindowVersion final, Priority priority
       passed_through_ = kBeginningOfTime;
     }
   }
+  if (final->result.window.end <= passed_through_ && final->result.status == Status::kRestated)
+    changes_->note_restated(final->result.window.end);
   co_await sender_.send_final(std::move(final), priority, more_follows);
 }
 

@@ -239,6 +239,11 @@ TEST_P(LateSubscribersOf, AWindowThatProgressHasPassedIsNoFinalAfterAResume) {
   subscribe(1, {.views = {view.def}, .emit = GetParam(), .after = {told[view.def->id].cursor}});
   world->run_for(10s);
   EXPECT_THAT(news_as_text(view), ElementsAre("70 whole: 1|||", "90 whole: 1|||"));
+  // That counts for the window's thirty seconds.
+  write_late({{2, kHour + 81s}});
+  EXPECT_EQ(news(view).size(), GetParam() == Emit::kChanges ? 1 : 0);
+  world->run_for(15s);
+  expect_finals(view);
 }
 
 // It takes one message from each subscription, so it would never end if a restatement were begun again.
