@@ -8,6 +8,11 @@ import pytest
 from harness.cluster import Cluster
 
 
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """The longest chains of tests begin first."""
+    items.sort(key=lambda item: item.path.parent.name not in ("faults", "upgrade"))
+
+
 @pytest.fixture
 def make_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., Cluster]]:
     """Makes clusters that have not been started, and closes them after the test."""

@@ -146,6 +146,7 @@ def test_tokens_are_stored_as_hashes_and_revoked_one_by_one(cluster: Cluster) ->
     assert (statuses(second), listed(ana)) == ({401}, set())
 
 
+@pytest.mark.slow
 def test_a_login_does_not_delay_the_refusal_of_a_write(cluster: Cluster) -> None:
     node, others = cluster[0], cluster.nodes[1:]
     node.sql("CREATE TABLE t (ts timestamptz PRIMARY KEY) WITH (event_time = 'ts', partitions = 1)")

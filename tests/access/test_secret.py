@@ -204,6 +204,7 @@ def test_no_route_outlasts_a_revoke(secured: Secured) -> None:
         eve.execute("ROLLBACK")
 
 
+@pytest.mark.slow
 def test_a_node_that_cannot_confirm_a_password_takes_none(secured: Secured) -> None:
     eventually(lambda: secured.cluster[2].http("/health").status == 200)
     for node in secured.cluster.nodes[:2]:

@@ -176,6 +176,7 @@ def test_a_sparse_view_keeps_its_finals_across_a_reload_and_a_restart(cluster: C
     page.draws(2, None, None, 3, None, None, None, 4, None, None, None, 5)
 
 
+@pytest.mark.slow
 def test_figures_that_cannot_be_known_are_not_shown(cluster: Cluster, page: Page) -> None:
     meters = Meters(cluster[0])
     meters.send(reading(1, 1), feed="north", progress=at(10))
@@ -255,6 +256,7 @@ def test_finals_stay_beside_many_open_windows_and_a_selection_holds(node: Node, 
     page.shows("#rows", "7.000")
 
 
+@pytest.mark.slow
 def test_as_many_pages_as_the_browser_has_connections_all_work(node: Node, page: Page) -> None:
     meters = Meters(node)
     meters.send(reading(1, 1, 2), feed="north")

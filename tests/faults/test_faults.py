@@ -4,6 +4,8 @@ import os
 import shutil
 from pathlib import Path
 
+import pytest
+
 from faults.check import check
 from faults.history import Fault, History, Write
 from faults.local import fault_run
@@ -13,6 +15,7 @@ from faults.nemesis import FILES, KINDS
 SEED, SECONDS = 1, 150
 
 
+@pytest.mark.slow
 def test_the_promises_hold_under_faults(tmp_path: Path) -> None:
     directory = tmp_path / "run"
     history = History.load(fault_run(directory, 3, SEED, SECONDS))
@@ -32,6 +35,7 @@ def test_the_promises_hold_under_faults(tmp_path: Path) -> None:
     shutil.rmtree(directory)
 
 
+@pytest.mark.slow
 def test_the_promises_hold_while_replicas_move(tmp_path: Path) -> None:
     directory = tmp_path / "run"
     kinds = [*MOVES, "kill", "reboot", "pause", "isolate"]

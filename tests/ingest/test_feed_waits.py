@@ -3,9 +3,12 @@
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
+import pytest
+
 from harness.cluster import Cluster
 
 
+@pytest.mark.slow
 def test_it_waits_for_the_clock_to_open_its_feed(cluster: Cluster, tmp_path: Path) -> None:
     cluster[0].sql("CREATE TABLE t (k int, ts timestamptz, PRIMARY KEY (k, ts)) WITH (event_time = 'ts')")
     cluster.await_health()

@@ -64,6 +64,7 @@ def test_an_invalid_row_stops_the_request_and_the_mended_file_can_be_sent_whole(
     assert meters.count() == 101
 
 
+@pytest.mark.slow
 def test_a_sender_that_reads_only_after_a_long_upload_hears_of_its_invalid_row(meters: Meters) -> None:
     first, more = b"meter,ts\nn/a,n/a\n", f"1,{at(1)}\n".encode() * 1000
     pieces = 140  # For longer than a node discards what has no stated length.
@@ -174,6 +175,7 @@ def test_mistaken_requests_say_what_is_wrong(meters: Meters) -> None:
         assert reply.status == status and words in reply.json()["error"]["message"], reply.body
 
 
+@pytest.mark.slow
 def test_without_a_majority_rows_are_unacknowledged_and_safe_to_send_again(cluster: Cluster) -> None:
     meters = Meters(cluster[0])
     records = [reading(meter, 0) for meter in range(20)]

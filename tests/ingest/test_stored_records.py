@@ -59,6 +59,7 @@ def test_stored_fields_answer_as_declared_columns_do(cluster: Cluster) -> None:
         "SELECT kind, sum(lat) FROM t WHERE n > 0 GROUP BY 1 ORDER BY 1")
 
 
+@pytest.mark.slow
 def test_retention_holds_disk_use_level(cluster: Cluster) -> None:
     """Two more days of records arrive, and the retention shrinks to leave out two, as passing time would."""
     cluster[0].sql("""CREATE TABLE t (id int, ts timestamptz, noise bigint, PRIMARY KEY (id, ts))

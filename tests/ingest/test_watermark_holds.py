@@ -378,6 +378,7 @@ def test_pipes_whose_names_never_return_do_not_hold_finals(shared_cluster: Clust
     assert meters.watermark() == at(495)
 
 
+@pytest.mark.slow
 def test_a_load_on_a_slow_line_is_not_taken_for_idle(shared_cluster: Cluster, tmp_path: Path) -> None:
     meters = Meters(shared_cluster[0], STRICT)
     rows = (f"{meter},{at(0)},{os.urandom(500).hex()}\n" for meter in range(3000))
@@ -390,6 +391,7 @@ def test_a_load_on_a_slow_line_is_not_taken_for_idle(shared_cluster: Cluster, tm
     assert (load.returncode, meters.count()) == (0, 3000)
 
 
+@pytest.mark.slow
 def test_a_load_on_a_slow_line_outlasts_the_node_of_its_clock(cluster: Cluster, tmp_path: Path) -> None:
     meters = Meters(cluster[1], STRICT)
     rows = (f"{meter},{at(0)},{os.urandom(500).hex()}\n" for meter in range(3000))

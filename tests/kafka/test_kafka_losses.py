@@ -188,6 +188,7 @@ def test_a_topic_that_is_denied_does_not_stop_the_others(topic: ChangingTopic) -
     eventually(lambda: "topic other: Broker: Topic authorization failed" in str(topic.readers("error")))
 
 
+@pytest.mark.slow
 def test_a_slow_broker_is_read(topic: ChangingTopic) -> None:
     log = read_from_start(topic)
     topic.broker.seconds_per_answer = 4

@@ -108,6 +108,7 @@ def store(cluster: Cluster, time: str) -> None:
 
 
 @pytest.mark.parametrize("full_nodes, free_bytes", [(3, 10 << 20), (2, 10 << 20), (1, 4096)])
+@pytest.mark.slow
 def test_retention_frees_each_full_disk(make_cluster: Callable[..., Cluster], full_nodes: int,
                                         free_bytes: int) -> None:
     cluster = make_cluster()

@@ -95,6 +95,7 @@ def test_compressed_bodies_with_large_windows(small: Cluster) -> None:
     assert_within_limit(small)
 
 
+@pytest.mark.slow
 def test_a_body_that_finds_no_room_is_not_taken_for_saved(small: Cluster) -> None:
     body = subprocess.check_output(["zstd", "--long=25"], input=HEADER + next(bodies(0, 20_000)))
     rows = b"".join(b"%d,2024-01-01Z,1,%s\n" % (row, os.urandom(500).hex().encode()) for row in range(8000))

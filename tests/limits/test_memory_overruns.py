@@ -170,6 +170,7 @@ def test_workers_that_divide_a_scan_do_not_count_on_the_same_room(make_cluster: 
 
 
 @pytest.mark.xfail(reason="paused-7: the cause is not known", strict=False)
+@pytest.mark.slow
 def test_scans_of_several_views_do_not_count_on_the_same_room(make_cluster: MakeCluster) -> None:
     cluster = scan_with_eight_workers(make_cluster, 6)
     views = {"a": "id % 1000 AS k, count(*) FROM TUMBLE(t, ts, '1 second') GROUP BY 1, 2",
@@ -219,6 +220,7 @@ def test_a_final_of_as_many_rows_as_release_0_3_0_gave(small: Cluster, rows: int
 
 @pytest.mark.xfail(reason="record-3: some work around the shedding of a set is not charged",
                    raises=AssertionError, strict=False)
+@pytest.mark.slow
 def test_a_view_by_meter_under_steady_load(small: Cluster) -> None:
     load = "bench grid --seed 1 --meters 5000000 --speed 2 --seconds 45 --queries 1 --analysts 0 --meter-view"
     with subprocess.Popen([PROGRAM, *load.split(), "--cluster", small.addresses],
@@ -318,6 +320,7 @@ def test_a_view_that_its_merger_cannot_run_is_answered_on_larger_nodes(make_clus
     assert large.sql("SELECT n FROM v") == [(1,)]
 
 
+@pytest.mark.slow
 def test_a_view_with_long_computed_keys(small: Cluster) -> None:
     create_table(small[0], "name text", partitions=4)
     insert(small[0], 20000, "'meter-' || g")

@@ -367,16 +367,19 @@ def fill_and_damage(cluster: Cluster, damaged: list[Node]) -> None:
             file.write(b"\xff" * 16)
 
 
+@pytest.mark.slow
 def test_a_backup_turns_from_a_damaged_replica(cluster: Cluster, tmp_path: Path) -> None:
     fill_and_damage(cluster, [cluster[0]])
     assert "200000 records" in cluster.run("backup", tmp_path / "backup").stdout
 
 
+@pytest.mark.slow
 def test_a_backup_names_damage_that_every_copy_has(cluster: Cluster, tmp_path: Path) -> None:
     fill_and_damage(cluster, cluster.nodes)
     assert "damaged" in cluster.run("backup", tmp_path / "backup", check=False).stderr
 
 
+@pytest.mark.slow
 def test_a_backup_outlasts_all_the_nodes_that_it_began_with(cluster: Cluster, tmp_path: Path) -> None:
     for name, rows in ("a", 500_000), ("b", 10):
         cluster[0].sql(f"""CREATE TABLE {name} (id int, ts timestamptz, PRIMARY KEY (id, ts))

@@ -4,6 +4,8 @@ import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness.cluster import Cluster, Node, eventually
 from harness.meters import Meters, at, ndjson, next_with, reading, subscribe
 
@@ -26,6 +28,7 @@ def use(node: Node, done: threading.Event) -> set[int]:
     return statuses
 
 
+@pytest.mark.slow
 def test_users_of_a_dropped_table_are_told_so_and_every_node_carries_on(cluster: Cluster) -> None:
     done = threading.Event()
     with ThreadPoolExecutor(3 * len(cluster.nodes)) as pool:

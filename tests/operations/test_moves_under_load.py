@@ -6,11 +6,14 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
+
 from harness.cluster import Cluster, eventually
 
 METERS = int(os.environ.get("MILLRACE_TEST_METERS", 50_000))
 
 
+@pytest.mark.slow
 def test_nodes_join_and_leave_under_load(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     secret = tmp_path / "secret"
     secret.write_text(os.urandom(32).hex())

@@ -38,6 +38,7 @@ def ways_to_part_a_merger_from_a_leader(cluster: Cluster) -> Iterator[tuple[set[
 
 
 @pytest.mark.xfail(reason="core-51: a detour has one hop", strict=False)
+@pytest.mark.slow
 def test_finals_come_from_a_merger_three_hops_from_a_leader(make_cluster: Callable[..., Cluster]) -> None:
     cluster, fronts = make_cluster(SIZE), [Port() for _ in range(SIZE)]
     backs = [int(node.address.split(":")[1]) for node in cluster.nodes]

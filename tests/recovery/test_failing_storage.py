@@ -90,6 +90,7 @@ def test_a_crash_after_a_flush_in_the_middle_of_a_replay(make_cluster: Callable[
 @pytest.mark.parametrize("select, writes", [
     ("count(*), max(note) FROM t", True), ("id, note FROM t", True),
     ("id, note FROM t", False), ("* FROM v", True), ("* FROM v", False)])
+@pytest.mark.slow
 def test_a_scan_leaves_a_node_whose_disk_hangs(make_cluster: Callable[..., Cluster], select: str,
                                                writes: bool) -> None:
     cluster = make_cluster()

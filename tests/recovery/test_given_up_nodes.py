@@ -46,6 +46,7 @@ def lose_two(cluster: Cluster) -> tuple[Meters, Meters]:
     return meters, lost
 
 
+@pytest.mark.slow
 def test_they_stop_for_good_and_rejoin_empty_with_their_data_set_aside(cluster: Cluster) -> None:
     meters, lost = lose_two(cluster)
     *given_up, survivor = cluster.nodes
@@ -143,6 +144,7 @@ def test_both_sides_stop_if_the_survivor_had_been_removed(cluster: Cluster, chos
         assert meters_in(node, meters) == ([0, 1] if chosen == "cluster" else [0])
 
 
+@pytest.mark.slow
 def test_nodes_that_took_the_groups_over_unknown_to_the_survivor_stop_too(
         make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(3, ["--replace-after", 4])

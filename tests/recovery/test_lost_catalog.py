@@ -17,6 +17,7 @@ def tables(node: Node) -> list[tuple[Any, ...]]:
     return node.sql("SELECT table_name FROM millrace.tables ORDER BY 1")
 
 
+@pytest.mark.slow
 def test_nothing_expires_until_a_retention_that_may_be_stale_is_set_again(
         make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster()

@@ -76,6 +76,7 @@ def test_writes_go_on_after_a_reboot_beside_a_full_disk(shimmed: Cluster) -> Non
     assert meters.count() == 3
 
 
+@pytest.mark.slow
 def test_writes_go_on_after_a_reboot_beside_a_slow_disk(shimmed: Cluster) -> None:
     meters = create(shimmed)
     slow, meters.node, leader = leader_last(shimmed)
@@ -132,6 +133,7 @@ def test_a_machine_that_shuts_down_hands_its_witness_to_one_peer(cluster: Cluste
     expect_writes(meters)
 
 
+@pytest.mark.slow
 def test_a_machine_that_is_rolled_back_with_its_witness_loses_nothing(cluster: Cluster,
                                                                       tmp_path: Path) -> None:
     meters = create(cluster)

@@ -33,6 +33,7 @@ def assert_holds(cluster: Cluster, records: int) -> None:
         assert node.metric("millrace_raft_divergences_total") == 0
 
 
+@pytest.mark.slow
 def test_an_empty_disk_while_the_newer_nodes_are_given_up(impatient: Cluster) -> None:
     impatient[0].sql(TABLE.format(64))
     save(impatient[0], 1, 10000)
@@ -72,6 +73,7 @@ def place_apart_from_the_catalog(cluster: Cluster) -> None:
 
 
 @pytest.mark.parametrize("leaving, wiped", [([1, 2], []), ([1], [2])], ids=["sound disks", "an empty disk"])
+@pytest.mark.slow
 def test_a_move_back_when_a_replica_has_missed_the_move(make_cluster: Callable[..., Cluster],
                                                         leaving: list[int], wiped: list[int]) -> None:
     cluster = make_cluster(8, ["--memory", "256MiB", "--threads", 1])

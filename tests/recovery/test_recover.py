@@ -90,6 +90,7 @@ def test_a_rebooted_node_waits_for_a_missing_one_until_the_loss_is_accepted(clus
     cluster.await_health()
 
 
+@pytest.mark.slow
 def test_a_lone_survivor_answers_reads_and_saves_nothing_until_a_second_has_joined(cluster: Cluster) -> None:
     meters = Meters(cluster[2], view=False, partitions=1)
     meters.node.sql("CREATE TABLE plain (n int)")

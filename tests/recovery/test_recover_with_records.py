@@ -347,6 +347,7 @@ def await_landmarks(meters: Meters) -> None:
 
 @pytest.mark.parametrize("all_restart", [False, True])
 @pytest.mark.parametrize("with_clock", [False, True])
+@pytest.mark.slow
 def test_views_and_rollups_follow_a_partition_that_old_disks_have_resumed(
         make_cluster: Callable[..., Cluster], with_clock: bool, all_restart: bool) -> None:
     cluster = make_cluster(6)
@@ -438,6 +439,7 @@ def test_a_clocks_loss_sends_a_subscriber_only_its_own_windows_and_those_once(cl
         assert ends == [at(30), at(40)]
 
 
+@pytest.mark.slow
 def test_a_subscriber_outlasts_a_clock_that_starts_anew_after_retention(
         make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(6)

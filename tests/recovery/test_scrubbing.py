@@ -4,6 +4,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
+import pytest
+
 from harness.cluster import Cluster, Node, eventually
 from harness.meters import Meters, at
 
@@ -22,6 +24,7 @@ def components(node: Node) -> list[Path]:
     return list(node.data.glob("tables/*/0/*.component"))
 
 
+@pytest.mark.slow
 def test_each_node_in_turn_repairs_its_files(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(arguments=["--scrub-every", 2])
     cluster.form()

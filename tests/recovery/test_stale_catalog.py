@@ -133,6 +133,7 @@ def test_without_the_catalog_records_are_saved_but_none_is_refused_for_good(
     assert node.http("/v1/tables/other/records", row(3)).status == 503
 
 
+@pytest.mark.slow
 def test_a_change_says_so_while_a_partition_cannot_be_fenced(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(6)
     cluster.form()
@@ -154,6 +155,7 @@ def test_a_change_says_so_while_a_partition_cannot_be_fenced(make_cluster: Calla
 VIEW = "CREATE MATERIALIZED VIEW v AS SELECT window_end, count(*) FROM TUMBLE(t, ts, '1 minute') GROUP BY 1"
 
 
+@pytest.mark.slow
 def test_a_removal_that_is_repeated_waits_again(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(6)
     cluster.form()
@@ -201,6 +203,7 @@ def test_an_insert_into_a_table_that_was_made_anew_can_be_repeated(cluster: Clus
         copy.write_row((1, "2026-01-05T10:00:05Z"))
 
 
+@pytest.mark.slow
 def test_a_drop_that_is_repeated_after_a_restart_waits_again(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(6)
     cluster.form()
@@ -216,6 +219,7 @@ def test_a_drop_that_is_repeated_after_a_restart_waits_again(make_cluster: Calla
 
 
 @pytest.mark.parametrize("fate", ["return", "are removed"])
+@pytest.mark.slow
 def test_a_dropped_name_is_free_once_the_nodes_that_missed_the_drop(make_cluster: Callable[..., Cluster],
                                                                     fate: str) -> None:
     cluster = make_cluster(6)

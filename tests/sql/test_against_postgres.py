@@ -137,6 +137,7 @@ def path_counts(cluster: Cluster) -> Counter[str]:
 
 
 @pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.slow
 def test_random_queries_agree(shared_cluster: Cluster, postgres: Connection, seed: int) -> None:
     rng = Random(seed)
     generator = Generator(rng)

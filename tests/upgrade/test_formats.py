@@ -22,6 +22,9 @@ from stored_cluster import ADMIN, READER, Row
 
 NEWER = 1000
 
+# Stored nodes have fixed ports, so only one such cluster runs at a time.
+pytestmark = [pytest.mark.slow, pytest.mark.xdist_group("stored ports")]
+
 
 @pytest.fixture(params=sorted(stored.ARCHIVES.glob("*.tar.xz")), ids=lambda archive: archive.name)
 def archive(request: pytest.FixtureRequest) -> Path:
@@ -132,6 +135,7 @@ def test_a_stored_backup_is_restored_whole(archive: Path, make_cluster: Callable
 
 
 @pytest.mark.parametrize("archive", sorted(stored_move.ARCHIVES.glob("*.tar.xz")), ids=lambda path: path.name)
+@pytest.mark.xdist_group("ports of moves")
 def test_a_cluster_that_was_killed_during_a_move_opens_whole(archive: Path, tmp_path: Path) -> None:
     stored.unpack(archive, tmp_path)
     with closing(stored_move.cluster_in(tmp_path)) as cluster:

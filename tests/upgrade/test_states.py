@@ -10,6 +10,9 @@ from harness.cluster import Cluster, eventually
 from stored_cluster import READER, START
 from stored_states import ADMIN, ARCHIVES, METERS, SEAL, note, opened
 
+# Stored nodes have fixed ports, so only one such cluster runs at a time.
+pytestmark = [pytest.mark.slow, pytest.mark.xdist_group("stored ports")]
+
 
 def start(cluster: Cluster, *arguments: object) -> None:
     for node in cluster.nodes:

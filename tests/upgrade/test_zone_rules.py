@@ -24,6 +24,7 @@ def with_india_an_hour_later(program: bytes) -> bytes:
     return b"\nIST-6:30\n".join([*(part[:-100] + part[-100:].replace(old, new) for part in parts), rest])
 
 
+@pytest.mark.slow
 def test_new_rules_restate_the_windows_that_still_have_records(cluster: Cluster, tmp_path: Path,
                                                                monkeypatch: pytest.MonkeyPatch) -> None:
     node = cluster[0]

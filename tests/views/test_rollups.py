@@ -33,6 +33,7 @@ def expire_records(meters: Meters) -> None:
     meters.node.sql(f"ALTER TABLE {meters.table} SET (retention = '2 seconds')")
 
 
+@pytest.mark.slow
 def test_windows_outlive_records_nodes_disks_and_the_cluster(
         cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     node = cluster[0]
@@ -87,6 +88,7 @@ def test_windows_outlive_records_nodes_disks_and_the_cluster(
 
 
 @pytest.mark.parametrize("partition, stop, go_on", [(0, Node.kill, Node.start), (1, Node.pause, Node.resume)])
+@pytest.mark.slow
 def test_saved_windows_follow_an_accepted_loss(make_cluster: Callable[..., Cluster], partition: int,
                                                stop: Callable[..., None], go_on: Callable[..., None]) -> None:
     """The saved windows are lost with partition 1, whose survivor knows that it has the first records."""
@@ -192,6 +194,7 @@ def test_a_window_that_was_never_saved_refuses_no_record_after_a_restore(
     assert target[0].sql("SELECT * FROM v") == []
 
 
+@pytest.mark.slow
 def test_a_saved_window_without_rows_still_refuses_records_after_a_restore(
         cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     node = cluster[0]
@@ -222,6 +225,7 @@ def test_a_saved_window_without_rows_still_refuses_records_after_a_restore(
     assert "1 expired" in refusal_at(end - timedelta(hours=2))
 
 
+@pytest.mark.slow
 def test_a_retention_is_given_changed_and_taken_with_its_view(cluster: Cluster) -> None:
     node = cluster[0]
     meters = Meters(node)
@@ -259,6 +263,7 @@ def test_a_retention_is_given_changed_and_taken_with_its_view(cluster: Cluster) 
     assert saved() == []
 
 
+@pytest.mark.slow
 def test_a_top_keeps_its_order_and_cannot_be_replaced(cluster: Cluster) -> None:
     node = cluster[0]
     meters = Meters(node, view=False)
@@ -399,6 +404,7 @@ def test_ranks_run_on_across_the_parts_of_a_large_top(make_cluster: Callable[...
         (part, 1 + 100_000 * before, 4 - before, 100_000) for part in range(3) for before in range(4)]
 
 
+@pytest.mark.slow
 def test_taking_a_retention_and_giving_it_again_saves_every_window_anew(cluster: Cluster) -> None:
     """The changelog's remedy for a roll-up that an earlier release left short."""
     node = cluster[0]
@@ -418,6 +424,7 @@ def test_taking_a_retention_and_giving_it_again_saves_every_window_anew(cluster:
     assert rows(node, meters.view) == expected and len(expected) == 2
 
 
+@pytest.mark.slow
 def test_a_saved_window_that_lost_pages_and_records_is_an_error(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(6)
     cluster.form()
@@ -450,6 +457,7 @@ def test_a_saved_window_that_lost_pages_and_records_is_an_error(make_cluster: Ca
 
 
 @pytest.mark.parametrize("is_restated", [False, True])
+@pytest.mark.slow
 def test_without_its_clock_a_node_reads_a_saved_window_only_if_it_missed_no_restatement(
         make_cluster: Callable[..., Cluster], is_restated: bool) -> None:
     cluster = make_cluster(6)

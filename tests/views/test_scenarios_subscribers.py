@@ -41,6 +41,7 @@ def test_a_window_cut_off_by_a_killed_node_comes_whole_from_another(cluster: Clu
             assert whole_final(messages)[:2] == (at(second), list(range(30_000)))
 
 
+@pytest.mark.slow
 def test_a_cursor_from_before_retention_is_an_error(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0])
     meters.send(reading(1, 0), reading(1, 10), feed="north", progress=at(100))
