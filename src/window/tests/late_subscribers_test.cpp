@@ -240,7 +240,7 @@ TEST_P(LateSubscribersOf, AWindowThatProgressHasPassedIsNoFinalAfterAResume) {
   world->run_for(10s);
   EXPECT_THAT(news_as_text(view), ElementsAre("70 whole: 1|||", "90 whole: 1|||"));
   // That counts for the window's thirty seconds.
-  write_late({{2, kHour + 81s}});
+  write_late({{2, kHour + 61s}});
   EXPECT_EQ(news(view).size(), GetParam() == Emit::kChanges ? 1 : 0);
   world->run_for(15s);
   expect_finals(view);
