@@ -49,8 +49,12 @@ A wrong guess: that a window's count of records could say which version a subscr
 
 A large window whose panes the mergers had let go was at first sent whole for every late record, every 2 s. It now keeps to the 30 s as well.
 
+**Windows from before a subscription.** At first every subscriber got all changed windows within `restate_within`, as it had got those of `CALL restate`. In the benchmark 0.1% of the meters are days behind, so
+600 views read old windows in every round: 7,370 reads of history in 20 s, and six times the processor time of 0.4.0. A subscriber that chose its start now gets only the period of those, and the same run reads no history.
+
 **What the simulation found.** A subscriber was told `final_through` 96, resumed from its last cursor at 72, and got finals for 78 to 96. They had been empty, and had rows by a change that no restatement had yet.
 Six of 1,200 seeds failed so or through the renewed cursors below. A resumed subscription now asks the partitions about each window until it meets one that had rows all along.
+Then 16 of 3,600 failed because a progress message overtook a renewed cursor's window while that was rendered.
 
 ## A quiet view's cursor
 
