@@ -39,10 +39,17 @@ holds its messages until its peers have spoken or for 250 ms, and goes back to t
 | rejected | why |
 |---|---|
 | Keep a copy at home, or with two peers | The node could use one copy, save records, be restored, and use the other. So after a request whose outcome is unknown, no other peer is asked |
-| Hand over at every `SIGTERM` | A plain restart would then depend on that one peer. So it is done only if the machine stops, or a peer is missing already |
+| Hand over at every `SIGTERM` | A plain restart would then depend on that one peer. So it is done only if the machine stops |
+| Also hand over at a `SIGTERM` while a peer is missing, in case a reboot follows | Built first. It made a stop worse than a kill, in the three cases below |
 | Fetch the deposit before starting | Two nodes that restart beside a dead third would wait for each other, or give up |
 
-One case has become worse. If nodes are stopped one by one and the last never returns, those whose witnesses it kept count as rebooted.
+Each of these left a cluster of three waiting for `recover`, though no machine had rebooted and 0.4.0 went on:
+
+- The nodes are stopped one by one, and the last never returns with the witness that it kept.
+- One node is dead, and the other two are stopped at once. One exits before it answers the other, which must then take its witness for gone.
+- One node is dead, and another restarts twice while its keeper is down. Only its first process could have taken the deposit.
+
+A machine that shuts down loses its witness anyway, so there a failed handover costs nothing.
 
 **What stays impossible.** After a crash nothing was deposited, and [the two histories](bugs/K40-reboot-while-a-replica-is-missing.md) remain alike.
 

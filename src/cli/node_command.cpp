@@ -164,7 +164,8 @@ size_t threads_for(const Options& options) {
   const auto stop = [&] -> Task<> {
     co_await node.feeds.leave();
     stop_deadline = runtime.after(kStopTimeMax, [&] { runtime.stop(); });
-    co_await node.groups.prepare_to_stop(machine_stops);
+    // A handover can fail, so only a witness that is about to be lost anyway is handed over.
+    if (machine_stops) co_await node.groups.prepare_to_stop(machine_stops);
     runtime.stop();
   };
   runtime.on_signal(SIGUSR1, [&] { machine_stops = true; });

@@ -102,8 +102,7 @@ def test_two_full_nodes_can_be_drained(shimmed: Cluster) -> None:
     assert held == sorted((shimmed[number].address,) for number in (0, 3, 4)) and meters.count() == 2
 
 
-def shut_down(node: Node, *, systemd_says: str = "running") -> None:
-    """Stops it as the unit does, and clears the machine's memory."""
+def stop_unit(node: Node, *, systemd_says: str = "running") -> None:
     assert node.process
     unit = (Path(__file__).parents[2] / "packaging/millrace.service").read_text()
     [script] = re.findall(r"^ExecStop=-/bin/sh -c '(.*)'$", unit, re.MULTILINE)
@@ -112,7 +111,33 @@ def shut_down(node: Node, *, systemd_says: str = "running") -> None:
     node.process.terminate()
     assert node.process.wait(60) == 0
     node.kill()
+
+
+def shut_down(node: Node) -> None:
+    stop_unit(node, systemd_says="stopping")
     node.forget_witness()
+
+
+def test_nodes_that_were_stopped_in_turn_go_on_without_the_last(cluster: Cluster) -> None:
+    meters = create(cluster)
+    for node in cluster.nodes:
+        stop_unit(node)
+    for node in cluster.nodes[:2]:
+        node.start()
+    expect_writes(meters)
+
+
+def test_a_node_restarts_twice_while_both_others_are_down(cluster: Cluster) -> None:
+    meters = create(cluster)
+    cluster[2].kill()
+    for node in cluster.nodes[:2]:
+        stop_unit(node)
+    cluster[0].start()
+    cluster[0].http("/health")   # It handles signals once it answers.
+    stop_unit(cluster[0])
+    for node in cluster.nodes[:2]:
+        node.start()
+    expect_writes(meters)
 
 
 def test_writes_go_on_after_an_orderly_reboot_while_another_node_is_down(cluster: Cluster) -> None:
@@ -125,7 +150,7 @@ def test_writes_go_on_after_an_orderly_reboot_while_another_node_is_down(cluster
 
 def test_a_machine_that_shuts_down_hands_its_witness_to_one_peer(cluster: Cluster) -> None:
     meters = create(cluster)
-    shut_down(cluster[1], systemd_says="stopping")
+    shut_down(cluster[1])
     [keeper] = re.findall(r"(\S+) keeps this node's witness", cluster[1].log.read_text())
     meters.node, other = sorted((cluster[0], cluster[2]), key=lambda node: node.address != keeper)
     other.kill()
