@@ -280,3 +280,27 @@ def test_a_change_is_not_lost_with_the_node_that_took_it(cluster: Cluster) -> No
     assert eventually(lambda: cluster[1].sql(query)) == [(5, "restated")]
     with subscribe(cluster[2], view=meters.view, emit="changes", after=cursor) as messages:
         assert loads(next_with(messages, status="restated", window_end=at(20))["rows"])[2] == 5
+
+
+@pytest.mark.xfail(reason="late-1: restatements are sent in order", strict=False)
+def test_a_window_that_waits_for_its_thirty_seconds_holds_back_no_other(meters: Meters) -> None:
+    with subscribe(meters.node, view=meters.view, emit="final", since=at(0)) as messages:
+        next_with(messages, window_end=at(30))
+        meters.save(reading(1, 1))
+        next_with(messages, status="restated")
+        meters.save(reading(1, 2), reading(1, 11))
+        assert at(20) in [next(messages).get("window_end") for _ in range(6)]
+
+
+@pytest.mark.xfail(reason="late-2: a node has no digest of a window that it has patched", strict=False)
+def test_a_failover_brings_no_unchanged_window(cluster: Cluster) -> None:
+    meters = fill(Meters(cluster[0], FOREVER))
+    [(address,)] = eventually(lambda: cluster[0].sql("SELECT merger FROM millrace.views WHERE merger <> ''"))
+    merger, meters.node, _ = sorted(cluster.nodes, key=lambda node: node.address != address)
+    with subscribe(meters.node, view=meters.view, emit="changes", since=at(0)) as messages:
+        changes = past_finals(messages)
+        meters.save(reading(1, 1))
+        assert next(changes)["window_end"] == at(10)
+        merger.kill()
+        meters.save(reading(1, 2, 0), reading(1, 11))
+        assert next(changes)["window_end"] == at(20)
