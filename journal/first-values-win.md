@@ -42,3 +42,17 @@ Seconds to load 2.88 million rows into three nodes on four shared cores, alterna
 | `millrace feed`, shuffled | 0.50, 0.52, 0.53 | 0.55, 0.59, 0.64 |
 
 So a shuffled file is about 15% slower through one `millrace feed`, whose loop is its bottleneck. The other changes since 0.4.0 are in these figures too.
+
+## Memory
+
+At first nothing bounded the parts in flight but their number, and sixteen `COPY`s into a wide table overran `--memory`. Now a statement can always have one part under way, so that
+none waits for another statement. Each further part reserves its bytes among the queries' memory, and goes only while that is less than a third full, which is before queries spill.
+So a node that is busy with large queries loads one part at a time.
+
+The coordinator's peak in `test_many_copies_at_once_into_a_wide_table`, in MiB of 256:
+
+| | four tests on four cores | five tests and sixteen busy loops on four cores |
+|---|---|---|
+| 0.4.0, one part at a time | 129 to 148 (4 runs) | 130 to 147 (10 runs) |
+| Eight parts | 241 to 331 (4 runs) | |
+| **Further parts reserve memory** | 135 to 147 (10 runs) | 130 to 149 (10 runs) |

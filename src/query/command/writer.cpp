@@ -31,13 +31,16 @@ class StreamWriter : public Writer {
   }
 
   Task<> write(Batch rows) override {
-    return start(order_.write(rows, [this, rows](Duration /*waited*/) mutable {
+    const auto send = [this, rows](Duration /*waited*/) mutable {
       return request_.write(std::move(rows), kPatience);
-    }));
+    };
+    return start(order_.write(rows, send), rows.memory_bytes());
   }
 
   Task<> write_invalid(std::vector<std::string> raw_rows) override {
-    return start(request_.write_invalid(std::move(raw_rows), kPatience));
+    size_t bytes = 0;
+    for (const std::string& raw : raw_rows) bytes += raw.size();
+    return start(request_.write_invalid(std::move(raw_rows), kPatience), bytes);
   }
 
   std::shared_ptr<void> note_wait() override { return request_.note_wait(); }
@@ -73,12 +76,23 @@ class StreamWriter : public Writer {
     throw Error(sqlstate::kNotAllowed, "permission denied for table {}", table.name);
   }
 
-  Task<> start(Task<std::vector<Outcome>> write) {
+  // A statement can always have one write under way, so it never waits for another statement. Further ones
+  // only add speed, and so get only memory that all statements together can spare.
+  Task<> start(Task<std::vector<Outcome>> write, size_t bytes) {
     co_await wait_for_fewer_than(kWritesInFlightMax);
-    writes_.spawn(follow(std::move(write)));
+    while (writes_.size() > 0 && !can_spare(bytes)) co_await wait_for_fewer_than(writes_.size());
+    auto reserved = std::make_unique<Holding>(memory_);
+    if (writes_.size() > 0) reserved->set(bytes);
+    writes_.spawn(follow(std::move(write), std::move(reserved)));
   }
 
-  Task<> follow(Task<std::vector<Outcome>> write) {
+  // Too little to make a query spill: see QueryMemory::is_crowded_by().
+  bool can_spare(size_t bytes) const {
+    const QueryPool& pool = *session_.engine.pool;
+    return pool.used_bytes + bytes <= pool.budget.queries_bytes_max() / 3;
+  }
+
+  Task<> follow(Task<std::vector<Outcome>> write, std::unique_ptr<Holding> reserved) {
     try {
       co_await write;
       if (feed::Transaction* whole = transaction()) whole->note_write(request_);
@@ -88,6 +102,7 @@ class StreamWriter : public Writer {
       failure_ = std::current_exception();
       session_.note_write();
     }
+    reserved.reset();
     ended_one_.notify();
   }
 
@@ -118,6 +133,7 @@ class StreamWriter : public Writer {
   std::string feed_;
   feed::Request request_;
   feed::KeyOrder order_{session_.engine.runtime(), *request_.table()};
+  MemoryPtr memory_ = std::make_shared<QueryMemory>(session_.engine.pool, Allowance());
   Signal ended_one_;
   std::exception_ptr failure_;
   TaskScope writes_;
