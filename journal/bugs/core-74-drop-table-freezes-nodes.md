@@ -5,4 +5,4 @@
 - **Cause.** A node destroys all of a table's replicas in one turn of its loop, and synced twice for each tree's directory: four times a partition.
 - **Fix.** The trees share one `lsm::Burial`, which syncs once before the first move to the trash and once after the last. That is still in the same turn, so the moves are durable before any of their files is deleted. A replica that is moved away has a `Burial` of its own.
 - **Cost.** None. The loop still waits for those two syncs, for the clock's, and for a rename of each tree.
-- **Test.** `test_dropping_a_table_on_slow_disks_stops_no_other`, seen to fail.
+- **Test.** A timed test was seen to fail. `test_a_drop_stops_other_tables_for_a_few_syncs_only` replaces it, and counts the syncs on the loop.

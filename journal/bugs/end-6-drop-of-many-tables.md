@@ -5,5 +5,5 @@
 - **Cause.** Each table still takes about three syncs on the event loop.
 - **Fix.** None was tried.
 - **Cost.** None.
-- **Test.** `test_dropping_many_tables_on_slow_disks_stops_no_other`, an expected failure.
+- **Test.** `test_a_drop_stops_other_tables_for_a_few_syncs_only` counts the syncs on the loop: 120 in 0.4.0 for 40 tables, and 2 now.
 - **Since.** It is mended, and its test passes: see [tombstones](../tombstones.md).

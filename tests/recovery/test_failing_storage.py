@@ -1,7 +1,6 @@
 """One node's storage fails beside two sound replicas."""
 
 import shutil
-import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
@@ -10,8 +9,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.meters import Meters, at, reading
-from harness.shims import set_disk
+from harness.meters import Meters, at
 
 
 def test_a_replica_whose_folder_is_gone_is_rebuilt(make_cluster: Callable[..., Cluster]) -> None:
@@ -120,42 +118,33 @@ def test_a_scan_leaves_a_node_whose_disk_hangs(make_cluster: Callable[..., Clust
         assert sorted(scan.result()) == expected
 
 
-def test_dropping_a_table_on_slow_disks_stops_no_other(make_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.parametrize("tables, partitions", [(1, 64), (40, 1)])
+def test_a_drop_stops_other_tables_for_a_few_syncs_only(make_cluster: Callable[..., Cluster], tables: int,
+                                                        partitions: int) -> None:
     cluster = make_cluster(arguments=["--scrub-every", 2])
-    for node in cluster.nodes:
-        set_disk(node)
+    library = cluster.compile_library("loop_syncs.c")
+    tallies = [node.data.with_suffix(".syncs") for node in cluster.nodes]
+    for node, tally in zip(cluster.nodes, tallies):
+        node.environment |= {"LD_PRELOAD": str(library), "SYNCS_FILE": str(tally)}
     cluster.form()
-    old = Meters(cluster[0], view=False, partitions=64)
-    old.save(*(reading(meter, 1) for meter in range(2000)))
-    eventually(lambda: all(len(list(node.data.glob("tables/*/*/manifest"))) == 128 for node in cluster.nodes))
+
+    def create(table: str, partitions: int) -> None:
+        cluster[0].sql(f"""CREATE TABLE {table} (id int, ts timestamptz, PRIMARY KEY (id, ts))
+                           WITH (event_time = 'ts', partitions = {partitions})""")
+        cluster[0].sql(f"INSERT INTO {table} SELECT g, now() FROM generate_series(1, {32 * partitions}) g")
+
+    old = [f"old{number}" for number in range(tables)]
+    for table in old:
+        create(table, partitions)
+    eventually(lambda: all(len(list(node.data.glob("tables/*/*/manifest"))) == 2 * tables * partitions
+                           for node in cluster.nodes))
     folders = [folder for node in cluster.nodes for folder in node.data.glob("tables/*")]
-    live = Meters(cluster[0], view=False, partitions=1)
-    live.save(reading(0, 1))
-    for node in cluster.nodes:
-        set_disk(node, sync_ms=200)
-    began = time.monotonic()
-    cluster[0].sql(f"DROP TABLE {old.table}")
-    live.save(reading(1, 1))
-    assert time.monotonic() - began < 20   # One sync for each of the trees would take longer.
-    for node in cluster.nodes:
-        set_disk(node)
+    create("live", 1)
+    for tally in tallies:
+        tally.write_bytes(b"")
+    cluster[0].sql("DROP TABLE " + ", ".join(old))
+    cluster[0].sql("INSERT INTO live VALUES (0, now())")
     eventually(lambda: not any(list(folder.glob("*")) for folder in folders))
     eventually(lambda: not any(list(node.data.glob("trash/*")) for node in cluster.nodes))
-
-
-def test_dropping_many_tables_on_slow_disks_stops_no_other(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = make_cluster(arguments=["--scrub-every", 2])
-    for node in cluster.nodes:
-        set_disk(node)
-    cluster.form()
-    old = [Meters(cluster[0], view=False, partitions=1) for _ in range(40)]
-    for meters in old:
-        meters.save(reading(0, 1))
-    eventually(lambda: all(len(list(node.data.glob("tables/*/0/manifest"))) == 40 for node in cluster.nodes))
-    live = Meters(cluster[0], view=False, partitions=1)
-    for node in cluster.nodes:
-        set_disk(node, sync_ms=100)
-    began = time.monotonic()
-    cluster[0].sql("DROP TABLE " + ", ".join(meters.table for meters in old))
-    live.save(reading(1, 1))
-    assert time.monotonic() - began < 5
+    syncs = [tally.stat().st_size for tally in tallies]
+    assert all(0 < count <= 10 for count in syncs), syncs
