@@ -88,7 +88,8 @@ strike the recovery with crashes, pauses and cuts.
   Nor may a replica that awaits a rescue vote in an ordinary election, and a floor must end a rescue.
 - Two of the model's older histories no longer failed without their clauses, since they emptied two disks. They now restore one.
 - Shards were exempt from waiting for a rescue, since all that they hold can be made again. But once a shard had been rescued onto a node that had not founded it, its three founders could come back empty and found it a second time.
-  The two histories then met, and two to four of five nodes stopped, in half the trials with twelve tables. The exemption now needs a floor, or that only founders hold the shard.
+  The two histories then met, and two to four of five nodes stopped, in half the trials with twelve tables. A rescued shard's founders are now its survivors.
+  Withdrawing the exemption from every shard that had moved was tried first, and left one waiting after an ordinary replacement.
 - In the model, a leader promoted a learner on an answer from its earlier disk, which made two voters emptied. Real answers expire before the next bad disk, and now the model's do too.
 
 ## What is provably lost

@@ -435,8 +435,12 @@ void apply_change(State& state, const BeginIncarnation& begin) {
   }
   for (const auto& [table, groups] : voters) {
     edit_groups(state, table, groups,
-                [&](partition::PartitionId, Replicas& replicas, Relocation& history,
-                    const Replicas& survivors) { hold_by_survivors(state, replicas, history, survivors); });
+                [&](partition::PartitionId group, Replicas& replicas, Relocation& history,
+                    const Replicas& survivors) {
+                  hold_by_survivors(state, replicas, history, survivors);
+                  // Empty disks do not make a shard wait, so its old founders could found it a second time.
+                  if (table != kKeepers && partition::is_shard_group(group)) history.founders = survivors;
+                });
   }
 }
 

@@ -1,7 +1,5 @@
 #include "partition/table/placement.h"
 
-#include <algorithm>
-
 namespace millrace::partition {
 
 consensus::GroupOptions group_options(const TableDef& table, PartitionId partition) {
@@ -10,14 +8,8 @@ consensus::GroupOptions group_options(const TableDef& table, PartitionId partiti
   consensus::GroupOptions options = group_options(
       replicas, moved == table.relocations.end() ? Relocation{replicas} : moved->second,
       is_shard_group(partition) ? table.shards[shard_index(partition)].first_lineages : table.first_lineages);
-  // A shard may also be younger than a disk that its table predates, and would then pass for lost. But once
-  // it has spread beyond its founders, only a floor keeps those from founding it again on empty disks.
-  const auto is_founder = [&](const Address& node) {
-    return std::ranges::count(options.first_members, node) > 0;
-  };
-  options.is_expendable =
-      is_shard_group(partition) &&
-      (options.floor != consensus::EntryId{} || std::ranges::all_of(table.holders(partition), is_founder));
+  // A shard may also be younger than a disk that its table predates, and would then pass for lost.
+  options.is_expendable = is_shard_group(partition);
   return options;
 }
 
