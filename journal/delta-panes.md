@@ -56,7 +56,16 @@ One late record under a 30 s window that slides by 10 s, on three nodes, seven t
 | And `--late-percent 2 --late-seconds 30` | 142, 113 | 562, 257 ns |
 
 The first late run shared the machine with a load average above 130. The second scanned 90.2M records for 87.5M saved, so next to nothing was read again.
-Records that are up to an hour late were not measured, since such a run must cover an hour of event time.
+
+Records that are up to an hour late need an hour of event time, so that was run once each way with `--meters 100000 --speed 100 --nodes 3 --seconds 40`. **It misses the aim of 1.5 times.**
+
+| | CPU-seconds | views, for each record | reads of windows, for each record | finals, p99 |
+|---|---|---|---|---|
+| No late records | 68 | 792 ns | 5 ns | 0.27 s |
+| 2% up to an hour late | 166 | 3,093 ns | 1,350 ns | 1.9 s |
+
+No record was read twice. The cause was not profiled. A likely one is that each seal brings a tiny delta for each of 360 stretches of each set, and at that speed ten windows close every second.
+The reads are those of the windows that are sent whole again.
 
 ## What went wrong
 
