@@ -23,14 +23,19 @@ std::string joined(const auto& nodes, std::string_view by = " and ") {
 }
 
 // What is still so after `patience`. A survivor that is slow to answer one survey is found by a later one. An
-// earlier recovery is given the time to finish.
+// earlier recovery is given the time to finish. Leaders do not show that it has: the catalog logs the plan
+// only after its election, and a survivor that crashes before it has saved that forgets which nodes were
+// given up.
 Task<Diagnosis> investigate(Rpc& rpc, std::vector<Address> seeds, Duration patience) {
   Runtime& runtime = rpc.runtime();
   for (const Instant start = runtime.now();; co_await sleep(runtime, kPollInterval)) {
     Diagnosis found(co_await survey(rpc, seeds));
     const bool all_lead = std::ranges::all_of(
         found.survey.groups, [](const GroupHealth& group) { return group.leader.has_value(); });
-    if (all_lead || runtime.now() - start >= (found.is_recovering() ? kResumeWait : patience))
+    const bool has_plan =
+        std::ranges::any_of(std::views::values(found.survey.nodes), &Inspect::Reply::is_recovering);
+    if (all_lead && !has_plan) co_return found;
+    if (runtime.now() - start >= (all_lead || found.is_recovering() ? kResumeWait : patience))
       co_return found;
   }
 }
