@@ -29,14 +29,18 @@ std::string joined(const auto& nodes, std::string_view by = " and ") {
 Task<Diagnosis> investigate(Rpc& rpc, std::vector<Address> seeds, Duration patience) {
   Runtime& runtime = rpc.runtime();
   for (const Instant start = runtime.now();; co_await sleep(runtime, kPollInterval)) {
-    Diagnosis found(co_await survey(rpc, seeds));
+    Survey surveyed = co_await survey(rpc, seeds);
+    // An empty node counts as silent until it has fetched the catalog.
+    const bool is_joining = std::ranges::any_of(
+        std::views::values(surveyed.nodes), [](const auto& report) { return report.catalog_version == 0; });
+    Diagnosis found(std::move(surveyed));
     const bool all_lead = std::ranges::all_of(
         found.survey.groups, [](const GroupHealth& group) { return group.leader.has_value(); });
     const bool has_plan =
         std::ranges::any_of(std::views::values(found.survey.nodes), &Inspect::Reply::is_recovering);
     if (all_lead && !has_plan) co_return found;
-    if (runtime.now() - start >= (all_lead || found.is_recovering() ? kResumeWait : patience))
-      co_return found;
+    const bool is_under_way = all_lead || found.is_recovering() || (is_joining && !found.all_have_stopped);
+    if (runtime.now() - start >= (is_under_way ? kResumeWait : patience)) co_return found;
   }
 }
 
