@@ -25,12 +25,16 @@ Task<> Faults::keep_choosing_bad_disks() {
 
 // A disk that was changed while its node was down goes bad only as the node starts.
 Task<bool> Faults::await_repair() {
-  const std::pair before(bad_disk_, harms_);
+  const std::tuple before(bad_disk_, harms_, repairs_);
   if (harms_ == 0) co_return true;
   const bool still_bad = !stage_.nodes.node(bad_disk_) || !stage_.nodes.damage().empty() ||
                          machine(bad_disk_).disk_faults.read_failure_chance > 0;
   if (still_bad || !(co_await stage_.operators.await_health(10s)).empty()) co_return false;
-  if (before == std::pair(bad_disk_, harms_)) harms_ = 0;
+  // The answer says nothing of a harm that was done since the question.
+  if (before == std::tuple(bad_disk_, harms_, repairs_)) {
+    harms_ = 0;
+    ++repairs_;
+  }
   co_return harms_ == 0;
 }
 

@@ -142,6 +142,7 @@ class Faults {
   // The promises cover one bad disk at a time, and one wrong clock.
   size_t bad_disk_;
   uint64_t harms_ = 0;  // To it, since the cluster was last healthy.
+  uint64_t repairs_ = 0;
   bool just_wiped_ = false;
   bool just_damaged_ = false;
   const size_t bad_clock_;
