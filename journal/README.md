@@ -12,6 +12,7 @@ Entries use the names that the code had when they were written.
 - [The catalog and placement](catalog.md)
 - [Making any set of views cheap](cheap-views.md)
 - [Windows that are closed on the right](closed-windows.md)
+- [Late records travel as delta panes](delta-panes.md)
 - [Damage that nobody reads, and disks that take no more](disks.md)
 - [Months, a top N, filters and replacing a view](everyday-views.md)
 - [Expressions and aggregate states](expressions.md)
@@ -36,6 +37,7 @@ Entries use the names that the code had when they were written.
 - [One SQL text has one meaning](one-meaning.md)
 - [Past the peak](overload.md)
 - [Calls go around a broken link](partial-cuts.md)
+- [Checking the promises about late records](promise-check-of-late-records.md)
 - [Query plans](query-plans.md)
 - [Records are cut first, and parsed a column at a time](readers.md)
 - [Fewer events: relays, leaders and groups](relays-and-leaders.md)

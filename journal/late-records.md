@@ -47,6 +47,16 @@ Only the last was built. The others were rejected by reasoning from the figures 
 A late record can be saved a moment before its window's records are due, and the roll-up must still count it. Waiting some seconds would be a guess. Instead each leader reports a time before which
 it takes no record and has no change that the clock lacks. In a table with roll-ups, retention does not pass the least of those.
 
+## What the full benchmark found
+
+All tests passed before anybody ran `grid` at full size with the new default. It then gave 168,000 records per CPU-second (156,000 to 184,000), against 1,134,000 for 0.4.0, in runs of 40 s. The loop took 3,500 ns
+a record and scans 2,000, while panes cost as before. One meter in 1,000 is days behind, and each restatement had 600 views recompute those old windows for subscribers that had never been sent them.
+The benchmark's checker also called 60 to 85 of those windows wrong, and was then changed to pass over windows from before its run.
+[Following changes](following-changes.md) and [delta panes](delta-panes.md) have the remedies. Most of the gain is that the benchmark's subscribers give `from`, and now get only `changed` for earlier windows. Subscribers without it still pay.
+
+Afterwards, in three alternating runs of 60 s on an idle machine, `grid` gave 984,000 (908,000 to 1,047,000) against 1,001,000 (799,000 to 1,005,000). With `--late-percent 2` it gave 896,000 (830,000 to 915,000),
+but a minute's run sends few of the records that are up to an hour late. One run at 100 times the speed, which does send them, cost 2.4 times a punctual one.
+
 ## How it is checked
 
 The simulation's model had one right answer for each final. It now has bounds: the records that a window must count, and those that it may. It searches the subsets of the latter for one that

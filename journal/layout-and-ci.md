@@ -14,6 +14,12 @@ and the `.cpp` files beside them may include anything. With that rule only six d
 
 `keeper`, for a node that holds the catalog, was renamed and then put back: `state.catalog_replicas` said less, and the manual uses the word.
 
+## CI
+
+The cluster tests run on a third as many workers as there are cores, and everything else beside them at the lowest priority. Tests of stored clusters have fixed ports. Spread over the workers, they took up to 150 s each,
+nearly all of it waiting, so they now share one worker's queue. Before that change, on a machine that was also busy with other builds, the whole run took 22 minutes, and the cluster tests 10.
+The longest part is one test of 200 simulated nodes, which takes 2 minutes, and about 10 under the sanitizers.
+
 ## Compilation
 
 | three sources, CPU-seconds | reader | timekeeper | tables |
