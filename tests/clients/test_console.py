@@ -499,6 +499,20 @@ def test_a_link_opens_the_view_that_it_names_or_none(node: Node, page: Page) -> 
     page.draws(2)
 
 
+def test_a_new_address_is_not_overwritten_by_the_last_choice(node: Node, page: Page) -> None:
+    Meters(node).save(reading(1, 1, 2), feed="north")
+    page.browser.get(node.url)
+    address = page.browser.execute_async_script("""
+        const done = arguments[0];
+        import('/console/address.js').then(({remember}) => {
+          onhashchange = null;  // As if the reload were slow.
+          remember('table', 'old');
+          location.hash = 'table=new';
+          setTimeout(() => done(location.hash), 300);
+        });""")
+    assert address == "#table=new"
+
+
 def test_a_row_that_no_longer_meets_the_search_goes(node: Node, page: Page) -> None:
     meters = Meters(node, view=False)
     node.sql(shown_view(meters, "meter, count(*) AS n"))
