@@ -2,3 +2,12 @@ find_package(OpenSSL REQUIRED)
 find_path(CHART_JS_DIR chart.min.js PATHS /usr/share/javascript/chart.js REQUIRED)
 millrace_layer(server USES millrace_query millrace_window millrace_feed millrace_catalog millrace_format millrace_runtime OpenSSL::SSL re2)
 set_source_files_properties(http/console.cpp PROPERTIES COMPILE_OPTIONS --embed-dir=${CHART_JS_DIR})
+
+# ccache does not follow #embed, so the files' digest is part of the command.
+file(GLOB console_files CONFIGURE_DEPENDS console/*)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${console_files})
+foreach(path IN LISTS console_files)
+  file(SHA1 ${path} file_digest)
+  string(SHA1 console_digest "${console_digest}${file_digest}")
+endforeach()
+set_source_files_properties(http/console.cpp PROPERTIES COMPILE_DEFINITIONS CONSOLE_DIGEST=${console_digest})
