@@ -1,2 +1,2 @@
 find_package(OpenSSL REQUIRED)
-millrace_layer(runtime USES millrace_base OpenSSL::SSL)
+millrace_layer(runtime USES millrace_base OpenSSL::SSL curl)
