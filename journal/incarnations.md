@@ -66,8 +66,19 @@ loss cannot be detected inside the cluster, and only a subscriber knows more.
 
 A forged cursor can cause one restatement for each reboot of a clock's majority, and no more.
 
-Making each final wait until the clock has logged its partitions' positions was not built. It puts a report, a round of the clock (100 ms or more) and a reading between the seal and every final. So one case is left of losses-2: a partition goes back by no
-more than its last second, and the clock's leader restarts within that second too. Restating whenever a partition resumes below the clock's seal would close it, but would also follow ordinary power failures.
+## A loss in a partition's last second (losses-2)
+
+The clock records the partitions' positions once a second. A partition that went back by less than that, while the clock's leader restarted too, left subscribers with finals that counted lost records.
+
+| option | verdict |
+|---|---|
+| Every final waits until the clock has logged its partitions' positions | It costs every final a round of the clock. It also misses a clock that goes back with the partition to just after its seal |
+| Every election in doubt counts as a loss | Airtight, but each ordinary power failure would throw away the cached panes, save every roll-up again and resend 360 windows of each view |
+| A cursor carries the sum of the partitions' change counts | Partitions that did not go back can make up for the one that did. A vector is too large |
+| Subscribers wait for the restatement that numbers whatever they are about to get | Under steady late records each round begets the next |
+| **A leader in doubt marks the time from its seal to the clock's as changed. Only pulls with unnumbered late records wait for the clock** | Chosen. The clock commits a seal before any partition logs it, so that seal is already the evidence for punctual records. After an ordinary power failure the marked time is a tenth of a second or nothing |
+
+What no node can know is a late record that was given out, and then lost from most disks of both its partition and the clock before any restatement numbered it. Every disk then is as it would be had the record never come, and the cursor is the same too.
 
 ## What was checked
 

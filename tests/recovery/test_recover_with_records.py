@@ -274,10 +274,7 @@ def test_a_restatement_that_the_clock_has_lost_leaves_no_wrong_window(
 
 
 @pytest.mark.parametrize("disks_lost, is_one_old, at_once", [
-    (2, False, False), (3, False, False), (2, True, False),
-    pytest.param(2, True, True, marks=pytest.mark.xfail(
-        reason="losses-2: the clock may not have stored the partition's last second",
-        raises=pytest.fail.Exception, strict=False))])
+    (2, False, False), (3, False, False), (2, True, False), (2, True, True)])
 def test_views_follow_a_partition_whose_nodes_come_back_empty_or_old(
         make_cluster: Callable[..., Cluster], tmp_path: Path, disks_lost: int, is_one_old: bool,
         at_once: bool) -> None:
@@ -384,6 +381,41 @@ def test_views_and_rollups_follow_a_partition_that_old_disks_have_resumed(
         while len(next_with(messages, window_end=at(10))["rows"]) != left:
             pass
     eventually(lambda: any(node.metric("millrace_raft_losses_unaccepted_total") for node in cluster.nodes))
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_final_is_restated_if_a_power_failure_takes_only_its_last_records(
+        make_cluster: Callable[..., Cluster], is_late: bool) -> None:
+    cluster = make_cluster(6)
+    cluster.form()
+    meters = Meters(cluster[0], partitions=2)
+    meters.node.sql(f"ALTER TABLE {meters.table} SET (allowed_lateness = 'forever')")
+    cluster.await_health()
+    held = cluster[0].sql("SELECT node FROM millrace.replicas WHERE partition_id = 1")
+    behind, *old = holders = [node for node in cluster.nodes if (node.address,) in held]
+    meters.node = next(node for node in cluster.nodes if node not in holders)
+    seal = f"CALL seal('{meters.table}', '{at(10)}')"
+    if is_late:
+        meters.node.sql(seal)
+    put_backs = [save_disk(cluster, node) for node in old]
+    behind.kill()
+    await_landmarks(meters)  # So the clock's next notes of its own are far off.
+    write(meters, range(1))
+    meters.node.sql(seal)
+    with subscribe(meters.node, view=meters.view, emit="final", since=at(0)) as messages:
+        told = next_with(messages, window_end=at(10))
+        for node in cluster.nodes:
+            node.kill()
+    assert len(told["rows"]) == METERS
+
+    for put_back in put_backs:
+        put_back()
+    cluster.restart()
+    left = meters.count()
+    assert 0 < left < METERS
+    with subscribe(meters.node, view=meters.view, emit="final", after=told["cursor"]) as messages:
+        while len(next_with(messages, window_end=at(10))["rows"]) != left:
+            pass
 
 
 def test_a_subscriber_is_told_when_no_node_remembers_what_was_lost(cluster: Cluster) -> None:

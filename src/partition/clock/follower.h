@@ -29,12 +29,13 @@ class ClockFollower {
   // It must outlive the call.
   Task<FollowHead::Reply> serve(FollowHead request);
 
+  // The agent to follow, if not the clock's leader.
+  std::optional<PartitionId> head();
+
  private:
   Task<> follow();
   Task<std::optional<ClockReading>> next_reading();
   FollowClock make_request();
-  // The agent to follow, if not the clock's leader.
-  std::optional<PartitionId> head();
 
   Router& router_;
   TableId table_;

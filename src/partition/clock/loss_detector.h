@@ -4,20 +4,9 @@
 // So the clock remembers how far each partition had come, and the nodes tell how far the clock had.
 #pragma once
 
-#include "consensus/types.h"
-#include "partition/table/table.h"
+#include "partition/routing/leading.h"
 
 namespace millrace::partition {
-
-// What the leader of a partition says of its log.
-struct Leading {
-  PartitionId partition = 0;
-  consensus::Term term = 0;
-  consensus::Term last_loss = 0;            // The last that was announced.
-  consensus::LogIndex inherited = 0;        // No command of an earlier term lies after this.
-  consensus::LogIndex last_command = 0;     // One that it has applied, or zero.
-  Timestamp first_seal = kBeginningOfTime;  // From its header, when it took over.
-};
 
 struct LossDetector {
   // False if the partition has lost a command that it had, and nobody has announced that.

@@ -115,6 +115,28 @@ struct FollowHead {
   FollowClock follow;
 };
 
+// Has the clock commit how far some partitions have come, so that it would notice if they went back.
+struct RecordLogs {
+  struct Answer {
+    std::vector<consensus::EntryId> reached;  // For each of `logs`, as in LossDetector.
+    Timestamp seal;
+  };
+
+  static constexpr std::string_view kName = "clock.record_logs";
+  using Reply = FromRole<Answer>;
+
+  TableId table;
+  std::vector<Leading> logs;
+};
+
+// The same, through the agent of a branch.
+struct RecordThroughHead {
+  static constexpr std::string_view kName = "clock.record_through_head";
+  using Reply = RecordLogs::Reply;
+
+  RecordLogs record;
+};
+
 struct ClockCommand {
   struct Read {
     Right right;  // kWrite for a sender that asks after its own feed. Anything else stands for kRead.

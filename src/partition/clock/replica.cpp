@@ -267,6 +267,23 @@ Task<FollowClock::Reply> ClockReplica::serve(FollowClock request) {
                 : redirect<FollowClock::Reply>();
 }
 
+Task<RecordLogs::Reply> ClockReplica::serve(RecordLogs request) {
+  const std::shared_ptr<Term> term = term_;
+  if (!term) co_return redirect<RecordLogs::Reply>();
+  term->timekeeper.restatements().record_soon(request.logs);
+  // On a full disk nothing newer can be committed, and reads must go on.
+  const bool is_full = !group_->group().has_room();
+  if (!is_full && !co_await commit_soon(term)) co_return redirect<RecordLogs::Reply>();
+  LossDetector known = committed_.landmarks;
+  known.reached.resize(table_->partitions.size());
+  RecordLogs::Answer answer{.seal = committed_.marks.seal()};
+  for (const Leading& log : request.logs) {
+    if (is_full) known.follow(log);
+    answer.reached.push_back(known.reached.at(log.partition));
+  }
+  co_return RecordLogs::Reply{std::move(answer)};
+}
+
 Task<ClockCommand::Reply> ClockReplica::serve(ClockCommand request) {
   const std::shared_ptr<Term> term = term_;
   if (!term || !co_await group_->group().read_index()) co_return redirect<ClockCommand::Reply>();

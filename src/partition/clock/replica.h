@@ -23,6 +23,7 @@ class ClockReplica : private consensus::SmallMachine {
 
   Task<ReportFeed::Reply> serve(ReportFeed request);
   Task<FollowClock::Reply> serve(FollowClock request);
+  Task<RecordLogs::Reply> serve(RecordLogs request);
   Task<ClockCommand::Reply> serve(ClockCommand request);
 
  private:

@@ -3,9 +3,15 @@
 #include <algorithm>
 
 namespace millrace::partition {
+namespace {
+
+// Of the landmarks that nobody waits for. Or every write would cost a log entry here.
+constexpr Duration kRecordingPeriod = 1s;
+
+}  // namespace
 
 Restatements::Restatements(ClockRecord& record, Instant now)
-    : record_(record), landmarks_(record_.landmarks), landmarks_recorded_at_(now) {}
+    : record_(record), landmarks_(record_.landmarks), landmarks_due_at_(now + kRecordingPeriod) {}
 
 // Only an election that may have lost entries skips so many terms.
 void Restatements::begin_term(consensus::Term term) {
@@ -30,7 +36,16 @@ void Restatements::hear_of_node(const NodeReport& report) {
   has_gone_back_ |=
       landmarks_.raise(report.last_seal > marks.seal() ? report.last_seal : kBeginningOfTime,
                        report.last_restated > marks.restatements_issued() ? report.last_restated : 0);
-  for (const Leading& leading : report.logs) {
+  hear_of_logs(report.logs);
+}
+
+void Restatements::record_soon(std::span<const Leading> logs) {
+  hear_of_logs(logs);
+  landmarks_due_at_ = Instant::min();
+}
+
+void Restatements::hear_of_logs(std::span<const Leading> logs) {
+  for (const Leading& leading : logs) {
     if (!landmarks_.follow(leading))
       partitions_lost_ = std::min(partitions_lost_.value_or(kEndOfTime), leading.first_seal);
   }
@@ -46,14 +61,12 @@ bool Restatements::has_found_loss() const {
 }
 
 void Restatements::record_findings(const Moment& moment) {
-  // Or every write would cost a log entry here.
-  constexpr Duration kRecordingPeriod = 1s;
-  if (!partitions_lost_ && !has_gone_back_ && moment.now - landmarks_recorded_at_ < kRecordingPeriod) return;
+  if (!partitions_lost_ && !has_gone_back_ && moment.now < landmarks_due_at_) return;
   if (std::exchange(has_gone_back_, false))
     is_taking_precaution() ? forget_resumptions() : add_precaution(moment);
   if (const auto lost = std::exchange(partitions_lost_, std::nullopt)) add_loss(*lost, false, moment);
   record_.landmarks = landmarks_;
-  landmarks_recorded_at_ = moment.now;
+  landmarks_due_at_ = moment.now + kRecordingPeriod;
 }
 
 void Restatements::apply(const ClockCommand::Restate& command, const Moment& moment) {

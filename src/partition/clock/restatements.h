@@ -21,6 +21,8 @@ class Restatements {
   void hear_of_node(const NodeReport& report);
   void advance(const Moment& moment);
 
+  // The next record_findings() notes these.
+  void record_soon(std::span<const Leading> logs);
   // A node has had a reading with this version, which is later than any that is committed here.
   void hear_of_later_reading(uint64_t version);
 
@@ -41,6 +43,7 @@ class Restatements {
 
  private:
   RestatementLog& log() const { return record_.marks.restatements; }
+  void hear_of_logs(std::span<const Leading> logs);
   void issue(Instant now);
   void finish(std::vector<Change> changes);
   void add_loss(Timestamp seal, bool is_precaution, const Moment& moment);
@@ -50,7 +53,7 @@ class Restatements {
 
   ClockRecord& record_;
   LossDetector landmarks_;  // Ahead of the record's.
-  Instant landmarks_recorded_at_;
+  Instant landmarks_due_at_;
   std::optional<Timestamp> partitions_lost_;  // The least seal that they went back to.
   bool has_gone_back_ = false;
   uint32_t numbers_lost_through_ = 0;  // Of restatements that this clock issued and forgot.

@@ -44,6 +44,11 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
         const std::shared_ptr<ClockFollower> follower = clock(request.follow.table);
         co_return co_await follower->serve(std::move(request));
       }));
+  handlers_.push_back(rpc.serve<RecordThroughHead>(
+      [this](Caller /*caller*/, RecordThroughHead request) -> Task<RecordThroughHead::Reply> {
+        const std::shared_ptr<HostedTable> table = find(request.record.table);
+        co_return co_await table->log_recorder().serve(std::move(request));
+      }));
   handlers_.push_back(
       rpc.serve<ReadHeaders>([this](Caller /*caller*/, ReadHeaders request) -> Task<ReadHeaders::Reply> {
         co_return headers(request);
@@ -55,6 +60,7 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
       }));
   serve_clock<ReportFeed>();
   serve_clock<FollowClock>();
+  serve_clock<RecordLogs>();
   serve_clock<ClockCommand>();
 }
 

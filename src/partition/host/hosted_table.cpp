@@ -36,9 +36,15 @@ HostedTable::HostedTable(Router& router, consensus::Host& groups, lsm::Scheduler
 const std::shared_ptr<ClockFollower>& HostedTable::clock() {
   if (!context_.clock) {
     context_.clock = std::make_shared<ClockFollower>(router_, table()->id, [this] { return describe(); });
+    context_.log_recorder.emplace(router_, table()->id, context_.clock);
     tasks_.spawn(follow_clock());
   }
   return context_.clock;
+}
+
+LogRecorder& HostedTable::log_recorder() {
+  clock();
+  return *context_.log_recorder;
 }
 
 void HostedTable::update(TablePtr table) {
@@ -292,7 +298,24 @@ Task<Views> HostedTable::read(std::vector<PartitionId> partitions, ReadLevel lev
   for (const PartitionId partition : partitions) reads.push_back(read_one(partition));
   co_await when_all(context_.runtime, std::move(reads));
   std::ranges::sort(views.served, {}, &Snapshot::partition);
+  if (level.sealed_through > kBeginningOfTime) co_await record_changes(views);
   co_return views;
+}
+
+// A final counts no change that its partition could lose without the clock's noticing.
+Task<> HostedTable::record_changes(Views& views) {
+  std::vector<Leading> logs;
+  for (const Snapshot& view : views.served) {
+    if (view.header.changes.earliest_after(clock()->reading().marks.restatements_done()) < kEndOfTime)
+      logs.push_back(view.through_last_change);
+  }
+  if (logs.empty()) co_return;
+  co_await log_recorder().record(logs);
+  for (const Leading& log : logs) {
+    if (log_recorder().has(log)) continue;
+    views.served.erase(std::ranges::find(views.served, log.partition, &Snapshot::partition));
+    views.redirected.push_back(redirect(log.partition));
+  }
 }
 
 }  // namespace millrace::partition

@@ -30,6 +30,7 @@ class HostedTable {
   const std::vector<std::shared_ptr<ShardGroup>>& shard_groups() const { return shard_groups_; }
   // Starts following the clock if nothing has needed it so far.
   const std::shared_ptr<ClockFollower>& clock();
+  LogRecorder& log_recorder();
 
   // Opens and deletes replicas to match `table`.
   void update(TablePtr table);
@@ -47,6 +48,7 @@ class HostedTable {
   Leader* leader_of(PartitionId partition) const;
   Task<AdmissionQueue::Place> await_turn(WriteRows& request, const Address& sender, size_t rows);
   void submit(const std::shared_ptr<Write>& write, std::span<const PartitionId> partitions);
+  Task<> record_changes(Views& views);
   Timestamp expiring_before() const;
   NodeReport describe() const;
   Task<> follow_clock();

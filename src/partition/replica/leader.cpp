@@ -62,6 +62,7 @@ Leader::Leader(TableContext& context, consensus::Group& group, Store& store)
       header_(store.header()),
       on_beat_(std::make_shared<Callback>([this] { propose(); })) {
   header_.changes = {};
+  if (group.term() < header_.led_in + consensus::kTermsSkippedInDoubt) header_.led_in = group.term();
   follow_table();
 }
 
@@ -88,16 +89,26 @@ void Leader::follow_clock() {
       if (!marks.restatements.losses.empty()) header.last_loss = marks.restatements.losses.back().number;
     });
   }
-  if (marks.seal() <= header_.seal && marks.cutoff <= header_.cutoff &&
+  const Timestamp seal = is_in_doubt() ? header_.seal : marks.seal();
+  if (seal <= header_.seal && marks.cutoff <= header_.cutoff &&
       marks.expiring_before <= header_.expiring_before)
     return;
   amend([&](PartitionState& header) {
-    header.seal = std::max(header.seal, marks.seal());
+    header.seal = std::max(header.seal, seal);
     header.cutoff = std::max(header.cutoff, marks.cutoff);
     header.expiring_before = std::max(header.expiring_before, marks.expiring_before);
     std::erase_if(header.moved,
                   [&](const Moved& moved) { return moved.set_aside_through < header.aside_cutoff(); });
   });
+}
+
+void Leader::end_doubt(Timestamp seal_of_clock) {
+  if (seal_of_clock > header_.seal) doubted_ = {header_.seal, seal_of_clock};
+  amend([&](PartitionState& header) {
+    header.led_in = group_.term();
+    header.seal = std::max(header.seal, seal_of_clock);
+  });
+  follow_clock();
 }
 
 void Leader::follow_table() {
@@ -157,12 +168,18 @@ Timestamp Leader::unchanged_before() const {
 
 // Returns Entry::changes.
 Bytes Leader::note_changes(const LateRows& late) {
-  if (late.empty()) return {};
+  if (late.empty() && !doubted_) return {};
   header_changed_ = true;
   const bool has_views = context_.window_size > 0s;
   const Timestamp needed_from = has_views ? header_.seal - context_.window_size - kSealingMargin : kEndOfTime;
-  return to_bytes(late.logged(++header_.change_count, store_.records().shape().types, needed_from,
-                              has_views && !store_.change_log().is_half_full()));
+  LoggedChanges logged = late.logged(++header_.change_count, store_.records().shape().types, needed_from,
+                                     has_views && !store_.change_log().is_half_full());
+  if (const std::optional<TimeRange> doubted = std::exchange(doubted_, std::nullopt)) {
+    logged.marked.push_back(*doubted);
+    logged.changes.push_back({*doubted, doubted->end});
+    coalesce(logged.changes, PartitionState::kChangeLimits.changes_per_entry);
+  }
+  return to_bytes(logged);
 }
 
 void Leader::propose() {

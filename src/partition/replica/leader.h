@@ -6,7 +6,7 @@
 #include "consensus/group.h"
 #include "partition/admission/admission_queue.h"
 #include "partition/admission/group_commit.h"
-#include "partition/clock/follower.h"
+#include "partition/clock/log_recorder.h"
 #include "partition/replica/aside.h"
 #include "partition/replica/late_rows.h"
 #include "partition/replica/store.h"
@@ -25,6 +25,7 @@ struct TableContext {
   std::shared_ptr<ChangeLogPool> change_logs;
   TablePtr table;
   std::shared_ptr<ClockFollower> clock;
+  std::optional<LogRecorder> log_recorder;  // With `clock`.
   // Slices before this have been offered for flushing, so records there are likely to need a search.
   Timestamp settled_before = kBeginningOfTime;
   Duration window_size{};  // This and the next two are as in ViewDemands.
@@ -43,6 +44,10 @@ class Leader {
   void follow_clock();
   // Logs the table's epoch and retention, if they have changed.
   void follow_table();
+  // After an election that may have lost entries, windows through the clock's seal may have counted rows
+  // that are gone. So the leader logs no seal until it is told that one, and then marks the time as changed.
+  bool is_in_doubt() const { return header_.led_in != group_.term(); }
+  void end_doubt(Timestamp seal_of_clock);
   // Logs a change to the header with the next entry.
   void amend(const std::function<void(PartitionState&)>& change);
   // Applies the oldest entry that this leader proposed, and answers the rows that rest on it.
@@ -84,6 +89,7 @@ class Leader {
   Store& store_;
   PartitionState header_;  // As of the next entry, and as that has it: without its changes.
   bool header_changed_ = false;
+  std::optional<TimeRange> doubted_;  // The next entry marks it.
 
   std::vector<Part> waiting_;
   std::vector<Part> unsearched_;

@@ -123,6 +123,8 @@ Task<std::optional<Snapshot>> Replica::read(ReadLevel level, Instant deadline) {
         header.epoch >= level.epoch && header.retention_epoch >= level.retention_epoch) {
       Snapshot view = store_.view(partition_);
       view.last_loss = leading_.last_loss;
+      view.through_last_change = leading_;
+      view.through_last_change.last_command = last_change_;
       co_return view;
     }
     if (!co_await changed_.wait_until(deadline)) break;
@@ -132,8 +134,10 @@ Task<std::optional<Snapshot>> Replica::read(ReadLevel level, Instant deadline) {
 
 void Replica::apply(consensus::LogIndex index, Bytes command) {
   if (leader_) {
+    const uint64_t changes = store_.header().change_count;
     leader_->commit(index);
     leading_.last_command = index;
+    if (store_.header().change_count != changes) last_change_ = index;
   } else {
     store_.follow(index, from_bytes<Entry>(std::move(command)), context_.runtime.now());
   }
@@ -159,12 +163,22 @@ Task<> Replica::take_over() {
     co_return;  // The replica is being rebuilt, and another will lead.
   }
   leading_.first_seal = store_.header().seal;
+  leading_.last_command = last_change_ = std::min(store_.records().position(), leading_.inherited);
   leader_ = std::make_unique<Leader>(context_, *group_, store_);
   follow_clock();
   if (const std::optional<TimeRange> period = store_.header().restating)
     start_restating(*period, std::nullopt);
   changed_.notify();
+  if (leader_->is_in_doubt()) taking_over_.spawn(resolve_doubt());
   co_await catch_up_with_epoch();
+}
+
+Task<> Replica::resolve_doubt() {
+  LogRecorder& recorder = *context_.log_recorder;
+  const Leading log = leading_;
+  for (co_await recorder.record({log}); !recorder.has(log); co_await recorder.record({log}))
+    co_await sleep(context_.runtime, 50ms);
+  leader_->end_doubt(recorder.seal());
 }
 
 // A leader whose catalog is behind its log takes no write.

@@ -50,6 +50,7 @@ class Replica : private consensus::StateMachine {
   bool is_heir() const;
   Task<std::vector<std::pair<lsm::Position, Bytes>>> reread(lsm::Position first, lsm::Position last);
   Task<> take_over();
+  Task<> resolve_doubt();
   Task<> catch_up_with_epoch();
   void start_restating(TimeRange period, std::optional<uint64_t> token);
   Task<> run_restating(TimeRange period, std::optional<uint64_t> token);
@@ -64,6 +65,7 @@ class Replica : private consensus::StateMachine {
   Signal changed_;           // On every entry applied, and every change of leadership.
   std::unique_ptr<Leader> leader_;
   Leading leading_;
+  consensus::LogIndex last_change_ = 0;  // No later entry has had one.
   bool is_restating_ = false;
   std::vector<std::pair<uint64_t, Result<>>> restated_calls_;  // The latest to have ended here, by token.
   TaskScope taking_over_;

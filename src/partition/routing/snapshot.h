@@ -3,6 +3,7 @@
 
 #include "lsm/snapshot.h"
 #include "partition/routing/change_log.h"
+#include "partition/routing/leading.h"
 #include "partition/routing/router.h"
 
 namespace millrace::partition {
@@ -46,6 +47,8 @@ struct PartitionState {
   ChangeHistory changes;      // Those that are pending have the number after `restated`.
   uint64_t change_count = 0;  // Of the entries that have had any.
   uint32_t last_loss = 0;     // The number of the last loss among the restatements that it has logged.
+  consensus::Term led_in =
+      0;  // The last term whose leader was sure to lack no seal. See Leader::end_doubt().
 
   bool has_pending() const { return changes.earliest_after(restated) < kEndOfTime; }
   // As `cutoff`, for the rows set aside, by their aside_at.
@@ -56,7 +59,7 @@ struct PartitionState {
 struct ReadLevel {
   // Confirms leadership first, so that the view holds every record acknowledged before the call.
   bool confirmed = false;
-  // Waits until the partition has logged a seal at least this late.
+  // Waits until the partition has logged a seal at least this late, and the clock knows of its changes.
   Timestamp sealed_through = kBeginningOfTime;
   // Waits until the partition has logged the restatement with this number.
   uint32_t restated = 0;
@@ -76,6 +79,8 @@ struct Snapshot {
   ChangeLog::Reader change_log;
   // The last term in which its group gave replicas up. Only Host::read() gives it.
   consensus::Term last_loss = 0;
+  Leading
+      through_last_change;  // Likewise. Its `last_command` is no earlier than the last entry with a change.
 };
 
 struct Views {
