@@ -282,7 +282,6 @@ def test_a_change_is_not_lost_with_the_node_that_took_it(cluster: Cluster) -> No
         assert loads(next_with(messages, status="restated", window_end=at(20))["rows"])[2] == 5
 
 
-@pytest.mark.xfail(reason="late-1: restatements are sent in order", strict=False)
 def test_a_window_that_waits_for_its_thirty_seconds_holds_back_no_other(meters: Meters) -> None:
     with subscribe(meters.node, view=meters.view, emit="final", since=at(0)) as messages:
         next_with(messages, window_end=at(30))

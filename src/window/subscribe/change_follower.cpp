@@ -34,18 +34,31 @@ Task<> ChangeFollower::run() {
 
 Task<> ChangeFollower::follow_next() {
   co_await outbox_.wait_for_room();
+  if (begun_) co_return co_await send(*begun_);
+  const Instant now = context_.runtime.now();
+  const bool is_any_due = next_due() <= now;
   std::optional<Restatement> restatement = next_restatement();
-  if (!restatement) {
-    co_await channel_.restated().wait();
+  if (!restatement && !is_any_due) {
+    if (waiting_.empty()) {
+      co_await channel_.restated().wait();
+    } else {
+      co_await channel_.restated().wait_until(next_due());
+    }
     co_return;
   }
+  if (!restatement) restatement = {.number = followed(), .place = place_};
   while (sender_.cursor().through < restatement->finals_through) co_await sender_.advanced().wait();
-  if (const Instant due = due_at(*restatement); due > context_.runtime.now()) {
+  while (!sent_whole_.empty() && now - sent_whole_.front().first >= kWholePeriod) sent_whole_.pop_front();
+
+  // Messages of changes carry their restatement's number, so they cannot overtake each other.
+  if (sender_.options().emit != Emit::kChanges && sender_.cursor().restating == 0) {
+    leave_waiting(*restatement);
+    begun_ = restatement;
+  } else if (const Instant due = next_due(restatement->to_read); due != Instant::max()) {
     restatement.reset();
-    co_await sleep(context_.runtime, due - context_.runtime.now());
-  } else {
-    co_await send(std::move(*restatement));
+    co_return co_await sleep(context_.runtime, std::max<Duration>(due - context_.runtime.now(), 0us));
   }
+  co_await send(std::move(*restatement));
 }
 
 void ChangeFollower::note_restated(Timestamp end) {
@@ -61,7 +74,7 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
   const bool follows_rows = sender_.options().emit == Emit::kChanges;
   const uint32_t latest = follows_rows ? result_log.restated() : marks.restatements.done;
   Restatement next{.number = cursor.restating != 0 ? cursor.restating : latest, .place = place_};
-  if (next.number <= cursor.restated || next.number > std::min(latest, marks.restatements.done) ||
+  if (next.number <= followed() || next.number > std::min(latest, marks.restatements.done) ||
       last_loss(marks.restatements.done, marks) > cursor.restated)
     return std::nullopt;
 
@@ -74,7 +87,7 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
   const Duration within = (current ? current : view_)->restate_within();
   const Timestamp wanted_after = start_.chose_beginning ? start_.began_after : kBeginningOfTime;
   EndSet recent;
-  for (const partition::Change& change : marks.restatements.changes.after(cursor.restated, next.number)) {
+  for (const partition::Change& change : marks.restatements.changes.after(followed(), next.number)) {
     const TimeRange ends = ends_altered_by(change, view_->windows);
     if (is_empty(ends)) continue;
     const Timestamp horizon = std::max(change.seal - within, wanted_after);
@@ -99,18 +112,41 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
   return next;
 }
 
-Instant ChangeFollower::due_at(const Restatement& restatement) {
-  const Instant now = context_.runtime.now();
-  while (!sent_whole_.empty() && now - sent_whole_.front().first >= kWholePeriod) sent_whole_.pop_front();
-  for (const auto& [sent_at, ends] : std::views::reverse(sent_whole_)) {
-    if (restatement.to_read.overlaps(ends)) return sent_at + kWholePeriod;
+void ChangeFollower::leave_waiting(Restatement& restatement) const {
+  Waiting changed = waiting_;
+  changed[followed()] = std::exchange(restatement.to_read, {});
+  EndSet lately_sent;
+  for (const auto& [sent_at, ends] : sent_whole_) lately_sent.add_windows(ends, view_->windows);
+  for (const auto& [had, all] : changed) {
+    for (TimeRange ends : all.ranges()) {
+      while (!is_empty(ends)) {
+        const TimeRange some = intersection(ends, lately_sent.stretch_around(ends.begin));
+        if (!is_empty(view_->windows.trimmed(some)))
+          (lately_sent.contains(some.begin) ? restatement.waiting[had] : restatement.to_read).add(some);
+        ends.begin = some.end;
+      }
+    }
   }
-  return now;
+}
+
+// When the first period that holds back any of `ends` passes. Never, if none does.
+Instant ChangeFollower::next_due(const EndSet& ends) const {
+  for (const auto& [sent_at, sent] : sent_whole_) {
+    if (ends.overlaps(sent)) return sent_at + kWholePeriod;
+  }
+  return Instant::max();
+}
+
+Instant ChangeFollower::next_due() const {
+  Instant due = Instant::max();
+  for (const auto& [had, ends] : waiting_) due = std::min(due, next_due(ends));
+  return due;
 }
 
 // In the order of the windows' ends, so that the cursor can say how far it has come.
 Task<> ChangeFollower::send(Restatement restatement) {
-  sender_.begin_restatement(restatement.number);
+  const bool moves_cursor = restatement.completes() > sender_.cursor().restated;
+  if (moves_cursor) sender_.begin_restatement(restatement.completes());
   const TimeRange left{sender_.cursor().restating_through + 1us, sender_.cursor().through + 1us};
   for (const auto& [end, changes] : restatement.rows) {
     if (!sender_.can_take_rows(end, start_.began_after) ||
@@ -134,7 +170,10 @@ Task<> ChangeFollower::send(Restatement restatement) {
     co_await send_read(ends, restatement.number);
   }
   co_await send_rows_before(kEndOfTime, restatement);
-  sender_.end_restatement();
+  if (moves_cursor) sender_.end_restatement();
+  followed_ = restatement.number;
+  waiting_ = std::move(restatement.waiting);
+  begun_.reset();
   place_ = restatement.place;
 }
 

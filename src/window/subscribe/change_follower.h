@@ -34,12 +34,19 @@ class ChangeFollower {
   void announce_overdue();
 
  private:
+  // Changed windows that wait for their kWholePeriod to pass, by the last restatement that they surely have.
+  using Waiting = std::map<uint32_t, EndSet>;
+
   // What the subscriber lacks of the restatements through `number`.
   struct Restatement {
+    // The cursor goes no further, so that one which resumes still gets the windows that were waiting.
+    uint32_t completes() const { return waiting.empty() ? number : waiting.begin()->first; }
+
     uint32_t number = 0;
     Timestamp finals_through = kBeginningOfTime;  // These must be sent first.
     EndSet announced;                             // They are before restate_within, or a chosen beginning.
     EndSet to_read;
+    Waiting waiting;
     std::map<Timestamp, std::vector<WindowChange>> rows;  // By end.
     Stamp place = 0;                                      // In the result log's changes, after these.
   };
@@ -47,7 +54,10 @@ class ChangeFollower {
   Task<> run();
   Task<> follow_next();
   std::optional<Restatement> next_restatement() const;
-  Instant due_at(const Restatement& restatement);
+  uint32_t followed() const { return std::max(followed_, sender_.cursor().restated); }
+  void leave_waiting(Restatement& restatement) const;
+  Instant next_due(const EndSet& ends) const;
+  Instant next_due() const;
   Task<> send(Restatement restatement);
   Task<> send_rows_before(Timestamp end, Restatement& restatement);
   Task<> send_read(TimeRange ends, uint32_t number);
@@ -60,6 +70,9 @@ class ChangeFollower {
   Sender& sender_;
   Start start_;
   Stamp place_ = 0;
+  uint32_t followed_ = 0;  // The subscriber has the restatements through this, but for `waiting_`.
+  Waiting waiting_;
+  std::optional<Restatement> begun_;  // If it sends whole windows, and has not ended.
   // When, and which ends, were read to be sent whole. Of the last kWholePeriod.
   std::deque<std::pair<Instant, TimeRange>> sent_whole_;
   std::deque<std::pair<Instant, uint32_t>> untold_;  // The restatements that it has heard of, and when.

@@ -116,7 +116,7 @@ void Sender::end_restatement() {
 
 Cursor Sender::after_restated(Timestamp end) const {
   Cursor next = cursor_;
-  next.restating_through = std::max(next.restating_through, end);
+  if (next.restating != 0) next.restating_through = std::max(next.restating_through, end);
   return next;
 }
 
