@@ -318,6 +318,8 @@ def test_a_view_that_its_merger_cannot_run_is_answered_on_larger_nodes(make_clus
         large.sql("CALL seal('t', '2026-01-06Z')")
         assert [row["n"] for row in next_with(islice(messages, 30), status="final")["rows"]] == [1]
     assert large.sql("SELECT n FROM v") == [(1,)]
+    with pytest.raises(Exception, match="smallest node's --memory"):
+        large.sql("CREATE MATERIALIZED VIEW w AS SELECT window_end FROM TUMBLE(t, ts, '1 day') GROUP BY 1")
 
 
 @pytest.mark.slow

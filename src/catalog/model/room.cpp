@@ -58,12 +58,17 @@ uint64_t plan_bytes(const State& state) {
 // Readers cannot leave an administrator without room.
 void check_plans(const State& before, const Together& change, const State& after) {
   const bool is_admin = !change.authority || before.allows(change.authority->actor.user, Right::kAdmin);
-  const uint64_t limit = plan_bytes_max(*change.memory_bytes) / 4 * (is_admin ? 4 : 3);
+  uint64_t least_memory = *change.memory_bytes;
+  for (const NodeDef& node : before.nodes) {
+    if (node.state == NodeState::kActive && node.memory_bytes > 0)
+      least_memory = std::min(least_memory, node.memory_bytes);
+  }
+  const uint64_t limit = plan_bytes_max(least_memory) / 4 * (is_admin ? 4 : 3);
   if (plan_bytes(after) <= std::max(plan_bytes(before), limit)) return;
   throw Error(
       sqlstate::kLimitExceeded,
-      "the plans of materialized views would together exceed {} KiB, which is all that this node's --memory "
-      "allows; shorten their lists of constants, drop some, or give the nodes more memory",
+      "the plans of materialized views would together exceed {} KiB, which is all that the smallest "
+      "node's --memory allows; shorten their lists of constants, drop some, or give the nodes more memory",
       limit >> 10);
 }
 

@@ -32,7 +32,8 @@ struct NodeDef {
   Since<2> since_2;
   consensus::Lineage lineage = consensus::kNoLineage;  // The last that it announced.
   Since<6> since_6;
-  bool is_given_up = false;  // By `recover`. It is lost, until an empty node joins under its name.
+  bool is_given_up = false;   // By `recover`. It is lost, until an empty node joins under its name.
+  uint64_t memory_bytes = 0;  // The last --memory that it announced, or zero.
 
   bool operator==(const NodeDef&) const = default;
 };

@@ -60,6 +60,7 @@ ReplicatedService::ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceO
       run_(runtime_.random()) {
   options_.self.address = rpc.self();
   options_.self.lineage = groups.lineage();
+  options_.self.memory_bytes = runtime_.memory().limit_bytes();
   groups.note_voters_current_at(Instant::min());
   first_version_ = copy_.newest()->version;
   state_ = std::make_shared<State>(State{.secured = options_.secured});

@@ -8,13 +8,13 @@ namespace millrace::window {
 
 // Views that were made by an earlier release, or with more memory, may be past the limit on plans. They run
 // while they leave the node a quarter of its memory.
-std::set<ViewId> CompiledViews::too_large() const {
+std::set<ViewId> too_large_for(const catalog::State& state, uint64_t memory_bytes) {
   std::set<std::pair<size_t, ViewId>> by_size;
-  for (const auto& [name, def] : state_->views) by_size.emplace(def->plan.size(), ViewId{def->plan_id()});
+  for (const auto& [name, def] : state.views) by_size.emplace(def->plan.size(), ViewId{def->plan_id()});
   std::set<ViewId> left_out;
   for (size_t bytes = 0; const auto& [size, id] : by_size) {
     bytes += size;
-    if (bytes > 3 * catalog::plan_bytes_max(memory_.limit_bytes())) left_out.insert(id);
+    if (bytes > 3 * catalog::plan_bytes_max(memory_bytes)) left_out.insert(id);
   }
   return left_out;
 }
@@ -23,7 +23,7 @@ void CompiledViews::follow_catalog() {
   if (state_ && state_->version == catalog_.state()->version) return;
   state_ = catalog_.state();
   std::map<ViewId, Slot> before = std::exchange(slots_, {});
-  for (const ViewId id : std::exchange(too_large_, too_large())) {
+  for (const ViewId id : std::exchange(too_large_, too_large_for(*state_, memory_.limit_bytes()))) {
     if (!too_large_.contains(id)) before.erase(id);
   }
   for (const auto& [name, def] : state_->views) {

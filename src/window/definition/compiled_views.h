@@ -6,6 +6,9 @@
 
 namespace millrace::window {
 
+// The views that a node with so much memory cannot run.
+std::set<ViewId> too_large_for(const catalog::State& state, uint64_t memory_bytes);
+
 class CompiledViews {
  public:
   CompiledViews(catalog::Service& catalog, const MemoryBudget& memory) : catalog_(catalog), memory_(memory) {}
@@ -31,7 +34,6 @@ class CompiledViews {
   };
 
   void follow_catalog();
-  std::set<ViewId> too_large() const;
   SharedView compile_now(const std::shared_ptr<const catalog::ViewDef>& def) const;
 
   catalog::Service& catalog_;

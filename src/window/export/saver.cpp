@@ -26,11 +26,29 @@ constexpr Duration kChangesEndAfter = 10min;
 constexpr int kRestPerWork = 3;
 constexpr Duration kWorkAtOnce = 1s;
 
-bool is_saver(const Context& context, const partition::TableDef& saved_in, const View& view) {
-  const size_t shards = context.router.table(view.table())->shards.size();
-  const auto group =
-      shards > 0 ? context.partitions.shard_group(view.table(), saved_in.id % shards) : nullptr;
-  return group && group->leading_in();
+// The nodes that cannot run some views, if this is the node that saves those in their stead.
+std::map<Address, std::set<ViewId>> left_to_largest_node(const catalog::State& state, const Address& self) {
+  const auto largest = std::ranges::max_element(state.nodes, {}, [](const catalog::NodeDef& node) {
+    return node.state == catalog::NodeState::kActive ? node.memory_bytes : 0;
+  });
+  std::map<Address, std::set<ViewId>> left;
+  for (const catalog::NodeDef& node : state.nodes) {
+    if (largest->address == self && node.memory_bytes > 0 && node.memory_bytes < largest->memory_bytes)
+      left[node.address] = too_large_for(state, node.memory_bytes);
+  }
+  return left;
+}
+
+bool is_saver(const Context& context, const partition::TableDef& saved_in, const View& view,
+              const std::map<Address, std::set<ViewId>>& left) {
+  const partition::TablePtr table = context.router.table(view.table());
+  if (table->shards.empty()) return false;
+  const uint32_t shard = saved_in.id % table->shards.size();
+  const auto group = context.partitions.shard_group(view.table(), shard);
+  return (group && group->leading_in()) ||
+         std::ranges::any_of(table->shards[shard].replicas, [&](const Address& node) {
+           return left.contains(node) && left.at(node).contains(view.id());
+         });
 }
 
 }  // namespace
@@ -254,12 +272,14 @@ bool Savers::follow_catalog() {
   auto before = std::exchange(savers_, {});
   bool are_any = false;
   const std::shared_ptr<const catalog::State> state = context_.catalog.state();
+  if (std::exchange(catalog_version_, state->version) != state->version)
+    left_to_this_node_ = left_to_largest_node(*state, context_.rpc.self());
   for (const auto& [name, table] : state->tables) {
     if (!table->rollup) continue;
     are_any = true;
     const SharedView view =
         context_.views.find(ViewId{catalog::find(state->views, table->rollup->view)->plan_id()});
-    if (!view || !is_saver(context_, *table, *view)) continue;
+    if (!view || !is_saver(context_, *table, *view, left_to_this_node_)) continue;
     std::unique_ptr<Saver>& saver = savers_[table->id] = std::move(before[table->id]);
     if (!saver) saver = std::make_unique<Saver>(context_, feeds_, resaving_, view, table->id);
   }

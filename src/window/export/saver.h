@@ -29,6 +29,8 @@ class Savers {
   const Context& context_;
   feed::Client feeds_;
   Resaving resaving_;
+  uint64_t catalog_version_ = 0;
+  std::map<Address, std::set<ViewId>> left_to_this_node_;  // By nodes that have too little memory.
   std::map<partition::TableId, std::unique_ptr<Saver>> savers_;
   TaskScope tasks_;
 };

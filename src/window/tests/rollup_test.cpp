@@ -1,6 +1,4 @@
 // Views whose windows outlive the table's records.
-#include <gtest/gtest-spi.h>
-
 #include "catalog/model/rollups.h"
 #include "partition/clock/client.h"
 #include "window/definition/demands.h"
@@ -99,10 +97,14 @@ TEST_F(Rollups, ASavedWindowThatADiskFailsToReadIsAskedForAgain) {
   EXPECT_GE(world->elapsed() - began, 1s);
 }
 
-// Expected to fail (after-1): only a shard's leader saves windows, whether or not it can run the view.
 TEST_F(Rollups, RecordsExpireThoughTheSaversNodeIsTooSmallForTheView) {
   memory_of = {{1, size_t{64} << 20}, {2, size_t{64} << 20}};
   form(3, 1, {.retention = 30s});
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    const catalog::NodeDef def{.address = nodes[node].machine->address(),
+                               .memory_bytes = node == 0 ? size_t{256} << 20 : memory_of[node]};
+    or_throw(world->run(catalog->change(catalog::PutNode{def})));
+  }
   const ModelView::Term large{compare("tariff", "<>", std::string(3'500'000, 'x')),
                               [](const Record& record, TimeRange) { return record.tariff.has_value(); }};
   const TestView& view = create({.window = {10s, 10s}, .terms = {large}});
@@ -111,7 +113,7 @@ TEST_F(Rollups, RecordsExpireThoughTheSaversNodeIsTooSmallForTheView) {
   feed_for(2min, 2);
   ASSERT_NE(merger_of(view.def), 0);
   EXPECT_FALSE(finals(0, view).empty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(clock().marks.cutoff, began), "cutoff");
+  EXPECT_GT(clock().marks.cutoff, began);
 }
 
 TEST_F(Rollups, NothingIsMissingThoughNodesKeepDying) {
