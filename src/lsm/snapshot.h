@@ -18,6 +18,8 @@ struct Bound {
   // One row each, of the column's type. Unbounded if missing.
   std::optional<Column> low;
   std::optional<Column> high;
+  // If it has any, only these values are of interest. They are sorted.
+  std::optional<Column> among;
 };
 
 struct ScanSpec {

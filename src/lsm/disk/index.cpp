@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <ranges>
 
 #include "base/simd.h"
 #include "column/kernels.h"
@@ -114,6 +115,11 @@ bool Index::may_match(size_t entry, std::span<const Bound> bounds) const {
     const size_t high = low + 1;
     if (bound.high && !zone.is_null(low) && compare_values(zone, low, *bound.high, 0) > 0) return false;
     if (bound.low && !zone.is_null(high) && compare_values(zone, high, *bound.low, 0) < 0) return false;
+    if (!bound.among || zone.is_null(low) || zone.is_null(high)) continue;
+    const auto values = std::views::iota(size_t{0}, bound.among->size());
+    const auto next = std::ranges::partition_point(
+        values, [&](size_t value) { return compare_values(*bound.among, value, zone, low) < 0; });
+    if (next == values.end() || compare_values(*bound.among, *next, zone, high) > 0) return false;
   }
   return true;
 }

@@ -127,7 +127,7 @@ Fragment split_off_fragment(Plan& plan) {
   if (op != plan.ops.end()) reduce_ahead({op, plan.ops.end()}, lineage, fragment);
   plan.ops.erase(plan.ops.begin(), op);
 
-  std::ranges::transform(lineage.bounds(), std::back_inserter(fragment.scan.bounds), storage_bound);
+  std::ranges::transform(lineage.bounds(), std::back_inserter(fragment.scan.bounds), window::storage_bound);
   if (!lineage.drops_all()) fragment.partitions = partitions_with(*scan.table, lineage.bounds());
   return fragment;
 }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "column/builder.h"
 #include "column/kernels.h"
 
 namespace millrace::query {
@@ -13,19 +12,6 @@ using Relation = expr::Bound::Relation;
 
 // Past this many combinations of key values, every partition is asked.
 constexpr size_t kKeysMax = 4096;
-
-bool limits_below(Relation relation) {
-  return relation != Relation::kLess && relation != Relation::kLessOrEqual;
-}
-bool limits_above(Relation relation) {
-  return relation != Relation::kGreater && relation != Relation::kGreaterOrEqual;
-}
-
-Column column_of(std::span<const Expr> constants) {
-  ColumnBuilder values(constants.front().type);
-  for (const Expr& constant : constants) values.append(expr::repeat(constant), 0, 1);
-  return values.view();
-}
 
 // Every combination of the values that `bounds` allow the hash key, if they are few.
 std::optional<Batch> possible_keys(const partition::TableDef& table, std::span<const expr::Bound> bounds) {
@@ -42,7 +28,7 @@ std::optional<Batch> possible_keys(const partition::TableDef& table, std::span<c
       added.push_back(i / keys.rows);
     }
     keys = keys.take(earlier);
-    keys.columns.push_back(column_of(bound->values).take(added));
+    keys.columns.push_back(window::column_of(bound->values).take(added));
   }
   return keys;
 }
@@ -58,10 +44,10 @@ TimeRange take_time_range(std::vector<Expr>& terms, uint32_t column) {
     const auto edge = [](const Expr& value, bool just_after) {
       return std::clamp(timestamp(value.as<int64_t>()), kBeginningOfTime, kEndOfTime) + Duration(just_after);
     };
-    if (limits_below(bound->relation)) {
+    if (window::limits_below(bound->relation)) {
       range.begin = std::max(range.begin, edge(low, bound->relation == Relation::kGreater));
     }
-    if (limits_above(bound->relation)) {
+    if (window::limits_above(bound->relation)) {
       range.end = std::min(range.end, edge(high, bound->relation != Relation::kLess));
     }
     return bound->values.size() == 1;
@@ -73,15 +59,6 @@ TimeRange take_time_range(std::vector<Expr>& terms, uint32_t column) {
 bool keeps_equal_keys_together(const partition::TableDef& table) {
   return std::ranges::none_of(
       table.hash_key, [&](uint32_t column) { return table.schema[column].type.id == TypeId::kJsonb; });
-}
-
-lsm::Bound storage_bound(const expr::Bound& bound) {
-  const Batch values{{column_of(bound.values)}, bound.values.size()};
-  const Rows order = sorted_rows(values, std::array{SortKey{0}});
-  lsm::Bound hint{.column = bound.column};
-  if (limits_below(bound.relation)) hint.low = values.columns[0].take(std::span(order).first(1));
-  if (limits_above(bound.relation)) hint.high = values.columns[0].take(std::span(order).last(1));
-  return hint;
 }
 
 std::vector<partition::PartitionId> partitions_with(const partition::TableDef& table,

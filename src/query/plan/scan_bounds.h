@@ -1,9 +1,8 @@
 // What comparisons with constants let a scan skip: times, blocks and partitions.
 #pragma once
 
-#include "expr/rewrite.h"
-#include "lsm/snapshot.h"
 #include "partition/table/table.h"
+#include "window/definition/storage_bounds.h"
 
 namespace millrace::query {
 
@@ -14,7 +13,6 @@ TimeRange take_time_range(std::vector<expr::Expr>& terms, uint32_t column);
 bool keeps_equal_keys_together(const partition::TableDef& table);
 
 // These bounds are on the table's own columns, and have at least one value.
-lsm::Bound storage_bound(const expr::Bound& bound);
 std::vector<partition::PartitionId> partitions_with(const partition::TableDef& table,
                                                     std::span<const expr::Bound> bounds);
 

@@ -3,7 +3,7 @@
 #include <numeric>
 
 #include "base/exertion.h"
-#include "expr/rewrite.h"
+#include "window/definition/storage_bounds.h"
 
 namespace millrace::window {
 namespace {
@@ -16,19 +16,6 @@ constexpr uint64_t kBatchWorkMax = 8 * kStepWork;
 constexpr size_t kFewRows = 256;
 // Sets that have finer panes than this split the pool's batches for themselves.
 constexpr Duration kPoolStepMin = 1s;
-
-std::optional<lsm::Bound> as_hint(const expr::Expr& term) {
-  using enum expr::Bound::Relation;
-  const std::optional<expr::Bound> bound = expr::as_bound(term);
-  if (!bound || bound->values.size() != 1 || bound->values[0].is_null() ||
-      bound->values[0].type != term.args[0].type)
-    return {};
-  lsm::Bound hint{bound->column};
-  if (bound->relation != kLess && bound->relation != kLessOrEqual) hint.low = expr::repeat(bound->values[0]);
-  if (bound->relation != kGreater && bound->relation != kGreaterOrEqual)
-    hint.high = expr::repeat(bound->values[0]);
-  return hint;
-}
 
 // Puts each of the scanned columns at its place in the table.
 Batch placed(Batch scanned, std::span<const uint32_t> columns) {
@@ -82,9 +69,7 @@ Scan::Scan(std::vector<std::shared_ptr<Filler>> fillers, TimeRange time, uint32_
                   fillers_.size());
     return;
   }
-  for (const expr::Expr& term : fillers_[0]->compiled_set().selector.terms()) {
-    if (std::optional<lsm::Bound> hint = as_hint(term)) spec_.bounds.push_back(std::move(*hint));
-  }
+  spec_.bounds = storage_bounds(fillers_[0]->compiled_set().selector.terms());
 }
 
 void Scan::read(const lsm::Snapshot& records, uint64_t position) {
