@@ -60,6 +60,8 @@ struct ReadRequest {
   // Otherwise a partition without a majority is an error that names it.
   bool allow_incomplete = false;
   bool in_parts = false;  // A large window may come as several results. Otherwise it must fit in memory.
+  // Over the view's columns. It is a hint: rows that fail one of these may be left out.
+  std::vector<expr::Expr> terms;
 };
 
 // Computes windows only as they are asked for. They count every record acknowledged before read() was called.

@@ -83,8 +83,9 @@ Bytes Store::take_header(const Entry& entry, Instant now) {
   if (header.restated > header_.restated) header.changes.renumber(header_.restated, header.restated);
   if (!entry.changes.empty()) {
     auto logged = from_bytes<LoggedChanges>(entry.changes);
+    const uint32_t previous = header.changes.last();
     header.changes.add(header.restated + 1, logged.changes, PartitionState::kChangeLimits);
-    change_log_.add(std::move(logged), now);
+    change_log_.add(std::move(logged), now, previous);
   }
   return to_stored(header);
 }

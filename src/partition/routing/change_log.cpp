@@ -30,12 +30,21 @@ std::optional<ChangedRows> ChangeLog::Reader::after(uint64_t count, TimeRange wa
   return found;
 }
 
-void ChangeLog::add(LoggedChanges changes, Instant now) {
+std::optional<uint64_t> ChangeLog::Reader::count_at(uint32_t restatement) const {
+  if (!shared_) return std::nullopt;
+  const std::scoped_lock lock(shared_->mutex);
+  for (auto kept = shared_->entries.rbegin(); kept != shared_->entries.rend(); ++kept) {
+    if (kept->changes.count <= through_ && kept->previous <= restatement) return kept->changes.count - 1;
+  }
+  return std::nullopt;
+}
+
+void ChangeLog::add(LoggedChanges changes, Instant now, uint32_t previous) {
   if (shared_ && shared_->entries.back().changes.count + 1 != changes.count) clear();
   if (!shared_) shared_ = std::make_shared<Shared>();
   changes.rows = Bytes::copy_of(changes.rows.view());  // Or it would pin the whole entry.
   changes.changes = std::vector<Change>();
-  Kept kept{std::move(changes), now};
+  Kept kept{std::move(changes), now, previous};
   set_bytes(bytes_ + kept.bytes());
   {
     const std::scoped_lock lock(shared_->mutex);

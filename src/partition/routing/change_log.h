@@ -53,6 +53,8 @@ class ChangeLog {
     // The changes to `wanted` by the entries after that PartitionState::change_count. Nothing if the log does
     // not reach back that far.
     std::optional<ChangedRows> after(uint64_t count, TimeRange wanted = {}) const;
+    // The count when that restatement was logged, given that a change has come since. Nothing likewise.
+    std::optional<uint64_t> count_at(uint32_t restatement) const;
 
    private:
     friend class ChangeLog;
@@ -65,8 +67,9 @@ class ChangeLog {
   ChangeLog(const ChangeLog&) = delete;
   ~ChangeLog() { clear(); }
 
-  // If `changes` does not follow the last one, those before it are forgotten.
-  void add(LoggedChanges changes, Instant now);
+  // If `changes` does not follow the last one, those before it are forgotten. The change before it belongs to
+  // the restatement `previous`.
+  void add(LoggedChanges changes, Instant now, uint32_t previous = UINT32_MAX);
   // Forgets what is old, and what is beyond this log's share of a full pool.
   void trim(Instant now);
   void clear();
@@ -83,6 +86,7 @@ class ChangeLog {
 
     LoggedChanges changes;
     Instant at;
+    uint32_t previous;
   };
 
   struct Shared {

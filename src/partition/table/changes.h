@@ -46,6 +46,8 @@ struct ChangeHistory {
   Timestamp earliest_after(uint32_t number) const;
   // The least Entry::retained_from among those.
   Timestamp retained_from_after(uint32_t number) const;
+  // The last restatement that has a change, or zero.
+  uint32_t last() const { return entries.empty() ? 0 : entries.back().last; }
   // Whether any restatement has changed the final of `window`.
   bool alters_final(TimeRange window) const;
 

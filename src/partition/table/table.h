@@ -91,7 +91,8 @@ struct Rollup {
   std::optional<Duration> retention;  // The view's.
   bool is_restored = false;           // It began with windows whose records were gone.
   Since<6> since_6;
-  uint32_t meaning = 0;  // As TableDef's, for this view alone.
+  uint32_t meaning = 0;    // As TableDef's, for this view alone.
+  bool had_pages = false;  // It is from before layout 6, and may have windows that are yet to be converted.
 };
 
 struct TableDef {

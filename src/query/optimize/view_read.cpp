@@ -80,6 +80,7 @@ window::ReadRequest plan_view_read(Plan& plan) {
   if (const auto* filter = plan.ops.empty() ? nullptr : std::get_if<Filter>(&plan.ops.front())) {
     const std::vector<Expr> terms = expr::conjuncts(filter->condition);
     request.ends = ends_allowed(view, terms);
+    request.terms = terms;
     const Expr is_final =
         expr::call("=", {expr::column(view.outputs.size(), expr::kText), expr::text("final")});
     request.finals_only = std::ranges::find(terms, is_final) != terms.end();

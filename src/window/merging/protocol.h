@@ -75,6 +75,7 @@ struct ReadWindows {
   bool has_pending = false;
   // Later RowChanges are then also worked out against the versions of this answer.
   bool is_for_subscriber = false;
+  bool shows_states = false;  // See View.
 };
 
 // One page of a merger's piece of a large window. It is refused with kClockMoved if that is no longer to be

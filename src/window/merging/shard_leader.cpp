@@ -4,6 +4,7 @@
 
 #include "base/stoppable.h"
 #include "window/definition/marks.h"
+#include "window/definition/variants.h"
 #include "window/source/survey.h"
 
 namespace millrace::window {
@@ -529,6 +530,11 @@ Task<std::optional<ReadWindows::Answer>> ShardLeader::answer(Address /*node*/, R
     if (const SharedSet set = set_of(request.view)) {
       ShardRead read{request, asked_after, members_.at(request.view).binding, set->holding};
       const Readiness ready = read.readiness(merger_, moment());
+      if (request.shows_states) {
+        Binding binding = *read.binding;
+        binding.view = showing_states(binding.view, *context_.router.table(request.role.table));
+        read.binding = std::make_shared<Binding>(std::move(binding));
+      }
       if (ready != Readiness::kNotYet) co_return co_await answer_from(*set, std::move(read), ready);
       if (merger_.is_asked()) wake();
     } else if (members_.contains(request.view)) {
@@ -564,8 +570,9 @@ Task<ReadWindows::Answer> ShardLeader::answer_from(Set& set, ShardRead read, Rea
 // merger left off.
 Task<std::optional<Bytes>> ShardLeader::answer(Address node, ReadPage request) {
   if (!pages_.has(request) && request.is_closed) {
-    const ReadWindows again{request.role, request.view,          {request.end, request.end + 1us}, false, 1,
-                            request.end,  request.basis.restated};
+    ReadWindows again{request.role, request.view,          {request.end, request.end + 1us}, false, 1,
+                      request.end,  request.basis.restated};
+    again.shows_states = request.basis.shows_states;
     if (!co_await answer(std::move(node), again)) co_return std::nullopt;
   }
   co_return co_await pages_.read(request);

@@ -82,7 +82,8 @@ ReadWindows::Answer ShardRead::answer(Readiness ready, const partition::ClockSta
   Chunk swept = Sweeper(*panes.set, binding).sweep(panes, sweep);
   for (WindowResult& result : swept.results) {
     annotate(result, marks);
-    const Basis basis = holding.basis_of(result.window);
+    Basis basis = holding.basis_of(result.window);
+    basis.shows_states = request.shows_states;
     answer.window_versions.push_back(encoded(std::move(result), basis, piece_bytes_max));
   }
   answer.rest = left_of(request.ends, sweep.ends, swept.rest, request.descending);

@@ -1,6 +1,7 @@
 #include "window/read/reader.h"
 
 #include "base/stoppable.h"
+#include "expr/rewrite.h"
 #include "window/definition/marks.h"
 #include "window/merging/shard_combiner.h"
 #include "window/source/survey.h"
@@ -9,6 +10,7 @@ namespace millrace::window {
 namespace {
 
 constexpr uint32_t kWindowsWantedMax = 1024;
+constexpr size_t kSoughtKeysMax = 64;
 // A reader that will take what there is must not spend all its time waiting for the clock.
 constexpr Duration kIncompleteClockPatience = 1500ms;
 constexpr Duration kIncompleteMergerPatience = 2s;
@@ -64,6 +66,16 @@ Task<ReadWindows::Answer> read_from(const Context& context, ReadWindows request,
   co_return joined(request, answers);
 }
 
+// Whether storage can seek the groups' records.
+bool names_few_keys(const View& view, const GroupTerms& groups, const partition::TableDef& table) {
+  const auto first = std::ranges::find_if(table.key, [&](uint32_t key) { return key != table.event_time; });
+  return std::ranges::any_of(on_records(view.plan, groups), [&](const expr::Expr& term) {
+    const std::optional<expr::Bound> bound = expr::as_bound(term);
+    return bound && first != table.key.end() && bound->column == *first &&
+           bound->relation == expr::Bound::Relation::kEqual && bound->values.size() <= kSoughtKeysMax;
+  });
+}
+
 struct Heard {
   partition::ClockReading reading;
   bool is_fresh = true;
@@ -105,10 +117,15 @@ WindowReader::WindowReader(const Context& context, SharedView view, ReadRequest 
     : context_(context),
       view_(std::move(view)),
       request_(std::move(request)),
-      recomputation_(context, view_,
+      groups_(terms_on_groups(view_->plan, request_.terms)),
+      narrowed_(groups_.empty() ? view_ : narrowed(view_, groups_, *context.router.table(view_->table()))),
+      recomputation_(context, narrowed_,
                      {.descending = request_.descending, .allow_incomplete = request_.allow_incomplete}),
       saved_reader_(context, view_, request_.descending) {
   request_.ends = intersection(request_.ends, kUsableTime);
+  // The mergers would assemble and send every group.
+  if (narrowed_ != view_ && names_few_keys(*view_, groups_, *context.router.table(view_->table())))
+    sources_.unheld = {};
 }
 
 Duration WindowReader::clock_patience() const {
@@ -216,7 +233,8 @@ Task<ReadWindows::Answer> WindowReader::ask_mergers(TimeRange ends) {
                             marks.restatements_done(),
                             request_.allow_incomplete ? kIncompleteMergerPatience : kMergerPatience,
                             pending_.overlaps(ends),
-                            required_ && required_->is_for_subscriber};
+                            required_ && required_->is_for_subscriber,
+                            view_->shows_states};
   try {
     co_return co_await read_from(context_, request, ShardCombiner::For::kThisNode);
   } catch (const Error& error) {
@@ -453,7 +471,7 @@ Task<std::optional<WindowResult>> WindowReader::next_rows() {
     const SharedWindowVersion window_version = co_await next_window_version();
     if (!window_version) co_return std::nullopt;
     if (needs_parts(window_version->result)) {
-      in_hand_.emplace<InParts>(context_, view_, window_version->result.window);
+      in_hand_.emplace<InParts>(context_, narrowed_, window_version->result.window);
     } else if (window_version->is_paged()) {
       in_hand_.emplace<PageReader>(context_, view_, window_version);
     } else {

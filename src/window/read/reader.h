@@ -5,6 +5,7 @@
 #include <deque>
 #include <variant>
 
+#include "window/definition/variants.h"
 #include "window/merging/protocol.h"
 #include "window/read/pages.h"
 #include "window/read/recomputation.h"
@@ -97,6 +98,8 @@ class WindowReader final : public Reading {
   const Context& context_;
   SharedView view_;
   ReadRequest request_;  // Its `ends` are those that are left.
+  GroupTerms groups_;
+  SharedView narrowed_;  // The view of just those, for whatever is computed from records.
   std::optional<Required> required_;
   TimeRange including_empty_{kEndOfTime, kEndOfTime};
   std::optional<TimeRange> last_retired_;

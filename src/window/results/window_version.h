@@ -14,6 +14,7 @@ struct Basis {
   uint32_t restated = 0;  // It has every change of the restatements through this one, and perhaps later ones.
   bool is_whole = true;   // Whether every partition answered.
   uint64_t changes = 0;   // The sum of its panes' PackedPane::changes.
+  bool shows_states = false;  // See View.
 
   auto operator<=>(const Basis&) const = default;
 };

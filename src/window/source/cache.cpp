@@ -1,6 +1,7 @@
 #include "window/source/cache.h"
 
 #include "base/handle.h"
+#include "window/source/logged_pass.h"
 #include "window/source/pull.h"
 
 namespace millrace::window {
@@ -142,6 +143,10 @@ Task<> PaneCache::answer_once(const PullPanes& request, std::span<const Known> s
     const TimeRange range = request.sets[i].range;
     all.push_back(&passes.emplace_back(sets[i].compiled_set, range, start, cuts_for(*sets[i].set, range),
                                        terms.shard.count));
+    PanesFound& found = reply.sets.emplace_back();
+    if (const std::optional<ChangesWanted> changes = request.sets[i].changes)
+      found.changes =
+          read_from_change_logs(passes.back(), *changes, *context_.router.table(terms.table), reading.views);
   }
   if ((terms.is_apart ? long_scans_apart_ : long_scans_).waiting() >= kLongScansWaitingMax)
     throw Error(sqlstate::kBusy, "too many scans are waiting");
@@ -150,9 +155,10 @@ Task<> PaneCache::answer_once(const PullPanes& request, std::span<const Known> s
   } catch (const Error& error) {
     throw for_caller(error);
   }
-  for (Pass& pass : passes) {
-    PanesFound& found = reply.sets.emplace_back(
-        PanesFound{.is_too_much = pass.is_too_much, .is_slow = pass.is_too_much && pass.is_slow});
+  for (size_t i = 0; Pass& pass : passes) {
+    PanesFound& found = reply.sets[i++];
+    found.is_too_much = pass.is_too_much;
+    found.is_slow = pass.is_too_much && pass.is_slow;
     if (pass.is_too_much) continue;
     for (SplitPane& pane : pass.panes) found.panes.push_back(std::move(pane[terms.shard.index]));
   }

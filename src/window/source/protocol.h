@@ -54,6 +54,13 @@ struct ChangesFound {
   Timestamp seal = kEndOfTime;  // The least that the partitions have logged.
 };
 
+// The changes of the restatements after `after` and through `through`, as far as the change logs have them.
+struct ChangesWanted {
+  uint32_t after = 0;
+  uint32_t through = UINT32_MAX;
+  bool removed = false;  // The rows that they took away, and not those that they added.
+};
+
 // One pane set's part in a pull.
 struct PanesWanted {
   PaneSetId set;
@@ -63,6 +70,8 @@ struct PanesWanted {
   // It serves a view of a user who is no administrator of the table.
   bool is_unprivileged = false;
   HeldPanes held;  // With a seal, whose `range` may then be empty.
+  // With kOnce, in place of the stored records. PanesFound::changes then has `marked` and `last`.
+  std::optional<ChangesWanted> changes;
 };
 
 struct PanesFound {

@@ -12,6 +12,7 @@ struct Pull {
     std::vector<Receipt> receipts;
     bool is_unprivileged = false;  // These are as in PanesWanted.
     HeldPanes held;
+    std::optional<ChangesWanted> changes;
   };
 
   PullTerms terms;

@@ -135,7 +135,7 @@ Task<GatherPanes::Reply> PaneServer::answer(GatherPanes request) {
     Pull pull{asked.terms};
     for (size_t i = 0; PanesWanted& wanted : asked.sets)
       pull.sets.push_back({sets[i++].set, wanted.range, std::move(wanted.receipts), wanted.is_unprivileged,
-                           std::move(wanted.held)});
+                           std::move(wanted.held), wanted.changes});
     return gather(context_, std::move(pull), std::move(asked.partitions), patience);
   };
   return unless_disk_hangs(context_, terms.table, answer_with(std::move(request.pull), find));
