@@ -199,7 +199,10 @@ void Sender::go_back_to(Timestamp through) {
 
 void Sender::notify(Event event) {
   event.view = view_->def;
-  if (event.type == Event::Type::kChanged) event.window = view_->plan.window.shown(event.window);
+  if (event.type == Event::Type::kChanged) {
+    event.window = view_->plan.window.shown(event.window);
+    given_through_ = cursor_.through;
+  }
   event.cursor = as_given(cursor_).to_string();
   if (options_.emit == Emit::kChanges) event.restatement = restatement_;
   outbox_.add(render_notice(std::move(event), options_.json));

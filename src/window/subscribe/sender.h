@@ -26,7 +26,8 @@ class Sender {
   Signal& advanced() { return advanced_; }
   // The subscriber has no claim to windows that start earlier: they had been cut into when it began.
   Timestamp retained_from() const { return retained_from_; }
-  // The `through` of the last cursor that a window's message has had, or that the subscriber came with.
+  // The `through` of the last cursor that came with a window or a changed period, or with the subscriber.
+  // Only the closed windows after it are known to be empty.
   std::optional<Timestamp> given_through() const { return given_through_; }
   // Of the windows that it has sent.
   Timestamp earliest_end() const { return earliest_end_; }

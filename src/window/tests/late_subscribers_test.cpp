@@ -301,6 +301,26 @@ TEST_P(LateSubscribersOf, FinalsAreOnTimeBesideConstantLateRecordsAndAllEndsRigh
   }
 }
 
+class LateSubscribersUnderRetention : public LateSubscribers {
+ protected:
+  // A cursor from kHour + 1min is renewed three minutes after the start, when half of this is left.
+  void SetUp() override { form(3, 1, {.retention = 6h + 4min, .allowed_lateness = std::nullopt}); }
+};
+
+TEST_F(LateSubscribersUnderRetention, AWindowThatWasSaidToHaveChangedIsNotSentEmptyToRenewTheCursor) {
+  const TestView& view = create({.window = {10s, 10s}, .restate_within = 1s});
+  follow_a_minute(view, Emit::kChanges);
+  write({}, kHour + 125s);
+  world->run_for(3s);
+  write_late({{1, kHour + 111s}}, 5min);
+  EXPECT_THAT(told[view.def->id].changed, ElementsAre(TimeRange{kHour + 110s, kHour + 120s}));
+  EXPECT_THAT(news_as_text(view), IsEmpty());
+
+  write({}, kHour + 135s);
+  world->run_for(5s);
+  EXPECT_EQ(news(view).size(), 1) << "the next window renews it";
+}
+
 TEST_F(LateSubscribers, AChangeWhoseRowsCannotBeHadIsAnnouncedFirst) {
   const TestView& view = create({.window = {10s, 10s}});
   follow_a_minute(view, Emit::kFinal);
