@@ -5,6 +5,7 @@ import shutil
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
@@ -120,6 +121,27 @@ def test_a_subscriber_is_told_of_finals_that_the_clock_has_lost_too(cluster: Clu
             assert next_with(messages, window_end=at(end), status="restated")["rows"] == []
         meters.save(reading(2, 21, 5), feed="north", progress=at(40))
         assert [row["kw"] for row in next_with(messages, window_end=at(30))["rows"]] == [5]
+
+
+@pytest.mark.parametrize("second, start", [(-200_000, {"since": at(-300_000)}), (-100, {})])
+def test_a_subscriber_is_told_of_an_old_window_that_a_loss_has_emptied(cluster: Cluster, second: int,
+                                                                       start: dict[str, str]) -> None:
+    meters = Meters(cluster[0], ", allowed_lateness = 'forever'")
+    meters.node.sql(f"ALTER MATERIALIZED VIEW {meters.view} SET (restate_within = 'forever')")
+    meters.save(reading(1, 1), feed="north", progress=at(10))
+    cluster.await_health()
+    cluster[2].kill()
+    with subscribe(cluster[0], view=meters.view, emit="changes", **start) as messages:
+        next_with(messages, window_end=at(10))
+        meters.save(reading(1, second), feed="north")
+        cursor = next_with(messages, type="window", window_end=at(second + 10))["cursor"]
+    carry_on(cluster)
+
+    with subscribe(cluster[2], view=meters.view, emit="changes", after=cursor) as messages:
+        told = next(message for message in islice(messages, 60) if message["type"] != "progress")
+    assert told["type"] == "changed" and told["window_start"] <= at(second) < told["window_end"]
+    with subscribe(cluster[2], view=meters.view, emit="changes", after=told["cursor"]) as messages:
+        assert next(each for each in islice(messages, 60) if each["type"] != "progress")["type"] == "window"
 
 
 @pytest.mark.parametrize("way", ["http", "sql", "watch"])

@@ -24,6 +24,20 @@ TimeRange worth_announcing(TimeRange ends, const Windows& windows, std::optional
   return intersection(ends, {.begin = std::max(newest, from.value_or(kBeginningOfTime) + 1us)});
 }
 
+// The subscriber may have had these, and would otherwise keep their lost rows. Only those that end after
+// `first` are read again.
+EndSet unsent_if_empty(const EndSet& altered, Timestamp first, const Windows& windows,
+                       const SubscriptionStart& start) {
+  const EndSet wanted =
+      altered.within({(start.chose_beginning ? start.began_after : kBeginningOfTime) + 1us});
+  EndSet unsent;
+  for (const TimeRange ends : wanted.ranges()) {
+    const Timestamp sent_from = std::max(first + 1us, worth_announcing(ends, windows, start.from).begin);
+    unsent.add_windows(intersection(ends, {.end = sent_from}), windows);
+  }
+  return unsent;
+}
+
 // A table clock that has lost its last states opens windows again. Their finals are void, and will come anew.
 Task<> withdraw_after(Timestamp watermark, const Context& context, const View& view, Outbox& outbox,
                       Sender& sender, std::optional<Timestamp> from) {
@@ -60,7 +74,13 @@ Task<> follow_losses(const Context& context, SharedView view, Channel& channel, 
       std::max(sender.cursor().restating_through, std::min(start.began_after, sender.earliest_end() - 1us));
   EndSet altered;
   altered.add(log.changes.after(restated), view->windows);
-  altered = altered.within({first + 1us, std::min(sender.cursor().through, watermark) + 1us});
+  altered = altered.within({.end = std::min(sender.cursor().through, watermark) + 1us});
+  if (sender.cursor().restating_through == kBeginningOfTime) {
+    // The cursor moves, so that one who resumes is not told again.
+    if (const EndSet unsent = unsent_if_empty(altered, first, view->windows, start); !unsent.empty())
+      co_await sender.send_changed(view->windows.covered_by(unsent.hull()), kBeginningOfTime + 1us);
+  }
+  altered = altered.within({.begin = first + 1us});
   for (const TimeRange ends : altered.ranges()) {
     HistoryWalk walk{ends.begin - 1us,
                      ends.end - 1us,

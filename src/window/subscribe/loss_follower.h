@@ -9,6 +9,7 @@ namespace millrace::window {
 struct SubscriptionStart {
   Timestamp began_after;
   std::optional<Timestamp> from;
+  bool chose_beginning;  // If not, it may have had earlier windows as restatements.
 };
 
 // Takes the subscriber through all the restatements of `marks`, of which at least one is a loss that it

@@ -172,7 +172,8 @@ bool ViewSubscription::lacks_loss() const {
 Task<> ViewSubscription::mend() {
   const partition::ClockState marks = (co_await latest_clock_reading(context_, view_->table())).marks;
   if (last_loss(marks.restatements.done, marks) <= sender_.cursor().restated) throw clock_is_behind();
-  co_await follow_losses(context_, view_, *channel_, outbox_, sender_, marks, {began_after_, from_});
+  co_await follow_losses(context_, view_, *channel_, outbox_, sender_, marks,
+                         {began_after_, from_, chose_beginning_});
   closed_through_ = std::min(closed_through_, sender_.cursor().through);
   begin_following(marks);
 }
