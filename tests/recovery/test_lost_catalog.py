@@ -52,6 +52,45 @@ def test_nothing_expires_until_a_retention_that_may_be_stale_is_set_again(
     eventually(lambda: survivor.sql("SELECT count(*) FROM t") == [(0,)])
 
 
+def test_a_clock_on_old_disks_deletes_nothing_before_the_catalog_answers(
+        make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(6)
+    form_with_shims(cluster)
+    cluster.await_health()
+    status = cluster.run("status").stdout
+    keepers = [node for node in cluster.nodes if re.search(rf"{node.address} +- +up +1 ", status)]
+    holders = [node for node in cluster.nodes if node not in keepers]
+    for table in (f"t{number}" for number in range(12)):
+        holders[0].sql(f"""CREATE TABLE {table} (id int, ts timestamptz, PRIMARY KEY (id, ts))
+                           WITH (event_time = 'ts', partitions = 1, retention = '3 seconds')""")
+        held = holders[0].sql(f"SELECT node FROM millrace.replicas WHERE table_name = '{table}'")
+        if set(held) == {(node.address,) for node in holders}:
+            break
+    else:
+        pytest.fail("every table is on the catalog's nodes")
+    holders[0].sql(f"INSERT INTO {table} SELECT generate_series(1, 100), now() + '5 minutes'")
+    cluster.await_health()
+    for node in holders:
+        node.change_machine()
+    cluster.restart()
+    keepers[0].sql(f"ALTER TABLE {table} SET (retention = '7 days')")
+    for node in cluster.nodes:
+        node.kill()
+    set_shims(cluster.nodes, "clock_shift_s", 420)
+    for node in holders:
+        node.return_to_old_machine()
+        node.start()
+
+    def count() -> Any:
+        return holders[0].http("/v1/sql", f"SELECT count(*) FROM {table}").json().get("rows")
+
+    eventually(lambda: count() == [[0]]
+               or "held back by the catalog" in cluster.run("status", check=False).stdout)
+    for node in keepers:
+        node.start()
+    assert eventually(count) == [[100]]
+
+
 def test_the_catalog_keeps_what_any_running_node_knows(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(4)
     cluster.form()

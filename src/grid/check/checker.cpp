@@ -96,7 +96,9 @@ class Checker {
     const auto found = finals.by_end.find(end);
     const bool arrived = found != finals.by_end.end();
     if (arrived) ++view.finals_seen;
-    if (finals.changed.contains(end)) return {};
+    // The watermark stops at the run's end, so the rows of any later window were owed.
+    const int64_t horizon = workload_.options().end - finals.restate_within_slides * query.slide;
+    if (finals.changed.contains(end) && end <= horizon) return {};
     if (!finals.sampled(end)) {
       return !arrived && !query.having && view.totals->has_records(end - query.size, end) ? "no final came"
                                                                                           : "";

@@ -15,6 +15,7 @@ struct Finals {
   std::map<int64_t, Answer> by_end;
   // The ends of the windows whose last word was that they had changed, without their rows.
   std::set<int64_t> changed;
+  int64_t restate_within_slides = 360;
 
   bool sampled(int64_t end) const;
 };

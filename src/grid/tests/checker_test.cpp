@@ -71,9 +71,13 @@ TEST_F(CheckerTest, AcceptsRightAnswers) {
   EXPECT_EQ(surprises_.count(), 0);
 }
 
-TEST_F(CheckerTest, SkipsOnlyAWindowThatWasSaidToHaveChanged) {
+TEST_F(CheckerTest, SkipsOnlyAWindowBeforeRestateWithinThatWasSaidToHaveChanged) {
   deliver();
   finals_.by_end[kBegin + kMinute].values[7] += 1;
+  finals_.changed = {kBegin + kMinute};
+  finals_.restate_within_slides = 4;
+  EXPECT_EQ(check().size(), 1);
+  finals_.restate_within_slides = 2;
   finals_.changed = {kBegin + kMinute + kSlide};
   EXPECT_EQ(check().size(), 1);
   finals_.changed = {kBegin + kMinute};
