@@ -70,3 +70,16 @@ Bounds in place of one right answer are as strict as the new promises. These wer
 
 The stricter simulation passed 1,000 seeds, and the fault run both of its tests. Three planted bugs show that the new checks bite: they fail at seeds 0, 0 and 87.
 One guess was wrong: that a window's first message is always `final`. If it changed before the subscriber reached it, it is `restated`, as in a read.
+
+## A second check, with losses and old cursors
+
+The first check had kills and pauses. This one added cuts, empty and old disks, `recover --give-up`, and subscribers that go back to any cursor that they ever had.
+Each row said which records it counted: a writer had one batch in flight, and added its own power of two to a summed column. So no subsets had to be guessed.
+No record was lost, and no read or first final was wrong. Two last words were, and both are mended.
+
+1. **A loss left a subscriber with the rows of a window that it had emptied,** if that was over 10,000 slides back or from before the first final. Only late records put a loss there.
+   Sending every such window has no bound, so the subscriber is told their period.
+2. **A quiet view's cursor was renewed with an empty window that had rows.** They had been announced as `changed`, and so never sent. That message now counts as a renewal. Reading the code found this one.
+
+One guess was wrong: that after a resume, a window from before the first final comes as changed rows alone. The cursor says where the subscription began, so it comes whole.
+Only an empty window's first rows can then lack the mark `whole`, and they are all its rows.
