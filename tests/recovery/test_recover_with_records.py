@@ -421,7 +421,7 @@ def test_a_final_is_restated_if_a_power_failure_takes_only_its_last_records(
         meters.node.sql(seal)
     put_backs = [save_disk(cluster, node) for node in old]
     behind.kill()
-    await_landmarks(meters)  # So the clock's next notes of its own are far off.
+    assert meters.count() == 0  # It has a leader again, so all that follows is quick.
     write(meters, range(1))
     meters.node.sql(seal)
     with subscribe(meters.node, view=meters.view, emit="final", since=at(0)) as messages:
