@@ -19,8 +19,8 @@ void resend_native(const Target& target, int64_t event_time, Delays& acknowledge
 void send_http(const Target& target, int feed, TextFormat format, const std::stop_token& stop);
 void send_copy(const Target& target, int feed, const std::stop_token& stop);
 
-// Says that a feed has nothing left before the workload's end.
-void finish_feed(const Target& target, HttpClient& http, int feed);
+// Says that a feed has nothing left before `time`.
+void state_progress(const Target& target, HttpClient& http, int feed, int64_t time);
 
 // When the watermark reached each of `times`, which ascend. Each is the start of the last look that found it
 // short, so that delays counted from it err on the long side.

@@ -91,9 +91,8 @@ void send_copy(const Target& target, int feed, const std::stop_token& stop) {
       });
 }
 
-void finish_feed(const Target& target, HttpClient& http, int feed) {
-  const std::string url =
-      fmt::format("{}&progress={}", records_target(target, feed), time_text(target.workload.options().end));
+void state_progress(const Target& target, HttpClient& http, int feed, int64_t time) {
+  const std::string url = fmt::format("{}&progress={}", records_target(target, feed), time_text(time));
   const Instant deadline = now() + 30s;
   retry([&] { require_success(http.post(url, "application/x-ndjson", "")); },
         [&] { return now() < deadline; });

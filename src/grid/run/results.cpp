@@ -78,6 +78,22 @@ void add_cpu(FigureList& list, const Results& results) {
   list.add("load_cpu_seconds", results.load_cpu_seconds, 1);
 }
 
+void add_traffic(FigureList& list, const Results& results) {
+  const auto per_record = [&](std::initializer_list<std::string_view> counters) {
+    double sum = 0;
+    for (const auto& [name, value] : results.metrics) {
+      for (const std::string_view counter : counters)
+        sum += name.starts_with(fmt::format("millrace_{}_total", counter)) ? value : 0;
+    }
+    return ratio(sum, results.table_records);
+  };
+  list.add("sent_bytes_per_record", per_record({"network_sent_bytes"}), 1);
+  list.add("written_bytes_per_record",
+           per_record({"log_written_bytes", "lsm_flushed_bytes", "lsm_merged_bytes", "lsm_copied_bytes"}), 1);
+  list.add("merges_per_record", ratio(per_record({"lsm_merged_bytes"}), per_record({"lsm_flushed_bytes"})),
+           2);
+}
+
 // A backlog lasts from the burst's beginning, or the outage's end, until acknowledgements are prompt again.
 void add_backlog(FigureList& list, const Results& results, const PaceOptions& options) {
   constexpr Duration kPrompt = 1s;
@@ -191,6 +207,8 @@ Figures figures_of(const Results& results, const RunOptions& options) {
     list.add("table_records", results.table_records);
     list.add("bytes_per_record",
              storage.components > 0 ? ratio(storage.bytes, storage.records) : std::nan(""), 2);
+    add_traffic(list, results);
+    list.add("create_views_seconds", results.create_views_seconds, 1);
     list.add("disk_bytes", results.disk_bytes);
     list.add("components", storage.components);
     list.add("merge_backlog_bytes", results.load_ended.storage.merge_backlog_bytes);

@@ -47,6 +47,7 @@ struct Results {
   int64_t disk_bytes = 0;
   MetricsReader::Values metrics;  // Counters have only the run's increase.
   double load_cpu_seconds = 0;    // The generator's and the subscribers'.
+  double create_views_seconds = 0;
   double check_seconds = 0;
 
   Verdict verdict;

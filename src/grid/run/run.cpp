@@ -111,11 +111,13 @@ void Run::create_schema() {
   for (int feed = 0; feed < workload.feeds; ++feed) {
     http_.sql(fmt::format("CALL open_feed('{}', '{}')", options_.table, feed_name(feed)));
   }
+  const Instant began = now();
   for (const View& view : views_) {
     stop_if_interrupted();
     http_.sql(fmt::format("CREATE MATERIALIZED VIEW IF NOT EXISTS {} AS {}", view.name,
                           select_sql(view.query, options_.table, workload.shape)));
   }
+  results_.create_views_seconds = in_seconds(now() - began);
 }
 
 void Run::await_schema() {
@@ -230,7 +232,16 @@ void Run::ask_as_analyst(int analyst, const std::stop_token& stop) {
 
 void Run::drain() {
   stage("Waiting for the last finals");
-  for (const int feed : own_share_of(workload_.options().feeds)) finish_feed(target_, http_, feed);
+  // In one step, the slices still in memory would be flushed together, and so be spared their merge.
+  constexpr int64_t kStep = 10 * kSecond;
+  constexpr Duration kFlushTakes = 2s;
+  const WorkloadOptions& workload = workload_.options();
+  for (int64_t left = (std::min(workload.lateness, workload.end - workload.begin) - 1) / kStep; left >= 0;
+       --left) {
+    for (const int feed : own_share_of(workload.feeds))
+      state_progress(target_, http_, feed, workload.end - left * kStep);
+    if (left > 0) wait_until([] { return false; }, kFlushTakes);
+  }
   // Whatever has not come by then is reported as missing.
   wait_until([&] { return std::ranges::all_of(subscribers_, &Subscriber::complete); }, 120s);
   observers_.stop();
