@@ -16,6 +16,8 @@ namespace {
 // A segment that has been the oldest for this long has machines persist, so that quiet groups do not grow the
 // log.
 constexpr Duration kSegmentPatience = 60s;
+// A log that has been too large for this long without releasing a segment is stuck, and not merely behind.
+constexpr Duration kReleasePatience = 60s;
 
 constexpr size_t kPrefetchedMax = 256;  // Replicas. More would push each other out of the cache.
 // A tick comes this much early if the replicas are at work anyway, which saves a wake-up with a cold cache.
@@ -112,6 +114,9 @@ class Host::Impl {
   Instant voters_current_at() const { return services_.voters_current_at; }
   std::vector<Address> peers_in_touch() const { return peers_.in_touch(); }
   bool is_full() const { return services_.room >= Room::kReserve; }
+  double log_pressure() const {
+    return std::max(services_.pressure_percent, followers_pressure_percent_) / 100.0;
+  }
 
   Task<> prepare_to_stop(bool machine_stops) {
     is_stopping_ = true;
@@ -295,7 +300,12 @@ class Host::Impl {
     for (;;) {
       tick_due_ = runtime.now() + Peers::kTickInterval;
       co_await early_tick_.wait_until(tick_due_);
-      for_each_replica([](Replica& replica) { replica.tick(); });
+      followers_pressure_percent_ = 0;
+      for_each_replica([this](Replica& replica) {
+        followers_pressure_percent_ =
+            std::max(followers_pressure_percent_, replica.followers_pressure_percent());
+        replica.tick();
+      });
       flush();
       peers_.tick();
       continuity_.tick();
@@ -311,7 +321,18 @@ class Host::Impl {
       if (services_.room == Room::kReserve) log.end_segment_larger_than(free_bytes / 4);
       if (may_release_oldest_segment()) tasks_.spawn(release_segments());
       note_whether_full(free_bytes);
+      note_pressure();
     }
+  }
+
+  void note_pressure() {
+    const uint64_t excess = log.bytes() - std::min(log.bytes(), options.log_bytes_max);
+    if (excess == 0) within_size_at_ = runtime.now();
+    // The rest is for what is not paced: writes under way, and replicas that catch up.
+    const uint64_t paced_bytes = options.log_headroom_bytes / 4 * 3;
+    const bool drains =
+        !awaits_only_commits_ && runtime.now() - std::max(oldest_since_, within_size_at_) < kReleasePatience;
+    services_.pressure_percent = drains ? std::min<uint64_t>(100 * excess / paced_bytes, 100) : 0;
   }
 
   uint64_t free_disk_bytes() const {
@@ -398,6 +419,8 @@ class Host::Impl {
   Instant tick_due_;
   Signal early_tick_{runtime};
   Instant oldest_since_;
+  Instant within_size_at_;
+  uint8_t followers_pressure_percent_ = 0;
   bool short_of_room_ = false;
   bool awaits_only_commits_ = false;  // Before the oldest segment can go.
   Metrics::Value& log_bytes_;
@@ -491,6 +514,8 @@ Instant Host::voters_current_at() const { return impl_->voters_current_at(); }
 Signal& Host::voters_doubted() { return impl_->voters_doubted; }
 
 std::vector<Address> Host::peers_in_touch() const { return impl_->peers_in_touch(); }
+
+double Host::log_pressure() const { return impl_->log_pressure(); }
 
 bool Host::is_full() const { return impl_->is_full(); }
 

@@ -15,8 +15,8 @@ struct HostOptions {
   // Past this size, or when the disk is short of room, machines are made to persist and the log is no longer
   // kept for replicas that lag.
   uint64_t log_bytes_max = uint64_t{4} << 30;
-  // How much further it may grow while they do: several seconds' writes. Then it is full, and takes no
-  // commands.
+  // How much further it may grow while they do: writers slow down meanwhile, by Host::log_pressure(). Then it
+  // is full, and takes no commands.
   uint64_t log_headroom_bytes = uint64_t{2} << 30;
   uint64_t segment_bytes = uint64_t{32} << 20;
   // For all the snapshots that this node fetches, together.
@@ -111,6 +111,10 @@ class Host {
 
   // The nodes that share a group with this one, and have spoken lately.
   std::vector<Address> peers_in_touch() const;
+  // From 0, where machines are made to persist, to 1, where the log is nearly full. It is that of this node,
+  // or of a follower that one of its leaders cannot commit without. A log that waiting would not shrink has
+  // none.
+  double log_pressure() const;
   // Whether the log takes no more commands.
   bool is_full() const;
   // Whether the node holds the group, or has left it.

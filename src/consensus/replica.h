@@ -28,6 +28,7 @@ struct Services {
   Signal& voters_doubted;
   std::function<void(GroupId)> wake;  // Has Replica::flush() called in this turn of the loop or the next.
   Room room = Room::kEnough;
+  uint8_t pressure_percent = 0;  // Of this node's log.
   Instant voters_current_at = Instant::max();
   uint32_t first_table = 0;
   std::function<void(GroupId)> on_diverged = [](GroupId /*group*/) {};
@@ -79,6 +80,9 @@ class Replica final : public Group, private Surroundings {
   // Asks for the memory that those calls touch, in all the replicas at once.
   static void prefetch(std::span<Replica* const> replicas);
 
+  uint8_t followers_pressure_percent() const {
+    return raft_.leadership() != nullptr ? raft_.leadership()->pressure_percent() : 0;
+  }
   bool needs_floor() const;
   void follow_node(const Rescue* rescue, bool stopped);
   void follow_options(const GroupOptions& options);
@@ -123,6 +127,7 @@ class Replica final : public Group, private Surroundings {
   bool confirm_wanted_voters(Instant since) override;
   void send(const Address& to, Message::Body body) override;
   void load_for(const Address& follower, LogIndex first, LogIndex last) override;
+  uint8_t pressure_percent() const override { return services_.pressure_percent; }
   void on_diverged() override;
   void on_passed_over() override { rebuild("its group has been recovered from a better copy"); }
   void count(std::string_view metric) override { ++runtime_.metrics()[metric]; }

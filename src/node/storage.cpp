@@ -26,7 +26,7 @@ Storage::Storage(Runtime& runtime, const Options& options)
     : rpc(with_prepared_disk(runtime)),
       groups(rpc, options.log),
       catalog(rpc, groups, options.catalog, upgrade::converted),
-      scheduler(runtime, options.trees),
+      scheduler(runtime, options.trees, [this] { return groups.log_pressure(); }),
       router(
           rpc,
           [this](partition::TableId id) {

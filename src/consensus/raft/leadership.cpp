@@ -70,6 +70,7 @@ void Leadership::on_reply(const Address& from, const AppendReply& reply) {
   follower.slow = reply.slow;
   follower.down_to_reserve = reply.down_to_reserve;
   follower.is_emptied = reply.is_emptied;
+  follower.pressure_percent = reply.pressure_percent;
   follower.round_confirmed = std::max(follower.round_confirmed, reply.stamp.round);
   if (!reply.accepted) {
     world_.count("raft_appends_rejected_total");
@@ -281,6 +282,16 @@ bool Leadership::needs_reserves() const {
     if (follower.votes) quorum.add(follower.answer(reaches(address) && !follower.down_to_reserve));
   }
   return quorum.value() == 0;
+}
+
+uint8_t Leadership::pressure_percent() const {
+  std::optional<uint8_t> least;
+  for (const auto& [address, follower] : followers_) {
+    if (follower.votes && follower.has_state && (!least || follower.pressure_percent < *least) &&
+        reaches(address))
+      least = follower.pressure_percent;
+  }
+  return least.value_or(0);
 }
 
 bool Leadership::has_renaming_due() const {

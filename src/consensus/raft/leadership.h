@@ -46,6 +46,8 @@ class Leadership {
   bool can_commit() const;
   // Whether it commits only with followers that are down to the reserves of their disks.
   bool needs_reserves() const;
+  // The least among the voting followers that answer, since one of them is enough.
+  uint8_t pressure_percent() const;
 
   // Whether some voter answers under another lineage than the one named, or is struck out and has caught up.
   bool has_renaming_due() const;
@@ -73,6 +75,7 @@ class Leadership {
     bool slow = false;
     bool down_to_reserve = false;
     bool is_emptied = false;
+    uint8_t pressure_percent = 0;
     bool due = true;
     bool votes = false;
     bool has_state = true;  // Until it says otherwise. It has acknowledged nothing yet.

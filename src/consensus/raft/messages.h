@@ -65,6 +65,7 @@ struct AppendReply {
   bool slow = false;       // Its last write was.
   bool down_to_reserve = false;
   bool is_emptied = false;
+  uint8_t pressure_percent = 0;  // Of its node's log. See Host::log_pressure().
 };
 
 // The sender no longer leads. If it names a successor, that should stand without a trial.

@@ -210,7 +210,7 @@ void Raft::reply(bool accepted, LogIndex index) {
   const Fitness fitness = world_.fitness();
   world_.send(*leader_, AppendReply{stamp_, accepted, index, acknowledged_, lineage(), world_.has_state(),
                                     fitness <= Fitness::kSlow, refuses_entries(), fitness == Fitness::kSlow,
-                                    world_.is_down_to_reserve(), is_emptied()});
+                                    world_.is_down_to_reserve(), is_emptied(), world_.pressure_percent()});
 }
 
 void Raft::handle(const Address& from, AppendReply& reply) {

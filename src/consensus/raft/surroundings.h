@@ -37,6 +37,7 @@ class Surroundings {
   virtual bool is_full() const = 0;
   // Whether the cause is the node's disk or log, rather than a flush that is under way. See Reserve.
   virtual bool is_down_to_reserve() const { return false; }
+  virtual uint8_t pressure_percent() const { return 0; }
   virtual bool reserve_holds(uint64_t /*bytes*/) const { return false; }
   virtual void spend_reserve(uint64_t /*bytes*/) {}
   // Whether the wanted voters are known to have been current at some time `since`. If not, it has that

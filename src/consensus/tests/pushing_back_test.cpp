@@ -33,6 +33,19 @@ TEST(PushingBack, AReplicaThatCannotPersistFallsBehindWhileTheOthersGoOn) {
   }
 }
 
+TEST(PushingBack, ALeaderFeelsThePressureOfAFollowerOnlyWhileItNeedsThatAndWaitingMayHelp) {
+  Cluster cluster({.host = kSmall});
+  ASSERT_TRUE(cluster.converge());
+  cluster.ledger(2).jammed = true;
+  while (cluster.host(2).log_pressure() < 0.5) ASSERT_EQ(write_steadily(cluster, 1), 1);
+  EXPECT_LT(cluster.host(0).log_pressure(), 0.25);
+  cluster.machine(1).kill();
+  cluster.world.run_for(2s);
+  EXPECT_GE(cluster.host(0).log_pressure(), 0.5);
+  cluster.world.run_for(1min);
+  EXPECT_EQ(cluster.host(2).log_pressure(), 0);
+}
+
 TEST(PushingBack, AFullLogDoesNotGrowWithEachMoveOfItsLeadersBase) {
   Cluster cluster({.groups = 2, .host = kSmall});
   ASSERT_TRUE(cluster.converge());

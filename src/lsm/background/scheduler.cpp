@@ -27,9 +27,10 @@ constexpr size_t kMergeBytes =
 
 }  // namespace
 
-Scheduler::Scheduler(Runtime& runtime, Tuning tuning)
+Scheduler::Scheduler(Runtime& runtime, Tuning tuning, std::function<double()> log_pressure)
     : runtime_(runtime),
       storage_(std::make_shared<Storage>(runtime, tuning)),
+      log_pressure_(std::move(log_pressure)),
       scrubber_(runtime, storage_->tuning),
       slices_memory_(runtime.memory()),
       slices_bytes_max_(runtime.memory().slices_bytes_max()) {
@@ -50,7 +51,11 @@ bool Scheduler::has_memory_to_spare() const {
   return slices_memory_.bytes() < runtime_.memory().slices_bytes_max() / 4 * 3;
 }
 
-bool Scheduler::short_of_memory() const { return slices_memory_.bytes() > slices_bytes_max_ / 8 * 7; }
+double Scheduler::memory_pressure() const {
+  const double eighths =
+      8 * static_cast<double>(slices_memory_.bytes()) / static_cast<double>(slices_bytes_max_);
+  return std::clamp(eighths - 7, 0.0, 1.0);
+}
 
 void Scheduler::note_resident(size_t bytes) {
   const MemoryBudget& memory = runtime_.memory();
@@ -123,9 +128,9 @@ void Scheduler::tick() {
   } catch (const Error& error) {
     spdlog::warn("cannot tell how much disk is free: {}", error.message());
   }
-  if (has_room()) failures_without_room_ = 0;
+  if (!holds_up_writes()) failures_without_room_ = 0;
   const auto hangs = [](const Member* member) { return member->flush_delay() > kFlushDelayMax; };
-  has_hung_ = (has_hung_ || !has_room()) && std::ranges::any_of(members_, hangs);
+  has_hung_ = (has_hung_ || holds_up_writes()) && std::ranges::any_of(members_, hangs);
   if (++ticks_ % kFreshTicks == 0) storage_->fresh_files.forget_idle();
   if (ticks_ % kSearchAidTicks == 0) storage_->search_aids.forget_idle(kSearchAidRounds);
   merge_pace_.let_pass(kTick);

@@ -22,7 +22,7 @@ struct PauseMerges {
 // One per node. It must outlive its trees.
 class Scheduler {
  public:
-  explicit Scheduler(Runtime& runtime, Tuning tuning = {});
+  explicit Scheduler(Runtime& runtime, Tuning tuning = {}, std::function<double()> log_pressure = {});
   ~Scheduler();
 
   // False while unflushed rows fill their share of memory, or the disk is nearly full. Leaders should then
@@ -31,8 +31,11 @@ class Scheduler {
   bool has_disk_room() const { return free_disk_bytes_ >= storage_->tuning.free_bytes_min; }
   // True while unflushed rows are well past their share of memory, which only followers can cause.
   bool overflows() const;
+  // From 0, where rows begin to be flushed for the sake of memory or of the log, to 1, where there is no
+  // room.
+  double pressure() const { return std::max(memory_pressure(), log_pressure_ ? log_pressure_() : 0); }
 
-  // True from when flushes fail while writes wait for their memory, until there is room again. Likewise if
+  // True from when flushes fail while writes wait for them, until there is room again. Likewise if
   // one hangs, until it moves.
   bool is_stuck() const { return failures_without_room_ > 1 || has_hung_; }
 
@@ -96,12 +99,14 @@ class Scheduler {
   // Has the members asked again soon, rather than at the next tick.
   void poke();
   void account_memory(size_t bytes_before, size_t bytes_now);
-  void note_failure() { failures_without_room_ += has_room() ? 0 : 1; }
+  void note_failure() { failures_without_room_ += holds_up_writes() ? 1 : 0; }
 
  private:
   static constexpr size_t kOverdueJobRows = 1 << 20;
 
-  bool short_of_memory() const;
+  double memory_pressure() const;
+  bool holds_up_writes() const { return pressure() > 0.9 || !has_disk_room(); }
+  bool short_of_memory() const { return memory_pressure() > 0; }
   size_t narrow_flush_rows_max() const;
   Turn take_turn(size_t& running);
   void tick();
@@ -112,6 +117,7 @@ class Scheduler {
 
   Runtime& runtime_;
   std::shared_ptr<Storage> storage_;
+  std::function<double()> log_pressure_;
   Scrubber scrubber_;
   std::vector<Member*> members_;
   size_t next_member_ = 0;

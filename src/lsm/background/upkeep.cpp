@@ -17,8 +17,8 @@ constexpr Duration kHintedQuietMin = 500ms;
 constexpr Duration kQuietMin = 40s;
 // And to go before the others when memory is short. Longer than a flush holds up writes.
 constexpr Duration kLeftAfter = 5s;
-// How long a follower that is asked to persist waits for its leader to do so.
-constexpr Duration kLeaderWaitMax = 2s;
+// A follower that must persist goes this long without a leader to rely on, which is enough for an election.
+constexpr Duration kLeaderWaitMax = 500ms;
 // A merged bucket cannot be read in part, so it waits until queries for the latest minute have passed it.
 constexpr Duration kRecentMax = 20s;
 // After this long without a flush, all buckets count as closed.
@@ -71,9 +71,31 @@ bool Upkeep::must_persist() const {
 }
 
 void Upkeep::persist_through(Position position) {
-  if (!must_persist()) persist_asked_at_ = runtime_.now();
+  if (!must_persist()) relied_on_leader_at_ = runtime_.now();
   persist_through_ = std::max(persist_through_, std::min(position, contents_.latest().position));
   if (flush_due()) scheduler_.poke();
+}
+
+std::shared_ptr<void> Upkeep::rely_on_leader(std::function<bool()> ask_leader) {
+  ask_leader_ = std::move(ask_leader);
+  return on_release([this] { ask_leader_ = nullptr; });
+}
+
+Position Upkeep::wanted_of_leader() const {
+  return must_persist() ? std::max(persist_through_, contents_.applied().position) : 0;
+}
+
+// A follower's shortage is no reason to flush a slice that is being filled: its further rows would all be
+// searched for.
+bool Upkeep::persist_for_follower(Position position) {
+  if (position <= contents_.store().checkpoint().durable.position) return true;
+  if (following_ || has_failed_ || scheduler_.is_stuck()) return false;
+  const auto is_in_the_way = [&](const auto& slice) {
+    return slice->preceding().position < position && runtime_.now() - slice->filled < kLeftAfter &&
+           slice->committed() > 0 && slice->time().end > flush_before_;
+  };
+  if (std::ranges::none_of(contents_.memory().slices(), is_in_the_way)) persist_through(position);
+  return flushing_ || must_persist() || flush_due();
 }
 
 void Upkeep::check_strays() {
@@ -121,7 +143,11 @@ bool Upkeep::strays_overflow() const {
 
 bool Upkeep::flush_due() {
   if (!can_flush()) return false;
-  if (following_) return must_persist() && runtime_.now() - persist_asked_at_ >= kLeaderWaitMax;
+  if (following_) {
+    if (!must_persist()) return false;
+    if (ask_leader_ && ask_leader_()) relied_on_leader_at_ = runtime_.now();
+    return runtime_.now() - relied_on_leader_at_ >= kLeaderWaitMax;
+  }
   return must_persist() || strays_overflow() ||
          std::ranges::any_of(contents_.memory().slices(),
                              [this](const auto& slice) { return is_due(*slice); });
@@ -129,6 +155,8 @@ bool Upkeep::flush_due() {
 
 size_t Upkeep::flushable_bytes() const {
   if (!can_flush() || (contents_.memory().committed_rows() == 0 && contents_.deferred_bytes() == 0)) return 0;
+  // A follower would first decode what it has deferred, and so take more memory than it frees.
+  if (following_ && contents_.memory().slices().empty() && scheduler_.is_flushing()) return 0;
   return contents_.memory_bytes();
 }
 
@@ -178,6 +206,7 @@ Upkeep::FlushPlan Upkeep::plan_flush_in_replay() const {
 
 void Upkeep::flush(Scheduler::Turn turn, bool to_free_memory) {
   ++runtime_.metrics()["lsm_flushes_started_total"];
+  if (following_) ++runtime_.metrics()["lsm_follower_flushes_total"];
   flush_moved_at_ = runtime_.now();
   scope_.spawn(run_guarded(run_flush(to_free_memory), std::move(turn), flushing_));
 }
@@ -352,12 +381,13 @@ Task<> Upkeep::run_guarded(Task<> work, Scheduler::Turn turn, bool& running) {
   running = true;
   try {
     co_await work;
-    running = false;
+    running = has_failed_ = false;
     co_return;
   } catch (const Error& error) {
     spdlog::warn("a flush or merge failed, and will be tried again: {}", error.message());
     ++runtime_.metrics()["lsm_failed_writes_total"];
     scheduler_.note_failure();
+    has_failed_ = true;
   }
   turn = nullptr;
   co_await sleep(runtime_, kRetryDelay);

@@ -21,6 +21,13 @@ class Upkeep final : public Scheduler::Member {
 
   void flush_before(Timestamp time) { flush_before_ = std::max(flush_before_, time); }
   void persist_through(Position position);
+  // A follower that must persist does not flush while `ask_leader` says that the leader will. It is asked
+  // until the returned handle is destroyed.
+  [[nodiscard]] std::shared_ptr<void> rely_on_leader(std::function<bool()> ask_leader);
+  // How far the leader's checkpoint must be durable to spare this follower a flush. Zero if it needs none.
+  Position wanted_of_leader() const;
+  // Returns whether the checkpoint has reached `position`, or is on its way.
+  bool persist_for_follower(Position position);
   // After the contents have been replaced.
   void forget_requests() { persist_through_ = 0; }
   // After a commit.
@@ -69,7 +76,8 @@ class Upkeep final : public Scheduler::Member {
   size_t strays_carried_ = 0;
   Timestamp strays_settled_before_ = kBeginningOfTime;
   Position persist_through_ = 0;
-  Instant persist_asked_at_;
+  std::function<bool()> ask_leader_;
+  Instant relied_on_leader_at_;
   Instant last_flush_;
   Instant flush_moved_at_;
   Timestamp closed_through_ = kBeginningOfTime;
@@ -79,6 +87,7 @@ class Upkeep final : public Scheduler::Member {
   bool leader_merges_ = false;
   bool flushing_ = false;
   bool merging_ = false;
+  bool has_failed_ = false;  // The last flush or merge.
 
   // The last plan, and what it was made from.
   std::vector<Components> due_merges_;

@@ -15,8 +15,8 @@ constexpr uint32_t kPieceBytesMax = 4 << 20;
 
 ComponentTransport::ComponentTransport(Rpc& rpc) : rpc_(rpc), fetch_ended_(rpc.runtime()) {
   handlers_.push_back(
-      rpc.serve<ReadManifest>([this](Caller caller, ReadManifest request) -> Task<std::optional<Bytes>> {
-        co_return mirror_of(request.directory).offer_manifest(caller.address, request.known_version);
+      rpc.serve<ReadManifest>([this](Caller caller, ReadManifest request) -> Task<ReadManifest::Reply> {
+        co_return mirror_of(request.directory).offer_manifest(caller.address, request);
       }));
   handlers_.push_back(
       rpc.serve<ReadComponent>([this](Caller /*caller*/, ReadComponent request) -> Task<Bytes> {

@@ -5,16 +5,21 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "lsm/rows/shape.h"
 
 namespace millrace::lsm {
 
 // Also asks to be sent ManifestChanged.
 struct ReadManifest {
   static constexpr std::string_view kName = "lsm.manifest";
-  using Reply = std::optional<Bytes>;  // An export's meta. Nothing if the version is the known one.
+  struct Reply {
+    std::optional<Bytes> meta;  // An export's. Nothing if the version is the known one.
+    bool is_worth_waiting;      // The checkpoint has reached `wanted`, or is on its way.
+  };
 
   std::string directory;
   uint64_t known_version;
+  Position wanted;  // The sender needs a checkpoint that is durable through here.
 };
 
 struct ManifestChanged {

@@ -3,19 +3,21 @@
 #include <spdlog/spdlog.h>
 
 #include "lsm/background/upkeep.h"
-#include "lsm/copy/messages.h"
 #include "lsm/disk/file_writer.h"
 
 namespace millrace::lsm {
 namespace {
 
 // Notices can be lost, and a new leader knows nobody to send them to.
+constexpr Duration kUrgentPollInterval = 250ms;
 constexpr Duration kBusyPollInterval = 3s;
 constexpr Duration kIdlePollInterval = 60s;
 constexpr Duration kCallTimeout = 10s;
 constexpr Duration kCheckTimeout = 10min;
 constexpr Duration kLogWaitStep = 20ms;
-constexpr Duration kLogWaitMax = 2s;
+constexpr Duration kLogWaitMax = 500ms;
+// One may have failed only because the leader merged a component that it was about to copy.
+constexpr size_t kVainPollsMax = 2;
 
 }  // namespace
 
@@ -33,12 +35,14 @@ Mirror::Mirror(ComponentTransport& transport, std::string directory, Source sour
     for (const Address& follower : std::exchange(followers_, {}))
       transport_.rpc().send(follower, ManifestChanged{directory_});
   }));
+  enrolments_.push_back(upkeep.rely_on_leader([this] { return ask_leader(); }));
 }
 
-std::optional<Bytes> Mirror::offer_manifest(const Address& follower, uint64_t known_version) {
+ReadManifest::Reply Mirror::offer_manifest(const Address& follower, const ReadManifest& request) {
   followers_.insert(follower);
-  if (contents_.store().version() == known_version) return std::nullopt;
-  return contents_.store().export_meta();
+  ReadManifest::Reply reply{.is_worth_waiting = upkeep_.persist_for_follower(request.wanted)};
+  if (contents_.store().version() != request.known_version) reply.meta = contents_.store().export_meta();
+  return reply;
 }
 
 ComponentPtr Mirror::offer(uint64_t identity) const {
@@ -66,19 +70,30 @@ void Mirror::stop_following() {
   scope_.cancel();
   fetched_.clear();
   settled_version_ = 0;
+  polled_.reset();
+  vain_polls_ = 0;
+}
+
+bool Mirror::ask_leader() {
+  if (runtime_.now() - last_poll_ >= kUrgentPollInterval) wake();
+  const std::optional<Address> source = source_();
+  return source && (!polled_ || polled_ == source) && vain_polls_ < kVainPollsMax;
 }
 
 Task<> Mirror::follow() {
   for (;;) {
     last_poll_ = runtime_.now();
     poll_wanted_ = false;
-    if (const std::optional<Address> source = source_()) {
+    if (const std::optional<Address> source = polled_ = source_()) {
+      bool is_worth_waiting = false;
       try {
-        co_await poll(*source);
+        is_worth_waiting = co_await poll(*source);
       } catch (const Error& error) {
         spdlog::debug("{} could not take the components of {}: {}", directory_, *source, error.message());
         ++runtime_.metrics()["lsm_failed_adoptions_total"];
       }
+      vain_polls_ = is_worth_waiting ? 0 : vain_polls_ + 1;
+      polled_.reset();
     }
     if (!poll_wanted_) co_await woken_.wait_for(kIdlePollInterval);
   }
@@ -89,22 +104,28 @@ bool Mirror::can_adopt(const Checkpoint& checkpoint) const {
   return checkpoint.durable.position >= contents_.applied().position;
 }
 
-Task<> Mirror::poll(Address source) {
-  const ReadManifest request{directory_, settled_version_};
-  const std::optional<Bytes> meta = or_throw(co_await transport_.rpc().call(source, request, kCallTimeout));
-  if (!meta) co_return;
-  Manifest manifest = decode_meta(*meta);
+// For as long as entries come. None do while the log is full.
+Task<bool> Mirror::await_log(Position position) {
+  for (Instant moved_at = runtime_.now(); contents_.latest().position < position;) {
+    if (runtime_.now() - moved_at >= kLogWaitMax) co_return false;
+    const Position before = contents_.latest().position;
+    co_await sleep(runtime_, kLogWaitStep);
+    if (contents_.latest().position > before) moved_at = runtime_.now();
+  }
+  co_return true;
+}
+
+Task<bool> Mirror::poll(Address source) {
+  const ReadManifest request{directory_, settled_version_, upkeep_.wanted_of_leader()};
+  const ReadManifest::Reply reply = or_throw(co_await transport_.rpc().call(source, request, kCallTimeout));
+  if (!reply.meta) co_return reply.is_worth_waiting;
+  Manifest manifest = decode_meta(*reply.meta);
   if (!can_adopt(manifest.checkpoint)) {
     settled_version_ = manifest.version;
-    co_return;
+    co_return reply.is_worth_waiting;
   }
   Components components = co_await gather(source, manifest);
-  for (const Instant deadline = runtime_.now() + kLogWaitMax;
-       contents_.latest().position < manifest.checkpoint.through;) {
-    if (runtime_.now() >= deadline) co_return;
-    co_await sleep(runtime_, kLogWaitStep);
-  }
-  if (!can_adopt(manifest.checkpoint)) co_return;
+  if (!co_await await_log(manifest.checkpoint.through) || !can_adopt(manifest.checkpoint)) co_return false;
 
   const std::shared_ptr<void> paused = upkeep_.pause();
   const uint64_t version = manifest.version;
@@ -114,6 +135,7 @@ Task<> Mirror::poll(Address source) {
   settled_version_ = version;
   fetched_.clear();
   ++runtime_.metrics()["lsm_adoptions_total"];
+  co_return reply.is_worth_waiting;
 }
 
 Task<Components> Mirror::gather(Address source, const Manifest& manifest) {

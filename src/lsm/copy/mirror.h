@@ -2,13 +2,15 @@
 //
 // Any replica's checkpoint, followed by the log after it, gives the same rows. So a follower leaves entries
 // encoded, copies the files that the leader's latest manifest adds, adopts that manifest, and forgets the
-// entries that it covers. Nothing but speed depends on this: a follower that cannot wait flushes for itself.
+// entries that it covers. Nothing but speed depends on this: a follower that must persist asks its leader to,
+// and flushes for itself if that is of no use.
 #pragma once
 
 #include <set>
 
 #include "lsm/background/contents.h"
 #include "lsm/copy/component_transport.h"
+#include "lsm/copy/messages.h"
 
 namespace millrace::lsm {
 
@@ -20,7 +22,7 @@ class Mirror {
          Upkeep& upkeep);
 
   // As a leader.
-  std::optional<Bytes> offer_manifest(const Address& follower, uint64_t known_version);
+  ReadManifest::Reply offer_manifest(const Address& follower, const ReadManifest& request);
   ComponentPtr offer(uint64_t identity) const;
 
   // As a follower.
@@ -32,7 +34,10 @@ class Mirror {
 
  private:
   Task<> follow();
-  Task<> poll(Address source);
+  bool ask_leader();
+  // Returns whether the leader is worth waiting for.
+  Task<bool> poll(Address source);
+  Task<bool> await_log(Position position);
   bool can_adopt(const Checkpoint& checkpoint) const;
   Task<Components> gather(Address source, const Manifest& manifest);
   Task<ComponentPtr> fetch(Address source, ComponentInfo info);
@@ -47,6 +52,8 @@ class Mirror {
   uint64_t settled_version_ = 0;  // The last that was adopted, or found to be too old.
   Instant last_poll_;
   bool poll_wanted_ = false;
+  std::optional<Address> polled_;  // While a poll runs.
+  size_t vain_polls_ = 0;          // In a row.
   Signal woken_;
   std::map<uint64_t, ComponentPtr> fetched_;  // By identity: copies that no manifest here names yet.
   std::vector<std::shared_ptr<void>> enrolments_;

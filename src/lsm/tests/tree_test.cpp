@@ -624,6 +624,24 @@ TEST_F(TreeTest, AFollowerFlushesForItselfWhenItMustAndThenRejoins) {
   EXPECT_EQ(scan(follower.tree->snapshot()), sorted(written));
 }
 
+TEST_F(TreeTest, AFollowerThatMustPersistWaitsForItsLeaderHoweverSlowThatIs) {
+  Replica& follower = add_follower();
+  stream(30, &follower);
+  leader.machine.disk_faults.latency = 500ms;
+  follower.persist();
+  EXPECT_EQ(follower.metric("lsm_flushes_total"), 0);
+}
+
+TEST_F(TreeTest, AFollowersShortageFlushesNoSliceThatItsLeaderIsFilling) {
+  Replica& follower = add_follower();
+  leader.write(readings(0, 50));
+  follower.tree->defer(1, to_bytes(batch_of(readings(0, 50))).view());
+  follower.tree->persist_through(1);
+  world.run_for(1600ms);
+  EXPECT_EQ(follower.tree->durable_position(), 1);
+  EXPECT_EQ(leader.metric("lsm_flushes_total"), 0);
+}
+
 TEST_F(TreeTest, ALeadersDamageIsFoundRatherThanCopied) {
   Replica& follower = add_follower();
   world.isolate("b:1");

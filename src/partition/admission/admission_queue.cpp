@@ -18,10 +18,11 @@ constexpr size_t kSlowdownsMax = 256;
 
 }  // namespace
 
-AdmissionQueue::AdmissionQueue(Runtime& runtime, Shortage shortage, std::function<bool()> is_stuck,
-                               FeedScheduler::FinalsAreLate finals_are_late)
+AdmissionQueue::AdmissionQueue(Runtime& runtime, Shortage shortage, Pressure pressure,
+                               std::function<bool()> is_stuck, FeedScheduler::FinalsAreLate finals_are_late)
     : runtime_(runtime),
       shortage_(std::move(shortage)),
+      pressure_(std::move(pressure)),
       is_stuck_(std::move(is_stuck)),
       feed_scheduler_(std::move(finals_are_late)),
       charge_(runtime.memory()) {}
@@ -47,7 +48,7 @@ Task<AdmissionQueue::Place> AdmissionQueue::admit(Request request, std::function
   if (waiting_bytes_ > waiting_bytes_max()) {
     Waiter& waiter = waiters_.at(number);
     waiter.has_rows = false;
-    waiting_bytes_ -= std::exchange(waiter.request.waiting_bytes, 0);
+    waiting_bytes_ -= waiter.request.waiting_bytes;
     let_go();
     account();
     ++runtime_.metrics()["intake_requests_dropped_total"];
@@ -65,6 +66,7 @@ std::optional<Cause> AdmissionQueue::why_full() const {
   if (working_bytes_ >= working_bytes_max() || moving_bytes >= working_bytes_max() / 2) return Cause::kMemory;
   if (moving_bytes >= WorkLimit::kBytesMin && moving_bytes >= limit_.bytes(runtime_.now()))
     return Cause::kLoad;
+  if (runtime_.now() < pace_.due()) return Cause::kFlushes;
   return std::nullopt;
 }
 
@@ -88,7 +90,7 @@ bool AdmissionQueue::let_one_in() {
   if (!number) return false;
   const Waiter waiter = std::move(waiters_.extract(*number).mapped());
   const Request& request = waiter.request;
-  waiting_bytes_ -= request.waiting_bytes;
+  waiting_bytes_ -= waiter.held_bytes();
   if (waiter.has_rows) {
     *waiter.place = begin_work(request);
   } else {
@@ -103,7 +105,7 @@ void AdmissionQueue::stop_waiting(uint64_t number) {
   const auto waiter = waiters_.extract(number);
   if (!waiter) return;
   feed_scheduler_.withdraw(waiter.mapped().request.feed, number);
-  waiting_bytes_ -= waiter.mapped().request.waiting_bytes;
+  waiting_bytes_ -= waiter.mapped().held_bytes();
   waiter.mapped().answered.set();
   account();
 }
@@ -112,6 +114,7 @@ AdmissionQueue::Place AdmissionQueue::begin_work(const Request& request) {
   const uint64_t number = ++last_number_;
   work_.emplace(number, Work{request.feed, request.working_bytes, working_bytes_, runtime_.now()});
   working_bytes_ += request.working_bytes;
+  pace_.note_begun(request.waiting_bytes, pressure_(), runtime_.now());
   return on_release([this, number] { end_work(number); });
 }
 

@@ -7,18 +7,21 @@
 #include "partition/admission/feed_scheduler.h"
 #include "partition/admission/slowdown.h"
 #include "partition/admission/work_limit.h"
+#include "partition/admission/write_pace.h"
 
 namespace millrace::partition {
 
-// A node works on no more than its WorkLimit. Other requests wait here, in order of FeedScheduler, before
-// anything has been spent on them. One that there is no memory to keep waits without its rows, and is asked
-// for again when its turn has come.
+// A node works on no more than its WorkLimit, and no faster than its WritePace. Other requests wait here, in
+// order of FeedScheduler, before anything has been spent on them. One that there is no memory to keep waits
+// without its rows, and is asked for again when its turn has come.
 class AdmissionQueue {
  public:
   // Counts a request as being worked on, until it is destroyed.
   using Place = std::shared_ptr<void>;
   // Why the node can take nothing at all, if so.
   using Shortage = std::function<std::optional<Slowdown::Cause>()>;
+  // As in WritePace.
+  using Pressure = std::function<double()>;
 
   struct Request {
     FeedKey feed;
@@ -29,7 +32,7 @@ class AdmissionQueue {
   };
 
   // While it `is_stuck`, a shortage of memory will not end by itself.
-  AdmissionQueue(Runtime& runtime, Shortage shortage, std::function<bool()> is_stuck,
+  AdmissionQueue(Runtime& runtime, Shortage shortage, Pressure pressure, std::function<bool()> is_stuck,
                  FeedScheduler::FinalsAreLate finals_are_late);
   ~AdmissionQueue();
 
@@ -46,6 +49,8 @@ class AdmissionQueue {
     Place* place;  // Where its coroutine expects one.
     Future<> answered;
     bool has_rows = true;
+
+    size_t held_bytes() const { return has_rows ? request.waiting_bytes : 0; }
   };
 
   struct Work {
@@ -76,9 +81,11 @@ class AdmissionQueue {
 
   Runtime& runtime_;
   Shortage shortage_;
+  Pressure pressure_;
   std::function<bool()> is_stuck_;
   FeedScheduler feed_scheduler_;
   WorkLimit limit_;
+  WritePace pace_;
   uint64_t last_number_ = 0;
 
   // These two are by number, so the oldest come first.

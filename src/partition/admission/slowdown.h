@@ -15,6 +15,7 @@ struct Slowdown {
     kDiskSpace,      // The disk is nearly full.
     kEarlierWrites,  // The feed's own are overdue.
     kFinals,         // It moves through event time faster than the table's windows are published.
+    kFlushes,        // Flushes are behind, and writes go at their pace.
   };
 
   std::string feed;  // Empty for unnamed writes.
@@ -24,8 +25,8 @@ struct Slowdown {
 };
 
 inline std::string_view name_of(Slowdown::Cause cause) {
-  constexpr std::array<std::string_view, 5> kNames = {"load", "memory", "disk space", "earlier writes",
-                                                      "finals"};
+  constexpr std::array<std::string_view, 6> kNames = {"load",           "memory", "disk space",
+                                                      "earlier writes", "finals", "flushes"};
   return kNames.at(std::to_underlying(cause));
 }
 

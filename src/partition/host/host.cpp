@@ -23,7 +23,7 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
       transport_(router.rpc()),
       admission_queue_(
           router.runtime(), [&scheduler] { return shortage_of(scheduler); },
-          [&scheduler] { return scheduler.is_stuck(); },
+          [&scheduler] { return scheduler.pressure(); }, [&scheduler] { return scheduler.is_stuck(); },
           [this](TableId table) { return finals_are_late_ && finals_are_late_(table); }),
       group_commit_(router.runtime()),
       change_logs_(std::make_shared<ChangeLogPool>(router.runtime().memory())),

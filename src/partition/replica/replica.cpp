@@ -51,7 +51,10 @@ void Replica::follow_clock() {
   if (!leader_ && !installing_ && !context_.scheduler.has_disk_room())
     store_.expire_before(context_.clock->reading().marks.cutoff);
   store_.change_log().trim(context_.runtime.now());
-  if (leader_) leader_->follow_clock();
+  if (!leader_) return;
+  leader_->follow_clock();
+  // Rows that were set aside are too few to fall due, and would keep the log after the records have left it.
+  store_.persist_through(store_.records().durable_position());
 }
 
 // Voters stand for election in their order, so the others are unlikely to need their entries' rows.

@@ -63,11 +63,12 @@ class AdmissionQueueTest : public testing::Test {
   sim::World world;
   Runtime& runtime = world.add_node("a:1").runtime();
   std::optional<Cause> shortage;
+  double pressure = 0;
   bool is_stuck = false;
   bool finals_are_late = false;
   Duration age{};
-  AdmissionQueue admission_queue{runtime, [this] { return shortage; }, [this] { return is_stuck; },
-                                 [this](TableId) { return finals_are_late; }};
+  AdmissionQueue admission_queue{runtime, [this] { return shortage; }, [this] { return pressure; },
+                                 [this] { return is_stuck; }, [this](TableId) { return finals_are_late; }};
   std::deque<Call> calls;
 };
 
@@ -78,6 +79,35 @@ TEST_F(AdmissionQueueTest, AFloodKeepsANodeBusyAndWaitsOutsideIt) {
 }
 
 TEST_F(AdmissionQueueTest, ASlowDiskIsKeptBusyToo) { EXPECT_GT(flood(500ms, 10e6).first, 0.99); }
+
+TEST_F(AdmissionQueueTest, AFloodSettlesAtThePaceOfItsFlushes) {
+  constexpr size_t kBytes = 200'000;
+  constexpr double kRoomBytes = 400e6;
+  double saved = 0;
+  const auto keep_sending = [&](int feed) -> Task<> {
+    for (;;) {
+      const auto place = co_await admission_queue.admit(request(std::to_string(feed), 0, kBytes), [] {});
+      if (!place) continue;
+      saved += kBytes;
+      pressure += kBytes / kRoomBytes;
+      co_await sleep(runtime, 5ms);
+    }
+  };
+  TaskScope senders;
+  for (int feed = 0; feed < 40; ++feed) senders.spawn(keep_sending(feed));
+  for (const double flushed_per_second : {200e6, 5e6, 40e6}) {
+    for (int second = 0; second < 40; ++second) {
+      saved = 0;
+      for (int flush = 0; flush < 4; ++flush) {
+        world.run_for(250ms);
+        ASSERT_LT(pressure, 1);
+        pressure = std::max(pressure - flushed_per_second / 4 / kRoomBytes, 0.0);
+      }
+      if (second >= 30) EXPECT_NEAR(saved / flushed_per_second, 1, 0.1);
+    }
+  }
+  EXPECT_GT(runtime.metrics()["intake_full_micros_total{cause=\"flushes\"}"], 0);
+}
 
 TEST(WorkLimitTest, ALimitThatGrewWhileTheNodeWasStarvedDoesNotKeepItsTurnsLong) {
   WorkLimit limit;
