@@ -237,6 +237,11 @@ void Tree::set_log(Reread reread) { impl_->contents.set_log(std::move(reread)); 
 void Tree::expect_to_lead(bool expected) { impl_->contents.expect_to_lead(expected); }
 
 Task<> Tree::catch_up() {
+  if (impl_->contents.is_worth_workers()) {
+    impl_->stop_following();
+    const std::shared_ptr<void> paused = impl_->upkeep.pause();
+    co_await impl_->contents.replay_on_workers();
+  }
   for (;;) {
     impl_->stop_following();
     co_await impl_->contents.fetch_and_replay_some();

@@ -76,8 +76,8 @@ class Tree {
   // next, and there is memory to spare. So catch_up() must precede any call that needs them.
   void set_log(Reread reread);
   void expect_to_lead(bool expected);
-  // Decodes what was deferred, in short steps. Otherwise the first call that needs it does so all at once.
-  // What does not fit in memory is flushed on the way. Throws as the log does.
+  // Decodes what was deferred, on workers or in short steps. Otherwise the first call that needs it does so
+  // all at once. What does not fit in memory is flushed on the way. Throws as the log does.
   Task<> catch_up();
 
   // The last position committed, and its note. After opening or install() it is durable_position().

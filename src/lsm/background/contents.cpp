@@ -1,5 +1,6 @@
 #include "lsm/background/contents.h"
 
+#include "base/handle.h"
 #include "lsm/rows/keys.h"
 
 namespace millrace::lsm {
@@ -26,6 +27,14 @@ Rows unsaved_rows(const Checkpoint& checkpoint, Position position, std::span<con
   return rows;
 }
 
+void append_unsaved(MemoryTable& memory, const Checkpoint& checkpoint, Position position, LoggedRows logged,
+                    Instant now) {
+  const Batch& batch = logged.batch;
+  if (batch.columns.size() > memory.shape().types.size()) memory.widen(types_of(batch));
+  const auto times = batch.columns[memory.shape().time].as<int64_t>();
+  memory.append(position, batch, unsaved_rows(checkpoint, position, times, std::move(logged.rows)), now);
+}
+
 }  // namespace
 
 Contents::Contents(Scheduler& scheduler, Store& store, Shape shape)
@@ -42,12 +51,9 @@ uint64_t Contents::unflushed_rows() const {
 }
 
 void Contents::append(Position position, LoggedRows logged) {
-  const Batch& batch = logged.batch;
-  if (position <= applied_.position || batch.rows == 0) return;
-  if (batch.columns.size() > memory_->shape().types.size()) memory_->widen(types_of(batch));
-  const auto times = batch.columns[memory_->shape().time].as<int64_t>();
-  memory_->append(position, batch, unsaved_rows(store_.checkpoint(), position, times, std::move(logged.rows)),
-                  scheduler_.storage()->runtime.now());
+  if (position <= applied_.position || logged.batch.rows == 0) return;
+  append_unsaved(*memory_, store_.checkpoint(), position, std::move(logged),
+                 scheduler_.storage()->runtime.now());
   account_memory();
 }
 
@@ -127,15 +133,102 @@ Task<> Contents::fetch_and_replay_some() {
   account_memory();
 }
 
+bool Contents::is_worth_workers() const {
+  return has_deferred() && applied_.position == store_.checkpoint().durable.position &&
+         unflushed_rows() > scheduler_.storage()->tuning.carried_rows_max;
+}
+
+// Rows that the log can give again are let go at once, so that they are not held both packed and unpacked.
+Task<Contents::Entries> Contents::lend_entries(size_t first) {
+  Entries lent;
+  const size_t bytes_max = scheduler_.replay_step_bytes();
+  for (size_t bytes = 0; first < deferred_.size() && !deferred_[first].is_left_to_log() && bytes < bytes_max;
+       ++first) {
+    bytes += lent.emplace_back(deferred_[first]).rows.size();
+    if (reread_) deferred_bytes_ -= std::exchange(deferred_[first].rows, {}).size();
+  }
+  if (!lent.empty()) co_return lent;
+
+  auto fetched = co_await reread_(deferred_[first].commit.position, latest().position);
+  scheduler_.storage()->runtime.metrics()["lsm_entries_reread_total"] += std::ssize(fetched);
+  for (auto& [position, rows] : fetched) {
+    for (; first < deferred_.size() && deferred_[first].commit.position <= position; ++first) {
+      const Deferred& entry = deferred_[first];
+      if (entry.row_count > 0 && entry.commit.position < position) co_return lent;
+      lent.push_back(
+          {entry.commit, entry.row_count > 0 ? Bytes::copy_of(rows.view()) : Bytes(), entry.row_count});
+    }
+  }
+  co_return lent;
+}
+
+// The workers fill a table of their own, which takes the place of memory() at the end. So the task can be
+// abandoned at any point.
+Task<> Contents::replay_on_workers() {
+  struct Draft {
+    MemoryTable memory;
+    Checkpoint checkpoint;
+    Commit applied;
+  };
+  Runtime& runtime = scheduler_.storage()->runtime;
+  const auto draft = std::make_shared<Draft>(checkpointed_memory(), store_.checkpoint(), applied_);
+  const auto is_overtaken = [this, start = std::pair(rebases_, applied_.position)] {
+    return start != std::pair(rebases_, applied_.position);
+  };
+  size_t draft_bytes = 0;
+  const Scheduler::Turn turn = scheduler_.take_replay_turn();
+  const auto accounting = on_release([&] {
+    scheduler_.account_memory(draft_bytes, 0);
+    account_memory();
+  });
+
+  size_t replayed = 0;
+  while (replayed < deferred_.size() && !scheduler_.is_too_full_to_replay()) {
+    Entries entries = co_await lend_entries(replayed);
+    if (is_overtaken()) co_return;
+    replayed += entries.size();
+    co_await offload(runtime, Priority::kIntake, [draft, entries = std::move(entries), now = runtime.now()] {
+      for (const Deferred& entry : entries) {
+        const Position position = entry.commit.position;
+        if (entry.row_count > 0)
+          append_unsaved(draft->memory, draft->checkpoint, position, decode_logged(entry.rows), now);
+        draft->memory.commit(position, std::exchange(draft->applied, entry.commit));
+      }
+    });
+    if (is_overtaken()) co_return;
+    account_memory();
+    const size_t bytes = draft->memory.memory_bytes();
+    scheduler_.account_memory(std::exchange(draft_bytes, bytes), bytes);
+  }
+  if (!scheduler_.is_too_full_to_replay())
+    co_await offload(runtime, Priority::kIntake, [draft] { draft->memory.build_identities(); });
+  if (is_overtaken()) co_return;
+
+  draft->memory.widen(memory_->shape().types);
+  draft->memory.set_same_record(memory_->shape().same_record);
+  memory_.emplace(std::move(draft->memory));
+  applied_ = draft->applied;
+  positions_known_after_ = draft->checkpoint.through;
+  runtime.metrics()["lsm_entries_replayed_on_workers_total"] += static_cast<int64_t>(replayed);
+  for (; replayed > 0; --replayed) take_deferred();
+}
+
+MemoryTable Contents::checkpointed_memory() const {
+  const Checkpoint& checkpoint = store_.checkpoint();
+  MemoryTable memory(memory_->shape(), scheduler_.storage()->tuning);
+  memory.widen(checkpoint.types);
+  if (!checkpoint.carried.empty()) memory.restore_strays(from_bytes<Batch>(checkpoint.carried));
+  return memory;
+}
+
 void Contents::rebase() {
+  ++rebases_;
   const Checkpoint& checkpoint = store_.checkpoint();
   while (!deferred_.empty() && deferred_.front().commit.position <= checkpoint.durable.position)
     take_deferred();
   deferred_rows_ = 0;
   for (const Deferred& entry : deferred_) deferred_rows_ += rows_beyond_checkpoint(entry);
-  memory_.emplace(Shape(memory_->shape()), scheduler_.storage()->tuning);
-  memory_->widen(checkpoint.types);
-  if (!checkpoint.carried.empty()) memory_->restore_strays(from_bytes<Batch>(checkpoint.carried));
+  memory_.emplace(checkpointed_memory());
   applied_ = checkpoint.durable;
   positions_known_after_ = checkpoint.through;
   account_memory();

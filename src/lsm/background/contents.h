@@ -44,6 +44,10 @@ class Contents {
   void replay_some();
   // Likewise, after reading those back. Throws kDamaged if that fails.
   Task<> fetch_and_replay_some();
+  // Applies the deferred entries on workers, and builds the identity sets there. It leaves those that there
+  // is no memory for. Only if it is_worth_workers(), and no flush may run meanwhile.
+  Task<> replay_on_workers();
+  bool is_worth_workers() const;
   // Makes memory what the store's checkpoint says. The deferred entries after that are kept.
   void rebase();
   // Likewise, but they are not: the log will be replayed.
@@ -60,6 +64,11 @@ class Contents {
     bool is_left_to_log() const { return row_count > 0 && rows.empty(); }
   };
 
+  using Entries = std::vector<Deferred>;
+
+  // Some of the deferred entries from the `first` on, with their rows.
+  Task<Entries> lend_entries(size_t first);
+  MemoryTable checkpointed_memory() const;
   size_t rows_beyond_checkpoint(const Deferred& entry) const;
   void hold_rows(Deferred& entry, std::string_view rows);
   void replay(Deferred entry);
@@ -70,6 +79,7 @@ class Contents {
   std::optional<MemoryTable> memory_;
   Commit applied_;
   Position positions_known_after_ = 0;
+  uint64_t rebases_ = 0;
   Timestamp cutoff_ = kBeginningOfTime;
   Reread reread_;
   bool expects_to_lead_ = true;

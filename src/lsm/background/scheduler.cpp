@@ -19,7 +19,8 @@ constexpr uint64_t kSearchAidTicks = 3s / kTick;
 constexpr uint64_t kSearchAidRounds = 20;
 constexpr size_t kFlushBytesPerRow = 64;  // For its keys, sorting them, and one more column.
 constexpr size_t kFlushBytesPerBlockColumn = 384;
-constexpr size_t kLongStringBytes = 128;  // Enough to fill a block. Longer ones make it shorter.
+constexpr size_t kLongStringBytes = 128;          // Enough to fill a block. Longer ones make it shorter.
+constexpr size_t kReplayStepBytesMax = 16 << 20;  // About 20 ms of work.
 constexpr size_t kMergeInputsMin = 4;
 constexpr size_t kMergesDueMax = 4;  // In one tree. A bucket that closes after an outage brings fewer.
 constexpr size_t kMergeBytes =
@@ -95,6 +96,10 @@ size_t Scheduler::merge_inputs_max(const Shape& shape) const {
 // Leaders stop taking writes sooner, so they alone do not hold up a replay.
 bool Scheduler::is_too_full_to_replay() const {
   return slices_memory_.bytes() > slices_bytes_max_ / 16 * 17 && !is_stuck();
+}
+
+size_t Scheduler::replay_step_bytes() const {
+  return std::min(slices_bytes_max_ / 16 / replays_running_ + 1, kReplayStepBytesMax);
 }
 
 void Scheduler::pause_merges(Duration time) {

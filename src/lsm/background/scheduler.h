@@ -48,7 +48,7 @@ class Scheduler {
 
   // The rest is for trees.
 
-  // Held for as long as a flush or a merge runs.
+  // Held for as long as a flush, a merge or a replay runs.
   using Turn = std::shared_ptr<void>;
 
   class Member {
@@ -93,6 +93,9 @@ class Scheduler {
   size_t merge_inputs_max(const Shape& shape) const;
   // Whether entries that were deferred should wait for a flush before more of them are decoded.
   bool is_too_full_to_replay() const;
+  // Replays on workers all run at once, in steps that together fit the memory that is kept for them.
+  Turn take_replay_turn() { return take_turn(replays_running_); }
+  size_t replay_step_bytes() const;
   bool is_flushing() const { return flushes_running_ > 0; }
   // Until the returned handle is destroyed.
   [[nodiscard]] std::shared_ptr<void> enrol(Member& member);
@@ -130,6 +133,7 @@ class Scheduler {
   size_t routine_flushes_max_ = kRoutineFlushes;
   size_t flushes_running_ = 0;
   size_t merges_running_ = 0;
+  size_t replays_running_ = 0;
   size_t failures_without_room_ = 0;
   bool has_hung_ = false;
   Instant merges_paused_until_ = Instant::min();

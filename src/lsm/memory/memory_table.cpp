@@ -146,6 +146,12 @@ void MemoryTable::ensure_identity(Slice& slice, size_t more) {
   slice.build_identity(shape_, strays_, more);
 }
 
+void MemoryTable::build_identities() {
+  if (shape_.key.empty()) return;
+  ensure_identity(strays_, 0);
+  for (const auto& slice : slices_) ensure_identity(*slice, 0);
+}
+
 Bytes MemoryTable::admit(Position position, Offered& offered, Instant now) {
   invariant(!shape_.key.empty(), "only records with a key are admitted");
   std::vector<Route> routes = route(position, offered.times, consecutive(offered.size()), offered.verdicts);

@@ -31,6 +31,8 @@ class MemoryTable {
   // Gives the slices the values of all their rows. Call it before viewing one of them.
   void fill_slices();
 
+  // Otherwise admit() builds those that it needs.
+  void build_identities();
   // A little before admit().
   void prefetch_slices() const;
   // Corrects the verdicts of rows whose key is held, stages those that remain kInserted, and returns them as
@@ -61,7 +63,7 @@ class MemoryTable {
 
   Shape shape_;
   size_t row_bytes_;  // What a waiting row will take as it is filled in.
-  const Tuning& tuning_;
+  Tuning tuning_;     // A copy, since a worker may fill a table that outlives its tree.
   Slices slices_;
   WaitingFrames waiting_;
   boost::unordered_flat_map<int64_t, uint32_t> stray_counts_;  // By period, lately.

@@ -1,4 +1,4 @@
-// A follower takes over more unflushed rows than its memory holds.
+// A follower takes over many unflushed rows, which its memory may not hold.
 #include <random>
 
 #include "lsm/tests/harness.h"
@@ -10,7 +10,10 @@ constexpr size_t kSmallBytes = 100 << 10;
 
 class Takeover {
  public:
-  explicit Takeover(uint64_t seed) : world_(seed), random_(seed) { follower.source = "a:1"; }
+  explicit Takeover(uint64_t seed, size_t memory_bytes = 4 * kSmallBytes)
+      : world_(seed), random_(seed), follower(world_, "b:1", Tuning::tiny(), {.memory_bytes = memory_bytes}) {
+    follower.source = "a:1";
+  }
 
   // The leader keeps most rows in memory. It flushes a few, so that its checkpoint reaches far into the log.
   void load() {
@@ -43,6 +46,13 @@ class Takeover {
     return peak;
   }
 
+  void abandon_after(Duration time) {
+    TaskScope scope;
+    scope.spawn(follower.tree->catch_up());
+    world_.run_for(time);
+    EXPECT_EQ(scope.size(), 1);
+  }
+
   void crash() {
     follower.machine.lose_power();
     follower.restart();
@@ -69,7 +79,7 @@ class Takeover {
   Replica leader_{world_, "a:1", Tuning::tiny()};
 
  public:
-  Replica follower{world_, "b:1", Tuning::tiny(), {.memory_bytes = 4 * kSmallBytes}};
+  Replica follower;
   Records written;
 };
 
@@ -79,6 +89,16 @@ TEST(Takeover, FlushesAsItReplays) {
   EXPECT_LT(takeover.catch_up_for(1min), 2 * kSmallBytes);
   EXPECT_GT(takeover.follower.metric("lsm_replay_flushes_total"), 1);
   EXPECT_EQ(scan(takeover.follower.tree->snapshot()), sorted(takeover.written));
+}
+
+TEST(Takeover, IsLeftToWorkersAndCanBeAbandonedAtAnyPoint) {
+  Takeover takeover(1, 64 << 20);
+  takeover.load();
+  for (int attempt = 0; attempt < 8; ++attempt) takeover.abandon_after(attempt * 1ms);
+  takeover.catch_up_for(1min);
+  EXPECT_GT(takeover.follower.metric("lsm_entries_replayed_on_workers_total"), 250);
+  EXPECT_EQ(scan(takeover.follower.tree->snapshot()), sorted(takeover.written));
+  EXPECT_EQ(takeover.follower.tree->stats().records, takeover.written.size());
 }
 
 TEST(Takeover, KeepsEachRowOnceThroughCrashes) {
