@@ -5,4 +5,4 @@
 - **Cause.** The nodes had no processor to spare, and a final's work grows with the windows that close together.
 - **Fix.** None. What was run and tried is in [the table of reruns](../stalls-seen-once.md).
 - **Cost.** None.
-- **Test.** `test_the_last_of_many_finals_is_on_time` is expected to fail.
+- **Test.** None, since it depends on a machine's speed.

@@ -1,8 +1,8 @@
-# A new view of 30M meters got its first final after 39 s (open)
+# A new view of 30M meters got its first final after 39 s (a limit)
 
 - **Found by** a model's benchmark runs of 0.3.0 or earlier.
 - **How it showed.** Other views' finals took 5.6 s meanwhile.
 - **Cause.** That of [K38](K38-first-final-of-a-new-view.md), which shows that the first final cannot be quicker than a read of its records.
 - **Fix.** None exists.
 - **Cost.** None.
-- **Test.** `test_the_first_final_of_a_new_view_is_on_time` is expected to fail.
+- **Test.** None. It is a [stated limit](../too-many-views.md#what-cannot-be-on-time).

@@ -10,4 +10,4 @@
 - **After an upgrade** the old panes would do, if they were right. Those of 0.3.0 can split equal keys and go by the machine's zone files, so they are dropped.
 - **What is done.** The scan is divided among a leader's workers, and it holds up no view that has caught up. A new view that is [dear](parts-1-fairly-slow-views-add-up.md) no longer holds up other new ones.
 - **Cost.** None.
-- **Test.** `test_the_first_final_of_a_new_view_is_on_time`, expected to fail.
+- **Test.** None. It is a [stated limit](../too-many-views.md#what-cannot-be-on-time).

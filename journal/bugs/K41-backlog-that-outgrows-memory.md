@@ -5,4 +5,4 @@
 - **Cause.** The nodes had no processor to spare.
 - **Fix.** None. What was run and tried is in [the table of reruns](../stalls-seen-once.md).
 - **Cost.** None.
-- **Test.** None of its own, since it depends on a machine's speed. `test_the_last_of_many_finals_is_on_time` is expected to fail for the late finals of a backlog.
+- **Test.** None, since it depends on a machine's speed.

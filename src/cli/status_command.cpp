@@ -100,6 +100,21 @@ std::string describe(std::span<const partition::Slowdown> longest_first) {
   return text;
 }
 
+std::string describe(const window::ViewsHealth& health, const catalog::State& state) {
+  std::string text;
+  if (health.finals_behind >= 1s)
+    text += fmt::format("\n  Finals are {} s of event time behind the watermark", health.finals_behind / 1s);
+  if (health.drops_revisions) text += "\n  Revisions are dropped for lack of processors";
+  std::map<std::string, std::vector<std::string>> by_cause;
+  for (const auto& [name, view] : state.views) {
+    if (const auto cause = health.suspended_for.find(view->plan_id()); cause != health.suspended_for.end())
+      by_cause[cause->second].push_back(name);
+  }
+  for (const auto& [cause, views] : by_cause)
+    text += fmt::format("\n  Suspended for lack of {}: {}", cause, list_briefly(views));
+  return text;
+}
+
 Task<std::string> describe_clock(partition::Router& router, const node::Survey& survey,
                                  partition::TableId table) {
   const consensus::GroupId clock{table, partition::kClock};
@@ -107,10 +122,8 @@ Task<std::string> describe_clock(partition::Router& router, const node::Survey& 
     co_return "its clock has no leader";
   try {
     const partition::ClockReading reading = co_await partition::read_clock(router, table);
-    std::string text = describe(reading) + describe(reading.slowdowns);
-    if (const Duration behind = co_await window::finals_behind(router, router.table(table)); behind >= 1s)
-      text += fmt::format("\n  Finals are {} s of event time behind the watermark", behind / 1s);
-    co_return text;
+    const window::ViewsHealth health = co_await window::health_of_views(router, router.table(table));
+    co_return describe(reading) + describe(reading.slowdowns) + describe(health, survey.state);
   } catch (const Error& error) {
     co_return error.message();
   }

@@ -213,11 +213,14 @@ Task<Table> views(Engine& engine, std::string user) {
     const partition::TablePtr table = catalog::find(state->tables, status.view->table);
     if (!table || !state->allows(user, Right::kRead, status.view->id)) continue;
     const partition::TablePtr saved = catalog::saved_windows_of(*state, status.view->id);
-    rows.push_back({expr::text(status.view->name), expr::text(status.pane_set), time(status.final_through),
-                    number(status.subscribers), expr::text(table->name), expr::text(status.merger),
-                    expr::text(status.view->sql), interval(saved ? saved->rollup->retention : std::nullopt),
-                    time(saved ? status.saved_through : std::nullopt),
-                    time(saved ? status.old_meaning_before : std::nullopt)});
+    rows.push_back(
+        {expr::text(status.view->name), expr::text(status.pane_set), time(status.final_through),
+         number(status.subscribers), expr::text(table->name), expr::text(status.merger),
+         expr::text(status.view->sql), interval(saved ? saved->rollup->retention : std::nullopt),
+         time(saved ? status.saved_through : std::nullopt),
+         time(saved ? status.old_meaning_before : std::nullopt), interval(status.finals_behind),
+         expr::constant(expr::kDouble, std::chrono::duration<double>(status.processor_time).count()),
+         number(status.memory_bytes), text_or_null(status.suspended_for)});
   }
   co_return rows;
 }
@@ -306,7 +309,11 @@ void add_system_views(Engine& engine) {
        {"definition", kText},
        {"retention", kInterval},
        {"saved_through", kTimestamp},
-       {"old_meaning_before", kTimestamp}});
+       {"old_meaning_before", kTimestamp},
+       {"finals_behind", kInterval},
+       {"cpu_seconds", expr::kDouble},
+       {"memory_bytes", kBigint},
+       {"suspended_for", kText}});
   add(engine, "shards", shards,
       {{"table_name", kText},
        {"shard", kBigint},

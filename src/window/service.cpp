@@ -4,6 +4,7 @@
 #include "window/definition/marks.h"
 #include "window/export/saver.h"
 #include "window/merging/shard_host.h"
+#include "window/overload/governor.h"
 #include "window/read/verify.h"
 #include "window/sharing/explain.h"
 #include "window/source/server.h"
@@ -56,6 +57,10 @@ ViewStatus status_of(ViewPtr view, std::span<const Described> shards) {
         knows_it ? answer->views.at(ViewId{status.view->plan_id()}) : DescribeShard::Standing();
     through = std::min(through, standing.final_through);
     status.subscribers = std::max(status.subscribers, standing.subscribers);
+    if (knows_it) status.finals_behind = std::max(status.finals_behind.value_or(0s), standing.finals_behind);
+    status.processor_time += standing.processor_time;
+    status.memory_bytes += standing.memory_bytes;
+    if (status.suspended_for.empty()) status.suspended_for = standing.suspended_for;
     if (status.pane_set.empty()) status.pane_set = standing.pane_set;
     if (knows_it && shard.index == 0) status.merger = answer->merger;
   }
@@ -73,12 +78,18 @@ Task<> close_spill_files(Runtime& runtime, std::shared_ptr<SpillSpace> space) {
 
 }  // namespace
 
-Task<Duration> finals_behind(partition::Router& router, partition::TablePtr table) {
-  Duration most{};
+Task<ViewsHealth> health_of_views(partition::Router& router, partition::TablePtr table) {
+  ViewsHealth health;
   for (const Described& shard : co_await describe_shards(router, std::vector{std::move(table)})) {
-    if (shard.answer) most = std::max(most, shard.answer->finals_behind);
+    if (!shard.answer) continue;
+    health.finals_behind = std::max(health.finals_behind, shard.answer->finals_behind);
+    health.drops_revisions |= shard.answer->drops_revisions;
+    for (const auto& [view, standing] : shard.answer->views) {
+      if (!standing.suspended_for.empty())
+        health.suspended_for[std::to_underlying(view)] = standing.suspended_for;
+    }
   }
-  co_return most;
+  co_return health;
 }
 
 class Service::Impl {
@@ -88,6 +99,7 @@ class Service::Impl {
         context(catalog, views, partitions, router),
         pane_server(context),
         shards(context),
+        governor(context),
         channels(context),
         backlog(context.runtime),
         savers(context) {
@@ -146,6 +158,7 @@ class Service::Impl {
   Context context;
   PaneServer pane_server;
   ShardHost shards;
+  Governor governor;
   Channels channels;
   Backlog backlog;
   Savers savers;

@@ -86,6 +86,11 @@ struct ViewStatus {
   int64_t subscribers = 0;                      // On all nodes.
   std::optional<Timestamp> saved_through;       // Of a roll-up, as this node last heard.
   std::optional<Timestamp> old_meaning_before;  // See partition::RollupMark.
+  // These are as in DescribeShard, over all shards.
+  std::optional<Duration> finals_behind;
+  Duration processor_time{};
+  uint64_t memory_bytes = 0;
+  std::string suspended_for;
 };
 
 // A row of millrace.shards.
@@ -100,8 +105,15 @@ struct ShardStatus {
   std::optional<Duration> finals_behind;  // See ShardLeader.
 };
 
-// The most of any shard of `table` whose merger answers. It serves clients too.
-Task<Duration> finals_behind(partition::Router& router, partition::TablePtr table);
+// How a table's views are doing, by the mergers that answer.
+struct ViewsHealth {
+  Duration finals_behind{};  // Of those that follow the watermark.
+  bool drops_revisions = false;
+  std::map<uint32_t, std::string> suspended_for;  // By ViewDef::plan_id().
+};
+
+// It serves clients too.
+Task<ViewsHealth> health_of_views(partition::Router& router, partition::TablePtr table);
 
 struct Verification {
   int64_t windows = 0;

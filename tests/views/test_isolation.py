@@ -94,13 +94,26 @@ def test_finals_keep_up_with_the_writes_that_are_taken(make_cluster: MakeCluster
     await_final(cluster[0], 120)
 
 
-@pytest.mark.xfail(reason="load-3: live feeds are never slowed for a view that has no processor left",
-                   raises=psycopg.errors.QueryCanceled)
-def test_no_more_is_taken_than_a_costly_view_can_finish(cluster: Cluster) -> None:
-    create_table(cluster[0], partitions=1)
-    create_costly_view(cluster[0])
-    insert(cluster[0], 50000, 20)
-    await_final(cluster[0], 30, view="costly")
+def test_a_view_that_outruns_the_processors_is_suspended_by_name(cluster: Cluster) -> None:
+    node = cluster[0]
+    create_table(node, partitions=1)
+    create_costly_view(node)
+    suspended = "SELECT view_name, suspended_for FROM millrace.views WHERE suspended_for IS NOT NULL"
+    began = time.monotonic()
+    while not node.sql(suspended):
+        elapsed = time.monotonic() - began
+        assert elapsed < 90
+        rows = "id,ts\n" + "".join(f"{meter},{20 + elapsed:.3f}\n" for meter in range(2000))
+        path = f"/v1/tables/t/records?feed=behind&epoch=s&progress={20 + elapsed:.3f}"
+        assert node.http(path, rows).status == 200
+        time.sleep(0.25)  # The pace of the feed.
+    assert node.sql(suspended) == [("costly", "processors")]
+    assert "Suspended for lack of processors: costly" in cluster.run("status").stdout
+    assert any('is short of processors: "costly"' in each.log.read_text() for each in cluster.nodes)
+    await_final(node, 30)
+    dearest = """SELECT view_name, cpu_seconds > 1, finals_behind IS NOT NULL, memory_bytes > 0
+                 FROM millrace.views ORDER BY cpu_seconds DESC LIMIT 1"""
+    eventually(lambda: node.sql(dearest) == [("costly", True, True, True)])
 
 
 def create_fairly_slow_views(node: Node) -> None:
@@ -206,16 +219,6 @@ def test_the_finals_of_a_slow_view_do_not_wait_behind_queries(make_cluster: Make
     other = next(node for node in cluster.nodes if node is not leader)
     through = "SELECT final_through >= to_timestamp(40) FROM millrace.views WHERE view_name = 'costly'"
     eventually(lambda: other.sql(through) == [(True,)], 30)
-
-
-@pytest.mark.xfail(reason="K38: a new view reads its window's stored records before its first final",
-                   raises=psycopg.errors.QueryCanceled)
-def test_the_first_final_of_a_new_view_is_on_time(cluster: Cluster) -> None:
-    create_table(cluster[0], partitions=1)
-    insert(cluster[0], 20000, 0)
-    cluster[0].sql(f"""CREATE MATERIALIZED VIEW costly AS
-                       SELECT window_end, sum({quadratic('2000 + id')}) AS count {WINDOWS}""")
-    await_final(cluster[0], 10, view="costly")
 
 
 def test_large_views_do_not_stop_a_new_one(make_cluster: MakeCluster) -> None:

@@ -35,6 +35,7 @@ class HostedTable {
   // Opens and deletes replicas to match `table`.
   void update(TablePtr table);
   void follow_views(ViewDemands views);
+  void keep_in_memory(Timestamp time) { kept_from_ = {context_.runtime.now(), time}; }
   void destroy(lsm::TrashBatch& trash);
 
   Task<WriteRows::Reply> write(WriteRows request, const Address& sender, bool is_trusted);
@@ -51,6 +52,7 @@ class HostedTable {
   Task<> record_changes(Views& views);
   Timestamp expiring_before() const;
   NodeReport describe() const;
+  bool has_settled(Instant heard_at, Timestamp watermark) const;
   Task<> follow_clock();
 
   Router& router_;
@@ -62,6 +64,7 @@ class HostedTable {
   Replicas replicas_;
   std::shared_ptr<ClockReplica> clock_replica_;
   std::vector<std::shared_ptr<ShardGroup>> shard_groups_;
+  std::pair<Instant, Timestamp> kept_from_{{}, kEndOfTime};  // With when that was asked for.
   bool has_been_updated_ = false;
   TaskScope tasks_;
 };

@@ -127,13 +127,14 @@ async function selectForTable(query) {
 
 export async function showFeeds() {
   const ofTable = `WHERE table_name = ${quoteText(tableName)}`;
-  const [feeds, shards] = await Promise.all([
+  const [feeds, shards, suspended] = await Promise.all([
     selectForTable(`SELECT feed, state, progress, holds_watermark, slowed_by, slowed_at, extract(epoch FROM waiting) AS waiting,
       count(*) OVER () AS total
       FROM millrace.feeds ${ofTable} ORDER BY holds_watermark DESC, slowed_by, state DESC, progress, feed LIMIT ${FEEDS_LISTED}`),
     selectForTable(`SELECT extract(epoch FROM max(finals_behind)) AS behind FROM millrace.shards ${ofTable}`),
+    selectForTable(`SELECT view_name, suspended_for FROM millrace.views ${ofTable} AND suspended_for IS NOT NULL ORDER BY cpu_seconds DESC`),
   ]);
-  if (!feeds || !shards) return;
+  if (!feeds || !shards || !suspended) return;
   clockAnswers = feeds[0]?.state !== 'unavailable';
   if (!clockAnswers) {
     note($('#holding'), 'The feeds are unavailable: the clock of the table has no majority.', 'bad');
@@ -147,6 +148,8 @@ export async function showFeeds() {
   note($('#holding'), [
     held,
     behind >= 1 && `Finals are ${duration(behind)} behind it.`,
+    suspended.length && `Suspended: ${suspended.slice(0, 5).map((view) => `${view.view_name} (lack of ${view.suspended_for})`).join(', ')}${
+      suspended.length > 5 ? ` and ${count(suspended.length - 5)} more` : ''}.`,
     feeds[0]?.total > feeds.length && `The first ${feeds.length} of ${count(feeds[0].total)} feeds are listed.`,
   ].filter(Boolean).join(' '));
   const slowdown = ({slowed_by: cause, slowed_at: node, waiting}) =>

@@ -7,6 +7,7 @@
 #include "partition/clock/client.h"
 #include "partition/host/host.h"
 #include "window/definition/compiled_views.h"
+#include "window/definition/costs.h"
 #include "window/definition/shared_calls.h"
 #include "window/definition/slow_work.h"
 
@@ -70,6 +71,7 @@ struct Context {
   std::shared_ptr<SpillSpace> spill;
   std::shared_ptr<SlowWork> slow_work;
   std::unique_ptr<ClockReads> clock_reads;
+  std::unique_ptr<Costs> costs = std::make_unique<Costs>();
   mutable std::unique_ptr<Surveys> surveys;  // Made by the first shared_survey().
 };
 

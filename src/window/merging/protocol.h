@@ -111,6 +111,19 @@ struct CopyPanes {
   std::map<PaneSetId, PanesHad> sets;
 };
 
+// From a node whose pane sets need more processors than it has, every second while that lasts.
+struct ShedLoad {
+  static constexpr std::string_view kName = "window.shed";
+  using Reply = partition::FromRole<std::set<PaneSetId>>;  // All that are suspended, for any node.
+
+  Role role;
+  bool drops_revisions = false;
+  std::set<PaneSetId> held;    // These stay suspended.
+  std::set<PaneSetId> wanted;  // The first shard's merger decides whether these are to be.
+  // As in PanesFound, since nobody pulls those.
+  std::map<PaneSetId, Duration> processor_times;
+};
+
 struct DescribeShard {
   static constexpr std::string_view kName = "window.describe";
 
@@ -118,6 +131,11 @@ struct DescribeShard {
     std::string pane_set;
     Timestamp final_through = kBeginningOfTime;
     int64_t subscribers = 0;
+    Duration finals_behind{};
+    // These two are its equal part of its pane set's.
+    Duration processor_time{};
+    uint64_t memory_bytes = 0;
+    std::string suspended_for;  // "memory", "processors", or empty.
   };
 
   struct Answer {
@@ -127,6 +145,7 @@ struct DescribeShard {
     std::set<Address> combiners;
     std::map<ViewId, Standing> views;
     Duration finals_behind{};
+    bool drops_revisions = false;
   };
 
   using Reply = partition::FromRole<Answer>;

@@ -53,8 +53,13 @@ bool pass_over(ResultLog& result_log, const Windows& windows, const partition::C
   return true;
 }
 
-Publisher::Publisher(const Context& context, ResultLogSet& log_set, size_t piece_bytes_max, For audience)
-    : context_(context), log_set_(log_set), piece_bytes_max_(piece_bytes_max), audience_(audience) {}
+Publisher::Publisher(const Context& context, ResultLogSet& log_set, size_t piece_bytes_max,
+                     SharedSetCost cost, For audience)
+    : context_(context),
+      log_set_(log_set),
+      piece_bytes_max_(piece_bytes_max),
+      cost_(std::move(cost)),
+      audience_(audience) {}
 
 Publisher::~Publisher() = default;
 
@@ -64,9 +69,12 @@ void Publisher::clear() {
 }
 
 template <class Work>
-auto Publisher::compute(Priority priority, Work work) const {
-  return audience_ == For::kSet ? offload_stoppable(context_.runtime, priority, std::move(work))
-                                : context_.slow_work->run(priority, std::move(work));
+auto Publisher::compute(const PaneSnapshot& holding, Priority usual, Work work) const {
+  const Priority priority = holding.priority(usual);
+  auto job = timed(cost_, usual == Priority::kRevision ? SetCost::Work::kRevising : SetCost::Work::kMerging,
+                   std::move(work));
+  return audience_ == For::kSet ? offload_stoppable(context_.runtime, priority, std::move(job))
+                                : context_.slow_work->run(priority, std::move(job));
 }
 
 std::shared_ptr<ResultCpuBudget> Publisher::dear_results() const {
@@ -170,8 +178,7 @@ Task<> Publisher::publish_finals(const PaneSnapshot& holding, const partition::C
       track->finals_bytes = track->slider.memory_bytes() + track->finals.memory_bytes();
       return std::tuple(std::move(window_versions), std::move(failed), ends.begin - 1us);
     };
-    const auto [window_versions, failed, reached] =
-        co_await compute(holding.priority(Priority::kPane), assemble);
+    const auto [window_versions, failed, reached] = co_await compute(holding, Priority::kPane, assemble);
     for (size_t i = 0; i < window_versions.size(); ++i) {
       const Served& view = *waiting[i % waiting.size()];
       if (!window_versions[i]) {
@@ -193,7 +200,7 @@ Task<> Publisher::publish_finals(const PaneSnapshot& holding, const partition::C
 Task<> Publisher::patch_sum(const PaneSnapshot& holding, const WindowSpec& window) {
   const auto track = tracks_.find(window);
   if (track == tracks_.end() || !track->second->slider.lacks_patch(*holding.panes)) co_return;
-  co_await compute(holding.priority(Priority::kPane),
+  co_await compute(holding, Priority::kPane,
                    [track = track->second, panes = holding.panes] { track->slider.follow_patch(*panes); });
 }
 
@@ -271,7 +278,7 @@ Task<> Publisher::revise(const PaneSnapshot& holding, Timestamp event_time, bool
         stale, [&](const Served* view) { return too_large.contains(view) || is_slow(view_of(*view).id()); });
     if (stale.empty()) continue;
     std::vector<SharedWindowVersion> made = co_await compute(
-        holding.priority(Priority::kRevision),
+        holding, Priority::kRevision,
         [track = revision.track, ahead = revision.ahead, panes = holding.panes, window, basis,
          bindings = bindings_of(stale), bytes_max = piece_bytes_max_, shared = dear_results()] {
           ahead->move_to(*panes, window);

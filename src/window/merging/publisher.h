@@ -36,7 +36,8 @@ class Publisher {
   // One that is for a set hands each view that exceeds its allowance to a SlowView, and does not wait for it.
   enum class For : uint8_t { kSet, kOneSlowView };
 
-  Publisher(const Context& context, ResultLogSet& log_set, size_t piece_bytes_max, For audience = For::kSet);
+  Publisher(const Context& context, ResultLogSet& log_set, size_t piece_bytes_max, SharedSetCost cost,
+            For audience = For::kSet);
   ~Publisher();
 
   // `views` are all that are followed.
@@ -67,7 +68,7 @@ class Publisher {
 
   std::shared_ptr<Track> track_for(const PaneSet& set, std::span<const Served> views);
   template <class Work>
-  auto compute(Priority priority, Work work) const;
+  auto compute(const PaneSnapshot& holding, Priority usual, Work work) const;
   // Null if no other view waits.
   std::shared_ptr<ResultCpuBudget> dear_results() const;
   SlowView& set_aside(const Served& view);
@@ -80,6 +81,7 @@ class Publisher {
   const Context& context_;
   ResultLogSet& log_set_;
   size_t piece_bytes_max_;
+  SharedSetCost cost_;  // Null for a slow view, which holds up no set.
   For audience_;
   std::map<WindowSpec, std::shared_ptr<Track>> tracks_;
   std::map<ViewId, std::unique_ptr<SlowView>> slow_;

@@ -32,6 +32,8 @@ constexpr int kRestPerLargeRound = 3;
 constexpr Duration kElectionTime = 2s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kSuspension = 1min;
+// A leader may hear of a pause before this merger does, and of its end later.
+constexpr Duration kPauseAfterRefusal = 2s;
 
 // Shards that start within a minute of each other mostly start at the same time, and so share their scans.
 Timestamp start_for(const PaneSet& set, Timestamp watermark, Timestamp finals_after) {
@@ -168,6 +170,16 @@ Edit PullPlanner::set_apart(Progress& progress) const {
   return drop_open(progress);
 }
 
+void PullPlanner::follow_pause(Progress& progress, Instant now, Effects& effects) const {
+  if (now >= progress.paused_until) {
+    if (progress.phase == Phase::kPaused) progress.phase = Phase::kCatchingUp;
+  } else if (progress.phase != Phase::kPaused && progress.sealed_through != kBeginningOfTime) {
+    progress.phase = Phase::kPaused;
+    progress.sealing_by.reset();
+    effects.edits.push_back(drop_open(progress));
+  }
+}
+
 Edit PullPlanner::suspend(Progress& progress, Instant now) {
   const ChangesHeld& had = progress.changes;
   Edit edit = start(progress, {{.changes = {had.last_loss, had.restated, had.last}}}, kBeginningOfTime);
@@ -206,12 +218,16 @@ PullPlanner::Effects PullPlanner::step(const Moment& moment) {
                            ? std::nullopt
                            : std::optional(unavailable_since_.value_or(moment.now));
   for (auto& [id, progress] : sets_) {
-    if (progress.phase != Phase::kRestoring && !progress.sealing_by)
+    if (progress.phase == Phase::kRestoring) continue;
+    follow_pause(progress, moment.now, effects);
+    if (progress.phase != Phase::kPaused && !progress.sealing_by)
       keep_up_with_clock(progress, moment, effects);
   }
   std::vector<Progress*> together;
   for (auto& [id, progress] : sets_) {
-    if (progress.is_slow) {
+    if (moment.now < progress.paused_until) {
+      effects.wake_at = std::min(effects.wake_at, progress.paused_until);
+    } else if (progress.is_slow) {
       start_rounds(std::array{&progress}, moment, effects);
     } else {
       together.push_back(&progress);
@@ -321,7 +337,7 @@ Instant PullPlanner::refresh_due(const Progress& progress, Lane lane, const Mome
     return Instant::max();
   Instant due = Instant::max();
   if (!is_behind(progress.set->id, marks.seal())) {
-    due = progress.refreshes.is_wanted ? moment.now : progress.demand.revise_at;
+    due = progress.refreshes.is_wanted ? moment.now : std::max(progress.demand.revise_at, revises_from_);
     if (progress.sealed_through != kBeginningOfTime) due = std::min(due, progress.refresh_at);
   }
   // A partition that is lost or back changes the status of every window, which should not wait its turn.
@@ -354,8 +370,10 @@ void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, cons
     pull.terms.age_max = 0us;
     pull.terms.priority = Priority::kPane;
   }
-  if (!pull.sets.empty())
-    std::ranges::copy(std::views::keys(sets_), std::back_inserter(pull.terms.kept_sets));
+  if (pull.sets.empty()) return;
+  for (const auto& [id, progress] : sets_) {
+    if (progress.phase != Phase::kPaused) pull.terms.kept_sets.push_back(id);
+  }
   start_round(lane, std::move(pull), moment, effects);
 }
 
@@ -383,15 +401,17 @@ std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled,
     if (found == sets_.end()) continue;
     Progress& progress = found->second;
     std::optional<Edit> edit;
+    const bool is_refused = !has_failed && pulled->sets[i].is_suspended;
+    if (is_refused) progress.paused_until = std::max(progress.paused_until, moment.now + kPauseAfterRefusal);
     if (is_seal && progress.sealing_by == round.id) {
       progress.sealing_by.reset();
-      if (!has_failed) {
+      if (!has_failed && !is_refused) {
         edit = absorb_seal(progress, round, asked, std::move(pulled->sets[i]), pulled->cutoff, moment);
       } else if (!is_empty(asked.range)) {
         // Refreshes have meanwhile left the range to this seal, so without it the open panes have a gap.
         edit = drop_open(progress);
       }
-    } else if (!is_seal && !has_failed && round.id > progress.receipts_since) {
+    } else if (!is_seal && !has_failed && !is_refused && round.id > progress.receipts_since) {
       edit = absorb_refresh(progress, round, asked, std::move(pulled->sets[i]), moment);
     }
     if (edit) edits.push_back(std::move(*edit));

@@ -8,6 +8,8 @@
 //   kCaughtUp    It has reached the watermark. Its first refresh will read all its open records.
 //   kLive        It follows the watermark.
 //   kSuspended   It has outgrown its memory, and will start from nothing in a minute.
+//   kPaused      It is suspended for lack of processors. It keeps its sealed panes, and will catch up from
+//   there.
 //
 // One round asks for many sets, in one message to each leader. Rounds run in lanes, one at a time in each, so
 // that finals never wait for revisions, small sets for large ones, or live sets for those that are catching
@@ -82,7 +84,7 @@ struct Edit {
 
 class PullPlanner {
  public:
-  enum class Phase : uint8_t { kRestoring, kCatchingUp, kCaughtUp, kLive, kSuspended };
+  enum class Phase : uint8_t { kRestoring, kCatchingUp, kCaughtUp, kLive, kSuspended, kPaused };
   enum class Lane : uint8_t { kFinals, kLargeFinals, kRevisions, kLargeRevisions, kBacklog };
 
   struct Moment {
@@ -122,6 +124,9 @@ class PullPlanner {
   void set_held_from(PaneSetId id, Timestamp time) { sets_.at(id).held_from = time; }
   // Has every live set's open panes pulled out of turn.
   void refresh_now();
+  void pause_until(PaneSetId id, Instant until) { sets_.at(id).paused_until = until; }
+  void drop_revisions_until(Instant until) { revises_from_ = until; }
+  bool drops_revisions(Instant now) const { return now < revises_from_; }
 
   // Call after any change, and at `wake_at`.
   Effects step(const Moment& moment);
@@ -183,6 +188,7 @@ class PullPlanner {
     SharedPaneSet set;
     Phase phase = Phase::kRestoring;
     Instant suspended_until;
+    Instant paused_until;
     bool is_unprivileged = false;  // As in PanesWanted.
     bool is_large = false;
     bool is_slow = false;
@@ -233,6 +239,7 @@ class PullPlanner {
   LaneState& lane_of(const Round& round);
   Edit set_apart(Progress& progress) const;
   Edit drop_open(Progress& progress) const;
+  void follow_pause(Progress& progress, Instant now, Effects& effects) const;
   Edit suspend(Progress& progress, Instant now);
   RoundId next_round() const { return RoundId{std::to_underlying(last_round_) + 1}; }
 
@@ -242,6 +249,7 @@ class PullPlanner {
   Lanes lanes_;
   RoundId last_round_{};
   bool is_asked_ = false;
+  Instant revises_from_;
   std::vector<partition::PartitionId> missing_;
   std::optional<Instant> unavailable_since_;  // While the clock says that some partition has no leader.
 };

@@ -261,6 +261,7 @@ ResultDelta ShardCombiner::join(ViewId view, Parts& parts, const ResultLog& whol
     news.from = std::max(news.from, copy.from());
     news.through = std::min(news.through, copy.through());
     news.revised_from = std::max(news.revised_from, copy.revised_from());
+    news.is_suspended |= copy.is_suspended();
   }
   if (news.last_loss == whole.last_loss()) news.from = std::max(news.from, whole.through());
   news.from = std::min(news.from, news.through);

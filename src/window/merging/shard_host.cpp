@@ -18,6 +18,7 @@ ShardHost::ShardHost(const Context& context) : context_(context) {
     return answer(caller.address, std::move(request));
   };
   handlers_ = {context.rpc.serve<ReadPage>(to_merger), context.rpc.serve<DescribeShard>(to_merger),
+               context.rpc.serve<ShedLoad>(to_merger),
                context.rpc.serve<GetLayout>(
                    [this](const Caller&, GetLayout request) { return answer_layout(request); }),
                context.rpc.serve<CopyPanes>(

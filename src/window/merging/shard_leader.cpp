@@ -23,9 +23,6 @@ constexpr size_t kRowBytes = 88;
 constexpr size_t kTestedRowBytes = 16;
 constexpr Duration kReadWaitMax = 30s;
 constexpr Duration kConfirmationPause = 500ms;
-// From the watermark. Writes that are slowed from then on leave time to publish within the 5 s that are
-// promised.
-constexpr Duration kLateAfter = 1500ms;
 
 // About what it takes to assemble a window of these views.
 size_t assembly_bytes(const Panes& panes, std::span<const Served> views) {
@@ -50,9 +47,10 @@ std::set<uint32_t> views_of_readers(const catalog::State& state, partition::Tabl
 
 ShardLeader::Set::Set(SharedPaneSet set_in, Restater::Shared& shared, size_t piece_bytes_max)
     : set(std::move(set_in)),
+      cost(shared.context.costs->of(set->def.table, set->id)),
       panes(std::make_shared<MergedPanes>(set, shared.context.runtime.random() / 2 + 1)),
       holding(panes->holding()),
-      publisher(shared.context, shared.log_set, piece_bytes_max),
+      publisher(shared.context, shared.log_set, piece_bytes_max, cost),
       restater(shared),
       edits(shared.context.runtime, 1),
       revisions(shared.context.runtime, 1),
@@ -197,6 +195,7 @@ Task<> ShardLeader::run() {
     restated = marks().restatements_done();
     watermark = marks().seal();
     pass_over_unserved();
+    follow_suspensions();
 
     const Instant now = context_.runtime.now();
     pages_.trim();
@@ -322,6 +321,10 @@ void ShardLeader::refuse_excess(const PullPlanner::Round& round, Pulled& pulled)
 
 Task<> ShardLeader::run_round(PullPlanner::Round round) {
   Result<Pulled> pulled = co_await pull_for(round);
+  for (size_t i = 0; pulled && i < pulled->sets.size(); ++i) {
+    if (const auto set = sets_.find(round.pull.sets[i].set->id); set != sets_.end())
+      set->second->processor_time += pulled->sets[i].processor_time;
+  }
   if (pulled) refuse_excess(round, *pulled);
   std::vector<Edit> edits = merger_.absorb(round, std::move(pulled), moment());
   log_set_.set_missing(merger_.missing());
@@ -339,7 +342,15 @@ Task<> ShardLeader::run_round(PullPlanner::Round round) {
 }
 
 Task<> ShardLeader::apply(SharedSet set, Edit edit) {
+  std::shared_ptr<void> working;
+  if (edit.kind == Edit::Kind::kSeal && is_current(*set) &&
+      merger_.phase(edit.set) == PullPlanner::Phase::kLive) {
+    set->cost->begin_job(context_.runtime.now());
+    working = on_release([&runtime = context_.runtime, cost = set->cost] { cost->end_job(runtime.now()); });
+  }
   const Turns::Turn turn = co_await set->edits.take();
+  if (edit.kind == Edit::Kind::kSeal && set->holding.sealed.end != kBeginningOfTime)
+    set->cost->add_sealed(edit.sealed.end - set->holding.sealed.end);
   co_await apply_in_turn(*set, std::move(edit));
 }
 
@@ -357,12 +368,13 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
   set.charge.set(set.holding.panes->memory_bytes + set.publisher.memory_bytes() +
                  bytes_to_unpack(*set.holding.panes, edit.added));
   try {
-    MergedPanes::Applied applied =
-        co_await offload(context_.runtime, set.holding.priority(Priority::kPane),
-                         [panes = set.panes, edit = std::move(edit), spare_bytes,
-                          may_renumber = set.restater.may_renumber()]() mutable {
-                           return panes->apply(std::move(edit), spare_bytes, may_renumber);
-                         });
+    MergedPanes::Applied applied = co_await offload(
+        context_.runtime, set.holding.priority(Priority::kPane),
+        timed(set.cost, kind == Edit::Kind::kSeal ? SetCost::Work::kMerging : SetCost::Work::kRevising,
+              [panes = set.panes, edit = std::move(edit), spare_bytes,
+               may_renumber = set.restater.may_renumber()]() mutable {
+                return panes->apply(std::move(edit), spare_bytes, may_renumber);
+              }));
     if (kind != Edit::Kind::kRefresh) set.restater.note_edit(applied, sealed_through);
     set.holding = std::move(applied.holding);
     progressed_.notify();
@@ -385,9 +397,10 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
 }
 
 Task<> ShardLeader::copy_to_replica(Set& set) {
-  PaneCopy copy =
-      co_await offload(context_.runtime, set.holding.priority(Priority::kPane),
-                       [holding = set.holding, had = set.copied] { return holding.copy_without(had); });
+  PaneCopy copy = co_await offload(
+      context_.runtime, set.holding.priority(Priority::kPane),
+      timed(set.cost, SetCost::Work::kMerging,
+            [holding = set.holding, had = set.copied] { return holding.copy_without(had); }));
   set.copied = copy.ids;
   if (is_current(set)) listener_.on_sealed(set.set->id, std::move(copy));
 }
@@ -400,7 +413,8 @@ bool ShardLeader::is_current(const Set& set) const {
 void ShardLeader::note_start(Set& set) {
   set.publisher.clear();
   if (!is_current(set) || merger_.phase(set.set->id) != PullPlanner::Phase::kSuspended) return;
-  spdlog::warn("pane set {} has outgrown its memory, so its views are computed one by one", set.set->name());
+  spdlog::warn("pane set {} has outgrown its memory, so its views are computed one by one: {}",
+               set.set->name(), names_of_views({&set.set->id, 1}));
   ++context_.runtime.metrics()["window_pane_sets_suspended_total"];
   listener_.on_short_of_memory();
 }
@@ -449,12 +463,13 @@ Task<> ShardLeader::publish_soon(SharedSet set) {
 
 Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& round, bool is_idle) {
   const bool is_whole = merger_.missing().empty();
+  const bool revises = !merger_.drops_revisions(context_.runtime.now());
   const auto is_due = [&](const Served& view) {
     const auto is_incomplete = [](const auto& window_version) {
       return !window_version.second->basis.is_whole;
     };
     return view.outlet->wants_revisions() &&
-           (Cadence::has_come(view.outlet->revise_at, round.started) ||
+           ((revises && Cadence::has_come(view.outlet->revise_at, round.started)) ||
             (is_whole && std::ranges::any_of(view.outlet->result_log.provisional(), is_incomplete)));
   };
   Turns::Turn edit_turn = co_await set->edits.take();
@@ -576,77 +591,6 @@ Task<std::optional<Bytes>> ShardLeader::answer(Address node, ReadPage request) {
     if (!co_await answer(std::move(node), again)) co_return std::nullopt;
   }
   co_return co_await pages_.read(request);
-}
-
-Duration ShardLeader::finals_behind() const {
-  Duration most{};
-  for (const auto& [id, member] : members_) {
-    const SharedSet set = set_of(id);
-    if (!set || marks().seal() == kBeginningOfTime || set->holding.final_through == kBeginningOfTime)
-      continue;
-    const PullPlanner::Phase phase = merger_.phase(set->set->id);
-    if (phase != PullPlanner::Phase::kLive && phase != PullPlanner::Phase::kCaughtUp) continue;
-    most = std::max(most,
-                    marks().seal() - member.view->windows.first_ending_after(set->holding.final_through).end);
-  }
-  return most;
-}
-
-std::optional<Timestamp> ShardLeader::merged_through() const {
-  Timestamp through = marks().seal();
-  for (const auto& [id, member] : members_) {
-    const SharedSet set = set_of(id);
-    if (!set) continue;
-    const PullPlanner::Phase phase = merger_.phase(set->set->id);
-    if (phase == PullPlanner::Phase::kRestoring) return std::nullopt;
-    // A suspended set may never get further, and would keep the records for good.
-    if (phase == PullPlanner::Phase::kSuspended || set->holding.final_through == kBeginningOfTime) continue;
-    through =
-        std::min(through, member.view->windows.first_ending_after(set->holding.final_through).end - 1us);
-  }
-  return through;
-}
-
-bool ShardLeader::finals_are_late() const {
-  if (recent_seals_.empty() || !clock_->reading().unavailable.empty()) return false;
-  const auto [heard_at, seal] = recent_seals_.front();
-  if (context_.runtime.now() - heard_at < kLateAfter) return false;
-  return std::ranges::any_of(log_set_.outlets(), [&](const auto& followed) {
-    const auto& [view, outlet] = followed;
-    const SharedSet set = set_of(view);
-    return set && merger_.phase(set->set->id) == PullPlanner::Phase::kLive &&
-           !merger_.is_slow(set->set->id) && !set->publisher.is_slow(view) &&
-           is_in_step(set->holding.changes, marks()) && !set->holding.awaits_rereading &&
-           outlet->result_log.through() < closed_through(members_.at(view).view->windows, seal);
-  });
-}
-
-Task<std::optional<DescribeShard::Answer>> ShardLeader::answer(Address /*node*/, DescribeShard /*request*/) {
-  if (is_stopped_) co_return std::nullopt;
-  DescribeShard::Answer answer{.merger = context_.rpc.self(), .finals_behind = finals_behind()};
-  for (const auto& [id, set] : sets_)
-    answer.memory_bytes += set->holding.panes->memory_bytes + set->publisher.memory_bytes();
-  for (const auto& [id, member] : members_) {
-    DescribeShard::Standing& standing = answer.views[id];
-    const SharedSet set = set_of(id);
-    const PullPlanner::Phase phase = set ? merger_.phase(set->set->id) : PullPlanner::Phase::kRestoring;
-    standing.pane_set = set ? set->set->name() : "none";
-    if (is_unserved(member)) {
-      const Windows& windows = member.view->windows;
-      standing.final_through =
-          std::min(closed_through(windows, confirmed_seal_), closed_through(windows, marks().seal()));
-    } else if (phase == PullPlanner::Phase::kLive || phase == PullPlanner::Phase::kCaughtUp) {
-      const Windows& windows = member.view->windows;
-      standing.final_through = std::min(closed_through(windows, set->holding.final_through),
-                                        closed_through(windows, marks().seal()));
-    }
-  }
-  answer.gatherers = gatherers_of(context_.router, *context_.router.table(table_), shard_);
-  for (const auto& [id, outlet] : log_set_.outlets()) {
-    answer.views[id].subscribers = outlet->subscribers();
-    for (const auto& [node, audience] : outlet->audiences) answer.combiners.insert(node);
-  }
-  co_return answer;
 }
 
 }  // namespace millrace::window

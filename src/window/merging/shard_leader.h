@@ -5,6 +5,7 @@
 #include "window/merging/kept_pages.h"
 #include "window/merging/restater.h"
 #include "window/merging/shard_reads.h"
+#include "window/merging/suspensions.h"
 
 namespace millrace::window {
 
@@ -40,6 +41,7 @@ class ShardLeader {
   Task<std::optional<ReadWindows::Answer>> answer(Address node, ReadWindows request);
   Task<std::optional<Bytes>> answer(Address node, ReadPage request);
   Task<std::optional<DescribeShard::Answer>> answer(Address node, DescribeShard request);
+  Task<std::optional<std::set<PaneSetId>>> answer(Address node, ShedLoad request);
   void nudge(const Address& node) { log_set_.nudge(node); }
   // How far the watermark is past the end of the first window that is not yet final.
   Duration finals_behind() const;
@@ -49,10 +51,16 @@ class ShardLeader {
   bool finals_are_late() const;
 
  private:
+  // From the watermark. Writes that are slowed from then on leave time to publish within the 5 s that are
+  // promised.
+  static constexpr Duration kLateAfter = 1500ms;
+
   struct Set {
     Set(SharedPaneSet set, Restater::Shared& shared, size_t piece_bytes_max);
 
     SharedPaneSet set;
+    SharedSetCost cost;
+    Duration processor_time{};  // Here and on the leaders.
     std::shared_ptr<MergedPanes> panes;
     PaneSnapshot holding;        // After the last edit that has been applied.
     std::vector<PaneId> copied;  // Those that the replica has, in order.
@@ -94,6 +102,11 @@ class ShardLeader {
   void give_up(Set& set, const Error& error);
   bool is_current(const Set& set) const;
 
+  void follow_suspensions();
+  std::string names_of_views(std::span<const PaneSetId> sets) const;
+  Duration finals_behind(const View& view, const Set& set) const;
+  DescribeShard::Standing standing_of(const Member& member) const;
+
   void note_former_merger(const Seen& seen);
   SharedSet set_of(ViewId view) const;
   Task<ReadWindows::Answer> answer_from(Set& set, ShardRead read, Readiness ready);
@@ -110,6 +123,8 @@ class ShardLeader {
   std::map<PaneSetId, SharedSet> sets_;
   std::map<ViewId, Member> members_;
   KeptPages pages_;
+  Suspensions suspensions_;
+  bool has_paused_sets_ = false;                            // As the result logs say.
   std::deque<std::pair<Instant, Timestamp>> recent_seals_;  // When each was heard of.
   // Every partition has shown that it has logged this seal. It moves only while some view is unserved.
   Timestamp confirmed_seal_ = kBeginningOfTime;

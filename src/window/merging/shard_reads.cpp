@@ -35,7 +35,9 @@ Readiness ShardRead::readiness(PullPlanner& planner, const PullPlanner::Moment& 
   const partition::ClockState& marks = moment.clock.marks;
   const PaneSet& set = *holding.panes->set;
   const Windows& windows = binding->view->windows;
-  if (planner.phase(set.id) == PullPlanner::Phase::kSuspended) return Readiness::kNoPanes;
+  if (const auto phase = planner.phase(set.id);
+      phase == PullPlanner::Phase::kSuspended || phase == PullPlanner::Phase::kPaused)
+    return Readiness::kNoPanes;
   if (holding.changes.last_loss > request.restated) throw Error(kClockMoved, "a loss has been accepted");
   // Whoever waited for a partition that has no majority would wait for good.
   const bool is_hopeless = !planner.missing().empty();

@@ -6,8 +6,8 @@ namespace millrace::window {
 
 SlowView::SlowView(const Context& context, ResultLogSet& log_set, size_t piece_bytes_max)
     : log_set_(log_set),
-      finals_{Publisher(context, log_set, piece_bytes_max, Publisher::For::kOneSlowView)},
-      revisions_{Publisher(context, log_set, piece_bytes_max, Publisher::For::kOneSlowView)} {}
+      finals_{Publisher(context, log_set, piece_bytes_max, nullptr, Publisher::For::kOneSlowView)},
+      revisions_{Publisher(context, log_set, piece_bytes_max, nullptr, Publisher::For::kOneSlowView)} {}
 
 void SlowView::publish_finals(Served view, PaneSnapshot holding, partition::ClockState marks) {
   enqueue(finals_, try_finals(std::move(view), std::move(holding), std::move(marks)));

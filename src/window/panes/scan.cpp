@@ -130,6 +130,7 @@ void Scan::add_timed(TimeRange extent) {
     const Duration began = std::exchange(now, processor_time());
     Timing::Spent& spent = timing_->spent[&filler];
     spent.time[way] += now - began;
+    elapsed_[way == 0 ? i : fillers_.size() - 1 - i] += now - began;
     spent.work += filler.work() - work_before;
   }
 }
@@ -166,8 +167,27 @@ void Scan::add_some_waiting() {
     sheet_.turn_to(placed(first.batch.slice(0, rows), spec_.columns));
     first.batch = first.batch.slice(rows, first.batch.rows);
   }
+  records_added_ += sheet_.batch().rows;
+  elapsed_.resize(fillers_.size());
   if (timing_) return add_timed(extent);
-  for (const auto& filler : fillers_) filler->add(sheet_, extent, event_time_, is_limited_);
+  auto now = std::chrono::steady_clock::now();
+  for (size_t i = 0; i < fillers_.size(); ++i) {
+    fillers_[i]->add(sheet_, extent, event_time_, is_limited_);
+    const auto began = std::exchange(now, std::chrono::steady_clock::now());
+    elapsed_[i] += now - began;
+  }
+}
+
+std::vector<Duration> Scan::take_processor_times() {
+  elapsed_.resize(fillers_.size());
+  double all = 0;
+  for (auto& elapsed : elapsed_) all += static_cast<double>((++elapsed).count());
+  std::vector<Duration> times;
+  for (const auto elapsed : std::exchange(elapsed_, {}))
+    times.push_back(
+        std::chrono::round<Duration>(processor_time_ * (static_cast<double>(elapsed.count()) / all)));
+  processor_time_ = {};
+  return times;
 }
 
 bool Scan::add_batch() {

@@ -43,8 +43,9 @@ class Scan {
   // Nothing until there have been enough.
   std::optional<Costs> end_timing();
 
-  // That its steps have taken since the last call.
-  Duration take_processor_time() { return std::exchange(processor_time_, {}); }
+  // That its steps have taken since the last call, by filler.
+  std::vector<Duration> take_processor_times();
+  uint64_t records_added() const { return records_added_; }
   uint64_t records_read() const { return records_read_; }
   // Apart from the fillers'.
   size_t memory_bytes() const { return sheet_.memory_bytes() + (pool_ ? pool_->memory_bytes() : 0); }
@@ -92,6 +93,9 @@ class Scan {
   uint64_t records_read_ = 0;
   std::optional<Timing> timing_;
   Duration processor_time_{};
+  uint64_t records_added_ = 0;
+  // By filler. The thread's own clock is too dear to read for each, so its time is divided as these are.
+  std::vector<std::chrono::nanoseconds> elapsed_;
 };
 
 }  // namespace millrace::window

@@ -24,7 +24,7 @@ size_t ResultDelta::bytes() const {
 bool is_new(const ResultDelta& news, const Seen& seen) {
   if (news.last_loss != seen.last_loss) return news.last_loss > seen.last_loss;
   return news.through > seen.through || news.restated > seen.restated || !news.provisional.empty() ||
-         !news.changes.empty();
+         !news.changes.empty() || news.is_suspended != seen.is_suspended;
 }
 
 SharedWindowVersion ResultLog::final_after(Timestamp end) const {
@@ -141,7 +141,8 @@ Seen ResultLog::seen(ViewId view, bool wants_provisional, bool wants_changes) co
           .last_loss = last_loss_,
           .provisional = wants_provisional ? std::optional(copied_through_) : std::nullopt,
           .wants_changes = wants_changes,
-          .changes = changes_copied_through_};
+          .changes = changes_copied_through_,
+          .is_suspended = is_suspended_};
 }
 
 void ResultLog::add_changes_for(const Seen& seen, ResultDelta& news, size_t bytes_max) const {
@@ -167,6 +168,7 @@ ResultDelta ResultLog::finals_for(const Seen& seen, size_t bytes_max) const {
                    restated_, last_loss_};
   add_changes_for(seen, news, bytes_max);
   news.revised_from = revised_from_;
+  news.is_suspended = is_suspended_;
   size_t bytes = 0;
   for (SharedWindowVersion next = final_after(news.from); next; next = final_after(end_of(next))) {
     if (bytes > bytes_max) {
@@ -201,6 +203,7 @@ void ResultLog::apply(ResultDelta news, Instant now) {
   changes_copied_through_ = news.changes_stamp;
   narrow_cover(news.cover);
   restate(news.restated);
+  is_suspended_ = news.is_suspended;
   for (SharedWindowVersion& window_version : news.finals) add_final(std::move(window_version), now);
   advance(news.through);
   stop_revising_before(news.revised_from);

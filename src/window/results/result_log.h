@@ -24,6 +24,7 @@ struct Seen {
   int64_t subscribers = 0;           // That depend on the copy.
   bool wants_changes = false;
   Stamp changes = 0;  // The last that it got.
+  bool is_suspended = false;
 };
 
 // Which restatements and windows a log's row changes tell all about. The others must be read again.
@@ -54,6 +55,7 @@ struct ResultDelta {
   std::vector<SharedRowChanges> changes;      // All that it lacks through `restated`.
   Stamp changes_stamp = 0;
   Cover cover;
+  bool is_suspended = false;
 };
 
 // Should the watermark be far behind, only this many of the newest provisional windows are revised.
@@ -80,6 +82,9 @@ class ResultLog {
   Timestamp skipped_through() const { return skipped_through_; }
   uint32_t last_loss() const { return last_loss_; }
   Timestamp revised_from() const { return revised_from_; }
+  // Whether the view gets no further, for lack of processors.
+  bool is_suspended() const { return is_suspended_; }
+  void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
   // Null if there is none.
   SharedWindowVersion final_after(Timestamp end) const;
   const std::map<Timestamp, SharedWindowVersion>& provisional() const { return provisional_; }
@@ -163,6 +168,7 @@ class ResultLog {
   Stamp last_changes_stamp_;
   Stamp changes_copied_through_ = 0;
   Cover cover_;
+  bool is_suspended_ = false;
 };
 
 // Whether a copy would be any further for it.

@@ -43,6 +43,7 @@ std::vector<PartitionId> partitions_of(std::span<const partition::Snapshot> view
 
 PaneCache::Entry::Entry(const Context& context, LocalPanes panes)
     : panes(std::move(panes)),
+      cost(context.costs->of(this->panes.set().def.table, this->panes.set().id)),
       made_at(context.runtime.now()),
       seals_fetched(this->panes.shard_count(), kBeginningOfTime),
       charge(context) {}
@@ -164,9 +165,12 @@ Task<> PaneCache::answer_once(const PullPanes& request, std::span<const Known> s
   }
 }
 
-bool PaneCache::refuses(const PullTerms& terms, PaneSetId set) const {
+std::optional<PanesFound> PaneCache::refusal(const PullTerms& terms, PaneSetId set) const {
   const auto found = entries_.find(key_of(terms, set));
-  return !terms.is_apart && found != entries_.end() && std::ranges::any_of(found->second, &Entry::is_slow);
+  if (found == entries_.end() || found->second.empty()) return std::nullopt;
+  if (found->second[0]->cost->is_suspended()) return PanesFound{.is_too_much = true, .is_suspended = true};
+  if (terms.is_apart || std::ranges::none_of(found->second, &Entry::is_slow)) return std::nullopt;
+  return PanesFound{.is_too_much = true, .is_slow = true};
 }
 
 // Entries that between them have each of the views' partitions once.
@@ -235,7 +239,7 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
     for (size_t set = 0; set < sets.size(); ++set) {
       const TimeRange range = request.sets[set].range;
       std::vector<SharedEntry>& entries = chosen.emplace_back();
-      if (!is_empty(range) && !refuses(terms, request.sets[set].set))
+      if (!is_empty(range) && !refusal(terms, request.sets[set].set))
         entries = choose(terms, sets[set], range, reading.views);
       for (const SharedEntry& entry : entries) {
         entry->is_unprivileged = request.sets[set].is_unprivileged;
@@ -255,10 +259,11 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
   std::vector<std::vector<SealedAt>> sealed(sets.size());
   for (size_t set = 0; set < sets.size(); ++set) {
     const PanesWanted& wanted = request.sets[set];
-    if ((chosen[set].empty() && !is_empty(wanted.range)) || refuses(terms, wanted.set)) {
-      all[set] = {.is_too_much = true, .is_slow = true};
+    if (std::optional<PanesFound> refused = refusal(terms, wanted.set)) {
+      all[set] = std::move(*refused);
       continue;
     }
+    if (chosen[set].empty() && !is_empty(wanted.range)) co_return std::nullopt;
     if (terms.purpose == Purpose::kRefresh) unite(key_of(terms, wanted.set), chosen[set]);
     for (const SharedEntry& entry : chosen[set]) {
       const LocalPanes& panes = entry->panes;
@@ -277,6 +282,7 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
       all[set].add(has_range ? panes.answer(wanted, terms.shard.index) : PanesFound{.is_too_much = true});
     }
     all[set].changes.positions = positions_of(reading.views);
+    if (!chosen[set].empty()) all[set].processor_time = chosen[set][0]->cost->take_unreported();
   }
   if (terms.purpose == Purpose::kSeal) co_await add_deltas(request, sets, reading, sealed, all);
   co_return all;
@@ -391,11 +397,21 @@ Timestamp PaneCache::event_time(partition::TableId table) const {
 Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vector<partition::Snapshot> views,
                       Priority priority, Future<Result<>> done) {
   std::vector<Pass*> passes;
-  for (Job& job : jobs) {
-    for (Pass& pass : job.update.passes)
-      passes.emplace_back(&pass)->is_unprivileged = job.entry->is_unprivileged;
-  }
+  std::vector<SharedSetCost> live;
   const Instant began_at = context_.runtime.now();
+  for (Job& job : jobs) {
+    for (Pass& pass : job.update.passes) {
+      pass.is_unprivileged = job.entry->is_unprivileged;
+      pass.cost = job.entry->cost;
+      passes.push_back(&pass);
+    }
+    if (priority != Priority::kScan && !job.entry->is_reading_all())
+      live.emplace_back(job.entry->cost)->begin_job(began_at);
+  }
+  const auto working = on_release([&runtime = context_.runtime, live = std::move(live)] {
+    const Instant now = runtime.now();
+    for (const SharedSetCost& cost : live) cost->end_job(now);
+  });
   try {
     co_await scan(table, std::move(passes), views, priority, !jobs.empty() && jobs[0].entry->is_slow);
     const Instant scanned_at = context_.runtime.now();
@@ -403,7 +419,7 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
     for (auto& [entry, update, as_of] : jobs) {
       if (update.filler) {
         takings.push_back(take_panes(context_.runtime, priority, update.filler, entry->panes.shard_count(),
-                                     update.emptied_through, update.emptied));
+                                     update.emptied_through, update.emptied, entry->cost));
       }
     }
     co_await when_all(context_.runtime, std::move(takings));
@@ -428,7 +444,9 @@ void PaneCache::finish(Job job, Instant began_at, Instant scanned_at) {
   const bool was_slow = std::ranges::any_of(job.update.passes, &Pass::is_slow);
   entry.is_slow |= was_slow;
   if (!entry.panes.finish(std::move(job.update))) {
-    if (!is_seal) entry.enter(was_slow ? Entry::State::kResting : Entry::State::kCrowded, now);
+    if (!is_seal)
+      entry.enter(was_slow || entry.cost->is_suspended() ? Entry::State::kResting : Entry::State::kCrowded,
+                  now);
   } else if (is_seal) {
     entry.seals.emplace_back(now, entry.panes.sealed_through());
   } else {
@@ -447,6 +465,7 @@ Task<> PaneCache::tend() {
     co_await sleep(context_.runtime,
                    context_.runtime.now() < hurry_until_ ? kPressedFillEvery / 5 : kFillEvery / 2);
     trim();
+    keep_unsealed_in_memory();
     const auto is_fresh = [&](const SharedEntry& entry) { return context_.runtime.now() < entry->fill_at; };
     // Large sets go alone, so that no other's seal waits for them.
     std::map<std::tuple<partition::TableId, std::vector<PartitionId>, std::optional<PaneSetId>>,
@@ -454,6 +473,7 @@ Task<> PaneCache::tend() {
         due;
     for (const auto& [key, entries] : entries_) {
       for (const SharedEntry& entry : entries) {
+        if (entry->cost->is_suspended()) entry->enter(Entry::State::kResting, context_.runtime.now());
         if (entry->state == Entry::State::kResting || entry->is_updating) continue;
         if (entry->is_slow) {
           if (!is_fresh(entry)) slow_tasks_[entry].spawn(fill(key.table, {entry}, true));
@@ -489,6 +509,21 @@ Task<> PaneCache::fill(partition::TableId table, std::vector<SharedEntry> entrie
   } catch (const Error&) {
     co_return;  // The table has been dropped.
   }
+}
+
+// On disk, new records cannot be told from those that have been added, so their panes would be read again.
+void PaneCache::keep_unsealed_in_memory() const {
+  const Instant now = context_.runtime.now();
+  std::map<partition::TableId, Timestamp> sealed;
+  for (const auto& [key, entries] : entries_) {
+    for (const SharedEntry& entry : entries) {
+      const bool is_at_work = entry->is_updating || now - entry->filled_at < 2 * kFillEvery;
+      if (entry->state != Entry::State::kFilling || !is_at_work) continue;
+      Timestamp& least = sealed.try_emplace(key.table, kEndOfTime).first->second;
+      least = std::min(least, entry->panes.sealed_through());
+    }
+  }
+  for (const auto& [table, through] : sealed) context_.partitions.keep_in_memory(table, through);
 }
 
 void PaneCache::trim() {

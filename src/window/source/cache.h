@@ -54,6 +54,7 @@ class PaneCache {
     }
 
     LocalPanes panes;
+    SharedSetCost cost;
     State state = State::kResting;
     Instant state_since;
     bool is_updating = false;
@@ -101,7 +102,7 @@ class PaneCache {
                                                            const Reading& reading);
   Task<> add_deltas(const PullPanes& request, std::span<const Known> sets, const Reading& reading,
                     std::span<const std::vector<SealedAt>> sealed, std::span<PanesFound> found);
-  bool refuses(const PullTerms& terms, PaneSetId set) const;
+  std::optional<PanesFound> refusal(const PullTerms& terms, PaneSetId set) const;
   Task<> update(const PullPanes& request, std::span<const std::pair<size_t, SharedEntry>> lacking,
                 const Reading& reading);
   std::vector<SharedEntry> choose(const PullTerms& terms, const Known& known, TimeRange range,
@@ -119,6 +120,7 @@ class PaneCache {
 
   Task<> tend();
   void trim();
+  void keep_unsealed_in_memory() const;
   Task<> fill(partition::TableId table, std::vector<SharedEntry> entries, bool is_apart);
 
   const Context& context_;

@@ -86,7 +86,7 @@ class Job {
       const auto step = [scan, step_bytes] { return scan->step(step_bytes); };
       has_more = co_await (is_limited_ ? offload_stoppable(context_.runtime, priority_, step)
                                        : context_.slow_work->run(priority_, step));
-      processor_time_ += scan->take_processor_time();
+      note_time(*scan);
       if (is_limited_ && has_more) watch_costs(*scan);
       keep_in_bounds(*scan, reserved);
     }
@@ -100,8 +100,8 @@ class Job {
     for (const auto& [pass, filler] : fillers_) {
       note_cost(*filler);
       if (filler != pass->filler)
-        takings.push_back(
-            take_panes(context_.runtime, priority_, filler, pass->shard_count, kEndOfTime, pass->panes));
+        takings.push_back(take_panes(context_.runtime, priority_, filler, pass->shard_count, kEndOfTime,
+                                     pass->panes, pass->cost));
     }
     co_await when_all(context_.runtime, std::move(takings));
   }
@@ -115,6 +115,15 @@ class Job {
   static void note_cost(const Filler& filler) {
     if (filler.records_seen() == 0) return;
     filler.compiled_set().work_per_record = filler.work() / filler.records_seen();
+  }
+
+  void note_time(Scan& scan) {
+    const uint64_t records = scan.records_added() - records_noted_;
+    records_noted_ += records;
+    for (size_t i = 0; const Duration time : scan.take_processor_times()) {
+      processor_time_ += time;
+      if (const SharedSetCost& cost = fillers_.at(i++).pass->cost) cost->add_scan(time, records);
+    }
   }
 
   // No allowance bounds the sum of many sets' work, and units tell little of time. So the clock decides.
@@ -172,7 +181,8 @@ class Job {
       bytes += own;
       if (own > largest.first) largest = {own, pass};
       pass->is_slow |= filler->is_slow();
-      pass->is_too_much |= filler->pane_count() > kPanesMax || filler->has_failed() || filler->is_slow();
+      pass->is_too_much |= filler->pane_count() > kPanesMax || filler->has_failed() || filler->is_slow() ||
+                           (pass->cost && pass->cost->is_suspended());
     }
     charge_.set(bytes);
     // A filler takes as much again when its tables double, and when its panes are packed.
@@ -193,6 +203,7 @@ class Job {
   Instant began_at_ = context_.runtime.now();
   Instant timed_at_ = began_at_;
   Duration processor_time_{};
+  uint64_t records_noted_ = 0;
   std::vector<Target> fillers_;
   Charge charge_;
 };
@@ -264,10 +275,12 @@ Cuts cuts_for(const PaneSet& set, TimeRange range, std::vector<TimeRange> fine) 
 }
 
 Task<> take_panes(Runtime& runtime, Priority priority, std::shared_ptr<Filler> filler, uint32_t shard_count,
-                  Timestamp through, std::vector<SplitPane>& panes) {
+                  Timestamp through, std::vector<SplitPane>& panes, SharedSetCost cost) {
   if (filler->pane_count() == 0) co_return;
   std::vector<SplitPane> taken =
-      co_await offload(runtime, priority, [=] { return filler->take_panes(shard_count, through); });
+      co_await offload(runtime, priority, timed(std::move(cost), SetCost::Work::kScanning, [=] {
+                         return filler->take_panes(shard_count, through);
+                       }));
   std::ranges::move(taken, std::back_inserter(panes));
 }
 

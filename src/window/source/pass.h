@@ -26,6 +26,7 @@ struct Pass {
   bool is_unprivileged = false;  // As in PanesWanted.
   // If it has these, it reads them and no stored records. `after` then has the counts of changes before them.
   std::shared_ptr<const LoggedRows> logged;
+  SharedSetCost cost;  // Null for a reader's. The pass is too much once that is suspended.
 
   std::vector<SplitPane> panes;
   bool is_too_much = false;  // Then neither those nor the filler are of use.
@@ -47,7 +48,7 @@ Task<> run_passes(const Context& context, partition::TableId table, std::vector<
 
 // Runs Filler::take_panes on a worker, and adds what it gives to `panes`.
 Task<> take_panes(Runtime& runtime, Priority priority, std::shared_ptr<Filler> filler, uint32_t shard_count,
-                  Timestamp through, std::vector<SplitPane>& panes);
+                  Timestamp through, std::vector<SplitPane>& panes, SharedSetCost cost);
 
 const partition::Snapshot& view_of(std::span<const partition::Snapshot> views,
                                    partition::PartitionId partition);

@@ -85,7 +85,12 @@ struct PanesFound {
   // Adds those of other partitions.
   void add(PanesFound other) {
     if (other.is_too_much && !error)
-      *this = {.is_too_much = true, .error = std::move(other.error), .is_slow = is_slow || other.is_slow};
+      *this = {.is_too_much = true,
+               .error = std::move(other.error),
+               .is_slow = is_slow || other.is_slow,
+               .is_suspended = is_suspended || other.is_suspended,
+               .processor_time = processor_time};
+    processor_time += other.processor_time;
     if (is_too_much) return;
     std::ranges::move(other.panes, std::back_inserter(panes));
     std::ranges::copy(other.receipts, std::back_inserter(receipts));
@@ -100,6 +105,8 @@ struct PanesFound {
   std::optional<Error> error;     // With that, if it is rather that the set cannot run on such a node.
   bool is_slow = false;           // Or that others should not wait for it. Ask again apart.
   ChangesFound changes;           // With a seal. A refresh has only the positions of its snapshot.
+  bool is_suspended = false;      // With is_too_much, if it is rather for lack of processors.
+  Duration processor_time{};      // That the set has taken on the leaders, and no merger has been told of.
 };
 
 // What all the sets of a pull have in common.

@@ -27,6 +27,7 @@ std::vector<std::string> waiting_for(const partition::ClockFollower& clock, cons
   }
   if (channel != nullptr) partitions.insert(channel->missing().begin(), channel->missing().end());
   for (const partition::PartitionId id : partitions) causes.push_back(partition::name_of_group(id));
+  if (channel != nullptr && channel->result_log().is_suspended()) causes.emplace_back("processors");
   return causes;
 }
 

@@ -1,0 +1,104 @@
+#include "window/overload/triage.h"
+
+#include <algorithm>
+
+namespace millrace::window {
+namespace {
+
+// Sets that need fewer processors than this, between them, are late for some other reason.
+constexpr double kModestNeed = 0.25;
+// With less, they wait for something else than processors.
+constexpr double kUsedMin = 0.05;
+// These are parts of what the sets that are behind get.
+constexpr double kOverloadedFrom = 0.9;
+constexpr double kKept = 0.7;
+constexpr double kResumedUpTo = 0.55;
+constexpr int kSecondsBeforeSuspending = 3;
+constexpr Duration kResumeAfter = 10s;
+constexpr Duration kReviseAfter = 20s;
+// Other programs may have had the processors for a while, so this part of the workers is then tried anyway.
+constexpr Duration kDoubtAfter = 5min;
+constexpr double kPresumedShare = 0.3;
+constexpr int kPatienceMax = 16;
+constexpr Duration kForgivenAfter = 10min;
+
+void sort_cheapest_first(std::vector<Triage::Load>& loads) {
+  std::ranges::sort(loads, {}, [](const Triage::Load& load) { return std::pair(load.needed, load.set); });
+}
+
+}  // namespace
+
+std::vector<Triage::Key> Triage::judge(Instant now, std::span<const Load> loads) {
+  std::vector<Load> behind;
+  double needed = 0;
+  double used = 0;
+  double used_by_others = 0;
+  for (const Load& load : loads) {
+    if (load.is_suspended) continue;
+    (load.is_behind ? used : used_by_others) += load.used;
+    if (!load.is_behind) continue;
+    needed += load.needed + load.used_for_revisions;
+    behind.push_back(load);
+  }
+  if (needed <= std::max(kModestNeed, kOverloadedFrom * used)) {
+    overload_ = {};
+    relax(now, loads);
+    return {};
+  }
+  // A scan's time is known only after each step, which may be long. So it is judged over several seconds.
+  ++overload_.seconds;
+  overload_.used += used;
+  overload_.used_by_others += used_by_others;
+  if (overload_.used + overload_.used_by_others < kUsedMin * overload_.seconds) return {};
+  note_overload(now);
+  for (const Load& load : behind) without_revisions_.insert(load.set.first);
+  if (overload_.seconds < kSecondsBeforeSuspending) return {};
+  return choose(std::move(behind));
+}
+
+void Triage::note_overload(Instant now) {
+  if (std::exchange(has_relaxed_, false) && overloaded_at_)
+    patience_ =
+        now - *overloaded_at_ > patience_ * kForgivenAfter ? 1 : std::min(2 * patience_, kPatienceMax);
+  overloaded_at_ = now;
+}
+
+std::vector<Triage::Key> Triage::choose(std::vector<Load> behind) {
+  const Overload overload = std::exchange(overload_, {});
+  const double used = overload.used / overload.seconds;
+  sort_cheapest_first(behind);
+  std::vector<Key> dearest;
+  for (double needed = 0; const Load& load : behind) {
+    needed += load.needed;
+    if (needed > std::max(kKept * used, kUsedMin)) dearest.push_back(load.set);
+  }
+  affordable_ = overload.used_by_others / overload.seconds + kResumedUpTo * used;
+  return dearest;
+}
+
+void Triage::relax(Instant now, std::span<const Load> loads) {
+  if (!overloaded_at_) return;
+  const Duration calm = (now - *overloaded_at_) / patience_;
+  if (calm >= kReviseAfter) has_relaxed_ |= !std::exchange(without_revisions_, {}).empty();
+  if (calm < kResumeAfter || held_.empty()) return;
+  if (calm >= kDoubtAfter)
+    affordable_ = std::max(affordable_, kPresumedShare * static_cast<double>(workers_));
+  double needed = 0;
+  std::vector<Load> held;
+  for (const Load& load : loads) {
+    if (held_.contains(load.set)) {
+      held.push_back(load);
+    } else {
+      needed += load.needed;  // Also if it is suspended, since it may be about to resume.
+    }
+  }
+  sort_cheapest_first(held);
+  held_.clear();
+  for (const Load& load : held) {
+    needed += load.needed;
+    if (needed > affordable_ && load.needed > 0) held_.insert(load.set);
+  }
+  has_relaxed_ |= held_.size() < held.size();
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,202 @@
+// What is given up when views need more processors than there are.
+#include "window/merging/protocol.h"
+#include "window/overload/need.h"
+#include "window/overload/triage.h"
+#include "window/sharing/sharing.h"
+#include "window/tests/cluster.h"
+
+namespace millrace::window {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Timestamp kStart = sim::World::kStart;
+
+Triage::Key key(size_t set) { return {1, PaneSetId{set}}; }
+
+// A node whose sets share one scan, and so are behind together.
+class Overloads : public testing::Test {
+ protected:
+  void run_for(Duration duration) {
+    for (const Instant end = now + duration; now < end; now += 1s) {
+      double needed = triage.drops_revisions(1) ? 0 : for_revisions;
+      const double revising = needed;
+      for (size_t set = 0; set < needs.size(); ++set)
+        needed += triage.held().contains(key(set)) ? 0 : needs[set];
+      const double used = std::min(processors, needed + backlog);
+      backlog += needed - used;
+      std::vector<Triage::Load> loads;
+      for (size_t set = 0; set < needs.size(); ++set) {
+        const bool is_held = triage.held().contains(key(set));
+        const double own_revising = set == 0 ? revising : 0;
+        loads.push_back({key(set), needs[set],
+                         is_held || needed == 0 ? 0 : (needs[set] + own_revising) / needed * used,
+                         own_revising, backlog > 2 * processors, is_held});
+      }
+      for (const Triage::Key& set : triage.judge(now, loads)) {
+        triage.hold(set);
+        ++suspensions;
+      }
+    }
+  }
+
+  Triage triage{2};
+  Instant now;
+  double processors = 2;
+  std::vector<double> needs;
+  double for_revisions = 0;
+  double backlog = 0;
+  int suspensions = 0;
+};
+
+TEST_F(Overloads, JustTheDearestAreSuspendedAndStaySo) {
+  needs = {0.1, 3, 0.5, 1.5, 0.6};
+  run_for(1h);
+  EXPECT_THAT(triage.held(), ElementsAre(key(1), key(3)));
+  EXPECT_EQ(suspensions, 2);
+  EXPECT_LT(backlog, 0.001);
+  EXPECT_FALSE(triage.drops_revisions(1));
+}
+
+TEST_F(Overloads, RevisionsGoFirst) {
+  needs = {0.5, 0.7};
+  for_revisions = 2;
+  run_for(10s);
+  EXPECT_TRUE(triage.drops_revisions(1));
+  run_for(1h);
+  EXPECT_EQ(suspensions, 0);
+}
+
+TEST_F(Overloads, SetsResumeOnceTheyFit) {
+  needs = {0.5, 2, 8};
+  run_for(1min);
+  needs = {0.2, 0.8, 3.2};
+  run_for(5s);
+  EXPECT_THAT(triage.held(), ElementsAre(key(2)));
+  needs = {0, 0, 0};
+  run_for(5s);
+  EXPECT_THAT(triage.held(), IsEmpty());
+  EXPECT_EQ(suspensions, 2);
+}
+
+TEST_F(Overloads, ABacklogThatShrinksIsNone) {
+  needs = {0.5, 1.1};
+  backlog = 100;
+  run_for(10s);
+  EXPECT_FALSE(triage.drops_revisions(1));
+  run_for(1h);
+  EXPECT_EQ(suspensions, 0);
+}
+
+TEST_F(Overloads, CheapSetsOnABusyMachineAreLeftAlone) {
+  needs = {0.05, 0.15};
+  processors = 0.12;
+  run_for(1h);
+  EXPECT_EQ(suspensions, 0);
+}
+
+TEST_F(Overloads, ProcessorsThatOthersHadAreTriedAgain) {
+  needs = {0.1, 0.4};
+  processors = 0.3;
+  run_for(1min);
+  EXPECT_THAT(triage.held(), ElementsAre(key(1)));
+  processors = 2;
+  run_for(6min);
+  EXPECT_THAT(triage.held(), IsEmpty());
+}
+
+TEST(PaceMeter, CountsOnlyWhatCannotBeSlowed) {
+  PaceMeter meter;
+  Instant now;
+  Timestamp event_time = kStart;
+  const auto records_at = [&](Duration step) {
+    for (int second = 0; second < 20; ++second) meter.note(now += 1s, event_time += step, 1000);
+    return meter.pace().records;
+  };
+  EXPECT_EQ(records_at(0s), 0);
+  EXPECT_EQ(records_at(1s), 1000);
+  EXPECT_EQ(records_at(20s), 100);
+  EXPECT_EQ(records_at(0s), 0);
+}
+
+class SuspendedViews : public ClusterTest {
+ protected:
+  void SetUp() override {
+    form(3, 1, {.allowed_lateness = std::nullopt});
+    create({.window = {20s, 10s}, .keys = {"district"}});
+    create({.window = {30s, 10s}});
+    world->run_for(1s);
+    merger = merger_of(views[1].def);
+    other = (merger + 1) % nodes.size();
+    subscribe(other, all_views());
+    feed_for(25s);
+  }
+
+  // As a node that cannot afford the second view.
+  void feed_without_it_for(Duration duration) {
+    const PaneSetId set = unshared(compile(views[1].def, *table))->id;
+    const auto count = static_cast<uint32_t>(router->table(table->id)->shards.size());
+    TaskScope tasks;
+    const auto tell = [&](uint32_t shard) -> Task<> {
+      for (;; co_await sleep(router->runtime(), 1s)) {
+        std::ignore = co_await partition::ask_role(
+            *router, table->id, partition::shard_group(shard), 1s, 2s,
+            [&] { return ShedLoad{{table->id, Shard{shard, count}}, true, {set}}; });
+      }
+    };
+    for (uint32_t shard = 0; shard < count; ++shard) tasks.spawn(tell(shard));
+    feed_for(duration);
+  }
+
+  std::vector<std::string> waiting_for(const TestView& view) {
+    for (const EventPtr& event : std::views::reverse(told[view.def->id].events)) {
+      if (event->type == Event::Type::kProgress) return event->waiting_for;
+    }
+    return {};
+  }
+
+  size_t merger = 0;
+  size_t other = 0;
+};
+
+TEST_F(SuspendedViews, CostNothingAndThenGoOnWhereTheyWere) {
+  feed_without_it_for(5s);
+  const int64_t recomputations = metric("window_recomputations_total");
+  const Timestamp through = told[views[1].def->id].final_through;
+  feed_without_it_for(90s);
+  expect_finals(views[0]);
+  EXPECT_EQ(told[views[1].def->id].final_through, through);
+  EXPECT_THAT(waiting_for(views[1]), testing::Contains("processors"));
+  EXPECT_THAT(told[views[0].def->id].open(), IsEmpty());
+
+  feed_for(30s);
+  world->run_for(12s);
+  for (const TestView& view : views) {
+    expect_finals(view);
+    EXPECT_THAT(told[view.def->id].open(), testing::Not(IsEmpty()));
+    EXPECT_THAT(waiting_for(view), testing::Not(testing::Contains("processors")));
+  }
+  EXPECT_EQ(metric("window_recomputations_total"), recomputations);
+}
+
+TEST_F(SuspendedViews, AreRightAfterLateRecordsAndAFailover) {
+  feed_without_it_for(20s);
+  std::vector<Record> late(records.begin(), records.begin() + 600);
+  for (Record& record : late) record.time += 1us;
+  write(late, std::nullopt);
+  nodes[merger].machine->kill();
+  feed_without_it_for(20s);
+  std::map<Timestamp, Lines> found;
+  const TimeRange ends{kStart - 1h, watermark()};
+  for (const WindowResult& result : read(other, {views[1].def, ends}))
+    found[result.window.end] = lines_of(result.rows);
+  EXPECT_EQ(found, views[1].model.results(records, ends));
+
+  feed_for(20s);
+  world->run_for(70s);
+  for (const TestView& view : views) expect_finals(view);
+}
+
+}  // namespace
+}  // namespace millrace::window
