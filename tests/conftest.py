@@ -6,6 +6,7 @@ from typing import Any
 import pytest
 
 from harness.cluster import Cluster
+from harness.s3 import StandIn
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
@@ -43,3 +44,9 @@ def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster
         yield made
     finally:
         made.close()
+
+
+@pytest.fixture
+def bucket() -> Iterator[StandIn]:
+    with StandIn() as server:
+        yield server

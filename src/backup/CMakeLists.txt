@@ -1,1 +1,2 @@
-millrace_layer(backup USES millrace_catalog millrace_feed millrace_window millrace_upgrade TEST_USES millrace_sim_runtime)
+millrace_layer(backup USES millrace_catalog millrace_feed millrace_window millrace_upgrade millrace_runtime pugixml
+               TEST_USES millrace_sim_runtime ORDER store archive node command legacy)

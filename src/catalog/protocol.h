@@ -104,7 +104,7 @@ struct Administer {
   using Reply = std::monostate;
 
   std::variant<SetNodeState, RemoveNode, CreateTable, AlterTable, CreateReferenceTable, CreateView, AddUsers,
-               CreateSource, PutPlainView, SetLocked>
+               CreateSource, PutPlainView, SetLocked, DropTable, DropView>
       change;
 
   Permission permission() const { return {Right::kAdmin}; }

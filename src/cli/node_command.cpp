@@ -5,6 +5,7 @@
 #include <boost/asio/ssl/context.hpp>
 #include <filesystem>
 
+#include "backup/store/system_stores.h"
 #include "catalog/replication/rejoin.h"
 #include "cli/allocator.h"
 #include "cli/certificate.h"
@@ -130,7 +131,8 @@ size_t threads_for(const Options& options) {
   node::Options settings{.catalog = {self, options.join, authority.has_value(),
                                      std::chrono::seconds(options.replace_after_seconds)}};
   settings.scrub_every(std::chrono::seconds(options.scrub_every_seconds));
-  node::Node node(runtime, settings);
+  backup::SystemStores stores(runtime);
+  node::Node node(runtime, settings, std::bind_front(&backup::SystemStores::open, &stores));
 
   kafka::Service subscriptions(node.catalog, node.groups, node.feeds, node.queries, vault);
   const TlsContext tls = tls_for_users(options, authority, self);

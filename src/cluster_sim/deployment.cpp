@@ -40,8 +40,12 @@ void Deployment::start(size_t index) {
   // Otherwise a run's few records are all merged into one component, which retention never passes.
   if (scenario_.retention) options.trees.settled_rows_min = 32;
   options.scrub_every(scenario_.scrub_every);
+  const backup::OpenStore open_store = [this, &runtime = machine.runtime()](const backup::Location&) {
+    return std::make_unique<backup::MemoryStore>(runtime, objects);
+  };
   try {
-    slot.node = &machine.emplace<node::Node>(machine.runtime(), options);
+    slot.node =
+        &machine.emplace<node::Node>(machine.runtime(), options, index % 2 == 0 ? open_store : nullptr);
     slot.clients = &machine.emplace<TaskScope>();
   } catch (const Error& error) {
     machine.runtime().halt(error.message());

@@ -1,6 +1,7 @@
 // The nodes of a simulated cluster, each running the real Node.
 #pragma once
 
+#include "backup/store/memory_store.h"
 #include "cluster_sim/scenario.h"
 #include "node/node.h"
 
@@ -51,6 +52,9 @@ class Deployment {
   void check_voters();
   // Summed over all processes, past and present.
   Counters counters() const;
+
+  // Where backups go. Every other node can reach it.
+  backup::MemoryStore::Objects objects{[this] { return world_.wall_time(); }};
 
  private:
   struct Slot {

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "cluster_sim/backups.h"
 #include "cluster_sim/column_adder.h"
 #include "cluster_sim/faults.h"
 #include "cluster_sim/loss.h"
@@ -18,6 +19,7 @@ constexpr Duration kPatience = 60s;
 // Past the end of every window that has records.
 constexpr Duration kLongestWindow = 30s;
 constexpr Duration kChangeDelayMax = 60s;
+constexpr double kBackupChance = 0.3;
 constexpr double kLossChance = 0.2;
 
 class Run {
@@ -62,9 +64,11 @@ class Run {
     for (const ViewSpec& view : stage_.scenario.views) subscribers_.emplace_back(stage_, view);
     subscribers_.emplace_back(stage_, stage_.random.pick(stage_.scenario.views));
     faults_.emplace(stage_);
+    if (stage_.random.chance(kBackupChance)) backups_.emplace(stage_);
   }
 
   void finish_work() {
+    run_until("the restore", kPatience, [&] { return !backups_ || backups_->finished(); });
     run_until("every replica to be at work", kPatience, [&] { return stage_.nodes.trouble().empty(); });
     run_until("damage to be repaired", kPatience,
               [&] { return (stage_.nodes.damage() + stage_.nodes.trouble()).empty(); });
@@ -98,6 +102,7 @@ class Run {
     for (const ViewSpec& view : stage_.scenario.views) {
       read_somewhere([&](size_t at) { return sql_.read_view(at, view, all); });
     }
+    read_restored();
     // Followers must hold the same records as the leaders that were just read.
     const Model::Moment closed_at = stage_.model.now();
     faults_.reset();
@@ -105,9 +110,14 @@ class Run {
     stage_.nodes.machine(stage_.random.below(stage_.nodes.size())).kill();
     read_somewhere([&](size_t at) { return sql_.scan(at, std::max(all.begin, stage_.model.kept_from())); });
     require(stage_.model.now() == closed_at, "a second reading of the table found more records");
+    read_restored();
 
     sql_.judge_all();
     for (const Subscriber& subscriber : subscribers_) subscriber.judge_all();
+  }
+
+  void read_restored() {
+    if (backups_) read_somewhere([&](size_t at) { return backups_->read_back(at); });
   }
 
   void await_changes(const Subscriber& subscriber) {
@@ -175,6 +185,7 @@ class Run {
   RetentionChanger retention_changer_{stage_};
   std::list<Subscriber> subscribers_;
   std::optional<Faults> faults_;
+  std::optional<Backups> backups_;
   Timestamp last_end_;
   Duration changed_until_{};  // When the last record had been saved.
 };

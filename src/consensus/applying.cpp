@@ -67,9 +67,12 @@ Task<> Replica::load_and_apply() {
 }
 
 Task<Result<std::vector<std::pair<LogIndex, Bytes>>>> Replica::reread(LogIndex first, LogIndex last) {
-  if (first <= log_.base().last.index || first > log_.commit())
+  if (first <= log_.base().last_command || first > log_.commit())
     co_return fail(sqlstate::kDamaged, "entry {} is no longer in its log", first);
-  last = log_.batch_end(first, std::min(last, log_.commit()), kRereadBytesMax);
+  first = std::max(first, log_.base().last.index + 1);
+  const LogIndex wanted = std::min(last, log_.commit());
+  if (first > wanted) co_return {};
+  last = log_.batch_end(first, wanted, kRereadBytesMax);
   SharedLog::Loaded loaded;
   if (first < log_.first_in_memory()) {
     loaded = co_await services_.log.load(id_, first, std::min(last, log_.first_in_memory() - 1));
@@ -83,6 +86,8 @@ Task<Result<std::vector<std::pair<LogIndex, Bytes>>>> Replica::reread(LogIndex f
     if (entry.kind == Entry::Kind::kCommand) commands.emplace_back(index, std::move(entry.data));
     ++index;
   }
+  if (const LogIndex next = first + loaded.entries.size(); commands.empty() && next > first && next <= wanted)
+    co_return co_await reread(next, wanted);
   co_return commands;
 }
 
@@ -90,7 +95,11 @@ void Replica::rebuild(std::string why) {
   if (!damage_.empty()) return;
   spdlog::error("group {}.{} is rebuilt from a peer: {}", id_.table, id_.index, why);
   count("raft_rebuilds_total");
-  damage_ = why.empty() ? "its storage is damaged" : std::move(why);
+  await_snapshot(why.empty() ? "its storage is damaged" : std::move(why));
+}
+
+void Replica::await_snapshot(std::string why) {
+  if (damage_.empty()) damage_ = std::move(why);
   wake();
 }
 
@@ -109,14 +118,15 @@ void Replica::follow_rescue() {
 }
 
 // The leader is the most likely to be recent enough. After a failure the others take turns.
-Address Replica::snapshot_source(size_t failures) const {
+std::vector<Address> Replica::snapshot_sources(size_t failures) const {
   std::vector<Address> sources;
   for (const Address& voter : raft_.members().voters) {
     if (voter != self() && hears(voter))
       sources.insert(voter == leader() ? sources.begin() : sources.end(), voter);
   }
   if (sources.empty()) throw Error(sqlstate::kUnavailable, "no other replica is within reach");
-  return sources[failures % sources.size()];
+  std::ranges::rotate(sources, sources.begin() + failures % sources.size());
+  return sources;
 }
 
 Task<> Replica::restore_machine() {
@@ -128,11 +138,13 @@ Task<> Replica::restore_machine() {
     const bool own = falling_back_;
     const auto need = [this, own] { return Snapshots::Need{own ? Base{} : log_.base(), term(), own}; };
     try {
-      ReceivedSnapshot snapshot =
-          co_await services_.snapshots.fetch(id_, own ? self() : snapshot_source(failures), need, machine_);
-      const LogIndex index = snapshot.index;
+      std::optional<ReceivedSnapshot> snapshot = machine_.take_prepared_snapshot();
+      if (!snapshot)
+        snapshot = co_await services_.snapshots.fetch(
+            id_, own ? std::vector{self()} : snapshot_sources(failures), need, machine_);
+      const LogIndex index = snapshot->index;
       installing_ = true;
-      co_await machine_.install(std::move(snapshot));
+      co_await machine_.install(std::move(*snapshot));
       applied_ = index;
       known_durable_ = 0;
       if (unreadable_ > applied_) unreadable_ = 0;  // The machine needs that part of the log again.

@@ -107,6 +107,8 @@ class Group {
   // Says that the machine's storage is damaged. The replica stops leading and applying until a snapshot from
   // a peer is installed. It is not stored: a machine that finds damage as it opens reports it after open().
   virtual void rebuild(std::string why) = 0;
+  // Likewise, for a machine that is sound but cannot go on from the command that it is being given.
+  virtual void await_snapshot(std::string why) = 0;
 };
 
 }  // namespace millrace::consensus

@@ -19,8 +19,8 @@ struct HostOptions {
   // is full, and takes no commands.
   uint64_t log_headroom_bytes = uint64_t{2} << 30;
   uint64_t segment_bytes = uint64_t{32} << 20;
-  // For all the snapshots that this node fetches, together.
-  uint64_t snapshot_bytes_per_second = uint64_t{200} << 20;
+  // For all the snapshots that this node fetches, together, and at most: see CopyPace.
+  uint64_t snapshot_bytes_per_second = uint64_t{16} << 30;
   // Segments and small groups' states are replaced at this age, so damage cannot lie in them for longer.
   Duration file_age_max = 1h;
 };

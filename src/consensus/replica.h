@@ -61,6 +61,7 @@ class Replica final : public Group, private Surroundings {
   std::optional<EntryId> floor_with(const std::vector<Address>& voters) const override;
   bool transfer_leadership(const Address& to) override;
   void rebuild(std::string why) override;
+  void await_snapshot(std::string why) override;
 
   // As Raft's, with the log's lineage.
   void renew();
@@ -163,7 +164,7 @@ class Replica final : public Group, private Surroundings {
   Task<> load_and_apply();
   Task<> restore_machine();
   void commit_what_machine_has_seen();
-  Address snapshot_source(size_t failures) const;
+  std::vector<Address> snapshot_sources(size_t failures) const;
 
   const Services& services_;
   Runtime& runtime_;

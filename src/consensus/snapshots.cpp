@@ -5,20 +5,24 @@
 namespace millrace::consensus {
 namespace {
 
-const std::string kStagingDirectory = "incoming";
-
 constexpr size_t kChunkBytes = 1 << 20;
 // Dirty pages are synced as they gather, so that no one sync holds up the log's.
 constexpr uint64_t kSyncEveryBytes = 8 << 20;
 // Few at a time, so that each ends soon, while the log still holds what follows it.
 constexpr size_t kFetchesMax = 3;
+constexpr uint64_t kSentBytesPerSecondMax = uint64_t{16} << 30;
+constexpr uint64_t kSharedOrigin = UINT64_MAX;  // Of a snapshot that shares its names.
 constexpr Duration kPersistWait = 5s;
 constexpr Duration kPersistPoll = 20ms;
 constexpr Duration kCallTimeout = 20s;
 constexpr Duration kOfferLifetime = 20s;
 
 std::string staging_directory(GroupId group) {
-  return fmt::format("{}/{}-{}", kStagingDirectory, group.table, group.index);
+  return fmt::format("{}/{}-{}", Snapshots::kStagingDirectory, group.table, group.index);
+}
+
+Task<> pause(Runtime& runtime, Duration delay) {
+  if (delay > 0s) co_await sleep(runtime, delay);
 }
 
 }  // namespace
@@ -49,26 +53,15 @@ struct Snapshots::ChunkRequest {
   uint64_t offset = 0;
 };
 
-// One of the kFetchesMax places.
-class Snapshots::Turn {
- public:
-  explicit Turn(Snapshots& owner) : owner_(owner) { ++owner_.fetching_; }
-  Turn(const Turn&) = delete;
-  ~Turn() {
-    --owner_.fetching_;
-    owner_.turn_ended_.notify();
-  }
-
- private:
-  Snapshots& owner_;
-};
-
-Snapshots::Snapshots(Rpc& rpc, Limits limits, Source source)
+Snapshots::Snapshots(Rpc& rpc, Limits limits, Source source, std::function<Duration()> log_delay)
     : rpc_(rpc),
       runtime_(rpc.runtime()),
       limits_(limits),
       source_(std::move(source)),
-      turn_ended_(runtime_),
+      log_delay_(std::move(log_delay)),
+      sending_(kSentBytesPerSecondMax),
+      receiving_(limits.bytes_per_second),
+      turns_(runtime_, kFetchesMax),
       serving_offers_(rpc.serve<OfferRequest>(std::bind_front(&Snapshots::make_offer, this))),
       serving_chunks_(rpc.serve<ChunkRequest>(std::bind_front(&Snapshots::read_chunk, this))) {
   discard_all(runtime_.disk());
@@ -88,7 +81,8 @@ Task<Snapshots::Offer> Snapshots::make_offer(Caller caller, OfferRequest request
     if (runtime_.now() > deadline) throw Error(sqlstate::kUnavailable, "{} has no snapshot yet", rpc_.self());
     co_await sleep(runtime_, kPersistPoll);
   }
-  Offer offer{runtime_.random(), taken->origin, taken->snapshot.index, taken->snapshot.meta};
+  Offer offer{runtime_.random(), taken->snapshot.shares_names ? kSharedOrigin : taken->origin,
+              taken->snapshot.index, taken->snapshot.meta};
   for (const SnapshotFile& file : taken->snapshot.files)
     offer.files.emplace_back(file.name, file.file->size());
   pinned_[{caller.address, request.group}] = {offer.id, std::move(taken->snapshot.files), runtime_.now()};
@@ -102,25 +96,27 @@ Task<Bytes> Snapshots::read_chunk(Caller caller, ChunkRequest request) {
     throw Error(sqlstate::kUnavailable, "the snapshot is no longer on offer");
   }
   found->second.used_at = runtime_.now();
-  co_return co_await offload(runtime_, Priority::kFlush,
-                             [file = found->second.files[request.file].file, request] {
-                               return file->read(request.offset, kChunkBytes);
-                             });
+  const Bytes chunk =
+      co_await offload(runtime_, Priority::kFlush, [file = found->second.files[request.file].file, request] {
+        return file->read(request.offset, kChunkBytes);
+      });
+  co_await pause(runtime_, sending_.pause_after(chunk.size(), log_delay_(), runtime_.now()));
+  runtime_.metrics()["raft_snapshot_bytes_sent_total"] += std::ssize(chunk);
+  co_return chunk;
 }
 
-Task<ReceivedSnapshot> Snapshots::fetch(GroupId group, Address peer, std::function<Need()> need,
+Task<ReceivedSnapshot> Snapshots::fetch(GroupId group, std::vector<Address> peers, std::function<Need()> need,
                                         const StateMachine& machine) {
-  std::optional<Turn> turn;
+  Semaphore::Permit turn;
   for (;;) {
-    Offer offer = or_throw(co_await rpc_.call(peer, OfferRequest{group, need()}, kCallTimeout));
+    Offer offer = or_throw(co_await rpc_.call(peers.front(), OfferRequest{group, need()}, kCallTimeout));
     // A snapshot without files, such as the catalog's, does not queue behind large ones.
     if (!turn && !offer.files.empty()) {
-      const bool waits = fetching_ >= kFetchesMax;
-      while (fetching_ >= kFetchesMax) co_await turn_ended_.wait();
-      turn.emplace(*this);
+      const bool waits = !turns_.has_free();
+      turn = co_await turns_.acquire();
       if (waits) continue;
     }
-    co_await fetch_files(group, peer, offer, machine);
+    co_await fetch_files(group, peers, offer, machine);
     if (auto received = complete(group, offer, machine);
         received && offer.index >= need().base.last_command) {
       staged_.erase(group);
@@ -142,7 +138,8 @@ std::optional<ReceivedSnapshot> Snapshots::complete(GroupId group, const Offer& 
   return received;
 }
 
-Task<> Snapshots::fetch_files(GroupId group, Address peer, Offer offer, const StateMachine& machine) {
+Task<> Snapshots::fetch_files(GroupId group, std::vector<Address> peers, Offer offer,
+                              const StateMachine& machine) {
   const std::string directory = staging_directory(group);
   Staged kept{.origin = offer.origin};
   for (const auto& [name, size] : offer.files) {
@@ -160,22 +157,49 @@ Task<> Snapshots::fetch_files(GroupId group, Address peer, Offer offer, const St
   });
 
   // Part of a snapshot would only keep the room from one that fits.
-  const auto is_here = [&](const std::string& name) {
-    return kept.sizes.contains(name) || machine.holds(name);
-  };
+  Sizes wanted;
   uint64_t missing_bytes = 0;
-  for (const auto& [name, size] : offer.files) missing_bytes += is_here(name) ? 0 : size;
+  for (const auto& [name, size] : offer.files) {
+    if (kept.sizes.contains(name) || machine.holds(name)) continue;
+    wanted[name] = size;
+    missing_bytes += size;
+  }
   uint64_t all_bytes = missing_bytes;
   for (const auto& [other, bytes] : awaited_bytes_) all_bytes += bytes;
   if (missing_bytes > 0) require_room(runtime_.disk(), all_bytes, limits_.free_disk_bytes_min);
   awaited_bytes_[group] = missing_bytes;
   const auto until_done = on_release([this, group] { awaited_bytes_.erase(group); });
 
+  if (offer.origin == kSharedOrigin && wanted.size() > 1) {
+    co_await for_each_index(runtime_, peers.size(), peers.size(), [&](size_t i) {
+      return i == 0 ? fetch_wanted(group, peers[i], offer, wanted)
+                    : try_to_fetch_wanted(group, peers[i], wanted);
+    });
+  }
+  co_await fetch_wanted(group, peers.front(), offer, wanted);
+}
+
+Task<> Snapshots::fetch_wanted(GroupId group, Address peer, const Offer& offer, Sizes& wanted) {
   for (uint32_t i = 0; i < offer.files.size(); ++i) {
     const auto& [name, size] = offer.files[i];
-    if (is_here(name)) continue;
-    co_await fetch_file(peer, {group, offer.id, i}, fmt::format("{}/{}", directory, name), size);
+    if (wanted.erase(name) == 0) continue;
+    try {
+      co_await fetch_file(peer, {group, offer.id, i}, fmt::format("{}/{}", staging_directory(group), name),
+                          size);
+    } catch (const Error&) {
+      wanted[name] = size;
+      throw;
+    }
     staged_[group].sizes[name] = size;
+  }
+}
+
+Task<> Snapshots::try_to_fetch_wanted(GroupId group, Address peer, Sizes& wanted) {
+  try {
+    const Offer offer = or_throw(co_await rpc_.call(peer, OfferRequest{group}, kCallTimeout));
+    co_await fetch_wanted(group, peer, offer, wanted);
+  } catch (const Error&) {
+    ++runtime_.metrics()["raft_snapshot_helpers_failed_total"];
   }
 }
 
@@ -195,10 +219,7 @@ Task<> Snapshots::fetch_file(Address peer, ChunkRequest request, std::string pat
     });
     awaited_bytes_[request.group] -= std::min<uint64_t>(awaited_bytes_[request.group], chunk.size());
     runtime_.metrics()["raft_snapshot_bytes_fetched_total"] += static_cast<int64_t>(chunk.size());
-
-    const Duration cost(chunk.size() * std::micro::den / limits_.bytes_per_second);
-    paced_until_ = std::max(paced_until_ + cost, runtime_.now());
-    co_await sleep(runtime_, paced_until_ - runtime_.now());
+    co_await pause(runtime_, receiving_.pause_after(chunk.size(), log_delay_(), runtime_.now()));
   }
 }
 

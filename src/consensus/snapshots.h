@@ -1,10 +1,12 @@
 // Moves snapshots between replicas. The replica that needs one pulls it, from any peer that has one recent
-// enough.
+// enough. The other peers help with those of its files that they have too.
 #pragma once
 
 #include <map>
 
 #include "base/rpc.h"
+#include "base/semaphore.h"
+#include "consensus/copy_pace.h"
 #include "consensus/raft/group_log.h"
 #include "consensus/state_machine.h"
 
@@ -12,6 +14,9 @@ namespace millrace::consensus {
 
 class Snapshots {
  public:
+  // For files on their way in. It is emptied when the node starts.
+  static constexpr const char* kStagingDirectory = "incoming";
+
   // A snapshot of a local replica, and a number that changes whenever the meaning of its file names may.
   struct Taken {
     Snapshot snapshot;
@@ -31,12 +36,13 @@ class Snapshots {
     uint64_t free_disk_bytes_min = 0;  // A snapshot that would leave less is not fetched.
   };
 
-  Snapshots(Rpc& rpc, Limits limits, Source source);
+  // `log_delay` is as CopyPace takes it.
+  Snapshots(Rpc& rpc, Limits limits, Source source, std::function<Duration()> log_delay);
 
-  // Fetches from `peer` until it holds a snapshot that a log can follow from what `need` returns by then.
-  // Each round fetches only the files that are new since the last, so it converges while the peer flushes and
-  // merges. Throws Error.
-  Task<ReceivedSnapshot> fetch(GroupId group, Address peer, std::function<Need()> need,
+  // Fetches from the first of `peers` until it holds a snapshot that a log can follow from what `need`
+  // returns by then. Each round fetches only the files that are new since the last, so it converges while the
+  // peer flushes and merges. Throws Error.
+  Task<ReceivedSnapshot> fetch(GroupId group, std::vector<Address> peers, std::function<Need()> need,
                                const StateMachine& machine);
   // Removes what fetch() left on disk.
   Task<> discard(GroupId group);
@@ -49,7 +55,8 @@ class Snapshots {
   struct Offer;
   struct OfferRequest;
   struct ChunkRequest;
-  class Turn;
+
+  using Sizes = std::map<std::string, uint64_t>;
 
   struct Pinned {
     uint64_t id = 0;
@@ -60,12 +67,15 @@ class Snapshots {
   // The files that have arrived whole, and whose they are.
   struct Staged {
     uint64_t origin = 0;
-    std::map<std::string, uint64_t> sizes;
+    Sizes sizes;
   };
 
   Task<Offer> make_offer(Caller caller, OfferRequest request);
   Task<Bytes> read_chunk(Caller caller, ChunkRequest request);
-  Task<> fetch_files(GroupId group, Address peer, Offer offer, const StateMachine& machine);
+  Task<> fetch_files(GroupId group, std::vector<Address> peers, Offer offer, const StateMachine& machine);
+  // These take from `wanted` the files that `peer` has. One that fails is put back.
+  Task<> fetch_wanted(GroupId group, Address peer, const Offer& offer, Sizes& wanted);
+  Task<> try_to_fetch_wanted(GroupId group, Address peer, Sizes& wanted);
   // Empty if a file that the machine held has gone since.
   std::optional<ReceivedSnapshot> complete(GroupId group, const Offer& offer, const StateMachine& machine);
   Task<> fetch_file(Address peer, ChunkRequest request, std::string path, uint64_t size);
@@ -77,9 +87,10 @@ class Snapshots {
   std::map<std::pair<Address, GroupId>, Pinned> pinned_;
   std::map<GroupId, Staged> staged_;
   std::map<GroupId, uint64_t> awaited_bytes_;  // What the fetches under way have yet to write.
-  Instant paced_until_;
-  size_t fetching_ = 0;
-  Signal turn_ended_;
+  std::function<Duration()> log_delay_;
+  CopyPace sending_;
+  CopyPace receiving_;
+  Semaphore turns_;
   std::shared_ptr<void> serving_offers_;
   std::shared_ptr<void> serving_chunks_;
 };

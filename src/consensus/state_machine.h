@@ -22,6 +22,8 @@ struct Snapshot {
   LogIndex index = 0;  // The machine's durable_index().
   Bytes meta;          // Up to 64 MiB. It travels in one message.
   std::vector<SnapshotFile> files;
+  bool shares_names =
+      false;  // A name means the same contents on every replica, so any of them can send the file.
 };
 
 // A Snapshot that has arrived. Its files are synced.
@@ -68,6 +70,9 @@ class StateMachine {
 
   // Whether the machine already has a sound copy of a peer's file, which then need not be fetched.
   virtual bool holds(const std::string& /*name*/) const { return false; }
+
+  // A snapshot that the machine has come by itself. It is installed instead of a peer's, when one is needed.
+  virtual std::optional<ReceivedSnapshot> take_prepared_snapshot() { return std::nullopt; }
 
   // Replaces all state, atomically and durably, so that durable_index() is the snapshot's index, even if that
   // is lower than before. Nothing is applied meanwhile. Take the files by renaming them: those that are left

@@ -286,6 +286,8 @@ bool Tree::damaged() const { return impl_->damaged; }
 
 Export Tree::export_durable() const { return impl_->store.export_all(); }
 
+std::vector<std::string> Tree::paths() const { return impl_->store.paths(); }
+
 bool Tree::holds(std::string_view name) const { return impl_->store.find_whole(name) != nullptr; }
 
 Task<> Tree::install(Bytes meta, std::vector<std::string> paths) {

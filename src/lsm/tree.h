@@ -106,6 +106,8 @@ class Tree {
   bool damaged() const;
 
   Export export_durable() const;
+  // Where the files of that export lie.
+  std::vector<std::string> paths() const;
   // Whether this tree has an export's file already, and knows of no damage to it.
   bool holds(std::string_view name) const;
   // Replaces all contents by an export, durably and atomically. `paths` are synced copies of its files, in

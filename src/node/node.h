@@ -1,7 +1,7 @@
 // A whole node, less the ports for SQL and HTTP. It runs alike on a real runtime and in the simulation.
 #pragma once
 
-#include "backup/source.h"
+#include "backup/node/service.h"
 #include "node/storage.h"
 #include "partition/host/epoch.h"
 #include "query/service.h"
@@ -10,11 +10,12 @@
 namespace millrace::node {
 
 struct Node : Storage {
-  Node(Runtime& runtime, const Options& options) : Storage(runtime, options) {}
+  Node(Runtime& runtime, const Options& options, backup::OpenStore open_store = {})
+      : Storage(runtime, options), backups(rpc, partitions, scheduler, std::move(open_store)) {}
 
   window::Service windows{rpc, catalog, partitions, router};
   query::Service queries{rpc, catalog, partitions, feeds, windows};
-  backup::Source backups{router, partitions};
+  backup::Service backups;
   std::shared_ptr<void> epochs = partition::serve_epochs(rpc, partitions);
 };
 

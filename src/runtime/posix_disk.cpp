@@ -200,6 +200,12 @@ class PosixDisk final : public Disk {
 
 }  // namespace
 
+std::shared_ptr<File> open_posix_file(const std::string& path, OpenMode mode) {
+  return std::make_shared<PosixFile>(path, mode, std::make_shared<RunningReads>());
+}
+
+void make_directory_durably(const std::string& path) { make_durably(path); }
+
 std::unique_ptr<Disk> open_posix_disk(const std::string& directory, const Address& node,
                                       const std::string& witness_directory) {
   return std::make_unique<PosixDisk>(directory, node, witness_directory);

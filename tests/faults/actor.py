@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any
 
 from .client import Client, Failed
@@ -25,6 +26,7 @@ class Run:
     seed: int
     rate: int                                                             # Records a second, over all meters.
     feed_command: Sequence[str] = ()                                      # `millrace feed`, and its login.
+    backups: Path | None = None                                           # It needs `feed_command`.
     began: int = field(default_factory=now_ms)
     load_over: threading.Event = field(default_factory=threading.Event)   # Feeds and readers stop.
     given_up: threading.Event = field(default_factory=threading.Event)    # So do those who insist.

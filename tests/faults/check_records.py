@@ -81,7 +81,8 @@ def check_table_reads(ledger: Ledger, verdict: Verdict) -> None:
         missed, strange = set(bounds.required) - seen, seen.difference(bounds.required, bounds.optional)
         where = f"node {read.node} at {read.start}:"
         if read.whole:
-            verdict.expect("5: a read sees what was acknowledged", not missed, where, len(missed), missed)
+            rule = "1: a backup holds" if read.restored else "5: a read sees"
+            verdict.expect(f"{rule} what was acknowledged", not missed, where, len(missed), missed)
         verdict.expect("5: a read sees only what stays stored, once",
                        not strange and len(seen) == len(read.records), where, strange)
 

@@ -99,6 +99,7 @@ class TableRead:
     value: int
     records: list[Record]
     whole: bool = True   # Unless it came with a warning.
+    restored: bool = False   # From a backup that was taken in that time.
 
     def __post_init__(self) -> None:
         self.records = as_records(self.records)

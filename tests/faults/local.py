@@ -41,7 +41,8 @@ def fault_run(directory: Path, size: int, seed: int, seconds: float, rate: int =
     """Returns the files of the history."""
     with breakable_cluster(directory, size, seed, kinds, moves, lose_power) as nemesis:
         feed_command = [str(PROGRAM), "feed", "--cluster", nemesis.victims.cluster.addresses]
-        run = Run(nemesis.victims.client, Recorder(directory / HISTORY), seed, rate, feed_command)
+        run = Run(nemesis.victims.client, Recorder(directory / HISTORY), seed, rate, feed_command,
+                  directory / "backups")
         clients = Clients(run)
         nemesis.run(seconds)
         clients.finish()

@@ -8,6 +8,7 @@ import traceback
 from collections.abc import Callable, Iterable
 
 from .actor import Run, now_ms
+from .backups import Archivist
 from .books import CREATE_BOOKS, Bookkeeper
 from .columns import ColumnAdder
 from .feeds import DenseFeed, Feed, FrailFeed, NativeFeed, SqlFeed, UntidyFeed
@@ -37,6 +38,7 @@ class Clients:
             *feeds, ViewMaker(run, "views"), Restater(run, "restater"), Sealer(run, "sealer"),
             RecentFeed(run, "recent_feed"), RecentSubscriber(run, "recent_subscriber"),
             ColumnAdder(run, "columns"), Bookkeeper(run, "bookkeeper"),
+            *([Archivist(run, "archivist")] if run.backups else []),
             *(Reader(run, f"reader_{n}", n) for n in nodes), *(Prober(run, f"prober_{n}", n) for n in nodes)])
         self._watchers = self._start([
             *(Subscriber(run, f"on_node_{n}", EACH_SECOND, n) for n in nodes),

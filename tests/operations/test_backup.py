@@ -13,6 +13,7 @@ import psycopg
 import pytest
 
 from harness.cluster import PROGRAM, Cluster, Node, eventually
+from harness.s3 import URL, StandIn, held_up
 
 ANN = {"user": "ann", "password": "hers"}
 ROOT = {"user": "root", "password": "his"}
@@ -56,7 +57,7 @@ def test_everything_comes_back_in_a_cluster_of_another_size(
     for query in ["SELECT * FROM t ORDER BY id",
                   "SELECT * FROM v ORDER BY window_end",
                   "SELECT * FROM colours ORDER BY name",
-                  "SELECT id, note, aside_reason, aside_raw FROM t_aside ORDER BY aside_reason",
+                  "SELECT * FROM t_aside ORDER BY aside_reason",
                   "SELECT watermark FROM millrace.tables WHERE table_name = 't'"]:
         assert new.sql(query, **ROOT) == old.sql(query, **ROOT), query
     assert new.sql("SELECT count(*) FROM v WHERE window_status = 'final'", **ANN) == [(10,)]
@@ -211,8 +212,7 @@ def test_a_window_that_an_earlier_retention_cut_into_does_not_come_back(
     assert target[0].sql("SELECT DISTINCT n FROM v WHERE window_status = 'final'") == [(60,)]
 
 
-def test_open_windows_keep_their_records_while_later_tables_are_restored(
-        cluster: Cluster, tmp_path: Path) -> None:
+def test_open_windows_keep_their_records_after_a_restore(cluster: Cluster, tmp_path: Path) -> None:
     node = cluster[0]
     for table in "a", "z":
         node.sql(f"CREATE TABLE {table} (ts timestamptz PRIMARY KEY) WITH (event_time = ts, partitions = 1)")
@@ -221,20 +221,18 @@ def test_open_windows_keep_their_records_while_later_tables_are_restored(
              "FROM HOP(a, ts, INTERVAL '1 day', INTERVAL '2 days') GROUP BY 1")
     node.sql("ALTER TABLE a SET (retention = '1 second')")
     windows = node.sql("SELECT * FROM v")
-    (tmp_path / "lost+found").mkdir()
     cluster.run("backup", tmp_path)
     node.sql("DROP TABLE a, z CASCADE")
 
-    # The restore gets no further than z, however long one waits.
-    max(tmp_path.glob("*/*/records-0")).unlink()
-    assert "lacks its file" in cluster.run("restore", tmp_path, check=False).stderr
+    cluster.run("restore", tmp_path)
+    node.sql("ALTER TABLE a SET (retention = '1 second')")
     node.sql("INSERT INTO z VALUES (now() - interval '1 hour'); ALTER TABLE z SET (retention = '1 second')")
     eventually(lambda: node.sql("SELECT count(*) FROM z") == [(0,)])
     assert node.sql("SELECT count(*) FROM a") == [(1,)]
     assert node.sql("SELECT * FROM v") == windows != []
 
 
-def test_no_table_counts_as_idle_until_the_restore_is_over(cluster: Cluster, tmp_path: Path) -> None:
+def test_no_table_counts_as_idle_until_the_restore_is_over(cluster: Cluster, bucket: StandIn) -> None:
     def has_leapt(table: str) -> bool:
         return (table,) in node.sql("SELECT table_name FROM millrace.tables WHERE watermark > '2025-01-01'")
 
@@ -245,20 +243,16 @@ def test_no_table_counts_as_idle_until_the_restore_is_over(cluster: Cluster, tmp
     with node.connect() as holder, holder.transaction():
         holder.execute("SET millrace.feed = 'north'; INSERT INTO a VALUES ('2024-01-03Z')")
         node.sql("ALTER TABLE a SET (idle_advance = '1 second')")
-        cluster.run("backup", tmp_path / "backup")
+        cluster.run("backup", URL, env=bucket.environment)
     node.sql("DROP TABLE a, z")
 
-    # The restore gets no further than z, however long one waits.
-    missing = max(tmp_path.glob("backup/*/*/records-0"))
-    missing.rename(tmp_path / "missing")
-    assert "lacks its file" in cluster.run("restore", tmp_path / "backup", check=False).stderr
-    node.sql("CALL open_feed('z', 'north'); ALTER TABLE z SET (idle_advance = '2 seconds')")
-    eventually(lambda: has_leapt("z"))
-    assert not has_leapt("a")
-
-    node.sql("DROP TABLE a, z")
-    (tmp_path / "missing").rename(missing)
-    cluster.run("restore", tmp_path / "backup")
+    last_image = [key for key, _ in bucket.written if "image" in key][-1]
+    with held_up(bucket, f"GET {last_image}", cluster, "restore", URL):
+        node.sql("CREATE TABLE later (ts timestamptz PRIMARY KEY) WITH (event_time = ts, partitions = 1)")
+        node.sql("INSERT INTO later VALUES ('2024-01-01Z'); CALL seal('later', '2024-01-02Z')")
+        node.sql("CALL open_feed('later', 'north'); ALTER TABLE later SET (idle_advance = '2 seconds')")
+        eventually(lambda: has_leapt("later"))
+        assert not has_leapt("a")
     eventually(lambda: has_leapt("a"))
 
 
@@ -271,34 +265,32 @@ def test_mistakes_and_damage_are_refused(cluster: Cluster, tmp_path: Path) -> No
     create(cluster[0])
     send(cluster[0], "1,2024-01-01T00:00:00Z,x\n")
     assert "no finished backup" in complaint("restore")
-    cluster.run("backup", tmp_path)
+    (tmp_path / "notes").touch()
     assert "not empty" in complaint("backup")
+    (tmp_path / "notes").unlink()
+    (tmp_path / "lost+found").mkdir()
+    cluster.run("backup", tmp_path)
     assert "already has" in complaint("restore")
 
-    chunk = next(tmp_path.glob("*/*/records-0"))
-    chunk.write_bytes(chunk.read_bytes()[:-1])
-    cluster[0].sql("DROP TABLE t CASCADE")
-    assert "checksum" in complaint("restore")
 
-
-@pytest.mark.parametrize("extra", [0, 1], ids=["as many rows", "more rows"])
-def test_a_file_of_another_backup_is_refused(cluster: Cluster, tmp_path: Path, extra: int) -> None:
+def test_finals_that_were_restated_still_say_so(cluster: Cluster, tmp_path: Path) -> None:
     node = cluster[0]
     create(node)
-    send(node, "".join(f"{row},2024-01-01T00:00:00Z,old\n" for row in range(100)))
-    cluster.run("backup", tmp_path / "mixed")
+    send(node, "".join(f"1,2024-01-01T00:0{minute}:00Z,\n" for minute in range(6)))
+    node.sql("CALL seal('t', '2024-01-01 00:05Z')")
+    windows = "SELECT n, window_status FROM v ORDER BY window_end"
+    send(node, "2,2024-01-01T00:01:00Z,\n")
+    eventually(lambda: node.sql(windows)[1] == (2, "restated"))
+    send(node, "2,2024-01-01T00:03:00Z,\n")   # The clock may not have numbered this one yet.
+    cluster.run("backup", tmp_path)
     node.sql("DROP TABLE t CASCADE")
-    chunk = min((tmp_path / "mixed").glob("*/*/records-*"))
-    create(node)
-    send(node, "".join(f"{row},2024-01-01T00:00:00Z,new\n" for row in range(100 + 100 * extra)))
-    cluster.run("backup", tmp_path / "other")
-    node.sql("DROP TABLE t CASCADE")
-    [other] = (tmp_path / "other").glob(f"*/{chunk.parent.name}/{chunk.name}")
-    other.replace(chunk)
 
-    refused = cluster.run("restore", tmp_path / "mixed", check=False)
-    assert refused.returncode == 1 and "manifest" in refused.stderr
-    assert node.sql("SELECT count(*) FROM t WHERE note = 'new'") == [(0,)]
+    cluster.run("restore", tmp_path)
+    final, restated = (1, "final"), (2, "restated")
+    assert node.sql(windows) == [final, restated, final, restated, final, (1, "provisional")]
+    send(node, "2,2024-01-01T00:00:00Z,\n")
+    node.sql("CALL seal('t', '2024-01-01 00:06Z')")
+    assert node.sql(windows) == [restated, restated, final, restated, final, final]
 
 
 def test_the_first_late_record_of_a_key_is_still_first_after_a_restore(
@@ -322,7 +314,7 @@ def test_a_backup_outlasts_the_drop_of_a_later_table(cluster: Cluster, tmp_path:
     cluster[0].sql("INSERT INTO a SELECT generate_series(1, 2000000), '2020-01-01Z'")
     with ThreadPoolExecutor(1) as pool:
         backup = pool.submit(cluster.run, "backup", tmp_path / "backup", check=False)
-        eventually(lambda: backup.done() or any(tmp_path.glob("backup/*")))
+        eventually(lambda: backup.done() or any(tmp_path.glob("backup/data/*")))
         cluster[0].sql("DROP TABLE scratch")
     if backup.result().returncode != 0:
         pytest.fail(backup.result().stderr)
@@ -338,12 +330,11 @@ def test_a_backup_holds_what_has_taken_the_place_of_a_dropped_table(
     send(node, "1,2024-01-01T00:00:00Z,old\n")
     with ThreadPoolExecutor(1) as pool:
         backup = pool.submit(cluster.run, "backup", tmp_path / "backup")
-        eventually(lambda: backup.done() or any(tmp_path.glob("backup/*")))
+        eventually(lambda: backup.done() or any(tmp_path.glob("backup/data/*")))
         node.sql("DROP TABLE t CASCADE")
         create(node)
         send(node, "1,2024-01-01T00:00:00Z,new\n")
     started_over = "starts over" in backup.result().stdout
-    assert len([path for path in (tmp_path / "backup").iterdir() if path.is_dir()]) == 2
 
     target = make_cluster()
     target.form()
@@ -392,7 +383,7 @@ def test_a_backup_outlasts_all_the_nodes_that_it_began_with(cluster: Cluster, tm
         node.kill()
     with subprocess.Popen([PROGRAM, "backup", tmp_path / "backup", "--cluster", cluster.addresses], text=True,
                           stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as backup:
-        while backup.poll() is None and not any(tmp_path.glob("backup/*")):
+        while backup.poll() is None and not any(tmp_path.glob("backup/data/*")):
             pass
         backup.send_signal(signal.SIGSTOP)   # It stands for a long one.
         try:
@@ -405,12 +396,3 @@ def test_a_backup_outlasts_all_the_nodes_that_it_began_with(cluster: Cluster, tm
             backup.send_signal(signal.SIGCONT)
         output = backup.communicate()[0]
     assert backup.returncode == 0 and "a: 500000 records" in output and "b: 10 records" in output, output
-
-
-@pytest.mark.parametrize("command", ["backup", "restore"])
-@pytest.mark.parametrize("scheme", ["s3", "gs", "https", "file"])
-def test_a_url_is_not_taken_for_a_directory(shared_cluster: Cluster, tmp_path: Path, command: str,
-                                            scheme: str) -> None:
-    done = shared_cluster.run(command, f"{scheme}://lake/x", cwd=tmp_path, check=False)
-    assert done.returncode != 0 and f"{scheme}:// is not supported" in done.stderr
-    assert list(tmp_path.iterdir()) == []

@@ -1,11 +1,11 @@
-#include "backup/chunks.h"
+#include "backup/legacy/chunks.h"
 
 #include <gmock/gmock.h>
 
 #include "column/builder.h"
 #include "sim_runtime/world.h"
 
-namespace millrace::backup {
+namespace millrace::backup::legacy {
 namespace {
 
 // Only 0.1.0 allowed that name.
@@ -34,4 +34,4 @@ TEST(Chunks, RowsSetAsideComeInTheirOrderThoughTheTableHasAnAsideAtOfItsOwn) {
 }
 
 }  // namespace
-}  // namespace millrace::backup
+}  // namespace millrace::backup::legacy

@@ -113,6 +113,7 @@ void apply_change(State& state, AlterTable alter) {
   }
   table.schema = std::move(alter.table.schema);
   table.options = alter.table.options;
+  table.is_restoring &= alter.table.is_restoring;
   if (table.rollup && alter.table.rollup) table.rollup->retention = alter.table.rollup->retention;
   ++table.version;
   put(state.tables, std::move(table));

@@ -56,6 +56,8 @@ class Folder : public std::enable_shared_from_this<Folder> {
   ~Folder();
 
   static std::string name_of(uint64_t file);
+  // Others may call it only on the loop, since destroy() moves the directory.
+  std::string path_of(uint64_t file) const;
   Storage& storage() const { return *storage_; }
 
   bool has(uint64_t file);
@@ -83,7 +85,6 @@ class Folder : public std::enable_shared_from_this<Folder> {
 
  private:
   Disk& disk() const { return storage_->runtime.disk(); }
-  std::string path_of(uint64_t file) const;
   void prepare_to_write();
 
   std::shared_ptr<Storage> storage_;

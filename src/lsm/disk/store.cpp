@@ -28,6 +28,16 @@ Manifest decode_meta(Bytes meta) {
   return decode<Manifest>(in);
 }
 
+Bytes in_new_log(Bytes meta, const Commit& at, uint64_t version) {
+  Manifest manifest = decode_meta(std::move(meta));
+  invariant(manifest.checkpoint.unsaved.empty(), "a tree that changes its log has saved all its rows");
+  manifest.version = version;
+  manifest.checkpoint.durable = at;
+  manifest.checkpoint.through = at.position;
+  for (ComponentInfo& component : manifest.components) component.last_position = 0;
+  return to_bytes(std::pair(kFormatVersion, manifest));
+}
+
 Task<uint32_t> checksum_of(Runtime& runtime, std::shared_ptr<File> file) {
   uint32_t sum = 0;
   for (uint64_t offset = 0, size = file->size(); offset < size; offset += kChecksumStepBytes) {
@@ -159,6 +169,13 @@ Export Store::export_all() const {
     all.names.push_back(Folder::name_of(component->info.identity));
   }
   return all;
+}
+
+std::vector<std::string> Store::paths() const {
+  std::vector<std::string> paths;
+  for (const ComponentInfo& info : decode_meta(export_meta()).components)
+    paths.push_back(folder_->path_of(info.file));
+  return paths;
 }
 
 ComponentPtr Store::find_whole(std::string_view name) const {

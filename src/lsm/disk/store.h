@@ -48,6 +48,7 @@ class Store {
 
   Bytes export_meta() const;
   Export export_all() const;
+  std::vector<std::string> paths() const;
   // By its name in an export. Null if it is not here, or has failed a check.
   ComponentPtr find_whole(std::string_view name) const;
   // These two replace everything, so no apply() may be running. `components` are copies of the manifest's.
@@ -74,6 +75,9 @@ class Store {
 
 // Of an export. Throws kUnsupported for a newer format.
 Manifest decode_meta(Bytes meta);
+// The meta of an export that leaves nothing to its log, for a tree whose log is another and goes on after
+// `at`.
+Bytes in_new_log(Bytes meta, const Commit& at, uint64_t version);
 
 // Of a whole file, read in steps on a worker.
 Task<uint32_t> checksum_of(Runtime& runtime, std::shared_ptr<File> file);

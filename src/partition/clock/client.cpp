@@ -75,6 +75,10 @@ Task<> seal(Router& router, TableId table, Timestamp through) {
   co_await await_level(router, table, {.sealed_through = answer.reading.marks.seal()}, 2s);
 }
 
+Task<> restore_changes(Router& router, TableId table, ChangeHistory changes) {
+  co_await command(router, table, ClockCommand::RestoreChanges{std::move(changes)});
+}
+
 Task<> restore_absences(Router& router, TableId table, std::vector<Absence> absences) {
   co_await command(router, table, ClockCommand::RestoreAbsences{std::move(absences)});
 }

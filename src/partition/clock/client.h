@@ -35,6 +35,8 @@ Task<> announce_views(Router& router, TableId table, ViewDemands views);
 // Moves the watermark by hand. On return, every partition that has a majority treats older records as late.
 Task<> seal(Router& router, TableId table, Timestamp through);
 
+// For a new table that is not sealed yet. Its windows then count as restated if they did in the original.
+Task<> restore_changes(Router& router, TableId table, ChangeHistory changes);
 // For a new table, once its watermark is that of the table that had them.
 Task<> restore_absences(Router& router, TableId table, std::vector<Absence> absences);
 

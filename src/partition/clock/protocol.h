@@ -187,8 +187,12 @@ struct ClockCommand {
   struct RestoreAbsences {
     std::vector<Absence> absences;
   };
+  // Likewise its restatements, before the table is sealed.
+  struct RestoreChanges {
+    ChangeHistory changes;
+  };
   using Action = std::variant<Read, OpenFeed, CloseFeed, RetireFeeds, FollowViews, Seal, Restate, Expire,
-                              Lose, NoteSaved, NoteOutlived, RestoreAbsences, Recall>;
+                              Lose, NoteSaved, NoteOutlived, RestoreAbsences, RestoreChanges, Recall>;
 
   struct Answer {
     ClockReading reading;

@@ -78,6 +78,12 @@ void Restatements::apply(const ClockCommand::Lose& command, const Moment& moment
   add_loss(command.seal, command.of_saved_windows, moment);
 }
 
+void Restatements::apply(const ClockCommand::RestoreChanges& command, const Moment& /*moment*/) {
+  if (log().issued > 0 || command.changes.entries.empty()) return;
+  log().changes = command.changes;
+  log().issued = log().done = command.changes.entries.back().last;
+}
+
 void Restatements::apply(const ClockCommand::Recall& command, const Moment& /*moment*/) {
   has_gone_back_ |= log().has_forgotten(command.sighting);
 }

@@ -39,6 +39,7 @@ class Restatements {
 
   void apply(const ClockCommand::Restate& command, const Moment& moment);
   void apply(const ClockCommand::Lose& command, const Moment& moment);
+  void apply(const ClockCommand::RestoreChanges& command, const Moment& moment);
   void apply(const ClockCommand::Recall& command, const Moment& moment);
 
  private:

@@ -14,6 +14,15 @@ std::optional<Slowdown::Cause> shortage_of(const lsm::Scheduler& scheduler) {
   return scheduler.has_disk_room() ? Slowdown::Cause::kMemory : Slowdown::Cause::kDiskSpace;
 }
 
+// This node may not have heard yet that the restore has ended. A roll-up's own nodes try again by themselves.
+Task<> refuse_while_restoring(Router& router, TableId id) {
+  co_await router.refresh();
+  const TablePtr table = router.table(id);
+  if (table->is_restoring && table->rollup)
+    throw Error(sqlstate::kUnavailable, "{} is being restored", table->name);
+  table->check_is_whole();
+}
+
 }  // namespace
 
 Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
@@ -37,7 +46,8 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
         co_return find(request.table)->not_led(std::move(request.partitions));
       }));
   handlers_.push_back(rpc.serve<AwaitLevel>([this](Caller /*caller*/, AwaitLevel request) -> Task<Redirects> {
-    co_return (co_await read(request.table, std::move(request.partitions), request.level)).redirected;
+    const std::shared_ptr<HostedTable> table = find(request.table);
+    co_return (co_await table->read(std::move(request.partitions), request.level)).redirected;
   }));
   handlers_.push_back(
       rpc.serve<FollowHead>([this](Caller /*caller*/, FollowHead request) -> Task<FollowHead::Reply> {
@@ -123,6 +133,8 @@ void Host::drop_strays() {
 
 Task<WriteRows::Reply> Host::write(Caller caller, WriteRows request) {
   const std::shared_ptr<HostedTable> table = find(request.table);
+  if (table->table()->is_restoring && !request.is_restored)
+    co_await refuse_while_restoring(router_, request.table);
   group_commit_.follow_relay(request.gathered_for);
   const bool is_trusted =
       request.is_restored || router_.runtime().network().credentials(caller.address) == nullptr;
@@ -131,6 +143,9 @@ Task<WriteRows::Reply> Host::write(Caller caller, WriteRows request) {
 
 Task<Views> Host::read(TableId table, std::vector<PartitionId> partitions, ReadLevel level) {
   const std::shared_ptr<HostedTable> hosted = find(table);
+  // Views are made only once their table has its records, but before their saved windows are back.
+  if (hosted->table()->is_restoring && hosted->table()->rollup)
+    co_await refuse_while_restoring(router_, table);
   co_return co_await hosted->read(std::move(partitions), level);
 }
 

@@ -53,8 +53,9 @@ class Host {
   // unconfirmed view is a true prefix of the log, but a deposed leader's may be older than one seen before.
   Task<Views> read(TableId table, std::vector<PartitionId> partitions, ReadLevel level);
 
-  // Works for any table that update() has named, whether or not it has replicas here; else throws
+  // These work for any table that update() has named, whether or not it has replicas here; else they throw
   // kUnavailable.
+  std::shared_ptr<HostedTable> find(TableId table) const;
   std::shared_ptr<ClockFollower> clock(TableId table);
 
   // This node's replica of the group of one of the table's shards, or null.
@@ -72,7 +73,6 @@ class Host {
   [[nodiscard]] std::shared_ptr<void> yield_to_finals(FeedScheduler::FinalsAreLate are_late);
 
  private:
-  std::shared_ptr<HostedTable> find(TableId table) const;
   Task<WriteRows::Reply> write(Caller caller, WriteRows request);
   ReadHeaders::Reply headers(const ReadHeaders& request) const;
   template <class Request>

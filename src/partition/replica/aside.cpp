@@ -171,10 +171,8 @@ void AsideWriter::add_heading(Outcome reason, std::string_view feed, const Buffe
   }
 }
 
-AsideReader::AsideReader(const TableDef& table, const Snapshot& view, size_t bytes_max,
-                         OpenFields open_fields)
+AsideReader::AsideReader(const TableDef& table, const Snapshot& view, size_t bytes_max)
     : event_time_(table.event_time),
-      open_fields_(open_fields),
       view_(view),
       spec_(all_columns_from(view.header.aside_cutoff(), table)),
       repeats_(bytes_max) {
@@ -227,11 +225,8 @@ std::optional<Batch> AsideReader::next() {
       shown.push_back(row);
   }
   Batch arranged = records_in(*stored);
-  if (moved_fields_ && open_fields_ == OpenFields::kMoved)
-    arranged = move_fields(*moved_fields_, arranged, stored->columns[kRaw]).records;
   for (const Stored column : {kReason, kFeed, kAt}) arranged.columns.push_back(stored->columns[column]);
-  arranged.columns.push_back(open_fields_ == OpenFields::kMoved ? stored->columns[kRaw]
-                                                                : raw_texts_in(*stored));
+  arranged.columns.push_back(raw_texts_in(*stored));
   return arranged.take(shown);
 }
 

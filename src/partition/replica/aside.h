@@ -40,13 +40,8 @@ class AsideWriter {
 // often, the more they exceed its memory.
 class AsideReader : public lsm::Cursor {
  public:
-  // Whether a field of the open column is given in the column that has since been added for it. If so, a
-  // record has its matching in place of a raw text, for a restore to give back.
-  enum class OpenFields : uint8_t { kAsSent, kMoved };
-
   // Batches have the columns of aside_schema(table).
-  AsideReader(const TableDef& table, const Snapshot& view, size_t bytes_max = size_t{16} << 20,
-              OpenFields open_fields = OpenFields::kAsSent);
+  AsideReader(const TableDef& table, const Snapshot& view, size_t bytes_max = size_t{16} << 20);
 
   TimeRange extent() const override { return {}; }
   std::optional<Batch> next() override;
@@ -58,7 +53,6 @@ class AsideReader : public lsm::Cursor {
   void note_repeats(const Batch& stored);
 
   uint32_t event_time_;
-  OpenFields open_fields_;
   std::optional<format::MovedFields> moved_fields_;
   Snapshot view_;
   lsm::ScanSpec spec_;

@@ -21,7 +21,7 @@ Replica::Replica(TableContext& context, consensus::Host& groups, PartitionId par
   group_ = &groups_.open(id_, group_options(*context.table, partition), *this);
   store_.mirror(context.transport, [this, self] {
     const std::optional<Address> leader = group_->leader();
-    return leader == self ? std::nullopt : leader;
+    return leader == self || awaited_image_ ? std::nullopt : leader;
   });
   store_.records().set_log(std::bind_front(&Replica::reread, this));
   if (store_.damaged()) group_->rebuild("its manifest is damaged, or names files that are missing");
@@ -29,11 +29,13 @@ Replica::Replica(TableContext& context, consensus::Host& groups, PartitionId par
 }
 
 Replica::~Replica() {
+  log_reads_.cancel();
   if (group_ != nullptr) groups_.close(id_);
 }
 
 void Replica::destroy(lsm::TrashBatch& trash) {
   on_leading(false);
+  log_reads_.cancel();
   group_ = nullptr;
   groups_.drop(id_);
   store_.destroy(trash);
@@ -136,13 +138,16 @@ Task<std::optional<Snapshot>> Replica::read(ReadLevel level, Instant deadline) {
 }
 
 void Replica::apply(consensus::LogIndex index, Bytes command) {
+  const auto entry = from_bytes<Entry>(command);
+  if (stop_for_image(index, entry)) return;
+  if (entry.changes_rows()) note_change(index, command);
   if (leader_) {
     const uint64_t changes = store_.header().change_count;
     leader_->commit(index);
     leading_.last_command = index;
     if (store_.header().change_count != changes) last_change_ = index;
   } else {
-    store_.follow(index, from_bytes<Entry>(std::move(command)), context_.runtime.now());
+    store_.follow(index, entry, context_.runtime.now());
   }
   changed_.notify();
 }
@@ -195,9 +200,13 @@ Task<> Replica::catch_up_with_epoch() {
 }
 
 Task<> Replica::install(consensus::ReceivedSnapshot snapshot) {
+  if (awaited_image_ && snapshot.index < awaited_image_->position)
+    throw Error(sqlstate::kUnavailable, "that replica has not been restored yet");
   installing_ = true;
   const std::shared_ptr<void> until_done(nullptr, [this](void* /*unused*/) { installing_ = false; });
+  rows_changed_by_.reset();
   co_await store_.install(std::move(snapshot));
+  awaited_image_.reset();
   store_.widen(*context_.table);
 }
 

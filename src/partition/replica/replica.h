@@ -1,6 +1,7 @@
 // One node's replica of one partition.
 #pragma once
 
+#include "partition/replica/image.h"
 #include "partition/replica/leader.h"
 #include "partition/table/placement.h"
 
@@ -31,6 +32,19 @@ class Replica : private consensus::StateMachine {
   // has ended by `deadline`; it goes on if not. Empty if this replica does not lead.
   Task<std::optional<bool>> restate(TimeRange period, uint64_t token, Instant deadline);
 
+  // With every change that was acknowledged before the call. Empty if this replica does not lead.
+  Task<std::optional<Image>> take_image();
+  // As consensus::Group::reread(), but it throws, and is safe beside destroy().
+  Task<LogEntries> read_log(lsm::Position first, lsm::Position last);
+
+  // Whether this replica has durably taken a restored image.
+  bool is_restored() const;
+  // Whether it leads a partition that has had none, or waits for one that its log has announced.
+  bool can_restore() const { return group_ != nullptr && !is_restored() && (leader_ || awaited_image_); }
+  // Gives the partition the contents of a Store::hand_over(), and the header that they had. It returns once
+  // this replica has them or can no longer take them, so ask is_restored().
+  Task<> restore(consensus::ReceivedSnapshot files, PartitionState header);
+
   // Stops the replica, which then leads nothing and whose reads end, and deletes its log and files.
   void destroy(lsm::TrashBatch& trash);
 
@@ -42,10 +56,15 @@ class Replica : private consensus::StateMachine {
   consensus::LogIndex awaited_index() const override { return store_.seen_through(); }
   bool short_of_memory() const override { return context_.scheduler.overflows(); }
   bool cannot_persist() const override { return context_.scheduler.is_stuck(); }
-  bool damaged() const override { return store_.damaged(); }
+  bool damaged() const override { return store_.damaged() || awaited_image_; }
   consensus::Snapshot snapshot() override { return store_.snapshot(); }
   bool holds(const std::string& file) const override { return store_.holds(file); }
+  std::optional<consensus::ReceivedSnapshot> take_prepared_snapshot() override;
   Task<> install(consensus::ReceivedSnapshot snapshot) override;
+
+  void note_change(consensus::LogIndex index, const Bytes& command);
+  Task<> flush_if_idle();
+  bool stop_for_image(consensus::LogIndex index, const Entry& entry);
 
   bool is_heir() const;
   Task<std::vector<std::pair<lsm::Position, Bytes>>> reread(lsm::Position first, lsm::Position last);
@@ -70,6 +89,12 @@ class Replica : private consensus::StateMachine {
   std::vector<std::pair<uint64_t, Result<>>> restated_calls_;  // The latest to have ended here, by token.
   TaskScope taking_over_;
   TaskScope restatement_;
+
+  std::optional<EntryDigest> rows_changed_by_;
+  Instant rows_changed_at_;
+  std::optional<lsm::Commit> awaited_image_;  // The entry at which it has stopped, and its header.
+  std::optional<consensus::ReceivedSnapshot> prepared_image_;
+  TaskScope log_reads_;
 };
 
 }  // namespace millrace::partition

@@ -1,16 +1,13 @@
 #include "partition/replica/store.h"
 
 #include "format/readers/moved_fields.h"
+#include "lsm/disk/store.h"
 #include "partition/replica/aside.h"
 
 namespace millrace::partition {
 namespace {
 
-struct SnapshotMeta {
-  Bytes records;
-  Bytes aside;
-  uint32_t record_files;  // They come first.
-};
+using SnapshotMeta = std::vector<Bytes>;  // Of each tree.
 
 // A record that is sent again after one of its open fields has become a column is still a duplicate.
 lsm::SameRecord same_record_in(const TableDef& table) {
@@ -113,24 +110,47 @@ void Store::persist_through(lsm::Position position) {
 }
 
 consensus::Snapshot Store::snapshot() const {
-  const lsm::Export records = records_.export_durable();
-  const lsm::Export aside = aside_.export_durable();
-  consensus::Snapshot snapshot{
-      .index = std::min(records.position, aside.position),
-      .meta = to_bytes(SnapshotMeta{records.meta, aside.meta, static_cast<uint32_t>(records.files.size())})};
-  for (const lsm::Export* tree : {&records, &aside}) {
-    for (size_t i = 0; i < tree->files.size(); ++i)
-      snapshot.files.push_back({tree->names[i], tree->files[i]});
+  consensus::Snapshot snapshot{.index = durable_position(), .shares_names = true};
+  SnapshotMeta meta;
+  for (const lsm::Tree* tree : trees()) {
+    const lsm::Export all = tree->export_durable();
+    meta.push_back(all.meta);
+    for (size_t i = 0; i < all.files.size(); ++i) snapshot.files.push_back({all.names[i], all.files[i]});
   }
+  snapshot.meta = to_bytes(meta);
   return snapshot;
+}
+
+consensus::ReceivedSnapshot Store::hand_over() const {
+  consensus::ReceivedSnapshot received{durable_position(), snapshot().meta};
+  for (const lsm::Tree* tree : trees()) std::ranges::move(tree->paths(), std::back_inserter(received.paths));
+  return received;
+}
+
+consensus::ReceivedSnapshot Store::moved_to(consensus::ReceivedSnapshot snapshot, const lsm::Commit& entry,
+                                            uint64_t random) {
+  auto meta = from_bytes<SnapshotMeta>(snapshot.meta);
+  for (Bytes& tree : meta) tree = lsm::in_new_log(tree, entry, random);
+  return {entry.position, to_bytes(meta), std::move(snapshot.paths)};
+}
+
+std::vector<lsm::ComponentInfo> Store::files_of(const Bytes& meta) {
+  std::vector<lsm::ComponentInfo> files;
+  for (const Bytes& tree : from_bytes<SnapshotMeta>(meta))
+    std::ranges::move(lsm::decode_meta(tree).components, std::back_inserter(files));
+  return files;
 }
 
 Task<> Store::install(consensus::ReceivedSnapshot snapshot) {
   const auto meta = from_bytes<SnapshotMeta>(snapshot.meta);
-  const auto aside_paths = snapshot.paths.begin() + meta.record_files;
-  // A crash between the two leaves each tree whole at its own position, and replay starts from the lower.
-  co_await records_.install(meta.records, {snapshot.paths.begin(), aside_paths});
-  co_await aside_.install(meta.aside, {aside_paths, snapshot.paths.end()});
+  if (meta.size() != trees().size() || files_of(snapshot.meta).size() != snapshot.paths.size())
+    throw Error(sqlstate::kDamaged, "a snapshot's manifests do not match its files");
+  // A crash between two leaves each tree whole at its own position, and replay starts from the lowest.
+  auto paths = snapshot.paths.begin();
+  for (size_t i = 0; i < meta.size(); ++i) {
+    const auto first = std::exchange(paths, paths + lsm::decode_meta(meta[i]).components.size());
+    co_await trees()[i]->install(meta[i], {first, paths});
+  }
   header_ = {};
   change_log_.clear();
   adopt(records_.note());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "consensus/state_machine.h"
+#include "lsm/rows/manifest.h"
 #include "lsm/tree.h"
 #include "partition/routing/snapshot.h"
 
@@ -15,6 +16,9 @@ struct Entry {
   Bytes aside;
   Bytes changes;  // LoggedChanges, or nothing.
 
+  // Otherwise a backup can do without it.
+  bool changes_rows() const { return !records.empty() || !aside.empty(); }
+
   static Entry decode(Reader& in);
 };
 
@@ -25,6 +29,7 @@ class Store {
 
   lsm::Tree& records() { return records_; }
   const lsm::Tree& records() const { return records_; }
+  const lsm::Tree& aside() const { return aside_; }
   const PartitionState& header() const { return header_; }
   ChangeLog& change_log() { return change_log_; }
   bool damaged() const { return records_.damaged() || aside_.damaged(); }
@@ -49,7 +54,17 @@ class Store {
   Task<> install(consensus::ReceivedSnapshot snapshot);
   void destroy(lsm::TrashBatch& trash);
 
+  // Its durable state, for another store to install from where the files lie. Only the destructor may follow.
+  consensus::ReceivedSnapshot hand_over() const;
+  // `snapshot`, which leaves nothing to its log, as the state after `entry` of another log.
+  static consensus::ReceivedSnapshot moved_to(consensus::ReceivedSnapshot snapshot, const lsm::Commit& entry,
+                                              uint64_t random);
+  // Describes the files of a snapshot, in order.
+  static std::vector<lsm::ComponentInfo> files_of(const Bytes& meta);
+
  private:
+  // In the order of their directories, and of a snapshot's manifests and files.
+  auto trees(this auto& self) { return std::array{&self.records_, &self.aside_}; }
   Bytes take_header(const Entry& entry, Instant now);
   void adopt(const Bytes& header);
 

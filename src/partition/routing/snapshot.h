@@ -49,6 +49,8 @@ struct PartitionState {
   uint32_t last_loss = 0;     // The number of the last loss among the restatements that it has logged.
   consensus::Term led_in =
       0;  // The last term whose leader was sure to lack no seal. See Leader::end_doubt().
+  // A restore gave it its rows with the first entry at or after this position. Zero if none did.
+  lsm::Position restored_at = 0;
 
   bool has_pending() const { return changes.earliest_after(restated) < kEndOfTime; }
   // As `cutoff`, for the rows set aside, by their aside_at.

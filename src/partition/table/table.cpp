@@ -69,6 +69,13 @@ Relocation Relocation::decode(Reader& in) {
   return old;
 }
 
+void TableDef::check_is_whole() const {
+  constexpr std::string_view kNotInPrerequisiteState = "55000";
+  if (!is_restoring) return;
+  throw Error(kNotInPrerequisiteState,
+              "table \"{}\" is being restored; if that was interrupted, run the restore again", name);
+}
+
 std::vector<PartitionId> TableDef::partition_ids() const {
   std::vector<PartitionId> ids(partitions.size());
   std::iota(ids.begin(), ids.end(), 0);

@@ -123,7 +123,10 @@ struct TableDef {
   // Rises when a view's query comes to mean something else, as by new rules for a time zone. The clock then
   // restates all time.
   uint32_t meaning = 0;
+  bool is_restoring = false;  // Only the restore may read or write it, since it may lack records.
 
+  // Throws while it is being restored.
+  void check_is_whole() const;
   uint64_t definition_version() const { return version - moves; }
 
   const Replicas& replicas(PartitionId partition) const {

@@ -30,6 +30,7 @@ void mark_key(Scope& scope, std::span<const uint32_t> key) {
 
 Relation scan(Binder& binder, const partition::TablePtr& table, bool aside, const PgQuery__Alias* alias) {
   binder.environment.require(Right::kRead, table->id, table->name);
+  table->check_is_whole();
   binder.reads_records = true;
   const Schema columns = aside ? partition::aside_schema(*table) : table->schema;
   Relation relation = named(Plan(TableScan{table, row_range(0, columns.size()), aside}, columns),
@@ -60,6 +61,7 @@ std::optional<Relation> find_in_catalog(Binder& binder, const std::string& name,
   if (const auto table = state.stream_table(name)) return scan(binder, table, false, alias);
   if (const auto view = catalog::find(state.views, name)) {
     binder.environment.require(Right::kRead, view->id, name);
+    if (const auto table = catalog::find(state.tables, view->table)) table->check_is_whole();
     binder.reads_records = true;
     Schema columns = view->columns;
     columns.insert(columns.end(), {{"window_status", expr::kText}, {"missing_feeds", expr::kText}});

@@ -1,14 +1,12 @@
-// A backup's directory. See docs/internals/formats/backup.md.
+// The directory of a backup of 0.4.0 or earlier. See docs/internals/formats/backup.md.
 #pragma once
 
 #include "catalog/model/state.h"
 #include "partition/clock/reading.h"
 
-namespace millrace::backup {
+namespace millrace::backup::legacy {
 
 inline constexpr uint32_t kFormatVersion = 2;
-// Written last, so a directory without it is no backup.
-inline constexpr const char* kManifestPath = "manifest";
 
 struct SavedRows {
   uint64_t chunks = 0;
@@ -29,14 +27,6 @@ struct SavedTable {
   std::vector<SavedPartition> partitions;
   Since<3> since_3;
   std::vector<std::string> open_feeds;
-  Since<6> since_6;
-  std::vector<partition::Absence> absences;
-
-  uint64_t rows(SavedRows SavedPartition::* kind) const {
-    uint64_t rows = 0;
-    for (const SavedPartition& partition : partitions) rows += (partition.*kind).rows;
-    return rows;
-  }
 };
 
 // See partition::ClockRecord::dropped_size. A restore adds each to its table's retention.
@@ -69,4 +59,4 @@ inline std::string chunk_path(partition::TableId table, size_t partition, bool a
   return fmt::format("{}/{}-{}", partition_path(table, partition), aside ? "aside" : "records", chunk);
 }
 
-}  // namespace millrace::backup
+}  // namespace millrace::backup::legacy

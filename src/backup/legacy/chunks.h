@@ -2,10 +2,10 @@
 // manifest names.
 #pragma once
 
-#include "backup/archive.h"
+#include "backup/legacy/archive.h"
 #include "base/async.h"
 
-namespace millrace::backup {
+namespace millrace::backup::legacy {
 
 using Visit = std::function<Task<>(const Batch&)>;
 
@@ -17,4 +17,4 @@ Task<> read_records(Runtime& runtime, const partition::TableDef& table, partitio
 Task<> read_aside(Runtime& runtime, const partition::TableDef& table, partition::PartitionId partition,
                   const SavedRows& saved, Visit visit);
 
-}  // namespace millrace::backup
+}  // namespace millrace::backup::legacy

@@ -1,9 +1,9 @@
-#include "backup/chunks.h"
+#include "backup/legacy/chunks.h"
 
 #include "column/builder.h"
 #include "lsm/rows/keys.h"
 
-namespace millrace::backup {
+namespace millrace::backup::legacy {
 namespace {
 
 using partition::PartitionId;
@@ -79,4 +79,4 @@ Task<> read_aside(Runtime& runtime, const TableDef& table, PartitionId partition
   });
 }
 
-}  // namespace millrace::backup
+}  // namespace millrace::backup::legacy

@@ -1,0 +1,56 @@
+// Copying a cluster's contents to a directory or a bucket, and from there into a cluster of any size.
+//
+// All of it runs in a client, and throws Error.
+#pragma once
+
+#include "backup/store/object_store.h"
+#include "catalog/replication/client.h"
+
+namespace millrace::backup {
+
+// Gets a line for people as each part is done.
+using Report = std::function<void(const std::string&)>;
+
+// The cluster that a command works on.
+struct Session {
+  Rpc& rpc;
+  std::vector<Address> seeds;
+  Report report;
+
+  Runtime& runtime() const { return rpc.runtime(); }
+  Task<> change(catalog::Administer request) const {
+    return catalog::administer(rpc, seeds, std::move(request));
+  }
+  Task<catalog::State> state() const {
+    co_return or_throw(co_await catalog::fetch_state(rpc, seeds, 10s, {.whole = true}));
+  }
+};
+
+// A location, and this process's way to it.
+struct Place {
+  Location location;
+  ObjectStore& store;
+};
+
+// The backup holds every change acknowledged before the call, and perhaps later ones. For each table it also
+// holds a watermark that all its partitions had logged. Returns the backup's name.
+Task<std::string> save(Session session, Place place);
+
+// Removes the backups of the cluster that took `latest`, but for the newest `count`. Then deletes the files
+// that no backup needs, unless a backup or a restore is running there.
+Task<> keep_newest(Runtime& runtime, ObjectStore& store, std::string latest, size_t count, Report report);
+
+struct RestoreOptions {
+  std::string backup;    // The newest, if it is empty.
+  std::string table;     // If given, only this one and its materialized views.
+  std::string new_name;  // For that table, which then comes without its views.
+  bool with_subscriptions = true;
+};
+
+// The cluster must have none of the tables, views and subscriptions that it is to get.
+Task<> restore(Session session, Place place, RestoreOptions options);
+
+// As in "1.5 GB".
+std::string size_as_text(uint64_t bytes);
+
+}  // namespace millrace::backup

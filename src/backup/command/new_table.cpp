@@ -1,0 +1,37 @@
+#include "backup/command/loader.h"
+
+namespace millrace::backup {
+namespace {
+
+partition::TablePtr still_there(partition::TablePtr table, const std::string& name) {
+  if (!table) throw Error(sqlstate::kUndefinedTable, "table {} was dropped during the restore", name);
+  return table;
+}
+
+}  // namespace
+
+Task<> NewTable::create(partition::TableDef table, size_t partitions) {
+  table.is_restoring = true;
+  co_await session_.change({catalog::CreateTable{table, static_cast<uint32_t>(partitions)}});
+  def = still_there(catalog::find((co_await session_.state()).tables, table.name), table.name);
+}
+
+Task<> NewTable::refresh() {
+  const catalog::State state = co_await session_.state();
+  def = still_there(catalog::find(state.tables, def->id), def->name);
+}
+
+Task<> NewTable::alter(std::function<void(partition::TableDef&)> edit) {
+  for (;;) {
+    co_await refresh();
+    partition::TableDef edited = *def;
+    edit(edited);
+    try {
+      co_return co_await session_.change({catalog::AlterTable{std::move(edited)}});
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kChangedMeanwhile)) throw;
+    }
+  }
+}
+
+}  // namespace millrace::backup

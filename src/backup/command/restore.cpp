@@ -1,0 +1,346 @@
+#include <list>
+
+#include "backup/command/loader.h"
+#include "catalog/model/rollups.h"
+#include "partition/clock/client.h"
+#include "upgrade/catalog.h"
+#include "window/definition/demands.h"
+#include "window/definition/marks.h"
+#include "window/read/records.h"
+
+namespace millrace::backup {
+namespace {
+
+using partition::Outcome;
+using partition::TableDef;
+
+constexpr size_t kFeedsAtOnce = 64;
+constexpr Duration kAheadWhileRestoring = std::chrono::years(20'000);
+
+uint32_t id_of(const catalog::State& state, const std::string& relation) {
+  if (const std::optional<uint32_t> id = state.id_of(relation)) return *id;
+  throw Error(sqlstate::kUndefinedTable, "{} was dropped during the restore", relation);
+}
+
+// Records go in while nothing can make them late, future or expired. The table's time follows.
+class TableRestorer {
+ public:
+  TableRestorer(const Session& session, const Contents& contents, Loader& loader, const TableDef& original)
+      : session_(session),
+        contents_(contents),
+        loader_(loader),
+        original_(original),
+        saved_(contents.tables.at(original.id)),
+        table_(session) {}
+
+  // The table stays closed to everybody else.
+  Task<> fill() {
+    TableDef timeless = original_;
+    timeless.meaning = 0;  // Its views have published nothing here.
+    timeless.options.retention = timeless.options.idle_advance = timeless.options.feed_timeout = std::nullopt;
+    timeless.options.frozen_before.reset();
+    // It may have been lowered since a record was saved, and this cluster's clock may be behind.
+    timeless.options.max_ahead = kAheadWhileRestoring;
+    co_await table_.create(timeless, original_.partitions.size());
+
+    const uint64_t records = co_await loader_.load_records(original_, table_, {.begin = saved_.cutoff});
+    co_await restore_time();
+    // Retention keeps out of the open windows only of those views that it knows.
+    co_await restore_views();
+    co_await table_.alter([&](TableDef& table) {
+      table.options = original_.options;
+      table.options.idle_advance.reset();
+    });
+
+    const uint64_t set_aside = co_await loader_.load_aside(original_, table_);
+    // Or the first sender to come back would make the others' backlogs late.
+    co_await for_each_index(session_.runtime(), saved_.open_feeds.size(), kFeedsAtOnce, [this](size_t index) {
+      return partition::open_feed(table_.router, id(), saved_.open_feeds[index]);
+    });
+    co_await partition::close_feed(table_.router, id(), kFeed);
+    session_.report(
+        fmt::format("Table {}: {} records, and {} set aside", original_.name, records, set_aside));
+  }
+
+  Task<> open() { return table_.alter(mark_whole); }
+
+  Task<> drop() {
+    if (table_.def)
+      co_await session_.change({catalog::DropTable{.name = original_.name, .cascade = true, .id = id()}});
+  }
+
+  // Once the table's senders can be back, since its silence until then says nothing of them.
+  Task<> restore_idle_advance() {
+    if (!original_.options.idle_advance) co_return;
+    co_await table_.refresh();
+    feed::Request last_word = table_.feeds.begin(table_.def, kFeed);  // The silence is counted from this.
+    co_await last_word.finish({feed::Progress::Kind::kUnchanged});
+    co_await table_.alter([&](TableDef& table) { table.options = original_.options; });
+    co_await partition::close_feed(table_.router, id(), kFeed);
+  }
+
+ private:
+  static void mark_whole(TableDef& table) { table.is_restoring = false; }
+  partition::TableId id() const { return table_.def->id; }
+
+  Task<> restore_time() {
+    partition::Router& router = table_.router;
+    // A window that is not final yet has its first final to come.
+    partition::ChangeHistory history = saved_.changes;
+    for (partition::ChangeHistory::Entry& entry : history.entries) {
+      for (partition::Change& change : entry.changes)
+        change.seal = std::min(change.seal, saved_.watermark.value_or(kBeginningOfTime));
+    }
+    co_await partition::restore_changes(router, id(), std::move(history));
+
+    using Kind = feed::Progress::Kind;
+    feed::Request progress = table_.feeds.begin(table_.def, kFeed, {.is_restored = true});
+    co_await progress.finish(
+        {saved_.watermark ? Kind::kStated : Kind::kUnchanged, saved_.watermark.value_or(Timestamp())});
+    if (saved_.sealing && saved_.watermark) co_await partition::seal(router, id(), *saved_.watermark);
+    co_await partition::restore_absences(router, id(), saved_.absences);
+    // Views must not answer for windows that retention had cut into, even if it has been lengthened since.
+    co_await partition::expire(router, id(), saved_.cutoff);
+  }
+
+  Task<> restore_views() {
+    for (const auto& [name, def] : contents_.catalog.views) {
+      if (def->table != original_.id) continue;
+      catalog::ViewDef view = *def;
+      view.table = id();
+      co_await session_.change({catalog::CreateView{view}});
+      const partition::TablePtr saved_windows = catalog::saved_windows_of(contents_.catalog, def->id);
+      if (!saved_windows) continue;
+      view.id = id_of(co_await session_.state(), name);
+      co_await restore_saved_windows(view, *saved_windows);
+    }
+    co_await window::announce_views(table_.router, co_await session_.state(), id());
+  }
+
+  // Only those that have lost records. The view saves the others again, and so as the restored records have
+  // them.
+  Task<> restore_saved_windows(const catalog::ViewDef& view, const TableDef& original) {
+    const window::Windows windows(window::window_of(view.plan));
+    const TimeRange kept{contents_.tables.at(original.id).cutoff,
+                         window::first_whole_end(windows, saved_.cutoff)};
+    partition::Rollup rollup{
+        .view = view.id, .retention = original.rollup->retention, .meaning = original.rollup->meaning};
+    if (const auto from = saved_.saved_from.find(original.id); from != saved_.saved_from.end()) {
+      rollup.is_restored = window::first_whole_end(windows, from->second) < kept.end;
+    } else {
+      rollup.is_restored = co_await loader_.has_saved_windows(original, kept);
+    }
+    TableDef saved_in = window::define_saved_windows(*table_.def, view.name, rollup, view.id);
+    saved_in.options.retention_in_doubt = original.options.retention_in_doubt;
+    NewTable table(session_);
+    co_await table.create(std::move(saved_in), original.partitions.size());
+    co_await loader_.load_records(original, table, kept);
+    co_await partition::expire(table.router, table.def->id, kept.begin);
+    co_await table.alter(mark_whole);
+  }
+
+  const Session& session_;
+  const Contents& contents_;
+  Loader& loader_;
+  const TableDef& original_;
+  const SavedTable& saved_;
+  NewTable table_;
+};
+
+// The ids of all relations, by name.
+std::map<std::string, uint32_t> ids_in(const catalog::State& state) {
+  std::map<std::string, uint32_t> ids;
+  for (const auto& [name, def] : state.tables) {
+    if (!def->rollup) ids[name] = def->id;
+  }
+  for (const auto& [name, def] : state.reference_tables) ids[name] = def->id;
+  for (const auto& [name, def] : state.views) ids[name] = def->id;
+  for (const auto& [name, def] : state.plain_views) ids[name] = def->id;
+  return ids;
+}
+
+Task<> restore_plain_views(const Session& session, const catalog::State& original) {
+  // A view has more relations under it than any that it reads.
+  std::map<size_t, std::vector<catalog::PlainView>> in_order;
+  for (const auto& [name, view] : original.plain_views)
+    in_order[original.relations_under(view->id).size()].push_back(*view);
+  for (auto& [count, views] : in_order) {
+    const auto ids = ids_in(co_await session.state());
+    for (catalog::PlainView& view : views) {
+      view.id = 0;
+      for (catalog::PlainView::Source& source : view.sources)
+        source.id = ids.at(original.name_of(source.id).value());
+      co_await session.change({catalog::PutPlainView{std::move(view)}});
+    }
+  }
+}
+
+// Each gets a consumer group of its own, and reads its topics from their beginning. The original's group is
+// ahead of the backup, and if the original still runs, each would make the other skip messages.
+Task<> restore_sources(const Session& session, const catalog::State& original) {
+  using catalog::SourceDef;
+  const auto ids = ids_in(co_await session.state());
+  for (const auto& [name, def] : original.sources) {
+    if (def->options.empty()) {
+      session.report(fmt::format("Subscription {} was saved without its CONNECTION: create it again", name));
+      continue;
+    }
+    SourceDef source = *def;
+    source.table = ids.at(catalog::find(original.tables, def->table)->name);
+    source.options.erase(SourceDef::kGroup);
+    source.options.erase(SourceDef::kOffsetReset);
+    co_await session.change({catalog::CreateSource{std::move(source)}});
+    session.report(fmt::format("Subscription {} reads from the beginning; see millrace.subscriptions", name));
+  }
+}
+
+// In one change, and last, since a cluster that had no users asks for a login from then on.
+Task<> restore_users(const Session& session, const catalog::State& original) {
+  const auto ids_now = ids_in(co_await session.state());
+  std::map<uint32_t, uint32_t> new_ids = {{kEveryRelation, kEveryRelation}};
+  for (const auto& [name, id] : ids_in(original)) new_ids[id] = ids_now.at(name);
+
+  catalog::AddUsers add;
+  for (const auto& [name, user] : original.users) {
+    catalog::User& restored = add.users.emplace_back(*user);
+    restored.rights.clear();
+    for (const auto& [relation, rights] : user->rights) {
+      if (new_ids.contains(relation)) restored.rights[new_ids[relation]] = rights;
+    }
+  }
+  co_await session.change({std::move(add)});
+}
+
+std::string length_as_text(Duration length) {
+  if (length % 24h == 0s) return fmt::format("{} days", length / 24h);
+  return fmt::format("{} seconds", std::chrono::duration<double>(length).count());
+}
+
+// Or all that has grown too old since the backup would be deleted at once.
+void hold_retentions(catalog::State& state) {
+  for (const auto& [name, found] : auto(state.tables)) {
+    TableDef table = *found;
+    table.options.retention_in_doubt =
+        (table.rollup ? table.rollup->retention : table.options.retention).has_value();
+    catalog::put(state.tables, std::move(table));
+  }
+}
+
+void report_held_retentions(const catalog::State& state, const Report& report) {
+  for (const auto& [name, table] : state.tables) {
+    if (!table->options.retention_in_doubt) continue;
+    const auto& rollup = table->rollup;
+    report(fmt::format("Nothing in {1} expires until you run: ALTER {0} \"{1}\" SET (retention = '{2}')",
+                       rollup ? "MATERIALIZED VIEW" : "TABLE", rollup ? *state.name_of(rollup->view) : name,
+                       length_as_text(*(rollup ? rollup->retention : table->options.retention))));
+  }
+}
+
+void keep_for_dropped_views(Contents& contents, const Report& report) {
+  for (const auto& [name, found] : auto(contents.catalog.tables)) {
+    const Duration size = contents.tables.at(found->id).kept_for_dropped_view;
+    if (size == 0s || !found->options.retention) continue;
+    TableDef table = *found;
+    *table.options.retention += size + table.options.lateness;
+    report(
+        fmt::format("Table {}: its retention is now {} s, to keep what it kept for a view that was dropped",
+                    table.name, *table.options.retention / 1s));
+    catalog::put(contents.catalog.tables, std::move(table));
+  }
+}
+
+// Drops what an interrupted restore has left of the same tables, unless other names are in the way too.
+Task<> clear_the_way(const Session& session, const catalog::State& original) {
+  catalog::State present = co_await session.state();
+  std::vector<catalog::DropTable> drops;
+  for (const auto& [name, table] : auto(present.tables)) {
+    if (!table->is_restoring || table->rollup || !original.tables.contains(name)) continue;
+    drops.push_back({.name = name, .cascade = true, .id = table->id});
+    present = or_throw(catalog::changed(std::move(present), drops.back()));
+  }
+  for (const auto& [name, id] : ids_in(original)) {
+    if (present.has_relation(name))
+      throw Error(sqlstate::kDuplicateTable, "the cluster already has \"{}\"", name);
+  }
+  for (const auto& [name, source] : original.sources) {
+    if (!source->options.empty() && present.sources.contains(name))
+      throw Error(sqlstate::kDuplicateObject, "the cluster already has the subscription \"{}\"", name);
+  }
+  for (const catalog::DropTable& drop : drops) {
+    co_await session.change({drop});
+    session.report(fmt::format("Dropped table {}, which an earlier restore had not finished", drop.name));
+  }
+}
+
+// All of them or none. Nobody else can have written to them.
+Task<> fill_tables(const Session& session, std::list<TableRestorer>& tables) {
+  std::exception_ptr failure;
+  try {
+    for (TableRestorer& table : tables) co_await table.fill();
+    co_return;
+  } catch (const Error&) {
+    failure = std::current_exception();
+  }
+  try {
+    for (TableRestorer& table : tables) co_await table.drop();
+  } catch (const Error& error) {
+    session.report(fmt::format("The unfinished tables stay closed, since they could not be dropped: {}",
+                               error.message()));
+  }
+  std::rethrow_exception(failure);
+}
+
+}  // namespace
+
+Contents narrowed(Contents contents, const RestoreOptions& options) {
+  contents.catalog = upgrade::converted(std::move(contents.catalog));
+  if (!options.with_subscriptions) contents.catalog.sources.clear();
+  if (options.table.empty()) return contents;
+
+  const catalog::State all = std::exchange(contents.catalog, {});
+  const auto renamed = [&](auto table) {
+    if (!options.new_name.empty()) table.name = options.new_name;
+    return table;
+  };
+  if (const auto reference = catalog::find(all.reference_tables, options.table)) {
+    catalog::put(contents.catalog.reference_tables, renamed(*reference));
+    return contents;
+  }
+  const partition::TablePtr table = all.stream_table(options.table);
+  if (!table) throw Error(sqlstate::kUndefinedTable, "the backup has no table \"{}\"", options.table);
+  catalog::put(contents.catalog.tables, renamed(*table));
+  if (!contents.catalog.tables.contains(table->name)) return contents;  // Its views' queries name it.
+  for (const auto& [name, view] : all.views) {
+    if (view->table != table->id) continue;
+    contents.catalog.views[name] = view;
+    if (const partition::TablePtr saved = catalog::saved_windows_of(all, view->id))
+      contents.catalog.tables[saved->name] = saved;
+  }
+  return contents;
+}
+
+Task<> restore_contents(const Session& session, Contents contents, Loader& loader) {
+  keep_for_dropped_views(contents, session.report);
+  hold_retentions(contents.catalog);
+  const catalog::State& original = contents.catalog;
+  co_await clear_the_way(session, original);
+
+  std::list<TableRestorer> tables;
+  for (const auto& [name, table] : original.tables) {
+    if (!table->rollup) tables.emplace_back(session, contents, loader, *table);
+  }
+  co_await fill_tables(session, tables);
+  for (TableRestorer& table : tables) co_await table.open();
+  for (const auto& [name, table] : original.reference_tables)
+    co_await session.change({catalog::CreateReferenceTable{*table}});
+  co_await restore_plain_views(session, original);
+  co_await restore_sources(session, original);
+  for (TableRestorer& table : tables) co_await table.restore_idle_advance();
+  if (!original.users.empty()) co_await restore_users(session, original);
+  report_held_retentions(original, session.report);
+  session.report(fmt::format("Restored {} tables and {} views",
+                             tables.size() + original.reference_tables.size(),
+                             original.views.size() + original.plain_views.size()));
+}
+
+}  // namespace millrace::backup

@@ -1,0 +1,275 @@
+#include "backup/archive/lease.h"
+#include "backup/command/dispatcher.h"
+#include "partition/clock/client.h"
+#include "partition/routing/protocol.h"
+#include "window/definition/context.h"
+
+namespace millrace::backup {
+namespace {
+
+using partition::PartitionId;
+using partition::Redirects;
+
+constexpr Duration kLeaderPatience = 10s;
+constexpr Duration kSealPatience = 2s;
+constexpr int kTriesMax = 3;
+constexpr int kStartsMax = 3;
+
+// What the tables of one backup share.
+struct Saving {
+  const Session& session;
+  Dispatcher dispatcher;
+  Contents contents;
+  std::map<partition::TableId, SavedTable> previous;
+  uint64_t written_bytes = 0;
+};
+
+class TableSaver {
+ public:
+  // `placed` is the same table, by a catalog that may be newer.
+  TableSaver(Saving& saving, partition::TablePtr table, const partition::TablePtr& placed)
+      : saving_(saving),
+        catalog_(saving.contents.catalog),
+        table_(std::move(table)),
+        router_(saving.session.rpc, [placed](auto) { return placed; }) {}
+
+  Task<SavedTable> run() {
+    co_await read_clock();
+    // A partition on full disks logs no seal, and the backup then takes the last that it did.
+    co_await partition::await_level(router_, table_->id, {.sealed_through = marks_.seal()}, kSealPatience);
+    saved_.partitions.resize(table_->partitions.size());
+    co_await for_each_index(router_.runtime(), saved_.partitions.size(),
+                            kPartitionsPerNode * catalog_.nodes.size(),
+                            [this](PartitionId partition) { return save_partition(partition); });
+    for (SavedPartition& partition : saved_.partitions) take_marks(partition.header);
+    co_return saved_;
+  }
+
+ private:
+  Task<> read_clock() {
+    const partition::ClockReading clock = co_await partition::read_clock(router_, table_->id);
+    marks_ = clock.marks;
+    const partition::RestatementLog& restatements = marks_.restatements;
+    saved_ = {.watermark = marks_.watermark,
+              .sealing = marks_.sealing,
+              .absences = marks_.absences,
+              .changes = restatements.changes,
+              .kept_for_dropped_view = clock.kept_for_dropped_view,
+              .losses = {catalog_.incarnations.empty() ? 0 : catalog_.incarnations.back().id,
+                         restatements.resumed_in(),
+                         restatements.losses.empty() ? 0 : restatements.losses.back().number}};
+    for (const auto& view : std::views::values(catalog_.views)) {
+      if (const partition::RollupMark* rollup = marks_.rollups.of_view(view->plan_id()))
+        saved_.saved_from[rollup->saved_in] = rollup->from;
+    }
+    for (const partition::FeedStatus& feed : co_await partition::list_feeds(router_, table_->id)) {
+      if (feed.state == "open") saved_.open_feeds.push_back(feed.feed);
+    }
+  }
+
+  // The partition was read after the clock, and may be ahead of it or behind.
+  void take_marks(partition::PartitionState& header) {
+    if (header.seal < marks_.seal())
+      saved_.watermark =
+          header.seal == kBeginningOfTime ? std::nullopt : std::min(saved_.watermark, {header.seal});
+    saved_.cutoff = std::max(saved_.cutoff, header.cutoff);
+    const uint32_t done = marks_.restatements_done();
+    saved_.changes.add(done + 1, std::exchange(header.changes, {}).after(done),
+                       partition::RestatementLog::kLimits);
+  }
+
+  // A failure far into a large partition comes after scatter() has run out of patience, hence the tries.
+  Task<> save_partition(PartitionId partition) {
+    std::string damage;
+    const auto attempt = [&](Address node, auto) -> Task<Result<Redirects>> {
+      Result<Redirects> left = co_await copy_from(std::move(node), partition);
+      if (left || left.error().is(sqlstate::kUnavailable)) co_return left;
+      damage = fmt::format(" ({})", left.error().message());
+      co_return std::unexpected(window::for_caller(left.error()));
+    };
+    for (int tries = 0; tries < kTriesMax; ++tries) {
+      if ((co_await scatter(router_, table_->id, {partition}, kLeaderPatience, attempt)).empty()) co_return;
+    }
+    throw Error(sqlstate::kUnavailable, "{}{}", unreachable(*table_, {&partition, 1}).message(), damage);
+  }
+
+  Task<Result<Redirects>> copy_from(Address node, PartitionId partition) {
+    SavePartition request{catalog_.cluster, table_->id, partition,
+                          static_cast<uint32_t>(table_->schema.size())};
+    const auto previous = saving_.previous.find(table_->id);
+    if (previous != saving_.previous.end() && previous->second.losses == saved_.losses &&
+        partition < previous->second.partitions.size())
+      request.previous = previous->second.partitions[partition];
+    const Result<SavePartition::Reply> reply = co_await saving_.dispatcher.call(node, request);
+    if (!reply) co_return std::unexpected(reply.error());
+    saved_.partitions[partition] = reply->saved;
+    saving_.written_bytes += reply->written_bytes;
+    co_return reply->redirected;
+  }
+
+  Saving& saving_;
+  const catalog::State& catalog_;
+  partition::TablePtr table_;
+  partition::Router router_;
+  partition::ClockState marks_;
+  SavedTable saved_;
+};
+
+// Nodes tell of a move, but not once all that held a partition are gone.
+Task<SavedTable> save_table(Saving& saving, partition::TablePtr table) {
+  for (partition::TablePtr placed = table;;) {
+    std::optional<Error> failure;
+    try {
+      TableSaver saver(saving, table, placed);
+      co_return co_await saver.run();
+    } catch (const Error& error) {
+      failure = error;
+    }
+    const Result<catalog::State> present =
+        co_await catalog::fetch_state(saving.session.rpc, saving.session.seeds);
+    const partition::TablePtr moved = present ? catalog::find(present->tables, table->id) : nullptr;
+    // Leaving it out would give a catalog that never was, without what may have taken its place.
+    if (present && !moved) throw Error(sqlstate::kChangedMeanwhile, "table {} has been dropped", table->name);
+    if (!failure->is(sqlstate::kUnavailable) || !moved || moved->version <= placed->version ||
+        moved->partitions == placed->partitions)
+      throw Error(*failure);
+    placed = moved;
+  }
+}
+
+// What an unfinished restore has made must not come back as if it were whole.
+catalog::State without_unfinished(catalog::State state, const Report& report) {
+  for (const auto& [name, table] : auto(state.tables)) {
+    if (!table->is_restoring || table->rollup) continue;
+    state = or_throw(catalog::changed(std::move(state), catalog::DropTable{name, true}));
+    report(fmt::format("Table {} is left out, since it is being restored", name));
+  }
+  return state;
+}
+
+// Of the cluster's last backup. They only save work, so it does no harm if that is damaged or has just gone.
+Task<std::map<partition::TableId, SavedTable>> previous_tables(const Archive& archive, uint64_t cluster) {
+  const std::vector<std::string> names = co_await archive.names();
+  for (const std::string& name : std::views::reverse(names)) {
+    try {
+      const Manifest manifest = co_await archive.read_manifest(name);
+      if (manifest.cluster == cluster)
+        co_return co_await archive.read<decltype(Contents::tables)>(manifest.tables);
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kBadObject)) throw;
+    }
+  }
+  co_return {};
+}
+
+class Backup {
+ public:
+  Backup(const Session& session, const Place& place)
+      : session_(session),
+        place_(place),
+        archive_(session.runtime(), place.store),
+        lease_(session.runtime(), place.store, Lease::Kind::kUse) {}
+
+  Task<std::string> run() {
+    co_await session_.state();  // Nothing is written for one who may not take a backup.
+    co_await archive_.claim();
+    co_await lease_.release_after(try_until_whole());
+    co_return name_;
+  }
+
+ private:
+  // Starting over costs little, since the files are there.
+  Task<> try_until_whole() {
+    for (int starts = 1;; ++starts) {
+      try {
+        co_return co_await try_once();
+      } catch (const Error& error) {
+        if (!error.is(sqlstate::kChangedMeanwhile)) throw;
+        if (starts == kStartsMax)
+          throw Error(sqlstate::kCancelled, "{}, and the backup has begun {} times", error.message(), starts);
+        session_.report(fmt::format("The backup starts over, since {}", error.message()));
+      }
+    }
+  }
+
+  Task<> try_once() {
+    co_await hold_lease();
+    const Timestamp began_at = session_.runtime().wall_time();
+    Saving saving{session_,
+                  {session_, place_, lease_.key()},
+                  {without_unfinished(co_await session_.state(), session_.report)}};
+    const catalog::State& state = saving.contents.catalog;
+    saving.previous = co_await previous_tables(archive_, state.cluster);
+    co_await save_tables(saving);
+    const Manifest manifest = co_await archive_.write_contents(
+        {.began_at = began_at, .new_bytes = saving.written_bytes}, saving.contents);
+    co_await publish(manifest);
+
+    const size_t streams =
+        std::ranges::count_if(state.tables, [](const auto& named) { return !named.second->rollup; });
+    session_.report(
+        fmt::format("Saved {} tables, {} views and {} users as backup {}: {}, of which {} are new",
+                    streams + state.reference_tables.size(), state.views.size() + state.plain_views.size(),
+                    state.users.size(), name_, size_as_text(manifest.bytes),
+                    size_as_text(std::min(manifest.new_bytes, manifest.bytes))));
+  }
+
+  Task<> save_tables(Saving& saving) {
+    // A window is saved before any of its records expires, so those that the records lack are there by then.
+    const auto all = std::views::values(saving.contents.catalog.tables);
+    std::vector<partition::TablePtr> tables(all.begin(), all.end());
+    std::ranges::sort(tables, {},
+                      [](const auto& table) { return std::pair(table->rollup.has_value(), table->name); });
+    for (const partition::TablePtr& table : tables) {
+      const SavedTable& saved = saving.contents.tables[table->id] = co_await save_table(saving, table);
+      session_.report(fmt::format("Table {}: {} records, and {} set aside", table->name,
+                                  saved.total(&SavedPartition::records),
+                                  saved.total(&SavedPartition::set_aside)));
+    }
+  }
+
+  Task<> hold_lease() {
+    if (lease_.is_unbroken()) co_return;
+    co_await lease_.take();
+    co_await lease_.await_rivals();
+  }
+
+  // The lease may have lapsed while the files were copied. It need hold only from here on.
+  Task<> publish(const Manifest& manifest) {
+    co_await hold_lease();
+    const Folder folder =
+        co_await Folder::list(archive_.runtime, archive_.store, cluster_prefix(manifest.cluster));
+    for (const StoredFile& file : co_await archive_.files_of(manifest)) {
+      if (!folder.has(file))
+        throw Error(sqlstate::kChangedMeanwhile, "its file {} has been deleted", file.name);
+    }
+    name_ = co_await archive_.next_name(manifest.began_at);
+    if (lease_.is_unbroken()) co_await archive_.write_manifest(name_, manifest);
+    if (lease_.is_unbroken()) co_return;
+    co_await archive_.store.remove(Archive::key_of(name_));
+    throw Error(sqlstate::kChangedMeanwhile, "its lease on the location has lapsed");
+  }
+
+  const Session& session_;
+  const Place& place_;
+  Archive archive_;
+  Lease lease_;
+  std::string name_;
+};
+
+}  // namespace
+
+Task<std::string> save(Session session, Place place) {
+  Backup backup(session, place);
+  co_return co_await backup.run();
+}
+
+std::string size_as_text(uint64_t bytes) {
+  for (const auto& [unit, name] : {std::pair(1e12, "TB"), {1e9, "GB"}, {1e6, "MB"}, {1e3, "kB"}}) {
+    if (static_cast<double>(bytes) >= unit)
+      return fmt::format("{:.1f} {}", static_cast<double>(bytes) / unit, name);
+  }
+  return fmt::format("{} bytes", bytes);
+}
+
+}  // namespace millrace::backup

@@ -1,0 +1,13 @@
+// Reads arbitrary replies of S3.
+#include "backup/store/s3_reply.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  const std::string_view xml(reinterpret_cast<const char*>(data), size);
+  millrace::backup::parse_s3_error(xml);
+  try {
+    millrace::backup::parse_s3_page(xml);
+  } catch (const millrace::Error&) {
+    return 0;
+  }
+  return 0;
+}

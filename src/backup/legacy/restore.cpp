@@ -1,0 +1,140 @@
+#include "backup/legacy/restore.h"
+
+#include "backup/command/loader.h"
+#include "backup/legacy/chunks.h"
+#include "column/flags.h"
+
+namespace millrace::backup::legacy {
+namespace {
+
+using partition::Outcome;
+using partition::TableDef;
+
+constexpr const char* kUnknownFeeds = "before-the-backup";
+constexpr size_t kPartitionsAtOnce = 8;
+constexpr Duration kWritePatience = 10min;
+
+Rows rows_within(const TableDef& table, const Batch& batch, TimeRange kept) {
+  const auto times = batch.columns[table.event_time].as<int64_t>();
+  return rows_where(batch.rows, [&](size_t row) { return kept.contains(timestamp(times[row])); });
+}
+
+Task<> send_records(const TableDef& table, feed::Request& request, const Batch& batch, TimeRange kept) {
+  const Rows rows = rows_within(table, batch, kept);
+  if (rows.empty()) co_return;
+  for (const Outcome outcome : co_await request.write(batch.take(rows), kWritePatience)) {
+    if (outcome == Outcome::kSaved || outcome == Outcome::kDuplicate) continue;
+    throw Error(sqlstate::kCancelled, "a record of table {} came back {}", table.name, name_of(outcome));
+  }
+}
+
+// Each keeps its reason. Judged again, it might enter the table.
+Task<> send_aside(const TableDef& table, feed::Request& request, const Batch& batch) {
+  const size_t columns = table.schema.size();
+  for (const Outcome reason : feed::kAsideReasons) {
+    Batch rows = batch.take(rows_where(
+        batch.rows, [&](size_t row) { return batch.columns[columns].string(row) == name_of(reason); }));
+    if (rows.rows == 0) continue;
+    if (reason == Outcome::kInvalid) {
+      std::vector<std::string> raw(rows.rows);
+      for (size_t row = 0; row < rows.rows; ++row) raw[row] = rows.columns.back().string(row);
+      co_await request.write_invalid(std::move(raw), kWritePatience);
+    } else {
+      Column matchings = rows.columns.back();
+      rows.columns.resize(columns);
+      co_await request.write_aside(std::move(rows), reason, kWritePatience, std::move(matchings));
+    }
+  }
+  if (request.tally()[Outcome::kUnacknowledged] > 0)
+    throw Error(sqlstate::kUnavailable, "records set aside in table {} are unacknowledged", table.name);
+}
+
+// Sends the rows as any feed would.
+class RowLoader final : public Loader {
+ public:
+  RowLoader(Runtime& runtime, const Manifest& manifest) : runtime_(runtime), manifest_(manifest) {}
+
+  Task<uint64_t> load_records(const TableDef& original, NewTable& table, TimeRange kept) override {
+    feed::Request request = table.feeds.begin(table.def, original.rollup ? "" : kFeed, {.is_restored = true});
+    co_await each_batch(original, false,
+                        [&](const Batch& batch) { return send_records(original, request, batch, kept); });
+    co_await request.finish({feed::Progress::Kind::kUnchanged});
+    co_return request.tally()[Outcome::kSaved] + request.tally()[Outcome::kDuplicate];
+  }
+
+  Task<uint64_t> load_aside(const TableDef& original, NewTable& table) override {
+    feed::Request request = table.feeds.begin(table.def, kFeed, {.is_restored = true});
+    co_await each_batch(original, true,
+                        [&](const Batch& batch) { return send_aside(original, request, batch); });
+    co_await request.finish({feed::Progress::Kind::kUnchanged});
+    co_return request.tally().set_aside();
+  }
+
+  // Before 0.4.0 only its rows tell, which an empty window does not leave.
+  Task<bool> has_saved_windows(const TableDef& original, TimeRange ends) override {
+    bool has_any = false;
+    co_await each_batch(original, false, [&](const Batch& batch) -> Task<> {
+      has_any |= !rows_within(original, batch, ends).empty();
+      co_return;
+    });
+    co_return has_any;
+  }
+
+ private:
+  Task<> each_batch(const TableDef& table, bool aside, const Visit& send) {
+    const std::vector<SavedPartition>& saved = manifest_.tables.at(table.id).partitions;
+    co_await for_each_index(runtime_, saved.size(), kPartitionsAtOnce, [&](size_t partition) {
+      return aside ? read_aside(runtime_, table, partition, saved[partition].aside, send)
+                   : read_records(runtime_, table, partition, saved[partition].records, send);
+    });
+  }
+
+  Runtime& runtime_;
+  const Manifest& manifest_;
+};
+
+Contents contents_of(const Manifest& manifest) {
+  Contents contents{manifest.catalog};
+  for (const auto& [id, table] : manifest.tables) {
+    contents.tables[id] = {.watermark = table.watermark,
+                           .sealing = table.sealing,
+                           .cutoff = table.cutoff,
+                           .open_feeds = table.open_feeds,
+                           .saved_from = manifest.saved_from};
+  }
+  for (const auto& [id, size] : manifest.dropped_views.window_sizes)
+    contents.tables[id].kept_for_dropped_view = size;
+  return contents;
+}
+
+// A backup from before 0.4.0 does not name its open feeds. So one stands in for them, or the first sender to
+// come back would make the others' backlogs late.
+void add_unknown_feeds(Contents& contents, const Report& report) {
+  for (const auto& [name, table] : contents.catalog.tables) {
+    backup::SavedTable& saved = contents.tables.at(table->id);
+    if (table->rollup || !saved.sealing) continue;
+    saved.open_feeds = {kUnknownFeeds};
+    report(fmt::format(
+        "The backup does not name the feeds of {0}, so its finals wait as for one that is silent. "
+        "Once each is back, run: CALL close_feed('{0}', '{1}')",
+        name, kUnknownFeeds));
+  }
+}
+
+}  // namespace
+
+Task<> restore(Session session, RestoreOptions options) {
+  if (!options.backup.empty())
+    throw Error(sqlstate::kInvalidParameter,
+                "the directory is one backup of an earlier release, so leave out --backup");
+  const std::optional<Bytes> document =
+      read_document(session.runtime().disk(), kManifestPath, kFormatVersion);
+  if (!document) throw Error(sqlstate::kInvalidParameter, "the directory holds no finished backup");
+  const auto manifest = from_stored<Manifest>(*document);
+  Contents contents = narrowed(contents_of(manifest), options);
+  if (stored_reader(*document).layout() < 3) add_unknown_feeds(contents, session.report);
+  RowLoader loader(session.runtime(), manifest);
+  co_await restore_contents(session, std::move(contents), loader);
+}
+
+}  // namespace millrace::backup::legacy

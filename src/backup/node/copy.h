@@ -1,0 +1,24 @@
+// Moves one partition's files between a node and a backup's location.
+#pragma once
+
+#include "backup/node/protocol.h"
+#include "base/semaphore.h"
+#include "partition/replica/replica.h"
+
+namespace millrace::backup {
+
+struct CopyContext {
+  Archive archive;
+  lsm::Scheduler& scheduler;
+  Semaphore& pieces;  // That the node may have in memory.
+};
+
+// `image` is the replica's.
+Task<SavePartition::Reply> upload(const CopyContext& context, partition::Replica& replica,
+                                  partition::Image image, const SavePartition& request);
+
+// Returns what Replica::restore() takes. The files lie under `directory`.
+Task<consensus::ReceivedSnapshot> download(const CopyContext& context, partition::TablePtr table,
+                                           const RestorePartition& request, std::string directory);
+
+}  // namespace millrace::backup

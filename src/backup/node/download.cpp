@@ -1,0 +1,152 @@
+#include <filesystem>
+#include <numeric>
+
+#include "backup/node/copy.h"
+
+namespace millrace::backup {
+namespace {
+
+using partition::Entry;
+using partition::LogEntries;
+
+constexpr size_t kFilesAtOnce = 8;
+constexpr uint64_t kFreeBytesMin = 256 << 20;
+constexpr Duration kPollInterval = 10ms;
+
+// Opens the image as a replica would after a restart, in a store of its own, and flushes all of it.
+class Download {
+ public:
+  Download(const CopyContext& context, partition::TablePtr table, std::string directory)
+      : context_(context),
+        runtime_(context.archive.runtime),
+        table_(std::move(table)),
+        directory_(std::move(directory)) {}
+
+  Task<consensus::ReceivedSnapshot> run(const RestorePartition& request) {
+    const SavedImage image = co_await context_.archive.read<SavedImage>(request.saved.image);
+    require_room(runtime_.disk(), request.saved.bytes, kFreeBytesMin);
+    co_await on_disk([directory = directory_](Disk& disk) { disk.make_directory(directory); });
+    const std::vector<StoredFile> files = image.files();
+    co_await for_each_index(runtime_, files.size(), kFilesAtOnce, [&](size_t i) { return fetch(files[i]); });
+
+    const std::unique_ptr<partition::Store> whole = make_store("whole");
+    consensus::ReceivedSnapshot stored{.meta = image.meta};
+    for (const StoredFile& file : image.components) stored.paths.push_back(path_of(file));
+    co_await whole->install(std::move(stored));
+    whole->widen(*table_);
+    co_await replay(*whole, image);
+    if (!request.only) co_return co_await finish(*whole);
+
+    const std::unique_ptr<partition::Store> part = make_store("part");
+    co_await copy_records(whole->records().snapshot(), *request.only, *part);
+    co_return co_await finish(*part);
+  }
+
+ private:
+  template <class Work>
+  Task<std::invoke_result_t<Work&, Disk&>> on_disk(Work work) {
+    return offload(runtime_, Priority::kScan, [&disk = runtime_.disk(), work] { return work(disk); });
+  }
+
+  std::string path_of(const StoredFile& file) const {
+    return fmt::format("{}/{}", directory_, std::filesystem::path(file.name).filename().native());
+  }
+
+  Task<> fetch(StoredFile stored) {
+    const std::shared_ptr<File> file =
+        co_await on_disk([path = path_of(stored)](Disk& disk) { return disk.open(path, OpenMode::kWrite); });
+    for (size_t piece = 0; piece < stored.pieces(); ++piece) {
+      const Semaphore::Permit permit = co_await context_.pieces.acquire();
+      const Bytes contents = co_await read_piece(runtime_, context_.archive.store, stored, piece);
+      co_await on_disk([file, piece, contents](Disk& disk) {
+        require_room(disk, contents.size(), kFreeBytesMin);
+        file->write(piece * StoredFile::kPieceBytes, contents.view());
+        file->sync();
+      });
+      runtime_.metrics()["backup_restored_bytes_total"] += std::ssize(contents);
+    }
+  }
+
+  std::unique_ptr<partition::Store> make_store(std::string_view name) const {
+    std::vector<std::string> trees = partition::paths_of(table_->id, 0);
+    for (size_t i = 0; i < trees.size(); ++i) trees[i] = fmt::format("{}/{}-{}", directory_, name, i);
+    return std::make_unique<partition::Store>(context_.scheduler, trees, *table_,
+                                              std::make_shared<partition::ChangeLogPool>(runtime_.memory()),
+                                              nullptr);
+  }
+
+  Task<LogEntries> read_log(const StoredFile& file) {
+    return on_disk([path = path_of(file), bytes = file.bytes](Disk& disk) {
+      return from_stored<LogEntries>(disk.open(path, OpenMode::kRead)->read(0, bytes));
+    });
+  }
+
+  Task<LogEntries> reread_records(lsm::Position first, lsm::Position /*last*/) {
+    LogEntries entries = co_await read_log(log_.lower_bound(first)->second);
+    std::erase_if(entries, [&](const auto& entry) { return entry.first < first; });
+    for (auto& [position, bytes] : entries) bytes = from_bytes<Entry>(std::move(bytes)).records;
+    co_return entries;
+  }
+
+  // The rows are left in the files until they are decoded, since this node may have less memory than theirs
+  // had.
+  Task<> replay(partition::Store& store, const SavedImage& image) {
+    store.records().set_log(std::bind_front(&Download::reread_records, this));
+    store.records().expect_to_lead(false);
+    for (const StoredFile& file : image.log) {
+      const LogEntries entries = co_await read_log(file);
+      for (const auto& [position, entry] : entries)
+        store.follow(position, from_bytes<Entry>(entry), runtime_.now());
+      if (!entries.empty()) log_[entries.back().first] = file;
+      store.change_log().clear();
+    }
+    store.follow(image.position, {}, runtime_.now());
+    co_await store.catch_up();
+  }
+
+  Task<> copy_records(lsm::Snapshot from, TimeRange time, partition::Store& to) {
+    lsm::ScanSpec spec{.time = time, .columns = std::vector<uint32_t>(table_->schema.size())};
+    std::iota(spec.columns.begin(), spec.columns.end(), 0);
+    for (std::unique_ptr<lsm::Cursor>& owned : from.scan(spec)) {
+      const std::shared_ptr<lsm::Cursor> cursor = std::move(owned);
+      while (const auto batch =
+                 co_await offload(runtime_, Priority::kScan, [cursor] { return cursor->next(); })) {
+        if (batch->rows == 0) continue;
+        to.follow(to.records().position() + 1, {.records = to_bytes(*batch)}, runtime_.now());
+        co_await to.catch_up();
+        while (!context_.scheduler.has_room()) co_await await_flushes(to);
+      }
+    }
+  }
+
+  Task<consensus::ReceivedSnapshot> finish(partition::Store& store) {
+    for (const lsm::Position end = store.records().position(); store.durable_position() < end;) {
+      store.persist_through(end);
+      co_await await_flushes(store);
+    }
+    co_return store.hand_over();
+  }
+
+  Task<> await_flushes(const partition::Store& store) {
+    if (store.damaged()) throw Error(sqlstate::kIo, "the disk has damaged a file that was being restored");
+    if (!context_.scheduler.has_disk_room() || context_.scheduler.is_stuck())
+      throw Error(sqlstate::kIo, "the disk is full, or takes no writes");
+    return sleep(runtime_, kPollInterval);
+  }
+
+  const CopyContext& context_;
+  Runtime& runtime_;
+  partition::TablePtr table_;
+  std::string directory_;
+  std::map<lsm::Position, StoredFile> log_;  // By the position of its last entry.
+};
+
+}  // namespace
+
+Task<consensus::ReceivedSnapshot> download(const CopyContext& context, partition::TablePtr table,
+                                           const RestorePartition& request, std::string directory) {
+  Download download(context, std::move(table), std::move(directory));
+  co_return co_await download.run(request);
+}
+
+}  // namespace millrace::backup

@@ -1,0 +1,96 @@
+// What the commands ask of nodes. It has them reach any path or endpoint, so all of it needs an administrator
+// of the whole cluster.
+#pragma once
+
+#include "backup/archive/manifest.h"
+
+namespace millrace::backup {
+
+// A node that fails is noticed by its silence, long before this.
+inline constexpr Duration kCopyTimeMax = 24h;
+
+// The node opens the location itself. It must find `proof` there, or it has only a namesake.
+struct Direct {
+  Location location;
+  std::string proof;
+};
+
+// The caller makes the node's calls to the store, which it fetches by NextStoreCall.
+struct Relayed {
+  uint64_t channel = 0;
+};
+
+using Access = std::variant<Direct, Relayed>;
+
+// Has a partition's leader store what the location lacks of it.
+struct SavePartition {
+  struct Reply {
+    partition::Redirects redirected;  // If so, there is nothing else.
+    SavedPartition saved;
+    uint64_t written_bytes = 0;
+  };
+
+  static constexpr std::string_view kName = "backup.save";
+
+  uint64_t cluster = 0;
+  partition::TableId table = 0;
+  partition::PartitionId partition = 0;
+  uint32_t columns = 0;                    // It fails with kChangedMeanwhile if the table has more.
+  std::optional<SavedPartition> previous;  // From the same log.
+  Access access;
+
+  Permission permission() const { return {Right::kAdmin}; }
+};
+
+// As Replica::is_restored() and can_restore().
+struct CheckRestored {
+  struct Reply {
+    bool is_restored = false;
+    bool can_restore = false;
+  };
+
+  static constexpr std::string_view kName = "backup.check";
+
+  partition::TableId table = 0;
+  partition::PartitionId partition = 0;
+
+  Permission permission() const { return {Right::kAdmin}; }
+};
+
+// Has a replica fetch an image and give it to its partition, if it can. The table must be one that is being
+// restored.
+struct RestorePartition {
+  static constexpr std::string_view kName = "backup.restore";
+  using Reply = std::monostate;
+
+  partition::TableId table = 0;
+  partition::PartitionId partition = 0;
+  SavedPartition saved;
+  std::optional<TimeRange> only;  // Then it takes just the records of this time.
+  Access access;
+
+  Permission permission() const { return {Right::kAdmin}; }
+};
+
+struct StoreCall {
+  enum class Kind : uint8_t { kGet, kPut, kList };
+
+  uint64_t number = 0;
+  Kind kind = Kind::kGet;
+  std::string key;
+  Bytes contents;
+};
+
+// Gives the result of a relayed call, and waits for another.
+struct NextStoreCall {
+  static constexpr std::string_view kName = "backup.next_call";
+  using Reply = StoreCall;
+
+  uint64_t channel = 0;
+  uint64_t answered = 0;  // The number of that call. Zero at first.
+  std::optional<Bytes> result;
+
+  Permission permission() const { return {Right::kAdmin}; }
+};
+
+}  // namespace millrace::backup

@@ -1,0 +1,117 @@
+#include "backup/node/service.h"
+
+#include "backup/node/copy.h"
+#include "backup/node/relay.h"
+#include "catalog/model/change.h"
+#include "consensus/snapshots.h"
+#include "partition/host/hosted_table.h"
+
+namespace millrace::backup {
+namespace {
+
+size_t pieces_for(const MemoryBudget& memory) {
+  constexpr size_t kPiecesMax = 16;
+  return std::clamp<size_t>(memory.limit_bytes() / 16 / StoredFile::kPieceBytes, 1, kPiecesMax);
+}
+
+// A request keeps both alive, since a replica refers to its table.
+struct Held {
+  std::shared_ptr<partition::HostedTable> table;
+  std::shared_ptr<partition::Replica> replica;  // Null if the node has none.
+};
+
+}  // namespace
+
+class Service::Impl {
+ public:
+  Impl(Rpc& rpc, partition::Host& partitions, lsm::Scheduler& scheduler, OpenStore open_store)
+      : runtime_(rpc.runtime()),
+        partitions_(partitions),
+        scheduler_(scheduler),
+        open_store_(std::move(open_store)),
+        pieces_(runtime_, pieces_for(runtime_.memory())),
+        handlers_{rpc.serve<SavePartition>(std::bind_front(&Impl::save, this)),
+                  rpc.serve<CheckRestored>(std::bind_front(&Impl::check, this)),
+                  rpc.serve<RestorePartition>(std::bind_front(&Impl::restore, this)),
+                  rpc.serve<NextStoreCall>(std::bind_front(&Impl::next_call, this))} {}
+
+ private:
+  Held find(partition::TableId id, partition::PartitionId partition) const {
+    const std::shared_ptr<partition::HostedTable> table = partitions_.find(id);
+    const auto found = table->replicas().find(partition);
+    return {table, found == table->replicas().end() ? nullptr : found->second};
+  }
+
+  // Either the request or its relay may come first.
+  std::shared_ptr<RelayedStore> channel(uint64_t number) {
+    std::erase_if(channels_, [](const auto& entry) { return entry.second.expired(); });
+    std::shared_ptr<RelayedStore> store = channels_[number].lock();
+    if (!store) channels_[number] = store = std::make_shared<RelayedStore>(runtime_);
+    return store;
+  }
+
+  Task<std::shared_ptr<ObjectStore>> open(const Access& access) {
+    if (const auto* relayed = std::get_if<Relayed>(&access)) co_return channel(relayed->channel);
+    const auto& [location, proof] = std::get<Direct>(access);
+    std::shared_ptr<ObjectStore> store = open_store_ ? open_store_(location) : nullptr;
+    if (!store || !co_await store->get(proof))
+      throw Error(sqlstate::kStoreFailed, "it does not have the same files");
+    co_return store;
+  }
+
+  Task<StoreCall> next_call(Caller /*caller*/, NextStoreCall request) {
+    const std::shared_ptr<RelayedStore> store = channel(request.channel);
+    co_return co_await store->serve(std::move(request));
+  }
+
+  Task<SavePartition::Reply> save(Caller /*caller*/, SavePartition request) {
+    const std::shared_ptr<ObjectStore> store = co_await open(request.access);
+    const Held held = find(request.table, request.partition);
+    std::optional<partition::Image> image;
+    if (held.replica) image = co_await held.replica->take_image();
+    if (!image) co_return SavePartition::Reply{{held.table->redirect(request.partition)}};
+    if (held.replica->store().records().shape().types.size() > request.columns)
+      throw Error(sqlstate::kChangedMeanwhile, "table {} has been altered", held.table->table()->name);
+    const CopyContext context{{runtime_, *store}, scheduler_, pieces_};
+    co_return co_await upload(context, *held.replica, std::move(*image), request);
+  }
+
+  Task<CheckRestored::Reply> check(Caller /*caller*/, CheckRestored request) {
+    const Held held = find(request.table, request.partition);
+    if (!held.replica) co_return {};
+    co_return {held.replica->is_restored(), held.replica->can_restore()};
+  }
+
+  Task<std::monostate> restore(Caller /*caller*/, RestorePartition request) {
+    const std::shared_ptr<ObjectStore> store = co_await open(request.access);
+    const Held held = find(request.table, request.partition);
+    const partition::TablePtr table = held.table->table();
+    if (!table->is_restoring)
+      throw Error(sqlstate::kInvalidParameter, "table {} is not being restored", table->name);
+    if (!held.replica || !held.replica->can_restore()) co_return {};
+
+    const std::string directory =
+        fmt::format("{}/restore-{:016x}", consensus::Snapshots::kStagingDirectory, runtime_.random());
+    const auto until_done =
+        on_release([storage = scheduler_.storage(), directory] { storage->discard(directory); });
+    const CopyContext context{{runtime_, *store}, scheduler_, pieces_};
+    consensus::ReceivedSnapshot files = co_await download(context, table, request, directory);
+    co_await held.replica->restore(std::move(files), request.saved.header);
+    co_return {};
+  }
+
+  Runtime& runtime_;
+  partition::Host& partitions_;
+  lsm::Scheduler& scheduler_;
+  OpenStore open_store_;
+  Semaphore pieces_;
+  std::map<uint64_t, std::weak_ptr<RelayedStore>> channels_;
+  std::vector<std::shared_ptr<void>> handlers_;
+};
+
+Service::Service(Rpc& rpc, partition::Host& partitions, lsm::Scheduler& scheduler, OpenStore open_store)
+    : impl_(std::make_unique<Impl>(rpc, partitions, scheduler, std::move(open_store))) {}
+
+Service::~Service() = default;
+
+}  // namespace millrace::backup

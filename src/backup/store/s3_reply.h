@@ -1,0 +1,24 @@
+// The XML that S3 answers with.
+#pragma once
+
+#include "backup/store/object_store.h"
+
+namespace millrace::backup {
+
+struct S3Page {
+  std::vector<ObjectInfo> objects;
+  std::string next;  // The token for the next page. Empty if this is the last.
+};
+
+// Of ListObjectsV2. Throws kStoreFailed unless it is whole, since what a list leaves out may be deleted.
+S3Page parse_s3_page(std::string_view xml);
+
+// Both are empty if it is not one of S3's errors.
+struct S3Error {
+  std::string code;
+  std::string message;
+};
+
+S3Error parse_s3_error(std::string_view xml);
+
+}  // namespace millrace::backup

@@ -1,0 +1,274 @@
+"""Directories and buckets that hold many backups, and what can go wrong with them."""
+
+import itertools
+import subprocess
+from collections.abc import Callable
+from datetime import timedelta
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from harness import s3
+from harness.cluster import PROGRAM, Cluster, Node, eventually, millrace
+from harness.s3 import URL, held_up
+
+
+def add(node: Node, first: int, last: int) -> None:
+    node.sql("""CREATE TABLE IF NOT EXISTS t (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))
+                WITH (event_time = 'ts', partitions = 3)""")
+    node.sql(f"INSERT INTO t SELECT g, '2024-01-01Z', md5(g::text) FROM generate_series({first}, {last}) g")
+
+
+def held(node: Node, table: str = "t") -> int:
+    """How many records it has, which must be the first that add() makes."""
+    [(count, last, right)] = node.sql(
+        f"SELECT count(*), max(id), count(DISTINCT id) FILTER (WHERE note = md5(id::text)) FROM {table}")
+    assert count == last == right
+    return int(count)
+
+
+def names(location: object, **options: Any) -> list[str]:
+    listed = millrace("backup", location, "--list", **options).stdout
+    return [line.split()[0] for line in listed.splitlines()[1:]]
+
+
+def files(directory: Path) -> dict[tuple[Path, int], int]:
+    """Their sizes. One that is written again has another key."""
+    found = {path: path.stat() for path in directory.rglob("*") if path.is_file()}
+    return {(path, status.st_mtime_ns): status.st_size for path, status in found.items()}
+
+
+def bytes_written(cluster: Cluster, directory: Path) -> int:
+    before = files(directory)
+    cluster.run("backup", directory)
+    return sum(size for key, size in files(directory).items() if key not in before)
+
+
+def test_a_backup_writes_only_what_is_new(cluster: Cluster, tmp_path: Path) -> None:
+    add(cluster[0], 1, 300_000)
+    first = bytes_written(cluster, tmp_path)
+    [(stored,)] = cluster[0].sql("SELECT sum(bytes) FROM millrace.replicas WHERE role = 'leader'")
+    assert first < 1.05 * int(stored)
+    assert bytes_written(cluster, tmp_path) < first / 100
+    cluster[1].kill()
+    assert bytes_written(cluster, tmp_path) < first / 100
+    cluster[1].start()
+    add(cluster[0], 300_001, 303_000)
+    assert bytes_written(cluster, tmp_path) < first / 20
+
+    oldest, *_, newest = names(tmp_path)
+    cluster.run("restore", tmp_path, "--table", "t", "--as", "old", "--backup", oldest)
+    assert newest in cluster.run("restore", tmp_path, "--table", "t", "--as", "new").stdout
+    cluster.restart()
+    cluster[0].kill()
+    assert [held(cluster[1], table) for table in ('"old"', '"new"')] == [300_000, 303_000]
+
+
+def test_one_table_comes_with_its_views_and_nothing_else(cluster: Cluster, tmp_path: Path) -> None:
+    node = cluster[0]
+    add(node, 1, 10)
+    node.sql("""CREATE MATERIALIZED VIEW v AS
+                    SELECT window_end, count(*) AS n FROM TUMBLE(t, ts, '1 hour') GROUP BY 1;
+                CREATE TABLE colours (name text PRIMARY KEY); INSERT INTO colours VALUES ('red')""")
+    cluster.run("backup", tmp_path)
+    node.sql("DROP TABLE t, colours CASCADE")
+    for arguments, complaint in [(["--table", "v"], 'no table "v"'), (["--backup", "x"], 'no backup "x"'),
+                                 (["--as", "u"], "--table")]:
+        assert complaint in cluster.run("restore", tmp_path, *arguments, check=False).stderr
+
+    cluster.run("restore", tmp_path, "--table", "t")
+    cluster.run("restore", tmp_path, "--table", "colours", "--as", "hues")
+    assert node.sql("SELECT n, name FROM v, hues") == [(10, "red")]
+    assert node.http("/v1/sql", "TABLE colours").status == 404
+
+
+def test_a_directory_that_only_the_command_has(cluster: Cluster, tmp_path: Path) -> None:
+    add(cluster[0], 1, 300_000)
+    directory = "/proc/self/cwd/only-here"   # Each process has its own.
+    assert "through this process" in cluster.run("backup", directory, cwd=tmp_path).stdout
+    assert not Path(directory).exists()
+    cluster.run("restore", directory, "--table", "t", "--as", "u", cwd=tmp_path)
+    assert held(cluster[0], "u") == 300_000
+
+
+def test_a_bad_object_fails_a_restore_by_name_and_leaves_nothing(cluster: Cluster, tmp_path: Path) -> None:
+    node = cluster[0]
+    node.sql("CREATE TABLE a (ts timestamptz PRIMARY KEY) WITH (event_time = ts, partitions = 1)")
+    add(node, 1, 100_000)
+    cluster.run("backup", tmp_path)
+    component, other, *_ = sorted(tmp_path.rglob("*.component.0"))
+    component.unlink()
+    cluster.run("backup", tmp_path)   # It writes that again.
+    node.sql("DROP TABLE a, t")
+
+    image, manifest = max(tmp_path.rglob("*.image.0")), max(tmp_path.glob("backups/*"))
+    for path, damaged in [(component, None), (component, other.read_bytes()), (image, b""),
+                          (component, component.read_bytes().replace(b"Millrace", b"Millface")),
+                          (manifest, manifest.read_bytes()[:-1])]:
+        whole = path.read_bytes()
+        path.unlink() if damaged is None else path.write_bytes(damaged)
+        refused = cluster.run("restore", tmp_path, check=False)
+        assert refused.returncode == 1 and str(path.relative_to(tmp_path)) in refused.stderr
+        assert node.sql("SELECT table_name FROM millrace.tables") == []
+        path.write_bytes(whole)
+    cluster.run("restore", tmp_path)
+    assert held(node) == 100_000
+    eventually(lambda: not any(path for each in cluster.nodes for path in each.data.glob("incoming/*")))
+
+
+@pytest.mark.skipif(not s3.MINIO, reason="MinIO is missing; see docs/internals/testing.md")
+def test_minio(cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    url = f"{URL}/a b+c&d=é/nightly/"
+    with s3.minio(tmp_path) as environment:
+        for count in 1, 2, 3:
+            add(cluster[0], 1, count * 100_000)
+            assert "this process" not in cluster.run("backup", url, "--keep", 2, env=environment).stdout
+        older, _ = names(url, env=environment)
+        target = make_cluster()
+        target.form()
+        target.run("restore", url, "--backup", older, env=environment)
+        assert held(target[0]) == 200_000
+
+        wrong = environment | {"AWS_SECRET_ACCESS_KEY": "wrong"}
+        assert "SignatureDoesNotMatch" in cluster.run("backup", url, env=wrong, check=False).stderr
+        assert "NoSuchBucket" in cluster.run("backup", "s3://other", env=environment, check=False).stderr
+
+
+def test_a_bucket_that_fails_and_throttles(cluster: Cluster, bucket: s3.StandIn) -> None:
+    refusals = [(503, "SlowDown"), (500, "InternalError"), (400, "RequestTimeout"), (0, ""), (200, "")]
+    requests = itertools.count()
+
+    def misbehave(method: str, key: str) -> None:
+        if (number := next(requests)) % 4 == 0:
+            raise s3.Refusal(*refusals[number % len(refusals)])
+
+    bucket.before = misbehave
+    add(cluster[0], 1, 300_000)
+    url = f"{URL}/a b+c&d=é"
+    runs = [cluster.run("backup", url, "--keep", 1, env=bucket.environment),
+            cluster.run("restore", url, "--table", "t", "--as", "u", env=bucket.environment)]
+    assert held(cluster[0], "u") == 300_000
+    assert sum(node.metric("millrace_backup_retries_total") for node in cluster.nodes) > 0
+
+    for node in cluster.nodes:
+        node.kill()
+    kept = [*(path.read_bytes() for path in cluster.directory.rglob("*") if path.is_file()),
+            *(body for body, _ in bucket.objects.values()), *((r.stdout + r.stderr).encode() for r in runs)]
+    assert not any(secret.encode() in each for secret in (s3.SECRET_KEY, s3.TOKEN) for each in kept)
+
+
+def test_a_backup_that_was_refused_goes_on_where_it_stopped(cluster: Cluster, bucket: s3.StandIn) -> None:
+    def refuse(method: str, key: str) -> None:
+        if method == "PUT" and key.endswith(".image.0"):
+            raise s3.Refusal(403, "AccessDenied")
+
+    add(cluster[0], 1, 300_000)
+    bucket.before = refuse
+    assert "AccessDenied" in cluster.run("backup", URL, env=bucket.environment, check=False).stderr
+    assert "no finished backup" in cluster.run("restore", URL, env=bucket.environment, check=False).stderr
+    first = next(key for key, _ in bucket.written if "component" in key)
+
+    bucket.before = lambda method, key: None
+    bucket.written.clear()
+    cluster.run("backup", URL, env=bucket.environment)
+    assert first not in dict(bucket.written) and not bucket.keys("leases/")
+
+
+def test_a_backup_outlasts_a_leader_that_dies_in_it(cluster: Cluster, bucket: s3.StandIn) -> None:
+    add(cluster[0], 1, 300_000)
+    with held_up(bucket, "PUT data/.*/0/.*component", cluster, "backup", URL) as backup:
+        first = cluster[0].sql("SELECT node FROM millrace.replicas "
+                               "WHERE partition_id = 0 AND role = 'leader'")
+        [leader] = [node for node in cluster.nodes if (node.address,) in first]
+        leader.kill()
+        assert backup.wait() == 0
+    cluster.run("restore", URL, "--table", "t", "--as", "u", env=bucket.environment)
+    # It never had the restore's files, and must get them from the others.
+    leader.start()
+    cluster.await_health()
+    leaders = "SELECT node FROM millrace.replicas WHERE table_name = 'u' AND role = 'leader'"
+    eventually(lambda: (leader.address,) in leader.sql(leaders))
+    assert held(leader, "u") == 300_000
+
+
+def test_an_interrupted_restore_leaves_its_table_closed(cluster: Cluster, bucket: s3.StandIn,
+                                                        tmp_path: Path) -> None:
+    node = cluster[0]
+    add(node, 1, 100_000)
+    cluster.run("backup", URL, env=bucket.environment)
+    node.sql("DROP TABLE t")
+    with held_up(bucket, "GET data/.*/2/.*component", cluster, "restore", URL) as restore:
+        restore.kill()
+    for path, body in [("sql", "SELECT count(*) FROM t"), ("sql", "TABLE t_aside"),
+                       ("sql", "INSERT INTO t VALUES (0, '2024-01-01Z')"),
+                       ("tables/t/records", "id,ts\n0,2024-01-01T00:00Z\n")]:
+        assert b"is being restored" in node.http(f"/v1/{path}", body).body
+    assert "t is left out" in cluster.run("backup", tmp_path).stdout
+
+    cluster.run("restore", URL, env=bucket.environment)
+    add(node, 99_001, 101_000)
+    assert held(node) == 101_000
+
+
+def test_keep_deletes_only_what_no_backup_needs(cluster: Cluster, bucket: s3.StandIn,
+                                                make_cluster: Callable[..., Cluster]) -> None:
+    def keep_one(of: Cluster = cluster) -> str:
+        return of.run("backup", URL, "--keep", 1, env=bucket.environment).stdout
+
+    def components() -> list[str]:
+        return [key for key in bucket.keys("data/") if "component" in key]
+
+    node = cluster[0]
+    add(node, 1, 100_000)
+    # Its files are all there, and no manifest names them.
+    with held_up(bucket, "PUT backups/", cluster, "backup", URL) as slow:
+        node.sql("DROP TABLE t")
+        assert "is running" in keep_one()
+        [empty] = names(URL, env=bucket.environment)
+    assert slow.returncode == 0
+    [full] = set(names(URL, env=bucket.environment)) - {empty}
+
+    other = make_cluster()
+    other.form()
+    assert "of another cluster" in keep_one(other)
+    other.run("restore", URL, "--backup", full, env=bucket.environment)
+    assert held(other[0]) == 100_000
+
+    add(node, 1, 100_000)
+    with held_up(bucket, "PUT backups/", cluster, "backup", URL) as killed:
+        killed.kill()
+    node.sql("DROP TABLE t")
+    [lease] = bucket.keys("leases/")
+    bucket.objects[lease] = b"", bucket.objects[lease][1] - timedelta(minutes=1)
+    assert components() and f"Removed backup {full}" in keep_one()
+    assert not components() and not bucket.keys("leases/")
+
+
+def test_a_backup_waits_for_files_to_be_deleted(cluster: Cluster, bucket: s3.StandIn) -> None:
+    add(cluster[0], 1, 10)
+    cluster.run("backup", URL, env=bucket.environment)
+    add(cluster[0], 11, 20)
+    with held_up(bucket, "DELETE data/", cluster, "backup", URL, "--keep", "1"):
+        bucket.written.clear()
+        waiting = subprocess.Popen([PROGRAM, "backup", URL, "--cluster", cluster.addresses],
+                                   env=bucket.environment)
+        eventually(lambda: sum(key.startswith("leases/use") for key, _ in bucket.written) > 1)
+        assert all(key.startswith("leases/") for key, _ in bucket.written)
+    assert waiting.wait() == 0
+
+
+@pytest.mark.parametrize("command", ["backup", "restore"])
+def test_a_location_that_cannot_be_used_is_refused(shared_cluster: Cluster, bucket: s3.StandIn,
+                                                   tmp_path: Path, command: str) -> None:
+    for location, settings, complaint in [
+            *((f"{name}://lake/x", {}, f"{name}:// is not supported") for name in ("gs", "https", "file")),
+            ("s3:/lake/x", {}, "s3:/ is not supported"), ("s3://", {}, "name of a bucket"),
+            (f"{URL}/../x", {}, '".."'), (URL, {"AWS_SECRET_ACCESS_KEY": ""}, "AWS_SECRET_ACCESS_KEY"),
+            (URL, {"AWS_ENDPOINT_URL": str(bucket.port)}, "AWS_ENDPOINT_URL"),
+            (URL, {"AWS_SESSION_TOKEN": "a\r\nb: c"}, "line break"),
+            (URL, {"AWS_REGION": "elsewhere"}, "SignatureDoesNotMatch")]:
+        done = shared_cluster.run(command, location, cwd=tmp_path, env=bucket.environment | settings,
+                                  check=False)
+        assert done.returncode != 0 and complaint in done.stderr
+    assert not any(tmp_path.iterdir()) and not bucket.objects
