@@ -5,6 +5,8 @@
 #include "cli/command.h"
 #include "node/survey.h"
 #include "partition/clock/client.h"
+#include "window/definition/marks.h"
+#include "window/definition/plan.h"
 #include "window/service.h"
 
 namespace millrace::cli {
@@ -115,6 +117,25 @@ std::string describe(const window::ViewsHealth& health, const catalog::State& st
   return text;
 }
 
+// A line for each roll-up that has a window to save which did not close just now.
+std::string describe_rollups(const catalog::State& state, const partition::ClockState& marks) {
+  std::string text;
+  for (const auto& [name, view] : state.views) {
+    const partition::RollupMark* rollup = marks.rollups.of_view(view->plan_id());
+    const std::optional<window::ViewPlan> plan =
+        rollup != nullptr ? window::try_parse_plan(view->plan) : std::nullopt;
+    if (!plan || marks.seal() == kBeginningOfTime) continue;
+    const Timestamp saved = rollup->saved.through;
+    if (saved == kBeginningOfTime) {
+      text += fmt::format("\n  Roll-up {} is behind: it has saved no window yet", name);
+    } else if (saved + 15s < window::closed_through(window::Windows(plan->window), marks.seal())) {
+      text += fmt::format("\n  Roll-up {} is behind: it has {} s of event time to save", name,
+                          (marks.seal() - saved) / 1s);
+    }
+  }
+  return text;
+}
+
 Task<std::string> describe_clock(partition::Router& router, const node::Survey& survey,
                                  partition::TableId table) {
   const consensus::GroupId clock{table, partition::kClock};
@@ -123,7 +144,8 @@ Task<std::string> describe_clock(partition::Router& router, const node::Survey& 
   try {
     const partition::ClockReading reading = co_await partition::read_clock(router, table);
     const window::ViewsHealth health = co_await window::health_of_views(router, router.table(table));
-    co_return describe(reading) + describe(reading.slowdowns) + describe(health, survey.state);
+    co_return describe(reading) + describe(reading.slowdowns) + describe(health, survey.state) +
+        describe_rollups(survey.state, reading.marks);
   } catch (const Error& error) {
     co_return error.message();
   }

@@ -53,7 +53,7 @@ Scenario::Scenario(sim::Random& random)
   if (retention) speed = std::max<int64_t>(speed, 2);
   for (size_t count = 1 + random.below(3); views.size() < count;)
     views.push_back(draw_view(random, views.size()));
-  views.front().is_rollup = random.chance(retention ? 0.6 : 0.1);
+  views.front().is_rollup = random.chance(retention ? 0.6 : 0.3);
 }
 
 std::string Scenario::create_statement() const {

@@ -121,10 +121,12 @@ Task<bool> SqlClients::scan(size_t at, Timestamp from) {
 Task<bool> SqlClients::read_view(size_t at, const ViewSpec& view, TimeRange ends) {
   const Timestamp passed = stage_.watermarks.empty() ? kBeginningOfTime : stage_.watermarks.rbegin()->first;
   const Model::Moment began = stage_.model.now();
+  // With a condition on groups, saved windows are read though the mergers hold them too.
+  const std::string_view of_all_groups = at % 2 == 0 ? " AND g >= -1" : "";
   const auto batches =
       co_await attempt_sql(stage_, at,
-                           fmt::format("SELECT * FROM {} WHERE window_end >= {} AND window_end < {}",
-                                       view.name, literal(ends.begin), literal(ends.end)));
+                           fmt::format("SELECT * FROM {} WHERE window_end >= {} AND window_end < {}{}",
+                                       view.name, literal(ends.begin), literal(ends.end), of_all_groups));
   if (!batches) co_return false;
 
   // A window without rows must have none that were saved. One that is only provisional may not be shown yet.

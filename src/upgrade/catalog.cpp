@@ -34,6 +34,7 @@ catalog::State converted(catalog::State state) {
     if (node.lineage == catalog::GiveUpNodes::kMark) catalog::give_up(node);
   }
   give_todays_meanings(state);
+  add_columns_of_saved_rows(state);
   log_lost_retentions(state);
   state.layout = kLayout;
   return state;

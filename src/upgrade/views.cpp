@@ -12,6 +12,7 @@
 #include "query/parse/syntax.h"
 #include "query/statement.h"
 #include "window/definition/old_plans.h"
+#include "window/read/records.h"
 
 namespace millrace::upgrade {
 namespace {
@@ -106,6 +107,23 @@ void give_todays_meanings(catalog::State& state) {
         (format < 2 && has_changed_since_0_2(stored)))
       note_new_meaning(state, renewed);
     catalog::put(state.views, std::move(renewed));
+  }
+}
+
+void add_columns_of_saved_rows(catalog::State& state) {
+  for (const auto& [name, old] : auto(state.tables)) {
+    if (!old->rollup) continue;
+    const auto view = catalog::find(state.views, old->rollup->view);
+    partition::TableDef table = *old;
+    try {
+      std::ranges::move(window::saved_row_columns(*catalog::find(state.tables, view->table), *view),
+                        std::back_inserter(table.schema));
+    } catch (const Error& error) {
+      spdlog::warn("the saved windows of view \"{}\" cannot be converted: {}", view->name, error.message());
+    }
+    table.rollup->had_pages = true;
+    ++table.version;
+    catalog::put(state.tables, std::move(table));
   }
 }
 

@@ -106,10 +106,14 @@ class Service::Impl {
     const auto handler = [this](const Caller& caller, auto request) {
       return answer(caller.address, std::move(request));
     };
+    const auto saved = [this](const Caller&, auto request) {
+      return answer_saved(context, std::move(request));
+    };
     handlers = {
-        rpc.serve<Follow>(handler), rpc.serve<ReadWindows>(handler),
-        rpc.serve<ReadSaved>(
-            [this](const Caller&, ReadSaved request) { return answer_saved(context, request); }),
+        rpc.serve<Follow>(handler),
+        rpc.serve<ReadWindows>(handler),
+        rpc.serve<ReadHeads>(saved),
+        rpc.serve<ReadSavedRows>(saved),
         rpc.listen<Nudge>([this](const Address& node, const Nudge& message) { nudge(node, message.role); }),
         partitions.yield_to_finals([this](partition::TableId table) {
           return pane_server.holds_up_finals(table) || shards.finals_are_late(table);

@@ -46,6 +46,7 @@ class View:
     group: str
     least_value: int = 0
     top: int | None = None   # It keeps only so many groups of a window: those with the greatest totals.
+    is_rollup: bool = False
 
 
 @dataclass

@@ -88,9 +88,12 @@ class Reader(Actor):
     def read_view(self) -> None:
         view = self.random.choices(STANDING_VIEWS, [5, 4, 1, 2])[0]
         since, until = self.period(4000)
+        # With a condition on groups, saved windows are read though the mergers hold them too.
+        of_all_groups = "member >= -1 AND" if self.node % 2 else ""
         start = time.time()
         rows = self.ask(f"SELECT window_end, window_status, {', '.join(VIEW_COLUMNS)} FROM {view.name} "
-                        f"WHERE window_end > '{time_text(since)}' AND window_end <= '{time_text(until)}'")
+                        f"WHERE {of_all_groups} window_end > '{time_text(since)}' "
+                        f"AND window_end <= '{time_text(until)}'")
         if rows is not None:
             windows = [(time_of(end), status, [row[2:] for row in group])
                        for (end, status), group in groupby(sorted(rows), lambda row: row[:2])]

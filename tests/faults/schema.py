@@ -12,9 +12,9 @@ METERS, SITES, VALUES = 200, 4, 1_000_000
 AGGREGATES = {"n": "count(*)", "total": "sum(value)", "low": "min(value)", "meters": "count(DISTINCT meter)",
               "sevenths": "sum(value::double precision / 7)"}
 
-EACH_SECOND = View("each_second", 1000, 1000, "site")
+EACH_SECOND = View("each_second", 1000, 1000, "site", is_rollup=True)
 SLIDING = View("sliding", 2000, 20_000, "site", VALUES // 4)
-BY_METER = View("by_meter", 2000, 4000, "meter")
+BY_METER = View("by_meter", 2000, 4000, "meter", is_rollup=True)
 TOP_METERS = View("top_meters", 1000, 3000, "meter", top=5)
 STANDING_VIEWS = [EACH_SECOND, SLIDING, BY_METER, TOP_METERS]
 
@@ -28,8 +28,9 @@ CREATE_TABLE = f"""
 def create_view(view: View) -> str:
     aggregates = ", ".join(f"{call} AS {name}" for name, call in AGGREGATES.items())
     top = f"ORDER BY total DESC LIMIT {view.top}" if view.top else ""
+    options = "WITH (retention = '1 year')" if view.is_rollup else ""
     return f"""
-        CREATE MATERIALIZED VIEW IF NOT EXISTS {view.name} AS
+        CREATE MATERIALIZED VIEW IF NOT EXISTS {view.name} {options} AS
         SELECT window_start, window_end, {view.group} AS member, {aggregates}
         FROM HOP(readings, ts, INTERVAL '{view.slide} milliseconds', INTERVAL '{view.size} milliseconds')
         WHERE value >= {view.least_value} GROUP BY window_start, window_end, {view.group} {top}"""

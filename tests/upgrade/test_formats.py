@@ -1,6 +1,7 @@
 """Data that a release stored stays readable, and data from a newer release is refused."""
 
 import json
+import re
 import struct
 import time
 from collections.abc import Callable, Iterator
@@ -63,6 +64,21 @@ def check_views_since_0_3(ask: Callable[[str], list[Row]]) -> None:
         (month, meter, meter, "final") for meter in (last - 1, last)]
     assert ask("SELECT n FROM counts WHERE window_status = 'final'") == [(sum(map(len, stored.MERGED)),)]
     assert ask("SELECT * FROM named_sites ORDER BY 1") == [("north",), ("south",)]
+
+
+def test_saved_windows_are_converted_though_every_node_dies_meanwhile(tmp_path: Path) -> None:
+    stored.unpack(stored.ARCHIVES / "0.4.0.tar.xz", tmp_path)
+    with closing(stored.cluster_in(tmp_path)) as cluster:
+        stored.resume(cluster)
+        login = basic(ADMIN["user"], ADMIN["password"])
+        eventually(lambda: any(re.search(rb"rows_saved_total \d\d", node.http("/metrics", headers=login).body)
+                               for node in cluster.nodes))
+        for node in cluster.nodes:
+            node.kill()
+        stored.resume(cluster)
+        check_views_since_0_3(lambda select: cluster[0].sql(select, **ADMIN))
+        assert cluster[0].sql("SELECT sum(wh) FROM daily WHERE meter = 1", **ADMIN) == [
+            (len(stored.METERS_BY_DAY),)]
 
 
 def check_late_records_since_0_5(ask: Callable[[str], list[Row]]) -> None:

@@ -123,14 +123,16 @@ class TableRestorer {
     const window::Windows windows(window::window_of(view.plan));
     const TimeRange kept{contents_.tables.at(original.id).cutoff,
                          window::first_whole_end(windows, saved_.cutoff)};
-    partition::Rollup rollup{
-        .view = view.id, .retention = original.rollup->retention, .meaning = original.rollup->meaning};
+    partition::Rollup rollup{.view = view.id,
+                             .retention = original.rollup->retention,
+                             .meaning = original.rollup->meaning,
+                             .had_pages = original.rollup->had_pages};
     if (const auto from = saved_.saved_from.find(original.id); from != saved_.saved_from.end()) {
       rollup.is_restored = window::first_whole_end(windows, from->second) < kept.end;
     } else {
       rollup.is_restored = co_await loader_.has_saved_windows(original, kept);
     }
-    TableDef saved_in = window::define_saved_windows(*table_.def, view.name, rollup, view.id);
+    TableDef saved_in = window::define_saved_windows(*table_.def, view, rollup, view.id);
     saved_in.options.retention_in_doubt = original.options.retention_in_doubt;
     NewTable table(session_);
     co_await table.create(std::move(saved_in), original.partitions.size());

@@ -34,6 +34,7 @@ RestatementLog decode_listed_restatements(Reader& in) {
     }
     if (!log.has_unfinished_loss() || listed.done) log.done = log.issued;
   }
+  log.last_unlogged = log.issued;
   return log;
 }
 

@@ -20,8 +20,12 @@ bool RestatementLog::has_forgotten(const Sighting& sighting) const {
 RestatementLog RestatementLog::decode(Reader& in) {
   using millrace::decode;
   if (in.layout() < 6) return decode_listed_restatements(in);
-  return {decode<uint32_t>(in), decode<uint32_t>(in), decode<ChangeHistory>(in),
-          decode<std::vector<Loss>>(in), decode<std::vector<Resumption>>(in)};
+  return {decode<uint32_t>(in),
+          decode<uint32_t>(in),
+          decode<ChangeHistory>(in),
+          decode<std::vector<Loss>>(in),
+          decode<std::vector<Resumption>>(in),
+          decode<uint32_t>(in)};
 }
 
 }  // namespace millrace::partition

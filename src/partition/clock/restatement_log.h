@@ -61,6 +61,8 @@ struct RestatementLog {
   ChangeHistory changes;     // Of those that are done, losses included.
   std::vector<Loss> losses;  // Oldest first. The first also stands for those that have been forgotten.
   std::vector<Resumption> resumptions;  // The last few, oldest first.
+  // The last with changes that no partition has logged, as by an earlier release or for a new meaning.
+  uint32_t last_unlogged = 0;
 };
 
 }  // namespace millrace::partition

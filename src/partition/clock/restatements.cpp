@@ -150,8 +150,10 @@ void Restatements::finish(std::vector<Change> changes) {
     if (loss.from < kEndOfTime) changes.push_back({{.begin = loss.from}, loss.watermark});
   }
   const ClockState& marks = record_.marks;
-  if (std::exchange(record_.has_new_meaning, false))
+  if (std::exchange(record_.has_new_meaning, false)) {
     changes.push_back({{.begin = marks.cutoff}, marks.seal()});
+    log().last_unlogged = log().issued;
+  }
   log().changes.add(log().issued, changes, RestatementLog::kLimits,
                     std::max(marks.cutoff, marks.expiring_before));
   log().done = log().issued;

@@ -74,8 +74,7 @@ catalog::Step give_retention(const Environment& environment, const catalog::View
                                  retention_of(option)};
   const partition::TablePtr saved = catalog::saved_windows_of(state, view.id);
   if (!saved)
-    return catalog::CreateTable{
-        window::define_saved_windows(*source, view.name, rollup, state.tables.size())};
+    return catalog::CreateTable{window::define_saved_windows(*source, view, rollup, state.tables.size())};
   partition::TableDef edited = *saved;
   edited.rollup->retention = rollup.retention;
   edited.options.retention_in_doubt = false;

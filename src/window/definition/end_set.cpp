@@ -38,6 +38,18 @@ EndSet EndSet::within(TimeRange ends) const {
   return some;
 }
 
+EndSet EndSet::without(const EndSet& others) const {
+  EndSet rest;
+  for (TimeRange ends : ranges_) {
+    while (!is_empty(ends)) {
+      const TimeRange some = intersection(ends, others.stretch_around(ends.begin));
+      if (!others.contains(some.begin)) rest.add(some);
+      ends.begin = some.end;
+    }
+  }
+  return rest;
+}
+
 TimeRange EndSet::stretch_around(Timestamp end) const {
   const auto next = std::ranges::upper_bound(ranges_, end, {}, &TimeRange::end);
   if (next != ranges_.end() && next->contains(end)) return *next;

@@ -29,6 +29,7 @@ class EndSet {
   bool contains(Timestamp end) const { return overlaps({end, end + 1us}); }
   bool overlaps(TimeRange ends) const;
   EndSet within(TimeRange ends) const;
+  EndSet without(const EndSet& others) const;
   // The longest range around `end` that is wholly in the set, or wholly out of it.
   TimeRange stretch_around(Timestamp end) const;
 

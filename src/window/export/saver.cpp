@@ -5,7 +5,8 @@
 #include "base/handle.h"
 #include "partition/host/shard_group.h"
 #include "window/definition/marks.h"
-#include "window/export/writer.h"
+#include "window/export/conversion.h"
+#include "window/export/patcher.h"
 #include "window/read/reader.h"
 
 namespace millrace::window {
@@ -18,8 +19,8 @@ constexpr Duration kReviewEvery = 500ms;
 constexpr Duration kRetryDelayMax = 5min;
 // A long history is reported bit by bit, so that a failure does not undo it.
 constexpr Duration kReportEvery = 10s;
-// Each time that a window is saved again takes its room again, and reads are right without that. So while
-// changes keep coming, the pause between batches is this part of the time that they have lasted.
+// Rows that are replaced keep their room, and reads are right without saving. So once a batch has wasted
+// room, the pause before the next is this part of the time that changes have kept coming.
 constexpr int kLastedPerPause = 4;
 constexpr Duration kBatchPauseMax = 1h;
 constexpr Duration kChangesEndAfter = 10min;
@@ -55,26 +56,48 @@ bool is_saver(const Context& context, const partition::TableDef& saved_in, const
 
 class Savers::Saver {
  public:
-  Saver(const Context& context, feed::Client& feeds, Resaving& resaving, SharedView view,
+  Saver(const Context& context, feed::Client& feeds, Resaving& resaving, const SharedView& view,
         partition::TableId saved_in)
-      : context_(context), feeds_(feeds), resaving_(resaving), view_(std::move(view)), saved_in_(saved_in) {
+      : context_(context),
+        feeds_(feeds),
+        resaving_(resaving),
+        plain_view_(view),
+        view_(showing_states(view, *context.router.table(view->table()))),
+        saved_in_(saved_in) {
+    if (context.router.table(saved_in)->rollup->had_pages) unconverted_ = kUsableTime;
     tasks_.spawn(run());
   }
 
  private:
   Task<> run() {
+    Instant next_at = context_.runtime.now() + jittered(context_.runtime, kReviewEvery);
     for (Duration pause = kReviewEvery;;) {
-      co_await sleep(context_.runtime, jittered(context_.runtime, pause));
+      co_await sleep(context_.runtime, std::max<Duration>(next_at - context_.runtime.now(), 0us));
       try {
         co_await catch_up();
-        pause = std::exchange(awaits_turn_, false) ? kReviewEvery
-                                                   : std::max(short_of_retention(kReportEvery), kReviewEvery);
+        next_at = context_.runtime.now() + jittered(context_.runtime, kReviewEvery);
+        pause = kReviewEvery;
+        if (!std::exchange(awaits_turn_, false) && is_empty(unconverted_)) co_await wait_for_work();
       } catch (const Error& error) {
         ++context_.runtime.metrics()["window_saves_failed_total"];
         spdlog::warn("view {} cannot save its windows for now: {}", view_->def->name, error.message());
         pause = error.is(sqlstate::kUnavailable) ? 1s : std::min(2 * pause, kRetryDelayMax);
+        next_at = context_.runtime.now() + jittered(context_.runtime, pause);
       }
     }
+  }
+
+  // Until a window has closed or changed. Progress without either is reported now and then.
+  Task<> wait_for_work() {
+    const Instant until = context_.runtime.now() + short_of_retention(kReportEvery);
+    const std::shared_ptr<partition::ClockFollower> clock = context_.partitions.clock(view_->table());
+    const auto has_work = [&](const ClockState& marks) {
+      return marks.rollups.of_view(view_->def->plan_id()) != nullptr &&
+             (closed_through(view_->windows, marks.seal()) > saved_.through ||
+              marks.restatements_done() > std::max(saved_.restated, changes_ ? changes_->through() : 0));
+    };
+    while (!has_work(clock->reading().marks) && context_.runtime.now() < until)
+      co_await clock->changed().wait_until(until);
   }
 
   // Records wait for their windows to be saved, and should not outstay their retention by much.
@@ -92,9 +115,13 @@ class Savers::Saver {
     if (mark->saved < saved_) co_await report(saved_);  // The clock may have lost it.
     saved_ = std::max(saved_, mark->saved);
     if (saved_.restated > marks.restatements_done()) co_return;
+    if (changes_ && changes_->after() != saved_.restated) changes_ = nullptr;
     if (saved_.restated < marks.restatements_done()) co_await follow_restatements(marks);
     while (saved_.through < marks.seal()) co_await save_newer(marks, saved_.restated);
     co_await report_outlived(marks);
+    if (!is_empty(unconverted_))
+      unconverted_ =
+          co_await convert_some(context_, feeds_, plain_view_, saved_in_, unconverted_, saved_.through);
   }
 
   // It is repeated now and then, since that clock too may lose it.
@@ -115,6 +142,7 @@ class Savers::Saver {
   std::unique_ptr<WindowReader> reader_of(TimeRange ends, const ClockState& marks) const {
     auto reader = std::make_unique<WindowReader>(context_, view_, ReadRequest{view_->def, ends});
     reader->require({marks.seal(), marks.restatements.done});
+    reader->pass_over_saved();
     return reader;
   }
 
@@ -122,11 +150,11 @@ class Savers::Saver {
   Task<> save_newer(const ClockState& marks, uint32_t restated) {
     SavedWindows next{saved_.restated, marks.seal()};
     if (const TimeRange ends = whole({saved_.through + 1us, next.through + 1us}, marks); !is_empty(ends)) {
-      WindowWriter writer(context_, feeds_, view_, saved_in_, head_revision(restated));
+      WindowWriter writer(context_, feeds_, view_, saved_in_);
       const std::unique_ptr<WindowReader> reader = reader_of(ends, marks);
       const Instant report_at = context_.runtime.now() + kReportEvery;
-      while (const SharedWindowVersion window_version = co_await reader->next_window_version()) {
-        co_await writer.add(window_version, marks);
+      while (const SharedWindowVersion window_version = co_await reader->next_of_any_size()) {
+        co_await writer.add(window_version, restated);
         if (context_.runtime.now() < report_at || reader->has_window_version()) continue;
         next.through = window_version->result.window.end;
         break;
@@ -145,18 +173,33 @@ class Savers::Saver {
     changed = changed.within(whole({.end = saved_.through + 1us}, marks));
     if (changed.empty()) co_return co_await report({marks.restatements.done, saved_.through});
 
+    if (!changes_) changes_ = std::make_unique<CollectedChanges>(context_, view_, saved_.restated);
+    co_await changes_->collect(marks);
     const Instant now = context_.runtime.now();
     if (batch_due_at_ && now < *batch_due_at_) co_return;
     awaits_turn_ = resaving_.is_taken || now < resaving_.rested_at;
     if (awaits_turn_) co_return;
     if (!batch_due_at_ || now - *batch_due_at_ > kChangesEndAfter) changing_since_ = now;
-    co_await save_batch(changed, marks);
-    batch_due_at_ = context_.runtime.now() + std::min<Duration>((now - changing_since_) / kLastedPerPause,
-                                                                short_of_retention(kBatchPauseMax));
+    const bool has_wasted_room = co_await save_batch(changed, marks);
+    const Duration pause =
+        std::min<Duration>((now - changing_since_) / kLastedPerPause, short_of_retention(kBatchPauseMax));
+    batch_due_at_ = context_.runtime.now() + (has_wasted_room ? pause : 0us);
   }
 
-  // New windows are saved in its rests, so a long batch does not hold them up.
-  Task<> save_batch(const EndSet& changed, const ClockState& marks) {
+  // A batch may take longer than the change logs keep their rows.
+  Task<> keep_collecting(CollectedChanges& changes) const {
+    while (true) {
+      co_await sleep(context_.runtime, kReportEvery);
+      try {
+        co_await changes.collect(latest_marks());
+      } catch (const Error& error) {
+        spdlog::debug("view {} cannot collect its changes for now: {}", view_->def->name, error.message());
+      }
+    }
+  }
+
+  // New windows are saved in its rests, so a long batch does not hold them up. True if it has wasted room.
+  Task<bool> save_batch(const EndSet& changed, const ClockState& marks) {
     Instant working_since = context_.runtime.now();
     const auto rested_at = [&] {
       const Instant now = context_.runtime.now();
@@ -177,8 +220,27 @@ class Savers::Saver {
       } while (context_.runtime.now() < until);
       working_since = context_.runtime.now();
     };
-    co_await save_again(changed, marks, saved_.through, rest);
+    auto next_changes = std::make_unique<CollectedChanges>(context_, view_, restated);
+    TaskScope collecting;
+    collecting.spawn(keep_collecting(*next_changes));
+
+    WindowWriter writer(context_, feeds_, view_, saved_in_);
+    Patcher patcher(context_, view_, saved_in_, writer, *changes_, marks);
+    const EndSet known = changed.without(changes_->unknown());
+    for (TimeRange ends : known.ranges()) {
+      while (!is_empty(ends)) {
+        ends = co_await patcher.patch_some(ends);
+        co_await rest();
+      }
+    }
+    co_await writer.finish(saved_.through);
+    const EndSet to_compute = changed.without(known.without(patcher.to_compute()));
+    const bool computes = std::ranges::any_of(to_compute.ranges(),
+                                              [&](TimeRange ends) { return !is_empty(whole(ends, marks)); });
+    if (computes) co_await save_again(to_compute, marks, saved_.through, rest);
     co_await report({restated, saved_.through});
+    changes_ = std::move(next_changes);
+    co_return computes || patcher.has_wasted_room();
   }
 
   // Reads trust no saved window until this is done, so it does not rest.
@@ -197,13 +259,13 @@ class Savers::Saver {
 
   Task<> save_again(const EndSet& changed, const ClockState& marks, Timestamp through,
                     std::function<Task<>()> after_each) {
-    WindowWriter writer(context_, feeds_, view_, saved_in_, head_revision(marks.restatements.done));
+    WindowWriter writer(context_, feeds_, view_, saved_in_);
     for (const TimeRange range : changed.ranges()) {
       const TimeRange ends = whole(intersection(range, {.end = through + 1us}), marks);
       if (is_empty(ends)) continue;
       const std::unique_ptr<WindowReader> reader = reader_of(ends, marks);
-      while (const SharedWindowVersion window_version = co_await reader->next_window_version()) {
-        co_await writer.add(window_version, marks);
+      while (const SharedWindowVersion window_version = co_await reader->next_of_any_size()) {
+        co_await writer.add(window_version, marks.restatements.done);
         if (!reader->has_window_version()) co_await after_each();
       }
     }
@@ -224,16 +286,15 @@ class Savers::Saver {
 
   // A loss can leave a saved window with no records at all, which no reader then comes across.
   Task<> void_stale(std::span<const TimeRange> changed, const ClockState& marks, SavedWindows next) {
-    WindowWriter writer(context_, feeds_, view_, saved_in_, head_revision(next.restated) - 1);
+    WindowWriter writer(context_, feeds_, view_, saved_in_);
     SavedReader reader(context_, view_, false);
     for (const TimeRange range : changed) {
       for (TimeRange ends = whole(co_await surely_unexpired(range, marks), marks); !is_empty(ends);) {
-        const SavedReader::Stretch stretch = co_await reader.take(saved_in_, ends);
-        for (const WindowVersion& window_version : stretch.window_versions) {
-          if (window_version.basis.restated < next.restated)
-            co_await writer.add(std::make_shared<WindowVersion>(
-                                    WindowResult{window_version.result.window, Status::kRestated}),
-                                marks);
+        const SavedReader::Stretch stretch = co_await reader.list(saved_in_, ends);
+        for (const auto& [record, head] : stretch.windows) {
+          if (record.restated() < next.restated)
+            co_await writer.add_head(head_number(next.restated) - 1, record.window_end,
+                                     {head.window_start, Status::kRestated});
         }
         ends = intersection(stretch.rest, {.begin = reader.cutoff()});
       }
@@ -249,9 +310,12 @@ class Savers::Saver {
   const Context& context_;
   feed::Client& feeds_;
   Resaving& resaving_;
-  SharedView view_;
+  SharedView plain_view_;
+  SharedView view_;  // The same, showing its states.
   partition::TableId saved_in_;
   SavedWindows saved_;
+  std::unique_ptr<CollectedChanges> changes_;      // Since those were saved. It may be null.
+  TimeRange unconverted_{kEndOfTime, kEndOfTime};  // Windows that end here may be of an earlier release.
   bool awaits_turn_ = false;
   Instant changing_since_;
   std::optional<Instant> batch_due_at_;  // Nothing before the first.
@@ -272,6 +336,8 @@ bool Savers::follow_catalog() {
   auto before = std::exchange(savers_, {});
   bool are_any = false;
   const std::shared_ptr<const catalog::State> state = context_.catalog.state();
+  // Until the upgrade has converted it, the tables lack the columns for rows.
+  if (state->layout < kLayout) return false;
   if (std::exchange(catalog_version_, state->version) != state->version)
     left_to_this_node_ = left_to_largest_node(*state, context_.rpc.self());
   for (const auto& [name, table] : state->tables) {

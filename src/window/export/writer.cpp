@@ -1,101 +1,152 @@
 #include "window/export/writer.h"
 
+#include <numeric>
+
+#include "column/builder.h"
 #include "window/read/pages.h"
-#include "window/read/recomputation.h"
+#include "window/source/survey.h"
 
 namespace millrace::window {
 namespace {
 
 constexpr Duration kWritePatience = 30s;
+constexpr Duration kSurveyPatience = 4s;
 constexpr size_t kWaitingBytesMax = 2 << 20;
-constexpr size_t kRowsAtOnce = 8 * Piece::kPageRows;
+constexpr size_t kBytesPerRecord = 32;
+constexpr size_t kBytesPerHead = 256;
 
-bool wants_memory(const WindowResult& window) {
-  return window.error && window.error->is(sqlstate::kOutOfMemory);
+Batch compacted(Batch rows) {
+  for (Column& column : rows.columns) {
+    if (column.type.layout() == Layout::kString) column = without_unused_strings(column);
+  }
+  return rows;
 }
 
-WindowResult failed(const WindowResult& window, Error error) {
-  return {.window = window.window,
-          .status = Status::kFailed,
-          .error = std::move(error),
-          .missing_feeds = window.missing_feeds};
+// Cuts rows that follow those of `head` so that no piece is large or crosses a page, and counts them there.
+std::vector<Batch> in_pieces(const Batch& rows, Head& head) {
+  std::vector<Batch> pieces;
+  for (size_t begin = 0; begin < rows.rows;) {
+    const size_t count = std::min<size_t>(
+        {head.part_rows, rows.rows - begin, Head::kPageRows - head.rows.count % Head::kPageRows});
+    Batch piece = compacted(rows.slice(begin, begin + count));
+    if (piece.memory_bytes() > Head::kPartBytesMax && count > 1) {
+      head.part_rows = count / 2;
+      continue;
+    }
+    begin += count;
+    head.rows.count += count;
+    head.rows.bytes += piece.memory_bytes();
+    pieces.push_back(std::move(piece));
+  }
+  return pieces;
 }
 
 }  // namespace
 
 WindowWriter::WindowWriter(const Context& context, feed::Client& feeds, SharedView view,
-                           partition::TableId saved_in, int64_t revision)
+                           partition::TableId saved_in)
     : context_(context),
       view_(std::move(view)),
-      revision_(revision),
+      layout_(view_->plan),
       request_(feeds.begin(context.router.table(saved_in), "")),
-      charge_(context) {}
+      next_number_(INT64_MIN + static_cast<int64_t>(context.runtime.random() >> 2)),
+      charge_(context) {
+  if (request_.table()->schema.size() < SavedColumn::kFirstOfRow + layout_.types().size())
+    throw Error(sqlstate::kUnsupported, "its table has not been converted");
+}
 
-Task<> WindowWriter::add(SharedWindowVersion window_version, const partition::ClockState& marks) {
-  const auto no_pages = [&] {
-    return SavedPages{.revision = static_cast<int64_t>(context_.runtime.random())};
-  };
-  SavedPages pages = no_pages();
-  WindowResult head = co_await copy_pages(window_version, pages);
-  if (wants_memory(head)) head = co_await compute_pages(head.window, marks, pages = no_pages());
+Task<> WindowWriter::add(SharedWindowVersion window_version, uint32_t restated) {
+  const Timestamp end = window_version->result.window.end;
+  Head head = co_await add_rows(std::move(window_version));
   // With more memory it would have had rows, so its records must stay.
-  if (wants_memory(head)) throw Error(*head.error);
-  if (head.error || pages.count == 0) pages = {};
-  window_version = std::make_shared<WindowVersion>(std::move(head));
-  charge_.set(waiting_bytes_ += window_version->memory_bytes());
-  waiting_.emplace_back(std::move(window_version), pages);
+  if (head.error && head.error->is(sqlstate::kOutOfMemory)) throw Error(*head.error);
+  const bool has_states = has_mergeable_results(view_->plan);
+  if (has_states) head.counted_through = restated;
+  heads_.push_back({head_number(restated), end, std::move(head), has_states});
+  co_await add_waiting(kBytesPerHead);
+}
+
+Task<Head> WindowWriter::add_rows(SharedWindowVersion window_version) {
+  const WindowResult& window = window_version->result;
+  Head head{window.window.begin, window.status, window.error, window.missing_feeds, {next_number_}};
+  if (window.error) co_return head;
+  if (!window_version->is_paged()) {
+    co_await add_part(window, head);
+    co_return head;
+  }
+  for (PageReader reader(context_, view_, window_version); reader.has_more();) {
+    const WindowResult part = co_await reader.next();
+    if (part.error) co_return {window.window.begin, Status::kFailed, part.error, window.missing_feeds};
+    co_await add_part(part, head);
+  }
+  co_return head;
+}
+
+Task<> WindowWriter::add_part(const WindowResult& part, Head& head) {
+  auto cut = [rows = layout_.rows_of(part), head]() mutable {
+    std::vector<Batch> pieces = in_pieces(rows, head);
+    return std::pair(std::move(pieces), std::move(head));
+  };
+  std::vector<Batch> pieces;
+  // A worker's turn would cost more than a small window does.
+  if (part.rows.memory_bytes() + part.keys.memory_bytes() < Head::kPartBytesMax / 16) {
+    std::tie(pieces, head) = cut();
+  } else {
+    std::tie(pieces, head) = co_await offload(context_.runtime, Priority::kScan, std::move(cut));
+  }
+  for (Batch& piece : pieces) {
+    const size_t bytes = piece.memory_bytes() + kBytesPerRecord * piece.rows;
+    const int64_t first = std::exchange(next_number_, next_number_ + static_cast<int64_t>(piece.rows));
+    rows_.push_back({part.window.end, first,
+                     static_cast<int32_t>((first - head.rows.first) / Head::kPageRows), std::move(piece)});
+    co_await add_waiting(bytes);
+  }
+}
+
+Task<RowRun> WindowWriter::add_patch(Timestamp end, Batch rows) {
+  const RowRun run{next_number_, rows.rows, rows.memory_bytes()};
+  next_number_ += static_cast<int64_t>(run.count);
+  rows_.push_back({end, run.first, 0, std::move(rows)});
+  co_await add_waiting(run.bytes + kBytesPerRecord * run.count);
+  co_return run;
+}
+
+Task<> WindowWriter::add_head(int64_t number, Timestamp end, Head head) {
+  heads_.push_back({number, end, std::move(head)});
+  return add_waiting(kBytesPerHead);
+}
+
+Task<> WindowWriter::add_waiting(size_t bytes) {
+  charge_.set(waiting_bytes_ += bytes);
   if (waiting_bytes_ >= kWaitingBytesMax) co_await flush();
 }
 
-Task<WindowResult> WindowWriter::copy_pages(SharedWindowVersion window_version, SavedPages& pages) {
-  const WindowResult& window = window_version->result;
-  if (window_version->is_paged() && !window.error) {
-    for (PageReader reader(context_, view_, window_version); reader.has_more();) {
-      const WindowResult part = co_await reader.next();
-      if (part.error) co_return failed(window, *part.error);
-      co_await add_pages(part, pages);
-    }
-  } else if (!fits_in_head(window)) {
-    co_await add_pages(window, pages);
+// A computation may have met any change that was logged before it ended.
+Task<> WindowWriter::find_later_changes() {
+  uint32_t after = Head::kNoStates;
+  for (const WaitingHead& waiting : heads_) {
+    if (waiting.may_count_more) after = std::min(after, waiting.head.counted_through);
   }
-  co_return pages.count > 0 ? slice_of(window, 0, 0) : window;
-}
-
-Task<WindowResult> WindowWriter::compute_pages(TimeRange window, const partition::ClockState& marks,
-                                               SavedPages& pages) {
-  for (Recomputation recomputation(context_, view_, {});;) {
-    const auto [part, is_last] = co_await recomputation.take_part(window, marks);
-    if (part.error) co_return part;
-    co_await add_pages(part, pages);
-    if (is_last) co_return slice_of(part, 0, 0);
-  }
-}
-
-Task<> WindowWriter::add_pages(WindowResult part, SavedPages& pages) {
-  for (size_t begin = 0; begin < part.rows.rows; begin += kRowsAtOnce) {
-    std::vector<SavedRecord> records =
-        co_await offload(context_.runtime, Priority::kScan,
-                         [view = view_, rows = slice_of(part, begin, begin + kRowsAtOnce), pages] {
-                           return pages_of(*view, rows, pages);
-                         });
-    pages.count += records.size();
-    co_await write(std::move(records));
+  if (after == Head::kNoStates) co_return;
+  const Survey found = co_await survey_changes(context_, view_->table(), after, kSurveyPatience);
+  TimeRanges changed;
+  for (const partition::Change& change : found.changes) changed.add(change.times);
+  for (auto& [number, end, head, may_count_more] : heads_) {
+    if (!may_count_more) continue;
+    if (changed.overlaps({head.window_start, end})) head.counted_through = found.restated + 1;
+    if (!found.missing.empty()) head.counted_through = Head::kNoStates;
   }
 }
 
 Task<> WindowWriter::flush() {
-  if (waiting_.empty()) co_return;
-  const size_t count = waiting_.size();
-  co_await write(co_await offload(context_.runtime, Priority::kScan,
-                                  [view = view_, revision = revision_, all = std::exchange(waiting_, {})] {
-                                    std::vector<SavedRecord> heads;
-                                    heads.reserve(all.size());
-                                    for (const auto& [window_version, pages] : all)
-                                      heads.push_back(
-                                          head_of(*view, window_version->result, revision, pages));
-                                    return heads;
-                                  }));
-  context_.runtime.metrics()["window_finals_saved_total"] += static_cast<int64_t>(count);
+  Metrics& metrics = context_.runtime.metrics();
+  for (const WaitingRows& waiting : rows_)
+    metrics["window_rows_saved_total"] += static_cast<int64_t>(waiting.rows.rows);
+  co_await write(std::exchange(rows_, {}));
+  co_await find_later_changes();
+  const auto count = std::ssize(heads_);
+  co_await write(std::exchange(heads_, {}));
+  metrics["window_finals_saved_total"] += count;
   charge_.set(waiting_bytes_ = 0);
 }
 
@@ -104,12 +155,51 @@ Task<> WindowWriter::finish(Timestamp through) {
   co_await request_.finish({feed::Progress::Kind::kStated, through});
 }
 
-Task<> WindowWriter::write(std::vector<SavedRecord> records) {
+Batch WindowWriter::as_records(const Schema& schema, std::span<const WaitingRows> all) {
+  const std::vector<Type> types = types_of(schema);
+  BatchBuilder keys(std::span(types).first(SavedColumn::kWeight));
+  BatchBuilder values(std::span(types).subspan(SavedColumn::kFirstOfRow));
+  for (const auto& [end, first, page, rows] : all) {
+    std::fill_n(keys[SavedColumn::kPage].extend<int32_t>(rows.rows), rows.rows, page);
+    auto* const numbers = keys[SavedColumn::kNumber].extend<int64_t>(rows.rows);
+    std::iota(numbers, numbers + rows.rows, first);
+    std::fill_n(keys[SavedColumn::kWindowEnd].extend<int64_t>(rows.rows), rows.rows, micros(end));
+    values.append(rows);
+  }
+  Batch records = keys.view();
+  records.columns.push_back(expr::repeat(expr::constant(expr::kBigint, int64_t{0}), records.rows));
+  records.columns.push_back(expr::repeat({.type = expr::kBytes, .value = ""}, records.rows));
+  std::ranges::move(values.view().columns, std::back_inserter(records.columns));
+  return records;
+}
+
+Batch WindowWriter::as_records(const Schema& schema, std::span<const WaitingHead> all) {
+  BatchBuilder records(types_of(schema));
+  for (const auto& [number, end, head, may_count_more] : all) {
+    uint64_t weight = head.is_small() ? head.rows.bytes : 0;
+    for (const RowRun& patch : head.patches) weight += patch.bytes;
+    records[SavedColumn::kPage].add(int32_t{0});
+    records[SavedColumn::kNumber].add(number);
+    records[SavedColumn::kWindowEnd].add(micros(end));
+    records[SavedColumn::kWeight].add(static_cast<int64_t>(weight));
+    records[SavedColumn::kHead].add_string(to_stored(head).view());
+  }
+  for (size_t column = SavedColumn::kFirstOfRow; column < schema.size(); ++column)
+    records[column].add_nulls(all.size());
+  return records.view();
+}
+
+template <class Waiting>
+Task<> WindowWriter::write(std::vector<Waiting> all) {
   using enum partition::Outcome;
-  const std::vector<partition::Outcome> outcomes = co_await request_.write(as_batch(records), kWritePatience);
-  for (const partition::Outcome outcome : outcomes) {
+  if (all.empty()) co_return;
+  Batch records = co_await offload(
+      context_.runtime, Priority::kScan,
+      [table = request_.table(), all = std::move(all)] { return as_records(table->schema, all); });
+  for (const partition::Outcome outcome : co_await request_.write(std::move(records), kWritePatience)) {
     // Only the cutoff makes one expired, and retention alone moves that.
-    if (outcome != kSaved && outcome != kDuplicate && outcome != kConflict && outcome != kExpired)
+    if (outcome == kSaved || outcome == kDuplicate || outcome == kExpired) continue;
+    if (outcome != kConflict || std::is_same_v<Waiting, WaitingRows>)
       throw Error(sqlstate::kUnavailable, "a window came back {}", name_of(outcome));
   }
 }

@@ -7,32 +7,56 @@
 
 namespace millrace::window {
 
-// Any number may write the same windows, side by side or after a failure: the first head of a revision stays.
-// Its calls throw Error, after which it is of no use.
+// Any number may write the same windows, side by side or after a failure. Each numbers its rows from a random
+// start, and the first head with a number stays. Its calls throw Error, after which it is of no use.
 class WindowWriter {
  public:
-  WindowWriter(const Context& context, feed::Client& feeds, SharedView view, partition::TableId saved_in,
-               int64_t revision);
+  WindowWriter(const Context& context, feed::Client& feeds, SharedView view, partition::TableId saved_in);
 
-  // `window version` is closed, as of `marks`.
-  Task<> add(SharedWindowVersion window_version, const partition::ClockState& marks);
+  // Writes a closed window's rows. They count for nothing until the result is given to a head.
+  Task<Head> add_rows(SharedWindowVersion window_version);
+  // Likewise, for saved rows that are to be one of a head's patches.
+  Task<RowRun> add_patch(Timestamp end, Batch rows);
+  Task<> add_head(int64_t number, Timestamp end, Head head);
+  // Both, for a window that was just computed with at least the changes through `restated`.
+  Task<> add(SharedWindowVersion window_version, uint32_t restated);
+
   // On return, all that were added are saved, or are past the roll-up's retention. Storage can then settle
   // as far as `through`.
   Task<> finish(Timestamp through);
 
  private:
-  // Each writes the window's pages, and returns it for its head.
-  Task<WindowResult> copy_pages(SharedWindowVersion window_version, SavedPages& pages);
-  Task<WindowResult> compute_pages(TimeRange window, const partition::ClockState& marks, SavedPages& pages);
-  Task<> add_pages(WindowResult part, SavedPages& pages);
+  struct WaitingRows {
+    Timestamp end;
+    int64_t first;
+    int32_t page;
+    Batch rows;
+  };
+
+  struct WaitingHead {
+    int64_t number;
+    Timestamp end;
+    Head head;
+    bool may_count_more = false;  // Than its counted_through says.
+  };
+
+  static Batch as_records(const Schema& schema, std::span<const WaitingRows> all);
+  static Batch as_records(const Schema& schema, std::span<const WaitingHead> all);
+
+  Task<> add_part(const WindowResult& part, Head& head);
+  Task<> add_waiting(size_t bytes);
+  Task<> find_later_changes();
   Task<> flush();
-  Task<> write(std::vector<SavedRecord> records);
+  template <class Waiting>
+  Task<> write(std::vector<Waiting> all);
 
   const Context& context_;
   SharedView view_;
-  int64_t revision_;
+  SavedLayout layout_;
   feed::Request request_;
-  std::vector<std::pair<SharedWindowVersion, SavedPages>> waiting_;  // For their heads.
+  int64_t next_number_;
+  std::vector<WaitingRows> rows_;
+  std::vector<WaitingHead> heads_;
   size_t waiting_bytes_ = 0;
   Charge charge_;
 };

@@ -2,7 +2,6 @@
 
 #include "window/merging/protocol.h"
 #include "window/read/recomputation.h"
-#include "window/read/saved.h"
 
 namespace millrace::window {
 namespace {
@@ -15,15 +14,15 @@ PageReader::PageReader(const Context& context, SharedView view, SharedWindowVers
     : context_(context),
       view_(std::move(view)),
       window_version_(std::move(window_version)),
-      shards_(window_version_->pieces.size()) {}
+      shards_(window_version_->pieces.size()) {
+  if (window_version_->saved) saved_.emplace(context, view_, window_version_);
+}
 
 bool PageReader::has_more() const {
-  return saved_pages_read_ < window_version_->saved.count ||
-         std::ranges::any_of(
-             shards_, [](const Part& shard) { return shard.rows.rows.rows > 0; }) ||
-         std::ranges::any_of(
-             std::views::iota(size_t{0}, shards_.size()),
-             [&](size_t index) { return has_pages_left(index); });
+  return (saved_ && saved_->has_more()) ||
+         std::ranges::any_of(shards_, [](const Part& shard) { return shard.rows.rows.rows > 0; }) ||
+         std::ranges::any_of(std::views::iota(size_t{0}, shards_.size()),
+                             [&](size_t index) { return has_pages_left(index); });
 }
 
 // A piece that came whole counts as one page.
@@ -70,17 +69,18 @@ Task<WindowResult> PageReader::whole() {
     const WindowResult& part = parts.emplace_back(co_await next_part());
     charge.set(bytes += 2 * (part.rows.memory_bytes() + part.keys.memory_bytes()));
     if (charge.is_excessive()) throw too_large(*view_);
+    if (saved_ && part.rows.rows == 0) parts.pop_back();
   }
-  co_return co_await offload(context_.runtime, Priority::kScan,
-                             [view = view_, parts = std::move(parts),
-                              is_in_order = window_version_->saved.count > 0 || window_version_->spool] {
-                               return is_in_order ? concatenated(parts) : view->finished(united(parts));
-                             });
+  if (parts.empty()) co_return window_version_->result;
+  co_return co_await offload(
+      context_.runtime, Priority::kScan,
+      [view = view_, parts = std::move(parts), is_in_order = saved_ || window_version_->spool] {
+        return is_in_order ? concatenated(parts) : view->finished(united(parts));
+      });
 }
 
 Task<WindowResult> PageReader::next_part() {
-  if (window_version_->saved.count > 0)
-    co_return co_await read_saved_page(context_, view_, window_version_, ++saved_pages_read_);
+  if (saved_) co_return co_await saved_->next();
   std::vector<Task<>> fetches;
   for (uint32_t index = 0; index < shards_.size(); ++index) {
     if (shards_[index].rows.rows.rows == 0 && has_pages_left(index)) fetches.push_back(fetch(index));

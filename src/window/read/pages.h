@@ -1,9 +1,7 @@
 // Reads a window that is too large to be sent at once, a few pages of each shard at a time.
 #pragma once
 
-#include "window/definition/context.h"
-#include "window/definition/view.h"
-#include "window/results/window_version.h"
+#include "window/read/saved.h"
 
 namespace millrace::window {
 
@@ -25,9 +23,7 @@ class PageReader {
     uint32_t next_page = 0;
   };
 
-  bool needs_ranking() const {
-    return view_->ranking && window_version_->saved.count == 0 && !window_version_->spool;
-  }
+  bool needs_ranking() const { return view_->ranking && !saved_ && !window_version_->spool; }
   bool has_pages_left(size_t index) const;
   Task<> fetch(uint32_t index);
   Task<WindowResult> next_part();
@@ -36,7 +32,7 @@ class PageReader {
   SharedView view_;
   SharedWindowVersion window_version_;
   std::vector<Part> shards_;
-  uint32_t saved_pages_read_ = 0;
+  std::optional<SavedPageReader> saved_;  // In their stead.
 };
 
 }  // namespace millrace::window

@@ -124,6 +124,7 @@ WindowReader::WindowReader(const Context& context, SharedView view, ReadRequest 
       saved_reader_(context, view_, request_.descending) {
   request_.ends = intersection(request_.ends, kUsableTime);
   // The mergers would assemble and send every group.
+  sources_.prefers_saved = !groups_.empty();
   if (narrowed_ != view_ && names_few_keys(*view_, groups_, *context.router.table(view_->table())))
     sources_.unheld = {};
 }
@@ -331,9 +332,12 @@ Task<WindowReader::Stretch> WindowReader::take_from_mergers(TimeRange ends) {
 }
 
 Task<WindowReader::Stretch> WindowReader::take_saved(TimeRange ends) {
-  SavedReader::Stretch saved{.rest = ends};
+  Stretch stretch{.rest = ends};
   try {
-    saved = co_await saved_reader_.take(clock_.marks.rollups.of_view(view_->def->plan_id())->saved_in, ends);
+    const partition::TableId saved_in = clock_.marks.rollups.of_view(view_->def->plan_id())->saved_in;
+    const auto [windows, rest] = co_await saved_reader_.list(saved_in, ends);
+    stretch.window_versions = co_await saved_reader_.load(saved_in, windows, groups_);
+    if (stretch.window_versions.size() == windows.size()) stretch.rest = rest;
   } catch (const Error& error) {
     if (error.is(sqlstate::kUndefinedTable) && context_.views.exists(view_->id()))
       throw Error(kClockMoved, "view \"{}\" no longer saves its windows", view_->def->name);
@@ -347,9 +351,6 @@ Task<WindowReader::Stretch> WindowReader::take_saved(TimeRange ends) {
     co_await check_loss_of_saved();
     if (saved_state_ != SavedState::kTrusted) co_return {.rest = ends};
   }
-  Stretch stretch{.rest = saved.rest};
-  for (WindowVersion& window_version : saved.window_versions)
-    stretch.window_versions.push_back(std::make_shared<WindowVersion>(std::move(window_version)));
   co_return stretch;
 }
 

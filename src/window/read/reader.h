@@ -40,6 +40,8 @@ class WindowReader final : public Reading {
   // For those who follow the restatements themselves. The windows then count the changes through `restated`,
   // and need not count pending ones. The reader fails with kUnavailable unless the clock has come this far.
   void require(Required required) { required_ = required; }
+  // Computes every window that has its records, though it may be saved.
+  void pass_over_saved() { saved_state_ = SavedState::kDoubted; }
   // Makes next_window_version() also give the empty windows that end in `ends`. They are closed, and read in
   // order.
   void include_empty(TimeRange ends) { including_empty_ = ends; }

@@ -1,47 +1,101 @@
 // A roll-up's windows as the records of a stream table. See docs/internals/formats/window.md.
 #pragma once
 
-#include "window/definition/view.h"
+#include "window/definition/variants.h"
 #include "window/results/window_version.h"
 
 namespace millrace::window {
 
-// A window counts as saved once its head is. That is written last, and holds the rows unless they need pages.
-struct SavedRecord {
-  static constexpr int32_t kHead = 0;
-  enum Field : uint8_t { kPage, kRevision, kWindowEnd, kDecodedBytes, kData, kFields };
-
-  static SavedRecord in(const Batch& records, size_t row);
-
-  int32_t page = kHead;
-  // Of a window's heads, the highest counts. Pages have a random number here, which their head repeats, so
-  // that those of two writers never mix.
-  int64_t revision = 0;
-  Timestamp window_end;
-  int64_t decoded_bytes = 0;
-  Bytes data;
+// The table's columns. Those from kFirstOfRow on have a saved row, as SavedLayout says.
+struct SavedColumn {
+  enum : uint8_t { kPage, kNumber, kWindowEnd, kWeight, kHead, kFirstOfRow };
 };
 
-// The revision of a head that includes `restated` restatements. The one before it is for a head that only
-// voids those before, and yields to a result.
-constexpr int64_t head_revision(uint32_t restated) { return 2 * int64_t{restated} + 1; }
+// Rows of one window that were written together. Their numbers are negative and consecutive.
+struct RowRun {
+  int64_t first = 0;
+  uint64_t count = 0;
+  uint64_t bytes = 0;  // In memory.
+};
 
+// Says which rows make a window. It is written after them, so a window changes all at once.
+struct Head {
+  static constexpr uint32_t kNoStates = UINT32_MAX;
+  // A window's first page, its patches and its heads have page 0, and so one partition.
+  static constexpr uint32_t kPageRows = 1 << 14;
+  static constexpr size_t kPartBytesMax = 1 << 20;
+
+  bool is_small() const { return rows.count <= kPageRows && rows.bytes <= kPartBytesMax; }
+
+  Timestamp window_start;
+  Status status = Status::kFinal;
+  std::optional<Error> error;
+  std::vector<std::string> missing_feeds;
+  RowRun rows;                     // In the window's order.
+  uint32_t part_rows = kPageRows;  // So many of those take about kPartBytesMax at most.
+  std::vector<RowRun> patches;     // Each replaces, adds or removes some groups. Oldest first.
+  // The states count no change of a later restatement. They count all of those that have been patched in.
+  uint32_t counted_through = kNoStates;
+  uint64_t rows_rewritten = 0;  // By all the patching since it was computed.
+};
+
+// Of a window's heads, the one with the highest number counts. Those below this are of earlier releases.
+inline constexpr int64_t kFirstHeadNumber = int64_t{1} << 40;
+// That of a head that includes `restated` restatements. The one before it is for a head that only voids those
+// before, and yields to a result.
+constexpr int64_t head_number(uint32_t restated) { return kFirstHeadNumber + 2 * int64_t{restated} + 1; }
+
+struct HeadRecord {
+  uint32_t restated() const { return static_cast<uint32_t>(number % kFirstHeadNumber / 2); }
+  bool is_old() const { return number < kFirstHeadNumber; }
+
+  int64_t number = 0;
+  Timestamp window_end;
+  int64_t weight = 0;  // The bytes that are fetched along with it.
+  Bytes head;
+};
+
+struct SavedWindow {
+  // Without rows.
+  WindowResult result() const;
+
+  HeadRecord record;
+  Head head;
+};
+
+// A saved row says whether its group was removed. The keys that the view does not show follow, then the
+// view's outputs, and then the states that those do not show. A view that lacks those reads a prefix.
+class SavedLayout {
+ public:
+  static constexpr uint32_t kIsRemoved = 0;
+
+  explicit SavedLayout(const ViewPlan& plan);
+
+  const std::vector<Type>& types() const { return types_; }
+  uint32_t column_of_key(uint32_t key) const { return keys_[key]; }
+
+  // None of these is for the event loop.
+  Batch rows_of(const WindowResult& result) const;
+  Batch removals_of(const Batch& keys) const;
+  Batch keys_of(const Batch& rows) const;
+  // `window` with these rows, of which none is removed.
+  WindowResult result_of(WindowResult window, const Batch& rows) const;
+
+  // The last row of each group, in the order of their keys.
+  Batch newest(std::span<const Batch> patches) const;
+  // `rows` without the groups of `patch`, and with its rows from `begin` to `end` that are not removed.
+  Batch patched(const Batch& rows, const Batch& patch, size_t begin, size_t end) const;
+
+ private:
+  std::vector<Type> types_;
+  std::vector<uint32_t> keys_;
+  uint32_t first_output_ = 0;
+};
+
+// The columns from kFirstOfRow on. Throws if the view cannot run.
+Schema saved_row_columns(const partition::TableDef& source, const catalog::ViewDef& view);
 // The table for a view of `source`. It lives on that one's nodes, and `turn` chooses among them.
-partition::TableDef define_saved_windows(const partition::TableDef& source, std::string_view view,
+partition::TableDef define_saved_windows(const partition::TableDef& source, const catalog::ViewDef& view,
                                          partition::Rollup rollup, size_t turn);
-Batch as_batch(std::span<const SavedRecord> records);
-
-// None of these is for the event loop.
-
-// Whether a head can hold the window's rows.
-bool fits_in_head(const WindowResult& result);
-// Holds the result's rows unless there are `pages`.
-SavedRecord head_of(const View& view, const WindowResult& result, int64_t revision, SavedPages pages);
-// The rows of `part`, as the pages that follow `pages`.
-std::vector<SavedRecord> pages_of(const View& view, const WindowResult& part, SavedPages pages);
-
-WindowVersion from_head(const View& view, const SavedRecord& head, partition::TableId saved_in);
-// `window` with the page's rows.
-WindowResult from_page(const View& view, WindowResult window, const SavedRecord& page);
 
 }  // namespace millrace::window

@@ -2,9 +2,10 @@
 
 #include <numeric>
 
+#include "expr/rewrite.h"
 #include "lsm/rows/keys.h"
 #include "partition/routing/protocol.h"
-#include "window/panes/sweep.h"
+#include "window/read/old_pages.h"
 
 namespace millrace::window {
 namespace {
@@ -12,124 +13,138 @@ namespace {
 constexpr Duration kPatience = 6s;
 constexpr Duration kAnswerTimeout = 30s;
 constexpr Duration kSpanMax = 100 * WindowSpec::kSizeMax;
-constexpr int64_t kStretchBytesMax = 8 << 20;
-constexpr int64_t kBytesPerWindow = 2048;  // Beside its rows.
 
-int64_t weight_of(const SavedRecord& record) { return record.decoded_bytes + kBytesPerWindow; }
-
-// A record with the request's key.
-Batch key_of(const ReadSaved& request) {
-  return as_batch(std::array{SavedRecord{request.page, request.revision.value_or(0)}});
+// The table's clock may know of the roll-up before this node's catalog does.
+Task<partition::TablePtr> find_table(const Context& context, partition::TableId id) {
+  if (id >= context.catalog.state()->next_id) or_throw(co_await context.catalog.sync());
+  co_return context.router.table(id);
 }
 
-partition::PartitionId partition_of(const partition::TableDef& table, const ReadSaved& request) {
-  return partition::partitions_of(table, key_of(request), false).front();
+std::vector<partition::PartitionId> partitions_of_pages(const partition::TableDef& table, int32_t first,
+                                                        int32_t last) {
+  ColumnBuilder pages(expr::kInteger);
+  for (int32_t page = first; page <= last; ++page) pages.add(page);
+  std::set<partition::PartitionId> found;
+  for (const uint64_t hash : hash_rows({{pages.view()}, pages.size()}, table.hash_key))
+    found.insert(table.partition_of(hash));
+  return {found.begin(), found.end()};
 }
 
-lsm::ScanSpec scan_for(const ReadSaved& request, TimeRange ends) {
-  lsm::ScanSpec spec{.time = ends, .columns = lsm::consecutive(SavedRecord::kFields)};
-  const Batch key = key_of(request);
-  const auto match = [&](uint32_t column) {
-    spec.bounds.push_back({column, key.columns[column], key.columns[column]});
-  };
-  match(SavedRecord::kPage);
-  if (request.revision) match(SavedRecord::kRevision);
-  return spec;
-}
-
-// Keeps the highest revision of each window, and narrows its range from the far end to stay small.
-class Selection {
- public:
-  Selection(const ReadSaved& request, TimeRange ends) : request_(request), ends_(ends) {}
-
-  TimeRange ends() const { return ends_; }
-  std::vector<SavedRecord> records() const {
-    const auto all = std::views::values(by_end_);
-    std::vector<SavedRecord> records(all.begin(), all.end());
-    if (request_.descending) std::ranges::reverse(records);
-    return records;
-  }
-
-  void offer(const Batch& records, size_t row) {
-    const int64_t revision = records.columns[SavedRecord::kRevision].as<int64_t>()[row];
-    const Timestamp end = timestamp(records.columns[SavedRecord::kWindowEnd].as<int64_t>()[row]);
-    if (records.columns[SavedRecord::kPage].as<int32_t>()[row] != request_.page ||
-        request_.revision.value_or(revision) != revision || !ends_.contains(end))
-      return;
-    if (const auto known = by_end_.find(end); known != by_end_.end()) {
-      if (known->second.revision > revision) return;
-      remove(known);
-    }
-    bytes_ += weight_of(by_end_[end] = SavedRecord::in(records, row));
-    while (bytes_ > kStretchBytesMax && by_end_.size() > 1) {
-      const auto furthest = request_.descending ? by_end_.begin() : std::prev(by_end_.end());
-      ends_ = request_.descending ? TimeRange{furthest->first + 1us, ends_.end}
-                                  : TimeRange{ends_.begin, furthest->first};
-      remove(furthest);
-    }
-  }
-
- private:
-  void remove(std::map<Timestamp, SavedRecord>::iterator place) {
-    bytes_ -= weight_of(place->second);
-    by_end_.erase(place);
-  }
-
-  const ReadSaved& request_;
-  TimeRange ends_;
-  std::map<Timestamp, SavedRecord> by_end_;
-  int64_t bytes_ = 0;
-};
-
-ReadSaved::Answer select(const partition::Snapshot& view, const ReadSaved& request) {
-  const TimeRange ends = request.ends;
-  if (ends.begin < view.header.cutoff) return {view.header.cutoff, {}, ends};
-  const std::optional<TimeRange> extent = view.records.extent(ends);
-  if (!extent) return {view.header.cutoff, {}, {ends.end, ends.end}};
-  const TimeRange some = intersection(*extent, ends);
-  Selection selection(request,
-                      intersection(some, request.descending ? TimeRange{.begin = some.end - request.span}
-                                                            : TimeRange{.end = some.begin + request.span}));
-  for (const std::unique_ptr<lsm::Cursor>& cursor : view.records.scan(scan_for(request, selection.ends()))) {
-    while (cursor->extent().overlaps(selection.ends())) {
-      const std::optional<Batch> batch = cursor->next();
-      if (!batch) break;
-      for (size_t row = 0; row < batch->rows; ++row) selection.offer(*batch, row);
-    }
-  }
-  return {view.header.cutoff, selection.records(),
-          left_of(ends, selection.ends(), {kEndOfTime, kEndOfTime}, request.descending)};
-}
-
-Task<ReadSaved::Answer> ask(const Context& context, ReadSaved request) {
-  // The table's clock may know of the roll-up before this node's catalog does.
-  if (request.table >= context.catalog.state()->next_id) or_throw(co_await context.catalog.sync());
-  const partition::TablePtr table = context.router.table(request.table);
-  const partition::PartitionId partition = partition_of(*table, request);
-  std::optional<ReadSaved::Answer> answer = co_await partition::ask_role(
-      context.router, table->id, partition, kPatience, kAnswerTimeout, [&] { return request; });
-  if (!answer) throw partition::unreachable(*table, std::array{partition});
+template <class Request>
+Task<typename Request::Answer> ask(const Context& context, partition::TablePtr table, Request request) {
+  std::optional<typename Request::Answer> answer = co_await partition::ask_role(
+      context.router, table->id, request.partition, kPatience, kAnswerTimeout, [&] { return request; });
+  if (!answer) throw partition::unreachable(*table, std::array{request.partition});
   co_return std::move(*answer);
+}
+
+// For each run, its records in order. Nothing for one that may lack some.
+using RunRows = std::vector<std::optional<Batch>>;
+
+RunRows by_run(const ReadSavedRows& request, std::span<const ReadSavedRows::Answer> answers) {
+  RunRows runs(request.runs.size());
+  std::optional<BatchBuilder> builder;
+  for (const ReadSavedRows::Answer& answer : answers) {
+    if (!answer.records) return runs;
+    if (answer.records->rows == 0) continue;
+    if (!builder) builder.emplace(types_of(*answer.records));
+    builder->append(*answer.records);
+  }
+  Batch records = builder ? builder->view() : Batch{{Column{expr::kBigint}}};
+  if (!std::ranges::is_sorted(records.columns[0].as<int64_t>()))
+    records = records.take(sorted_rows(records, std::array{SortKey{0}}));
+  const Column place_column = std::move(records.columns[0]);
+  records.columns.erase(records.columns.begin());
+  const std::span<const int64_t> places = place_column.as<int64_t>();
+  int64_t next_place = 0;
+  for (size_t run = 0, begin = 0; run < runs.size(); ++run) {
+    next_place += static_cast<int64_t>(request.runs[run].count);
+    const size_t end = std::ranges::lower_bound(places, next_place) - places.begin();
+    if (!request.terms.empty() || end - begin == request.runs[run].count) {
+      // A window may be kept alone, and must then not hold the others' memory.
+      BatchBuilder own(types_of(records));
+      own.append(records, begin, end);
+      runs[run] = own.view();
+    }
+    begin = end;
+  }
+  return runs;
+}
+
+// Raises `cutoff` to the partitions'.
+Task<RunRows> fetch(const Context& context, ReadSavedRows request, Timestamp& cutoff) {
+  if (request.runs.empty()) co_return {};
+  const partition::TablePtr table = co_await find_table(context, request.table);
+  const auto partitions = partitions_of_pages(*table, request.first_page, request.last_page);
+  std::vector<ReadSavedRows::Answer> answers(partitions.size());
+  co_await for_each_index(context.runtime, answers.size(), answers.size(), [&](size_t i) -> Task<> {
+    ReadSavedRows own = request;
+    own.partition = partitions[i];
+    own.bytes_max /= partitions.size();
+    answers[i] = co_await ask(context, table, std::move(own));
+  });
+  // Only a count of all the rows shows whether a loss has taken some.
+  if (!request.terms.empty() && std::ranges::any_of(answers, &ReadSavedRows::Answer::last_loss)) {
+    request.terms.clear();
+    co_return co_await fetch(context, std::move(request), cutoff);
+  }
+  for (const ReadSavedRows::Answer& answer : answers) cutoff = std::max(cutoff, answer.cutoff);
+  co_return co_await offload(
+      context.runtime, Priority::kScan,
+      [request = std::move(request), answers = std::move(answers)] { return by_run(request, answers); });
+}
+
+ReadSavedRows request_for(const View& view, partition::TableId saved_in, const GroupTerms& groups) {
+  const SavedLayout layout(view.plan);
+  ReadSavedRows request{.table = saved_in,
+                        .columns = lsm::consecutive(layout.types().size(), SavedColumn::kFirstOfRow)};
+  for (const expr::Expr& term : groups) {
+    request.terms.push_back(expr::remap_columns(
+        term, [&](uint32_t key) { return SavedColumn::kFirstOfRow + layout.column_of_key(key); }));
+  }
+  return request;
+}
+
+Error partly_lost(const View& view) {
+  return {sqlstate::kDamaged, "an accepted loss took part of a saved window of view \"{}\"", view.def->name};
+}
+
+// Of a request for one run.
+Task<Batch> fetch_part(const Context& context, const View& view, ReadSavedRows request) {
+  const Timestamp end = request.runs.front().window_end;
+  Timestamp cutoff = kBeginningOfTime;
+  RunRows found = co_await fetch(context, std::move(request), cutoff);
+  const std::string& name = view.def->name;
+  if (cutoff > end)
+    throw Error(sqlstate::kUnavailable, "a window of view \"{}\" passed its retention while it was read",
+                name);
+  if (!found.front()) throw partly_lost(view);
+  co_return std::move(*found.front());
+}
+
+// `rows` are those of its head, if they have been fetched.
+SharedWindowVersion loaded(const ViewPlan& plan, const SavedLayout& layout, SavedPages pages,
+                           const std::optional<Batch>& rows) {
+  const HeadRecord& record = pages.window.record;
+  WindowResult result = pages.window.result();
+  if (record.is_old()) {
+    const auto old = from_stored<OldHead>(record.head);
+    if (old.pages > 0) return as_window_version(std::move(pages));
+    result = with_old_rows(plan, std::move(result), old.rows);
+  } else {
+    if (!rows || !pages.patch) return as_window_version(std::move(pages));
+    result = layout.result_of(std::move(result), layout.patched(*rows, *pages.patch, 0, pages.patch->rows));
+  }
+  return std::make_shared<WindowVersion>(std::move(result), Basis{.restated = record.restated()});
 }
 
 }  // namespace
 
-Task<ReadSaved::Reply> answer_saved(const Context& context, ReadSaved request) {
-  const partition::TablePtr table = catalog::find(context.catalog.state()->tables, request.table);
-  if (!table) co_return {};
-  partition::Views views =
-      co_await context.partitions.read(table->id, {partition_of(*table, request)}, {.confirmed = true});
-  if (views.served.empty()) co_return {.ask_instead = views.redirected.front().leader};
-  try {
-    co_return {
-        co_await offload(context.runtime, Priority::kScan, [view = std::move(views.served.front()), request] {
-          ReadSaved::Answer answer = select(view, request);
-          answer.last_loss = view.last_loss;
-          return answer;
-        })};
-  } catch (const Error& error) {
-    throw for_caller(error);
-  }
+SharedWindowVersion as_window_version(SavedPages pages) {
+  WindowVersion window_version{pages.window.result(), {.restated = pages.window.record.restated()}};
+  window_version.saved_bytes = pages.patch ? pages.patch->memory_bytes() : 0;
+  window_version.saved = std::make_shared<SavedPages>(std::move(pages));
+  return std::make_shared<WindowVersion>(std::move(window_version));
 }
 
 SavedReader::SavedReader(const Context& context, SharedView view, bool descending)
@@ -138,41 +153,143 @@ SavedReader::SavedReader(const Context& context, SharedView view, bool descendin
       descending_(descending),
       span_(4 * view_->plan.window.slide) {}
 
-Task<SavedReader::Stretch> SavedReader::take(partition::TableId saved_in, TimeRange ends) {
+Task<SavedReader::Stretch> SavedReader::list(partition::TableId saved_in, TimeRange ends) {
   ++context_.runtime.metrics()["window_saved_reads_total"];
-  ReadSaved::Answer answer =
-      co_await ask(context_, {.table = saved_in, .ends = ends, .descending = descending_, .span = span_});
+  const partition::TablePtr table = co_await find_table(context_, saved_in);
+  ReadHeads::Answer answer =
+      co_await ask(context_, table,
+                   ReadHeads{saved_in, partitions_of_pages(*table, 0, 0).front(), ends, descending_, span_});
   cutoff_ = std::max(cutoff_, answer.cutoff);
   last_loss_ = answer.last_loss;
   const int64_t bytes =
       std::transform_reduce(answer.records.begin(), answer.records.end(), int64_t{0}, std::plus(), weight_of);
   if (bytes < kStretchBytesMax / 4 && answer.rest != ends) span_ = std::min(4 * span_, kSpanMax);
   if (bytes > kStretchBytesMax / 4 * 3) span_ = span_ / 2 + 1us;
-  co_return co_await offload(context_.runtime, Priority::kScan,
-                             [view = view_, saved_in, answer = std::move(answer)] {
-                               Stretch stretch{.rest = answer.rest};
-                               for (const SavedRecord& head : answer.records)
-                                 stretch.window_versions.push_back(from_head(*view, head, saved_in));
-                               return stretch;
-                             });
+  co_return co_await offload(context_.runtime, Priority::kScan, [answer = std::move(answer)] {
+    Stretch stretch{.rest = answer.rest};
+    for (const HeadRecord& record : answer.records)
+      stretch.windows.push_back(
+          {record, record.is_old() ? head_of_old(record) : from_stored<Head>(record.head)});
+    return stretch;
+  });
 }
 
-Task<WindowResult> read_saved_page(const Context& context, SharedView view,
-                                   SharedWindowVersion window_version, uint32_t page) {
-  const Timestamp end = window_version->result.window.end;
-  ReadSaved::Answer answer = co_await ask(context, {window_version->saved.table,
-                                                    static_cast<int32_t>(page),
-                                                    window_version->saved.revision,
-                                                    {end, end + 1us}});
-  const std::string& name = view->def->name;
-  if (answer.cutoff > end)
-    throw Error(sqlstate::kUnavailable, "a window of view \"{}\" passed its retention while it was read",
-                name);
-  if (answer.records.empty())
-    throw Error(sqlstate::kDamaged, "an accepted loss took part of a saved window of view \"{}\"", name);
-  co_return co_await offload(context.runtime, Priority::kScan,
-                             [view, window_version, record = std::move(answer.records.front())] {
-                               return from_page(*view, window_version->result, record);
+Task<std::vector<SavedPages>> SavedReader::open(partition::TableId saved_in, std::vector<SavedWindow> windows,
+                                                GroupTerms groups) {
+  ReadSavedRows request = request_for(*view_, saved_in, groups);
+  for (const auto& [record, head] : windows) {
+    for (const RowRun& run : head.patches) request.runs.push_back({record.window_end, run.first, run.count});
+  }
+  RunRows runs = co_await fetch(context_, std::move(request), cutoff_);
+  const auto join = [view = view_, saved_in, windows = std::move(windows),
+                     groups = std::make_shared<const GroupTerms>(std::move(groups)), runs = std::move(runs)] {
+    const SavedLayout layout(view->plan);
+    std::vector<SavedPages> all;
+    for (auto run = runs.begin(); const SavedWindow& window : windows) {
+      std::vector<Batch> patches;
+      for (size_t i = 0; i < window.head.patches.size(); ++i, ++run) {
+        if (*run) patches.push_back(**run);
+      }
+      all.push_back({saved_in, window, groups});
+      if (patches.size() == window.head.patches.size())
+        all.back().patch = patches.empty() ? Batch() : layout.newest(patches);
+    }
+    return all;
+  };
+  co_return co_await offload(context_.runtime, Priority::kScan, join);
+}
+
+Task<std::vector<SharedWindowVersion>> SavedReader::load(partition::TableId saved_in,
+                                                         std::vector<SavedWindow> windows,
+                                                         GroupTerms groups) {
+  ReadSavedRows request = request_for(*view_, saved_in, groups);
+  const bool seeks = !groups.empty() && seeks_large_windows_;
+  const auto is_fetched = [seeks](const Head& head) {
+    return head.rows.count > 0 && (seeks || head.is_small());
+  };
+  Timestamp earliest = kEndOfTime;
+  for (const auto& [record, head] : windows) {
+    earliest = std::min(earliest, record.window_end);
+    if (!is_fetched(head)) continue;
+    request.runs.push_back({record.window_end, head.rows.first, head.rows.count});
+    request.last_page =
+        std::max(request.last_page, static_cast<int32_t>((head.rows.count - 1) / Head::kPageRows));
+    if (!head.is_small()) request.bytes_max = kStretchBytesMax;
+  }
+  RunRows runs = co_await fetch(context_, std::move(request), cutoff_);
+  if (seeks && !runs.empty() && !runs.front()) {
+    seeks_large_windows_ = false;
+    co_return co_await load(saved_in, std::move(windows), std::move(groups));
+  }
+  std::vector<SavedPages> opened = co_await open(saved_in, std::move(windows), std::move(groups));
+  if (cutoff_ > earliest) co_return {};
+  co_return co_await offload(
+      context_.runtime, Priority::kScan,
+      [view = view_, opened = std::move(opened), runs = std::move(runs), is_fetched]() mutable {
+        const SavedLayout layout(view->plan);
+        std::vector<SharedWindowVersion> window_versions;
+        for (auto run = runs.begin(); SavedPages& pages : opened) {
+          std::optional<Batch> rows;
+          if (pages.window.head.rows.count == 0) rows.emplace();
+          if (is_fetched(pages.window.head)) rows = std::move(*run++);
+          window_versions.push_back(loaded(view->plan, layout, std::move(pages), rows));
+        }
+        return window_versions;
+      });
+}
+
+Task<WindowResult> SavedPageReader::next() {
+  const SavedPages& pages = *window_version_->saved;
+  const auto& [record, head] = pages.window;
+  if (record.is_old()) co_return co_await next_old();
+  if (!pages.patch) throw partly_lost(*view_);
+
+  ReadSavedRows request = request_for(*view_, pages.table, *pages.groups);
+  request.first_page = request.last_page = static_cast<int32_t>(records_read_ / Head::kPageRows);
+  const uint64_t count = std::min<uint64_t>(
+      {head.part_rows, head.rows.count - records_read_, Head::kPageRows - records_read_ % Head::kPageRows});
+  request.runs = {{record.window_end, head.rows.first + static_cast<int64_t>(records_read_), count}};
+  Batch rows;
+  if (count > 0) rows = co_await fetch_part(context_, *view_, std::move(request));
+  has_more_ = (records_read_ += count) < head.rows.count;
+
+  const SavedLayout layout(view_->plan);
+  const size_t begin = patch_rows_placed_;
+  if (!has_more_) {
+    patch_rows_placed_ = pages.patch->rows;
+  } else if (rows.rows > 0 && begin < pages.patch->rows) {
+    const Batch keys = layout.keys_of(rows);
+    const Batch patch_keys = layout.keys_of(*pages.patch);
+    const auto left = std::views::iota(begin, patch_keys.rows);
+    patch_rows_placed_ +=
+        std::ranges::partition_point(
+            left,
+            [&](size_t row) { return !(KeyedRow{&keys, keys.rows - 1} < KeyedRow{&patch_keys, row}); }) -
+        left.begin();
+  }
+  co_return co_await offload(
+      context_.runtime, Priority::kScan,
+      [layout, window_version = window_version_, rows = std::move(rows), begin, end = patch_rows_placed_] {
+        return layout.result_of(window_version->result,
+                                layout.patched(rows, *window_version->saved->patch, begin, end));
+      });
+}
+
+Task<WindowResult> SavedPageReader::next_old() {
+  const HeadRecord& record = window_version_->saved->window.record;
+  const auto old = from_stored<OldHead>(record.head);
+  const auto page = static_cast<int32_t>(++records_read_);
+  has_more_ = records_read_ < old.pages;
+  Batch found = co_await fetch_part(context_, *view_,
+                                    {.table = window_version_->saved->table,
+                                     .first_page = page,
+                                     .last_page = page,
+                                     .runs = {{record.window_end, old.pages_number, 1}},
+                                     .columns = {SavedColumn::kHead}});
+  co_return co_await offload(context_.runtime, Priority::kScan,
+                             [view = view_, window = window_version_->result, found = std::move(found)] {
+                               return with_old_rows(view->plan, window,
+                                                    Bytes::copy_of(found.columns[0].string(0)));
                              });
 }
 

@@ -1,46 +1,41 @@
 // Reading the windows that a roll-up has saved.
 #pragma once
 
-#include "partition/routing/agents.h"
-#include "window/definition/context.h"
-#include "window/read/records.h"
+#include "window/read/saved_scans.h"
 
 namespace millrace::window {
 
-// For each window from one end of `ends`, the highest revision of one page. To that page's leader.
-struct ReadSaved {
-  struct Answer {
-    Timestamp cutoff;  // The windows that end earlier are gone. If `ends` has any such, nothing is read.
-    std::vector<SavedRecord> records;
-    TimeRange rest;
-    consensus::Term last_loss = 0;  // As in partition::Snapshot.
-  };
-
-  static constexpr std::string_view kName = "window.read_saved";
-  using Reply = partition::FromRole<Answer>;
-
+// A saved window whose rows are yet to be fetched.
+struct SavedPages {
   partition::TableId table = 0;
-  int32_t page = SavedRecord::kHead;
-  std::optional<int64_t> revision;  // Only this one.
-  TimeRange ends;
-  bool descending = false;
-  Duration span = 1us;  // It goes no further than this from the first window that there may be.
+  SavedWindow window;
+  std::shared_ptr<const GroupTerms> groups;  // Other rows may be left out, or be out of date.
+  // Its patches as one: see SavedLayout::newest(). Nothing if a loss has taken part of them.
+  std::optional<Batch> patch;
 };
 
-Task<ReadSaved::Reply> answer_saved(const Context& context, ReadSaved request);
+SharedWindowVersion as_window_version(SavedPages pages);
 
 // Use it for one pass through the windows, in one direction. It throws kUnavailable for want of a majority.
 class SavedReader {
  public:
   struct Stretch {
-    std::vector<WindowVersion> window_versions;
+    std::vector<SavedWindow> windows;
     TimeRange rest;
   };
 
   SavedReader(const Context& context, SharedView view, bool descending);
 
   // Some windows from one end of `ends`, or none if that raises cutoff() into them.
-  Task<Stretch> take(partition::TableId saved_in, TimeRange ends);
+  Task<Stretch> list(partition::TableId saved_in, TimeRange ends);
+  // Their rows, or at least those of `groups`. A window with many comes paged. None come if that raises
+  // cutoff() into them.
+  Task<std::vector<SharedWindowVersion>> load(partition::TableId saved_in, std::vector<SavedWindow> windows,
+                                              GroupTerms groups);
+  // Just their patches.
+  Task<std::vector<SavedPages>> open(partition::TableId saved_in, std::vector<SavedWindow> windows,
+                                     GroupTerms groups);
+
   // As far as is known, the windows that end before this are past the roll-up's retention.
   Timestamp cutoff() const { return cutoff_; }
   // The last term in which the partition that gave the latest stretch had given replicas up, or 0.
@@ -53,10 +48,28 @@ class SavedReader {
   Duration span_;  // It grows for as long as the stretches stay small.
   Timestamp cutoff_ = kBeginningOfTime;
   consensus::Term last_loss_ = 0;
+  bool seeks_large_windows_ = true;  // Until the groups turn out to be many.
 };
 
-// The window version's result, with the rows of one of its saved pages. They are numbered from 1.
-Task<WindowResult> read_saved_page(const Context& context, SharedView view,
-                                   SharedWindowVersion window_version, uint32_t page);
+// Reads one saved window in order, a part at a time.
+class SavedPageReader {
+ public:
+  SavedPageReader(const Context& context, SharedView view, SharedWindowVersion window_version)
+      : context_(context), view_(std::move(view)), window_version_(std::move(window_version)) {}
+
+  bool has_more() const { return has_more_; }
+  // It may have no rows.
+  Task<WindowResult> next();
+
+ private:
+  Task<WindowResult> next_old();
+
+  const Context& context_;
+  SharedView view_;
+  SharedWindowVersion window_version_;
+  uint64_t records_read_ = 0;
+  size_t patch_rows_placed_ = 0;
+  bool has_more_ = true;
+};
 
 }  // namespace millrace::window

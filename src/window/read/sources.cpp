@@ -7,13 +7,15 @@ SourceChoice choose_source(const Sources& sources, TimeRange ends, bool descendi
   if (!sources.whole.contains(first))
     return {Source::kSaved, intersection(ends, {sources.saved.begin, sources.whole.begin})};
   ends = intersection(ends, sources.whole);
-  if (!sources.unheld.contains(first)) return {Source::kMergers, ends};
+  const bool is_held = !sources.unheld.contains(first);
+  if (is_held && !sources.prefers_saved) return {Source::kMergers, ends};
 
   EndSet unsaved = sources.outdated;
   unsaved.add({.end = sources.saved.begin});
   unsaved.add({.begin = sources.saved.end});
-  return {unsaved.contains(first) ? Source::kRecords : Source::kSaved,
-          intersection(intersection(ends, sources.unheld), unsaved.stretch_around(first))};
+  ends = intersection(ends, unsaved.stretch_around(first));
+  if (is_held) return {unsaved.contains(first) ? Source::kMergers : Source::kSaved, ends};
+  return {unsaved.contains(first) ? Source::kRecords : Source::kSaved, intersection(ends, sources.unheld)};
 }
 
 EndSet outdated_windows(const partition::SavedWindows& saved, const partition::ClockState& marks,

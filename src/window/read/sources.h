@@ -12,6 +12,7 @@ struct Sources {
   TimeRange saved{kEndOfTime, kEndOfTime};   // A roll-up has these, and they go on until `whole` at least.
   EndSet outdated;                           // Late records have changed these since they were saved.
   TimeRange unheld{kEndOfTime, kEndOfTime};  // The mergers have said that they lack these.
+  bool prefers_saved = false;                // To the mergers.
 };
 
 enum class Source : uint8_t { kMergers, kSaved, kRecords };

@@ -34,7 +34,7 @@ WindowVersion WindowVersion::decode(Reader& in) {
 
 size_t WindowVersion::memory_bytes() const {
   if (known_bytes > 0) return known_bytes;
-  known_bytes = kOverheadBytes + result.rows.memory_bytes() + result.keys.memory_bytes();
+  known_bytes = kOverheadBytes + saved_bytes + result.rows.memory_bytes() + result.keys.memory_bytes();
   for (const Piece& piece : pieces) known_bytes += piece.result.size();
   return known_bytes;
 }

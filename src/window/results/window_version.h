@@ -28,27 +28,23 @@ struct Piece {
   Basis basis;         // Tells which window version those are of.
 };
 
-// Where a roll-up keeps the rows of a large window.
-struct SavedPages {
-  partition::TableId table = 0;
-  int64_t revision = 0;
-  uint32_t count = 0;
-};
+struct SavedPages;
 
 struct WindowVersion {
   // These leave out `result`, apart from its window.
   void encode(Buffer& out) const;
   static WindowVersion decode(Reader& in);
 
-  bool is_paged() const { return saved.count > 0 || std::ranges::any_of(pieces, &Piece::pages); }
+  bool is_paged() const { return saved || std::ranges::any_of(pieces, &Piece::pages); }
   size_t memory_bytes() const;  // Only on the event loop.
 
   // Has rows once it is decoded, unless it is paged. On a merger, has them only if it is paged.
   WindowResult result;
   Basis basis;
-  std::vector<Piece> pieces;  // By shard.
-  SavedPages saved;           // In their stead. It is not encoded.
-  SharedSpool spool;          // If it was computed on this node: the pages of one piece after the other.
+  std::vector<Piece> pieces;                // By shard.
+  std::shared_ptr<const SavedPages> saved;  // In their stead. It is not encoded.
+  SharedSpool spool;       // If it was computed on this node: the pages of one piece after the other.
+  size_t saved_bytes = 0;  // That `saved` holds.
   mutable size_t known_bytes = 0;
 };
 

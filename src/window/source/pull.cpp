@@ -155,6 +155,8 @@ Task<Pulled> pull_once(const Context& context, const Pull& request, std::vector<
   co_return pulled;
 }
 
+}  // namespace
+
 std::vector<PackedPane> combined(SharedPaneSet set, std::span<const PackedPane> parts) {
   PaneStore store(std::move(set));
   store.add(parts);
@@ -162,8 +164,6 @@ std::vector<PackedPane> combined(SharedPaneSet set, std::span<const PackedPane> 
   const SharedPanes panes = store.snapshot();
   return panes->packed(panes->list);
 }
-
-}  // namespace
 
 std::vector<PartitionId> without(std::span<const PartitionId> partitions,
                                  std::span<const PartitionId> left_out) {

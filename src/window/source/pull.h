@@ -38,6 +38,9 @@ Task<PullPanes::Reply> gather(const Context& context, Pull request,
 // By branch, as this node would ask them now. None in a small cluster.
 std::vector<Address> gatherers_of(partition::Router& router, const partition::TableDef& table, Shard shard);
 
+// Joins the panes that overlap. Not for the event loop.
+std::vector<PackedPane> combined(SharedPaneSet set, std::span<const PackedPane> parts);
+
 // Gives up the largest sets until the rest fit in one message.
 void fit_in_message(std::span<PanesFound> sets);
 

@@ -217,7 +217,7 @@ TEST_F(Deliveries, ANewRollupsFirstCursorHasNoClaimToTheWindowThatWasCut) {
   world->run(partition::expire(*router, table->id, kHour + 1min));
   world->run_for(10s);
   or_throw(world->run(catalog->change(
-      catalog::CreateTable{define_saved_windows(*table, view.def->name, {view.def->id, std::nullopt}, 0)})));
+      catalog::CreateTable{define_saved_windows(*table, *view.def, {view.def->id, std::nullopt}, 0)})));
   world->run(announce_views(*router, *catalog->state(), table->id));
   world->run_for(10s);
   subscribe(1, {.views = {view.def}, .after = {first_cursor(all_views())}});

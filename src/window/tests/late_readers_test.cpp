@@ -63,8 +63,8 @@ class LateReaders : public ClusterTest {
 
   const TestView& create_rollup(ModelView model) {
     const TestView& view = create(std::move(model));
-    or_throw(world->run(catalog->change(catalog::CreateTable{
-        define_saved_windows(*table, view.def->name, {view.def->id, std::nullopt}, 0)})));
+    or_throw(world->run(catalog->change(
+        catalog::CreateTable{define_saved_windows(*table, *view.def, {view.def->id, std::nullopt}, 0)})));
     world->run(announce_views(*router, *catalog->state(), table->id));
     world->run_for(15s);
     return view;

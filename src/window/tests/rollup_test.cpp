@@ -14,7 +14,7 @@ class Rollups : public ClusterTest {
  protected:
   void keep(const TestView& view, std::optional<Duration> retention = {}) {
     or_throw(world->run(catalog->change(
-        catalog::CreateTable{define_saved_windows(*table, view.def->name, {view.def->id, retention}, 0)})));
+        catalog::CreateTable{define_saved_windows(*table, *view.def, {view.def->id, retention}, 0)})));
     world->run(announce_views(*router, *catalog->state(), table->id));
   }
 
@@ -167,7 +167,7 @@ TEST_F(Rollups, NoRecordExpiresWhileWindowsCannotBeSaved) {
   form(3, 1, {.retention = 30s});
   const TestView& view = create({.window = {10s, 10s}, .keys = {"district"}});
   // On a node of its own, so that only the saved windows lack a majority.
-  partition::TableDef saved = define_saved_windows(*table, view.def->name, {view.def->id}, 0);
+  partition::TableDef saved = define_saved_windows(*table, *view.def, {view.def->id}, 0);
   saved.partitions = {saved.clock = {nodes[2].machine->address()}};
   or_throw(world->run(catalog->change(catalog::CreateTable{saved})));
   feed_for(30s);

@@ -1,0 +1,77 @@
+#include "window/export/collected_changes.h"
+
+#include "window/definition/marks.h"
+#include "window/definition/variants.h"
+#include "window/sharing/sharing.h"
+
+namespace millrace::window {
+namespace {
+
+constexpr Duration kPatience = 4s;
+
+}  // namespace
+
+Task<std::vector<PanesFound>> pull_changes(const Context& context, SharedPaneSet set, TimeRange range,
+                                           std::vector<std::optional<ChangesWanted>> kinds,
+                                           const partition::ClockState& marks) {
+  const partition::TablePtr table = context.router.table(set->def.table);
+  const partition::ReadLevel level{.confirmed = true, .restated = marks.restatements_done()};
+  Pull request{{table->id, PullTerms::Purpose::kOnce, {}, level, Priority::kScan}};
+  for (const std::optional<ChangesWanted>& kind : kinds)
+    request.sets.push_back({.set = set, .range = range, .changes = kind});
+  Pulled pulled = co_await pull(context, std::move(request), table->partition_ids(), kPatience);
+  if (!pulled.missing.empty()) throw partition::unreachable(*table, pulled.missing);
+  if (!pulled.is_consistent || pulled.cutoff > range.begin)
+    throw Error(sqlstate::kUnavailable, "table \"{}\" has lost records meanwhile", table->name);
+  co_return std::move(pulled.sets);
+}
+
+CollectedChanges::CollectedChanges(const Context& context, SharedView view, uint32_t after)
+    : context_(context), view_(std::move(view)), after_(after), through_(after), charge_(context) {}
+
+Task<> CollectedChanges::collect(partition::ClockState marks) {
+  const uint32_t done = marks.restatements_done();
+  if (done <= through_) co_return;
+  const Windows& windows = view_->windows;
+  EndSet altered;
+  altered.add(marks.restatements.changes.after(through_), windows);
+  altered = altered.within({.begin = first_whole_end(windows, marks.cutoff)});
+  bool is_known =
+      !view_->ranking && !view_->depends_on_window && marks.restatements.last_unlogged <= through_;
+  if (is_known && !altered.empty()) {
+    if (!set_) set_ = unshared(states_view_ = only_states(*view_, *context_.router.table(view_->table())));
+    std::vector<PanesFound> found =
+        co_await pull_changes(context_, set_, windows.covered_by(altered.hull()),
+                              {ChangesWanted{through_, done}, ChangesWanted{through_, done, true}}, marks);
+    size_t cells = 0;
+    size_t bytes = 0;
+    for (size_t kind = 0; kind < panes_.size(); ++kind) {
+      std::ranges::copy(panes_[kind], std::back_inserter(found[kind].panes));
+      for (const PackedPane& pane : found[kind].panes) {
+        cells += pane.cell_count;
+        bytes += pane.memory_bytes();
+      }
+    }
+    // They are unpacked to be joined, and again to be applied.
+    charge_.set(2 * (bytes + cells * set_->cell_bytes));
+    is_known = cells <= kCellsMax && !charge_.is_excessive() &&
+               std::ranges::none_of(found, &PanesFound::is_too_much);
+    if (is_known) {
+      panes_ = co_await offload(context_.runtime, Priority::kScan, [set = set_, found] {
+        return std::array{combined(set, found[0].panes), combined(set, found[1].panes)};
+      });
+      for (const PanesFound& some : found) {
+        for (const TimeRange times : some.changes.marked.list)
+          unknown_.add_windows(ends_altered_by({times, marks.seal()}, windows), windows);
+      }
+    }
+  }
+  if (!is_known) {
+    unknown_.add(marks.restatements.changes.after(after_), windows);
+    panes_ = {};
+    charge_.set(0);
+  }
+  through_ = done;
+}
+
+}  // namespace millrace::window

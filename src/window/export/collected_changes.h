@@ -1,0 +1,48 @@
+// A view's changes since some restatement, taken from the partitions' change logs before those forget them.
+#pragma once
+
+#include "window/definition/end_set.h"
+#include "window/source/pull.h"
+
+namespace millrace::window {
+
+// Pulls `range` of one set once for each of `kinds`, from the same snapshots. Nothing stands for the stored
+// records. Throws unless every partition answers, and has lost nothing of `range` since `marks`.
+Task<std::vector<PanesFound>> pull_changes(const Context& context, SharedPaneSet set, TimeRange range,
+                                           std::vector<std::optional<ChangesWanted>> kinds,
+                                           const partition::ClockState& marks);
+
+class CollectedChanges {
+ public:
+  // More cost about as much as their windows do.
+  static constexpr size_t kCellsMax = 1 << 18;
+
+  CollectedChanges(const Context& context, SharedView view, uint32_t after);
+
+  // Adds the restatements that `marks` has done. It may be cancelled.
+  Task<> collect(partition::ClockState marks);
+
+  uint32_t after() const { return after_; }
+  uint32_t through() const { return through_; }
+  // The windows whose changes it lacks. It has all that alter the others, if those have their records.
+  const EndSet& unknown() const { return unknown_; }
+
+  // The panes are of this set, which serves this view from only_states().
+  const SharedView& states_view() const { return states_view_; }
+  const SharedPaneSet& set() const { return set_; }
+  const std::vector<PackedPane>& added() const { return panes_[0]; }
+  const std::vector<PackedPane>& removed() const { return panes_[1]; }
+
+ private:
+  const Context& context_;
+  SharedView view_;
+  SharedView states_view_;  // Null if the view's groups cannot be computed one by one.
+  SharedPaneSet set_;
+  uint32_t after_;
+  uint32_t through_;
+  EndSet unknown_;
+  std::array<std::vector<PackedPane>, 2> panes_;
+  Charge charge_;
+};
+
+}  // namespace millrace::window

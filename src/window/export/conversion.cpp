@@ -1,0 +1,41 @@
+#include "window/export/conversion.h"
+
+#include <spdlog/spdlog.h>
+
+#include "window/export/writer.h"
+#include "window/read/saved.h"
+
+namespace millrace::window {
+
+Task<TimeRange> convert_some(const Context& context, feed::Client& feeds, SharedView view,
+                             partition::TableId saved_in, TimeRange ends, Timestamp saved_through) {
+  const Instant until = context.runtime.now() + 1s;
+  SavedReader reader(context, view, false);
+  std::optional<WindowWriter> writer;
+  while (!is_empty(ends) && context.runtime.now() < until) {
+    auto [windows, rest] = co_await reader.list(saved_in, ends);
+    std::erase_if(windows, [](const SavedWindow& window) { return !window.record.is_old(); });
+    const std::vector<SharedWindowVersion> loaded = co_await reader.load(saved_in, windows, {});
+    if (loaded.size() < windows.size()) rest = ends;
+    for (size_t i = 0; i < loaded.size(); ++i) {
+      const HeadRecord& old = windows[i].record;
+      if (i > 0 && context.runtime.now() >= until) {
+        rest = {old.window_end, ends.end};
+        break;
+      }
+      if (!writer) writer.emplace(context, feeds, view, saved_in);
+      try {
+        Head head = co_await writer->add_rows(loaded[i]);
+        co_await writer->add_head(kFirstHeadNumber + old.number, old.window_end, std::move(head));
+      } catch (const Error& error) {
+        if (!error.is(sqlstate::kDamaged)) throw;
+        spdlog::warn("a saved window stays as it is: {}", error.message());
+      }
+    }
+    ends = intersection(rest, {.begin = reader.cutoff()});
+  }
+  if (writer) co_await writer->finish(saved_through);
+  co_return ends;
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,294 @@
+#include "window/export/patcher.h"
+
+#include "base/stoppable.h"
+#include "window/sharing/sharing.h"
+
+namespace millrace::window {
+namespace {
+
+constexpr size_t kWindowsAtOnce = 256;
+// Every reader of a whole window holds its patches, so beyond these it is written anew.
+constexpr size_t kPatchRowsMax = 1 << 16;
+constexpr size_t kPatchBytesMax = 4 << 20;
+// A head takes about the room of so many rows.
+constexpr uint64_t kRowsPerHead = 8;
+constexpr uint64_t kSpareRows = 32;
+
+// Those of a paged window that are of the groups in `keys`.
+Task<WindowResult> rows_of(const Context& context, SharedView view, SharedWindowVersion window_version,
+                           Batch keys) {
+  std::vector<WindowResult> parts;
+  for (SavedPageReader pages(context, view, window_version); pages.has_more();) {
+    WindowResult all = co_await pages.next();
+    parts.push_back(co_await offload(context.runtime, Priority::kScan, [part = std::move(all), keys] {
+      const Rows own = rows_among(part.keys, keys);
+      return WindowResult{part.window, part.status, part.rows.take(own), part.keys.take(own)};
+    }));
+  }
+  co_return co_await offload(context.runtime, Priority::kScan,
+                             [parts = std::move(parts)] { return united(parts); });
+}
+
+}  // namespace
+
+struct Patcher::Touched {
+  void apply_changes(const View& view, uint32_t changes_after);
+  // `added_since` and `removed_since` are the later changes that `stored` has.
+  void take_stored(const View& view, const GroupStates& stored, const GroupStates& added_since,
+                   const GroupStates& removed_since, uint32_t last);
+  void make_patch(const View& view);
+
+  TimeRange window;
+  GroupStates added;
+  GroupStates removed;
+  Batch keys;  // Of both.
+
+  bool needs_computing = false;
+  std::optional<SavedWindow> saved;  // Nothing if it needs no patch.
+  WindowResult before;               // Its rows of those groups, and perhaps of others.
+
+  GroupStates after;      // Of the groups that still have records.
+  Batch to_read;          // The keys of the groups that this lacks so far.
+  bool can_undo = false;  // Whether changes after the patch's own may be taken out of what is read.
+  uint32_t counted_through = 0;
+  Batch patch;
+};
+
+void Patcher::Touched::apply_changes(const View& view, uint32_t changes_after) {
+  const Rows own = rows_among(before.keys, keys);
+  before.keys = before.keys.take(own);
+  before.rows = before.rows.take(own);
+  to_read = keys;
+  if (saved->head.counted_through > changes_after) return;
+
+  GroupStates base{before.keys, {.rows = own.size()}};
+  ViewPlan plan = view.plan;
+  for (const uint32_t output : own.empty() ? Rows() : show_states(plan))
+    base.states.columns.push_back(before.rows.columns[output]);
+  after = adjusted(plan, base, added, removed).groups;
+  // A group that HAVING left out may have records.
+  if (view.having) after = after.take(rows_among(after.keys, base.keys));
+  to_read = keys.take(rows_not_among(keys, after.keys));
+}
+
+void Patcher::Touched::take_stored(const View& view, const GroupStates& stored,
+                                   const GroupStates& added_since, const GroupStates& removed_since,
+                                   uint32_t last) {
+  const auto own = [&](const GroupStates& all) { return all.take(rows_among(all.keys, to_read)); };
+  GroupStates found = own(stored);
+  std::optional<Adjusted> undone;
+  if (can_undo) undone = adjusted(view.plan, found, own(removed_since), own(added_since));
+  if (undone && undone->unknown.rows == 0) {
+    found = std::move(undone->groups);
+  } else {
+    counted_through = std::max(counted_through, last);
+  }
+  after = concatenated(after, found);
+}
+
+void Patcher::Touched::make_patch(const View& view) {
+  const SavedLayout layout(view.plan);
+  const WindowResult result = result_of(view, window, after);
+  patch = layout.newest(std::array{layout.removals_of(before.keys), layout.rows_of(result)});
+}
+
+Patcher::Patcher(const Context& context, SharedView view, partition::TableId saved_in, WindowWriter& writer,
+                 const CollectedChanges& changes, const partition::ClockState& marks)
+    : context_(context),
+      view_(std::move(view)),
+      saved_in_(saved_in),
+      writer_(writer),
+      changes_(changes),
+      marks_(marks),
+      reader_(context, view_, false) {}
+
+Task<> Patcher::for_each(Work work, std::function<void(Touched&)> step) const {
+  co_await offload_stoppable(context_.runtime, Priority::kScan, [work, step = std::move(step)] {
+    for (Touched& touched : *work) {
+      try {
+        if (touched.saved && !touched.needs_computing) step(touched);
+      } catch (const Error&) {
+        touched.needs_computing = true;  // Which finds the error that readers would.
+      }
+    }
+    return true;
+  });
+}
+
+Task<TimeRange> Patcher::patch_some(TimeRange ends) {
+  const Work work = co_await find_touched(ends);
+  if (work->empty()) co_return {ends.end, ends.end};
+  co_await load_saved(work);
+  co_await for_each(work, [view = view_, after = changes_.after()](Touched& touched) {
+    touched.apply_changes(*view, after);
+  });
+  co_await read_again(work);
+  co_await for_each(work, [view = view_](Touched& touched) { touched.make_patch(*view); });
+  for (Touched& touched : *work) {
+    if (touched.saved && !touched.needs_computing) co_await write(touched);
+    if (touched.needs_computing)
+      to_compute_.add_windows({touched.window.end, touched.window.end + 1us}, view_->windows);
+  }
+  co_return {work->back().window.end + 1us, ends.end};
+}
+
+Task<Patcher::Work> Patcher::find_touched(TimeRange ends) {
+  if (!changes_.set()) co_return std::make_shared<std::vector<Touched>>();
+  if (!sweepers_) {
+    sweepers_ = co_await offload(context_.runtime, Priority::kScan,
+                                 [view = changes_.states_view(), set = changes_.set(),
+                                  added = changes_.added(), removed = changes_.removed()] {
+                                   const auto both = std::make_shared<std::vector<StateSweeper>>();
+                                   both->emplace_back(view, set, added);
+                                   both->emplace_back(view, set, removed);
+                                   return both;
+                                 });
+  }
+  co_return co_await offload(context_.runtime, Priority::kScan, [sweepers = sweepers_, ends]() mutable {
+    const auto work = std::make_shared<std::vector<Touched>>();
+    for (size_t groups = 0; work->size() < kWindowsAtOnce && groups < kPatchRowsMax / 4;) {
+      TimeRange window{kEndOfTime, kEndOfTime};
+      for (const StateSweeper& sweeper : *sweepers)
+        window = std::min(window, sweeper.first_in(ends).value_or(window));
+      if (is_empty(window)) break;
+      ends.begin = window.end + 1us;
+      Touched& touched = work->emplace_back(window);
+      try {
+        touched.added = sweepers->front().states_in(window);
+        touched.removed = sweepers->back().states_in(window);
+        touched.keys = distinct_keys(std::array{touched.added.keys, touched.removed.keys});
+        touched.needs_computing = touched.keys.rows > kPatchRowsMax;
+      } catch (const Error&) {
+        touched.needs_computing = true;
+      }
+      groups += touched.keys.rows;
+    }
+    return work;
+  });
+}
+
+Task<> Patcher::load_saved(Work work) {
+  std::map<Timestamp, Touched*> wanted;
+  std::vector<Batch> keys;
+  for (Touched& touched : *work) {
+    if (touched.needs_computing) continue;
+    wanted[touched.window.end] = &touched;
+    keys.push_back(touched.keys);
+  }
+  if (wanted.empty()) co_return;
+  const GroupTerms groups = co_await offload(context_.runtime, Priority::kScan, [keys = std::move(keys)] {
+    return terms_passing(distinct_keys(keys));
+  });
+  const uint32_t restated = changes_.through();
+  for (TimeRange ends{wanted.begin()->first, wanted.rbegin()->first + 1us}; !is_empty(ends);) {
+    SavedReader::Stretch stretch = co_await reader_.list(saved_in_, ends);
+    std::vector<SavedWindow> windows;
+    std::vector<Touched*> theirs;
+    for (SavedWindow& window : stretch.windows) {
+      const auto found = wanted.extract(window.record.window_end);
+      if (!found || window.record.restated() >= restated) continue;
+      Touched& touched = *found.mapped();
+      touched.needs_computing = window.record.is_old() || window.head.error;
+      if (touched.needs_computing || touched.keys.rows == 0) continue;
+      touched.can_undo = window.head.counted_through <= restated;
+      touched.counted_through = std::max(window.head.counted_through, restated);
+      theirs.push_back(&touched);
+      windows.push_back(std::move(window));
+    }
+    const std::vector<SharedWindowVersion> loaded = co_await reader_.load(saved_in_, windows, groups);
+    for (size_t i = 0; i < theirs.size(); ++i) {
+      theirs[i]->needs_computing = loaded.empty();
+      if (loaded.empty()) continue;
+      theirs[i]->saved = std::move(windows[i]);
+      theirs[i]->before = loaded[i]->result;
+      if (loaded[i]->is_paged())
+        theirs[i]->before = co_await rows_of(context_, view_, loaded[i], theirs[i]->keys);
+    }
+    ends = intersection(stretch.rest, {.begin = reader_.cutoff()});
+  }
+  // These had no records before.
+  for (const auto& [end, touched] : wanted) touched->needs_computing = touched->keys.rows > 0;
+}
+
+Task<> Patcher::read_again(Work work) {
+  std::optional<TimeRange> range;
+  std::vector<Batch> keys;
+  for (const Touched& touched : *work) {
+    if (touched.needs_computing || touched.to_read.rows == 0) continue;
+    widen(range, touched.window);
+    keys.push_back(touched.to_read);
+    context_.runtime.metrics()["window_groups_read_again_total"] +=
+        static_cast<int64_t>(touched.to_read.rows);
+  }
+  if (!range) co_return;
+  const auto [narrow, set] =
+      co_await offload(context_.runtime, Priority::kScan,
+                       [view = view_, table = context_.router.table(view_->table()), keys = std::move(keys)] {
+                         const SharedView states =
+                             only_states(*narrowed(view, terms_passing(distinct_keys(keys)), *table), *table);
+                         return std::pair(states, unshared(states));
+                       });
+  const uint32_t restated = changes_.through();
+  std::vector<PanesFound> found = co_await pull_changes(
+      context_, set, *range,
+      {std::nullopt, ChangesWanted{restated}, ChangesWanted{.after = restated, .removed = true}}, marks_);
+  const bool is_too_much = std::ranges::any_of(found, &PanesFound::is_too_much);
+  const auto sweepers = std::make_shared<std::vector<StateSweeper>>();
+  co_await for_each(
+      work, [view = view_, narrow, set, found = std::move(found), is_too_much, sweepers](Touched& touched) {
+        if (touched.to_read.rows == 0) return;
+        touched.needs_computing = is_too_much;
+        if (is_too_much) return;
+        while (sweepers->size() < found.size())
+          sweepers->emplace_back(narrow, set, found[sweepers->size()].panes);
+        const TimeRange window = touched.window;
+        for (const PanesFound& some : found) touched.can_undo &= !some.changes.marked.overlaps(window);
+        touched.take_stored(*view, (*sweepers)[0].states_in(window), (*sweepers)[1].states_in(window),
+                            (*sweepers)[2].states_in(window), found[1].changes.last);
+      });
+}
+
+// A patch takes in those before it that are not much larger, so a window has few and a row is copied seldom.
+Task<> Patcher::write(Touched& touched) {
+  Head& head = touched.saved->head;
+  if (touched.patch.rows == 0 &&
+      touched.counted_through <= std::max(head.counted_through, changes_.through()))
+    co_return;
+  RowRun all{.count = touched.patch.rows, .bytes = touched.patch.memory_bytes()};
+  size_t kept = head.patches.size();
+  for (size_t run = kept; run-- > 0;) {
+    if (kept == run + 1 && head.patches[run].count <= 2 * all.count) kept = run;
+    all.count += head.patches[run].count;
+    all.bytes += head.patches[run].bytes;
+  }
+  const bool writes_anew =
+      all.count > std::min<size_t>(head.rows.count / 2, kPatchRowsMax) || all.bytes > kPatchBytesMax;
+  if (writes_anew) kept = 0;
+
+  SavedWindow joined = *touched.saved;
+  joined.head.patches.erase(joined.head.patches.begin(),
+                            joined.head.patches.begin() + static_cast<std::ptrdiff_t>(kept));
+  SavedPages pages = std::move((co_await reader_.open(saved_in_, {std::move(joined)}, {})).front());
+  touched.needs_computing = !pages.patch;
+  if (touched.needs_computing) co_return;
+  pages.patch = co_await offload(context_.runtime, Priority::kScan,
+                                 [view = view_, both = std::array{*pages.patch, touched.patch}] {
+                                   return SavedLayout(view->plan).newest(both);
+                                 });
+
+  const uint64_t rewritten =
+      head.rows_rewritten + kRowsPerHead + (writes_anew ? head.rows.count : pages.patch->rows);
+  head.patches.resize(kept);
+  if (writes_anew) {
+    head = co_await writer_.add_rows(as_window_version(std::move(pages)));
+  } else if (pages.patch->rows > 0) {
+    head.patches.push_back(co_await writer_.add_patch(touched.window.end, std::move(*pages.patch)));
+  }
+  head.status = Status::kRestated;
+  head.counted_through = touched.counted_through;
+  head.rows_rewritten = rewritten;
+  has_wasted_room_ |= rewritten > head.rows.count + kSpareRows;
+  co_await writer_.add_head(head_number(changes_.through()), touched.window.end, std::move(head));
+}
+
+}  // namespace millrace::window
