@@ -104,6 +104,10 @@ class Rpc {
   // Returns once the gate's judgement of a user's request cannot be out of date, or throws.
   using Confirm = std::function<Task<>(std::string user, Permission)>;
   void set_gate(Gate gate, Confirm confirm = {});
+  // For what a request may do beyond its permission().
+  bool allows(const Caller& caller, Permission permission) {
+    return pass_gate(caller.address, permission).has_value();
+  }
 
   // What messages carry of a cluster's id. Zero stands for no cluster.
   using ClusterTag = uint32_t;

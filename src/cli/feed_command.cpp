@@ -125,7 +125,7 @@ class Feeder {
     background_.cancel();
     print_summary();
     if (error) {
-      const bool holds = co_await settle_feed_after(*error, all_answered && tally_[Outcome::kSaved] == 0);
+      const bool holds = co_await settle_feed_after(*error, all_answered && tally_.stored() == 0);
       throw Error(error->code(), "{}{}", error->message(), holds ? how_to_release() : "");
     }
     // That a live pipe has ended does not say that its sender is done.
@@ -285,9 +285,7 @@ class Feeder {
     upload_.reset();
   }
 
-  uint64_t handled() const {
-    return tally_[Outcome::kSaved] + tally_[Outcome::kDuplicate] + tally_.set_aside();
-  }
+  uint64_t handled() const { return tally_.accepted() + tally_.set_aside(); }
   double seconds() const { return std::chrono::duration<double>(client_.runtime.now() - began_).count(); }
   static std::string_view erase_line() { return ::isatty(STDERR_FILENO) != 0 ? "\r\033[K" : ""; }
 
@@ -307,8 +305,12 @@ class Feeder {
 
   void print_summary() const {
     tell(stderr, "{}", erase_line());
-    tell(stdout, "{} saved, {} duplicate, {} set aside, in {:.1f} s\n", tally_[Outcome::kSaved],
-         tally_[Outcome::kDuplicate], tally_.set_aside(), seconds());
+    std::string versions;
+    for (const Outcome outcome : {Outcome::kCorrected, Outcome::kSuperseded}) {
+      if (tally_[outcome] > 0) versions += fmt::format("{} {}, ", tally_[outcome], name_of(outcome));
+    }
+    tell(stdout, "{} saved, {} duplicate, {}{} set aside, in {:.1f} s\n", tally_[Outcome::kSaved],
+         tally_[Outcome::kDuplicate], versions, tally_.set_aside(), seconds());
     std::ignore = std::fflush(stdout);
     if (tally_.set_aside() == 0) return;
     tell(stderr, "{}; see {}_aside{}\n", tally_.describe_aside(), options_.table, tally_.advice_on_late());

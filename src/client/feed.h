@@ -41,6 +41,9 @@ struct Counts {
   uint64_t saved = 0;
   uint64_t duplicate = 0;
   uint64_t set_aside = 0;
+  // In a table with a version_column. Both are as good as saved.
+  uint64_t corrected = 0;
+  uint64_t superseded = 0;
 };
 
 struct Failure : std::runtime_error {

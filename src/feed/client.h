@@ -45,6 +45,12 @@ struct Tally {
 
   uint64_t operator[](Outcome outcome) const { return rows[static_cast<size_t>(outcome)]; }
   void add(std::span<const Outcome> outcomes);
+  // Those that the table has, or has a later version of.
+  uint64_t accepted() const {
+    return stored() + (*this)[Outcome::kDuplicate] + (*this)[Outcome::kSuperseded];
+  }
+  // Those of them that changed it.
+  uint64_t stored() const { return (*this)[Outcome::kSaved] + (*this)[Outcome::kCorrected]; }
   uint64_t set_aside() const;
   // Such as "3 rows were set aside (2 late, 1 conflict)".
   std::string describe_aside() const;

@@ -14,7 +14,6 @@ using partition::Outcome;
 using partition::PartitionId;
 using partition::Redirects;
 using partition::WriteRows;
-using EpochNeeded = std::optional<partition::Epoch>;
 
 // Small enough that a leader's loop is never busy with one message for long.
 constexpr size_t kPieceRowsMax = 128 << 10;
@@ -51,9 +50,11 @@ Batch copy_of(const Batch& batch, size_t begin, size_t end) {
 
 // Its frames, and what its rows add if all are set aside.
 size_t entry_bytes_max(const partition::TableDef& table, const Shipment& write) {
-  return framed_string_bytes_max(write.rows, table.partitions.size()) + write.feeds.bytes() +
-         write.rows.rows * aside_bytes_per_row(table) +
-         partition::aside_bytes_of(write.spellings, write.reading);
+  const auto bytes_of = [&](const Batch& rows) {
+    return framed_string_bytes_max(rows, table.partitions.size()) + rows.rows * aside_bytes_per_row(table);
+  };
+  return bytes_of(write.rows) + (write.replacements ? bytes_of(*write.replacements) : 0) +
+         write.feeds.bytes() + partition::aside_bytes_of(write.spellings, write.reading);
 }
 
 // The median of a few rows, which wrong clocks and delayed records hardly move.
@@ -68,13 +69,16 @@ std::optional<Timestamp> typical_time(const partition::TableDef& table, const Sh
 }
 
 Task<> deliver_piece(partition::Router& router, const partition::TableDef& table, const Shipment& write,
-                     Instant deadline, Route route, std::span<Outcome> outcomes, EpochNeeded& needed) {
+                     Instant deadline, Route route, std::span<Outcome> outcomes, Delivery& whole) {
   const std::vector<PartitionId> partition_of_row = partitions_of(table, write.rows, write.unparsed());
   if (route == Route::kCheapest &&
-      co_await send_through_relays(router, table, write, partition_of_row, deadline, outcomes, needed))
+      co_await send_through_relays(router, table, write, partition_of_row, deadline, outcomes, whole))
     co_return;
   const auto is_answered = [&](uint32_t row) { return outcomes[row] != Outcome::kUnacknowledged; };
   const RowsByPartition rows_of(partition_of_row, table.partitions.size());
+  const auto is_given_up = [&](PartitionId partition) {
+    return write.replacements && whole.in_doubt.contains(partition);
+  };
   std::vector<PartitionId> used = table.partition_ids();
   std::erase_if(used,
                 [&](PartitionId partition) { return std::ranges::all_of(rows_of[partition], is_answered); });
@@ -93,7 +97,9 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
                       .event_time = event_time,
                       .age = router.runtime().now() - began,
                       .reading = write.reading,
-                      .is_restored = write.is_restored};
+                      .is_restored = write.is_restored,
+                      .on_conflict = write.on_conflict,
+                      .revives_through = write.revives_through};
     Buffer frames;
     size_t count = 0;
     for (const PartitionId partition : partitions) count += rows_of[partition].size();
@@ -109,6 +115,7 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
     request.frames = frames.share();
     request.feeds = write.feeds.take(rows);
     request.spellings = write.spellings.take(rows);
+    if (write.replacements) request.replacements = write.replacements->take(rows);
     return request;
   };
   const auto timeout = [&] { return std::clamp<Duration>(deadline - router.runtime().now(), 300ms, 30s); };
@@ -116,15 +123,21 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
     Rows rows;
     auto call = router.rpc().call(std::move(node), request_for(partitions, rows), timeout());
     Result<WriteRows::Reply> reply = co_await call;
-    if (!reply) co_return std::unexpected(reply.error());
+    if (!reply) {
+      whole.in_doubt.insert(partitions.begin(), partitions.end());
+      co_return std::unexpected(reply.error());
+    }
+    whole.note(reply->deleted_through, reply->in_doubt);
     if (reply->outcomes.size() != rows.size())
       co_return fail(sqlstate::kProtocolViolation, "a reply lacks rows");
     for (size_t i = 0; i < rows.size(); ++i) outcomes[rows[i]] = reply->outcomes[i];
     if (!write.epoch || reply->epoch <= *write.epoch) co_return std::move(reply->redirected);
-    needed = std::max(needed.value_or(0), reply->epoch);
+    whole.epoch_needed = std::max(whole.epoch_needed.value_or(0), reply->epoch);
     co_return Redirects();
   };
   const auto send_if_led = [&](Address node, std::vector<PartitionId> partitions) -> Task<Result<Redirects>> {
+    std::erase_if(partitions, is_given_up);
+    if (partitions.empty()) co_return Redirects();
     auto check = router.rpc().call(node, partition::CheckLeading{table.id, partitions}, timeout());
     Result<Redirects> not_led = co_await check;
     if (!not_led) co_return not_led;
@@ -138,7 +151,9 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
   };
   std::vector<bool> was_tried(table.partitions.size());
   const auto attempt = [&](Address node, std::vector<PartitionId> partitions) {
-    const bool checks = write.rows.rows >= kCheckedRowsMin && was_tried[partitions.front()];
+    // Edits that were sent to a node which is down would be in doubt.
+    const bool checks =
+        write.replacements || (write.rows.rows >= kCheckedRowsMin && was_tried[partitions.front()]);
     for (const PartitionId partition : partitions) was_tried[partition] = true;
     return checks ? send_if_led(std::move(node), std::move(partitions))
                   : send(std::move(node), std::move(partitions));
@@ -147,32 +162,39 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
 }
 
 Task<> deliver_in_pieces(partition::Router& router, const partition::TableDef& table, Shipment write,
-                         Instant deadline, Route route, std::span<Outcome> outcomes, EpochNeeded& needed) {
+                         Instant deadline, Route route, std::span<Outcome> outcomes, Delivery& whole) {
   const Batch rows = write.rows;
   if (rows.rows <= 1 || (rows.rows <= kPieceRowsMax && entry_bytes_max(table, write) <= kPieceBytesMax)) {
-    co_return co_await deliver_piece(router, table, write, deadline, route, outcomes, needed);
+    co_return co_await deliver_piece(router, table, write, deadline, route, outcomes, whole);
   }
   const size_t half = rows.rows / 2;
   const partition::FeedNames feeds = write.feeds;
   const format::Spellings spellings = std::move(write.spellings);
-  write.rows = copy_of(rows, 0, half);
-  write.feeds = feeds.slice(0, half);
-  write.spellings = spellings.slice(0, half);
-  co_await deliver_in_pieces(router, table, write, deadline, route, outcomes.first(half), needed);
-  if (needed || router.runtime().now() >= deadline) co_return;
-  write.rows = copy_of(rows, half, rows.rows);
-  write.feeds = feeds.slice(half, rows.rows);
-  write.spellings = spellings.slice(half, rows.rows);
-  co_await deliver_in_pieces(router, table, write, deadline, route, outcomes.subspan(half), needed);
+  const std::optional<Batch> replacements = write.replacements;
+  const auto deliver_half = [&](size_t begin, size_t end) {
+    write.rows = copy_of(rows, begin, end);
+    write.feeds = feeds.slice(begin, end);
+    write.spellings = spellings.slice(begin, end);
+    if (replacements) write.replacements = copy_of(*replacements, begin, end);
+    return deliver_in_pieces(router, table, write, deadline, route, outcomes.subspan(begin, end - begin),
+                             whole);
+  };
+  co_await deliver_half(0, half);
+  if (!whole.epoch_needed && router.runtime().now() < deadline) co_await deliver_half(half, rows.rows);
 }
 
 }  // namespace
 
+void Delivery::note(const partition::Deletions& deleted, const std::set<PartitionId>& doubted) {
+  for (const auto& [partition, position] : deleted)
+    deleted_through[partition] = std::max(deleted_through[partition], position);
+  in_doubt.insert(doubted.begin(), doubted.end());
+}
+
 Task<Delivery> deliver(partition::Router& router, partition::TablePtr table, Shipment write, Instant deadline,
                        Route route) {
   Delivery delivery{std::vector(write.rows.rows, Outcome::kUnacknowledged)};
-  co_await deliver_in_pieces(router, *table, std::move(write), deadline, route, delivery.outcomes,
-                             delivery.epoch_needed);
+  co_await deliver_in_pieces(router, *table, std::move(write), deadline, route, delivery.outcomes, delivery);
   co_return delivery;
 }
 

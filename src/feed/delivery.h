@@ -20,18 +20,28 @@ struct Shipment {
   Bytes reading;
   format::Spellings spellings;
   bool is_restored = false;
+  partition::OnConflict on_conflict;
+  partition::Deletions revives_through;
+  std::optional<Batch> replacements;
 
   bool unparsed() const { return aside_as == partition::Outcome::kInvalid; }
 };
 
 struct Delivery {
+  // Takes in those parts of a reply.
+  void note(const partition::Deletions& deleted, const std::set<partition::PartitionId>& doubted);
+
   std::vector<partition::Outcome> outcomes;  // One for each row.
   // If set, rows are unacknowledged because a partition takes only writes of this epoch.
   std::optional<partition::Epoch> epoch_needed;
+  partition::Deletions deleted_through;
+  // A request to each of these may have taken effect without an answer, or may yet.
+  std::set<partition::PartitionId> in_doubt;
 };
 
 // Sends each node its share of `write`, and sends again whatever is unacknowledged, until `deadline`. Of two
-// rows with one key, the earlier reaches its leader first.
+// rows with one key, the earlier reaches its leader first. Edits are not sent again to a partition that is in
+// doubt.
 Task<Delivery> deliver(partition::Router& router, partition::TablePtr table, Shipment write, Instant deadline,
                        Route route);
 

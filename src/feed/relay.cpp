@@ -25,8 +25,7 @@ constexpr size_t kRequestsMax = UINT16_MAX;  // What FeedNames can tell apart.
 
 Task<bool> send_through_relays(partition::Router& router, const partition::TableDef& table,
                                const Shipment& write, std::span<const partition::PartitionId> partitions,
-                               Instant deadline, std::span<Outcome> outcomes,
-                               std::optional<partition::Epoch>& epoch_needed) {
+                               Instant deadline, std::span<Outcome> outcomes, Delivery& whole) {
   Runtime& runtime = router.runtime();
   const partition::Branches& branches = router.branches(table);
   if (branches.is_flat() || partitions.size() >= kDirectRowsPerNode * branches.node_count()) co_return false;
@@ -44,9 +43,14 @@ Task<bool> send_through_relays(partition::Router& router, const partition::Table
     const Duration timeout = std::clamp<Duration>(deadline - runtime.now(), 300ms, kPatience + 1s);
     auto call = router.rpc().call(std::move(relay),
                                   RelayRows{table.id, write.feeds[0], write.rows.take(rows), write.epoch,
-                                            write.reading, write.spellings.take(rows)},
+                                            write.reading, write.spellings.take(rows), write.on_conflict},
                                   timeout);
     const Result<Delivery> reply = co_await call;
+    if (reply) {
+      whole.note(reply->deleted_through, reply->in_doubt);
+    } else if (!reply.error().is(sqlstate::kBusy)) {
+      whole.in_doubt.insert(some.begin(), some.end());
+    }
     if (!reply && reply.error().is(sqlstate::kUnavailable)) co_return std::unexpected(reply.error());
     partition::Redirects left;
     if (reply ? reply->outcomes.size() != rows.size() : !reply.error().is(sqlstate::kBusy)) {
@@ -60,7 +64,7 @@ Task<bool> send_through_relays(partition::Router& router, const partition::Table
         left.push_back({partitions[rows[i]], {}});
     }
     if (!reply || !write.epoch || reply->epoch_needed <= write.epoch) co_return left;
-    epoch_needed = std::max(epoch_needed, reply->epoch_needed);
+    whole.epoch_needed = std::max(whole.epoch_needed, reply->epoch_needed);
     co_return partition::Redirects();
   };
   const auto used = std::views::keys(rows_of);
@@ -90,7 +94,9 @@ Task<RelayRows::Reply> Relay::answer(Caller caller, RelayRows request) {
     co_return {std::vector(request.rows.rows, Outcome::kUnacknowledged), table->epoch};
   if (request.epoch > table->epoch) throw Error(sqlstate::kUnavailable, "this node's catalog is behind");
   request.epoch = table->epoch;
-  Party party(table->id, request.reading.view());
+  request.on_conflict.corrects &=
+      table->options.version_column && router_.rpc().allows(caller, {Right::kUpdate, table->id});
+  Party party(table->id, request.reading.view(), request.on_conflict);
   // Its own size does not count, or small requests would starve large ones.
   if (charge_.bytes() >= runtime.memory().limit_bytes() / 20 ||
       (waiting_.contains(party) && waiting_[party].size() == kRequestsMax))
@@ -144,12 +150,13 @@ Task<> Relay::depart(partition::TablePtr table, Party party) {
                    .epoch = passengers.front().request.epoch,
                    .gathered_for = is_slow(*table) ? 0ms : pacer_.period(),
                    .reading = passengers.front().request.reading,
-                   .spellings = std::move(spellings)};
-    const auto [outcomes, epoch_needed] =
+                   .spellings = std::move(spellings),
+                   .on_conflict = passengers.front().request.on_conflict};
+    const auto [outcomes, epoch_needed, deleted_through, in_doubt] =
         co_await deliver(router_, table, std::move(write), runtime.now() + kPatience, Route::kDirect);
     for (auto end = outcomes.begin(); const Passenger& passenger : passengers) {
       const auto begin = std::exchange(end, end + static_cast<ptrdiff_t>(passenger.request.rows.rows));
-      passenger.answer.set(Delivery{{begin, end}, epoch_needed});
+      passenger.answer.set(Delivery{{begin, end}, epoch_needed, deleted_through, in_doubt});
     }
   } catch (const Error& error) {
     for (const Passenger& passenger : passengers) passenger.answer.set(std::unexpected(error));

@@ -23,17 +23,18 @@ struct RelayRows {
   std::optional<partition::Epoch> epoch;
   Bytes reading;
   format::Spellings spellings;
+  partition::OnConflict on_conflict;
 
   Permission permission() const { return {Right::kWrite, table}; }
 };
 
-// Fills in the outcomes that it learns by `deadline`. `write` is one feed's, and `partitions` has each row's.
-// False if the sender should go to the leaders instead: relays are not worth it, or one has refused the rows,
-// on which the leaders have the last word. A relay that fails, or is full, is never a reason.
+// Fills in the outcomes that it learns by `deadline`, which are some of `whole`. `write` is one feed's, and
+// `partitions` has each row's. False if the sender should go to the leaders instead: relays are not worth it,
+// or one has refused the rows, on which the leaders have the last word. A relay that fails, or is full, is
+// never a reason.
 Task<bool> send_through_relays(partition::Router& router, const partition::TableDef& table,
                                const Shipment& write, std::span<const partition::PartitionId> partitions,
-                               Instant deadline, std::span<partition::Outcome> outcomes,
-                               std::optional<partition::Epoch>& epoch_needed);
+                               Instant deadline, std::span<partition::Outcome> outcomes, Delivery& whole);
 
 // Serves RelayRows on a node.
 class Relay {
@@ -46,8 +47,8 @@ class Relay {
     Future<Result<RelayRows::Reply>> answer;
   };
 
-  // Rows travel together only if their fields were read alike.
-  using Party = std::pair<partition::TableId, std::string>;
+  // Rows travel together only if their fields were read alike, and their conflicts are treated alike.
+  using Party = std::tuple<partition::TableId, std::string, partition::OnConflict>;
 
   Task<RelayRows::Reply> answer(Caller caller, RelayRows request);
   bool is_slow(const partition::TableDef& table) const;

@@ -8,19 +8,46 @@ namespace millrace::feed {
 using partition::Outcome;
 
 Task<std::vector<Outcome>> Sender::send(Shipment write, Instant deadline, Origin origin) {
-  const Route route = write.aside_as || terms_.is_restored ? Route::kDirect : Route::kCheapest;
-  Delivery delivery = co_await deliver(router_, current_, as_of_now(write, origin), deadline, route);
-  std::vector<Outcome>& outcomes = delivery.outcomes;
-  if (!delivery.epoch_needed || !co_await renew(*delivery.epoch_needed, deadline))
-    co_return std::move(outcomes);
+  Route route = write.aside_as || terms_.is_restored ? Route::kDirect : Route::kCheapest;
+  Delivery whole = co_await deliver(router_, current_, as_of_now(write, origin), deadline, route);
+  std::vector<Outcome>& outcomes = whole.outcomes;
+  const auto rows_with = [&](Outcome outcome) {
+    return rows_where(outcomes.size(), [&](size_t row) { return outcomes[row] == outcome; });
+  };
+  for (;;) {
+    Rows again;
+    if (whole.epoch_needed && co_await renew(*whole.epoch_needed, deadline))
+      again = rows_with(Outcome::kUnacknowledged);
+    withdraw_doubtful(write.rows, whole);
+    if (again.empty() && whole.deleted_through.empty()) co_return std::move(outcomes);
 
-  const Rows refused =
-      rows_where(outcomes.size(), [&](size_t row) { return outcomes[row] == Outcome::kUnacknowledged; });
-  write.rows = write.rows.take(refused);
-  write.spellings = write.spellings.take(refused);
-  const std::vector<Outcome> later = co_await send(std::move(write), deadline, origin);
-  for (size_t i = 0; i < refused.size(); ++i) outcomes[refused[i]] = later[i];
-  co_return std::move(outcomes);
+    Shipment rest = write;
+    if (again.empty()) {
+      again = rows_with(Outcome::kDeleted);
+      rest.revives_through = std::exchange(whole.deleted_through, {});
+      route = Route::kDirect;
+    }
+    rest.rows = write.rows.take(again);
+    rest.spellings = write.spellings.take(again);
+    const Delivery later =
+        co_await deliver(router_, current_, as_of_now(std::move(rest), origin), deadline, route);
+    for (size_t i = 0; i < again.size(); ++i) outcomes[again[i]] = later.outcomes[i];
+    whole.epoch_needed = later.epoch_needed;
+    whole.note(later.deleted_through, later.in_doubt);
+  }
+}
+
+void Sender::withdraw_doubtful(const Batch& rows, Delivery& delivery) const {
+  const auto may_be_own_doing = [this](Outcome outcome) {
+    return outcome == Outcome::kDeleted ||
+           (terms_.keeps_conflicts_out && (outcome == Outcome::kDuplicate || outcome == Outcome::kConflict));
+  };
+  if (delivery.in_doubt.empty() || std::ranges::none_of(delivery.outcomes, may_be_own_doing)) return;
+  const std::vector<partition::PartitionId> partitions = partitions_of(*current_, rows, false);
+  for (size_t row = 0; row < rows.rows; ++row) {
+    if (may_be_own_doing(delivery.outcomes[row]) && delivery.in_doubt.contains(partitions[row]))
+      delivery.outcomes[row] = Outcome::kUnacknowledged;
+  }
 }
 
 Shipment Sender::as_of_now(Shipment write, Origin origin) const {
@@ -32,6 +59,8 @@ Shipment Sender::as_of_now(Shipment write, Origin origin) const {
   }
   if (terms_.authorise || terms_.named_fields || goes_by_zone) write.epoch = current_->epoch;
   write.is_restored = terms_.is_restored;
+  write.on_conflict = {!terms_.may_correct || terms_.may_correct(), terms_.revives,
+                       !terms_.keeps_conflicts_out};
   if (!terms_.named_fields) return write;
   if (current_->options.column_of_fields() && !write.unparsed()) write.reading = reading_of(origin).pack();
   if (current_ == read_under_) return write;

@@ -17,6 +17,14 @@ struct Terms {
   std::optional<Instant> arrived_at;  // If that may be long before the request begins.
   // The sender has given no zone. If the table's changes, the request fails rather than go by the old one.
   bool takes_table_zone = false;
+  // As `authorise`: whether the user may replace a record by a higher version. If not, that is a conflict.
+  std::function<bool()> may_correct;
+  // A deleted key is saved again. If the deletion may have followed a try that got no answer, the row is
+  // unacknowledged instead.
+  bool revives = false;
+  // A key that is stored is kDuplicate or kConflict, whatever its version, and nothing is set aside for it.
+  // If a try that got no answer may have stored it, the row is unacknowledged instead.
+  bool keeps_conflicts_out = false;
 };
 
 // What only the reader knows of some rows.
@@ -36,6 +44,7 @@ class Sender {
   Task<std::vector<partition::Outcome>> send(Shipment write, Instant deadline, Origin origin);
 
  private:
+  void withdraw_doubtful(const Batch& rows, Delivery& delivery) const;
   Shipment as_of_now(Shipment write, Origin origin) const;
   format::FieldReading reading_of(Origin origin) const;
   // False if this process cannot learn of `epoch` by the deadline.

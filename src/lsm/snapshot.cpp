@@ -21,6 +21,7 @@ size_t batch_rows_max(const Shape& shape, const ScanSpec& spec) {
 struct Scan {
   Shape shape;
   ScanSpec spec;
+  Tombstones tombstones;
   size_t rows_max = batch_rows_max(shape, spec);
 };
 
@@ -52,7 +53,12 @@ class SievingCursor : public Cursor, protected Block {
 class SliceCursor final : public SievingCursor {
  public:
   SliceCursor(std::shared_ptr<const Scan> scan, SliceView slice, size_t first, TimeRange extent)
-      : SievingCursor(std::move(scan), extent), slice_(std::move(slice)), end_(first) {}
+      : SievingCursor(std::move(scan), extent), slice_(std::move(slice)), end_(first) {
+    const TombstoneView& tombstones = *scan_->tombstones.recent;
+    may_be_hidden_ =
+        tombstones.extent.overlaps(extent) &&
+        tombstones.last_within(extent) > tombstones.earlier_positions + slice_.position_of(first);
+  }
 
   std::optional<Batch> next() override {
     if (end_ == slice_.size()) return std::nullopt;
@@ -79,7 +85,17 @@ class SliceCursor final : public SievingCursor {
     return pick != nullptr ? pick->from(values) : values;
   }
 
+  Rows hidden() override {
+    if (!may_be_hidden_) return {};
+    if (!hidden_) hidden_.emplace(scan_->tombstones.recent, scan_->shape, extent_);
+    Rows rows = hidden_->among(slice_, begin_, end_);
+    for (uint32_t& row : rows) row -= begin_;
+    return rows;
+  }
+
   SliceView slice_;
+  bool may_be_hidden_ = false;
+  std::optional<HiddenInSlice> hidden_;
   bool had_rows_ = false;  // The last chunk.
   size_t begin_ = 0;
   size_t end_;
@@ -89,6 +105,7 @@ class ComponentCursor final : public SievingCursor {
  public:
   ComponentCursor(const std::shared_ptr<const Scan>& scan, ComponentPtr component)
       : SievingCursor(scan, intersection(component->info.extent, scan->spec.time)),
+        may_be_hidden_(scan->tombstones.may_hide(component->info)),
         reader_(std::move(component)),
         hits_needed_(scan->spec.bounds.empty() ? 0 : kHitsNeeded) {}
 
@@ -100,6 +117,7 @@ class ComponentCursor final : public SievingCursor {
     if (!page_) {
       if (!seek(*root_, page_number_)) {
         reader_.reset();  // Closes the file, since a query may hold thousands of finished cursors.
+        hidden_.reset();
         return std::nullopt;
       }
       page_ = reader_->page(*root_, page_number_++);
@@ -147,6 +165,18 @@ class ComponentCursor final : public SievingCursor {
     return reader_->open(*page_, block_, column, scan_->shape.types[column]).slice(begin, end);
   }
 
+  Rows hidden() override {
+    if (!may_be_hidden_) return {};
+    if (!hidden_) hidden_.emplace(scan_->tombstones, reader_->info());
+    reader_->read_ahead_to(0);
+    Rows rows = hidden_->in_block(*reader_, scan_->shape, page_number_ - 1, block_);
+    std::erase_if(rows, [this](uint32_t row) { return row < begin_ || row >= end_; });
+    for (uint32_t& row : rows) row -= begin_;
+    return rows;
+  }
+
+  bool may_be_hidden_;
+  std::optional<HiddenInComponent> hidden_;
   std::optional<ComponentReader> reader_;
   std::shared_ptr<const Index> root_;
   std::shared_ptr<const Index> page_;
@@ -180,9 +210,14 @@ std::optional<TimeRange> Snapshot::extent(TimeRange within) const {
 
 bool Snapshot::can_scan_after(Position position, TimeRange time) const {
   return position >= state_->positions_known_after &&
+         last_tombstone(time) <= state_->tombstones.recent->earlier_positions + position &&
          std::ranges::none_of(*state_->components, [&](const ComponentPtr& component) {
            return component->info.last_position > position && component->info.extent.overlaps(time);
          });
+}
+
+uint64_t Snapshot::last_tombstone(TimeRange time) const {
+  return state_->tombstones.recent->last_within(time);
 }
 
 std::vector<std::unique_ptr<Cursor>> Snapshot::scan(const ScanSpec& spec) const {
@@ -194,7 +229,7 @@ std::vector<std::unique_ptr<Cursor>> Snapshot::scan(const ScanSpec& spec) const 
   }
   invariant(!spec.after || can_scan_after(*spec.after, spec.time), "the rows after a position are in memory");
   const TimeRange time = intersection(spec.time, {state_->cutoff});
-  const auto scan = std::make_shared<Scan>(Scan{state_->shape, spec});
+  const auto scan = std::make_shared<Scan>(Scan{state_->shape, spec, state_->tombstones});
   scan->spec.time = time;
 
   for (const SliceView& slice : state_->slices) {

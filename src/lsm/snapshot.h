@@ -66,17 +66,20 @@ class Snapshot {
   // Covers the event time of every row in `within`. Nothing if there is surely none.
   std::optional<TimeRange> extent(TimeRange within = {}) const;
 
-  // False once some rows in `time` that were logged after `position` may have left memory.
+  // False once some rows in `time` that were logged after `position` may have left memory, or any may have
+  // been hidden since.
   bool can_scan_after(Position position, TimeRange time) const;
+  // Rises whenever a row in `time` is hidden, and perhaps for others. Zero until then. The same on every
+  // replica.
+  uint64_t last_tombstone(TimeRange time) const;
 
   // Cursors that between them return each selected row once, and may run side by side. They are ordered by
   // their earliest event time. This call does no I/O. Columns that the tree does not have yet are an error
   // (kUnavailable).
   std::vector<std::unique_ptr<Cursor>> scan(const ScanSpec& spec) const;
 
-  // Searches the disk, and only the disk, for the keys of a batch. Returns kSame, kDifferent or kAbsent for
-  // each row. Throws as Cursor::next does.
-  std::vector<Verdict> find(const Batch& batch, const ReadingOf& reading_of = {}) const;
+  // Searches the disk, and only the disk, for the keys of some rows. Throws as Cursor::next does.
+  std::vector<Finding> find(const Probe& probe) const;
 
  private:
   std::shared_ptr<const State> state_;

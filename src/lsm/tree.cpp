@@ -70,7 +70,7 @@ class Tree::Impl {
   Snapshot snapshot_with(std::vector<SliceView> slices) {
     return Snapshot(std::make_shared<Snapshot::State>(Snapshot::State{
         contents.memory().shape(), contents.latest().position, store.generation(), contents.cutoff(),
-        contents.positions_known_after(), std::move(slices), store.components()}));
+        contents.positions_known_after(), std::move(slices), store.records(), contents.tombstones()}));
   }
 
   const StoredKeys& stored_keys() {
@@ -199,6 +199,28 @@ uint64_t Tree::sift(const Arrival& arrival, RowSpan rows, std::span<Verdict> ver
   return impl_->store.generation();
 }
 
+void Tree::look_up(const Probe& probe, std::span<Finding> findings) {
+  Contents& contents = impl_->caught_up();
+  const auto times = probe.rows.columns[shape().time].as<int64_t>();
+  const Bytes hashes = identity_hashes(probe.rows, shape().key, shape().time);
+  std::map<uint64_t, Rows> by_search;
+  for (const uint32_t row : contents.memory().look_up(probe, hashes.as<uint32_t>(), findings)) {
+    if (findings[row].searched != impl_->store.generation()) by_search[findings[row].searched].push_back(row);
+  }
+  contents.account_memory();
+  for (auto& [searched, rows] : by_search) {
+    for (const uint32_t row :
+         impl_->stored_keys().maybe_among(std::move(rows), times, hashes.as<uint32_t>(), searched))
+      findings[row].verdict = Verdict::kUnknown;
+  }
+}
+
+Bytes Tree::correct(Position position, const Batch& added, const Batch& hidden) {
+  if (added.rows + hidden.rows == 0) return {};
+  impl_->caught_up().append(position, {added, consecutive(added.rows), hidden});
+  return encode_corrections(added, hidden);
+}
+
 void Tree::prefetch() const { millrace::prefetch(impl_.get(), sizeof(Impl)); }
 
 void Tree::append(Position position, const Batch& batch) {
@@ -273,13 +295,14 @@ Snapshot Tree::disk_snapshot() const { return impl_->snapshot_with({}); }
 
 Stats Tree::stats() const {
   const Components& components = *impl_->store.components();
-  Stats stats{.records = impl_->contents.unflushed_rows(),
-              .memory_bytes = impl_->contents.memory_bytes(),
-              .disk_bytes = bytes_of(components) + impl_->store.checkpoint().carried.size(),
-              .components = components.size(),
-              .merge_backlog_bytes = impl_->upkeep.merge_backlog_bytes()};
-  for (const ComponentPtr& component : components) stats.records += component->info.rows;
-  return stats;
+  int64_t records = static_cast<int64_t>(impl_->contents.unflushed_rows()) - impl_->contents.hidden_rows();
+  for (const ComponentPtr& component : *impl_->store.records())
+    records += static_cast<int64_t>(component->info.rows);
+  return {.records = static_cast<uint64_t>(std::max<int64_t>(records, 0)),
+          .memory_bytes = impl_->contents.memory_bytes(),
+          .disk_bytes = bytes_of(components) + impl_->store.checkpoint().carried.size(),
+          .components = components.size(),
+          .merge_backlog_bytes = impl_->upkeep.merge_backlog_bytes()};
 }
 
 bool Tree::damaged() const { return impl_->damaged; }

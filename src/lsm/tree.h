@@ -18,7 +18,7 @@
 namespace millrace::lsm {
 
 struct Stats {
-  uint64_t records = 0;  // Committed. Expired ones count until their component is dropped.
+  uint64_t records = 0;  // Committed, and not hidden. Expired ones count until their component is dropped.
   uint64_t memory_bytes = 0;
   uint64_t disk_bytes = 0;
   uint64_t components = 0;
@@ -52,6 +52,13 @@ class Tree {
   // Calls each of `rows` kUnknown if its key may be on disk, and otherwise kAbsent. It reads nothing. Returns
   // the generation that this holds for, as AdmitRules::searched.
   uint64_t sift(const Arrival& arrival, RowSpan rows, std::span<Verdict> verdicts) const;
+  // Says what the tree holds for the keys of some rows, counting what is staged. `findings` are those of
+  // Snapshot::find, however old, or else kAbsent. They become kUnknown where the disk must be searched again.
+  void look_up(const Probe& probe, std::span<Finding> findings);
+  // Stages a tombstone for each key of `hidden`, which is as in LoggedRows, and the rows of `added`. Returns
+  // them as admit() does. look_up() has just found a row for each hidden key, and for no other added one. No
+  // key is twice in either, and nothing else is staged under this position.
+  Bytes correct(Position position, const Batch& added, const Batch& hidden);
   // Stages every row unchecked. In a replay, rows that are already durable are skipped. A batch with more
   // columns widens the tree.
   void append(Position position, const Batch& batch);

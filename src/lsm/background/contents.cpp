@@ -30,6 +30,7 @@ Rows unsaved_rows(const Checkpoint& checkpoint, Position position, std::span<con
 void append_unsaved(MemoryTable& memory, const Checkpoint& checkpoint, Position position, LoggedRows logged,
                     Instant now) {
   const Batch& batch = logged.batch;
+  if (position > checkpoint.through) memory.tombstones().stage(position, logged.hidden);
   if (batch.columns.size() > memory.shape().types.size()) memory.widen(types_of(batch));
   const auto times = batch.columns[memory.shape().time].as<int64_t>();
   memory.append(position, batch, unsaved_rows(checkpoint, position, times, std::move(logged.rows)), now);
@@ -50,8 +51,15 @@ uint64_t Contents::unflushed_rows() const {
   return (replayed ? memory_->committed_rows() : checkpoint.unflushed_rows) + deferred_rows_;
 }
 
+int64_t Contents::hidden_rows() const {
+  uint64_t logged = memory_->tombstones().view()->logged;
+  for (const Deferred& entry : deferred_)
+    logged += entry.commit.position > store_.checkpoint().through ? entry.tombstones : 0;
+  return static_cast<int64_t>(logged - store_.hidden_rows_dropped());
+}
+
 void Contents::append(Position position, LoggedRows logged) {
-  if (position <= applied_.position || logged.batch.rows == 0) return;
+  if (position <= applied_.position || logged.batch.rows + logged.hidden.rows == 0) return;
   append_unsaved(*memory_, store_.checkpoint(), position, std::move(logged),
                  scheduler_.storage()->runtime.now());
   account_memory();
@@ -70,7 +78,8 @@ void Contents::defer(Commit commit, std::string_view rows) {
     deferred_.back().commit = std::move(commit);
     return;
   }
-  Deferred& entry = deferred_.emplace_back(std::move(commit), Bytes(), row_count);
+  Deferred& entry = deferred_.emplace_back(std::move(commit), Bytes(), row_count,
+                                           row_count > 0 ? count_tombstones(rows) : 0);
   deferred_rows_ += rows_beyond_checkpoint(entry);
   if (row_count == 0) return;
   deferred_bytes_ += kDeferredOverheadBytes;
@@ -92,7 +101,7 @@ void Contents::leave_rows_to_log() {
 }
 
 size_t Contents::rows_beyond_checkpoint(const Deferred& entry) const {
-  return entry.commit.position > store_.checkpoint().through ? entry.row_count : 0;
+  return entry.commit.position > store_.checkpoint().through ? entry.row_count - entry.tombstones : 0;
 }
 
 Contents::Deferred Contents::take_deferred() {
@@ -218,6 +227,7 @@ MemoryTable Contents::checkpointed_memory() const {
   MemoryTable memory(memory_->shape(), scheduler_.storage()->tuning);
   memory.widen(checkpoint.types);
   if (!checkpoint.carried.empty()) memory.restore_strays(from_bytes<Batch>(checkpoint.carried));
+  memory.tombstones() = RecentTombstones(checkpoint);
   return memory;
 }
 

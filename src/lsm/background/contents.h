@@ -6,6 +6,7 @@
 #include "lsm/background/scheduler.h"
 #include "lsm/disk/store.h"
 #include "lsm/memory/memory_table.h"
+#include "lsm/read/tombstone_reader.h"
 
 namespace millrace::lsm {
 
@@ -27,6 +28,10 @@ class Contents {
   size_t deferred_bytes() const { return deferred_bytes_; }
   bool has_deferred() const { return !deferred_.empty(); }
   uint64_t unflushed_rows() const;
+  // Among those, and in components.
+  int64_t hidden_rows() const;
+  // As of applied(), or of the checkpoint if that is later.
+  Tombstones tombstones() const { return {memory_->tombstones().view(), store_.tombstones()}; }
 
   // As in Tree. Nothing may be deferred when the first two are called.
   void append(Position position, LoggedRows logged);
@@ -59,7 +64,8 @@ class Contents {
   struct Deferred {
     Commit commit;
     Bytes rows;
-    size_t row_count = 0;
+    size_t row_count = 0;  // As count_logged().
+    size_t tombstones = 0;
 
     bool is_left_to_log() const { return row_count > 0 && rows.empty(); }
   };

@@ -50,8 +50,8 @@ class Undecided {
   Undecided(const SliceView& strays, uint32_t time_column, Position flushed_at)
       : strays_(strays),
         flushed_at_(flushed_at),
-        rows_(consecutive(strays.size())),
-        times_(strays.rows.read(time_column, 0, strays.size())) {}
+        rows_(all_but(strays.dropped, 0, strays.size())),
+        times_(strays.rows.read(time_column, 0, strays.size()).take(rows_)) {}
 
   const Rows& rows() const { return rows_; }
   const Column& times() const { return times_; }
@@ -118,10 +118,16 @@ void FlushPart::add(Strays strays) {
 }
 
 void FlushPart::add(const SliceView& slice, size_t begin, size_t end) {
-  rows_ += end - begin;
   last_position_ = std::max(last_position_, slice.position_of(end - 1));
-  for (; begin < end; begin = stretches_.back().end)
-    stretches_.push_back({slices_.size(), begin, std::min(end, slice.rows.chunk_end(begin))});
+  for (size_t next = 0; begin < end; begin = next) {
+    next = std::min(end, slice.rows.chunk_end(begin));
+    if (std::ranges::lower_bound(slice.dropped, begin) < std::ranges::lower_bound(slice.dropped, next)) {
+      add({slice.rows, all_but(slice.dropped, begin, next)});
+    } else {
+      rows_ += next - begin;
+      stretches_.push_back({slices_.size(), begin, next});
+    }
+  }
   slices_.push_back(slice.rows);
 }
 

@@ -27,7 +27,8 @@ Merge::Piece Merge::Piece::copy(std::span<const uint32_t> order) const {
 
 void Merge::Input::read_block(Merge& merge) {
   // Like inputs reach the ends of their blocks together, so short remainders would double what a merge holds.
-  if (held_.size() == 1 && 3 * held_[0].size() < held_[0].end) held_[0] = held_[0].copy(merge.order_);
+  if (held_.size() == 1 && 3 * held_[0].size() < held_[0].end && held_[0].block->dropped.empty())
+    held_[0] = held_[0].copy(merge.order_);
   if (!root_) root_ = reader_.root();
   if (!page_ || blocks_read_ == page_->size()) {
     page_ = reader_.page(*root_, pages_read_++);
@@ -42,6 +43,8 @@ void Merge::Input::read_block(Merge& merge) {
     block.keys.columns.push_back(block.columns[column].slice(0, block.keys.rows));
     block.columns[column] = EncodedColumn(block.keys.columns.back());
   }
+  if (merge.dropped_) block.dropped = merge.dropped_(reader_.info(), block.columns, block.keys);
+  merge.rows_dropped_ += block.dropped.size();
   held_.push_back({std::make_shared<Block>(std::move(block)), 0, page_->rows[blocks_read_]});
   ++merge.blocks_read_;
   at_end_ = ++blocks_read_ == page_->size() && pages_read_ == root_->size();
@@ -66,10 +69,12 @@ void Merge::Input::take_through(std::optional<Key> limit, std::vector<Piece>& pi
   std::erase_if(held_, [](const Piece& piece) { return piece.size() == 0; });
 }
 
-Merge::Merge(const Components& inputs, std::shared_ptr<Component> output, Shape shape, Timestamp cutoff)
+Merge::Merge(const Components& inputs, std::shared_ptr<Component> output, Shape shape, Timestamp cutoff,
+             Dropped dropped)
     : shape_(std::move(shape)),
       order_(shape_.order()),
       kept_{cutoff},
+      dropped_(std::move(dropped)),
       step_blocks_(output->folder->storage().affordable(kStepBlocks * kBlockBytesMax) / kBlockBytesMax),
       writer_(std::move(output), shape_) {
   for (Timestamp end = kBeginningOfTime; const ComponentPtr& input : inputs) {
@@ -98,6 +103,17 @@ std::vector<Merge::Piece> Merge::take_pieces() {
   return pieces;
 }
 
+Rows Merge::kept_of(const Piece& piece) const {
+  Rows kept = rows_within(piece.read(shape_.time), kept_);
+  const Rows& dropped = piece.block->dropped;
+  auto next = std::ranges::lower_bound(dropped, piece.begin);
+  std::erase_if(kept, [&](uint32_t row) {
+    while (next != dropped.end() && *next < piece.begin + row) ++next;
+    return next != dropped.end() && *next == piece.begin + row;
+  });
+  return kept;
+}
+
 size_t Merge::step() {
   // Inputs whose keys do not interleave take turns, each with no more than its share.
   std::vector<Piece> pieces;
@@ -113,22 +129,24 @@ size_t Merge::step() {
     }
   }
   RowSource source{.in_time_order = in_time_order_};
-  std::vector<Rows> kept;  // Of each piece, if some rows have expired.
-  if (trims_) {
+  std::vector<Rows> kept;  // Of each piece, if some rows are left out.
+  const bool trims =
+      trims_ || std::ranges::any_of(pieces, [](const Piece& piece) { return !piece.block->dropped.empty(); });
+  if (trims) {
     for (Piece& piece : std::exchange(pieces, {})) {
-      Rows live = rows_within(piece.read(shape_.time), kept_);
+      Rows live = kept_of(piece);
       if (live.empty()) continue;
       kept.push_back(std::move(live));
       pieces.push_back(std::move(piece));
     }
   }
   for (size_t i = 0; i < pieces.size(); ++i)
-    source.pieces.push_back(trims_ ? kept[i].size() : pieces[i].size());
+    source.pieces.push_back(trims ? kept[i].size() : pieces[i].size());
   source.read = [&](size_t i, uint32_t column) {
     if (i + 2 * kPrefetchedPieces < pieces.size())
       millrace::prefetch(&pieces[i + 2 * kPrefetchedPieces].block->columns[column], sizeof(EncodedColumn));
     if (i + kPrefetchedPieces < pieces.size()) pieces[i + kPrefetchedPieces].prefetch(column);
-    return trims_ ? pieces[i].read(column).take(kept[i]) : pieces[i].read(column);
+    return trims ? pieces[i].read(column).take(kept[i]) : pieces[i].read(column);
   };
   writer_.add(source);
   return rows;

@@ -10,20 +10,27 @@ namespace millrace::lsm {
 // step is small enough for a column of it to stay in the processor's cache.
 class Merge {
  public:
-  // Rows before `cutoff` are left out.
-  Merge(const Components& inputs, std::shared_ptr<Component> output, Shape shape, Timestamp cutoff);
+  // Given a block of an input, as all its columns and as its sort columns: the rows to leave out, in order.
+  using Dropped = std::function<Rows(const ComponentInfo&, std::span<const EncodedColumn>, const Batch&)>;
+
+  // Rows before `cutoff` are left out too.
+  Merge(const Components& inputs, std::shared_ptr<Component> output, Shape shape, Timestamp cutoff,
+        Dropped dropped = {});
 
   // Whether there is nothing more to do but finish().
   bool is_done() const { return inputs_.empty(); }
   // Returns how many rows it has taken.
   size_t step();
   ComponentPtr finish() { return writer_.finish(); }
+  // Those that `dropped` has named.
+  uint64_t rows_dropped() const { return rows_dropped_; }
 
  private:
   struct Block {
     std::vector<EncodedColumn> columns;
     Batch keys;
     size_t row_bytes;  // Decoded, on average.
+    Rows dropped;
   };
 
   // A row of a block.
@@ -71,10 +78,13 @@ class Merge {
   size_t blocks_ahead_max() const;
   // Some of the rows that come next.
   std::vector<Piece> take_pieces();
+  Rows kept_of(const Piece& piece) const;
 
   Shape shape_;
   std::vector<uint32_t> order_;
   TimeRange kept_;
+  Dropped dropped_;
+  uint64_t rows_dropped_ = 0;
   size_t step_blocks_;  // Beyond those that each input needs.
   bool trims_ = false;
   bool in_time_order_ = true;  // Each input ends before the next begins.

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
+
+#include "lsm/background/tombstone_upkeep.h"
 
 namespace millrace::lsm {
 namespace {
@@ -86,6 +89,32 @@ std::vector<Components> plan_merges(const Components& components, MergeMarks mar
   // Late records make small components that overlap, and each new one must be checked against them all.
   plan(deepest_pile(left), several);
   return merges;
+}
+
+void plan_for_tombstones(const Components& records, const Components& tombstones, MergeMarks marks,
+                         const Tuning& tuning, std::vector<Components>& merges) {
+  constexpr size_t kCountMin = 4;
+  if (tombstones.empty()) return;
+  std::set<ComponentPtr> planned;
+  for (const Components& inputs : merges) planned.insert(inputs.begin(), inputs.end());
+  for (const ComponentPtr& component : records) {
+    if (!planned.contains(component) && has_many_tombstones(component->info, tombstones))
+      merges.push_back({component});
+  }
+  const NeededTombstones needed(records, marks.cutoff);
+  std::map<ComponentKind, Components> unsettled;
+  for (const ComponentPtr& component : tombstones) {
+    if (!needed.any_of(component->info)) {
+      merges.push_back({component});
+    } else if (component->info.rows < tuning.settled_rows_min) {
+      unsettled[component->info.kind].push_back(component);
+    }
+  }
+  for (auto& [kind, candidates] : unsettled) {
+    Components picked =
+        pick(std::move(candidates), std::min(kCountMin, tuning.merge_inputs_max), tuning.merge_inputs_max);
+    if (!picked.empty()) merges.push_back(std::move(picked));
+  }
 }
 
 uint64_t bytes_of(const Components& components) {

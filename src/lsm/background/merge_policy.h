@@ -13,6 +13,7 @@ struct MergeMarks {
   // A feed may still owe rows from this on. They are cheaper to check against narrow components, which are
   // therefore merged only if they are very many.
   Timestamp owed_from = kEndOfTime;
+  Timestamp cutoff = kBeginningOfTime;  // If the tree has components of tombstones.
 
   bool operator==(const MergeMarks&) const = default;
 };
@@ -23,6 +24,10 @@ struct MergeMarks {
 // result is large enough to be left alone. So a busy table's rows are merged once, and no table's work per
 // row grows with its retention.
 std::vector<Components> plan_merges(const Components& components, MergeMarks marks, const Tuning& tuning);
+// Adds to those the work that tombstones cause. Their components are merged by size, and dropped by a merge
+// of their own when none is needed. A component of records that has many is merged alone.
+void plan_for_tombstones(const Components& records, const Components& tombstones, MergeMarks marks,
+                         const Tuning& tuning, std::vector<Components>& merges);
 
 uint64_t bytes_of(const Components& components);
 

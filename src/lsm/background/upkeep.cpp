@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/handle.h"
-#include "lsm/background/merge.h"
+#include "lsm/background/tombstone_upkeep.h"
 #include "lsm/disk/key_filter.h"
 
 namespace millrace::lsm {
@@ -26,6 +26,7 @@ constexpr Duration kIdleMin = 2min;
 constexpr size_t kSliceBytesMax = size_t{1} << 30;  // Well within what a column can hold.
 constexpr size_t kStrayBytesMax = size_t{64} << 20;
 constexpr size_t kFlushSlicesMax = 16;
+constexpr size_t kTombstoneBytesMax = size_t{16} << 20;
 
 }  // namespace
 
@@ -36,6 +37,7 @@ struct Upkeep::FlushPlan {
   SliceView strays;
   size_t carried_rows_max;
   Checkpoint checkpoint;
+  std::shared_ptr<const TombstoneView> tombstones;
 };
 
 Upkeep::Upkeep(Scheduler& scheduler, Contents& contents)
@@ -99,7 +101,7 @@ bool Upkeep::persist_for_follower(Position position) {
 }
 
 void Upkeep::check_strays() {
-  if (strays_overflow() && can_flush()) scheduler_.poke();
+  if ((strays_overflow() || tombstones_overflow()) && can_flush()) scheduler_.poke();
 }
 
 Task<> Upkeep::await_room() {
@@ -141,6 +143,15 @@ bool Upkeep::strays_overflow() const {
          (strays.memory_bytes() > kStrayBytesMax && strays.committed() > strays.size() / 2);
 }
 
+// Strays may be carried with half as many, so a flush always ends this.
+bool Upkeep::tombstones_overflow() const {
+  const RecentTombstones& tombstones = contents_.memory().tombstones();
+  const size_t committed = tombstones.view()->size();
+  return committed > 8 * tuning_.carried_rows_max ||
+         (tombstones.memory_bytes() > kTombstoneBytesMax &&
+          tombstones.view()->logged > contents_.store().checkpoint().tombstones_logged);
+}
+
 bool Upkeep::flush_due() {
   if (!can_flush()) return false;
   if (following_) {
@@ -148,13 +159,16 @@ bool Upkeep::flush_due() {
     if (ask_leader_ && ask_leader_()) relied_on_leader_at_ = runtime_.now();
     return runtime_.now() - relied_on_leader_at_ >= kLeaderWaitMax;
   }
-  return must_persist() || strays_overflow() ||
+  return must_persist() || strays_overflow() || tombstones_overflow() ||
          std::ranges::any_of(contents_.memory().slices(),
                              [this](const auto& slice) { return is_due(*slice); });
 }
 
 size_t Upkeep::flushable_bytes() const {
-  if (!can_flush() || (contents_.memory().committed_rows() == 0 && contents_.deferred_bytes() == 0)) return 0;
+  const MemoryTable& memory = contents_.memory();
+  const bool has_any = memory.committed_rows() > 0 || contents_.deferred_bytes() > 0 ||
+                       !memory.tombstones().view()->runs.empty();
+  if (!can_flush() || !has_any) return 0;
   // A follower would first decode what it has deferred, and so take more memory than it frees.
   if (following_ && contents_.memory().slices().empty() && scheduler_.is_flushing()) return 0;
   return contents_.memory_bytes();
@@ -171,11 +185,17 @@ Upkeep::FlushPlan Upkeep::plan_flush(bool to_free_memory) const {
     return slice->committed() >= tuning_.slice_rows_min && runtime_.now() - slice->filled >= kLeftAfter;
   };
   const bool any_is_left = std::ranges::any_of(memory.slices(), is_left);
+  const auto is_due_for_tombstones = [&, &tombstones = memory.tombstones().view()](const Slice& slice) {
+    if (slice.committed() == 0 || tombstones->last_within(slice.time()) == 0) return false;
+    return tombstones_overflow() ||
+           !can_stay_unsaved(slice, plan.strays, *contents_.store().records(), tombstones, plan.shape);
+  };
   const size_t bytes_wanted = to_free_memory ? memory.memory_bytes() / 8 + 1 : 0;
   size_t bytes_freed = plan.strays.size() > tuning_.carried_rows_max ? memory.strays().memory_bytes() / 2 : 0;
   for (const auto& slice : memory.slices()) {
     const bool wanted = bytes_freed < bytes_wanted && (any_is_left ? is_left(slice) : slice->committed() > 0);
-    if ((wanted || is_due(*slice)) && plan.slices.size() < kFlushSlicesMax) {
+    if (((wanted || is_due(*slice)) && plan.slices.size() < kFlushSlicesMax) ||
+        is_due_for_tombstones(*slice)) {
       plan.slices.push_back(slice->view());
       bytes_freed += slice->memory_bytes();
     } else if (slice->committed() > 0) {
@@ -211,10 +231,12 @@ void Upkeep::flush(Scheduler::Turn turn, bool to_free_memory) {
   scope_.spawn(run_guarded(run_flush(to_free_memory), std::move(turn), flushing_));
 }
 
-Task<ComponentPtr> Upkeep::write(FlushPart part, const Shape& shape) {
+Task<ComponentPtr> Upkeep::write(FlushPart part, const FlushPlan& plan) {
   const Store& store = contents_.store();
-  auto writer = std::make_shared<ComponentWriter>(
-      store.new_component(store.generation() + 1, part.last_position(), false), shape);
+  const Shape& shape = plan.shape;
+  auto output = store.new_component(store.generation() + 1, part.last_position(), false);
+  output->info.tombstones_applied = plan.checkpoint.earlier_positions + plan.checkpoint.through;
+  auto writer = std::make_shared<ComponentWriter>(std::move(output), shape);
   // It covers much time, so without one nearly every request that is waiting for the beat would miss it.
   const bool needs_filter = part.has_only_strays() && part.rows() <= 2 * tuning_.carried_rows_max &&
                             std::exchange(expects_late_rows_, false);
@@ -228,6 +250,44 @@ Task<ComponentPtr> Upkeep::write(FlushPart part, const Shape& shape) {
                    }
                    return component;
                  });
+}
+
+Task<> Upkeep::drop_hidden_rows(FlushPlan& plan, Store::Edit& edit) {
+  if (plan.tombstones->runs.empty()) co_return;
+  std::tie(plan, edit.hidden_rows_dropped) = co_await offload(runtime_, Priority::kFlush, [plan] mutable {
+    size_t count = drop_hidden(plan.strays, plan.tombstones, plan.shape);
+    for (SliceView& slice : plan.slices) count += drop_hidden(slice, plan.tombstones, plan.shape);
+    return std::pair(std::move(plan), count);
+  });
+}
+
+Task<Batch> Upkeep::save_tombstones(FlushPlan& plan, Rows carried_strays, Store::Edit& edit) {
+  plan.checkpoint.tombstones_logged = plan.tombstones->logged;
+  plan.checkpoint.last_tombstones = plan.tombstones->last;
+  if (plan.tombstones->runs.empty()) co_return {};
+  const Store& store = contents_.store();
+  const NeededTombstones needed(*store.records(), edit.cutoff);
+  const auto [split, carried] = co_await offload(runtime_, Priority::kFlush, [plan, carried_strays, needed] {
+    TombstoneSplit split = split_tombstones(*plan.tombstones, plan.checkpoint.unsaved, plan.strays,
+                                            carried_strays, plan.shape, needed, plan.carried_rows_max / 4);
+    Bytes carried = split.carried.rows > 0 ? to_bytes(split.carried) : Bytes();
+    return std::pair(std::move(split), std::move(carried));
+  });
+  plan.checkpoint.carried_tombstones = carried;
+  for (const auto& [kind, rows] : {std::pair(ComponentKind::kReplacedKeys, split.replaced),
+                                   std::pair(ComponentKind::kDeletedKeys, split.deleted)}) {
+    if (rows.rows == 0) continue;
+    auto output =
+        store.new_component(store.generation() + 1, std::ranges::max(TombstoneRun(rows).positions()), false);
+    output->info.kind = kind;
+    auto writer = std::make_shared<ComponentWriter>(std::move(output), tombstone_shape(plan.shape));
+    edit.added.push_back(co_await offload(runtime_, Priority::kFlush, [writer, rows] {
+      writer->add(RowSource::of(rows));
+      return writer->finish();
+    }));
+    runtime_.metrics()["lsm_tombstones_flushed_total"] += rows.rows;
+  }
+  co_return split.carried;
 }
 
 Task<> Upkeep::run_flush(bool to_free_memory) {
@@ -245,7 +305,10 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
   FlushPlan plan = contents_.applied().position < contents_.store().checkpoint().through
                        ? plan_flush_in_replay()
                        : plan_flush(to_free_memory);
+  plan.tombstones = contents_.memory().tombstones().view();
+  plan.checkpoint.earlier_positions = plan.tombstones->earlier_positions;
   Store::Edit edit{.cutoff = contents_.cutoff()};
+  co_await drop_hidden_rows(plan, edit);
 
   std::vector<SliceView> written = plan.slices;
   std::erase_if(written,
@@ -257,9 +320,11 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
       [strays = plan.strays, shape = plan.shape, rules] { return split_strays(strays, shape, rules); });
   for (FlushPart& part : cut_into_parts(written, strays, scheduler_.flush_rows_max(plan.shape),
                                         scheduler_.flush_bytes_max(), rules.settled_before)) {
-    edit.added.push_back(co_await write(std::move(part), plan.shape));
+    if (part.rows() > 0) edit.added.push_back(co_await write(std::move(part), plan));
     flush_moved_at_ = runtime_.now();
   }
+  const Components records = edit.added;
+  const TombstoneRun carried_tombstones(co_await save_tombstones(plan, strays.carried, edit));
   plan.checkpoint.carried = strays.carried_bytes;
   plan.checkpoint.unflushed_rows += strays.carried.size();
   edit.checkpoint = plan.checkpoint;
@@ -269,8 +334,9 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
   strays_settled_before_ = rules.settled_before;
   contents_.memory().release_strays(plan.strays.size(), std::move(strays.carried));
   for (const SliceView& slice : plan.slices) contents_.memory().release(slice.time, slice.size(), plan.at);
+  contents_.memory().tombstones().release(plan.checkpoint.through, carried_tombstones);
   contents_.account_memory();
-  note_flush(plan, edit.added);
+  note_flush(plan, records);
 }
 
 void Upkeep::note_flush(const FlushPlan& plan, const Components& written) {
@@ -294,14 +360,17 @@ const std::vector<Components>& Upkeep::due_merges() {
   const Timestamp closed_through = runtime_.now() - last_flush_ >= kIdleMin ? kEndOfTime : closed_through_;
   const bool may_wait =
       closed_through != kEndOfTime && has_watermark() && !contents_.memory().slices().empty();
-  const MergeMarks marks{closed_through, may_wait && flush_before_ != kEndOfTime
-                                             ? floor_to(flush_before_, kBucketWidths[0])
-                                             : kEndOfTime};
-  const auto& components = contents_.store().components();
+  const Store& store = contents_.store();
+  const MergeMarks marks{
+      closed_through,
+      may_wait && flush_before_ != kEndOfTime ? floor_to(flush_before_, kBucketWidths[0]) : kEndOfTime,
+      store.tombstones()->empty() ? kBeginningOfTime : contents_.cutoff()};
+  const auto& components = store.records();
   if (planned_components_.lock() != components || planned_marks_ != marks) {
     Tuning tuning = tuning_;
     tuning.merge_inputs_max = scheduler_.merge_inputs_max(contents_.memory().shape());
     due_merges_ = plan_merges(*components, marks, tuning);
+    plan_for_tombstones(*components, *store.tombstones(), marks, tuning, due_merges_);
     std::ranges::sort(due_merges_, {}, bytes_of);
     planned_components_ = components;
     planned_marks_ = marks;
@@ -319,7 +388,7 @@ uint64_t Upkeep::merge_backlog_bytes() {
 }
 
 bool Upkeep::has_expired_component() const {
-  for (const ComponentPtr& component : *contents_.store().components()) {
+  for (const ComponentPtr& component : *contents_.store().records()) {
     if (component->info.extent.begin >= contents_.cutoff()) break;
     if (component->info.extent.end <= contents_.cutoff()) return true;
   }
@@ -337,25 +406,50 @@ uint64_t Upkeep::next_merge_bytes() {
 void Upkeep::merge(Scheduler::Turn turn) {
   Store::Edit drop{.cutoff = contents_.cutoff()};
   std::ranges::copy_if(
-      *contents_.store().components(), std::back_inserter(drop.removed),
+      *contents_.store().records(), std::back_inserter(drop.removed),
       [&](const ComponentPtr& component) { return component->info.extent.end <= drop.cutoff; });
   runtime_.metrics()["lsm_expired_components_total"] += drop.removed.size();
-  Task<> work =
-      drop.removed.empty() ? run_merge(due_merges().front()) : contents_.store().apply(std::move(drop));
+  Task<> work = drop.removed.empty() ? run_merge(due_merges().front()) : drop_expired(std::move(drop));
   scope_.spawn(run_guarded(std::move(work), std::move(turn), merging_));
 }
 
-Task<> Upkeep::run_merge(Components inputs) {
-  ++runtime_.metrics()["lsm_merges_started_total"];
+Task<> Upkeep::drop_expired(Store::Edit drop) {
+  const Tombstones tombstones = contents_.tombstones();
+  for (const ComponentPtr& component : drop.removed) {
+    if (!tombstones.may_hide(component->info)) continue;
+    drop.hidden_rows_dropped += co_await offload(
+        runtime_, Priority::kScan, [tombstones, component, shape = contents_.memory().shape()] {
+          ComponentReader reader(component);
+          return HiddenInComponent(tombstones, component->info).count(reader, shape);
+        });
+  }
+  co_await contents_.store().apply(std::move(drop));
+}
+
+std::shared_ptr<Merge> Upkeep::start_merge(const Components& inputs, Timestamp cutoff) const {
   uint64_t generation = 0;
   Position last_position = 0;
   for (const ComponentPtr& input : inputs) {
     generation = std::max(generation, input->generation);
     last_position = std::max(last_position, input->info.last_position);
   }
+  const Store& store = contents_.store();
+  const Shape& shape = contents_.memory().shape();
+  auto output = store.new_component(generation, last_position, true);
+  output->info.kind = inputs.front()->info.kind;
+  if (output->info.kind != ComponentKind::kRecords) {
+    return std::make_shared<Merge>(inputs, std::move(output), tombstone_shape(shape), kBeginningOfTime,
+                                   unneeded_tombstones({*store.records(), cutoff}));
+  }
+  output->info.tombstones_applied = store.checkpoint().earlier_positions + store.checkpoint().through;
+  return std::make_shared<Merge>(inputs, std::move(output), shape, cutoff,
+                                 hidden_rows(store.checkpoint(), store.tombstones()));
+}
+
+Task<> Upkeep::run_merge(Components inputs) {
+  ++runtime_.metrics()["lsm_merges_started_total"];
   Store::Edit edit{.removed = inputs, .cutoff = contents_.cutoff()};
-  auto job = std::make_shared<Merge>(inputs, contents_.store().new_component(generation, last_position, true),
-                                     contents_.memory().shape(), edit.cutoff);
+  const std::shared_ptr<Merge> job = start_merge(inputs, edit.cutoff);
   while (!job->is_done()) {
     const size_t rows =
         co_await offload(runtime_, scheduler_.merge_priority(), [job, wanted = scheduler_.merge_job_rows()] {
@@ -370,7 +464,9 @@ Task<> Upkeep::run_merge(Components inputs) {
   }
   const ComponentPtr output =
       co_await offload(runtime_, scheduler_.merge_priority(), [job] { return job->finish(); });
-  if (output) edit.added.push_back(output);  // Unless every row has expired.
+  if (output) edit.added.push_back(output);  // Unless no row is left.
+  if (inputs.front()->info.kind == ComponentKind::kRecords) edit.hidden_rows_dropped = job->rows_dropped();
+  runtime_.metrics()["lsm_hidden_rows_merged_total"] += edit.hidden_rows_dropped;
   co_await contents_.store().apply(std::move(edit));
   ++runtime_.metrics()["lsm_merges_total"];
   runtime_.metrics()["lsm_merged_bytes_total"] += bytes_of(inputs);

@@ -3,6 +3,7 @@
 
 #include "lsm/background/contents.h"
 #include "lsm/background/flush.h"
+#include "lsm/background/merge.h"
 #include "lsm/background/merge_policy.h"
 
 namespace millrace::lsm {
@@ -56,13 +57,19 @@ class Upkeep final : public Scheduler::Member {
   bool is_quiet(const Slice& slice) const;
   bool is_due(const Slice& slice) const;
   bool strays_overflow() const;
+  bool tombstones_overflow() const;
   bool has_expired_component() const;
   FlushPlan plan_flush(bool to_free_memory) const;
   FlushPlan plan_flush_in_replay() const;
-  Task<ComponentPtr> write(FlushPart part, const Shape& shape);
+  Task<ComponentPtr> write(FlushPart part, const FlushPlan& plan);
+  Task<> drop_hidden_rows(FlushPlan& plan, Store::Edit& edit);
+  // Returns those that are carried.
+  Task<Batch> save_tombstones(FlushPlan& plan, Rows carried_strays, Store::Edit& edit);
   Task<> run_flush(bool to_free_memory);
   void note_flush(const FlushPlan& plan, const Components& written);
   const std::vector<Components>& due_merges();
+  Task<> drop_expired(Store::Edit drop);
+  std::shared_ptr<Merge> start_merge(const Components& inputs, Timestamp cutoff) const;
   Task<> run_merge(Components inputs);
   Task<> run_guarded(Task<> work, Scheduler::Turn turn, bool& running);
 

@@ -15,7 +15,7 @@ constexpr size_t kChecksumStepBytes = 4 << 20;
 void encode_manifest(Buffer& out, Manifest manifest, const Components& components) {
   manifest.components.reserve(components.size());
   for (const ComponentPtr& component : components) manifest.components.push_back(component->info);
-  encode(out, manifest);
+  out.append(to_stored(manifest).view());
 }
 
 }  // namespace
@@ -25,7 +25,7 @@ Manifest decode_meta(Bytes meta) {
   if (const auto format = in.get<uint32_t>(); format > kFormatVersion) {
     throw Error(sqlstate::kUnsupported, "a peer sent components in the newer format {}", format);
   }
-  return decode<Manifest>(in);
+  return from_stored<Manifest>(in.bytes(in.remaining()));
 }
 
 Bytes in_new_log(Bytes meta, const Commit& at, uint64_t version) {
@@ -58,7 +58,7 @@ Store::Store(std::shared_ptr<Storage> storage, std::string directory, OnDamage o
 
 void Store::load() {
   const std::optional<Bytes> stored = folder_->read_manifest();
-  auto manifest = stored ? from_bytes<Manifest>(*stored) : Manifest();
+  auto manifest = stored ? from_stored<Manifest>(*stored) : Manifest();
   Components components;
   for (ComponentInfo& info : std::exchange(manifest.components, {})) {
     components.push_back(std::make_shared<Component>(folder_, std::move(info), generation_));
@@ -107,12 +107,17 @@ ComponentPtr Store::new_copy(ComponentInfo info) const {
 void Store::show(Manifest head, Components components) {
   maybe_named_.insert(maybe_named_.end(), components_->begin(), components_->end());
   for (const ComponentPtr& component : std::exchange(maybe_named_, {})) component->in_manifest = false;
+  Components records;
+  Components tombstones;
   for (const ComponentPtr& component : components) {
+    (component->info.kind == ComponentKind::kRecords ? records : tombstones).push_back(component);
     component->in_manifest = true;
     generation_ = std::max(generation_, component->generation);
   }
   head_ = std::move(head);
   components_ = std::make_shared<Components>(std::move(components));
+  records_ = std::make_shared<Components>(std::move(records));
+  tombstones_ = std::make_shared<Components>(std::move(tombstones));
   if (on_change_) on_change_();
 }
 
@@ -137,13 +142,19 @@ Task<> Store::apply(Edit edit) {
     applying_ = false;
     applied_.notify();
   });
-  const Manifest head{runtime_.random(), edit.checkpoint.value_or(checkpoint()),
-                      std::max(cutoff(), edit.cutoff)};
+  Manifest head{.version = runtime_.random(),
+                .checkpoint = edit.checkpoint.value_or(checkpoint()),
+                .cutoff = std::max(cutoff(), edit.cutoff),
+                .hidden_rows_dropped = hidden_rows_dropped() + edit.hidden_rows_dropped};
   Components components = *components_;
   std::erase_if(components, [&](const ComponentPtr& c) {
     return std::ranges::find(edit.removed, c) != edit.removed.end();
   });
   components.insert(components.end(), edit.added.begin(), edit.added.end());
+  // A row that expired just as it was hidden may have gone uncounted.
+  const auto has_records = [](const ComponentPtr& c) { return c->info.kind == ComponentKind::kRecords; };
+  if (head.checkpoint.carried_tombstones.empty() && std::ranges::all_of(components, has_records))
+    head.hidden_rows_dropped = std::max(head.hidden_rows_dropped, head.checkpoint.tombstones_logged);
   for (;;) {
     try {
       co_return co_await adopt(head, components);

@@ -17,6 +17,7 @@ class Store {
     Components added;
     Components removed;
     Timestamp cutoff = kBeginningOfTime;
+    uint64_t hidden_rows_dropped = 0;  // By this change.
   };
 
   // `on_damage` is told only about the present contents.
@@ -31,8 +32,11 @@ class Store {
   uint64_t version() const { return head_.version; }
   const Checkpoint& checkpoint() const { return head_.checkpoint; }
   Timestamp cutoff() const { return head_.cutoff; }
-  // In the order of their beginnings.
+  uint64_t hidden_rows_dropped() const { return head_.hidden_rows_dropped; }
+  // In the order of their beginnings: all, those of records, and the others.
   const std::shared_ptr<const Components>& components() const { return components_; }
+  const std::shared_ptr<const Components>& records() const { return records_; }
+  const std::shared_ptr<const Components>& tombstones() const { return tombstones_; }
   // The greatest of the components', or of any that there have been.
   uint64_t generation() const { return generation_; }
   // Has one listener, until the returned handle is destroyed.
@@ -64,6 +68,8 @@ class Store {
   std::shared_ptr<Folder> folder_;
   Manifest head_;  // Without its components.
   std::shared_ptr<const Components> components_ = std::make_shared<Components>();
+  std::shared_ptr<const Components> records_ = components_;
+  std::shared_ptr<const Components> tombstones_ = components_;
   Components maybe_named_;  // By writes that failed, were abandoned, or are running.
   uint64_t generation_ = 1;
   uint64_t writes_ = 0;

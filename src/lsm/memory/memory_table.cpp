@@ -1,7 +1,7 @@
 #include "lsm/memory/memory_table.h"
 
 #include "column/prefetch.h"
-#include "lsm/rows/keys.h"
+#include "lsm/rows/findings.h"
 
 namespace millrace::lsm {
 namespace {
@@ -31,7 +31,8 @@ void MemoryTable::widen(std::span<const Type> types) {
 }
 
 size_t MemoryTable::memory_bytes() const {
-  size_t bytes = waiting_.memory_bytes() + waiting_.rows() * row_bytes_ + strays_.memory_bytes();
+  size_t bytes = waiting_.memory_bytes() + waiting_.rows() * row_bytes_ + strays_.memory_bytes() +
+                 tombstones_.memory_bytes();
   for (const auto& slice : slices_) bytes += slice->memory_bytes();
   return bytes;
 }
@@ -154,7 +155,15 @@ void MemoryTable::build_identities() {
 
 Bytes MemoryTable::admit(Position position, Offered& offered, Instant now) {
   invariant(!shape_.key.empty(), "only records with a key are admitted");
-  std::vector<Route> routes = route(position, offered.times, consecutive(offered.size()), offered.verdicts);
+  Rows rows = consecutive(offered.size());
+  if (!tombstones_.empty()) {
+    std::erase_if(rows, [&](uint32_t row) {
+      if (!tombstones_.may_have(offered.times[row], offered.hashes[row])) return false;
+      offered.verdicts[row] = Verdict::kHidden;
+      return true;
+    });
+  }
+  std::vector<Route> routes = route(position, offered.times, rows, offered.verdicts);
   std::erase_if(routes, [](const Route& route) { return route.rows.empty(); });
   ensure_identity(strays_, 0);
   for (const Route& route : routes) ensure_identity(*route.slice, route.rows.size());
@@ -176,6 +185,51 @@ Bytes MemoryTable::admit(Position position, Offered& offered, Instant now) {
   return entry.logged;
 }
 
+std::optional<uint32_t> MemoryTable::last_with_key(Slice& slice, const Batch& rows, size_t row, uint32_t hash,
+                                                   BorrowedRow& scratch) {
+  ensure_identity(slice, 0);
+  Rows alike;
+  slice.identity()->find(rows.columns[shape_.time].as<int64_t>()[row], hash, [&](uint32_t held) {
+    if (held != IdentitySet::kElsewhere) alike.push_back(held);
+    return false;
+  });
+  std::ranges::sort(alike, std::greater());
+  for (const uint32_t held : alike) {
+    slice.rows().load(held, scratch);
+    const Batch& record = scratch.as_batch(shape_.types);
+    const auto is_equal = [&](uint32_t i) {
+      return compare_values(rows.columns[i], row, record.columns[i], 0) == 0;
+    };
+    if (std::ranges::all_of(shape_.key, is_equal)) return held;
+  }
+  return std::nullopt;
+}
+
+Rows MemoryTable::look_up(const Probe& probe, std::span<const uint32_t> hashes, std::span<Finding> findings) {
+  fill_slices();
+  const Batch keys = project(probe.rows, shape_.order());
+  const auto times = keys.columns.back().as<int64_t>();
+  FindingWriter writer(shape_, probe, findings);
+  BorrowedRow record;
+  Rows others;
+  for (uint32_t row = 0; row < keys.rows; ++row) {
+    const Tombstone tombstone =
+        tombstones_.may_have(times[row], hashes[row]) ? tombstones_.latest({&keys, row}) : Tombstone();
+    const auto is_visible_in = [&](Slice* slice) {
+      const auto held =
+          slice != nullptr ? last_with_key(*slice, probe.rows, row, hashes[row], record) : std::nullopt;
+      return held && tombstones_.view()->position_of_row(slice->position_of(*held)) >= tombstone.position;
+    };
+    if (is_visible_in(slice_at(timestamp(times[row]))) || is_visible_in(&strays_)) {
+      writer.note_held(row, record.as_batch(shape_.types), 0, tombstone.position);
+      continue;
+    }
+    others.push_back(row);
+    if (findings[row].verdict != Verdict::kUnknown) writer.note_tombstone(row, tombstone);
+  }
+  return others;
+}
+
 void MemoryTable::fill_slices() {
   if (waiting_.rows() == 0) return;
   const Batch rows = waiting_.take_all(shape_.types);
@@ -185,8 +239,17 @@ void MemoryTable::fill_slices() {
 
 void MemoryTable::append(Position position, const Batch& batch, RowSpan rows, Instant now) {
   fill_slices();
-  for (const Route& route : route(position, batch.columns[shape_.time].as<int64_t>(), rows, {})) {
-    route.slice->append(position, batch, route.rows);
+  const auto times = batch.columns[shape_.time].as<int64_t>();
+  Bytes hashes;
+  for (const Route& route : route(position, times, rows, {})) {
+    // A leader has identity sets, and would otherwise build them again after each correction.
+    const bool enters = route.slice->has_identity_for(route.rows.size());
+    if (enters) {
+      if (hashes.empty()) hashes = identity_hashes(batch, shape_.key, shape_.time);
+      for (size_t number = route.slice->size(); const uint32_t row : route.rows)
+        route.slice->identity()->add(times[row], hashes.as<uint32_t>()[row], number++);
+    }
+    route.slice->append(position, batch, route.rows, enters);
     touch(route, now);
   }
 }
@@ -201,6 +264,7 @@ void MemoryTable::commit(Position position, const Commit& preceding) {
     slice.commit(position, preceding);
     slice.pack();
   };
+  tombstones_.commit(position);
   commit(strays_);
   for (const auto& slice : slices_) commit(*slice);
   // Rows that are committed can be packed as they are filled in.
@@ -212,6 +276,7 @@ void MemoryTable::commit(Position position, const Commit& preceding) {
 
 void MemoryTable::discard_staged() {
   fill_slices();
+  tombstones_.discard_staged();
   strays_.discard_staged();
   for (const auto& slice : slices_) slice->discard_staged();
 }

@@ -8,6 +8,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "lsm/memory/admission.h"
+#include "lsm/memory/recent_tombstones.h"
 #include "lsm/rows/tuning.h"
 
 namespace millrace::lsm {
@@ -25,6 +26,8 @@ class MemoryTable {
   // In order of time.
   const Slices& slices() const { return slices_; }
   const Slice& strays() const { return strays_; }
+  RecentTombstones& tombstones() { return tombstones_; }
+  const RecentTombstones& tombstones() const { return tombstones_; }
   size_t memory_bytes() const;
   size_t committed_rows() const;
   std::vector<SliceView> views();
@@ -38,6 +41,9 @@ class MemoryTable {
   // Corrects the verdicts of rows whose key is held, stages those that remain kInserted, and returns them as
   // they are to be logged.
   Bytes admit(Position position, Offered& offered, Instant now);
+  // Brings the findings up to date with what is in memory, staged or not. Returns the rows whose keys have no
+  // visible row here. `hashes` are their identity_hashes().
+  Rows look_up(const Probe& probe, std::span<const uint32_t> hashes, std::span<Finding> findings);
   // The rest are as in Tree. `rows` ascend.
   void append(Position position, const Batch& batch, RowSpan rows, Instant now);
   void commit(Position position, const Commit& preceding);
@@ -60,6 +66,8 @@ class MemoryTable {
   bool open_ripe_slices();
   void touch(const Route& route, Instant now) const;
   void ensure_identity(Slice& slice, size_t more);
+  std::optional<uint32_t> last_with_key(Slice& slice, const Batch& rows, size_t row, uint32_t hash,
+                                        BorrowedRow& scratch);
 
   Shape shape_;
   size_t row_bytes_;  // What a waiting row will take as it is filled in.
@@ -69,6 +77,7 @@ class MemoryTable {
   boost::unordered_flat_map<int64_t, uint32_t> stray_counts_;  // By period, lately.
   std::vector<Timestamp> ripe_;                                // Periods that have earned a slice.
   Slice strays_;
+  RecentTombstones tombstones_;
 };
 
 }  // namespace millrace::lsm

@@ -18,6 +18,10 @@ Position SliceView::position_of(size_t row) const {
 
 std::span<Mark> Slice::marks() const { return elements<Mark>(marks_); }
 
+Position Slice::position_of(size_t row) const {
+  return std::ranges::upper_bound(marks(), row, {}, &Mark::end)->position;
+}
+
 size_t Slice::memory_bytes() const {
   return rows_.memory_bytes() + marks_.capacity() + awaited_.capacity() * sizeof(uint32_t) +
          (identity_ ? identity_->memory_bytes() : 0);
@@ -43,11 +47,11 @@ void Slice::fill(const Batch& waiting) {
   awaited_.size() < awaited_.capacity() / 4 ? void(awaited_ = Rows()) : awaited_.clear();
 }
 
-void Slice::append(Position position, const Batch& batch, RowSpan rows) {
+void Slice::append(Position position, const Batch& batch, RowSpan rows, bool has_entered) {
   if (rows.empty()) return;
   mark(position, rows.size());
   rows_.append(batch, rows, committed_);
-  identity_.reset();
+  if (!has_entered) identity_.reset();
 }
 
 void Slice::commit(Position position, const Commit& preceding) {

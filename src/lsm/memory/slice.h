@@ -19,6 +19,7 @@ struct SliceView {
   PackedRows::View rows;
   Bytes marks;
   size_t memory_bytes = 0;
+  Rows dropped;  // For a flush to fill in: those that it leaves out, in order.
 
   size_t size() const { return rows.size(); }
   bool has_strays() const { return time == TimeRange{}; }
@@ -41,6 +42,7 @@ class Slice {
   size_t committed() const { return committed_; }
   Position first_position() const { return marks().front().position; }
   Position last_position() const { return last_position_; }
+  Position position_of(size_t row) const;
   // The tree's last commit before the first of these rows was committed, or an earlier one.
   const Commit& preceding() const { return preceding_; }
   size_t memory_bytes() const;
@@ -51,8 +53,9 @@ class Slice {
   RowSpan awaited() const { return awaited_; }
   // Given all the waiting rows.
   void fill(const Batch& waiting);
-  // Stages rows unchecked, and drops the identity set. None may be awaited.
-  void append(Position position, const Batch& batch, RowSpan rows);
+  // Stages rows unchecked. None may be awaited. It drops the identity set, unless the caller `has_entered`
+  // them.
+  void append(Position position, const Batch& batch, RowSpan rows, bool has_entered = false);
   void commit(Position position, const Commit& preceding);
   // Packs the rows that are both filled in and committed.
   void pack() { rows_.settle(std::min(committed_, rows_.size())); }

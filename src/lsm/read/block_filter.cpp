@@ -30,6 +30,10 @@ class Choice {
     });
   }
 
+  void drop(RowSpan rows) {
+    for (const uint32_t row : rows) count_ -= std::exchange(flags_.data()[row], 0);
+  }
+
   // NaN is kept, whether it is a value or a limit.
   template <class T>
   void keep_within(const Column& values, T low, T high) {
@@ -144,7 +148,12 @@ Batch BlockFilter::read(Block& block, TimeRange extent) {
   }
   if (choice && choice->count() == 0) return no_rows();
 
-  Rows rows = are_few() || (cuts_time && choice->count() < block.size()) ? choice->rows() : Rows();
+  const Rows hidden = block.hidden();
+  if (!hidden.empty()) (choice ? *choice : choice.emplace(block.size())).drop(hidden);
+  if (choice && choice->count() == 0) return no_rows();
+
+  const bool must_choose = choice && (cuts_time || !hidden.empty()) && choice->count() < block.size();
+  Rows rows = are_few() || must_choose ? choice->rows() : Rows();
   const size_t begin = rows.empty() ? 0 : rows.front();
   const size_t end = rows.empty() ? block.size() : rows.back() + 1;
   Batch batch{.rows = end - begin};

@@ -15,6 +15,8 @@ class Block {
   virtual size_t size() const = 0;
   // `pick` is null for the column itself.
   virtual Column read(uint32_t column, const FieldPick* pick, size_t begin, size_t end) = 0;
+  // The rows that tombstones hide, in order.
+  virtual Rows hidden() = 0;
 };
 
 // Serves one cursor, and learns from its earlier blocks whether the bounds are worth trying.

@@ -3,7 +3,7 @@
 #include "lsm/disk/key_filter.h"
 #include "lsm/read/snapshot_state.h"
 #include "lsm/rows/arrival.h"
-#include "lsm/rows/keys.h"
+#include "lsm/rows/findings.h"
 
 namespace millrace::lsm {
 namespace {
@@ -11,32 +11,21 @@ namespace {
 // The rows that are sought, in key order.
 struct Sought {
   const Shape& shape;
-  const Batch& records;
-  Rows places;  // In `records`.
+  Rows places;  // In the probe.
   Batch keys;
-  std::vector<Verdict>& verdicts;  // By place.
-  const ReadingOf& reading_of;
-  Bytes hashes;  // Of `keys`, once a filter has needed them.
+  std::span<const Finding> findings;  // By place.
+  FindingWriter& writer;
+  Position tombstones_applied = 0;  // By the component that is being searched.
+  Bytes hashes;                     // Of `keys`, once a filter has needed them.
 
   std::span<const int64_t> times() const { return keys.columns.back().as<int64_t>(); }
 
+  bool is_found(uint32_t key) const { return findings[places[key]].verdict != Verdict::kAbsent; }
+
   void judge(uint32_t key, const Batch& stored, size_t row) const {
-    verdicts[places[key]] =
-        compare_records(shape, records, places[key], stored, row, reading_of ? reading_of(places[key]) : "");
+    if (!is_found(key)) writer.note_held(places[key], stored, row, tombstones_applied);
   }
 };
-
-// How many of the first `count` numbers `holds` for, given that they come first. Quick if they are few.
-size_t gallop(size_t count, auto holds) {
-  size_t low = 0;
-  size_t step = 1;
-  for (; low + step <= count && holds(low + step - 1); step *= 2) low += step;
-  for (size_t high = std::min(low + step - 1, count); low < high;) {
-    const size_t middle = (low + high) / 2;
-    holds(middle) ? low = middle + 1 : high = middle;
-  }
-  return low;
-}
 
 // Joins sought keys with one component's. Both are in order, so each page and block is read once.
 class BlockSearch {
@@ -273,24 +262,54 @@ Rows keys_in_range(const Batch& keys, const ComponentInfo& info) {
   return rows;
 }
 
+// A row that was replaced needs no tombstone here, unless the new row is still in memory. Then so is that.
+void apply_tombstones(const Tombstones& tombstones, const Batch& keys, std::span<const Finding> findings,
+                      FindingWriter& writer) {
+  std::vector<TombstoneReader> deleted;
+  for (const ComponentPtr& file : *tombstones.stored) {
+    if (file->info.kind == ComponentKind::kDeletedKeys) deleted.emplace_back(file);
+  }
+  if (deleted.empty() && tombstones.recent->runs.empty()) return;
+  for (size_t row = 0; row < keys.rows; ++row) {
+    const KeyRange key = KeyRange::of({&keys, row});
+    if (findings[row].verdict == Verdict::kUnknown ||
+        tombstones.recent->last_within(key.time) <= findings[row].position)
+      continue;
+    Tombstone latest;
+    for (const TombstoneRun& run : tombstones.recent->runs) run.visit(key, keep_latest(latest));
+    for (TombstoneReader& file : deleted) file.visit(key, keep_latest(latest));
+    writer.note_tombstone(row, latest);
+  }
+}
+
 }  // namespace
 
-std::vector<Verdict> Snapshot::find(const Batch& batch, const ReadingOf& reading_of) const {
-  std::vector<Verdict> verdicts(batch.rows, Verdict::kAbsent);
-  if (state_->components->empty()) return verdicts;
-  const std::vector<uint32_t> order = state_->shape.order();
-  const TimeRange extent = extent_of(batch.columns[state_->shape.time]);
-  std::optional<Sought> sought;
-  for (const ComponentPtr& component : *state_->components) {
-    if (!component->info.extent.overlaps(extent)) continue;
-    if (!sought) {
-      const Rows places = sorted_by(batch, order);
-      sought.emplace(
-          Sought{state_->shape, batch, places, project(batch, order).take(places), verdicts, reading_of});
+std::vector<Finding> Snapshot::find(const Probe& probe) const {
+  const Shape& shape = state_->shape;
+  std::vector<Finding> findings(probe.rows.rows, {.searched = state_->generation});
+  FindingWriter writer(shape, probe, findings);
+  const std::vector<uint32_t> order = shape.order();
+  const Batch keys = project(probe.rows, order);
+
+  const TimeRange extent = extent_of(keys.columns.back());
+  Components overlapping;
+  std::ranges::copy_if(*state_->components, std::back_inserter(overlapping),
+                       [&](const ComponentPtr& c) { return c->info.extent.overlaps(extent); });
+  // Of a key's rows, the latest is in the component that has applied the most tombstones.
+  std::ranges::sort(overlapping, std::greater(),
+                    [](const ComponentPtr& c) { return std::pair(c->info.tombstones_applied, c->place()); });
+  if (!overlapping.empty()) {
+    const Rows places = sorted_by(probe.rows, order);
+    Sought sought{shape, places, keys.take(places), findings, writer};
+    for (const ComponentPtr& component : overlapping) {
+      Rows in_doubt = keys_in_range(sought.keys, component->info);
+      std::erase_if(in_doubt, [&](uint32_t key) { return sought.is_found(key); });
+      sought.tombstones_applied = component->info.tombstones_applied;
+      Search(component, order, sought, std::move(in_doubt)).run();
     }
-    Search(component, order, *sought, keys_in_range(sought->keys, component->info)).run();
   }
-  return verdicts;
+  apply_tombstones(state_->tombstones, keys, findings, writer);
+  return findings;
 }
 
 }  // namespace millrace::lsm

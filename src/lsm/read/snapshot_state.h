@@ -1,8 +1,7 @@
 // What a Snapshot holds.
 #pragma once
 
-#include "lsm/disk/component.h"
-#include "lsm/memory/slice.h"
+#include "lsm/read/tombstone_reader.h"
 
 namespace millrace::lsm {
 
@@ -13,7 +12,8 @@ struct Snapshot::State {
   Timestamp cutoff = kBeginningOfTime;
   Position positions_known_after = 0;  // Carried rows from before a restart have lost theirs.
   std::vector<SliceView> slices;
-  std::shared_ptr<const Components> components = std::make_shared<Components>();
+  std::shared_ptr<const Components> components = std::make_shared<Components>();  // Of records.
+  Tombstones tombstones;
 };
 
 }  // namespace millrace::lsm

@@ -27,18 +27,50 @@ inline Batch project(const Batch& batch, std::span<const uint32_t> columns) {
   return projected;
 }
 
-// Both batches hold just the sort columns, which are never NULL.
-inline int compare_keys(const Batch& a, size_t a_row, const Batch& b, size_t b_row) {
-  for (size_t i = 0; i < a.columns.size(); ++i) {
-    if (a.columns[i].type.layout() == Layout::kInt64) {
-      const int64_t left = a.columns[i].as<int64_t>()[a_row];
-      const int64_t right = b.columns[i].as<int64_t>()[b_row];
+// The rows from `begin` to `end` that are not among `left_out`, which ascend.
+inline Rows all_but(RowSpan left_out, uint32_t begin, uint32_t end) {
+  Rows rows;
+  rows.reserve(end - begin);
+  const RowSpan from_begin(std::ranges::lower_bound(left_out, begin), left_out.end());
+  std::ranges::set_difference(std::views::iota(begin, end), from_begin, std::back_inserter(rows));
+  return rows;
+}
+
+// Decoded.
+inline size_t bytes_of_row(const Batch& batch, size_t row) {
+  size_t bytes = 0;
+  for (const Column& column : batch.columns)
+    bytes += column.type.width() + (column.type.layout() == Layout::kString ? column.string(row).size() : 0);
+  return bytes;
+}
+
+// Both hold just the sort columns, which are never NULL.
+inline int compare_keys(std::span<const Column> a, size_t a_row, std::span<const Column> b, size_t b_row) {
+  for (size_t i = 0; i < a.size(); ++i) {
+    if (a[i].type.layout() == Layout::kInt64) {
+      const int64_t left = a[i].as<int64_t>()[a_row];
+      const int64_t right = b[i].as<int64_t>()[b_row];
       if (left != right) return left < right ? -1 : 1;
-    } else if (const int order = compare_values(a.columns[i], a_row, b.columns[i], b_row); order != 0) {
+    } else if (const int order = compare_values(a[i], a_row, b[i], b_row); order != 0) {
       return order;
     }
   }
   return 0;
+}
+inline int compare_keys(const Batch& a, size_t a_row, const Batch& b, size_t b_row) {
+  return compare_keys(a.columns, a_row, b.columns, b_row);
+}
+
+// How many of the first `count` numbers `holds` for, given that they come first. Quick if they are few.
+size_t gallop(size_t count, auto holds) {
+  size_t low = 0;
+  size_t step = 1;
+  for (; low + step <= count && holds(low + step - 1); step *= 2) low += step;
+  for (size_t high = std::min(low + step - 1, count); low < high;) {
+    const size_t middle = (low + high) / 2;
+    holds(middle) ? low = middle + 1 : high = middle;
+  }
+  return low;
 }
 
 // How many of the sorted `keys` are not after the one at `row` of `of`.

@@ -8,6 +8,14 @@ namespace {
 
 // Where an encoded Batch has its number of rows.
 constexpr uint32_t kFramedMark = UINT32_MAX;
+constexpr uint32_t kCorrectionsMark = UINT32_MAX - 1;
+
+struct Corrections {
+  uint32_t mark = kCorrectionsMark;
+  uint32_t count = 0;  // Of both.
+  Batch hidden;
+  Batch added;
+};
 
 struct Heading {
   uint32_t mark = kFramedMark;
@@ -17,6 +25,7 @@ struct Heading {
 };
 
 bool is_framed(std::string_view logged) { return Batch::encoded_rows(logged) == kFramedMark; }
+bool has_corrections(std::string_view logged) { return Batch::encoded_rows(logged) == kCorrectionsMark; }
 
 // Lays the offers' frames end to end.
 class Framer {
@@ -102,7 +111,16 @@ FramedRows frame_inserted(const Offered& offered, std::span<const Type> types) {
   return framer.finish();
 }
 
+Bytes encode_corrections(const Batch& added, const Batch& hidden) {
+  return to_bytes(
+      Corrections{kCorrectionsMark, static_cast<uint32_t>(added.rows + hidden.rows), hidden, added});
+}
+
 LoggedRows decode_logged(const Bytes& logged) {
+  if (has_corrections(logged.view())) {
+    const auto corrections = from_bytes<Corrections>(logged);
+    return {corrections.added, consecutive(corrections.added.rows), corrections.hidden};
+  }
   if (!is_framed(logged.view())) {
     auto batch = from_bytes<Batch>(logged);
     Rows all = consecutive(batch.rows);
@@ -111,14 +129,17 @@ LoggedRows decode_logged(const Bytes& logged) {
   Reader in(logged);
   const auto heading = decode<Heading>(in);
   LoggedRows decoded{unpack_frames(RowFrame::all_in(in.view(in.remaining())), heading.types)};
-  decoded.rows.reserve(heading.rows);
-  std::ranges::set_difference(std::views::iota(0U, static_cast<uint32_t>(decoded.batch.rows)),
-                              heading.left_out, std::back_inserter(decoded.rows));
+  decoded.rows = all_but(heading.left_out, 0, decoded.batch.rows);
   return decoded;
 }
 
 size_t count_logged(std::string_view logged) {
-  return Batch::encoded_rows(is_framed(logged) ? logged.substr(sizeof kFramedMark) : logged);
+  const bool is_marked = is_framed(logged) || has_corrections(logged);
+  return Batch::encoded_rows(is_marked ? logged.substr(sizeof kFramedMark) : logged);
+}
+
+size_t count_tombstones(std::string_view logged) {
+  return has_corrections(logged) ? Batch::encoded_rows(logged.substr(2 * sizeof(uint32_t))) : 0;
 }
 
 }  // namespace millrace::lsm

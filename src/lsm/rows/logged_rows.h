@@ -1,5 +1,6 @@
-// A tree's rows as a log entry holds them: either an encoded Batch, or the frames that they came in, beside a
-// list of the frames' rows that the tree did not take. See docs/internals/formats/partition.md.
+// A tree's rows as a log entry holds them: an encoded Batch; or the frames that they came in, beside a
+// list of the frames' rows that the tree did not take; or a Batch beside the keys that it hides. See
+// docs/internals/formats/partition.md.
 #pragma once
 
 #include "lsm/rows/arrival.h"
@@ -20,10 +21,16 @@ FramedRows frame_inserted(const Offered& offered, std::span<const Type> types);
 struct LoggedRows {
   Batch batch;
   Rows rows;  // Those that count. They ascend.
+  // The keys that get a tombstone: their sort columns, and a bigint that is as Tombstone::deleted_version.
+  Batch hidden;
 };
+
+Bytes encode_corrections(const Batch& added, const Batch& hidden);
 
 // `logged` is padded like a Buffer.
 LoggedRows decode_logged(const Bytes& logged);
+// Its rows and its tombstones.
 size_t count_logged(std::string_view logged);
+size_t count_tombstones(std::string_view logged);
 
 }  // namespace millrace::lsm

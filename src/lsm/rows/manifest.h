@@ -8,7 +8,7 @@
 namespace millrace::lsm {
 
 // Of manifests and components.
-inline constexpr uint32_t kFormatVersion = 2;
+inline constexpr uint32_t kFormatVersion = 3;
 
 // A checked piece of a file.
 struct Location {
@@ -17,7 +17,15 @@ struct Location {
   uint32_t checksum = 0;
 };
 
+// What the rows of a component are. See rows/tombstones.h.
+enum class ComponentKind : uint8_t { kRecords, kReplacedKeys, kDeletedKeys };
+
 struct ComponentInfo {
+  // For one of tombstones.
+  bool may_hide(const ComponentInfo& records) const {
+    return last_position > records.tombstones_applied && extent.overlaps(records.extent);
+  }
+
   uint64_t identity = 0;  // Shared by its copies on other replicas.
   uint64_t file = 0;
   uint64_t bytes = 0;
@@ -28,6 +36,11 @@ struct ComponentInfo {
   std::string key_range;       // An encoded Batch: the sort columns of its first and its last row.
   Position last_position = 0;  // No row in it was logged later.
   bool merged = false;
+
+  Since<6> since_6;
+  ComponentKind kind = ComponentKind::kRecords;
+  // Of records: the tombstones up to this position have been applied, and a later one hides its key's row.
+  Position tombstones_applied = 0;
 };
 
 struct Commit {
@@ -41,14 +54,32 @@ struct UnsavedSlice {
   Position first = 0;
 };
 
+// The last tombstone of the times from `begin` to the next one's.
+struct LastTombstone {
+  Timestamp begin;
+  Position position = 0;
+};
+
 // Every row logged up to `through` is in a component, in `carried`, or described by `unsaved`.
 struct Checkpoint {
+  // For a tree that goes on with an empty log, as after a restore. Call it before `through` is reset.
+  void start_new_log() { earlier_positions += through; }
+
   Commit durable;  // The last before any unsaved row.
   Position through = 0;
   std::vector<UnsavedSlice> unsaved;
   Bytes carried;                // An encoded Batch of stray rows, too few for a file.
   uint64_t unflushed_rows = 0;  // Unsaved or carried.
   std::vector<Type> types;
+
+  Since<6> since_6;
+  // Every tombstone up to `through` that is still needed is in a component or in this encoded Batch. It has
+  // all whose key may have a row that is carried or unsaved.
+  Bytes carried_tombstones;
+  uint64_t tombstones_logged = 0;
+  std::vector<LastTombstone> last_tombstones;
+  // The positions of tombstones go on from those of the tree's earlier logs: they are the log's plus this.
+  Position earlier_positions = 0;
 };
 
 struct Manifest {
@@ -56,6 +87,9 @@ struct Manifest {
   Checkpoint checkpoint;
   Timestamp cutoff = kBeginningOfTime;
   std::vector<ComponentInfo> components;
+
+  Since<6> since_6;
+  uint64_t hidden_rows_dropped = 0;  // Each tombstone hides one row. The others are still stored.
 };
 
 }  // namespace millrace::lsm

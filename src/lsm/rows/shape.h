@@ -50,6 +50,29 @@ enum class Verdict : uint8_t {
   kDifferent,  // Its key is held with other values, likewise.
   kAbsent,     // Its key is not held, and it was not inserted.
   kUnknown,    // Its key is not in memory, but may be on disk: ask Snapshot::find.
+  kHidden,     // Its key may have a tombstone: ask Tree::look_up. If that says so too, the key was deleted.
+};
+
+// Rows whose keys are looked up.
+struct Probe {
+  Batch rows;
+  ReadingOf reading_of;
+  // Whether findings are to have the rows that differ. Once those take a few megabytes, the verdict of any
+  // more is kUnknown.
+  bool wants_stored = false;
+};
+
+// What is known of a row's key.
+struct Finding {
+  Verdict verdict = Verdict::kAbsent;
+  // For kDifferent, if it was asked for: the row that is held.
+  uint32_t stored_row = 0;
+  std::shared_ptr<const Batch> stored;
+  uint64_t searched = 0;  // As in AdmitRules.
+  // For kHidden, these are the tombstone's. For a row that is held, no tombstone up to this position hides
+  // it.
+  Position position = 0;
+  int64_t deleted_version = 0;
 };
 
 }  // namespace millrace::lsm

@@ -70,6 +70,12 @@ inline Records scan(const Snapshot& snapshot, ScanSpec spec = {.columns = {0, 1,
   return sorted(std::move(records));
 }
 
+inline std::vector<Verdict> find(const Snapshot& snapshot, const Batch& rows) {
+  std::vector<Verdict> verdicts;
+  for (const Finding& finding : snapshot.find({rows})) verdicts.push_back(finding.verdict);
+  return verdicts;
+}
+
 inline Rows all_rows(size_t count) {
   Rows rows(count);
   std::iota(rows.begin(), rows.end(), 0);

@@ -13,6 +13,7 @@ class Trial {
       : world_(seed),
         random_(seed),
         rereads_(seed % 3 != 0),
+        corrects_(seed % 5 != 0),
         options_{.memory_bytes = seed % 4 == 0 ? size_t{40} << 10 : size_t{64} << 20},
         first_(world_, "a:1", Tuning::tiny(), options_),
         second_(world_, "b:1", Tuning::tiny(), options_) {
@@ -38,27 +39,50 @@ class Trial {
     EXPECT_EQ(tree().stats().merge_backlog_bytes, 0);
     EXPECT_EQ(follower().component_files(), follower().tree->stats().components);
     EXPECT_EQ(first_.damage_reports + second_.damage_reports, 0);
+    check_expiry();
   }
 
   std::map<std::string, int64_t> reached;
 
  private:
   struct Entry {
-    Batch rows;
+    Bytes rows;
     size_t columns;
     Timestamp cutoff;
   };
   struct Held {
     Record record;
     Position position;
+    bool is_deleted = false;
   };
+  using Key = std::pair<std::string, int64_t>;
+
+  // What the key had as of `position`. Null if nothing yet.
+  const Held* held_at(const Key& key, Position position = UINT64_MAX) const {
+    const auto history = model_.find(key);
+    if (history == model_.end()) return nullptr;
+    const auto later = std::ranges::upper_bound(history->second, position, {}, &Held::position);
+    return later == history->second.begin() ? nullptr : &later[-1];
+  }
 
   Tree& tree() const { return *replica_->tree; }
   Replica& follower() { return replica_ == &first_ ? second_ : first_; }
   uint64_t below(uint64_t limit) { return random_() % limit; }
 
+  // Nothing is left of tombstones, in files or in the count of records.
+  void check_expiry() {
+    tree().drop_before(timestamp(now_ + 100'000 * kSecond));
+    world_.run_for(1min);
+    replica_->write({{"last", now_ + 100'000 * kSecond}});
+    replica_->persist();
+    world_.run_for(5min);
+    EXPECT_LE(tree().stats().components, 1);
+    EXPECT_EQ(tree().stats().records, 1);
+  }
+
   void act() {
-    const uint64_t choice = below(104);
+    const uint64_t choice = below(corrects_ ? 118 : 104);
+    if (choice >= 104) return correct();
     if (choice == 100) return fail_over();
     if (choice == 101) return follower().machine.lose_power_at_write(1 + below(12));
     if (choice == 102) return follower().tree->persist_through(below(log_.size() + 2));
@@ -79,7 +103,7 @@ class Trial {
       replica_->machine.disk_faults.write_failure_chance = below(3) == 0 ? 0.2 : 0;
     } else if (choice < 97 && log_.size() > 20) {
       tree().widen(kWideTypes);
-    } else if (choice < 98) {
+    } else if (choice < 98 && corrections_.empty()) {
       next_cutoff_ = std::max(next_cutoff_, timestamp(now_ - (300 + below(5000)) * kSecond));
     }
   }
@@ -113,7 +137,8 @@ class Trial {
     if (below(4) == 0) rules.insertable.begin = timestamp(now_ - 15 * kSecond);
     std::vector<Verdict> verdicts(batch.rows);
     for (Rows rows = all_rows(batch.rows); !rows.empty();) {
-      if (staged_through_ == log_.size() || below(2) == 0) ++staged_through_;
+      if (staged_through_ == log_.size() || corrections_.contains(staged_through_) || below(2) == 0)
+        ++staged_through_;
       std::vector<Offer> offers;
       for (uint32_t frame = 0; frame < arrival.frames().size(); ++frame) {
         const RowSpan in_frame(std::ranges::lower_bound(rows, arrival.first_row(frame)),
@@ -131,7 +156,7 @@ class Trial {
       const Snapshot snapshot = tree().disk_snapshot();
       if (below(4) == 0) world_.run_for(5ms);
       if (!replica_->machine.running()) return;
-      const std::vector<Verdict> found = snapshot.find(batch.take(rows));
+      const std::vector<Verdict> found = find(snapshot, batch.take(rows));
       Rows absent;
       for (size_t i = 0; i < rows.size(); ++i) {
         ++reached[found[i] == Verdict::kAbsent ? "absent from disk" : "found on disk"];
@@ -144,15 +169,89 @@ class Trial {
   }
 
   bool check(const Record& record, Verdict verdict, const AdmitRules& rules) {
-    if (const auto held = model_.find(record.key()); held != model_.end()) {
-      EXPECT_EQ(verdict, held->second.record == record ? Verdict::kSame : Verdict::kDifferent);
+    if (const Held* held = held_at(record.key())) {
+      if (verdict != Verdict::kHidden || model_[record.key()].size() == 1)
+        EXPECT_EQ(verdict, verdict_of(record, held));
     } else if (rules.insertable.contains(timestamp(record.time))) {
       EXPECT_EQ(verdict, Verdict::kInserted);
-      model_[record.key()] = {record, staged_through_};
+      model_[record.key()] = {{record, staged_through_}};
     } else {
       EXPECT_EQ(verdict, Verdict::kAbsent);
     }
     return true;
+  }
+
+  static Verdict verdict_of(const Record& record, const Held* held) {
+    if (held == nullptr) return Verdict::kAbsent;
+    return held->is_deleted         ? Verdict::kHidden
+           : held->record == record ? Verdict::kSame
+                                    : Verdict::kDifferent;
+  }
+
+  // Scattered keys, or a stretch of those that came together.
+  Records keys_to_correct(size_t columns) {
+    std::map<Key, Record> records;
+    size_t next = below(offered_.size() + 1);
+    const bool is_stretch = below(3) == 0;
+    for (size_t left = below(is_stretch ? 150 : 20); left > 0 && !offered_.empty(); --left) {
+      const size_t recent =
+          offered_.size() - 1 - below(std::min<size_t>(offered_.size(), below(2) == 0 ? 60 : 5000));
+      Record record = offered_[is_stretch ? next++ % offered_.size() : recent];
+      if (below(4) != 0) record.value = below(1000);
+      if (columns < 4) record.added.reset();
+      if (record.time >= micros(next_cutoff_)) records[record.key()] = record;
+    }
+    const auto values = std::views::values(records);
+    return {values.begin(), values.end()};
+  }
+
+  // Replaces, deletes or revives some keys, going by a search that other changes may have overtaken.
+  void correct() {
+    const size_t columns = tree().shape().types.size();
+    const Records records = keys_to_correct(columns);
+    const Probe probe{batch_of(records, columns), {}, true};
+    std::vector<Finding> findings(records.size());
+    if (below(4) != 0) findings = tree().disk_snapshot().find(probe);
+    if (below(4) == 0) {
+      correct();
+      while (log_.size() < staged_through_ && replica_->machine.running()) commit();
+      world_.run_for(20ms);
+    }
+    if (!replica_->machine.running()) return;
+    tree().look_up(probe, findings);
+
+    ++staged_through_;
+    Records added;
+    BatchBuilder hidden(std::vector{kWideTypes[1], kWideTypes[0], kWideTypes[2]});
+    for (size_t i = 0; i < records.size(); ++i) {
+      ++reached[findings[i].verdict == Verdict::kUnknown ? "searched again" : "looked up"];
+      if (findings[i].verdict == Verdict::kUnknown) continue;
+      const Record& record = records[i];
+      const Held* held = held_at(record.key());
+      check(record, findings[i], held);
+      const bool has_row = held != nullptr && !held->is_deleted;
+      const bool deletes = has_row && below(3) == 0;
+      if (!deletes) added.push_back(record);
+      if (has_row) {
+        hidden[0].add_string(record.sensor);
+        hidden[1].add(record.time);
+        deletes ? hidden[2].add<int64_t>(record.value.value_or(0)) : hidden[2].add_null();
+      }
+      model_[record.key()].push_back({record, staged_through_, deletes});
+    }
+    corrections_[staged_through_] = tree().correct(staged_through_, batch_of(added, columns), hidden.view());
+  }
+
+  static void check(const Record& record, const Finding& finding, const Held* held) {
+    ASSERT_EQ(finding.verdict, verdict_of(record, held));
+    if (finding.verdict == Verdict::kHidden) {
+      EXPECT_EQ(finding.position, held->position);
+      EXPECT_EQ(finding.deleted_version, held->record.value.value_or(0));
+    } else if (finding.verdict == Verdict::kDifferent) {
+      Records stored;
+      add_records(finding.stored->slice(finding.stored_row, finding.stored_row + 1), stored);
+      EXPECT_EQ(stored, Records{held->record});
+    }
   }
 
   static Bytes note_at(Position position) { return position == 0 ? Bytes() : to_bytes(position); }
@@ -162,13 +261,17 @@ class Trial {
     staged_through_ = std::max(staged_through_, position);
     BatchBuilder rows(tree().shape().types);
     while (const auto staged = staged_.extract(position)) rows.append(staged.mapped());
-    log_.push_back({rows.view(), tree().shape().types.size(), next_cutoff_});
+    const auto corrections = corrections_.extract(position);
+    log_.push_back({corrections ? corrections.mapped() : to_bytes(rows.view()), tree().shape().types.size(),
+                    next_cutoff_});
     tree().drop_before(next_cutoff_);
     tree().commit(position, note_at(position));
   }
 
   void forget_staged() {
-    std::erase_if(model_, [this](const auto& held) { return held.second.position > log_.size(); });
+    for (auto& [key, history] : model_)
+      std::erase_if(history, [this](const Held& held) { return held.position > log_.size(); });
+    corrections_.clear();
     staged_through_ = log_.size();
     staged_.clear();
   }
@@ -195,8 +298,8 @@ class Trial {
     for (Position position = tree().durable_position() + 1; position <= log_.size(); ++position) {
       const Entry& entry = log_[position - 1];
       tree().widen(std::span(kWideTypes).first(entry.columns));
-      tree().append(position, entry.rows);
       tree().drop_before(entry.cutoff);
+      tree().defer(position, entry.rows.view(), note_at(position));
       tree().commit(position, note_at(position));
       if (below(5) == 0) tree().persist_through(position);
       if (with_pauses && below(5) == 0) world_.run_for(10ms);
@@ -209,7 +312,7 @@ class Trial {
     if (rereads_) tree.set_log(std::bind_front(&Trial::reread, this, std::ref(follower().machine.runtime())));
     tree.expect_to_lead(below(2) == 0);
     for (Position position = tree.position() + 1; position <= log_.size(); ++position) {
-      tree.defer(position, to_bytes(log_[position - 1].rows).view(), note_at(position));
+      tree.defer(position, log_[position - 1].rows.view(), note_at(position));
       tree.drop_before(log_[position - 1].cutoff);
     }
     EXPECT_EQ(tree.note(), note_at(log_.size()));
@@ -221,7 +324,7 @@ class Trial {
     co_await sleep(runtime, 1ms);
     std::vector<std::pair<Position, Bytes>> entries;
     for (size_t left = below(5); first <= last && left > 0; --left, ++first)
-      entries.emplace_back(first, to_bytes(log_[first - 1].rows));
+      entries.emplace_back(first, log_[first - 1].rows);
     co_return entries;
   }
 
@@ -276,30 +379,40 @@ class Trial {
 
     Records expected;
     const Timestamp cutoff = log_.empty() ? kBeginningOfTime : log_.back().cutoff;
-    for (const auto& [key, held] : model_) {
-      const Timestamp time = timestamp(held.record.time);
-      if (held.position > spec.after.value_or(0) && held.position <= log_.size() &&
-          spec.time.contains(time) && time >= cutoff && !out_of_bounds(held.record)) {
-        expected.push_back(held.record);
-        EXPECT_TRUE(snapshot.extent(spec.time).value_or(TimeRange{time, time}).contains(time));
-      }
+    size_t visible = 0;
+    for (const Key& key : std::views::keys(model_)) {
+      const Held* held = held_at(key, log_.size());
+      const Timestamp time = timestamp(key.second);
+      visible += held != nullptr && !held->is_deleted ? 1 : 0;
+      if (held == nullptr || held->position <= spec.after.value_or(0) || !spec.time.contains(time)) continue;
+      const Held* earlier = held_at(key, spec.after.value_or(0));
+      EXPECT_TRUE(earlier == nullptr || earlier->is_deleted)
+          << "a scan after a position would miss a tombstone";
+      if (held->is_deleted || time < cutoff || out_of_bounds(held->record)) continue;
+      expected.push_back(held->record);
+      EXPECT_TRUE(snapshot.extent(spec.time).value_or(TimeRange{time, time}).contains(time));
     }
+    if (cutoff == kBeginningOfTime) EXPECT_EQ(tree().stats().records, visible);
     Records found = scan(snapshot, spec);
     std::erase_if(found, out_of_bounds);
-    EXPECT_EQ(found, expected);
+    Records wrong;
+    std::ranges::set_symmetric_difference(found, expected, std::back_inserter(wrong));
+    EXPECT_EQ(wrong, Records()) << found.size() << " found, and " << expected.size() << " expected";
   }
 
   sim::World world_;
   std::mt19937_64 random_;
   bool rereads_;
+  bool corrects_;
   sim::MachineOptions options_;
   Replica first_;
   Replica second_;
   Replica* replica_ = &first_;
   std::vector<Entry> log_;
-  std::map<std::pair<std::string, int64_t>, Held> model_;
+  std::map<Key, std::vector<Held>> model_;  // Oldest first.
   Records offered_;
   std::multimap<Position, Batch> staged_;
+  std::map<Position, Bytes> corrections_;  // Staged.
   Position staged_through_ = 0;
   Position durable_seen_ = 0;
   int64_t now_ = 1000 * kSecond;
@@ -318,7 +431,8 @@ TEST(Tree, AgreesWithAMapThroughCrashes) {
   for (const char* path :
        {"absent from disk", "found on disk", "scan after a position", "lsm_merges_total",
         "lsm_adoptions_total", "lsm_copied_bytes_total", "lsm_installs_total", "lsm_pressure_flushes_total",
-        "lsm_failed_writes_total", "lsm_entries_reread_total", "lsm_expired_components_total"}) {
+        "lsm_failed_writes_total", "lsm_entries_reread_total", "lsm_expired_components_total", "looked up",
+        "searched again", "lsm_tombstones_flushed_total", "lsm_hidden_rows_merged_total"}) {
     EXPECT_GT(reached[path], 0) << path;
   }
 }

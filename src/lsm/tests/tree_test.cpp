@@ -156,7 +156,7 @@ TEST_F(TreeTest, ABacklogOfNewRowsIsNotSearchedFor) {
   Records backlog = readings(0, 5000);
   for (Record& record : backlog) record.sensor += "'";
   const Batch first = batch_of({backlog.begin(), backlog.begin() + 50});
-  EXPECT_THAT(replica.tree->disk_snapshot().find(first), testing::Each(Verdict::kAbsent));
+  EXPECT_THAT(find(replica.tree->disk_snapshot(), first), testing::Each(Verdict::kAbsent));
 
   backlog.push_back(live[77]);
   std::vector<Verdict> verdicts(backlog.size());
@@ -187,7 +187,7 @@ class SteadySeries : public TreeTest {
   }
 
   std::vector<Verdict> find(const Records& records) const {
-    return replica.tree->disk_snapshot().find(batch_of(records));
+    return lsm::find(replica.tree->disk_snapshot(), batch_of(records));
   }
   size_t in_doubt(const Records& records) const {
     std::vector<Verdict> verdicts(records.size());
@@ -311,7 +311,7 @@ TEST_F(TreeTest, AResendInOrderOfTimeReadsAComponentFewTimes) {
       expected[7] = Verdict::kDifferent;
       ++resent[9].time;
       expected[9] = Verdict::kAbsent;
-      ASSERT_EQ(replica.tree->disk_snapshot().find(batch_of(resent)), expected);
+      ASSERT_EQ(find(replica.tree->disk_snapshot(), batch_of(resent)), expected);
     }
   }
   EXPECT_THAT(replica.metric("lsm_excerpts_total"), testing::AllOf(testing::Ge(2), testing::Le(5)));

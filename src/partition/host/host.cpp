@@ -138,6 +138,8 @@ Task<WriteRows::Reply> Host::write(Caller caller, WriteRows request) {
   group_commit_.follow_relay(request.gathered_for);
   const bool is_trusted =
       request.is_restored || router_.runtime().network().credentials(caller.address) == nullptr;
+  if (table->table()->options.version_column)
+    request.on_conflict.corrects &= router_.rpc().allows(caller, {Right::kUpdate, request.table});
   co_return co_await table->write(std::move(request), caller.address, is_trusted);
 }
 

@@ -20,6 +20,11 @@ constexpr size_t kWriteBytesPerRow = 20;
 // than this count for the rest.
 constexpr size_t kNarrowRowBytes = 256;
 
+size_t bytes_of(const WriteRows& request) {
+  return request.frames.size() + request.feeds.bytes() + aside_bytes_of(request.spellings, request.reading) +
+         (request.replacements ? request.replacements->memory_bytes() : 0);
+}
+
 }  // namespace
 
 HostedTable::HostedTable(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler,
@@ -206,12 +211,11 @@ bool HostedTable::has_settled(Instant heard_at, Timestamp watermark) const {
 Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& sender, bool is_trusted) {
   size_t rows = 0;
   for (const RowFrame& frame : RowFrame::all_in(request.frames.view())) rows += frame.rows();
-  if (request.frames.size() + request.feeds.bytes() + rows * aside_bytes_per_row(*table()) +
-          aside_bytes_of(request.spellings, request.reading) >
-      WriteRows::kBytesMax)
+  if (bytes_of(request) + rows * aside_bytes_per_row(*table()) > WriteRows::kBytesMax)
     throw Error(sqlstate::kLimitExceeded, "one write may hold {} bytes", WriteRows::kBytesMax);
   context_.group_commit.hear(sender, rows);
   const std::vector<PartitionId> partitions = request.partitions;
+  const bool is_edit = request.replacements.has_value();
   // One that has come to the wrong node is told so at once.
   const bool leads_any = std::ranges::any_of(partitions, std::bind_front(&HostedTable::leader_of, this));
   AdmissionQueue::Place place = leads_any ? co_await await_turn(request, sender, rows) : nullptr;
@@ -229,10 +233,13 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
   submit(std::exchange(write, nullptr), partitions);
   Outcomes outcomes = co_await answer;
   const OutcomeCounts counts = count_outcomes(outcomes.of_rows);
-  for (size_t i = 0; i < counts.size(); ++i) totals_.add(static_cast<Outcome>(i), counts[i]);
+  if (is_edit)
+    context_.runtime.metrics()["records_edited_total"] += counts[std::to_underlying(Outcome::kCorrected)];
+  for (size_t i = 0; i < counts.size() && !is_edit; ++i) totals_.add(static_cast<Outcome>(i), counts[i]);
   std::vector<PartitionId> unfinished;
   for (const uint32_t frame : outcomes.unfinished_frames) unfinished.push_back(partitions[frame]);
-  co_return WriteRows::Reply{std::move(outcomes.of_rows), redirects(std::move(unfinished)), outcomes.epoch};
+  co_return WriteRows::Reply{std::move(outcomes.of_rows), redirects(std::move(unfinished)), outcomes.epoch,
+                             std::move(outcomes.deleted_through), std::move(outcomes.in_doubt)};
 }
 
 Redirects HostedTable::not_led(std::vector<PartitionId> partitions) const {
@@ -253,8 +260,7 @@ Task<AdmissionQueue::Place> HostedTable::await_turn(WriteRows& request, const Ad
   // Before the seal there are only resends and late records.
   const bool is_awaited =
       request.event_time >= clock()->reading().marks.seal() && request.event_time < kEndOfTime;
-  const size_t bytes =
-      request.frames.size() + request.feeds.bytes() + aside_bytes_of(request.spellings, request.reading);
+  const size_t bytes = bytes_of(request);
   const size_t width = request.aside_as ? 0 : lsm::slot_bytes(types_of(table()->schema));
   const size_t row_bytes = kWriteBytesPerRow + width - std::min(width, kNarrowRowBytes);
   return context_.admission_queue.admit(

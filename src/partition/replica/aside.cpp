@@ -56,7 +56,7 @@ Int128 digest_of(const Buffer& content, Outcome reason) {
 
 Outcome reason_at(const Batch& stored, size_t row) {
   auto reason = Outcome::kSaved;
-  while (name_of(reason) != stored.columns[kReason].string(row) && reason != Outcome::kInvalid)
+  while (name_of(reason) != stored.columns[kReason].string(row) && reason != Outcome::kDeleted)
     reason = static_cast<Outcome>(std::to_underlying(reason) + 1);
   return reason;
 }
@@ -148,7 +148,9 @@ void AsideWriter::add_record(const Batch& records, uint32_t row, Outcome reason,
   } else {
     rows_[kRaw].add_string("");
   }
-  add_heading(reason, feed, content_of(records, row));
+  Buffer content = content_of(records, row);
+  if (reason >= Outcome::kReplaced) encode(content, last_aside_at_);
+  add_heading(reason, feed, content);
 }
 
 void AsideWriter::add_unparsed(std::string_view raw, std::string_view feed) {

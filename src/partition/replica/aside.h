@@ -23,7 +23,12 @@ class AsideWriter {
   void add_record(const Batch& records, uint32_t row, Outcome reason, std::string_view feed,
                   const Bytes& reading, std::string_view spellings,
                   std::optional<std::string_view> restored_matching = {});
+  // Values that were kReplaced or kDeleted. They are shown each time that they were.
+  void add_former(const Batch& records, uint32_t row, Outcome reason, std::string_view feed) {
+    add_record(records, row, reason, feed, {}, {}, "");
+  }
   void add_unparsed(std::string_view raw, std::string_view feed);
+  bool empty() const { return rows_.size() == 0; }
   Batch finish() const { return rows_.view(); }
 
  private:

@@ -14,6 +14,7 @@ namespace {
 // Of one entry. A leader logs some thirty a second.
 constexpr size_t kBulkRows = 256;
 constexpr size_t kMarkedMax = 8;
+constexpr size_t kRemovedTimesMax = 64;
 
 // Covers the times. Sorting a bulk load's would cost a quarter of its write, and they end up as a few ranges
 // anyway. So those that fall into one of so many even cells become one change.
@@ -39,7 +40,24 @@ std::vector<Change> changes_at(std::span<const Timestamp> times, Timestamp seal)
   return changes;
 }
 
+std::vector<TimeRange> ranges_of(std::span<const Timestamp> times, size_t count_max) {
+  std::vector<Change> changes = changes_at(times, {});
+  coalesce(changes, count_max);
+  std::vector<TimeRange> ranges;
+  ranges.reserve(changes.size());
+  for (const Change& change : changes) ranges.push_back(change.times);
+  return ranges;
+}
+
 }  // namespace
+
+void LateRows::add(const Batch& added, const Batch& removed, uint32_t event_time) {
+  for (const Batch* batch : {&added, &removed}) {
+    const auto times = batch->columns[event_time].as<int64_t>();
+    for (const uint32_t row : lsm::rows_within(times, {.end = seal_}))
+      rows_.push_back({nullptr, 0, row, timestamp(times[row]), batch, batch == &removed});
+  }
+}
 
 void LateRows::add(const Part& part) {
   const Write& write = *part.write;
@@ -61,6 +79,8 @@ LoggedChanges LateRows::logged(uint64_t count, std::span<const Type> types, Time
   times.reserve(rows_.size());
   std::vector<Timestamp> left_out;
   BatchBuilder kept(types);
+  BatchBuilder removed(types);
+  std::vector<Timestamp> removed_times;
   BorrowedRow record;
   for (const Row& row : rows_) {
     times.push_back(row.time);
@@ -68,16 +88,25 @@ LoggedChanges LateRows::logged(uint64_t count, std::span<const Type> types, Time
       left_out.push_back(row.time);
       continue;
     }
-    row.write->rows.frames()[row.frame].load(row.number, row.write->types, record);
-    kept.append(record.as_batch(row.write->types));
+    if (row.is_removed) {
+      removed.append(*row.batch, row.number, row.number + 1);
+      removed_times.push_back(row.time);
+      continue;
+    }
+    if (row.write != nullptr) {
+      row.write->rows.frames()[row.frame].load(row.number, row.write->types, record);
+      kept.append(record.as_batch(row.write->types));
+    } else {
+      kept.append(*row.batch, row.number, row.number + 1);
+    }
     logged.extent = lsm::hull(logged.extent, {row.time, row.time + 1us});
   }
   if (kept.size() > 0) logged.rows = to_bytes(kept.view());
   logged.changes = changes_at(times, seal_);
   coalesce(logged.changes, PartitionState::kChangeLimits.changes_per_entry);
-  std::vector<Change> marked = changes_at(left_out, seal_);
-  coalesce(marked, kMarkedMax);
-  for (const Change& change : marked) logged.marked.push_back(change.times);
+  logged.marked = ranges_of(left_out, kMarkedMax);
+  if (removed.size() > 0) logged.removed = to_bytes(removed.view());
+  logged.removed_times = ranges_of(removed_times, kRemovedTimesMax);
   return logged;
 }
 

@@ -1,4 +1,4 @@
-// Finds the rows of a log entry that are saved behind the seal.
+// Finds the rows of a log entry that are saved or removed behind the seal.
 #pragma once
 
 #include "partition/replica/write.h"
@@ -12,6 +12,8 @@ class LateRows {
 
   // The part's rows have their outcomes. Its Write must outlive this.
   void add(const Part& part);
+  // Both have all the table's columns, and must outlive this.
+  void add(const Batch& added, const Batch& removed, uint32_t event_time);
   bool empty() const { return rows_.empty(); }
   Timestamp earliest() const { return empty() ? kEndOfTime : std::ranges::min(rows_, {}, &Row::time).time; }
 
@@ -22,10 +24,12 @@ class LateRows {
 
  private:
   struct Row {
-    const Write* write;
+    const Write* write;  // Null if it is of a batch.
     uint32_t frame;
-    uint32_t number;  // In the frame.
+    uint32_t number;  // In the frame or the batch.
     Timestamp time;
+    const Batch* batch = nullptr;
+    bool is_removed = false;
   };
 
   Timestamp seal_;

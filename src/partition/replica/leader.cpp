@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lsm/rows/keys.h"
+
 namespace millrace::partition {
 namespace {
 
@@ -15,21 +17,13 @@ constexpr size_t kEntryBytesMax = 16 << 20;
 // Panes are sealed up to a slide ahead of their windows, and mergers may be behind.
 constexpr Duration kSealingMargin = 1min;
 
-Part take_unknown(Part& part) {
-  const auto verdicts =
-      std::span(part.write->verdicts).subspan(part.write->rows.first_row(part.frame), part.packed().rows());
-  if (std::memchr(verdicts.data(), std::to_underlying(Verdict::kUnknown), verdicts.size()) == nullptr)
-    return {};
-  return part.split_off(
-      [&write = *part.write](uint32_t row) { return write.verdicts[row] == Verdict::kUnknown; });
-}
-
 void set_aside(const Part& part, AsideWriter& aside) {
   const Write& write = *part.write;
+  if (write.replacements) return;
   BorrowedRow record;
   for (const uint32_t row : part.rows) {
     const Outcome outcome = write.outcomes.of_rows[row];
-    if (!is_set_aside(outcome)) continue;
+    if (!is_set_aside(outcome) || (outcome == Outcome::kConflict && !write.on_conflict.sets_aside)) continue;
     part.packed().load(row - write.rows.first_row(part.frame), write.types, record);
     if (outcome == Outcome::kInvalid) {
       aside.add_unparsed(record.cells[0].text, write.feeds[row]);
@@ -40,17 +34,6 @@ void set_aside(const Part& part, AsideWriter& aside) {
                        spellings, is_restored ? std::optional(spellings.substr(1)) : std::nullopt);
     }
   }
-}
-
-// The parts' rows, in order.
-Batch unpack(std::span<const Part> parts, std::span<const Type> types) {
-  std::vector<RowFrame> frames;
-  Rows rows;
-  for (uint32_t first = 0; const Part& part : parts) {
-    for (const uint32_t row : part.rows) rows.push_back(first + row - part.write->rows.first_row(part.frame));
-    first += frames.emplace_back(part.packed()).rows();
-  }
-  return unpack_frames(frames, types).take(rows);
 }
 
 }  // namespace
@@ -73,7 +56,7 @@ void Leader::submit(Part part) {
     // Searching now, rather than when the beat finds the need, saves these rows a second wait.
     Write& write = *part.write;
     part.sifted = store_.records().sift(write.rows, part.rows, write.verdicts);
-    search_later(take_unknown(part));
+    search_later(part.take_unknown());
   }
   if (part.rows.empty()) return;
   waiting_.push_back(std::move(part));
@@ -151,11 +134,13 @@ Timestamp Leader::expired_before(Timestamp now) const {
                    header_.retention ? now - *header_.retention : kBeginningOfTime});
 }
 
-Timestamp Leader::late_before(const Write& write) const {
+Limits Leader::limits_at(ClusterTime time) const {
   const TableOptions& options = context_.table->options;
-  const bool is_limited = options.allowed_lateness && !write.restated && header_.seal > kBeginningOfTime;
-  return std::max(options.frozen_before.value_or(kBeginningOfTime),
-                  is_limited ? header_.seal - *options.allowed_lateness : kBeginningOfTime);
+  const bool is_limited = options.allowed_lateness && header_.seal > kBeginningOfTime;
+  const Duration ahead = options.max_ahead + 1us;
+  return {expired_before(time.earliest), options.frozen_before.value_or(kBeginningOfTime),
+          is_limited ? header_.seal - *options.allowed_lateness : kBeginningOfTime, time.earliest + ahead,
+          time.latest + ahead};
 }
 
 Timestamp Leader::unchanged_before() const {
@@ -188,9 +173,6 @@ void Leader::propose() {
   if (!group_.leading()) return;
 
   const ClusterTime time = context_.clock->time();
-  const Timestamp now = time.earliest;
-  const Duration ahead = context_.table->options.max_ahead + 1us;
-  const Limits limits{expired_before(now), time.earliest + ahead, time.latest + ahead};
   // After a loss was accepted, the log may end before the trees do. They would take new rows at those
   // positions for ones that they hold, so entries without rows fill the gap.
   const bool in_gap = group_.next_index() <= store_.seen_through();
@@ -199,43 +181,69 @@ void Leader::propose() {
   const bool can_take =
       !in_gap && context_.scheduler.has_room() && group_.has_room() && !group_.is_alone() && time.is_known();
 
-  std::vector<Part> taken = can_take ? take_waiting() : std::vector<Part>();
+  if (!group_.is_exhausted()) propose_rows(can_take ? take_waiting() : std::vector<Part>(), time);
+  if (can_take && !corrections_.empty() && !group_.is_exhausted()) propose_corrections(time);
+
+  if (!can_take) {
+    const Instant now = context_.runtime.now();
+    std::erase_if(waiting_, [&](const Part& part) {
+      return now - part.arrived_at > (part.searched ? kSearchedWaitMax : kWaitMax);
+    });
+    corrections_.drop_older_than(now - kSearchedWaitMax);
+  }
+  if (waiting_.empty() && corrections_.empty() && !header_changed_) return;
+  retry_ = context_.runtime.after(header_changed_ ? 100ms : can_take ? 0ms : 5ms, [this] { request_beat(); });
+}
+
+void Leader::propose_rows(std::vector<Part> parts, ClusterTime time) {
+  const Limits limits = limits_at(time);
   Proposal proposal{group_.next_index()};
-  const Bytes records = admit(proposal.index, taken, limits);
+  const Bytes records = admit(proposal.index, parts, limits);
   std::optional<AsideWriter> aside;
   LateRows late(header_.seal);
-  proposal.pending_outcome_sets.reserve(taken.size());
-  for (Part& part : taken) {
-    search_later(take_unknown(part));
+  proposal.pending_outcome_sets.reserve(parts.size());
+  for (Part& part : parts) {
+    search_later(part.take_unknown());
+    queue_corrections(part, [searched = part.searched.value_or(part.sifted.value_or(0))](size_t /*place*/) {
+      return lsm::Finding{.searched = searched};
+    });
     if (part.rows.empty()) continue;
-    if (!decide(part, limits)) {
-      if (!aside)
-        aside.emplace(*context_.table, std::max(now, header_.aside_cutoff()), header_.last_aside_at);
-      set_aside(part, *aside);
-    }
+    if (!decide(part, limits)) set_aside(part, aside ? *aside : aside.emplace(start_aside(time)));
     late.add(part);
     proposal.pending_outcome_sets.emplace_back(std::move(part));
   }
-  if (!waiting_.empty()) {
-    std::erase_if(waiting_, [&](const Part& part) {
-      return !can_take &&
-             context_.runtime.now() - part.arrived_at > (part.searched ? kSearchedWaitMax : kWaitMax);
-    });
-    retry_ = context_.runtime.after(can_take ? 0ms : 5ms, [this] { request_beat(); });
-  }
-  if (proposal.pending_outcome_sets.empty() && !header_changed_) return;
-  if (group_.is_exhausted()) {
-    retry_ = context_.runtime.after(100ms, [this] { request_beat(); });
-    return;
-  }
+  if (aside && !aside->empty()) proposal.entry.aside = to_bytes(aside->finish());
+  log_entry(std::move(proposal), records, late);
+}
 
-  proposal.entry.changes = note_changes(late);
+void Leader::propose_corrections(ClusterTime time) {
+  Proposal proposal{group_.next_index()};
+  AsideWriter aside = start_aside(time);
+  Corrections corrections = corrections_.decide(*context_.table, store_.records(), limits_at(time), aside);
+  const Bytes records = store_.records().correct(proposal.index, corrections.added, corrections.hidden);
+  for (Part& part : corrections.undecided) search_later(std::move(part));
+  for (Part& part : corrections.decided) {
+    set_aside(part, aside);
+    proposal.pending_outcome_sets.emplace_back(std::move(part));
+  }
+  if (!aside.empty()) proposal.entry.aside = to_bytes(aside.finish());
+  LateRows late(header_.seal);
+  late.add(corrections.added, corrections.removed, context_.table->event_time);
+  log_entry(std::move(proposal), records, late);
+}
+
+AsideWriter Leader::start_aside(ClusterTime time) {
+  return {*context_.table, std::max(time.earliest, header_.aside_cutoff()), header_.last_aside_at};
+}
+
+// Even if every row is a duplicate there is an entry, so that only a majority can answer.
+void Leader::log_entry(Proposal proposal, const Bytes& records, const LateRows& late) {
+  if (proposal.pending_outcome_sets.empty() && !header_changed_) return;
+  Entry& entry = proposal.entry;
+  entry.changes = note_changes(late);
   proposal.earliest_change = late.earliest();
-  // Even if every row is a duplicate there is an entry, so that only a majority can answer.
-  if (std::exchange(header_changed_, false) || aside) proposal.entry.header = to_stored(header_);
-  if (aside) proposal.entry.aside = to_bytes(aside->finish());
-  group_.propose(
-      to_bytes(Entry{proposal.entry.header, records, proposal.entry.aside, proposal.entry.changes}));
+  if (std::exchange(header_changed_, false) || !entry.aside.empty()) entry.header = to_stored(header_);
+  group_.propose(to_bytes(Entry{entry.header, records, entry.aside, entry.changes}));
   proposals_.push_back(std::move(proposal));
 }
 
@@ -260,15 +268,16 @@ Bytes Leader::admit(consensus::LogIndex index, std::span<const Part> parts, cons
     Write& write = *part.write;
     if (write.aside_as) continue;
     Part undecided = part;
-    if (write.earliest < limits.expired_before) {
-      const auto is_expired = [&](uint32_t row) {
-        return write.rows.times()[row] < micros(limits.expired_before);
+    if (write.earliest < limits.expired_before || !write.version_times.values.empty()) {
+      const auto is_refused = [&](uint32_t row) {
+        return write.rows.times()[row] < micros(limits.expired_before) ||
+               write.version_time(row) >= limits.saved_before;
       };
-      for (const uint32_t row : undecided.split_off(is_expired).rows) write.verdicts[row] = Verdict::kAbsent;
+      for (const uint32_t row : undecided.split_off(is_refused).rows) write.verdicts[row] = Verdict::kAbsent;
     }
     if (part.searched)
       undecided.split_off([&](uint32_t row) { return write.verdicts[row] != Verdict::kAbsent; });
-    const lsm::AdmitRules rules{{std::max(late_before(write), limits.expired_before), limits.saved_before},
+    const lsm::AdmitRules rules{write.replacements ? lsm::kNoTime : limits.open_time(write),
                                 part.searched ? part.searched : part.sifted};
     offers.push_back({&write.rows, part.frame, undecided.rows, rules, write.verdicts});
   }
@@ -288,14 +297,8 @@ bool Leader::decide(const Part& part, const Limits& limits) {
     if (verdict == Verdict::kInserted) [[likely]]
       return Outcome::kSaved;
     if (verdict == Verdict::kSame) return Outcome::kDuplicate;
-    const Timestamp time = timestamp(write.rows.times()[row]);
-    const bool within_limits = time >= limits.expired_before && time < limits.saved_before;
-    if (verdict == Verdict::kAbsent && time >= limits.saved_before && time < limits.future_from)
-      return Outcome::kUnacknowledged;
     all_kept = false;
-    if (verdict == Verdict::kDifferent) return Outcome::kConflict;
-    if (within_limits) return Outcome::kLate;
-    return time < limits.expired_before ? Outcome::kExpired : Outcome::kFuture;
+    return verdict == Verdict::kDifferent ? Outcome::kConflict : limits.refusal(write, row).value();
   };
   const Verdict* const verdicts = write.verdicts.data();
   for (const uint32_t row : rows) outcomes[row] = outcome(verdicts[row], row);
@@ -310,6 +313,17 @@ void Leader::commit(consensus::LogIndex index) {
   for (PendingOutcomes& pending_outcomes : proposal.pending_outcome_sets) pending_outcomes.keep();
 }
 
+void Leader::queue_corrections(Part& part, const std::function<lsm::Finding(size_t)>& finding_of) {
+  const Write& write = *part.write;
+  if (!write.replacements && !part.may_have(Verdict::kHidden) && !part.may_have(Verdict::kDifferent)) return;
+  const auto is_taken = [&](uint32_t row) { return CorrectionQueue::takes(*context_.table, write, row); };
+  std::vector<lsm::Finding> findings;
+  for (size_t place = 0; place < part.rows.size(); ++place) {
+    if (is_taken(part.rows[place])) findings.push_back(finding_of(place));
+  }
+  corrections_.add(part.split_off(is_taken), std::move(findings));
+}
+
 void Leader::search_later(Part part) {
   if (part.rows.empty()) return;
   unsearched_.push_back(std::move(part));
@@ -322,20 +336,24 @@ Task<> Leader::search_components() {
     std::vector<Part> parts = std::exchange(unsearched_, {});
     const lsm::Snapshot snapshot = store_.records().disk_snapshot();
     // One search for all, so that the longer the queue, the more rows share each block that is read.
-    auto search = [snapshot, rows = unpack(parts, store_.records().shape().types),
-                   readings = readings_of(parts)] { return snapshot.find(rows, readings); };
+    lsm::Probe probe = probe_of(parts, store_.records().shape().types);
+    probe.wants_stored = context_.table->options.version_column.has_value();
+    auto search = [snapshot, probe = std::move(probe)] { return snapshot.find(probe); };
 
-    std::vector<Verdict> found;
+    std::vector<lsm::Finding> found;
     try {
       found = co_await offload(context_.runtime, Priority::kIntake, std::move(search));
     } catch (const Error&) {
       continue;  // The senders will try again: with the next leader, if the tree has found damage.
     }
-    auto next = found.begin();
-    for (Part& part : parts) {
-      for (const uint32_t row : part.rows) part.write->verdicts[row] = *next++;
+    for (std::span rest = found; Part& part : parts) {
+      const std::span findings = std::exchange(rest, rest.subspan(part.rows.size()));
+      for (size_t place = 0; place < part.rows.size(); ++place)
+        part.write->verdicts[part.rows[place]] = findings[place].verdict;
+      queue_corrections(part, [&](size_t place) { return findings[place]; });
+      search_later(part.take_unknown());
       part.searched = snapshot.generation();
-      waiting_.push_back(std::move(part));
+      if (!part.rows.empty()) waiting_.push_back(std::move(part));
     }
     request_beat();
   }

@@ -7,7 +7,7 @@
 #include "partition/admission/admission_queue.h"
 #include "partition/admission/group_commit.h"
 #include "partition/clock/log_recorder.h"
-#include "partition/replica/aside.h"
+#include "partition/replica/corrections.h"
 #include "partition/replica/late_rows.h"
 #include "partition/replica/store.h"
 #include "partition/replica/write.h"
@@ -63,24 +63,22 @@ class Leader {
     Timestamp earliest_change = kEndOfTime;
   };
 
-  // What the rows of one entry are judged against.
-  struct Limits {
-    Timestamp expired_before;
-    // Records from the one to the other may or may not be from the future, and are left for a retry.
-    Timestamp saved_before;
-    Timestamp future_from;
-  };
-
   void follow_retention(const ClockState& marks);
   void request_beat();
   Timestamp expired_before(Timestamp now) const;
-  Timestamp late_before(const Write& write) const;
+  Limits limits_at(ClusterTime time) const;
   void propose();
+  void propose_rows(std::vector<Part> parts, ClusterTime time);
+  void propose_corrections(ClusterTime time);
+  AsideWriter start_aside(ClusterTime time);
+  void log_entry(Proposal proposal, const Bytes& records, const LateRows& late);
   Bytes note_changes(const LateRows& late);
   std::vector<Part> take_waiting();
   Bytes admit(consensus::LogIndex index, std::span<const Part> parts, const Limits& limits);
   // Turns verdicts into outcomes. Returns false if any row is to be set aside.
   static bool decide(const Part& part, const Limits& limits);
+  // Takes from the part the rows that may change a stored record.
+  void queue_corrections(Part& part, const std::function<lsm::Finding(size_t)>& finding_of);
   void search_later(Part part);
   Task<> search_components();
 
@@ -93,6 +91,7 @@ class Leader {
 
   std::vector<Part> waiting_;
   std::vector<Part> unsearched_;
+  CorrectionQueue corrections_;
   bool searching_ = false;
   std::deque<Proposal> proposals_;
 

@@ -9,6 +9,9 @@
 namespace millrace::partition {
 namespace {
 
+// Unpacking this many rows of a frame costs as much as loading one alone.
+constexpr size_t kRowsPerLoad = 32;
+
 void require(bool holds, std::string_view what) {
   if (!holds) throw Error(sqlstate::kProtocolViolation, "{}", what);
 }
@@ -24,6 +27,35 @@ void check_partitions(const TableDef& table, const WriteRows& request, std::span
   }
 }
 
+void check_replacements(const TableDef& table, const WriteRows& request, const Batch& keys) {
+  const Batch& replacements = request.replacements.value();
+  require(!request.aside_as && replacements.rows == keys.rows, "an edit lacks its replacement");
+  if (replacements.columns.empty()) return;
+  check_records(table, replacements);
+  const Batch before = lsm::project(keys, table.key);
+  const Batch after = lsm::project(replacements, table.key);
+  for (size_t row = 0; row < keys.rows; ++row)
+    require(lsm::compare_keys(before, row, after, row) == 0, "an edit changes a key");
+}
+
+// An edit's are those of its replacements.
+Column version_times_of(const TableDef& table, const Write& write) {
+  const std::optional<uint32_t> column = table.options.version_column;
+  if (!column || write.aside_as || table.schema[*column].type.id != TypeId::kTimestamp) return {};
+  if (!write.replacements)
+    return unpack_frames(write.rows.frames(), write.types, {&*column, 1}).columns[*column];
+  return write.replacements->columns.empty() ? Column() : write.replacements->columns[*column];
+}
+
+lsm::ReadingOf readings_of(std::span<const Part> parts) {
+  if (std::ranges::all_of(parts, [](const Part& part) { return part.write->rows.reading.empty(); }))
+    return {};
+  std::map<size_t, Bytes> until;
+  for (size_t end = 0; const Part& part : parts)
+    until.emplace(end += part.rows.size(), part.write->rows.reading);
+  return [until = std::move(until)](size_t row) { return until.upper_bound(row)->second.view(); };
+}
+
 // Only the keys are unpacked.
 lsm::Arrival checked_rows(const TableDef& table, const WriteRows& request, std::vector<RowFrame> frames) {
   require(!request.aside_as || is_set_aside(*request.aside_as), "that is no reason to set rows aside");
@@ -37,6 +69,7 @@ lsm::Arrival checked_rows(const TableDef& table, const WriteRows& request, std::
   std::ranges::sort(wanted);
   const Batch keys = unpack_frames(frames, request.types, wanted);
   check_partitions(table, request, frames, keys);
+  if (request.replacements) check_replacements(table, request, keys);
   if (request.aside_as) return {request.frames, std::move(frames)};
   return {request.frames, std::move(frames), keys, table.key, table.event_time};
 }
@@ -49,6 +82,10 @@ Write::Write(const TableDef& table, WriteRows request, std::vector<RowFrame> fra
       feeds(std::move(request.feeds)),
       spellings(std::move(request.spellings)),
       aside_as(request.aside_as),
+      partitions(std::move(request.partitions)),
+      on_conflict(request.on_conflict),
+      revives_through(std::move(request.revives_through)),
+      replacements(std::move(request.replacements)),
       // A client's right was checked by this node's catalog.
       epoch(std::min(request.epoch.value_or(table.epoch), table.epoch)),
       entry_bytes_per_row(aside_bytes_per_row(table)),
@@ -62,6 +99,7 @@ Write::Write(const TableDef& table, WriteRows request, std::vector<RowFrame> fra
   spellings.check(rows.size());
   std::ranges::for_each(feeds.names, check_feed_name);
   require(feeds.covers(rows.size()), "a row lacks its feed");
+  version_times = version_times_of(table, *this);
   if (!rows.times().empty()) earliest = timestamp(frame_of(rows.times()).low);
 }
 
@@ -76,6 +114,7 @@ Write::~Write() {
 }
 
 void Write::check_values() const {
+  if (replacements) std::ranges::for_each(replacements->columns, format::check_values);
   for (uint32_t column = 0; column < types.size(); ++column) {
     if (format::needs_check(types[column]))
       format::check_values(unpack_frames(rows.frames(), types, {&column, 1}).columns[column]);
@@ -88,13 +127,45 @@ Part Part::whole(std::shared_ptr<Write> write, uint32_t frame, Instant now) {
   return {std::move(write), frame, rows, now};
 }
 
-lsm::ReadingOf readings_of(std::span<const Part> parts) {
-  if (std::ranges::all_of(parts, [](const Part& part) { return part.write->rows.reading.empty(); }))
-    return {};
-  std::map<size_t, Bytes> until;
-  for (size_t end = 0; const Part& part : parts)
-    until.emplace(end += part.rows.size(), part.write->rows.reading);
-  return [until = std::move(until)](size_t row) { return until.upper_bound(row)->second.view(); };
+bool Part::may_have(lsm::Verdict verdict) const {
+  return std::memchr(&write->verdicts[write->rows.first_row(frame)], std::to_underlying(verdict),
+                     packed().rows()) != nullptr;
+}
+
+Part Part::take_unknown() {
+  if (!may_have(lsm::Verdict::kUnknown)) return {};
+  return split_off([this](uint32_t row) { return write->verdicts[row] == lsm::Verdict::kUnknown; });
+}
+
+lsm::Probe probe_of(std::span<const Part> parts, std::span<const Type> types) {
+  std::vector<RowFrame> frames;
+  Rows rows;
+  uint32_t framed_rows = 0;
+  for (const Part& part : parts) {
+    for (const uint32_t row : part.rows)
+      rows.push_back(framed_rows + row - part.write->rows.first_row(part.frame));
+    framed_rows += frames.emplace_back(part.packed()).rows();
+  }
+  if (rows.size() * kRowsPerLoad >= framed_rows)
+    return {unpack_frames(frames, types).take(rows), readings_of(parts)};
+
+  BatchBuilder few(types);
+  BorrowedRow record;
+  for (const Part& part : parts) {
+    for (const uint32_t row : part.rows) {
+      part.packed().load(row - part.write->rows.first_row(part.frame), part.write->types, record);
+      few.append(record.as_batch(part.write->types));
+    }
+  }
+  return {few.view(), readings_of(parts)};
+}
+
+std::optional<Outcome> Limits::refusal(const Write& write, uint32_t row) const {
+  const Timestamp time = timestamp(write.rows.times()[row]);
+  if (time < expired_before) return Outcome::kExpired;
+  if (const Timestamp latest = std::max(time, write.version_time(row)); latest >= saved_before)
+    return latest < future_from ? Outcome::kUnacknowledged : Outcome::kFuture;
+  return time < open_time(write).begin ? std::optional(Outcome::kLate) : std::nullopt;
 }
 
 }  // namespace millrace::partition

@@ -10,7 +10,9 @@ namespace millrace::partition {
 struct Outcomes {
   std::vector<Outcome> of_rows;
   Rows unfinished_frames;  // Those with a row that is unacknowledged.
-  Epoch epoch = 0;         // As in WriteRows::Reply.
+  Epoch epoch = 0;         // This and the rest are as in WriteRows::Reply.
+  Deletions deleted_through;
+  std::set<PartitionId> in_doubt;
 };
 
 // One request's rows, which the partitions that take part share. Its outcomes are given when the last of them
@@ -24,11 +26,21 @@ struct Write {
   // Throws if a row has a value that its type does not have. Nodes send none.
   void check_values() const;
 
+  Timestamp version_time(uint32_t row) const {
+    return version_times.values.empty() ? kBeginningOfTime : timestamp(version_times.as<int64_t>()[row]);
+  }
+
   lsm::Arrival rows;
   std::vector<Type> types;
   FeedNames feeds;
   format::Spellings spellings;
-  std::optional<Outcome> aside_as;  // As in WriteRows.
+  // These five are as in WriteRows.
+  std::optional<Outcome> aside_as;
+  std::vector<PartitionId> partitions;
+  OnConflict on_conflict;
+  Deletions revives_through;
+  std::optional<Batch> replacements;
+  Column version_times;             // Of the rows, if the table's versions are times.
   Epoch epoch;                      // The oldest under which it was parsed or authorised.
   bool restated = false;            // By CALL restate, so allowed_lateness does not keep them out.
   Timestamp earliest = kEndOfTime;  // Of the rows that are to be judged.
@@ -65,6 +77,10 @@ struct Part {
     return {write, frame, left, arrived_at};
   }
 
+  // Whether any row of its frame has this verdict. It is quick.
+  bool may_have(lsm::Verdict verdict) const;
+  Part take_unknown();
+
   std::shared_ptr<Write> write;
   uint32_t frame = 0;
   std::span<uint32_t> rows;
@@ -74,16 +90,35 @@ struct Part {
   std::optional<uint64_t> sifted;  // Likewise, if filters alone showed that all are absent.
 };
 
-// For the parts' rows, numbered through all of them.
-lsm::ReadingOf readings_of(std::span<const Part> parts);
+// The parts' rows, in order, with columns of these types.
+lsm::Probe probe_of(std::span<const Part> parts, std::span<const Type> types);
+
+// What the rows of one entry are judged against.
+struct Limits {
+  // The times whose records a write may add or change.
+  TimeRange open_time(const Write& write) const {
+    return {std::max({expired_before, frozen_before, write.restated ? kBeginningOfTime : late_before}),
+            saved_before};
+  }
+  // Why a record may not be added or changed, if so.
+  std::optional<Outcome> refusal(const Write& write, uint32_t row) const;
+
+  Timestamp expired_before;
+  Timestamp frozen_before;
+  Timestamp late_before;
+  // Records from the one to the other may or may not be from the future, and are left for a retry.
+  Timestamp saved_before;
+  Timestamp future_from;
+};
 
 // Outcomes that rest on an entry. Unless keep() says that it was committed, they are taken back.
 class PendingOutcomes {
  public:
-  explicit PendingOutcomes(Part part) : write_(std::move(part.write)), rows_(part.rows) {}
+  explicit PendingOutcomes(Part part) : write_(std::move(part.write)), frame_(part.frame), rows_(part.rows) {}
   PendingOutcomes(PendingOutcomes&&) = default;
   ~PendingOutcomes() {
     if (!write_) return;
+    write_->outcomes.in_doubt.insert(write_->partitions[frame_]);
     for (const uint32_t row : rows_) write_->outcomes.of_rows[row] = Outcome::kUnacknowledged;
   }
 
@@ -91,6 +126,7 @@ class PendingOutcomes {
 
  private:
   std::shared_ptr<Write> write_;
+  uint32_t frame_;
   RowSpan rows_;
 };
 

@@ -1,14 +1,25 @@
 #include "partition/routing/change_log.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 
 namespace millrace::partition {
+namespace {
 
-Batch LoggedChanges::decode_rows(std::span<const Type> types) const {
+Batch decode_padded(const Bytes& rows, std::span<const Type> types) {
   auto batch = from_bytes<Batch>(rows);
   while (batch.columns.size() < types.size())
     batch.columns.push_back(Column::all_null(types[batch.columns.size()], batch.rows));
   return batch;
+}
+
+}  // namespace
+
+Batch LoggedChanges::decode_rows(std::span<const Type> types) const { return decode_padded(rows, types); }
+
+Batch LoggedChanges::decode_removed(std::span<const Type> types) const {
+  return decode_padded(removed, types);
 }
 
 std::optional<ChangedRows> ChangeLog::Reader::after(uint64_t count, TimeRange wanted) const {
@@ -23,6 +34,8 @@ std::optional<ChangedRows> ChangeLog::Reader::after(uint64_t count, TimeRange wa
   for (uint64_t next = count + 1; next <= through_; ++next) {
     const LoggedChanges& changes = entries[next - entries.front().changes.count].changes;
     if (!changes.rows.empty() && changes.extent.overlaps(wanted)) found.logged.push_back(changes);
+    if (std::ranges::any_of(changes.removed_times, [&](TimeRange times) { return times.overlaps(wanted); }))
+      found.removing.push_back(changes);
     for (const TimeRange times : changes.marked) {
       if (times.overlaps(wanted)) found.marked.push_back(times);
     }
@@ -43,6 +56,7 @@ void ChangeLog::add(LoggedChanges changes, Instant now, uint32_t previous) {
   if (shared_ && shared_->entries.back().changes.count + 1 != changes.count) clear();
   if (!shared_) shared_ = std::make_shared<Shared>();
   changes.rows = Bytes::copy_of(changes.rows.view());  // Or it would pin the whole entry.
+  changes.removed = Bytes::copy_of(changes.removed.view());
   changes.changes = std::vector<Change>();
   Kept kept{std::move(changes), now, previous};
   set_bytes(bytes_ + kept.bytes());

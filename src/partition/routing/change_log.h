@@ -1,4 +1,5 @@
-// The rows that a partition has lately saved behind its seal, so that panes can take them in without a scan.
+// The rows that a partition has lately saved or removed behind its seal, so that panes can take them in
+// without a scan.
 //
 // Every replica keeps one in memory, so a new leader has it too. It is only a shortcut: the rows are in the
 // tree like any others, and PartitionState::changes has their times.
@@ -17,18 +18,23 @@ namespace millrace::partition {
 struct LoggedChanges {
   // The rows, with NULL in the columns of `types` that have been added since. Not for the event loop.
   Batch decode_rows(std::span<const Type> types) const;
+  Batch decode_removed(std::span<const Type> types) const;
 
   uint64_t count = 0;  // PartitionState::change_count after it.
   Timestamp seal;
   TimeRange extent;               // Of `rows`.
   Bytes rows;                     // An encoded Batch, or nothing.
-  std::vector<TimeRange> marked;  // The times of rows that are left out, as those of a bulk load are.
+  std::vector<TimeRange> marked;  // The times of rows that are left out, added or removed, as in a bulk load.
   std::vector<Change> changes;    // Of all its rows, for PartitionState::changes. The log does not keep them.
+  Bytes removed;                  // As `rows`: those that it replaced or deleted.
+  std::vector<TimeRange> removed_times;
 };
 
 struct ChangedRows {
   std::vector<LoggedChanges> logged;  // Oldest first. Each has rows, perhaps also outside the wanted time.
-  std::vector<TimeRange> marked;      // Panes of these times must be read again from the records.
+  // Likewise, those with removed rows. Whoever cannot subtract them takes their removed_times as marked.
+  std::vector<LoggedChanges> removing;
+  std::vector<TimeRange> marked;  // Panes of these times must be read again from the records.
 };
 
 // The memory that a node's change logs share. Use it only on the event loop.
@@ -81,7 +87,8 @@ class ChangeLog {
  private:
   struct Kept {
     size_t bytes() const {
-      return sizeof(Kept) + changes.rows.size() + changes.marked.size() * sizeof(TimeRange);
+      return sizeof(Kept) + changes.rows.size() + changes.removed.size() +
+             (changes.marked.size() + changes.removed_times.size()) * sizeof(TimeRange);
     }
 
     LoggedChanges changes;

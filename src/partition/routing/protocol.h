@@ -8,12 +8,29 @@
 
 namespace millrace::partition {
 
-// Rows for any of the partitions that one node leads. Sending them again is always safe.
+// What becomes of a row whose key is stored with other values, or was deleted.
+struct OnConflict {
+  bool corrects = true;  // A higher version replaces the stored row. A client's right to that is checked.
+  // A deleted key is saved again. That takes two requests, so that one which is repeated or delayed undoes no
+  // later deletion. The first is answered kDeleted, and the second names the deletions that were found.
+  bool revives = false;
+  bool sets_aside = true;
+
+  auto operator<=>(const OnConflict&) const = default;
+};
+
+// For each of some partitions, the position of a tombstone.
+using Deletions = std::map<PartitionId, lsm::Position>;
+
+// Rows for any of the partitions that one node leads. Sending them again is safe, unless they are edits.
 struct WriteRows {
   struct Reply {
     std::vector<Outcome> outcomes;  // One for each row.
     Redirects redirected;           // The partitions of the rows that are unacknowledged.
     Epoch epoch = 0;                // The newest that refused a row for being older.
+    Deletions deleted_through;      // Covers the rows that are kDeleted.
+    // Their unacknowledged rows were logged, and may yet take effect. Any others have had none.
+    std::set<PartitionId> in_doubt;
   };
 
   static constexpr std::string_view kName = "partition.write";
@@ -39,10 +56,15 @@ struct WriteRows {
   Bytes reading;  // A packed format::FieldReading, if the table has an open column and fields have names.
   format::Spellings spellings;  // With `aside_as`: a line end, and then the record's stored matching.
   bool is_restored = false;     // The values were stored before, and are taken whatever they are.
+  OnConflict on_conflict;
+  Deletions revives_through;
+  // Makes the rows edits: each that is stored just so is replaced by its row here, or is deleted if this has
+  // no columns, and is then kCorrected. Otherwise it is kConflict, or has the reason why it may not change.
+  std::optional<Batch> replacements;
 
   bool unparsed() const { return aside_as == Outcome::kInvalid; }
   Permission permission() const {
-    return {is_restored || (aside_as && !unparsed()) ? Right::kAdmin : Right::kWrite, table};
+    return {is_restored || replacements || (aside_as && !unparsed()) ? Right::kAdmin : Right::kWrite, table};
   }
 };
 

@@ -1,4 +1,4 @@
-// Which times have had records added behind the seal, and in which restatement.
+// Which times have had records added, replaced or deleted behind the seal, and in which restatement.
 #pragma once
 
 #include <span>

@@ -24,6 +24,7 @@ void TableOptions::encode(Buffer& out) const {
   encode(out, frozen_before);
   encode(out, zone);
   encode(out, closed_column);
+  encode(out, version_column);
 }
 
 TableOptions TableOptions::decode(Reader& in) {
@@ -43,6 +44,7 @@ TableOptions TableOptions::decode(Reader& in) {
   options.frozen_before = decode<std::optional<Timestamp>>(in);
   options.zone = decode<std::optional<std::string>>(in);
   options.closed_column = decode<std::optional<uint32_t>>(in);
+  options.version_column = decode<std::optional<uint32_t>>(in);
   return options;
 }
 
@@ -121,8 +123,9 @@ OutcomeCounts count_outcomes(std::span<const Outcome> outcomes) {
 }
 
 std::string_view name_of(Outcome outcome) {
-  constexpr std::string_view kNames[] = {"saved",   "duplicate", "late",    "future",
-                                         "expired", "conflict",  "invalid", "unacknowledged"};
+  constexpr std::string_view kNames[] = {"saved",     "duplicate",  "late",     "future",
+                                         "expired",   "conflict",   "invalid",  "unacknowledged",
+                                         "corrected", "superseded", "replaced", "deleted"};
   return kNames[static_cast<size_t>(outcome)];
 }
 

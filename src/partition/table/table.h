@@ -50,6 +50,8 @@ struct TableOptions {
   std::optional<std::string> zone;         // Of event times that come without an offset.
   // The open column, after it has been closed. Saved records still have fields in it.
   std::optional<uint32_t> closed_column;
+  // An integer or a timestamp that is never NULL. Of two records with one key, the higher one's is kept.
+  std::optional<uint32_t> version_column;
 
   std::optional<uint32_t> column_of_fields() const { return open_column ? open_column : closed_column; }
   std::optional<Duration> deletes_after() const { return retention_in_doubt ? std::nullopt : retention; }
@@ -156,15 +158,24 @@ enum class Outcome : uint8_t {
   kExpired,
   kConflict,
   kInvalid,
-  kUnacknowledged
+  kUnacknowledged,
+  kCorrected,   // It has replaced a lower version.
+  kSuperseded,  // A higher version is stored.
+  // No writer is told these two. They are why the values that a record had are in <table>_aside.
+  kReplaced,
+  kDeleted,
 };
 
-inline constexpr size_t kOutcomes = std::to_underlying(Outcome::kUnacknowledged) + 1;
+inline constexpr size_t kOutcomes = std::to_underlying(Outcome::kSuperseded) + 1;
 using OutcomeCounts = std::array<uint64_t, kOutcomes>;
 OutcomeCounts count_outcomes(std::span<const Outcome> outcomes);
 
 constexpr bool is_set_aside(Outcome outcome) {
   return outcome >= Outcome::kLate && outcome <= Outcome::kInvalid;
+}
+// The table has the record, or a later version of it.
+constexpr bool is_accepted(Outcome outcome) {
+  return outcome <= Outcome::kDuplicate || outcome == Outcome::kCorrected || outcome == Outcome::kSuperseded;
 }
 std::string_view name_of(Outcome outcome);
 

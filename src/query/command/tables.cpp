@@ -143,14 +143,14 @@ void set_option(TableDef& table, const Option& option) {
     set_open_column(table, option);
   } else if (option.name == "zone") {
     options.zone = option.value.transform(table_zone);
-  } else if (option.name == "event_time" || option.name == "partitions") {
+  } else if (option.name == "event_time" || option.name == "partitions" || option.name == "version_column") {
     unsupported(fmt::format("changing a table's {}", option.name));
   } else {
-    throw Error(
-        sqlstate::kInvalidParameter,
-        "unrecognized table option \"{}\"; there are event_time, lateness, retention, partitions, "
-        "open_column, zone, allowed_lateness, frozen_before, max_ahead, feed_timeout and idle_advance",
-        option.name);
+    throw Error(sqlstate::kInvalidParameter,
+                "unrecognized table option \"{}\"; there are event_time, lateness, retention, partitions, "
+                "version_column, open_column, zone, allowed_lateness, frozen_before, max_ahead, feed_timeout "
+                "and idle_advance",
+                option.name);
   }
 }
 
@@ -188,6 +188,19 @@ void check_stream_column(const Field& column) {
               column.name);
 }
 
+uint32_t version_column_of(const TableDef& table, const std::string& name) {
+  using enum TypeId;
+  const uint32_t column = listed_columns(table.schema, {name}).front();
+  const Field& field = table.schema[column];
+  if (std::ranges::count(std::array{kSmallint, kInteger, kBigint, kTimestamp}, field.type.id) == 0)
+    throw bad_definition("the column in version_column must be an integer or a timestamptz");
+  if (std::ranges::count(table.key, column) > 0)
+    throw bad_definition(
+        "the version_column cannot be in the primary key, or each version would be a record");
+  if (!field.not_null) throw bad_definition("the column in version_column must be NOT NULL");
+  return column;
+}
+
 catalog::CreateTable define_stream_table(TableDef table, const PgQuery__CreateStmt& create) {
   std::ranges::for_each(table.schema, check_stream_column);
   // Records are hashed and told apart by how their keys are spelt, and the jsonb values 1 and 1.0 are equal.
@@ -199,6 +212,8 @@ catalog::CreateTable define_stream_table(TableDef table, const PgQuery__CreateSt
   for (const Option& option : options_with_values(MILLRACE_LIST(create, options))) {
     if (option.name == "event_time") {
       event_time = column_of_type(table.schema, option, expr::kTimestamp);
+    } else if (option.name == "version_column") {
+      table.options.version_column = version_column_of(table, *option.value);
     } else if (option.name == "partitions") {
       partitions = format::parse_integer(*option.value, TypeId::kInteger);
       if (partitions < 1) throw Error(sqlstate::kInvalidParameter, "a table needs at least one partition");

@@ -21,7 +21,10 @@ class StreamWriter : public Writer {
         feed_(session.settings.show("millrace.feed")),
         request_(session.engine.feeds.begin(
             std::move(table), feed_,
-            {.authorise = [this] { authorise(); }, .takes_table_zone = !session.settings.has_zone()},
+            {.authorise = [this] { authorise(); },
+             .takes_table_zone = !session.settings.has_zone(),
+             .may_correct = [this] { return has(Right::kUpdate); },
+             .revives = true},
             session.settings.resends() ? feed::Purpose::kResend : feed::Purpose::kDeliver)),
         ended_one_(session.engine.runtime()) {}
 
@@ -50,7 +53,7 @@ class StreamWriter : public Writer {
     const feed::Tally& tally = request_.tally();
     if (feed::Transaction* whole = transaction()) whole->take_progress(request_);
     co_await request_.finish();
-    const uint64_t saved = tally[Outcome::kSaved] + tally[Outcome::kDuplicate];
+    const uint64_t saved = tally.accepted();
     if (tally.set_aside() == 0) co_return saved;
     const std::string report = fmt::format("{}; {} saved. See {}_aside{}", tally.describe_aside(), saved,
                                            request_.table()->name, tally.advice_on_late());
@@ -69,11 +72,14 @@ class StreamWriter : public Writer {
     return hold == session_.holds.end() ? nullptr : &hold->second;
   }
 
+  bool has(Right right) const {
+    return session_.engine.catalog.state()->allows(session_.login.user, right, request_.table()->id);
+  }
+
   void authorise() const {
-    const partition::TableDef& table = *request_.table();
     session_.check_login();
-    if (session_.engine.catalog.state()->allows(session_.login.user, Right::kWrite, table.id)) return;
-    throw Error(sqlstate::kNotAllowed, "permission denied for table {}", table.name);
+    if (!has(Right::kWrite))
+      throw Error(sqlstate::kNotAllowed, "permission denied for table {}", request_.table()->name);
   }
 
   // A statement can always have one write under way, so it never waits for another statement. Further ones
@@ -96,8 +102,7 @@ class StreamWriter : public Writer {
     try {
       co_await write;
       if (feed::Transaction* whole = transaction()) whole->note_write(request_);
-      if (request_.tally()[Outcome::kSaved] + request_.tally()[Outcome::kUnacknowledged] > 0)
-        session_.note_write();
+      if (request_.tally().stored() + request_.tally()[Outcome::kUnacknowledged] > 0) session_.note_write();
     } catch (...) {
       failure_ = std::current_exception();
       session_.note_write();

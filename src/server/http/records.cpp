@@ -93,7 +93,7 @@ class UnsavedRows {
     rest_on_others_.pop_front();
     for (const Outcome outcome : outcomes) {
       ++records_;
-      if (outcome == Outcome::kSaved || outcome == Outcome::kDuplicate) continue;
+      if (is_accepted(outcome)) continue;
       const uint64_t row = row_of(records_);
       if (runs_.empty() || runs_.back().outcome != outcome ||
           (runs_.back().end != row && !may_list_empty_rows(outcome)))
@@ -199,6 +199,9 @@ class RecordsCall {
   feed::Terms terms_of(const format::ReadOptions& options) const {
     feed::Terms terms = terms_for(options);
     terms.authorise = [this] { call_.require(Right::kWrite, table_->id, table_->name); };
+    terms.may_correct = [this] {
+      return call_.services.catalog.state()->allows(call_.login.user, Right::kUpdate, table_->id);
+    };
     terms.arrived_at = call_.request.arrived_at;
     return terms;
   }
@@ -259,8 +262,13 @@ class RecordsCall {
     BodyWriter body(call_.connection, std::move(response));
     Buffer& out = body.out();
     const feed::Tally tally = all_unacknowledged_ ? feed::Tally() : upload_.tally();
-    out.append(fmt::format(R"({{"saved":{},"duplicate":{},"aside":[)", tally[Outcome::kSaved],
-                           tally[Outcome::kDuplicate]));
+    out.append(
+        fmt::format(R"({{"saved":{},"duplicate":{},)", tally[Outcome::kSaved], tally[Outcome::kDuplicate]));
+    if (table_->options.version_column) {
+      out.append(fmt::format(R"("corrected":{},"superseded":{},)", tally[Outcome::kCorrected],
+                             tally[Outcome::kSuperseded]));
+    }
+    out.append(R"("aside":[)");
     co_await unsaved_.write(body, false, [&](uint64_t row, Outcome outcome) {
       out.append(fmt::format(R"({{"row":{},"reason":"{}"}})", row, partition::name_of(outcome)));
     });

@@ -35,6 +35,8 @@ std::string options_of(const partition::TableDef& table) {
   add("feed_timeout", table.options.feed_timeout);
   add("idle_advance", table.options.idle_advance);
   if (table.options.zone) text += ", zone=" + *table.options.zone;
+  if (table.options.version_column)
+    text += ", version_column=" + table.schema[*table.options.version_column].name;
   if (table.options.open_column) text += ", open_column=" + table.schema[*table.options.open_column].name;
   return text;
 }

@@ -16,9 +16,7 @@ Timestamp PaneSnapshot::unheld_through(const Windows& windows) const {
 }
 
 Basis PaneSnapshot::basis_of(TimeRange window) const {
-  Basis basis{panes->records_within(window), changes.restated};
-  for (const SharedPane& pane : panes->within(window)) basis.changes += pane->changes;
-  return basis;
+  return {panes->records_within(window), changes.restated, true, panes->changes_within(window)};
 }
 
 PaneCopy PaneSnapshot::copy_without(std::span<const PaneId> had) const {
@@ -46,21 +44,22 @@ Timestamp MergedPanes::history_from(size_t spare_bytes) const {
 }
 
 // It reads every cell, and the followers copy what is left, so it waits until there are half as many again.
-bool MergedPanes::thin_before(Timestamp edge, size_t spare_bytes) {
+bool MergedPanes::is_worth_thinning(Timestamp edge, size_t spare_bytes) const {
   size_t cells = 0;
   size_t bytes = 0;
   for (const SharedPane& pane : holding_.panes->within({.end = edge})) {
     cells += pane->groups.size();
     bytes += pane->memory_bytes;
   }
-  if (bytes < std::max(spare_bytes, kThinnedBytesMin) ||
-      2 * cells < 3 * std::max(cells_left_by_thinning_, holding_.panes->keys.rows))
-    return false;
+  return bytes >= std::max(spare_bytes, kThinnedBytesMin) &&
+         2 * cells >= 3 * std::max(cells_left_by_thinning_, holding_.panes->keys.rows);
+}
+
+void MergedPanes::thin_before(Timestamp edge) {
   store_.thin_before(edge);
   cells_left_by_thinning_ = 0;
   const SharedPanes left = store_.snapshot();
   for (const SharedPane& pane : left->within({.end = edge})) cells_left_by_thinning_ += pane->groups.size();
-  return true;
 }
 
 // A small delta is not joined with a large pane, so neither this nor a follower's copy grows with the groups.
@@ -116,7 +115,10 @@ MergedPanes::Applied MergedPanes::apply(Edit edit, size_t spare_bytes, bool may_
   }
   store_.erase({.end = sealed.begin});
   const Timestamp edge = thinnable_once_sealed(*set_, before.end);
-  const bool thins = edit.kind == kSeal && set_->can_be_thinned() && thin_before(edge, spare_bytes);
+  const bool wants_thinning =
+      edit.kind == kSeal && set_->can_be_thinned() && is_worth_thinning(edge, spare_bytes);
+  const bool thins = wants_thinning && edit.may_thin;
+  if (thins) thin_before(edge);
   if (may_renumber || edit.kind == kStart) store_.collect_garbage();
 
   if (edit.kind != kRefresh) static_cast<SealedStatus&>(holding_) = std::move(edit.status);
@@ -130,7 +132,7 @@ MergedPanes::Applied MergedPanes::apply(Edit edit, size_t spare_bytes, bool may_
   if (thins) holding_.thinned_before = std::max(edge, holding_.thinned_before);
   if (edit.kind == kStart || is_empty(sealed)) holding_.thinned_before = edit.thinned_before;
   holding_.is_newly_thinned = thins;
-  return {holding_, std::move(unpatched), is_replaced};
+  return {holding_, std::move(unpatched), is_replaced, wants_thinning};
 }
 
 }  // namespace millrace::window

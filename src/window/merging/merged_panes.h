@@ -33,6 +33,7 @@ class MergedPanes {
     PaneSnapshot holding;
     SharedPanes unpatched;  // If the edit had deltas, the panes before it, with the same numbers for groups.
     bool is_replaced;       // Whether sealed panes changed otherwise.
+    bool wants_thinning = false;
   };
 
   // No other merger may give panes the ids from `first_id` on.
@@ -48,7 +49,8 @@ class MergedPanes {
  private:
   Timestamp history_from(size_t spare_bytes) const;
   void patch(std::span<const PackedPane> deltas, Timestamp sealed_through);
-  bool thin_before(Timestamp edge, size_t spare_bytes);
+  bool is_worth_thinning(Timestamp edge, size_t spare_bytes) const;
+  void thin_before(Timestamp edge);
 
   SharedPaneSet set_;
   PaneStore store_;

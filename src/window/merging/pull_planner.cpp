@@ -140,6 +140,7 @@ Edit PullPlanner::start(Progress& progress, PaneCopy sealed, Timestamp watermark
   progress.held_from = progress.needed_from = range.begin;
   progress.changes = std::move(sealed.state.changes);
   progress.owed = progress.changes.stale.within(range);
+  progress.may_be_thinned = sealed.state.thinned_before != kBeginningOfTime;
   progress.sealable.reset();
   progress.seal_span = kSealSpan;
   progress.sealing_by.reset();
@@ -470,6 +471,11 @@ void PullPlanner::absorb_changes(Progress& progress, const Round& round, const P
     changes.stale.add({seam, progress.set->between_edges(seam - 1us).end});
   changes.stale.remove(asked.held.stale);
   changes.stale.add(found.marked);
+  if (progress.may_be_thinned) {
+    const TimeRanges thinned =
+        found.marked.within({.end = thinnable_once_sealed(*progress.set, asked.range.begin)});
+    if (!thinned.empty()) changes.stale.add({asked.held.range.begin, thinned.list.back().end});
+  }
   // What only history needs is not worth a scan. Readers recompute those windows if they want them.
   if (const TimeRanges past = changes.stale.within({.end = progress.needed_from}); !past.empty())
     edit.sealed.begin = std::max(edit.sealed.begin, past.list.back().end);
@@ -477,6 +483,7 @@ void PullPlanner::absorb_changes(Progress& progress, const Round& round, const P
   changes.stale = changes.stale.within(edit.sealed);
   progress.owed.remove(asked.held.stale);
   progress.owed = goes_forward ? changes.stale : progress.owed.within(edit.sealed);
+  edit.may_thin = progress.may_be_thinned && changes.stale.empty();
   edit.deltas = std::move(found.deltas);
   edit.read_again = asked.held.stale;
   edit.status = status_of(progress);

@@ -80,6 +80,7 @@ struct Edit {
   SealedStatus status;
   std::vector<PackedPane> deltas;  // Of the panes that were sealed already.
   TimeRanges read_again;           // `added` replace those of these stretches.
+  bool may_thin = false;
 };
 
 class PullPlanner {
@@ -120,6 +121,9 @@ class PullPlanner {
   Edit restore(PaneSetId id, PaneCopy sealed, const Moment& moment);
   void set_demand(PaneSetId id, Demand demand) { sets_.at(id).demand = demand; }
   void set_is_readers(PaneSetId id, bool is_unprivileged) { sets_.at(id).is_unprivileged = is_unprivileged; }
+  // Thinned panes lack the cells that a correction of a later one uncovers. So from now on, a stale stretch
+  // makes all earlier ones stale.
+  void allow_thinning(PaneSetId id) { sets_.at(id).may_be_thinned = true; }
   // Where its sealed panes begin after an edit. It asks for no changes before that.
   void set_held_from(PaneSetId id, Timestamp time) { sets_.at(id).held_from = time; }
   // Has every live set's open panes pulled out of turn.
@@ -197,6 +201,7 @@ class PullPlanner {
 
     Timestamp sealed_through = kBeginningOfTime;
     Timestamp held_from = kBeginningOfTime;
+    bool may_be_thinned = false;
     Timestamp needed_from = kBeginningOfTime;  // By the windows that have no final yet.
     ChangesHeld changes;
     // The stretches that were stale when it last went forward. Later ones wait their turn, or a long load of

@@ -55,7 +55,7 @@ Restater::Restater(Shared& shared)
       job_charge_(shared.context) {}
 
 void Restater::note_edit(const MergedPanes::Applied& applied, Timestamp sealed_through) {
-  const auto& [holding, unpatched, is_replaced] = applied;
+  const auto& [holding, unpatched, is_replaced, wants_thinning] = applied;
   if (is_replaced || (unpatched && versions_.size() == kVersionsMax)) {
     versions_.clear();
     deltas_.clear();

@@ -379,6 +379,7 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
     set.holding = std::move(applied.holding);
     progressed_.notify();
     if (kind == Edit::Kind::kStart) note_start(set);
+    if (applied.wants_thinning && is_current(set)) merger_.allow_thinning(set.set->id);
     if (set.holding.is_newly_thinned) set.publisher.drop_sums();  // Its sums hold on to the old panes.
     if (kind != Edit::Kind::kRefresh) {
       if (is_current(set)) merger_.set_held_from(set.set->id, set.holding.sealed.begin);

@@ -80,6 +80,12 @@ std::shared_ptr<const std::vector<Accumulator>> Pane::sparse_states() const {
 
 std::span<const SharedPane> Panes::within(TimeRange range) const { return starting_in(list, range); }
 
+uint64_t Panes::changes_within(TimeRange range) const {
+  uint64_t changes = 0;
+  for (const SharedPane& pane : within(range)) changes += pane->changes;
+  return changes;
+}
+
 uint64_t Panes::records_within(TimeRange range) const {
   uint64_t records = 0;
   for (const SharedPane& pane : within(range)) records += pane->records;

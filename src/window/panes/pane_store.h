@@ -19,8 +19,8 @@ struct PackedPane {
   std::optional<Error> error;  // What one of the records caused. The pane then has no cells.
   uint32_t cell_count = 0;
   Bytes cells;
-  // Adds up as `records` does. A merger raises it whenever it changes a sealed stretch, so that versions of a
-  // window differ in this even if they have equally many records.
+  // Adds up as `records` does. A leader sets it after a correction, and a merger whenever it changes a sealed
+  // stretch, so that versions of a window differ in this even if they have equally many records.
   uint64_t changes = 0;
   PaneId id = 0;
 };
@@ -65,6 +65,7 @@ struct Panes {
   // `range` runs between two edges.
   std::span<const SharedPane> within(TimeRange range) const;
   uint64_t records_within(TimeRange range) const;
+  uint64_t changes_within(TimeRange range) const;
   std::vector<PackedPane> packed(std::span<const SharedPane> some) const;
 
   SharedPaneSet set;

@@ -351,8 +351,8 @@ Task<Recomputation::Part> Recomputation::sweep_part_of_top(TimeRange window,
   std::set<uint64_t> records = ranked_records_;
   for (slice_.index = 0; slice_.index < slice_.count; ++slice_.index) {
     Chunk chunk = co_await sweep({window.end, window.end + 1us}, marks);
-    // A late record could move a group past the ranks that were given, so that it came twice or never.
-    records.insert(panes_->records_within(window));
+    // A change could move a group past the ranks that were given, so that it came twice or never.
+    records.insert(panes_->records_within(window) + panes_->changes_within(window));
     if (!is_first && records.size() > 1)
       throw Error(kClockMoved, "a large top of view \"{}\" changed while it was read", view_->def->name);
     for (WindowResult& slice : chunk.results) {

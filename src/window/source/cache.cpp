@@ -157,6 +157,7 @@ Task<> PaneCache::answer_once(const PullPanes& request, std::span<const Known> s
     throw for_caller(error);
   }
   for (size_t i = 0; Pass& pass : passes) {
+    note_corrections(*sets[i].set, reading.views, pass.panes);
     PanesFound& found = reply.sets[i++];
     found.is_too_much = pass.is_too_much;
     found.is_slow = pass.is_too_much && pass.is_slow;
@@ -423,7 +424,11 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
       }
     }
     co_await when_all(context_.runtime, std::move(takings));
-    for (Job& job : jobs) finish(std::move(job), began_at, scanned_at);
+    for (Job& job : jobs) {
+      note_corrections(job.entry->panes.set(), views, job.update.emptied);
+      for (Pass& pass : job.update.passes) note_corrections(job.entry->panes.set(), views, pass.panes);
+      finish(std::move(job), began_at, scanned_at);
+    }
     done.set({});
   } catch (const Error& error) {
     for (const Job& job : jobs) {

@@ -26,6 +26,23 @@ bool is_ahead_of(const ChangePositions& positions, std::span<const partition::Sn
   });
 }
 
+// By the record, so that it does not matter how a stretch is divided into panes.
+void note_corrections(const PaneSet& set, std::span<const partition::Snapshot> views,
+                      std::span<SplitPane> panes) {
+  for (const partition::Snapshot& view : views) {
+    if (view.records.last_tombstone({}) == 0) continue;
+    for (SplitPane& pane : panes) {
+      const TimeRange stretch = set.between_edges(pane[0].range.begin);
+      TimeRange windows{set.needed_from(stretch.begin), stretch.end};
+      for (const Windows& kind : set.windows)
+        windows.end = std::max(windows.end, kind.last_starting_by(stretch.begin).end);
+      const uint64_t last = view.records.last_tombstone(windows);
+      const uint64_t each = last == 0 ? 0 : checksum(to_bytes(last).view(), view.partition);
+      for (PackedPane& shard : pane) shard.changes += each * shard.records;
+    }
+  }
+}
+
 const Deltas::Logged& Deltas::logged_after(const ChangePositions& positions) {
   const auto [place, is_new] = logged_.try_emplace(positions);
   Logged& logged = place->second;
@@ -40,6 +57,9 @@ const Deltas::Logged& Deltas::logged_after(const ChangePositions& positions) {
       continue;
     }
     for (const TimeRange times : changed->marked) logged.marked.add(times);
+    for (const partition::LoggedChanges& entry : changed->removing) {
+      for (const TimeRange times : entry.removed_times) logged.marked.add(times);
+    }
     for (partition::LoggedChanges& entry : changed->logged)
       logged.times.add(rows->entries.emplace_back(std::move(entry)).extent);
   }

@@ -17,6 +17,11 @@ ChangePositions positions_of(std::span<const partition::Snapshot> views);
 // Whether the panes have changes that `views` lack, so that no delta leads there.
 bool is_ahead_of(const ChangePositions& positions, std::span<const partition::Snapshot> views);
 
+// Sets PackedPane::changes for panes that have been read from `views`, so that they differ in it from any
+// that were read before a correction in their windows.
+void note_corrections(const PaneSet& set, std::span<const partition::Snapshot> views,
+                      std::span<SplitPane> panes);
+
 // The deltas of one answer: add() its sets, run the passes(), and finish(). It does no I/O.
 class Deltas {
  public:

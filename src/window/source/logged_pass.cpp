@@ -26,6 +26,9 @@ ChangesFound read_from_change_logs(Pass& pass, ChangesWanted wanted, const parti
       continue;
     }
     for (const TimeRange times : changed->marked) found.marked.add(times);
+    for (const partition::LoggedChanges& entry : changed->removing) {
+      for (const TimeRange times : entry.removed_times) found.marked.add(times);
+    }
     for (partition::LoggedChanges& entry : changed->logged) {
       if (entry.count <= *through && !wanted.removed) rows->entries.push_back(std::move(entry));
     }

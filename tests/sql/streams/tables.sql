@@ -8,7 +8,7 @@ CREATE TABLE t (id int, ts date, PRIMARY KEY (id, ts)) WITH (event_time = 'ts');
 CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (lateness = '1 s');
 > ERROR 42P16: a table with options or partitions needs the option event_time
 CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = 'ts', latenes = '1 s');
-> ERROR 22023: unrecognized table option "latenes"; there are event_time, lateness, retention, partitions, open_column, zone, allowed_lateness, frozen_before, max_ahead, feed_timeout and idle_advance
+> ERROR 22023: unrecognized table option "latenes"; there are event_time, lateness, retention, partitions, version_column, open_column, zone, allowed_lateness, frozen_before, max_ahead, feed_timeout and idle_advance
 CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = 'ts', lateness = '1 month');
 > ERROR 0A000: giving lateness in months or years is not supported
 CREATE TABLE t (id int, ts timestamptz, n int, PRIMARY KEY (id, ts)) PARTITION BY HASH (n) WITH (event_time = 'ts');

@@ -1,0 +1,180 @@
+#include "lsm/memory/recent_tombstones.h"
+
+#include "lsm/rows/arrival.h"
+#include "lsm/rows/tuning.h"
+
+namespace millrace::lsm {
+namespace {
+
+// Runs are merged on the event loop.
+constexpr size_t kMergedRowsMax = 8192;
+constexpr size_t kLastTombstonesMax = 256;
+
+// The earliest times are folded together, since only open windows ask about their own.
+void note_last(const TombstoneRun& run, std::vector<LastTombstone>& last) {
+  const auto cut_at = [&](Timestamp time) {
+    const auto later = std::ranges::lower_bound(last, time, {}, &LastTombstone::begin);
+    if (later != last.end() && later->begin == time) return later;
+    return last.insert(later, {time, later == last.begin() ? 0 : later[-1].position});
+  };
+  const Position position = run.positions().front();
+  for (const int64_t time : run.times().as<int64_t>()) {
+    const Timestamp begin = floor_to(timestamp(time), kSliceWidth);
+    if (last.size() == kLastTombstonesMax && begin < last[1].begin) {
+      last[0] = {std::min(last[0].begin, begin), position};
+      continue;
+    }
+    cut_at(begin + kSliceWidth);
+    cut_at(begin)->position = position;
+    for (; last.size() > kLastTombstonesMax; last.erase(last.begin() + 1))
+      last[0].position = std::max(last[0].position, last[1].position);
+  }
+}
+
+void add_run(TombstoneRun run, TombstoneView& view) {
+  if (run.size() == 0) return;
+  view.extent = hull(view.extent, extent_of(run.times()));
+  std::vector<TombstoneRun>& runs = view.runs;
+  runs.push_back(std::move(run));
+  auto first = runs.end() - 1;
+  for (size_t rows = first->size();
+       first != runs.begin() && first[-1].size() <= 2 * rows && first[-1].size() + rows <= kMergedRowsMax;)
+    rows += (--first)->size();
+  if (first + 1 == runs.end()) return;
+  *first = TombstoneRun::merged({first, runs.end()});
+  runs.erase(first + 1, runs.end());
+}
+
+}  // namespace
+
+TombstoneView TombstoneView::of(const Checkpoint& checkpoint) {
+  TombstoneView view{.logged = checkpoint.tombstones_logged,
+                     .last = checkpoint.last_tombstones,
+                     .earlier_positions = checkpoint.earlier_positions,
+                     .carried_through = checkpoint.through};
+  if (!checkpoint.carried_tombstones.empty())
+    add_run(TombstoneRun(from_bytes<Batch>(checkpoint.carried_tombstones)), view);
+  return view;
+}
+
+size_t TombstoneView::size() const {
+  size_t rows = 0;
+  for (const TombstoneRun& run : runs) rows += run.size();
+  return rows;
+}
+
+Position TombstoneView::last_within(TimeRange time) const {
+  Position position = 0;
+  auto next = std::ranges::upper_bound(last, time.begin, {}, &LastTombstone::begin);
+  if (next != last.begin()) --next;
+  for (; next != last.end() && std::max(next->begin, time.begin) < time.end; ++next)
+    position = std::max(position, next->position);
+  return position;
+}
+
+RecentTombstones::RecentTombstones(const Checkpoint& checkpoint)
+    : view_(std::make_shared<TombstoneView>(TombstoneView::of(checkpoint))) {
+  enter_all();
+}
+
+Tombstone RecentTombstones::latest(KeyAt key) const {
+  Tombstone latest;
+  for (const auto* runs : {&view_->runs, &staged_}) {
+    for (const TombstoneRun& run : *runs) run.visit(KeyRange::of(key), keep_latest(latest));
+  }
+  return latest;
+}
+
+void RecentTombstones::enter(const TombstoneRun& run) {
+  const Bytes hashes = run.hashes();
+  for (const uint32_t hash : hashes.as<uint32_t>()) hashes_.insert(hash);
+  end_ = std::max(end_, extent_of(run.times()).end);
+}
+
+void RecentTombstones::weigh() {
+  memory_bytes_ = hashes_.bucket_count() * (sizeof(uint32_t) + 1);
+  for (const auto* runs : {&view_->runs, &std::as_const(staged_)}) {
+    for (const TombstoneRun& run : *runs) memory_bytes_ += run.rows().memory_bytes();
+  }
+}
+
+void RecentTombstones::stage(Position position, const Batch& hidden) {
+  if (hidden.rows == 0) return;
+  enter(staged_.emplace_back(TombstoneRun::logged_at(view_->earlier_positions + position, hidden)));
+  weigh();
+}
+
+void RecentTombstones::commit(Position position) {
+  const auto end = std::ranges::find_if(staged_, [&](const TombstoneRun& run) {
+    return run.positions().front() > view_->earlier_positions + position;
+  });
+  if (end == staged_.begin()) return;
+  auto view = std::make_shared<TombstoneView>(*view_);
+  for (TombstoneRun& run : std::span(staged_.begin(), end)) {
+    view->logged += run.size();
+    note_last(run, view->last);
+    add_run(std::move(run), *view);
+  }
+  staged_.erase(staged_.begin(), end);
+  view_ = std::move(view);
+  weigh();
+}
+
+void RecentTombstones::release(Position position, const TombstoneRun& carried) {
+  if (empty()) return;
+  auto view = std::make_shared<TombstoneView>(*view_);
+  view->runs.clear();
+  view->extent = kNoTime;
+  add_run(carried, *view);
+  for (const TombstoneRun& run : view_->runs) {
+    const Rows later =
+        rows_where(run.size(), [at = run.positions().data(), through = view->earlier_positions + position](
+                                   size_t row) { return at[row] > through; });
+    add_run(TombstoneRun(run.rows().take(later)), *view);
+  }
+  view_ = std::move(view);
+  enter_all();
+}
+
+void RecentTombstones::discard_staged() {
+  if (!std::exchange(staged_, {}).empty()) enter_all();
+}
+
+void RecentTombstones::enter_all() {
+  hashes_ = boost::unordered_flat_set<uint32_t>();
+  end_ = kBeginningOfTime;
+  for (const auto* runs : {&view_->runs, &std::as_const(staged_)}) {
+    for (const TombstoneRun& run : *runs) enter(run);
+  }
+  weigh();
+}
+
+HiddenInSlice::HiddenInSlice(std::shared_ptr<const TombstoneView> tombstones, const Shape& shape,
+                             TimeRange time)
+    : tombstones_(std::move(tombstones)), order_(shape.order()) {
+  for (const TombstoneRun& run : tombstones_->runs) {
+    const Rows within = rows_within(run.times(), time);
+    if (within.empty()) continue;
+    const Bytes hashes = run.hashes();
+    for (const uint32_t row : within) hashes_.insert(hashes.as<uint32_t>()[row]);
+  }
+}
+
+Rows HiddenInSlice::among(const SliceView& slice, size_t begin, size_t end) const {
+  Rows hidden;
+  for (; begin < end && !hashes_.empty(); begin = slice.rows.chunk_end(begin)) {
+    const Batch keys = slice.rows.read(order_, begin, std::min(end, slice.rows.chunk_end(begin)));
+    const Bytes hashes = identity_hashes(keys, consecutive(order_.size()), order_.size() - 1);
+    for (uint32_t row = 0; row < keys.rows; ++row) {
+      if (!hashes_.contains(hashes.as<uint32_t>()[row])) continue;
+      Tombstone latest;
+      for (const TombstoneRun& run : tombstones_->runs)
+        run.visit(KeyRange::of({&keys, row}), keep_latest(latest));
+      if (latest.position > tombstones_->position_of_row(slice.position_of(begin + row)))
+        hidden.push_back(begin + row);
+    }
+  }
+  return hidden;
+}
+
+}  // namespace millrace::lsm

@@ -1,0 +1,82 @@
+// The tombstones of a tree that are in memory: those since the last flush, and those that it carried. Only
+// these can hide a row in memory.
+//
+// Positions here are as tombstones have them: see Checkpoint::earlier_positions.
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "lsm/memory/slice.h"
+#include "lsm/rows/tombstones.h"
+
+namespace millrace::lsm {
+
+// The committed ones. Immutable.
+struct TombstoneView {
+  static TombstoneView of(const Checkpoint& checkpoint);
+
+  size_t size() const;
+  // No tombstone of `time` is later, in memory or not. It is exact to a slice for recent times.
+  Position last_within(TimeRange time) const;
+  // Of a row in memory that was logged at `position`. Only a later tombstone hides it.
+  Position position_of_row(Position position) const {
+    return earlier_positions + (position > 0 ? position : carried_through);
+  }
+
+  std::vector<TombstoneRun> runs;  // Oldest first.
+  TimeRange extent = kNoTime;      // Of those.
+  uint64_t logged = 0;             // Ever.
+  std::vector<LastTombstone> last;
+  Position earlier_positions = 0;
+  Position carried_through =
+      0;  // Where the log was when the rows that have lost their positions were carried.
+};
+
+class RecentTombstones {
+ public:
+  RecentTombstones() = default;
+  explicit RecentTombstones(const Checkpoint& checkpoint);
+
+  const std::shared_ptr<const TombstoneView>& view() const { return view_; }
+  size_t memory_bytes() const { return memory_bytes_; }
+
+  // These three count staged tombstones too. `hash` is the key's identity hash.
+  bool empty() const { return hashes_.empty(); }
+  bool may_have(int64_t time, uint32_t hash) const { return time < micros(end_) && hashes_.contains(hash); }
+  Tombstone latest(KeyAt key) const;
+
+  // These take positions of the log. `hidden` is as in LoggedRows.
+  void stage(Position position, const Batch& hidden);
+  void commit(Position position);
+  void discard_staged();
+  // After a flush: of the tombstones through `position`, only `carried` stay.
+  void release(Position position, const TombstoneRun& carried);
+
+ private:
+  void enter(const TombstoneRun& run);
+  void enter_all();
+  void weigh();
+
+  std::shared_ptr<const TombstoneView> view_ = std::make_shared<TombstoneView>();
+  std::vector<TombstoneRun> staged_;
+  boost::unordered_flat_set<uint32_t> hashes_;
+  Timestamp end_ = kBeginningOfTime;
+  size_t memory_bytes_ = 0;
+};
+
+// Finds the rows of a slice that are hidden. Use it on one thread at a time.
+class HiddenInSlice {
+ public:
+  // It knows only of the rows within `time`.
+  HiddenInSlice(std::shared_ptr<const TombstoneView> tombstones, const Shape& shape, TimeRange time);
+
+  // Of those from `begin` to `end`, in order.
+  Rows among(const SliceView& slice, size_t begin, size_t end) const;
+
+ private:
+  std::shared_ptr<const TombstoneView> tombstones_;
+  std::vector<uint32_t> order_;
+  boost::unordered_flat_set<uint32_t> hashes_;
+};
+
+}  // namespace millrace::lsm

@@ -1,0 +1,105 @@
+#include "lsm/read/tombstone_reader.h"
+
+namespace millrace::lsm {
+namespace {
+
+// An entry that reaches over several periods may have any key.
+bool may_have(const Index& index, size_t entry, const KeyRange& range) {
+  const auto keys = std::span(index.first_keys.columns).subspan(1);
+  if (!index.extent(entry, keys.size()).overlaps(range.time)) return false;
+  const auto periods = index.zones.columns[0].as<int64_t>().subspan(2 * entry);
+  if (periods[0] != periods[1]) return true;
+  if (range.last && compare_keys(keys, entry, range.last->keys->columns, range.last->row) > 0) return false;
+  return entry + 1 == index.size() || periods[2] != periods[0] ||
+         compare_keys(keys, entry + 1, range.first.keys->columns, range.first.row) >= 0;
+}
+
+}  // namespace
+
+bool Tombstones::may_hide(const ComponentInfo& records) const {
+  if (recent->last_within(records.extent) <= records.tombstones_applied) return false;
+  return recent->extent.overlaps(records.extent) ||
+         std::ranges::any_of(*stored, [&](const ComponentPtr& file) { return file->info.may_hide(records); });
+}
+
+const TombstoneRun& TombstoneReader::block(const Index& page, size_t number) {
+  const size_t columns = page.zones.columns.size();
+  const uint64_t offset = page.locations[number * columns].offset;
+  if (last_block_ && last_offset_ == offset) return *last_block_;
+  Batch rows{.rows = page.rows[number]};
+  for (uint32_t column = 0; column < columns; ++column)
+    rows.columns.push_back(*reader_.read_cached(page, number, column));
+  last_offset_ = offset;
+  return last_block_.emplace(std::move(rows));
+}
+
+void TombstoneReader::visit(const KeyRange& range, const TombstoneRun::Visit& visit) {
+  if (!reader_.info().extent.overlaps(range.time)) return;
+  const std::shared_ptr<const Index> root = reader_.root();
+  for (size_t entry = 0; entry < root->size(); ++entry) {
+    if (!may_have(*root, entry, range)) continue;
+    const std::shared_ptr<const Index> page = reader_.page(*root, entry);
+    for (size_t number = 0; number < page->size(); ++number) {
+      if (may_have(*page, number, range)) block(*page, number).visit(range, visit);
+    }
+  }
+}
+
+HiddenInComponent::HiddenInComponent(const Tombstones& tombstones, const ComponentInfo& records)
+    : recent_(tombstones.recent), applied_(records.tombstones_applied) {
+  for (const ComponentPtr& file : *tombstones.stored) {
+    if (file->info.may_hide(records)) stored_.emplace_back(file);
+  }
+}
+
+Rows HiddenInComponent::within(const KeyRange& range, const std::function<Batch()>& read_keys) {
+  Rows hidden;
+  Batch keys;
+  size_t next = 0;  // Where the last tombstone fell. Most come in order.
+  const TombstoneRun::Visit apply = [&](const TombstoneRun& run, size_t row) {
+    if (run.positions()[row] <= applied_) return;
+    if (keys.rows == 0) keys = read_keys();
+    const auto compare = [&](size_t at) { return compare_keys(keys.columns, at, run.keys(), row); };
+    if (next > 0 && compare(next - 1) >= 0) next = 0;
+    next += gallop(keys.rows - next, [&](size_t i) { return compare(next + i) < 0; });
+    if (next < keys.rows && compare(next) == 0) hidden.push_back(next);
+  };
+  for (const TombstoneRun& run : recent_->runs) run.visit(range, apply);
+  for (TombstoneReader& file : stored_) file.visit(range, apply);
+  std::ranges::sort(hidden);
+  hidden.erase(std::ranges::unique(hidden).begin(), hidden.end());
+  return hidden;
+}
+
+Rows HiddenInComponent::among(const Batch& keys) {
+  return within({extent_of(keys.columns.back()), {&keys, 0}, KeyAt{&keys, keys.rows - 1}},
+                [&] { return keys; });
+}
+
+Rows HiddenInComponent::in_block(ComponentReader& reader, const Shape& shape, size_t page, size_t block) {
+  const std::shared_ptr<const Index> root = reader.root();
+  const std::shared_ptr<const Index> blocks = reader.page(*root, page);
+  KeyRange range{blocks->extent(block, shape.time), {&blocks->first_keys, block}};
+  if (block + 1 < blocks->size()) {
+    range.last = {&blocks->first_keys, block + 1};
+  } else if (page + 1 < root->size()) {
+    range.last = {&root->first_keys, page + 1};
+  }
+  return within(range, [&] {
+    Batch keys{.rows = blocks->rows[block]};
+    for (const uint32_t column : shape.order()) keys.columns.push_back(reader.read(*blocks, block, column));
+    return keys;
+  });
+}
+
+uint64_t HiddenInComponent::count(ComponentReader& reader, const Shape& shape) {
+  uint64_t rows = 0;
+  const std::shared_ptr<const Index> root = reader.root();
+  for (size_t page = 0; page < root->size(); ++page) {
+    for (size_t block = 0, blocks = reader.page(*root, page)->size(); block < blocks; ++block)
+      rows += in_block(reader, shape, page, block).size();
+  }
+  return rows;
+}
+
+}  // namespace millrace::lsm

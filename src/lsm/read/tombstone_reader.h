@@ -1,0 +1,53 @@
+// Applying a tree's tombstones to its components.
+#pragma once
+
+#include "lsm/disk/component.h"
+#include "lsm/memory/recent_tombstones.h"
+
+namespace millrace::lsm {
+
+// All of a tree's tombstones at one position. Immutable.
+struct Tombstones {
+  // False if every row of the component is visible. It reads nothing.
+  bool may_hide(const ComponentInfo& records) const;
+
+  std::shared_ptr<const TombstoneView> recent = std::make_shared<TombstoneView>();
+  std::shared_ptr<const Components> stored = std::make_shared<Components>();
+};
+
+// Reads a component of tombstones. Throws as ComponentReader does.
+class TombstoneReader {
+ public:
+  explicit TombstoneReader(ComponentPtr component) : reader_(std::move(component)) {}
+
+  void visit(const KeyRange& range, const TombstoneRun::Visit& visit);
+
+ private:
+  const TombstoneRun& block(const Index& page, size_t number);
+
+  ComponentReader reader_;
+  std::optional<TombstoneRun> last_block_;
+  uint64_t last_offset_ = 0;
+};
+
+// Finds the rows of a component that are hidden. Use it on one thread at a time. Throws as ComponentReader
+// does.
+class HiddenInComponent {
+ public:
+  HiddenInComponent(const Tombstones& tombstones, const ComponentInfo& records);
+
+  // Of a block with these sort columns, in order.
+  Rows among(const Batch& keys);
+  // Likewise, but it reads the keys only if a tombstone falls among them.
+  Rows in_block(ComponentReader& reader, const Shape& shape, size_t page, size_t block);
+  uint64_t count(ComponentReader& reader, const Shape& shape);
+
+ private:
+  Rows within(const KeyRange& range, const std::function<Batch()>& read_keys);
+
+  std::shared_ptr<const TombstoneView> recent_;
+  std::vector<TombstoneReader> stored_;
+  Position applied_;
+};
+
+}  // namespace millrace::lsm

@@ -1,0 +1,89 @@
+#include "lsm/rows/tombstones.h"
+
+#include "lsm/rows/arrival.h"
+
+namespace millrace::lsm {
+namespace {
+
+// Part of the stored format.
+constexpr Duration kPeriod = 10min;
+
+Batch in_order(const Batch& tombstones) {
+  return tombstones.take(sorted_by(tombstones, consecutive(tombstones.columns.size() - 2)));
+}
+
+}  // namespace
+
+Shape tombstone_shape(const Shape& records) {
+  Shape shape{{{TypeId::kTimestamp}}};
+  for (const uint32_t column : records.order()) shape.types.push_back(records.types[column]);
+  shape.key = consecutive(shape.types.size());
+  shape.time = shape.key.back();
+  shape.types.insert(shape.types.end(), 2, {TypeId::kBigint});
+  return shape;
+}
+
+KeyRange KeyRange::of(KeyAt key) {
+  const Timestamp time = timestamp(key.keys->columns.back().as<int64_t>()[key.row]);
+  return {{time, time + 1us}, key, key};
+}
+
+TombstoneRun TombstoneRun::logged_at(Position position, const Batch& hidden) {
+  ColumnBuilder periods({TypeId::kTimestamp});
+  for (const int64_t time : hidden.columns.end()[-2].as<int64_t>())
+    periods.add(micros(floor_to(timestamp(time), kPeriod)));
+  ColumnBuilder positions({TypeId::kBigint});
+  std::fill_n(positions.extend<Position>(hidden.rows), hidden.rows, position);
+  Batch rows = hidden;
+  rows.columns.insert(rows.columns.end() - 1, positions.view());
+  rows.columns.insert(rows.columns.begin(), periods.view());
+  return TombstoneRun(in_order(rows));
+}
+
+TombstoneRun TombstoneRun::merged(std::span<const TombstoneRun> runs) {
+  BatchBuilder joined(types_of(runs.front().rows_));
+  for (const TombstoneRun& run : runs) joined.append(run.rows_);
+  const TombstoneRun all(in_order(joined.view()));
+  Rows last;
+  for (uint32_t row = 0; row < all.size(); ++row) {
+    if (row + 1 == all.size() || compare_keys(all.keys(), row, all.keys(), row + 1) != 0) last.push_back(row);
+  }
+  return TombstoneRun(all.rows_.take(last));
+}
+
+TimeRange TombstoneRun::period_of(size_t row) const {
+  const Timestamp begin = timestamp(rows_.columns[0].as<int64_t>()[row]);
+  return {begin, begin + kPeriod};
+}
+
+Tombstone TombstoneRun::operator[](size_t row) const {
+  const Column& versions = rows_.columns.back();
+  return {positions()[row],
+          versions.is_null(row) ? std::nullopt : std::optional(versions.as<int64_t>()[row])};
+}
+
+Bytes TombstoneRun::hashes() const {
+  const Rows columns = consecutive(keys().size(), 1);
+  return identity_hashes(rows_, columns, columns.back());
+}
+
+void TombstoneRun::visit(const KeyRange& range, const Visit& visit) const {
+  const auto compare = [&](size_t row, KeyAt key) {
+    return compare_keys(keys(), row, key.keys->columns, key.row);
+  };
+  size_t row = 0;
+  const auto skip_while = [&](auto holds) {
+    row += gallop(size() - row, [&](size_t i) { return holds(row + i); });
+  };
+  skip_while([&](size_t at) { return period_of(at).end <= range.time.begin; });
+  while (row < size() && period_of(row).begin < range.time.end) {
+    const auto is_in_period = [&, period = period_of(row)](size_t at) { return period_of(at) == period; };
+    skip_while([&](size_t at) { return is_in_period(at) && compare(at, range.first) < 0; });
+    for (; row < size() && is_in_period(row) && (!range.last || compare(row, *range.last) <= 0); ++row) {
+      if (range.time.contains(timestamp(times().as<int64_t>()[row]))) visit(*this, row);
+    }
+    skip_while(is_in_period);
+  }
+}
+
+}  // namespace millrace::lsm

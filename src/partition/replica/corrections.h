@@ -1,0 +1,46 @@
+// Decides the rows that may change a stored record: other versions, edits, and rows whose keys have
+// tombstones.
+#pragma once
+
+#include <deque>
+
+#include "lsm/tree.h"
+#include "partition/replica/aside.h"
+#include "partition/replica/write.h"
+
+namespace millrace::partition {
+
+// What one log entry does. A key changes at most once in it, however many of its rows were taken.
+struct Corrections {
+  Batch added;
+  Batch removed;
+  Batch hidden;                 // The keys of those, as in lsm::LoggedRows.
+  std::vector<Part> decided;    // They have their outcomes.
+  std::vector<Part> undecided;  // The disk must be searched for them.
+};
+
+class CorrectionQueue {
+ public:
+  // Whether a row with its present verdict belongs here.
+  static bool takes(const TableDef& table, const Write& write, uint32_t row);
+
+  bool empty() const { return waiting_.empty(); }
+  // `findings` are for its rows, as Tree::look_up takes them.
+  void add(Part part, std::vector<lsm::Finding> findings);
+  // Their rows are unacknowledged.
+  void drop_older_than(Instant arrival);
+
+  // Takes the oldest rows, as many as the event loop can decide in a few milliseconds. The values that they
+  // replace or delete go to `aside`. Stage the result before anything else.
+  Corrections decide(const TableDef& table, lsm::Tree& records, const Limits& limits, AsideWriter& aside);
+
+ private:
+  struct Waiting {
+    Part part;
+    std::vector<lsm::Finding> findings;
+  };
+
+  std::deque<Waiting> waiting_;
+};
+
+}  // namespace millrace::partition
