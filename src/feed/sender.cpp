@@ -19,6 +19,7 @@ Task<std::vector<Outcome>> Sender::send(Shipment write, Instant deadline, Origin
     if (whole.epoch_needed && co_await renew(*whole.epoch_needed, deadline))
       again = rows_with(Outcome::kUnacknowledged);
     withdraw_doubtful(write.rows, whole);
+    if (terms_.keeps_conflicts_out) std::ranges::replace(outcomes, Outcome::kConflict, Outcome::kDuplicate);
     if (again.empty() && whole.deleted_through.empty()) co_return std::move(outcomes);
 
     Shipment rest = write;

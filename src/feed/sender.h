@@ -22,7 +22,7 @@ struct Terms {
   // A deleted key is saved again. If the deletion may have followed a try that got no answer, the row is
   // unacknowledged instead.
   bool revives = false;
-  // A key that is stored is kDuplicate or kConflict, whatever its version, and nothing is set aside for it.
+  // A key that is stored is kDuplicate, whatever its values and version, and nothing is set aside for it.
   // If a try that got no answer may have stored it, the row is unacknowledged instead.
   bool keeps_conflicts_out = false;
 };

@@ -80,6 +80,9 @@ class Session {
   void prolong_group();
   // Call for every error that the client is sent, wherever it arose. It undoes the transaction's changes.
   void note_failure();
+  // Call before that. A group that must not be repeated fails with 40003, where a retry would else be
+  // invited.
+  Error as_told(const Error& error) const;
 
   // Rises when a commit begins, and falls again if that is known to have made nothing. While it is higher
   // than when a call began, the call's own outcome is the only true one: a cancel or a timeout must wait for

@@ -24,12 +24,27 @@ void suspend_grants_on_ownerless_views(catalog::State& state) {
   }
 }
 
+// Up to 0.4.0 nobody could change a stored record, so no grant was meant to allow that.
+void spare_stream_tables(catalog::State& state) {
+  constexpr uint8_t kChanging = catalog::bit(Right::kUpdate) | catalog::bit(Right::kDelete);
+  for (const auto& [name, old] : auto(state.users)) {
+    catalog::User user = *old;
+    user.sparing_streams = user.granted(kEveryRelation) & kChanging;
+    for (auto& [relation, rights] : user.rights) {
+      if (catalog::find(state.tables, relation)) rights &= ~kChanging;
+    }
+    std::erase_if(user.rights, [](const auto& granted) { return granted.second == 0; });
+    put(state.users, std::move(user));
+  }
+}
+
 }  // namespace
 
 catalog::State converted(catalog::State state) {
   follow_zone_rules(state);
   if (state.layout == kLayout) return state;
   suspend_grants_on_ownerless_views(state);
+  spare_stream_tables(state);
   for (catalog::NodeDef& node : state.nodes) {
     if (node.lineage == catalog::GiveUpNodes::kMark) catalog::give_up(node);
   }

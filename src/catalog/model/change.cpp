@@ -331,6 +331,7 @@ void apply_change(State& state, const Grant& grant) {
     uint8_t& rights = user.rights[relation];
     rights = grant.revoke ? rights & ~grant.rights : rights | grant.rights;
     if (rights == 0) user.rights.erase(relation);
+    if (relation == kEveryRelation) user.sparing_streams &= ~grant.rights;
   }
   put(state.users, std::move(user));
   check_admin_remains(state);

@@ -161,6 +161,8 @@ bool State::allows(std::string_view user, Right right, uint32_t relation) const 
   if (!requires_login()) return true;
   const auto found = find(users, user);
   if (!found) return false;
+  if ((found->sparing_streams & bit(right)) != 0 && find(tables, relation))
+    return (found->granted(relation) & bit(right)) != 0 || found->has(Right::kAdmin, relation);
   if (found->has(right, kEveryRelation)) return true;
   return right == Right::kRead ? Readers(*this).may_read(*found, relation)
                                : has_directly(*this, *found, right, relation);

@@ -93,6 +93,7 @@ User User::decode(Reader& in) {
   user.tokens = millrace::decode<std::map<std::string, Timestamp>>(in);
   user.is_locked = millrace::decode<bool>(in);
   user.revocations = in.get<uint64_t>();
+  user.sparing_streams = in.get<uint8_t>();
   return user;
 }
 

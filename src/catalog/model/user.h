@@ -63,6 +63,9 @@ struct User {
   bool is_locked = false;  // NOLOGIN.
   // Rises whenever a token is revoked or the user is locked, so that every node is made to hear of it.
   uint64_t revocations = 0;
+  // Those of the rights on kEveryRelation that were granted before stream tables could be changed, and so do
+  // not cover them.
+  uint8_t sparing_streams = 0;
 
   static User decode(Reader& in);
 

@@ -15,8 +15,9 @@ void FindingWriter::note_held(size_t row, const Batch& stored, size_t stored_row
                               Position tombstones_applied) {
   Finding& finding = findings_[row];
   finding.position = tombstones_applied;
-  finding.verdict = compare_records(shape_, probe_.rows, row, stored, stored_row,
-                                    probe_.reading_of ? probe_.reading_of(row) : "");
+  const std::string_view reading = probe_.reading_of ? probe_.reading_of(row) : "";
+  finding.verdict = probe_.compares ? compare_records(shape_, probe_.rows, row, stored, stored_row, reading)
+                                    : Verdict::kDifferent;
   if (finding.verdict == Verdict::kSame || !probe_.wants_stored) return;
   if (stored_bytes_ >= kStoredBytesMax) {
     finding.verdict = Verdict::kUnknown;

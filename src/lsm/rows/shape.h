@@ -60,6 +60,7 @@ struct Probe {
   // Whether findings are to have the rows that differ. Once those take a few megabytes, the verdict of any
   // more is kUnknown.
   bool wants_stored = false;
+  bool compares = true;  // If not, only the keys matter, and each that is held is kDifferent.
 };
 
 // What is known of a row's key.

@@ -68,6 +68,11 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
         const std::shared_ptr<HostedTable> table = find(request.table);
         co_return co_await table->restate(std::move(request));
       }));
+  handlers_.push_back(
+      rpc.serve<FindRecords>([this](Caller /*caller*/, FindRecords request) -> Task<FindRecords::Reply> {
+        const std::shared_ptr<HostedTable> table = find(request.table);
+        co_return co_await table->find(std::move(request));
+      }));
   serve_clock<ReportFeed>();
   serve_clock<FollowClock>();
   serve_clock<RecordLogs>();

@@ -294,6 +294,23 @@ Task<RestatePeriod::Reply> HostedTable::restate(RestatePeriod request) {
   co_return reply;
 }
 
+Task<FindRecords::Reply> HostedTable::find(FindRecords request) {
+  FindRecords::Reply reply;
+  const auto find_in = [&](PartitionId partition, Batch keys) -> Task<> {
+    std::optional<FoundRecords> found;
+    if (const auto held = replicas_.find(partition); held != replicas_.end()) {
+      const std::shared_ptr<Replica> replica = held->second;
+      found = co_await replica->find(std::move(keys));
+    }
+    found ? reply.found.push_back(std::move(*found)) : reply.redirected.push_back(redirect(partition));
+  };
+  std::vector<Task<>> searches;
+  searches.reserve(request.keys.size());
+  for (auto& [partition, keys] : request.keys) searches.push_back(find_in(partition, std::move(keys)));
+  co_await when_all(context_.runtime, std::move(searches));
+  co_return reply;
+}
+
 Task<Views> HostedTable::read(std::vector<PartitionId> partitions, ReadLevel level) {
   Views views;
   const Instant deadline = context_.runtime.now() + kReadWaitMax;

@@ -40,6 +40,7 @@ class HostedTable {
 
   Task<WriteRows::Reply> write(WriteRows request, const Address& sender, bool is_trusted);
   Task<Views> read(std::vector<PartitionId> partitions, ReadLevel level);
+  Task<FindRecords::Reply> find(FindRecords request);
   Task<RestatePeriod::Reply> restate(RestatePeriod request);
   Redirect redirect(PartitionId partition) const;
   Redirects not_led(std::vector<PartitionId> partitions) const;

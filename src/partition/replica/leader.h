@@ -52,6 +52,8 @@ class Leader {
   void amend(const std::function<void(PartitionState&)>& change);
   // Applies the oldest entry that this leader proposed, and answers the rows that rest on it.
   void commit(consensus::LogIndex index);
+  // Zero if all are committed.
+  consensus::LogIndex last_proposed() const { return proposals_.empty() ? 0 : proposals_.back().index; }
   // As in NodeReport.
   Timestamp unchanged_before() const;
 

@@ -137,6 +137,19 @@ Task<std::optional<Snapshot>> Replica::read(ReadLevel level, Instant deadline) {
   co_return std::nullopt;
 }
 
+Task<std::optional<FoundRecords>> Replica::find(Batch keys) {
+  const auto leads = [this, term = leading_.term] { return leader_ && leading_.term == term; };
+  if (!leads() || !co_await group_->read_index() || !leads()) co_return std::nullopt;
+  std::optional<FoundRecords> found =
+      co_await find_in_tree(context_.runtime, store_.records(), std::move(keys), leads);
+  if (!found) co_return std::nullopt;
+  for (const consensus::LogIndex staged = leader_->last_proposed(); leading_.last_command < staged;) {
+    co_await changed_.wait();
+    if (!leads()) co_return std::nullopt;
+  }
+  co_return found;
+}
+
 void Replica::apply(consensus::LogIndex index, Bytes command) {
   const auto entry = from_bytes<Entry>(command);
   if (stop_for_image(index, entry)) return;

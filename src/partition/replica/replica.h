@@ -1,6 +1,7 @@
 // One node's replica of one partition.
 #pragma once
 
+#include "partition/replica/find_records.h"
 #include "partition/replica/image.h"
 #include "partition/replica/leader.h"
 #include "partition/table/placement.h"
@@ -27,6 +28,8 @@ class Replica : private consensus::StateMachine {
 
   // Empty if this replica does not lead, or does not reach `level` by `deadline`.
   Task<std::optional<Snapshot>> read(ReadLevel level, Instant deadline);
+  // Likewise. See FindRecords.
+  Task<std::optional<FoundRecords>> find(Batch keys);
 
   // Runs this partition's share of the CALL restate that `token` names, after any other's. Returns whether it
   // has ended by `deadline`; it goes on if not. Empty if this replica does not lead.

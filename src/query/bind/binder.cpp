@@ -114,36 +114,6 @@ Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema
   return std::move(rows.plan);
 }
 
-Plan bind_update(Binder& binder, const PgQuery__RangeVar& table, Nodes assignments, const Node* where) {
-  Level level{.binder = binder};
-  // The rows are stored in the user's table, so a system relation of its name must not hide it.
-  std::string schema = "public";
-  PgQuery__RangeVar own = table;
-  own.schemaname = schema.data();
-  auto [plan, scope] = bind_table(level, own);
-  level.scope = std::move(scope);
-  Project changed{plan.columns()};
-  Expr chosen = expr::boolean(true);
-  if (where) chosen = lower(level, plan, level.call("is true", {bind_condition(level, *where, {"WHERE"})}));
-
-  std::vector<std::string> names;
-  for (const Node* node : assignments) names.emplace_back(node->res_target->name);
-  const std::vector<uint32_t> columns = listed_columns(plan.source_columns, names);
-  for (size_t i = 0; i < assignments.size(); ++i) {
-    const PgQuery__ResTarget& assignment = *assignments[i]->res_target;
-    refuse_if(assignment.n_indirection > 0, "writing to part of a column");
-    Expr& value = changed.values[columns[i]];
-    const Type type = value.type;
-    const Expr given = expr::assign(bind_expr(level, *assignment.val, {"UPDATE"}), type, level.context());
-    value = expr::assign(lower(level, plan, level.call("case", {chosen, given, value})), type);
-  }
-  changed.values.push_back(chosen);
-  plan.add(std::move(changed));
-  add_scalars(level, plan);
-  binder.infer_parameters(plan);
-  return std::move(plan);
-}
-
 std::string relation_name(std::string_view schema, std::string name) {
   if (!schema.empty() && schema != "public")
     unsupported(fmt::format("changing anything in schema \"{}\"", schema));

@@ -88,10 +88,6 @@ Query bind_query(Binder& binder, const Node& select);
 Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema& table,
                  const expr::Context& storing);
 
-// A reference table's rows as an UPDATE leaves them, then whether each met the WHERE clause. Without
-// assignments it serves for DELETE.
-Plan bind_update(Binder& binder, const PgQuery__RangeVar& table, Nodes assignments, const Node* where);
-
 // Those that go into a view's plan, and leave its results as they are.
 struct ViewOptions {
   std::optional<Duration> revise_every;

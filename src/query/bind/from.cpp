@@ -206,13 +206,16 @@ bool Scope::has_table(std::string_view table) const {
 }
 
 Relation bind_from(Level& level, Nodes items) {
-  constexpr size_t kItemsMax = 256;
   if (items.empty()) return {Plan(Values{{{}}}, {})};
-  if (items.size() > kItemsMax) throw Error(code::kTooComplex, "FROM can have at most {} items", kItemsMax);
+  return join_items(level, FromBinder(level).item(*items.front()), items.subspan(1));
+}
+
+Relation join_items(Level& level, Relation first, Nodes items) {
+  constexpr size_t kItemsMax = 256;
+  if (items.size() >= kItemsMax) throw Error(code::kTooComplex, "FROM can have at most {} items", kItemsMax);
   FromBinder binder(level);
-  Relation all = binder.item(*items.front());
-  for (const Node* item : items.subspan(1)) all = binder.join(std::move(all), *item, nullptr);
-  return all;
+  for (const Node* item : items) first = binder.join(std::move(first), *item, nullptr);
+  return first;
 }
 
 void rename_columns(std::vector<std::string>& columns, Nodes aliases) {

@@ -106,6 +106,8 @@ OpenQuery bind_select(Binder& binder, Level* outer, const PgQuery__SelectStmt& s
 void bind_with(Level& level, const PgQuery__WithClause* with, const ProtobufCMessage& statement);
 
 Relation bind_from(Level& level, Nodes items);
+// As if `items` followed `first` in a FROM clause.
+Relation join_items(Level& level, Relation first, Nodes items);
 Relation bind_table(Level& level, const PgQuery__RangeVar& table);
 Relation bind_table_function(Level& level, const PgQuery__RangeFunction& function);
 Plan bind_series(Level& level, Nodes args);

@@ -61,13 +61,6 @@ class QueryExecution : public Execution {
   uint64_t count_ = 0;
 };
 
-Allowance allowance_for(const SessionState& session, const PlanTraits& traits) {
-  return {.query = session.engine.runtime().random(),
-          .memory_bytes = session.settings.size_in_bytes("millrace.query_memory").value_or(UINT64_MAX),
-          .work_bytes = session.settings.size_in_bytes("work_mem").value_or(UINT64_MAX),
-          .may_spill = !traits.endless};
-}
-
 // The leaders of partitions know neither the tables nor the columns that a transaction has yet to commit, and
 // those have no values.
 Plan over_saved_tables(const SessionState& session, Plan plan) {
@@ -119,12 +112,21 @@ Task<> Execution::write(Batch /*rows*/) { panic("only COPY FROM takes rows"); }
 Task<> Execution::write_invalid(std::vector<std::string> /*raw_rows*/) { panic("only COPY FROM takes rows"); }
 Task<> Execution::finish() { co_return; }
 
+MemoryPtr memory_for_query(const SessionState& session, bool may_spill) {
+  const Allowance allowance{
+      .query = session.engine.runtime().random(),
+      .memory_bytes = session.settings.size_in_bytes("millrace.query_memory").value_or(UINT64_MAX),
+      .work_bytes = session.settings.size_in_bytes("work_mem").value_or(UINT64_MAX),
+      .may_spill = may_spill};
+  return std::make_shared<QueryMemory>(session.engine.pool, allowance);
+}
+
 Rowset::Rowset(SessionState& session, Plan plan, PlanTraits traits)
     : run_{.engine = session.engine,
            .rights = catalog::ReadRights{session.engine.runtime(), session.engine.catalog, session.login,
                                          traits.reads},
-           .memory = std::make_shared<QueryMemory>(session.engine.pool, allowance_for(session, traits)),
-           .allow_incomplete = session.settings.allows_incomplete(),
+           .memory = memory_for_query(session, !traits.endless),
+           .allow_incomplete = session.settings.allows_incomplete() && !traits.needs_all_rows,
            .warn = [&session](Error warning) { session.warn(std::move(warning)); },
            .has_read_within = session.has_read_within,
            .catalog = [&session] { return latest_catalog(session.draft); }},

@@ -18,7 +18,11 @@ struct PlanTraits {
   bool heavy = false;  // It waits for its turn.
   bool hides_rows = false;
   catalog::ReadRights::Reads reads;
+  bool needs_all_rows = false;  // Even if the session allows incomplete answers.
 };
+
+// Within the session's limits.
+MemoryPtr memory_for_query(const SessionState& session, bool may_spill = true);
 
 // Must not outlive its session.
 class Rowset {

@@ -154,6 +154,7 @@ void SessionState::check_not_aborted(const Node& statement) const {
 }
 
 void SessionState::note_statement() {
+  must_not_repeat &= grouping;
   statement_began = text_arrived.value_or(engine.runtime().wall_time());
   if (current && std::exchange(current->begins_anew, false)) current->began = statement_began;
   if (current && in_transaction()) return;
@@ -190,7 +191,17 @@ void SessionState::check_may_change() const {
 }
 
 void SessionState::note_write() {
+  ++writes;
   if (block) ++block->writes;
+}
+
+Error SessionState::without_false_invitation(const Error& error) const {
+  const bool invites = error.is(sqlstate::kUnavailable) || error.is(sqlstate::kChangedMeanwhile) ||
+                       error.code().starts_with("53");
+  if (!must_not_repeat || !invites) return error;
+  return {code::kCompletionUnknown,
+          "{}. Some records may have been changed, so look at them before repeating the statement",
+          error.message().substr(0, error.message().find("; it is safe to"))};
 }
 
 SessionState::SettingsAfter& SessionState::save_settings() {
@@ -238,7 +249,11 @@ uint64_t Session::commits() const { return state_->commits; }
 
 void Session::note_input(Instant arrived_at) { state_->input_arrived_at = arrived_at; }
 
-void Session::group_statements() { state_->grouping = true; }
+void Session::group_statements() { state_->must_not_repeat &= std::exchange(state_->grouping, true); }
+
+Error Session::as_told(const Error& error) const {
+  return state_->grouping ? state_->without_false_invitation(error) : error;
+}
 
 void Session::group_statements_of_text() {
   group_statements();
@@ -248,7 +263,12 @@ void Session::group_statements_of_text() {
 Task<> Session::commit_group() {
   state_->grouping = false;
   state_->text_arrived.reset();
-  if (!state_->block) co_await commit_transaction(*state_);
+  if (state_->block) co_return;
+  try {
+    co_await commit_transaction(*state_);
+  } catch (const Error& error) {
+    throw state_->without_false_invitation(error);
+  }
 }
 
 void Session::prolong_group() {

@@ -1,12 +1,10 @@
-// INSERT, UPDATE, DELETE, TRUNCATE and CALL.
+// INSERT, TRUNCATE and CALL.
 #include "column/builder.h"
-#include "column/kernels.h"
 #include "expr/evaluator.h"
 #include "lsm/background/scheduler.h"
 #include "partition/clock/client.h"
-#include "query/command/reference_table.h"
-#include "query/command/rowset.h"
-#include "query/command/writer.h"
+#include "query/bind/change.h"
+#include "query/command/update.h"
 #include "query/exec/core/page.h"
 #include "query/parse/errors.h"
 #include "query/plan/zone_checks.h"
@@ -14,33 +12,8 @@
 namespace millrace::query {
 namespace {
 
-// Whether the plan reads a table's records, or those set aside, or one of its views.
-bool reads(Plan& plan, partition::TableId table) {
-  bool found = false;
-  for_each_source(plan, [&](const Plan& each) {
-    const auto* scan = std::get_if<TableScan>(&each.source);
-    const auto* view = std::get_if<ViewScan>(&each.source);
-    found |= (scan && scan->table->id == table) || (view && view->view->table == table);
-  });
-  return found;
-}
-
-Task<ExecutionPtr> insert_rows(SessionState& session, Target target, Plan plan, PlanTraits traits) {
-  Runtime& runtime = session.engine.runtime();
-  // Each scan takes its snapshot when it starts, and again after a failure. So none may start after a write.
-  const bool reads_first = target.stream && reads(plan, target.stream->id);
-  Rowset rows(session, std::move(plan), traits);
-  const std::unique_ptr<Writer> writer = co_await open_writer(session, target);
-  Pages pages;
-  while (std::optional<Batch> batch = co_await rows.next()) {
-    if (reads_first) {
-      pages.push_back(co_await keep(runtime, rows.run().memory, std::move(*batch)));
-    } else {
-      co_await writer->write(std::move(*batch));
-    }
-  }
-  for (PagePtr& page : pages) co_await writer->write(co_await read(runtime, std::move(page)));
-  co_return completed(fmt::format("INSERT 0 {}", co_await writer->finish()));
+Task<ExecutionPtr> inserted(Task<uint64_t> count) {
+  co_return completed(fmt::format("INSERT 0 {}", co_await count));
 }
 
 Task<ExecutionPtr> insert_batch(SessionState& session, Target target, Batch rows) {
@@ -122,32 +95,23 @@ void place_local_parameters(Environment& environment, const std::set<size_t>& li
   }
 }
 
-Task<ExecutionPtr> change_rows(SessionState& session, const Environment& environment, Target target,
-                               Plan plan, PlanTraits traits, bool deletes) {
-  session.check_may_change();
-  Rowset result(session, std::move(plan), traits);
-  Batch rows = co_await result.all();
-  const Expr chosen = expr::column(rows.columns.size() - 1, expr::kBoolean);
-  const size_t count = true_rows(rows.columns.back()).size();
-  if (deletes) rows = rows.take(expr::Evaluator(expr::call("not", {chosen})).filter(rows));
-  rows.columns.pop_back();
-  if (count > 0) {
-    catalog::Step step =
-        co_await replacing_rows(session.engine.runtime(), *target.reference, std::move(rows));
-    co_await change_catalog(session, environment, {std::move(step)});
-  }
-  co_return completed(fmt::format("{} {}", deletes ? "DELETE" : "UPDATE", count));
-}
-
-Command change_command(Binder& binder, const PgQuery__RangeVar& table, Nodes assignments, const Node* where) {
-  const Target target(binder, table, assignments.empty() ? Right::kDelete : Right::kUpdate);
-  refuse_if(target.stream != nullptr, "UPDATE or DELETE on a stream table, which is append-only,");
-  Plan plan = bind_update(binder, table, assignments, where);
-  return {{},
-          [&binder, target, plan = std::move(plan), traits = PlanTraits(binder),
-           deletes = assignments.empty()](SessionState& session) mutable {
-            return change_rows(session, binder.environment, target, std::move(plan), traits, deletes);
-          }};
+Command upsert_command(Binder& binder, const PgQuery__InsertStmt& insert, const Target& target, Plan rows) {
+  const std::vector<uint32_t>& key = target.stream ? target.stream->key : target.reference->key;
+  const bool lacks_zone = std::exchange(binder.environment.context.lacks_zone, false);
+  std::optional<Plan> update =
+      bind_on_conflict(binder, insert, {target.columns(), key, target.stream != nullptr});
+  // The update reads the stored rows.
+  for (const Right right : update ? std::vector{Right::kUpdate, Right::kRead} : std::vector<Right>())
+    binder.environment.require(right, target.id(), insert.relation->relname);
+  if (update && lacks_zone) keep_zone_checks_of(target.stream->event_time, *update);
+  if (update) flag_repeated_keys(rows, key);
+  Upsert upsert{target, std::move(rows), std::move(update), PlanTraits(binder)};
+  upsert.traits.needs_all_rows = upsert.update.has_value();
+  return {.run =
+              [&binder, upsert = std::move(upsert)](SessionState& session) mutable {
+                return inserted(run_upsert(session, binder.environment, std::move(upsert)));
+              },
+          .takes_table_zone = target.stream != nullptr};
 }
 
 struct Procedure {
@@ -248,8 +212,26 @@ Command pause_merges_command(Binder& binder, Nodes args) {
 
 }  // namespace
 
+Task<uint64_t> insert_rows(SessionState& session, Target target, Plan plan, PlanTraits traits,
+                           TakeConflicts take_conflicts) {
+  Runtime& runtime = session.engine.runtime();
+  // Each scan takes its snapshot when it starts, and again after a failure. So none may start after a write.
+  const bool reads_first = target.stream && count_reads(plan, target.stream->id) > 0;
+  Rowset rows(session, std::move(plan), traits);
+  const std::unique_ptr<Writer> writer = co_await open_writer(session, target, std::move(take_conflicts));
+  Pages pages;
+  while (std::optional<Batch> batch = co_await rows.next()) {
+    if (reads_first) {
+      pages.push_back(co_await keep(runtime, rows.run().memory, std::move(*batch)));
+    } else {
+      co_await writer->write(std::move(*batch));
+    }
+  }
+  for (PagePtr& page : pages) co_await writer->write(co_await read(runtime, std::move(page)));
+  co_return co_await writer->finish();
+}
+
 Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
-  refuse_if(insert.on_conflict_clause, "ON CONFLICT");
   refuse_if(insert.n_returning_list > 0, "RETURNING");
   const Target target(binder, *insert.relation);
   Environment& environment = binder.environment;
@@ -274,6 +256,11 @@ Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
     return plan;
   };
   Plan plan = bind_rows();
+  if (insert.on_conflict_clause) {
+    Command command = upsert_command(binder, insert, target, std::move(plan));
+    command.stored_parameters = listed;
+    return command;
+  }
   Command command{.rows_per_execution = count_plain_values(insert, plan),
                   .inserts_records = target.stream != nullptr,
                   .stored_parameters = listed,
@@ -292,21 +279,9 @@ Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
                       std::back_inserter(std::get<Values>(plan.source).rows));
   }
   command.run = [target, plan = std::move(plan), traits = PlanTraits(binder)](SessionState& session) mutable {
-    return insert_rows(session, target, std::move(plan), traits);
+    return inserted(insert_rows(session, target, std::move(plan), traits));
   };
   return command;
-}
-
-Command update_command(Binder& binder, const PgQuery__UpdateStmt& update) {
-  refuse_if(update.n_from_clause > 0 || update.n_returning_list > 0 || update.with_clause,
-            "FROM, RETURNING or WITH in UPDATE");
-  return change_command(binder, *update.relation, MILLRACE_LIST(update, target_list), update.where_clause);
-}
-
-Command delete_command(Binder& binder, const PgQuery__DeleteStmt& removal) {
-  refuse_if(removal.n_using_clause > 0 || removal.n_returning_list > 0 || removal.with_clause,
-            "USING, RETURNING or WITH in DELETE");
-  return change_command(binder, *removal.relation, {}, removal.where_clause);
 }
 
 Command truncate_command(Binder& binder, const PgQuery__TruncateStmt& truncate) {
@@ -314,7 +289,7 @@ Command truncate_command(Binder& binder, const PgQuery__TruncateStmt& truncate) 
   std::vector<catalog::Step> steps;
   for (const Node* relation : MILLRACE_LIST(truncate, relations)) {
     const Target target(binder, *relation->range_var, Right::kTruncate);
-    refuse_if(target.stream != nullptr, "TRUNCATE on a stream table, which is append-only,");
+    refuse_if(target.stream != nullptr, "TRUNCATE on a stream table (use DELETE)");
     catalog::ReferenceTable table = *target.reference;
     table.rows = BatchBuilder(types_of(table.columns)).view();
     if (listed.insert(table.id).second) steps.emplace_back(catalog::ReplaceReferenceTable{std::move(table)});

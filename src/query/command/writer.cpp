@@ -1,6 +1,7 @@
 #include "query/command/writer.h"
 
 #include "column/builder.h"
+#include "column/flags.h"
 #include "feed/key_order.h"
 #include "query/command/reference_table.h"
 #include "query/parse/errors.h"
@@ -10,21 +11,25 @@ namespace {
 
 using partition::Outcome;
 
-// Long enough to ride out a failover.
-constexpr Duration kPatience = 8s;
 constexpr size_t kWritesInFlightMax = 8;
+
+bool has_right(const SessionState& session, Right right, const partition::TableDef& table) {
+  return session.engine.catalog.state()->allows(session.login.user, right, table.id);
+}
 
 class StreamWriter : public Writer {
  public:
-  StreamWriter(SessionState& session, partition::TablePtr table)
+  StreamWriter(SessionState& session, partition::TablePtr table, TakeConflicts take_conflicts)
       : session_(session),
+        take_conflicts_(std::move(take_conflicts)),
         feed_(session.settings.show("millrace.feed")),
         request_(session.engine.feeds.begin(
             std::move(table), feed_,
-            {.authorise = [this] { authorise(); },
+            {.authorise = [this] { check_right(session_, Right::kWrite, *request_.table()); },
              .takes_table_zone = !session.settings.has_zone(),
-             .may_correct = [this] { return has(Right::kUpdate); },
-             .revives = true},
+             .may_correct = [this] { return has_right(session_, Right::kUpdate, *request_.table()); },
+             .revives = true,
+             .keeps_conflicts_out = take_conflicts_ != nullptr},
             session.settings.resends() ? feed::Purpose::kResend : feed::Purpose::kDeliver)),
         ended_one_(session.engine.runtime()) {}
 
@@ -35,15 +40,19 @@ class StreamWriter : public Writer {
 
   Task<> write(Batch rows) override {
     const auto send = [this, rows](Duration /*waited*/) mutable {
-      return request_.write(std::move(rows), kPatience);
+      return request_.write(std::move(rows), kWritePatience);
     };
-    return start(order_.write(rows, send), rows.memory_bytes());
+    Task<std::vector<Outcome>> sent = order_.write(rows, send);
+    return start(take_conflicts_ ? pass_on_conflicts(rows, std::move(sent)) : std::move(sent),
+                 rows.memory_bytes());
   }
+
+  Task<> await_outcomes() override { return wait_for_fewer_than(1); }
 
   Task<> write_invalid(std::vector<std::string> raw_rows) override {
     size_t bytes = 0;
     for (const std::string& raw : raw_rows) bytes += raw.size();
-    return start(request_.write_invalid(std::move(raw_rows), kPatience), bytes);
+    return start(request_.write_invalid(std::move(raw_rows), kWritePatience), bytes);
   }
 
   std::shared_ptr<void> note_wait() override { return request_.note_wait(); }
@@ -53,7 +62,7 @@ class StreamWriter : public Writer {
     const feed::Tally& tally = request_.tally();
     if (feed::Transaction* whole = transaction()) whole->take_progress(request_);
     co_await request_.finish();
-    const uint64_t saved = tally.accepted();
+    const uint64_t saved = take_conflicts_ ? tally.stored() : tally.accepted();
     if (tally.set_aside() == 0) co_return saved;
     const std::string report = fmt::format("{}; {} saved. See {}_aside{}", tally.describe_aside(), saved,
                                            request_.table()->name, tally.advice_on_late());
@@ -72,14 +81,11 @@ class StreamWriter : public Writer {
     return hold == session_.holds.end() ? nullptr : &hold->second;
   }
 
-  bool has(Right right) const {
-    return session_.engine.catalog.state()->allows(session_.login.user, right, request_.table()->id);
-  }
-
-  void authorise() const {
-    session_.check_login();
-    if (!has(Right::kWrite))
-      throw Error(sqlstate::kNotAllowed, "permission denied for table {}", request_.table()->name);
+  Task<std::vector<Outcome>> pass_on_conflicts(Batch rows, Task<std::vector<Outcome>> sent) const {
+    std::vector<Outcome> outcomes = co_await sent;
+    co_await take_conflicts_(
+        rows.take(rows_where(rows.rows, [&](size_t row) { return outcomes[row] == Outcome::kDuplicate; })));
+    co_return outcomes;
   }
 
   // A statement can always have one write under way, so it never waits for another statement. Further ones
@@ -135,6 +141,7 @@ class StreamWriter : public Writer {
   }
 
   SessionState& session_;
+  TakeConflicts take_conflicts_;
   std::string feed_;
   feed::Request request_;
   feed::KeyOrder order_{session_.engine.runtime(), *request_.table()};
@@ -189,7 +196,13 @@ Target::Target(Binder& binder, const PgQuery__RangeVar& relation, Right right)
   reference = catalog::find(catalog->reference_tables, name);
   if (!reference) stream = stream_table(*catalog, name);
   binder.needs_confirmed_catalog |= reference != nullptr;
-  binder.environment.require(stream ? Right::kWrite : right, stream ? stream->id : reference->id, name);
+  binder.environment.require(right, id(), name);
+}
+
+void check_right(const SessionState& session, Right right, const partition::TableDef& table) {
+  session.check_login();
+  if (!has_right(session, right, table))
+    throw Error(sqlstate::kNotAllowed, "permission denied for table {}", table.name);
 }
 
 Task<partition::TablePtr> ready_for_records(SessionState& session, partition::TablePtr table) {
@@ -198,11 +211,12 @@ Task<partition::TablePtr> ready_for_records(SessionState& session, partition::Ta
   co_return co_await session.commit_definition(table);
 }
 
-Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target) {
+Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target,
+                                          TakeConflicts take_conflicts) {
   if (target.stream) {
     const partition::TablePtr table = co_await ready_for_records(session, target.stream);
     co_await hold_watermark(session, table);
-    co_return std::make_unique<StreamWriter>(session, table);
+    co_return std::make_unique<StreamWriter>(session, table, std::move(take_conflicts));
   }
   session.check_may_change();
   co_return std::make_unique<ReferenceWriter>(session, std::move(target));

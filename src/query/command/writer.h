@@ -5,10 +5,14 @@
 
 namespace millrace::query {
 
+// Long enough to ride out a failover.
+inline constexpr Duration kWritePatience = 8s;
+
 // A table that the user may write to.
 struct Target {
   Target(Binder& binder, const PgQuery__RangeVar& relation, Right right = Right::kWrite);
 
+  uint32_t id() const { return stream ? stream->id : reference->id; }
   const Schema& columns() const { return stream ? stream->schema : reference->columns; }
 
   CatalogPtr catalog;
@@ -25,11 +29,20 @@ class Writer {
   virtual Task<> write_invalid(std::vector<std::string> raw_rows) = 0;
   // As feed::Request::note_wait().
   virtual std::shared_ptr<void> note_wait() { return nullptr; }
+  // Until every row so far has one.
+  virtual Task<> await_outcomes() { co_return; }
   // Returns the number of rows that are in the table. Throws, or warns, if that is not all of them.
   virtual Task<uint64_t> finish() = 0;
 };
 
-Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target);
+// Gets the rows whose keys a stream table has already. They are then neither counted nor set aside, and
+// correct nothing.
+using TakeConflicts = std::function<Task<>(Batch)>;
+Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target,
+                                          TakeConflicts take_conflicts = nullptr);
+
+// Throws unless the user still has the right, by this node's catalog.
+void check_right(const SessionState& session, Right right, const partition::TableDef& table);
 
 // Records are saved at once, so first this saves what the transaction has changed of their table's
 // definition.

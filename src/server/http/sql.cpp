@@ -61,8 +61,9 @@ class SqlCall {
 
  private:
   Task<> respond() {
-    const std::optional<Error> error = co_await failure_of(answer());
+    std::optional<Error> error = co_await failure_of(answer());
     if (!error) co_return co_await body_.finish();
+    error = session_.as_told(*error);
     const std::string members = fmt::format(R"("error":{},"completed":[{}])", to_json(*error), completed_);
     if (!call_.connection.has_responded()) {
       if (completed_.empty()) throw Error(*error);

@@ -51,7 +51,8 @@ std::string privileges_of(const catalog::State& state, uint32_t relation, uint32
   for (const auto& [name, user] : state.users) {
     std::string letters;
     for (const auto& [right, letter] : kLetters) {
-      if (user->has(right, relation, table)) letters += letter;
+      if (user->has(right, relation, table) && (right == Right::kRead || state.allows(name, right, relation)))
+        letters += letter;
     }
     if (!letters.empty()) text += fmt::format("{}{}={}/millrace", text.empty() ? "" : "\n", name, letters);
   }

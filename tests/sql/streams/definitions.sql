@@ -136,7 +136,7 @@ COMMIT;
 SELECT count(*), (SELECT count(*) FROM notes) FROM c;
 > 4 | 0
 TRUNCATE c;
-> ERROR 0A000: TRUNCATE on a stream table, which is append-only, is not supported
+> ERROR 0A000: TRUNCATE on a stream table (use DELETE) is not supported
 
 -- A column cannot take an open field from a view.
 CREATE TABLE solar (meter int, ts timestamptz, extra jsonb, PRIMARY KEY (meter, ts))

@@ -87,8 +87,8 @@ SELECT id FROM t JOIN u ON a IN (SELECT id) AND EXISTS (TABLE u);
 > 1
 VALUES (1), (DEFAULT);
 > ERROR 0A000: set to default is not supported
-UPDATE u SET (a, b) = (1, 'x');
-> ERROR 0A000: multi assign ref is not supported
+UPDATE u SET (a, b) = (SELECT 1, 'x');
+> ERROR 0A000: setting several columns from a subquery is not supported
 UPDATE u AS v SET b = (SELECT max(id) FROM t WHERE id > v.a) WHERE NOT EXISTS (SELECT WHERE a < 0);
 > UPDATE 1
 DELETE FROM u WHERE CURRENT OF c;

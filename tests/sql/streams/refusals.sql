@@ -26,8 +26,8 @@ SELECT * FROM unnest('{}');
 > ERROR 0A000: function unnest in FROM is not supported
 SELECT count(*) OVER (ROWS CURRENT ROW EXCLUDE TIES);
 > ERROR 0A000: EXCLUDE in a window frame is not supported
-INSERT INTO t VALUES (1, now()) ON CONFLICT DO NOTHING;
-> ERROR 0A000: ON CONFLICT is not supported
+INSERT INTO t VALUES (1, now()) ON CONFLICT (abs(id)) DO NOTHING;
+> ERROR 0A000: an expression in the target of ON CONFLICT is not supported
 INSERT INTO t VALUES (1, now()) RETURNING id;
 > ERROR 0A000: RETURNING is not supported
 COPY t FROM 'readings.csv';
@@ -37,7 +37,7 @@ CREATE INDEX ON t (id);
 CREATE TEMPORARY VIEW v AS SELECT 1;
 > ERROR 0A000: a TEMPORARY view is not supported
 TRUNCATE t;
-> ERROR 0A000: TRUNCATE on a stream table, which is append-only, is not supported
+> ERROR 0A000: TRUNCATE on a stream table (use DELETE) is not supported
 BEGIN ISOLATION LEVEL SERIALIZABLE;
 > ERROR 0A000: an isolation level above READ COMMITTED is not supported
 SET DateStyle = 'German';

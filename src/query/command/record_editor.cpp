@@ -1,0 +1,181 @@
+#include "query/command/record_editor.h"
+
+#include "column/flags.h"
+#include "column/kernels.h"
+#include "partition/clock/client.h"
+#include "partition/routing/protocol.h"
+#include "query/command/writer.h"
+#include "query/parse/errors.h"
+
+namespace millrace::query {
+namespace {
+
+using feed::EditOutcome;
+
+constexpr size_t kBatchRowsMax = 4096;
+constexpr size_t kBatchBytesMax = size_t{2} << 20;
+constexpr size_t kBatchesInFlight = 8;
+
+}  // namespace
+
+KeptRows::KeptRows(SessionState& session)
+    : runtime_(&session.engine.runtime()), memory_(memory_for_query(session)) {}
+
+Task<> KeptRows::add(Batch rows) {
+  std::vector<Batch> full;
+  const size_t step = std::max<size_t>(1, rows.rows * kBatchBytesMax / (rows.memory_bytes() + 1));
+  for (size_t row = 0; row < rows.rows;) {
+    if (!gathered_) gathered_.emplace(types_of(rows));
+    const size_t end = std::min({rows.rows, row + step, row + kBatchRowsMax - gathered_->size()});
+    gathered_->append(rows, std::exchange(row, end), end);
+    if (gathered_->size() == kBatchRowsMax || gathered_->memory_bytes() >= kBatchBytesMax)
+      full.push_back(std::exchange(gathered_, std::nullopt)->view());
+  }
+  for (Batch& batch : full) pages_.push_back(co_await keep(*runtime_, memory_, std::move(batch)));
+}
+
+Task<std::optional<Batch>> KeptRows::take() {
+  if (pages_.empty()) co_return std::exchange(gathered_, std::nullopt).transform(&BatchBuilder::view);
+  PagePtr page = std::move(pages_.front());
+  pages_.pop_front();
+  co_return co_await read(*runtime_, std::move(page));
+}
+
+Batch RecordEditor::part_of(const Batch& changes, size_t part) const {
+  const size_t width = table_->schema.size();
+  const auto columns = std::span(changes.columns).subspan(part * width, width);
+  return {{columns.begin(), columns.end()}, changes.rows};
+}
+
+Task<KeptRows> RecordEditor::plan(Plan changes, PlanTraits traits) {
+  const Limits limits = co_await read_limits();
+  Rowset rows(session_, std::move(changes), std::move(traits));
+  KeptRows kept(session_);
+  while (std::optional<Batch> batch = co_await rows.next()) {
+    // An upsert that changes nothing is a resend, which closed time does not refuse.
+    if (kind_ == Kind::kUpsert) batch = without_unchanged(*batch);
+    check_open(*batch, limits);
+    if (kind_ != Kind::kDelete) {
+      partition::check_records(*table_, part_of(*batch, 1));
+      check_versions(*batch, limits);
+    }
+    if (kind_ == Kind::kUpdate) batch = without_unchanged(*batch);
+    co_await kept.add(std::move(*batch));
+  }
+  co_return kept;
+}
+
+Task<RecordEditor::Limits> RecordEditor::read_limits() const {
+  const partition::TableOptions& options = table_->options;
+  Limits limits{options.frozen_before.value_or(kBeginningOfTime)};
+  const bool versions_are_times =
+      options.version_column && table_->schema[*options.version_column].type == expr::kTimestamp;
+  if (!options.allowed_lateness && !versions_are_times) co_return limits;
+  const partition::ClockReading clock = co_await partition::read_clock(session_.engine.router(), table_->id);
+  if (options.allowed_lateness && clock.marks.seal() > kBeginningOfTime)
+    limits.closed_before = std::max(limits.closed_before, clock.marks.seal() - *options.allowed_lateness);
+  if (versions_are_times && clock.time.is_sure())
+    limits.versions_through = clock.time.latest + options.max_ahead;
+  co_return limits;
+}
+
+void RecordEditor::check_open(const Batch& changes, const Limits& limits) const {
+  const auto is_closed = [&](int64_t time) { return timestamp(time) < limits.closed_before; };
+  if (std::ranges::any_of(changes.columns[table_->event_time].as<int64_t>(), is_closed))
+    throw refusal(EditOutcome::kClosed);
+}
+
+void RecordEditor::check_versions(const Batch& changes, const Limits& limits) const {
+  if (!table_->options.version_column) return;
+  const Column& before = changes.columns[*table_->options.version_column];
+  const Column& after = changes.columns[table_->schema.size() + *table_->options.version_column];
+  for (size_t row = 0; row < changes.rows; ++row) {
+    if (compare_values(after, row, before, row) <= 0) throw refusal(EditOutcome::kOldVersion);
+    if (after.type == expr::kTimestamp && timestamp(after.as<int64_t>()[row]) > limits.versions_through)
+      throw refusal(EditOutcome::kFutureVersion);
+  }
+}
+
+// They count, but leave nothing in the audit trail and restate nothing.
+Batch RecordEditor::without_unchanged(const Batch& changes) {
+  const size_t width = table_->schema.size();
+  size_t last_differing = 0;
+  const auto differs = [&](size_t column, size_t row) {
+    return !identical_values(changes.columns[column], row, changes.columns[width + column], row);
+  };
+  const Rows changed = rows_where(changes.rows, [&](size_t row) {
+    for (size_t i = 0; i < width; ++i, last_differing = (last_differing + 1) % width) {
+      if (differs(last_differing, row)) return true;
+    }
+    return false;
+  });
+  count_ += changes.rows - changed.size();
+  return changed.size() == changes.rows ? changes : changes.take(changed);
+}
+
+Error RecordEditor::refusal(EditOutcome outcome) const {
+  const std::string& name = table_->name;
+  if (outcome == EditOutcome::kClosed) {
+    return {code::kWrongState,
+            "records of \"{}\" cannot be changed in time that frozen_before or allowed_lateness has closed",
+            name};
+  }
+  if (outcome == EditOutcome::kOldVersion) {
+    return {code::kCheckViolation, "an update of \"{}\" must raise its version column, \"{}\"", name,
+            table_->schema[*table_->options.version_column].name};
+  }
+  if (outcome == EditOutcome::kFutureVersion)
+    return {code::kCheckViolation, "a record's time or version is beyond the max_ahead of \"{}\"", name};
+  return {sqlstate::kUnavailable,
+          "a partition of \"{}\" has changed its leader, or has no majority or no room", name};
+}
+
+Task<KeptRows> RecordEditor::apply(KeptRows changes) {
+  KeptRows stale(session_);
+  const auto send_all = [&](size_t /*lane*/) -> Task<> {
+    while (std::optional<Batch> batch = co_await changes.take())
+      co_await stale.add(co_await send(std::move(*batch)));
+  };
+  co_await for_each_index(session_.engine.runtime(), kBatchesInFlight, kBatchesInFlight, send_all);
+  co_return stale;
+}
+
+// Gives back the stale ones.
+Task<Batch> RecordEditor::send(Batch changes) {
+  BatchBuilder stale(types_of(changes));
+  while (changes.rows > 0) {
+    check_right(session_, kind_ == Kind::kDelete ? Right::kDelete : Right::kUpdate, *table_);
+    feed::Edits edits{.expected = part_of(changes, 0), .epoch = table_->epoch};
+    if (kind_ != Kind::kDelete) edits.replacements = part_of(changes, 1);
+    sent_ += changes.rows;
+    const feed::Edited edited = co_await feed::edit(session_.engine.router(), table_, std::move(edits),
+                                                    session_.engine.runtime().now() + kWritePatience);
+    const auto with = [&](EditOutcome outcome) {
+      return rows_where(changes.rows, [&](size_t row) { return edited.outcomes[row] == outcome; });
+    };
+    const size_t applied = with(EditOutcome::kApplied).size();
+    count_ += applied;
+    sent_ -= changes.rows - applied - with(EditOutcome::kUnknown).size();
+    for (const EditOutcome outcome : edited.outcomes) {
+      const bool awaits_epoch = outcome == EditOutcome::kNotApplied && edited.epoch_needed;
+      if (outcome > EditOutcome::kStale && !awaits_epoch) throw refusal(outcome);
+    }
+    stale.append(changes, with(EditOutcome::kStale));
+    changes = changes.take(with(EditOutcome::kNotApplied));
+    if (edited.epoch_needed) co_await follow_epoch(*edited.epoch_needed);
+  }
+  co_return stale.view();
+}
+
+Task<> RecordEditor::follow_epoch(partition::Epoch needed) {
+  partition::Router& router = session_.engine.router();
+  if (router.table(table_->id)->epoch < needed) co_await router.refresh();
+  partition::TablePtr now = router.table(table_->id);
+  if (now->epoch < needed)
+    throw Error(sqlstate::kUnavailable, "this node cannot learn how \"{}\" has been altered", table_->name);
+  if (now->schema.size() != table_->schema.size())
+    throw Error(sqlstate::kChangedMeanwhile, "\"{}\" gained a column during the statement", table_->name);
+  table_ = std::move(now);
+}
+
+}  // namespace millrace::query

@@ -1,0 +1,75 @@
+// Changes the records of a stream table, for one statement.
+//
+// A statement first works out all its changes, so that one which is refused has changed nothing. Each then
+// takes effect only if its record is still stored as it was read.
+#pragma once
+
+#include <deque>
+
+#include "column/builder.h"
+#include "feed/edit.h"
+#include "query/command/rowset.h"
+#include "query/exec/core/page.h"
+
+namespace millrace::query {
+
+// Rows that a statement has put by, in memory or on disk, in batches of a size to send.
+class KeptRows {
+ public:
+  explicit KeptRows(SessionState& session);
+
+  bool empty() const { return pages_.empty() && !gathered_; }
+  Task<> add(Batch rows);
+  // Takes the oldest batch.
+  Task<std::optional<Batch>> take();
+
+ private:
+  Runtime* runtime_;
+  MemoryPtr memory_;
+  std::deque<PagePtr> pages_;
+  std::optional<BatchBuilder> gathered_;  // The newest rows.
+};
+
+// A change is a row with the table's columns as stored and then, unless it deletes, as they are to be. Any
+// further columns are the caller's.
+class RecordEditor {
+ public:
+  enum class Kind : uint8_t { kUpdate, kUpsert, kDelete };
+
+  RecordEditor(SessionState& session, partition::TablePtr table, Kind kind)
+      : session_(session), table_(std::move(table)), kind_(kind) {}
+
+  // Runs a plan of changes to its end. Throws if any of them is not allowed.
+  Task<KeptRows> plan(Plan changes, PlanTraits traits);
+  // Gives back those whose records somebody else has changed since.
+  Task<KeptRows> apply(KeptRows changes);
+
+  // Of the records that are now as the statement wants them.
+  uint64_t count() const { return count_; }
+  bool may_have_changed_any() const { return sent_ > 0; }
+
+  // The table's columns, from the `part`-th time that a change has them.
+  Batch part_of(const Batch& changes, size_t part) const;
+
+ private:
+  struct Limits {
+    Timestamp closed_before = kBeginningOfTime;
+    Timestamp versions_through = kEndOfTime;
+  };
+
+  Task<Limits> read_limits() const;
+  void check_open(const Batch& changes, const Limits& limits) const;
+  void check_versions(const Batch& changes, const Limits& limits) const;
+  Batch without_unchanged(const Batch& changes);
+  Error refusal(feed::EditOutcome outcome) const;
+  Task<Batch> send(Batch changes);
+  Task<> follow_epoch(partition::Epoch needed);
+
+  SessionState& session_;
+  partition::TablePtr table_;
+  Kind kind_;
+  uint64_t count_ = 0;
+  uint64_t sent_ = 0;  // Without those that are known to have had no effect.
+};
+
+}  // namespace millrace::query
