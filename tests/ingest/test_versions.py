@@ -37,7 +37,8 @@ class Versioned:
         return self.node.sql(f"SELECT kw, aside_reason FROM {self.table}_aside ORDER BY aside_at")
 
 
-def record(kw: int, version: object, meter: int = 1, seconds: float = 1, feeder: int = 0) -> dict[str, object]:
+def record(kw: int, version: object, meter: int = 1, seconds: float = 1,
+           feeder: int = 0) -> dict[str, object]:
     return {"meter": meter, "ts": at(seconds), "feeder": feeder, "kw": kw, "version": version}
 
 
@@ -55,7 +56,8 @@ def versioned(shared_cluster: Cluster) -> Iterator[Versioned]:
 def test_each_version_has_its_outcome(versioned: Versioned) -> None:
     assert counts(versioned.send(record(5, 2))) == {"saved": 1}
     assert counts(versioned.send(record(3, 4))) == {"corrected": 1}
-    assert counts(versioned.send(record(3, 4), record(5, 2), record(9, 3))) == {"duplicate": 1, "superseded": 2}
+    assert counts(versioned.send(record(3, 4), record(5, 2), record(9, 3))) == {
+        "duplicate": 1, "superseded": 2}
     assert versioned.send(record(7, 4))["aside"] == [{"row": 1, "reason": "conflict"}]
     assert versioned.rows() == [(3, 4)]
     assert versioned.aside() == [(5, "replaced"), (7, "conflict")]
@@ -63,7 +65,8 @@ def test_each_version_has_its_outcome(versioned: Versioned) -> None:
 
 def test_any_order_within_one_request_gives_one_result(versioned: Versioned) -> None:
     orders = list(itertools.permutations(range(1, 5)))
-    records = [record(10 * version, version, meter) for meter, order in enumerate(orders) for version in order]
+    records = [record(10 * version, version, meter)
+               for meter, order in enumerate(orders) for version in order]
     for _ in range(2):
         assert sum(counts(versioned.send(*records)).values()) == len(records)
         assert versioned.rows() == [(40, 4)] * len(orders)
@@ -130,7 +133,8 @@ def test_correcting_needs_the_right_to_update(cluster: Cluster, tmp_path: Path) 
     ("v int, PRIMARY KEY (ts)", "NOT NULL"),
     ("v int, PRIMARY KEY (ts, v)", "cannot be in the primary key"),
     ("w int, PRIMARY KEY (ts)", '"v"')])
-def test_a_column_that_cannot_order_versions_is_refused(shared_cluster: Cluster, column: str, message: str) -> None:
+def test_a_column_that_cannot_order_versions_is_refused(
+        shared_cluster: Cluster, column: str, message: str) -> None:
     with pytest.raises(psycopg.Error, match=message):
         shared_cluster[0].sql(f"""CREATE TABLE unordered (ts timestamptz, {column})
                                   WITH (event_time = 'ts', version_column = 'v')""")
@@ -139,7 +143,8 @@ def test_a_column_that_cannot_order_versions_is_refused(shared_cluster: Cluster,
 def test_a_revision_follows_a_correction_that_leaves_the_count_alone(versioned: Versioned) -> None:
     view = f"{versioned.table}_load"
     versioned.node.sql(f"""CREATE MATERIALIZED VIEW {view} WITH (revise_every = '1 second') AS
-                           SELECT window_end, sum(kw) FROM TUMBLE({versioned.table}, ts, '1 minute') GROUP BY 1""")
+                           SELECT window_end, sum(kw)
+                           FROM TUMBLE({versioned.table}, ts, '1 minute') GROUP BY 1""")
     with subscribe(versioned.node, view=view, emit="all") as messages:
         for version in (1, 2, 3):
             versioned.send(record(version, version), query=f"feed=north&progress={at(0)}")
@@ -156,7 +161,8 @@ def test_every_aggregate_follows_in_open_and_closed_windows(cluster: Cluster) ->
     windows = f"FROM HOP({versioned.table}, ts, '10 seconds', '30 seconds') GROUP BY 1, 2"
     queries = {
         "every": f"SELECT window_end, feeder, {AGGREGATES} {windows}",
-        "saved": f"SELECT window_end, feeder, {AGGREGATES} FROM TUMBLE({versioned.table}, ts, '20 s') GROUP BY 1, 2",
+        "saved": f"SELECT window_end, feeder, {AGGREGATES} "
+                 f"FROM TUMBLE({versioned.table}, ts, '20 s') GROUP BY 1, 2",
         "top": f"""SELECT * FROM (SELECT window_end, feeder, sum(kw) AS total, row_number() OVER
                      (PARTITION BY window_end ORDER BY sum(kw) DESC, feeder) AS place {windows}) AS ranked
                    WHERE place <= 2"""}
@@ -166,9 +172,11 @@ def test_every_aggregate_follows_in_open_and_closed_windows(cluster: Cluster) ->
 
     expected: dict[int, tuple[int, int]] = {}
     for version in range(1, 9):
-        changed = {second: (draw.randrange(12), draw.randrange(100)) for second in draw.sample(range(100), 60)}
+        changed = {second: (draw.randrange(12), draw.randrange(100))
+                   for second in draw.sample(range(100), 60)}
         records = [record(kw, version, second, second, feeder) for second, (feeder, kw) in changed.items()]
-        eventually(lambda: "error" not in versioned.send(*records, query=f"feed=north&progress={at(10 * version)}"))
+        eventually(
+            lambda: "error" not in versioned.send(*records, query=f"feed=north&progress={at(10 * version)}"))
         expected |= changed
         if version == 5:
             cluster.restart()
