@@ -7,6 +7,8 @@ namespace millrace::window {
 namespace {
 
 constexpr Duration kRetryDelay = 200ms;
+// The windows of one round come due together, and are then read at once. So while any wait, rounds are few.
+constexpr Duration kBusyRoundsEvery = ChangeFollower::kWholePeriod / 4;
 
 }  // namespace
 
@@ -58,7 +60,9 @@ Task<> ChangeFollower::follow_next() {
     restatement.reset();
     co_return co_await sleep(context_.runtime, std::max<Duration>(due - context_.runtime.now(), 0us));
   }
+  const bool was_busy = !waiting_.empty() && !restatement->to_read.empty();
   co_await send(std::move(*restatement));
+  if (was_busy) co_await sleep(context_.runtime, kBusyRoundsEvery);
 }
 
 void ChangeFollower::note_restated(Timestamp end) {
@@ -202,7 +206,10 @@ Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
   while (!co_await walk.run(context_.runtime, channel_, outbox_)) co_await outbox_.wait_for_room();
   // A window that comes out unchanged or empty has cost as much, and a meter with a wrong clock changes the
   // same old windows in every restatement.
-  if (sender_.options().emit != Emit::kChanges) sent_whole_.emplace_back(context_.runtime.now(), ends);
+  if (sender_.options().emit != Emit::kChanges) {
+    while (!sent_whole_.empty() && hull(ends, sent_whole_.back().second) == ends) sent_whole_.pop_back();
+    sent_whole_.emplace_back(context_.runtime.now(), ends);
+  }
   sender_.restate_through(walk.through);
 }
 
