@@ -14,7 +14,6 @@ constexpr Duration kPullSpanMin = 100ms;
 constexpr int kFirstChunkSlides = 4;
 constexpr Duration kChunkSpanMax = 100 * WindowSpec::kSizeMax;
 constexpr uint32_t kChunkWindowsMax = 1024;
-constexpr uint64_t kSmallChunkRecords = 1 << 24;
 // With panes, so few windows cost little one by one.
 constexpr int kUnrolledWindowsMin = 64;
 constexpr uint32_t kSlicesMax = 64;
@@ -25,6 +24,10 @@ Task<Chunk> ranked(Runtime& runtime, SharedView view, Chunk chunk) {
     for (WindowResult& result : chunk.results) result = view->finished(std::move(result));
     return std::move(chunk);
   });
+}
+
+bool grows_with_records(const expr::State& state) {
+  return state.distinct || state.kind >= expr::State::Kind::kDistinctSketch;
 }
 
 SharedWindowVersion failed(WindowResult result, const partition::ClockState& marks) {
@@ -131,8 +134,7 @@ Task<Chunk> Recomputation::take(TimeRange ends, partition::ClockState marks) {
   Chunk chunk{.rest = {some.end, some.begin}};
   try {
     chunk = co_await (slice_.count > 1 ? sweep_in_slices(some, marks) : sweep(some, marks));
-    const bool is_small =
-        panes_->memory_bytes < kSmallChunkBytes && panes_->records_within({}) < kSmallChunkRecords;
+    const bool is_small = panes_->memory_bytes < kSmallChunkBytes;
     const bool is_short = span < std::min(view_->plan.window.size, 32 * view_->plan.window.slide);
     if (is_empty(chunk.rest) && (is_small || is_short))
       chunk_span_ = std::min(chunk_span_ * 4, kChunkSpanMax);
@@ -175,10 +177,7 @@ Task<std::optional<Chunk>> Recomputation::sweep_unrolled(TimeRange some, const p
     charge_.set(8 * found.bytes());
     if (charge_.is_excessive()) co_return std::nullopt;
   }
-  uint64_t records = 0;
-  for (const PackedPane& pane : found.panes) records += pane.records;
-  if (found.bytes() < kSmallChunkBytes && records < kSmallChunkRecords)
-    chunk_span_ = std::min(chunk_span_ * 4, kChunkSpanMax);
+  if (found.bytes() < kSmallChunkBytes) chunk_span_ = std::min(chunk_span_ * 4, kChunkSpanMax);
   std::optional<std::vector<WindowResult>> results = co_await offload_stoppable(
       context_.runtime, Priority::kScan,
       [unrolled = unrolled_, panes = std::move(found.panes)] { return unrolled->assemble(panes); });
@@ -390,10 +389,17 @@ Task<> Recomputation::load(TimeRange needed, const partition::ClockState& marks)
     if (pulled) charge_.set(panes_->memory_bytes + bytes_to_unpack(*panes_, *pulled));
     if (!pulled || charge_.is_excessive()) {
       charge_.set(2 * panes_->memory_bytes);
-      if (part.end - part.begin < kPullSpanMin) throw too_large(*view_);
+      // Part of a pane has about as many groups as all of it.
+      const bool needs_slices = slice_.count < kSlicesMax &&
+                                part.end <= set_->between_edges(part.begin).end &&
+                                std::ranges::none_of(set_->def.states, grows_with_records);
+      if (needs_slices || part.end - part.begin < kPullSpanMin) throw too_large(*view_);
       pull_span_ = (part.end - part.begin) / 4;
       continue;
     }
+    // Or after one crowded instant, the rest of a day would be pulled in milliseconds.
+    if (PanesFound{*pulled}.bytes() < kSmallChunkBytes / 16)
+      pull_span_ = std::max(pull_span_, 2 * std::min(part.end - part.begin, kChunkSpanMax));
     panes_ = co_await offload(context_.runtime, Priority::kScan,
                               [workspace = workspace_, kept = held_, added = std::move(*pulled)] {
                                 PaneStore& store = workspace->store;

@@ -277,6 +277,20 @@ TEST_F(Rollups, AWindowThatIsTooLargeForOneNodeIsSavedInPartsAndInOrder) {
   EXPECT_EQ(metric("window_recomputations_total"), recomputed);
 }
 
+TEST_F(Rollups, ADayWhoseManyGroupsShareOneInstantIsSavedAtOnce) {
+  form(3, 1, {}, size_t{32} << 20);
+  const Timestamp begin = floor_to(world->wall_time(), 24h) - 48h;
+  for (int64_t first = 0; first < 100'000; first += 2000) {
+    std::vector<Record> many;
+    for (int64_t meter = first; meter < first + 2000; ++meter) many.push_back({meter, begin + 12h - 1us});
+    write(many, {});
+  }
+  write({}, begin + 24h);
+  keep(create({.window = {24h, 24h}, .keys = {"meter"}}));
+  EXPECT_TRUE(world->run_until([&] { return metric("window_finals_saved_total") == 1; }, 20s));
+  EXPECT_LT(metric("window_records_scanned_total"), 25 * 100'000);
+}
+
 TEST_F(Rollups, OnlyASavedWindowThatTheCutoffCutsIntoRefusesRecords) {
   form();
   const TestView& view = create({.window = {1h, 1h}});
