@@ -16,7 +16,7 @@ A window is replaced whole by a head of a higher revision, so a group that left 
 leaves nothing that a reader sees. The first idea was to let a second writer repeat the same pages, as duplicates. But page edges depend on whether the rows came from
 mergers or from a scan, so pages carry a random number that their head names, and the identity rule lets the first head win.
 
-The price is that a filter cannot skip inside a window: one meter's five years read every meter's.
+The price is that a filter cannot skip inside a window: one meter's five years read every meter's. [Typed rows](rollups-as-rows.md) have since replaced the pages.
 
 ## When they are saved
 

@@ -1,0 +1,59 @@
+# Roll-ups are typed rows, and changes patch them
+
+**Problem.** A [saved window](rollups.md) was opaque pages. One meter's read decoded every meter, and one late record scanned and saved its whole window again.
+The manual's recipe for registers, with a million meters on nodes of 700 MiB, took 130 s to read one meter. By then one day of 14 was saved, and `status` said nothing.
+
+## How rows are keyed
+
+Only the last option was built.
+
+| option | |
+|---|---|
+| The group is the primary key, and a correction replaces its row | Keys can be NULL or `jsonb`, so they need an ordered encoding. A window would change row by row, and a deposed saver's row could overwrite a newer one. Reading one window would decode all that share its file |
+| The highest restatement of each group's row counts | Two savers may write the same restatement from different snapshots. Their rows would mix under one head, and a change could then be added twice |
+| **Rows have serial numbers, and a head names its runs of them** | Chosen. The table keeps its key, so the upgrade only adds columns. Rows are in the order of their keys, so the blocks' minima and maxima find a group |
+
+Nothing is deleted. A patch takes in earlier ones of like size, and a window is written anew from its saved rows when patches reach half of it. Once that has doubled a window's room, batches come
+[ever less often](following-changes.md#roll-ups). Erasure will have to delete replaced rows and old pages too.
+
+## Which states are stored
+
+A finished count, exact sum, minimum or maximum is its own mergeable state, and mostly a column of the view already. So those cost little or no room, and no accumulator's format became durable.
+A sum of floating-point numbers is rounded when it is finished, and `DISTINCT` or an exact percentile is as large as the records. Such views read the touched groups again, as do `first`, `last` and sketches.
+That is a seek if the group is the table's key, and otherwise a scan of the window. Groups that `HAVING` leaves out are not stored, or an alarm would keep every meter for years.
+
+## Counting each change once
+
+A result has all changes through one restatement, and perhaps later ones.
+
+| option | |
+|---|---|
+| Always read the touched groups again | Needs no count at all, but one late reading scans a district's month |
+| Store each partition's count of changes in the head | 640 counts for each window, and each shard or slice of it stands at other counts |
+| **Store the last restatement that the states may count** | Chosen. Four bytes, found by a survey after the window is computed. Changes up to it are read again, and later ones are added |
+
+A group that changes without rest would be read again for ever, since each read meets later changes. So the same pull gets those from the change logs, and they are subtracted. That fails if one of them equals
+the group's extreme, and the window's touched groups are then read once more.
+
+## Figures
+
+Three nodes of 700 MiB shared four cores of a busy machine. These are single runs, with 14 daily windows of a million meters.
+
+| | pages | rows |
+|---|--:|--:|
+| One meter's 14 days, median of 20 | 498 ms | 7 ms |
+| The same just after saving, before the rows are flushed | 595 ms | 25 ms |
+| CPU for one late record, above the idle nodes', in four tries | 35 to 421 ms | 39 to 74 ms |
+| CPU to compute and save a sum and a maximum | 4.6 s | 8.5 s |
+| Saving `last()` | No window in 50 s | Four windows in 4.3 s |
+
+Saving costs more, since each row is now a record on three replicas. With 10,000 meters, a late record's cost was lost in the noise of about 20 ms. A test counts one row written and no record scanned.
+
+A reader's condition on keys also becomes part of the filter when old windows are computed. One feeder of 1,000, over six hours of a five-minute window that slides by 10 s, took 0.63 to 0.99 s of CPU, and now 0.06 to 0.07 s.
+
+## Wrong guesses
+
+- The slow saving was blamed on the pages. It was as slow with rows. A day's records had one time and did not fit, so the pull was cut down to 100 ms, and the rest of the day was pulled in such steps.
+  A pane with too many groups is now sliced by group at once, and a span grows again.
+- The change logs were taken to hold all that the clock restates. A restatement that 0.4.0 left unfinished is in none, and its window stayed as it was. The clock now names the last such restatement.
+- A saver could start before the upgrade had added the columns. It now waits, and a writer refuses a table without them.
