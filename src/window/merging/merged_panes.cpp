@@ -63,10 +63,10 @@ void MergedPanes::thin_before(Timestamp edge) {
 }
 
 // A small delta is not joined with a large pane, so neither this nor a follower's copy grows with the groups.
-void MergedPanes::patch(std::span<const PackedPane> deltas, Timestamp sealed_through) {
-  store_.patch(deltas);
+void MergedPanes::join_patches(const Edit& edit, Timestamp sealed_through) {
   std::set<Timestamp> starts;
-  for (const PackedPane& delta : deltas) starts.insert(delta.range.begin);
+  for (const PackedPane& delta : edit.deltas) starts.insert(delta.range.begin);
+  for (const Removal& removal : edit.removals) starts.insert(removal.stretch.begin);
   for (const Timestamp start : starts) {
     store_.compact(intersection(set_->between_edges(start), {.end = sealed_through}),
                    {.only_like_sizes = true, .in_any_order = true});
@@ -88,19 +88,22 @@ MergedPanes::Applied MergedPanes::apply(Edit edit, size_t spare_bytes, bool may_
   uint64_t change_count = 0;
   for (const auto& [partition, position] : edit.status.changes.positions) change_count += position.count;
   for (PackedPane& pane : edit.deltas) pane.changes = change_count;
+  for (Removal& removal : edit.removals) removal.removed.changes = change_count;
   for (PackedPane& pane : edit.added) {
     if (!edit.read_again.empty()) pane.changes = change_count;
   }
 
   SharedPanes unpatched;
-  if (!edit.deltas.empty()) {
+  if (!edit.deltas.empty() || !edit.removals.empty()) {
     if (std::exchange(may_renumber, false)) store_.collect_garbage();
     unpatched = store_.snapshot();
-    patch(edit.deltas, before.end);
+    store_.patch(edit.deltas);
   }
   store_.erase({.begin = edit.dropped_from});
   for (const TimeRange range : edit.read_again.list) store_.erase(range);
   store_.add(edit.added);
+  store_.remove(edit.removals);
+  join_patches(edit, before.end);
   for (const TimeRange range : edit.read_again.list) store_.compact(range, {});
   const bool is_replaced = edit.kind == kStart || !edit.read_again.empty();
   if (is_replaced) {

@@ -42,13 +42,14 @@ class MergedPanes {
   }
 
   const PaneSnapshot& holding() const { return holding_; }
+  const PaneStore& store() const { return store_; }
   // Keeps as much history as `spare_bytes` holds, beyond what open windows need. Panes that take more
   // are thinned, if they can be. Groups keep their numbers unless it `may_renumber`, or the set starts anew.
   Applied apply(Edit edit, size_t spare_bytes, bool may_renumber);
 
  private:
   Timestamp history_from(size_t spare_bytes) const;
-  void patch(std::span<const PackedPane> deltas, Timestamp sealed_through);
+  void join_patches(const Edit& edit, Timestamp sealed_through);
   bool is_worth_thinning(Timestamp edge, size_t spare_bytes) const;
   void thin_before(Timestamp edge);
 

@@ -485,6 +485,7 @@ void PullPlanner::absorb_changes(Progress& progress, const Round& round, const P
   progress.owed = goes_forward ? changes.stale : progress.owed.within(edit.sealed);
   edit.may_thin = progress.may_be_thinned && changes.stale.empty();
   edit.deltas = std::move(found.deltas);
+  edit.removals = std::move(found.removals);
   edit.read_again = asked.held.stale;
   edit.status = status_of(progress);
 }

@@ -81,6 +81,7 @@ struct Edit {
   std::vector<PackedPane> deltas;  // Of the panes that were sealed already.
   TimeRanges read_again;           // `added` replace those of these stretches.
   bool may_thin = false;
+  std::vector<Removal> removals;
 };
 
 class PullPlanner {

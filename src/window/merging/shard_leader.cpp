@@ -5,6 +5,7 @@
 #include "base/stoppable.h"
 #include "window/definition/marks.h"
 #include "window/definition/variants.h"
+#include "window/merging/removals.h"
 #include "window/source/survey.h"
 
 namespace millrace::window {
@@ -326,6 +327,8 @@ Task<> ShardLeader::run_round(PullPlanner::Round round) {
       set->second->processor_time += pulled->sets[i].processor_time;
   }
   if (pulled) refuse_excess(round, *pulled);
+  if (pulled && pulled->missing.empty() && pulled->is_consistent)
+    co_await settle_removals(round.pull, pulled);
   std::vector<Edit> edits = merger_.absorb(round, std::move(pulled), moment());
   log_set_.set_missing(merger_.missing());
   const bool is_seal = round.pull.terms.purpose == PullTerms::Purpose::kSeal;
@@ -339,6 +342,31 @@ Task<> ShardLeader::run_round(PullPlanner::Round round) {
   co_await when_all(context_.runtime, std::move(tasks));
   merger_.end(round, moment());
   wake();
+}
+
+Task<> ShardLeader::settle_removals(const Pull& asked, Result<Pulled>& pulled) {
+  const auto plan = [&](SharedSet set, size_t i) -> Task<> {
+    const Turns::Turn turn = co_await set->edits.take();
+    pulled->sets[i] = co_await offload(
+        context_.runtime, asked.terms.priority,
+        timed(set->cost, SetCost::Work::kMerging,
+              [panes = set->panes, one = asked.sets[i], found = std::move(pulled->sets[i])]() mutable {
+                plan_removals(*panes, one, found);
+                return std::move(found);
+              }));
+  };
+  std::vector<Task<>> plans;
+  for (size_t i = 0; i < asked.sets.size(); ++i) {
+    const auto set = sets_.find(asked.sets[i].set->id);
+    if (set != sets_.end() && !pulled->sets[i].changes.removed.empty()) plans.push_back(plan(set->second, i));
+  }
+  if (plans.empty()) co_return;
+  try {
+    co_await when_all(context_.runtime, std::move(plans));
+    co_await read_lost_cells(context_, asked, *pulled);
+  } catch (const Error& error) {
+    pulled = std::unexpected(error);
+  }
 }
 
 Task<> ShardLeader::apply(SharedSet set, Edit edit) {

@@ -91,6 +91,7 @@ class ShardLeader {
   Task<> run_round(PullPlanner::Round round);
   Task<Result<Pulled>> pull_for(const PullPlanner::Round& round);
   void refuse_excess(const PullPlanner::Round& round, Pulled& pulled) const;
+  Task<> settle_removals(const Pull& asked, Result<Pulled>& pulled);
   Task<> apply(SharedSet set, Edit edit);
   Task<> publish_finals(Set& set);
   Task<> publish_soon(SharedSet set);

@@ -2,6 +2,8 @@
 
 #include "column/builder.h"
 #include "column/flags.h"
+#include "expr/group_table.h"
+#include "lsm/rows/keys.h"
 
 namespace millrace::window {
 namespace {
@@ -53,7 +55,49 @@ class ChangeCursor final : public lsm::Cursor {
   size_t next_ = 0;
 };
 
+// The rows that some entries add, or remove.
+struct Side {
+  Side(const LoggedRows& logged, bool removes, std::span<const uint32_t> key, expr::GroupTable& known)
+      : rows(logged.types) {
+    for (const partition::LoggedChanges& entry : logged.entries) {
+      rows.append(removes ? entry.decode_removed(logged.types) : entry.decode_rows(logged.types));
+      moments.resize(rows.size(), 2 * entry.count + (removes ? 0 : 1));
+      for (const TimeRange times : removes ? entry.removed_times : std::vector{entry.extent})
+        extent = lsm::hull(extent, times);
+    }
+    if (rows.size() > 0) known.assign(lsm::project(rows.view(), key), keys);
+  }
+
+  // Those whose moment is that of their key.
+  partition::LoggedChanges at(std::span<const uint64_t> moment_of_key) const {
+    const Rows kept =
+        rows_where(keys.size(), [&](size_t row) { return moments[row] == moment_of_key[keys[row]]; });
+    return {.extent = extent, .rows = to_bytes(rows.view().take(kept))};
+  }
+
+  BatchBuilder rows;
+  Rows keys;
+  std::vector<uint64_t> moments;  // They order what befell one key, which is all in one partition.
+  TimeRange extent = lsm::kNoTime;
+};
+
 }  // namespace
+
+void cancel_out(LoggedRows& added, LoggedRows& removed, std::span<const uint32_t> key) {
+  expr::GroupTable known(types_of(lsm::project(BatchBuilder(added.types).view(), key)));
+  const Side came(added, false, key, known);
+  const Side went(removed, true, key, known);
+  std::vector<uint64_t> first(known.size(), UINT64_MAX);
+  std::vector<uint64_t> last(known.size());
+  for (const Side* side : {&came, &went}) {
+    for (size_t row = 0; const uint32_t one : side->keys) {
+      first[one] = std::min(first[one], side->moments[row]);
+      last[one] = std::max(last[one], side->moments[row++]);
+    }
+  }
+  added.entries = {came.at(last)};
+  removed.entries = {went.at(first)};
+}
 
 std::unique_ptr<lsm::Cursor> scan(std::shared_ptr<const LoggedRows> rows, const lsm::ScanSpec& spec,
                                   uint32_t event_time) {

@@ -39,6 +39,13 @@ PackedPane pack(TimeRange range, uint64_t records, const Batch& keys, std::span<
 
 }  // namespace
 
+Batch unpack_cells(const PackedPane& pane, std::span<Accumulator> states) {
+  Reader in(pane.cells);
+  Batch keys = Batch::decode(in);
+  for (Accumulator& state : states) state.load(in);
+  return keys;
+}
+
 std::vector<Rows> by_shard(const PaneSetDef& def, const Batch& keys, uint32_t shard_count) {
   std::vector<uint64_t> hashes(keys.rows);
   for (size_t key = 0; key < def.keys.size(); ++key) expr::mix_value_hashes(keys.columns[key], hashes);
@@ -130,30 +137,105 @@ SharedPane PaneStore::completed(Pane pane, std::vector<Accumulator> states) {
 }
 
 void PaneStore::add(std::span<const PackedPane> packed) {
-  for (const PackedPane& pane : packed) insert(pane);
+  for (const PackedPane& pane : packed) insert(unpack(pane));
 }
 
 void PaneStore::patch(std::span<const PackedPane> packed) {
   ++patch_count_;
   last_patch_.clear();
-  for (const PackedPane& pane : packed) last_patch_.push_back(insert(pane));
+  for (const PackedPane& pane : packed) last_patch_.push_back(insert(unpack(pane)));
   std::ranges::sort(last_patch_, {}, start_of);
 }
 
-SharedPane PaneStore::insert(const PackedPane& packed) {
+void PaneStore::remove(std::span<const Removal> removals) {
+  // A sketch has no negative counts.
+  const bool can_negate =
+      std::ranges::count(set_->def.states, expr::State::Kind::kQuantileSketch, &expr::State::kind) == 0;
+  for (const Removal& removal : removals) {
+    const SharedPane removed = unpack(removal.removed);
+    last_patch_.push_back(negated(*removed));
+    if (removed->groups.empty() || (can_negate && removal.dropped.rows == 0)) {
+      insert(last_patch_.back());
+    } else {
+      rewrite(removal, *removed);
+    }
+  }
+  std::ranges::sort(last_patch_, {}, start_of);
+}
+
+// States that cannot be negative are empty.
+SharedPane PaneStore::negated(const Pane& pane) {
+  std::vector<Accumulator> states = empty_states_;
+  for (size_t i = 0; i < states.size(); ++i) {
+    const expr::State& state = states[i].state();
+    states[i].grow(pane.groups.size());
+    if (state.invertible() && state.kind != expr::State::Kind::kQuantileSketch)
+      states[i].subtract((*pane.states)[i]);
+  }
+  return completed(
+      {.range = pane.range, .records = -pane.records, .groups = pane.groups, .changes = pane.changes},
+      std::move(states));
+}
+
+// It counts no records.
+SharedPane PaneStore::only(const Pane& pane, const std::function<bool(uint32_t group)>& keeps) {
+  const Rows kept = rows_where(pane.groups.size(), [&](size_t cell) { return keeps(pane.groups[cell]); });
+  Pane part{.range = pane.range, .groups = expr::gather(pane.groups, kept)};
+  std::vector<Accumulator> states = empty_states_;
+  for (size_t state = 0; state < states.size() && !kept.empty(); ++state)
+    states[state] = (*pane.states)[state].take(pane.is_dense ? part.groups : kept);
+  return completed(std::move(part), std::move(states));
+}
+
+void PaneStore::rewrite(const Removal& removal, const Pane& removed) {
+  Rows dropped;
+  if (removal.dropped.rows > 0) groups_.find(removal.dropped, dropped);
+  std::ranges::sort(dropped);
+  const auto is_dropped = [&](uint32_t group) { return std::ranges::binary_search(dropped, group); };
+
+  uint64_t records = -removed.records;
+  uint64_t changes = removed.changes;
+  std::vector<SharedPane> parts;
+  for (const SharedPane& pane : starting_in(panes_, removal.stretch)) {
+    records += pane->records;
+    changes += pane->changes;
+    parts.push_back(only(*pane, std::not_fn(is_dropped)));
+  }
+  for (const PackedPane& pane : removal.read_again) parts.push_back(only(*unpack(pane), is_dropped));
+  invariant(!parts.empty(), "removed records were in some pane");
+
+  Pane whole = *join(parts);
+  std::vector<Accumulator> states = *whole.states;
+  const SharedPane rest = only(removed, std::not_fn(is_dropped));
+  Rows cell_of(groups_.size());
+  for (uint32_t cell = 0; const uint32_t group : whole.groups)
+    cell_of[group] = whole.is_dense ? group : cell++;
+  const Rows cells = expr::gather(cell_of, rest->groups);
+  for (size_t i = 0; i < states.size() && !cells.empty(); ++i) {
+    if (states[i].state().invertible()) states[i].subtract((*rest->states)[i], cells);
+  }
+  whole.records = records;
+  whole.changes = changes;
+  whole.id = 0;
+  erase(removal.stretch);
+  insert(completed(std::move(whole), std::move(states)));
+  if (!dropped.empty() && !std::ranges::all_of(set_->def.states, &expr::State::can_undo_merges))
+    start_new_generation();
+}
+
+SharedPane PaneStore::insert(SharedPane pane) {
+  return *panes_.insert(std::ranges::upper_bound(panes_, start_of(pane), {}, start_of), pane);
+}
+
+SharedPane PaneStore::unpack(const PackedPane& packed) {
   Pane pane{.range = packed.range,
             .records = packed.records,
             .error = packed.error,
             .changes = packed.changes,
             .id = packed.id};
   std::vector<Accumulator> states = empty_states_;
-  if (packed.cell_count > 0) {
-    Reader in(packed.cells);
-    groups_.assign(Batch::decode(in), pane.groups);
-    for (Accumulator& state : states) state.load(in);
-  }
-  return *panes_.insert(std::ranges::upper_bound(panes_, packed.range.begin, {}, start_of),
-                        completed(std::move(pane), std::move(states)));
+  if (packed.cell_count > 0) groups_.assign(unpack_cells(packed, states), pane.groups);
+  return completed(std::move(pane), std::move(states));
 }
 
 void PaneStore::erase(TimeRange range) {

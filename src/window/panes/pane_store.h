@@ -25,6 +25,19 @@ struct PackedPane {
   PaneId id = 0;
 };
 
+// Its keys. `states` are the set's, and get its cells. It must have some.
+Batch unpack_cells(const PackedPane& pane, std::span<expr::Accumulator> states);
+
+// Records that the panes of one stretch between edges are to lose. See removal.h.
+struct Removal {
+  TimeRange stretch;
+  PackedPane removed;
+  Batch dropped;                       // The keys of the cells from which it cannot be subtracted.
+  Batch lost;                          // Those of them that may have other records,
+  std::vector<PackedPane> read_again;  // and their new cells, among others.
+  uint64_t records_before = 0;         // Of the stretch.
+};
+
 // A pane's cells by shard. Every part has the whole pane's count of records, and its error.
 using SplitPane = std::vector<PackedPane>;
 
@@ -96,6 +109,8 @@ class PaneStore {
   void add(std::span<const PackedPane> packed);
   // Likewise, to stretches that sliders may have summed. It takes time in proportion to these records.
   void patch(std::span<const PackedPane> packed);
+  // As part of the last patch. Unless it drops cells, that too takes time in proportion to these records.
+  void remove(std::span<const Removal> removals);
   // Drops the panes that start in `range`.
   void erase(TimeRange range);
   void start_new_generation() { ++generation_; }
@@ -115,9 +130,14 @@ class PaneStore {
   void collect_garbage();
 
   SharedPanes snapshot() const;
+  const expr::GroupTable& groups() const { return groups_; }
 
  private:
-  SharedPane insert(const PackedPane& packed);
+  SharedPane unpack(const PackedPane& packed);
+  SharedPane insert(SharedPane pane);
+  SharedPane negated(const Pane& pane);
+  SharedPane only(const Pane& pane, const std::function<bool(uint32_t group)>& keeps);
+  void rewrite(const Removal& removal, const Pane& removed);
   SharedPane completed(Pane pane, std::vector<expr::Accumulator> states);
   SharedPane join(std::span<const SharedPane> parts);
   std::vector<expr::Accumulator> dense_sum(std::span<const SharedPane> parts) const;

@@ -117,6 +117,7 @@ Task<PaneCache::Reading> PaneCache::read(const PullPanes& request, PullPanes::Re
   // A leader that has been deposed may not know it yet.
   for (const PanesWanted& set : request.sets)
     reply.is_consistent &= !is_ahead_of(set.held.positions, views.served);
+  if (terms.as_of) reply.is_consistent &= kept_.go_back(terms.table, *terms.as_of, views.served);
   co_return {asked_at, std::move(views.served)};
 }
 
@@ -297,8 +298,13 @@ Task<> PaneCache::add_deltas(const PullPanes& request, std::span<const Known> se
     if (!found[i].is_too_much)
       deltas.add(*sets[i].set, sets[i].compiled_set, request.sets[i], sealed[i], found[i]);
   }
+  // Another leader's records may spoil a cell that has some of these too.
+  if (std::ranges::any_of(reading.views, [](const auto& view) { return view.header.change_count > 0; }))
+    kept_.keep(terms.table, reading.views);
   if (deltas.passes().empty()) co_return;
   try {
+    if (auto netting = deltas.netting())
+      co_await offload(context_.runtime, terms.priority, std::move(netting));
     co_await scan(terms.table, deltas.passes(), reading.views, terms.priority, terms.is_apart);
   } catch (const Error& error) {
     throw for_caller(error);

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "window/definition/turns.h"
+#include "window/source/kept_snapshots.h"
 #include "window/source/local_panes.h"
 
 namespace millrace::window {
@@ -126,6 +127,7 @@ class PaneCache {
   const Context& context_;
   std::map<Key, std::vector<SharedEntry>> entries_;
   std::list<Seal> sealing_;
+  KeptSnapshots kept_{context_.runtime};
   Turns long_scans_;
   Turns long_scans_apart_;
   size_t scans_apart_ = 0;

@@ -47,7 +47,8 @@ const Deltas::Logged& Deltas::logged_after(const ChangePositions& positions) {
   const auto [place, is_new] = logged_.try_emplace(positions);
   Logged& logged = place->second;
   if (!is_new) return logged;
-  auto rows = std::make_shared<LoggedRows>(LoggedRows{.types = types_});
+  logged.rows = std::make_shared<LoggedRows>(LoggedRows{.types = types_});
+  logged.removed = std::make_shared<LoggedRows>(*logged.rows);
   for (const auto& [partition, position] : positions) {
     const partition::Snapshot& view = view_of(views_, partition);
     std::optional<partition::ChangedRows> changed = view.change_log.after(position.count);
@@ -57,19 +58,20 @@ const Deltas::Logged& Deltas::logged_after(const ChangePositions& positions) {
       continue;
     }
     for (const TimeRange times : changed->marked) logged.marked.add(times);
-    for (const partition::LoggedChanges& entry : changed->removing) {
-      for (const TimeRange times : entry.removed_times) logged.marked.add(times);
+    for (partition::LoggedChanges& entry : changed->removing) {
+      for (const TimeRange times : entry.removed_times) logged.removed_times.add(times);
+      logged.removed->entries.push_back(std::move(entry));
     }
     for (partition::LoggedChanges& entry : changed->logged)
-      logged.times.add(rows->entries.emplace_back(std::move(entry)).extent);
+      logged.times.add(logged.rows->entries.emplace_back(std::move(entry)).extent);
   }
-  logged.rows = std::move(rows);
   return logged;
 }
 
 void Deltas::add(const PaneSet& set, const SharedCompiledPaneSet& compiled_set, const PanesWanted& wanted,
                  std::span<const SealedAt> sealed, PanesFound& found) {
-  const auto add_pass = [&](TimeRange range, std::vector<PackedPane>& panes, const Logged* logged) -> Pass& {
+  const auto add_pass = [&](TimeRange range, std::vector<PackedPane>& panes,
+                            const TimeRanges* logged) -> Pass& {
     Pass pass{compiled_set, range, {}, cuts_for(set, range), shard_.count};
     pass.is_unprivileged = wanted.is_unprivileged;
     return jobs_.emplace_back(std::move(pass), &set, &found, &panes, logged).pass;
@@ -79,10 +81,14 @@ void Deltas::add(const PaneSet& set, const SharedCompiledPaneSet& compiled_set, 
     for (const TimeRange range : ranges.list) {
       const Logged& logged = logged_after(positions);
       mark(set, logged.marked.within(range), found.changes);
-      if (!logged.times.overlaps(range)) continue;
-      Pass& pass = add_pass(range, panes, &logged);
-      pass.logged = logged.rows;
-      for (const auto& [partition, position] : positions) pass.after[partition] = position.count;
+      for (const auto& [rows, times, into] :
+           {std::tuple(logged.rows, &logged.times, &panes),
+            {logged.removed, &logged.removed_times, &found.changes.removed}}) {
+        if (!times->overlaps(range)) continue;
+        Pass& pass = add_pass(range, *into, times);
+        pass.logged = rows;
+        for (const auto& [partition, position] : positions) pass.after[partition] = position.count;
+      }
     }
   };
 
@@ -108,6 +114,17 @@ void Deltas::add(const PaneSet& set, const SharedCompiledPaneSet& compiled_set, 
   }
 }
 
+std::function<void()> Deltas::netting() const {
+  std::vector<Logged> correcting;
+  for (const auto& [positions, logged] : logged_) {
+    if (!logged.removed->entries.empty()) correcting.push_back(logged);
+  }
+  if (correcting.empty()) return nullptr;
+  return [correcting, key = key_] {
+    for (const Logged& logged : correcting) cancel_out(*logged.rows, *logged.removed, key);
+  };
+}
+
 std::vector<Pass*> Deltas::passes() {
   std::vector<Pass*> passes;
   passes.reserve(jobs_.size());
@@ -121,7 +138,7 @@ void Deltas::finish() {
     if (!pass.is_too_much) {
       for (SplitPane& pane : pass.panes) panes->push_back(std::move(pane[shard_.index]));
     } else if (logged != nullptr && !pass.is_slow) {
-      mark(*set, logged->times.within(pass.range), found->changes);
+      mark(*set, logged->within(pass.range), found->changes);
     } else {
       *found = {.is_too_much = true, .is_slow = pass.is_slow};
     }

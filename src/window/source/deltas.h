@@ -22,25 +22,29 @@ bool is_ahead_of(const ChangePositions& positions, std::span<const partition::Sn
 void note_corrections(const PaneSet& set, std::span<const partition::Snapshot> views,
                       std::span<SplitPane> panes);
 
-// The deltas of one answer: add() its sets, run the passes(), and finish(). It does no I/O.
+// The deltas of one answer: add() its sets, run the netting() and the passes(), and finish(). It does no I/O.
 class Deltas {
  public:
   // `views` must outlive it.
   Deltas(const partition::TableDef& table, Shard shard, std::span<const partition::Snapshot> views)
-      : types_(types_of(table.schema)), shard_(shard), views_(views) {}
+      : types_(types_of(table.schema)), key_(table.key), shard_(shard), views_(views) {}
 
   // `found` has the panes that `wanted` asks to seal, which the leader sealed as `sealed` says. It must stay
   // in place.
   void add(const PaneSet& set, const SharedCompiledPaneSet& compiled_set, const PanesWanted& wanted,
            std::span<const SealedAt> sealed, PanesFound& found);
+  // Work for a worker, or null. See cancel_out().
+  std::function<void()> netting() const;
   std::vector<Pass*> passes();
   void finish();
 
  private:
   // What the partitions have logged after some positions.
   struct Logged {
-    std::shared_ptr<const LoggedRows> rows;
+    std::shared_ptr<LoggedRows> rows;
     TimeRanges times;  // Of those rows.
+    std::shared_ptr<LoggedRows> removed;
+    TimeRanges removed_times;
     TimeRanges marked;
   };
 
@@ -49,12 +53,13 @@ class Deltas {
     const PaneSet* set;
     PanesFound* found;
     std::vector<PackedPane>* panes;  // In that.
-    const Logged* logged;            // Null if the pass reads stored records.
+    const TimeRanges* logged;        // The times of its rows. Null if the pass reads stored records.
   };
 
   const Logged& logged_after(const ChangePositions& positions);
 
   std::vector<Type> types_;
+  std::vector<uint32_t> key_;
   Shard shard_;
   std::span<const partition::Snapshot> views_;
   std::map<ChangePositions, Logged> logged_;  // Sets mostly agree, and then share a scan.

@@ -40,13 +40,16 @@ struct HeldPanes {
 struct ChangesFound {
   void add(ChangesFound other) {
     std::ranges::move(other.deltas, std::back_inserter(deltas));
+    std::ranges::move(other.removed, std::back_inserter(removed));
     marked.add(other.marked);
     positions.merge(other.positions);
     last = std::max(last, other.last);
     seal = std::min(seal, other.seal);
   }
 
-  std::vector<PackedPane> deltas;  // The records that the held panes have gained.
+  std::vector<PackedPane> deltas;   // The records that the held panes have gained.
+  std::vector<PackedPane> removed;  // And those that they, or the newly sealed ones, have lost.
+  std::vector<Removal> removals;    // What a merger makes of those.
   // Whole stretches between edges, held or newly sealed, that have changed in a way which no delta tells.
   TimeRanges marked;
   ChangePositions positions;    // That all the panes then have.
@@ -79,6 +82,7 @@ struct PanesFound {
     size_t bytes = 0;
     for (const PackedPane& pane : panes) bytes += pane.cells.size();
     for (const PackedPane& pane : changes.deltas) bytes += pane.cells.size();
+    for (const PackedPane& pane : changes.removed) bytes += pane.cells.size();
     return bytes;
   }
 
@@ -127,6 +131,7 @@ struct PullTerms {
       kept_sets;           // With a refresh: all that the merger has, in order. Others need no filling.
   bool is_apart = false;   // The pull is of one set, whose expressions may take any time.
   uint32_t last_loss = 0;  // That the merger knows of. Leaders keep no panes across one.
+  std::optional<ChangePositions> as_of;  // With kOnce: see KeptSnapshots.
 };
 
 // One shard of some pane sets, combined over the partitions that the node leads.

@@ -221,7 +221,8 @@ Task<PullPanes::Reply> gather(const Context& context, Pull request, std::vector<
   std::vector<PanesFound> sets = co_await offload(
       context.runtime, request.terms.priority, [request, sets = std::move(pulled.sets)]() mutable {
         for (size_t i = 0; i < sets.size(); ++i) {
-          for (std::vector<PackedPane>* panes : {&sets[i].panes, &sets[i].changes.deltas}) {
+          for (std::vector<PackedPane>* panes :
+               {&sets[i].panes, &sets[i].changes.deltas, &sets[i].changes.removed}) {
             if (panes->size() > 1) *panes = combined(request.sets[i].set, *panes);
           }
         }

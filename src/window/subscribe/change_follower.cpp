@@ -190,7 +190,11 @@ Task<> ChangeFollower::send_rows_before(Timestamp end, Restatement& restatement)
 
 Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
   if (is_empty(view_->windows.trimmed(ends))) co_return;
-  HistoryWalk walk{ends.begin - 1us, ends.end - 1us, {number, sender_.sends_rows()}, Backlog::Lane::kChanges};
+  const TimeRange newest = sent_even_if_empty(ends, view_->windows);
+  if (const TimeRange older{ends.begin, newest.begin}; !is_empty(view_->windows.trimmed(older)))
+    co_await sender_.send_changed(view_->windows.covered_by(older), ends.begin - 1us);
+  HistoryWalk walk{
+      ends.begin - 1us, ends.end - 1us, {number, sender_.sends_rows(), newest}, Backlog::Lane::kChanges};
   walk.send = [this](SharedWindowVersion window_version) -> Task<> {
     const Timestamp end = window_version->result.window.end;
     const bool is_large = window_version->is_paged() || window_version->result.rows.rows > Event::kRowsMax;

@@ -6,9 +6,6 @@
 namespace millrace::window {
 namespace {
 
-// Nobody knows which windows had the records that a loss took, so this many are announced even if empty.
-constexpr int kEmptyWindowsMax = 10'000;
-
 // The windows that end later have no final any more.
 Timestamp least_watermark(uint32_t restated, const partition::RestatementLog& log) {
   Timestamp least = kEndOfTime;
@@ -20,8 +17,7 @@ Timestamp least_watermark(uint32_t restated, const partition::RestatementLog& lo
 
 // Those of the windows that end in `ends` which are sent even if they are empty.
 TimeRange worth_announcing(TimeRange ends, const Windows& windows, std::optional<Timestamp> from) {
-  const Timestamp newest = ends.end - kEmptyWindowsMax * windows.spec().slide;
-  return intersection(ends, {.begin = std::max(newest, from.value_or(kBeginningOfTime) + 1us)});
+  return intersection(sent_even_if_empty(ends, windows), {.begin = from.value_or(kBeginningOfTime) + 1us});
 }
 
 // The subscriber may have had these, and would otherwise keep their lost rows. Only those that end after

@@ -258,7 +258,14 @@ void ClusterTest::expect_finals(const TestView& view, Timestamp after) {
   const Told& subscriber = told[view.def->id];
   EXPECT_TRUE(world->run_until([&] { return subscriber.final_through >= closed; }, 5s))
       << view.def->name << " " << (subscription_error ? subscription_error->message() : "");
-  EXPECT_EQ(subscriber.closed(), view.model.results(records, {after + 1us, closed + 1us})) << view.def->name;
+  std::map<Timestamp, Lines> got = subscriber.closed();
+  std::map<Timestamp, Lines> expected = view.model.results(records, {after + 1us, closed + 1us});
+  // Only the windows that differ are printed.
+  std::erase_if(got, [&](const auto& window) {
+    const auto same = expected.find(window.first);
+    return same != expected.end() && same->second == window.second && expected.erase(window.first) > 0;
+  });
+  EXPECT_EQ(got, expected) << view.def->name;
 }
 
 }  // namespace millrace::window

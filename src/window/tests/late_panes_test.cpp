@@ -1,4 +1,5 @@
 // Panes count each late record once, whatever fails meanwhile, and read nothing else again for it.
+#include "feed/edit.h"
 #include "partition/clock/client.h"
 #include "window/tests/cluster.h"
 
@@ -33,6 +34,31 @@ class LatePanes : public ClusterTest {
     write(late, {});
   }
 
+  // Deletes the record, if there is no `replacement`. Only this changes it, so a stale edit was applied
+  // before.
+  void edit(size_t place, const std::optional<Record>& replacement) {
+    feed::Edits edits{batch_of(std::array{records[place]})};
+    if (replacement) edits.replacements = batch_of(std::array{*replacement});
+    while (world->run(feed::edit(*router, table, edits, router->runtime().now() + 50s)).outcomes[0] >
+           feed::EditOutcome::kStale) {
+    }
+    records[place] = replacement.value_or(records.back());
+    if (!replacement) records.pop_back();
+  }
+
+  void correct_some(size_t count, Timestamp from) {
+    sim::Random& random = world->random();
+    for (size_t tries = 0; count > 0 && tries < 1000 && !records.empty(); ++tries) {
+      const size_t place = random.below(records.size());
+      if (records[place].time < from) continue;
+      Record other = random_record(random, records[place].time);
+      other.meter = records[place].meter;
+      edit(place, other);
+      if (random.below(3) == 0) edit(place, std::nullopt);
+      --count;
+    }
+  }
+
   void expect_read(const TestView& view, TimeRange ends) {
     std::map<Timestamp, Lines> got;
     for (const WindowResult& result : read(0, {.view = view.def, .ends = ends}))
@@ -45,7 +71,7 @@ class LatePanes : public ClusterTest {
     std::map<std::string, int64_t> costs;
     const auto add = [&](size_t node, int64_t sign, std::map<std::string, int64_t>& sums) {
       for (const char* name : {"records_scanned", "changes_scanned", "cells_merged", "groups_restated",
-                               "bytes_copied", "recomputations", "stale_rereads"})
+                               "bytes_copied", "recomputations", "stale_rereads", "cells_read_again"})
         sums[name] += sign * nodes[node].machine->runtime().metrics()[fmt::format("window_{}_total", name)];
     };
     std::vector<std::map<std::string, int64_t>> by_node(nodes.size());
@@ -128,7 +154,7 @@ class LatePanesBySeed : public LatePanes, public testing::WithParamInterface<int
   Duration started_at_{};
   std::optional<size_t> victim_;
 };
-INSTANTIATE_TEST_SUITE_P(, LatePanesBySeed, testing::Range(0, 24));
+INSTANTIATE_TEST_SUITE_P(, LatePanesBySeed, testing::Range(0, 40));
 
 TEST_P(LatePanesBySeed, ReadsAndSubscribersAgreeWithTheModel) {
   form_for_late(GetParam() % 2 == 0 ? 3 : 6, GetParam());
@@ -148,6 +174,7 @@ TEST_P(LatePanesBySeed, ReadsAndSubscribersAgreeWithTheModel) {
     feed_for(random.below(4) * 500ms);
     const Timestamp sealed = watermark();
     write_late(random.below(4), sealed, random.below(2) == 0 ? 15s : 100s);
+    if (GetParam() >= 24) correct_some(random.below(5), sealed - 1min);
     world->run_for(random.below(3) * 20ms);
     disturb(from);
     if (random.below(2) == 0) continue;
@@ -200,6 +227,27 @@ TEST_F(LatePanes, ASubscriberThatKeepsUpGetsEachChangeAsRowsAndNoRecordIsReadAga
   EXPECT_EQ(costs.at("stale_rereads"), 0);
 }
 
+TEST_F(LatePanes, CorrectionsMakeNoPaneStale) {
+  form_for_late(6);
+  create({.window = {1min, 2s}, .keys = {"meter"}});
+  create({.window = {30s, 10s}, .keys = {"tariff", "district"}});
+  create({.window = {1min, 1min}});
+  write({}, kStart - 8s);
+  follow_changes(kStart);
+  feed_for(70s, 100);
+  const auto costs = cost_of([&] {
+    for (int step = 0; step < 60; ++step) {
+      feed_for(500ms, 100);
+      correct_some(8, watermark() - 30s);
+    }
+    world->run_for(10s);
+  });
+  for (const TestView& view : views) expect_finals(view, kStart);
+  EXPECT_GT(costs.at("cells_read_again"), 0);
+  EXPECT_EQ(costs.at("recomputations"), 0);
+  EXPECT_EQ(costs.at("stale_rereads"), 0);
+}
+
 class LatePanesByGroups : public LatePanes, public testing::WithParamInterface<int64_t> {};
 INSTANTIATE_TEST_SUITE_P(, LatePanesByGroups, testing::Values(100, 20'000));
 
@@ -226,6 +274,24 @@ TEST_P(LatePanesByGroups, OneLateRecordCostsTheSame) {
   for (const EventPtr& event : told[view.def->id].events) rows += event->rows.rows;
   EXPECT_EQ(rows, 3);
   write_meters(GetParam(), {begin + 1min, begin + 70s});
+  expect_finals(view);
+}
+
+TEST_P(LatePanesByGroups, ACorrectionThatLeavesTheMaximumReadsAndCopiesNextToNothing) {
+  form_for_late(3);
+  const TestView& view = create({.window = {30s, 10s}, .keys = {"meter"}});
+  const Timestamp begin = kStart - 1h;
+  write(std::vector<Record>{{7, begin + 35s, 1, "day", 5}}, begin);
+  follow_changes(begin);
+  write_meters(GetParam(), {begin, begin + 1min});
+  world->run_for(15s);
+  const auto costs = cost_of([&] {
+    edit(0, Record{7, begin + 35s, 1, "day", 3});
+    world->run_for(10s);
+  });
+  EXPECT_EQ(costs.at("records_scanned"), 0);
+  EXPECT_EQ(costs.at("groups_restated"), 3);
+  EXPECT_LT(costs.at("bytes_copied"), 1000 * std::ssize(table->shards));
   expect_finals(view);
 }
 
@@ -307,6 +373,7 @@ TEST_F(LatePanes, GatherersCombineDeltas) {
   feed_for(30s, 100);
   for (int round = 0; round < 4; ++round) {
     write_late(100, watermark(), 20s);
+    correct_some(10, watermark() - 20s);
     if (round == 2) nodes[7].machine->kill();
     feed_for(3s, 100);
   }

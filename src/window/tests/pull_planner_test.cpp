@@ -136,7 +136,7 @@ TEST_F(Decisions, NoSealWaitsForThatOfASlowSet) {
 
 // The answer of leaders whose first partition has had so many changes.
 PanesFound with_changes(uint64_t count, std::vector<PackedPane> deltas, TimeRanges marked = {}) {
-  return {.changes = {std::move(deltas), std::move(marked), {{0, {count}}}}};
+  return {.changes = {.deltas = std::move(deltas), .marked = std::move(marked), .positions = {{0, {count}}}}};
 }
 
 TEST_F(Decisions, ARestatementPullsOnlyTheChangesAfterThoseHeld) {

@@ -1,0 +1,29 @@
+// The snapshots from which a leader has lately sealed panes. The mergers may come back for the
+// cells that removed records have spoilt, and must get them from the same state of the partitions.
+#pragma once
+
+#include "window/source/protocol.h"
+
+namespace millrace::window {
+
+class KeptSnapshots {
+ public:
+  explicit KeptSnapshots(Runtime& runtime) : runtime_(runtime) {}
+
+  void keep(partition::TableId table, std::span<const partition::Snapshot> views);
+  // Replaces each of `views` that has had other changes than `positions` says. False if one is not kept.
+  bool go_back(partition::TableId table, const ChangePositions& positions,
+               std::span<partition::Snapshot> views) const;
+
+ private:
+  using Key = std::tuple<partition::TableId, partition::PartitionId, uint64_t>;  // With its change_count.
+  struct Kept {
+    partition::Snapshot view;
+    Timer expiry;
+  };
+
+  Runtime& runtime_;
+  std::map<Key, Kept> kept_;
+};
+
+}  // namespace millrace::window

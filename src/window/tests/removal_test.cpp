@@ -1,0 +1,118 @@
+// Panes that have lost records equal panes that never had them, for every kind of state.
+#include "window/panes/removal.h"
+
+#include <gtest/gtest.h>
+
+#include "column/flags.h"
+#include "lsm/rows/keys.h"
+#include "window/panes/slider.h"
+#include "window/tests/model.h"
+
+namespace millrace::window {
+namespace {
+
+using expr::AggregateCall;
+
+constexpr TimeRange kStretch{Timestamp(), Timestamp(10s)};
+
+std::vector<AggregateCall> aggregates() {
+  const expr::Expr load = col("load");
+  const expr::Expr half = expr::number("0.5");
+  return {{"count"},
+          {"count", {}, compare("load", ">", "50")},
+          {"sum", {load}},
+          {"sum", {expr::call("/", {expr::cast(load, expr::kNumeric), expr::number("4")})}},
+          {"stddev", {col("voltage")}},
+          {"max", {load}},
+          {"min", {col("tariff")}, compare("load", ">", "50")},
+          {.name = "last", .args = {load}, .order = {col("meter")}},
+          {.name = "count", .args = {col("tariff")}, .distinct = true},
+          {"approx_count_distinct", {load}},
+          {"approx_percentile", {load, half}},
+          {.name = "percentile_disc", .args = {half}, .order = {load}}};
+}
+
+std::vector<PackedPane> pane_of(const PaneSet& set, std::span<const Record> records) {
+  if (records.empty()) return {};
+  const Batch rows = batch_of(records);
+  expr::GroupTable table(set.def.key_types());
+  Rows groups;
+  table.assign({{rows.columns[set.def.keys[0].index]}, rows.rows}, groups);
+  std::vector<expr::Accumulator> states(set.def.states.begin(), set.def.states.end());
+  for (expr::Accumulator& state : states) {
+    state.grow(table.size());
+    state.update(rows, groups);
+  }
+  return split(set.def, kStretch, rows.rows, table.keys(), states, 1);
+}
+
+Slider slider_of(const PaneSet& set) { return {set, lsm::consecutive(set.def.states.size())}; }
+
+Lines totals(Slider& slider, const Panes& panes) {
+  slider.move_to(panes, kStretch);
+  Batch all = panes.keys;
+  for (uint32_t state = 0; state < panes.set->def.states.size(); ++state)
+    all.columns.push_back(slider.state(state).finish());
+  Lines lines =
+      lines_of(all.take(rows_where(all.rows, [&](size_t group) { return slider.presence()[group] > 0; })));
+  lines.push_back(std::to_string(panes.records_within(kStretch)));
+  return lines;
+}
+
+Lines totals(const SharedPaneSet& set, std::span<const PackedPane> panes) {
+  PaneStore store(set);
+  store.add(panes);
+  Slider slider = slider_of(*set);
+  return totals(slider, *store.snapshot());
+}
+
+TEST(Removals, LeaveThePanesOfTheRecordsThatRemain) {
+  const std::vector<AggregateCall> all = aggregates();
+  size_t subtracted = 0;
+  size_t read_again = 0;
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    sim::Random random(seed);
+    PaneSetDef def{.windows = {{10s, 10s}}, .keys = {col("district")}};
+    for (uint64_t left = 1 + random.below(2); left > 0; --left)
+      expr::plan_aggregate(all[random.below(all.size())], def.states, 0);
+    const auto set = std::make_shared<const PaneSet>(def);
+    std::vector<Record> records(10 + random.below(40));
+    for (int64_t meter = 0; Record& record : records) (record = random_record(random, {})).meter = meter++;
+    PaneStore store(set);
+    store.add(pane_of(*set, records));
+    Slider running = slider_of(*set);
+
+    while (records.size() > 2) {
+      totals(running, *store.snapshot());
+      std::swap(records[random.below(records.size())], records.back());
+      const std::vector<Record> removed(records.end() - 2, records.end());
+      records.resize(records.size() - 2);
+      std::vector<Record> added(removed.begin(), removed.begin() + static_cast<int>(random.below(3)));
+      for (Record& record : added) {
+        const Record other = random_record(random, {});
+        random.below(4) > 0 ? void(record.load = other.load) : void(record.district = other.district);
+        records.push_back(record);
+      }
+
+      const StretchPanes panes{.stored = kStretch, .deltas = pane_of(*set, added)};
+      Removal removal =
+          plan_removal(store, *store.snapshot(), kStretch, pane_of(*set, removed), panes).value();
+      ++(removal.lost.rows > 0 ? read_again : subtracted);
+      if (removal.lost.rows > 0) removal.read_again = pane_of(*set, records);
+      store.patch(panes.deltas);
+      store.remove(std::array{removal});
+      if (random.below(2) == 0) store.compact(kStretch, {.in_any_order = true});
+
+      const Lines expected = totals(set, pane_of(*set, records));
+      const SharedPanes left = store.snapshot();
+      ASSERT_EQ(totals(running, *left), expected);
+      ASSERT_EQ(totals(set, left->packed(left->list)), expected) << "as a follower has them";
+    }
+  }
+  EXPECT_GT(subtracted, 1000);
+  EXPECT_GT(read_again, 1000);
+}
+
+}  // namespace
+}  // namespace millrace::window
