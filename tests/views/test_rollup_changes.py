@@ -58,6 +58,8 @@ def test_saved_windows_equal_their_query_after_each_change(cluster: Cluster) -> 
     eventually(lambda: is_saved_and_right(node))
     for count in 1, 20, 5:
         insert(node, draw, count)
+        node.sql(f"UPDATE t SET kwh = kwh / 2, note = 'c' WHERE meter = {count}")
+        node.sql(f"DELETE FROM t WHERE meter = {count + 1} AND kwh < 70")
         eventually(lambda: is_saved_and_right(node))
 
 

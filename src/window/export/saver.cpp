@@ -160,6 +160,11 @@ class Savers::Saver {
         break;
       }
       co_await writer.finish(next.through);
+      // An earlier try may have saved one that has been emptied since.
+      EndSet altered;
+      altered.add(marks.restatements.changes.after(0), view_->windows);
+      altered = altered.within({ends.begin, std::min(ends.end, next.through + 1us)});
+      if (!altered.empty()) co_await void_stale(altered.ranges(), marks, {restated, next.through});
     }
     co_await report(next);
   }
@@ -253,7 +258,6 @@ class Savers::Saver {
       changed.add({.begin = std::min(loss.from, loss.watermark) + 1us});
     }
     co_await save_again(changed, marks, next.through, []() -> Task<> { co_return; });
-    co_await void_stale(changed.ranges(), marks, next);
     co_await report(next);
   }
 
@@ -270,6 +274,7 @@ class Savers::Saver {
       }
     }
     co_await writer.finish(through);
+    co_await void_stale(changed.ranges(), marks, {marks.restatements.done, through});
   }
 
   // If the clock and every partition were lost whole, so was the cutoff. It was then no later than the
@@ -284,7 +289,7 @@ class Savers::Saver {
     co_return intersection(ends, {.begin = first_whole_end(view_->windows, left ? left->begin : due)});
   }
 
-  // A loss can leave a saved window with no records at all, which no reader then comes across.
+  // A loss or a deletion can leave a saved window with no records at all, which no reader then comes across.
   Task<> void_stale(std::span<const TimeRange> changed, const ClockState& marks, SavedWindows next) {
     WindowWriter writer(context_, feeds_, view_, saved_in_);
     SavedReader reader(context_, view_, false);

@@ -8,6 +8,13 @@ std::optional<uint64_t> count_at(const partition::Snapshot& view, uint32_t resta
   return view.change_log.count_at(restatement);
 }
 
+// As if it had added them.
+partition::LoggedChanges removals_of(const partition::LoggedChanges& entry) {
+  TimeRange extent = entry.removed_times.front();
+  for (const TimeRange times : entry.removed_times) extent = hull(extent, times);
+  return {.count = entry.count, .extent = extent, .rows = entry.removed};
+}
+
 }  // namespace
 
 ChangesFound read_from_change_logs(Pass& pass, ChangesWanted wanted, const partition::TableDef& table,
@@ -26,11 +33,9 @@ ChangesFound read_from_change_logs(Pass& pass, ChangesWanted wanted, const parti
       continue;
     }
     for (const TimeRange times : changed->marked) found.marked.add(times);
-    for (const partition::LoggedChanges& entry : changed->removing) {
-      for (const TimeRange times : entry.removed_times) found.marked.add(times);
-    }
-    for (partition::LoggedChanges& entry : changed->logged) {
-      if (entry.count <= *through && !wanted.removed) rows->entries.push_back(std::move(entry));
+    for (partition::LoggedChanges& entry : wanted.removed ? changed->removing : changed->logged) {
+      if (entry.count <= *through)
+        rows->entries.push_back(wanted.removed ? removals_of(entry) : std::move(entry));
     }
   }
   found.marked = found.marked.within(pass.range);

@@ -1,4 +1,5 @@
 // What it takes for a roll-up to follow late records, and for a reader to get a few of its groups.
+#include "feed/edit.h"
 #include "partition/clock/client.h"
 #include "window/definition/demands.h"
 #include "window/read/records.h"
@@ -50,6 +51,17 @@ class RollupChanges : public ClusterTest, public testing::WithParamInterface<int
     EXPECT_TRUE(found == view.model.results(records, {.end = watermark() + 1us})) << view.def->name;
   }
 
+  // Deletes it without a replacement.
+  void correct(size_t index, std::optional<Record> replacement) {
+    feed::Edits edits{batch_of({&records[index], 1})};
+    if (replacement) edits.replacements = batch_of({&*replacement, 1});
+    using enum feed::EditOutcome;
+    for (auto outcome = kUnknown; outcome != kApplied && outcome != kStale;)
+      outcome = world->run(feed::edit(*router, table, edits, router->runtime().now() + 20s)).outcomes.at(0);
+    records.erase(records.begin() + static_cast<std::ptrdiff_t>(index));
+    if (replacement) records.push_back(*replacement);
+  }
+
   struct Cost {
     int64_t rows_saved;
     int64_t records_scanned;
@@ -90,6 +102,38 @@ TEST_F(RollupChanges, OnlyAGroupThatHavingLeftOutIsReadAgain) {
   expect_right(view);
 }
 
+TEST_F(RollupChanges, ACorrectionNeedsAScanOnlyIfItTakesAGroupsExtreme) {
+  form_with_meters(100);
+  const TestView& view = create_rollup({.window = {10s, 10s}, .keys = {"district"}});
+  await_saving();
+  const int64_t scanned = metric("window_records_scanned_total");
+  Record moved = records[0];
+  moved.district = 3;
+  correct(0, moved);
+  await_saving();
+  expect_right(view);
+  EXPECT_EQ(metric("window_records_scanned_total"), scanned);
+
+  ASSERT_EQ(records[98].load, 99);
+  correct(98, {});
+  await_saving();
+  expect_right(view);
+  EXPECT_EQ(metric("window_groups_read_again_total"), 1);
+}
+
+TEST_F(RollupChanges, DeletionsCanEmptyAWindowAndARecordFillItAgain) {
+  form_with_meters(2);
+  create_rollup({.window = {10s, 10s}});
+  create_rollup({.window = {10s, 10s}, .keys = {"meter"}, .top = ModelView::Best{1, Top::Ties::kByKeys}});
+  await_saving();
+  correct(0, {});
+  correct(0, {});
+  await_saving();
+  for (const TestView& view : views) expect_right(view);
+  cost_of({{7, kHour + 2s}});
+  for (const TestView& view : views) expect_right(view);
+}
+
 TEST_F(RollupChanges, AGroupThatNeverRestsIsNotReadAgainForEver) {
   form_with_meters(100);
   const TestView& view = create_rollup({.window = {10s, 10s}, .keys = {"district"}});
@@ -124,7 +168,7 @@ TEST_F(RollupChanges, AReaderOfSomeGroupsNeitherScansNorGetsTheOthers) {
   }
 }
 
-TEST_P(RollupChanges, EachLateRecordCountsOnceThoughNodesKeepDying) {
+TEST_P(RollupChanges, EachChangeCountsOnceThoughNodesKeepDying) {
   form(3, GetParam(), {.allowed_lateness = std::nullopt});
   sim::Random& random = world->random();
   const auto write_some = [&](size_t count) {
@@ -142,6 +186,11 @@ TEST_P(RollupChanges, EachLateRecordCountsOnceThoughNodesKeepDying) {
     const uint64_t dies_at = random.below(40);
     for (uint64_t step = 0; step < 40; ++step) {
       write_some(1);
+      if (const size_t index = random.below(2 * records.size()); index < records.size()) {
+        Record other = random_record(random, records[index].time);
+        other.meter = records[index].meter;
+        correct(index, random.chance(0.5) ? std::optional(other) : std::nullopt);
+      }
       world->run_for(random.between(1ms, 400ms));
       if (step != dies_at) continue;
       // Most often between a patch and its report.
