@@ -11,8 +11,9 @@ constexpr partition::TableId kTable = Scenario::kTable;
 constexpr Duration kRespite = 6s;
 
 // What an ambush can wait for, and the metric that moves as it begins.
-constexpr std::array<std::pair<std::string_view, std::string_view>, 9> kMoments = {{
+constexpr std::array<std::pair<std::string_view, std::string_view>, 10> kMoments = {{
     {"retention", "lsm_expired_components_total"},
+    {"scan_on_follower", "query_portions_accepted_total"},
     {"flush", "lsm_flushes_started_total"},
     {"manifest_change", "lsm_flushes_total"},
     {"merge", "lsm_merges_started_total"},
@@ -103,7 +104,11 @@ Faults::Faults(Stage& stage)
   stage.nodes.newest_catalog();  // While there are nodes to have one.
   copy_disk(bad_disk_);
   if (!stage.scenario.mild) errands_.spawn(keep_choosing_bad_disks());
-  if (!stage.scenario.retention) return;
+  if (!stage.scenario.retention) {
+    // Few scans are large enough for followers, and those are soon over.
+    ambushes_.try_emplace(kMoments[1].first, Ambush{.metric = kMoments[1].second});
+    return;
+  }
   // Retention waits for a spell in which every partition has its majority, which constant faults seldom
   // allow.
   if (stage.random.chance(0.5)) calm_until_ = stage.world.elapsed() + 70s;

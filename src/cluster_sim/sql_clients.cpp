@@ -109,9 +109,16 @@ Task<> SqlClients::act(size_t at) {
 }
 
 Task<bool> SqlClients::scan(size_t at, Timestamp from) {
+  // All give the same rows. They are divided into rounds, by component, and by key, with helpers or without.
+  constexpr std::array<std::string_view, 4> kForms{
+      "SELECT meter, ts, load FROM readings WHERE ts >= {}",
+      "SELECT meter, ts, load FROM readings WHERE ts >= {} AND meter <> -1",
+      "SELECT abs(meter), ts, sum(load)::int FROM readings WHERE ts >= {} GROUP BY 1, 2",
+      "SELECT meter, ts, sum(load)::int FROM readings WHERE ts >= {} GROUP BY 1, 2",
+  };
   const Model::Moment began = stage_.model.now();
   const auto batches =
-      co_await attempt_sql(stage_, at, "SELECT meter, ts, load FROM readings WHERE ts >= " + literal(from));
+      co_await attempt_sql(stage_, at, fmt::format(fmt::runtime(stage_.random.pick(kForms)), literal(from)));
   if (!batches) co_return false;
   stage_.check([&] { stage_.model.check_scan(readings_in(*batches), from, began); });
   ++stage_.counters["scans_checked"];

@@ -1,5 +1,6 @@
 #include "lsm/snapshot.h"
 
+#include "lsm/parts.h"
 #include "lsm/read/block_filter.h"
 #include "lsm/read/snapshot_state.h"
 #include "lsm/rows/keys.h"
@@ -15,6 +16,11 @@ size_t batch_rows_max(const Shape& shape, const ScanSpec& spec) {
   size_t row_bytes = 1;
   for (const uint32_t column : spec.columns) row_bytes += shape.types[column].width();
   return kBatchBytesMax / row_bytes + 1;
+}
+
+void check_columns(const Shape& shape, const ScanSpec& spec) {
+  if (std::ranges::any_of(spec.columns, [&](uint32_t column) { return column >= shape.types.size(); }))
+    throw Error(sqlstate::kUnavailable, "a new column has not reached every partition yet");
 }
 
 // What the cursors of one scan share.
@@ -60,10 +66,15 @@ class SliceCursor final : public SievingCursor {
         tombstones.last_within(extent) > tombstones.earlier_positions + slice_.position_of(first);
   }
 
+  void keep_to(const Part& part) {
+    end_ = slice_.size() * part.number / part.count;
+    stop_ = slice_.size() * (part.number + 1) / part.count;
+  }
+
   std::optional<Batch> next() override {
-    if (end_ == slice_.size()) return std::nullopt;
-    begin_ = std::exchange(end_, std::min(slice_.rows.chunk_end(end_), end_ + scan_->rows_max));
-    if (end_ < slice_.size()) prefetch_next();
+    if (end_ == stop_) return std::nullopt;
+    begin_ = std::exchange(end_, std::min({slice_.rows.chunk_end(end_), end_ + scan_->rows_max, stop_}));
+    if (end_ < stop_) prefetch_next();
     Batch batch = block_filter_.read(*this, slice_.time);
     had_rows_ = batch.rows > 0;
     return batch;
@@ -99,6 +110,7 @@ class SliceCursor final : public SievingCursor {
   bool had_rows_ = false;  // The last chunk.
   size_t begin_ = 0;
   size_t end_;
+  size_t stop_ = slice_.size();
 };
 
 class ComponentCursor final : public SievingCursor {
@@ -109,20 +121,22 @@ class ComponentCursor final : public SievingCursor {
         reader_(std::move(component)),
         hits_needed_(scan->spec.bounds.empty() ? 0 : kHitsNeeded) {}
 
+  void keep_to(const Part& part) { fraction_ = {part.number, part.count}; }
+
   std::optional<Batch> next() override {
     if (!reader_) return std::nullopt;
-    if (!root_) root_ = reader_->root();
+    if (!root_) read_root();
     if (page_ && end_ < page_->rows[block_]) return read_from(end_);
-    if (page_ && !seek(*page_, ++block_)) page_ = nullptr;
+    if (page_ && !seek(*page_, ++block_, page_->size())) page_ = nullptr;
     if (!page_) {
-      if (!seek(*root_, page_number_)) {
+      if (!seek(*root_, page_number_, page_end_)) {
         reader_.reset();  // Closes the file, since a query may hold thousands of finished cursors.
         hidden_.reset();
         return std::nullopt;
       }
       page_ = reader_->page(*root_, page_number_++);
       block_ = stretch_end_ = 0;
-      if (!seek(*page_, block_)) {
+      if (!seek(*page_, block_, page_->size())) {
         page_ = nullptr;
         return block_filter_.no_rows();
       }
@@ -135,6 +149,13 @@ class ComponentCursor final : public SievingCursor {
   }
 
  private:
+  void read_root() {
+    root_ = reader_->root();
+    const auto [number, count] = fraction_;
+    page_number_ = root_->size() * number / count;
+    page_end_ = root_->size() * (number + 1) / count;
+  }
+
   Batch read_from(size_t row) {
     begin_ = row;
     end_ = std::min<size_t>(page_->rows[block_], row + scan_->rows_max);
@@ -148,9 +169,9 @@ class ComponentCursor final : public SievingCursor {
            index.may_match(entry, block_filter_.bounds());
   }
 
-  bool seek(const Index& index, size_t& entry) const {
-    while (entry < index.size() && !may_match(index, entry)) ++entry;
-    return entry < index.size();
+  bool seek(const Index& index, size_t& entry, size_t end) const {
+    while (entry < end && !may_match(index, entry)) ++entry;
+    return entry < end;
   }
 
   size_t size() const override { return end_ - begin_; }
@@ -181,6 +202,8 @@ class ComponentCursor final : public SievingCursor {
   std::shared_ptr<const Index> root_;
   std::shared_ptr<const Index> page_;
   size_t page_number_ = 0;  // The next to consider.
+  size_t page_end_ = 0;
+  std::pair<size_t, size_t> fraction_{0, 1};  // As in Part.
   size_t block_ = 0;
   size_t begin_ = 0;  // The rows of that block which are being read.
   size_t end_ = 0;
@@ -223,10 +246,7 @@ uint64_t Snapshot::last_tombstone(TimeRange time) const {
 std::vector<std::unique_ptr<Cursor>> Snapshot::scan(const ScanSpec& spec) const {
   std::vector<std::unique_ptr<Cursor>> cursors;
   if (state_->slices.empty() && state_->components->empty()) return cursors;
-  if (std::ranges::any_of(spec.columns,
-                          [this](uint32_t column) { return column >= state_->shape.types.size(); })) {
-    throw Error(sqlstate::kUnavailable, "a new column has not reached every partition yet");
-  }
+  check_columns(state_->shape, spec);
   invariant(!spec.after || can_scan_after(*spec.after, spec.time), "the rows after a position are in memory");
   const TimeRange time = intersection(spec.time, {state_->cutoff});
   const auto scan = std::make_shared<Scan>(Scan{state_->shape, spec, state_->tombstones});
@@ -248,6 +268,88 @@ std::vector<std::unique_ptr<Cursor>> Snapshot::scan(const ScanSpec& spec) const 
   }
   std::ranges::sort(cursors, {}, [](const auto& cursor) { return cursor->extent(); });
   return cursors;
+}
+
+struct Part::Source {
+  std::shared_ptr<const Scan> scan;  // Without its spec.
+  ComponentPtr component;
+  std::optional<SliceView> slice;
+};
+
+std::vector<Part> parts_of(const Snapshot& snapshot, TimeRange time) {
+  const Snapshot::State& state = snapshot.state();
+  time = intersection(time, {state.cutoff});
+  const auto scan = std::make_shared<Scan>(Scan{state.shape, {}, state.tombstones});
+  std::vector<Part> parts;
+  for (const SliceView& slice : state.slices) {
+    if (slice.size() == 0 || !slice.time.overlaps(time)) continue;
+    const TimeRange extent = extent_within(slice, 0, state.shape.time, time);
+    if (is_empty(extent)) continue;
+    parts.push_back({.source = {std::make_shared<Part::Source>(scan, nullptr, slice)},
+                     .in_memory = true,
+                     .extent = extent,
+                     .rows = slice.size()});
+  }
+  for (const ComponentPtr& component : *state.components) {
+    const ComponentInfo& info = component->info;
+    const TimeRange extent = intersection(info.extent, time);
+    if (is_empty(extent)) continue;
+    parts.push_back(
+        {.source = {std::make_shared<Part::Source>(scan, component)},
+         .identity = state.tombstones.may_hide(info) ? std::nullopt : std::optional(info.identity),
+         .extent = extent,
+         .rows = info.rows});
+  }
+  return parts;
+}
+
+Copies copies_in(const Snapshot& snapshot) {
+  const auto scan = std::make_shared<Scan>(Scan{.shape = snapshot.state().shape});
+  Copies copies;
+  for (const ComponentPtr& component : *snapshot.state().components) {
+    if (!component->failed_check)
+      copies[component->info.identity] = {std::make_shared<Part::Source>(scan, component)};
+  }
+  return copies;
+}
+
+std::vector<std::unique_ptr<Cursor>> scan_parts(ScanSpec spec, std::span<const Part> parts) {
+  std::vector<std::unique_ptr<Cursor>> cursors;
+  if (parts.empty()) return cursors;
+  const auto scan = std::make_shared<Scan>(*parts.front().source.value->scan);
+  check_columns(scan->shape, spec);
+  spec.time = kNoTime;
+  for (const Part& part : parts) spec.time = hull(spec.time, part.extent);
+  scan->rows_max = batch_rows_max(scan->shape, spec);
+  scan->spec = std::move(spec);
+  for (const Part& part : parts) {
+    const auto add = [&](auto cursor) {
+      cursor->keep_to(part);
+      cursors.push_back(std::move(cursor));
+    };
+    const Part::Source& source = *part.source.value;
+    source.slice ? add(std::make_unique<SliceCursor>(scan, *source.slice, 0, part.extent))
+                 : add(std::make_unique<ComponentCursor>(scan, source.component));
+  }
+  return cursors;
+}
+
+std::vector<Column> dividing_keys(const Part& component, size_t count) {
+  ComponentReader reader(component.source.value->component);
+  const std::shared_ptr<const Index> root = reader.root();
+  std::vector<Column> keys;
+  for (size_t i = 1; i < count; ++i) {
+    uint64_t row = reader.info().rows * i / count;
+    const auto entry_of_row = [&row](const Index& index) {
+      size_t entry = 0;
+      while (entry + 1 < index.size() && row >= index.rows[entry]) row -= index.rows[entry++];
+      return entry;
+    };
+    const std::shared_ptr<const Index> page = reader.page(*root, entry_of_row(*root));
+    const size_t block = entry_of_row(*page);
+    keys.push_back(page->first_keys.columns.front().slice(block, block + 1));
+  }
+  return keys;
 }
 
 }  // namespace millrace::lsm

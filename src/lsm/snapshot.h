@@ -60,6 +60,7 @@ class Snapshot {
   Snapshot();
   explicit Snapshot(std::shared_ptr<const State> state) : state_(std::move(state)) {}
 
+  const State& state() const { return *state_; }  // For this layer alone.
   Position position() const;
   // Counts the tree's flushes. See AdmitRules::searched.
   uint64_t generation() const;

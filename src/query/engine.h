@@ -12,6 +12,7 @@
 
 namespace millrace::query {
 
+class Delegation;
 class Inbox;
 
 struct Engine {
@@ -40,7 +41,8 @@ struct Engine {
   Admission admission{runtime()};
   // Where the rows of running fragments go, by the number that the request carried.
   std::map<uint64_t, std::shared_ptr<Inbox>> inboxes;
-  std::map<int32_t, Session::State*> sessions;  // By pid.
+  std::map<uint64_t, std::shared_ptr<Delegation>> delegations;  // By HelpScan::ticket.
+  std::map<int32_t, Session::State*> sessions;                  // By pid.
   Instant catalog_down_until;
   std::vector<std::shared_ptr<void>> handlers;
   TaskScope tasks;

@@ -1,9 +1,11 @@
 #include "query/service.h"
 
 #include "base/stoppable.h"
+#include "partition/host/disk_watch.h"
 #include "query/bind/binder.h"
 #include "query/command/activity.h"
 #include "query/engine.h"
+#include "query/exec/remote/delegation.h"
 #include "query/exec/remote/result_queue.h"
 #include "query/parse/errors.h"
 #include "query/system_views.h"
@@ -19,20 +21,40 @@ Task<DeliverPage::Reply> accept_page(Engine& engine, DeliverPage request) {
   co_return {};
 }
 
+template <class Request>
+Task<typename Request::Reply> answer_helper(Engine& engine, Caller /*caller*/, Request request) {
+  const auto found = engine.delegations.find(request.ticket);
+  if (found == engine.delegations.end()) throw query_has_ended();
+  const std::shared_ptr<Delegation> delegation = found->second;
+  co_return co_await delegation->serve(std::move(request));
+}
+
+Task<FetchShard::Reply> fetch_shard(Engine& engine, const Address& /*gatherer*/, FetchShard request) {
+  return engine.shuffle_buffer.fetch(request);
+}
+
+// For work that another node can do instead.
+template <class Request, class Work>
+std::shared_ptr<void> serve_unless_disk_hangs(Engine& engine, Work work) {
+  return engine.rpc.serve<Request>([&engine, work](Caller caller, Request request) {
+    const partition::TableId table = request.table;
+    return partition::unless_disk_hangs(engine.runtime(), engine.partitions, table,
+                                        work(engine, std::move(caller.address), std::move(request)));
+  });
+}
+
 void serve_queries(Engine& engine) {
   Rpc& rpc = engine.rpc;
   engine.handlers = {
-      rpc.serve<RunFragment>([&engine](Caller caller, RunFragment request) {
-        return run_fragment(engine, std::move(caller.address), std::move(request));
-      }),
-      rpc.serve<RunShard>([&engine](Caller caller, RunShard request) {
-        return run_shard(engine, std::move(caller.address), std::move(request));
-      }),
+      serve_unless_disk_hangs<RunFragment>(engine, run_fragment),
+      serve_unless_disk_hangs<HelpScan>(engine, help_scan),
+      serve_unless_disk_hangs<RunShard>(engine, run_shard),
+      serve_unless_disk_hangs<FetchShard>(engine, fetch_shard),
+      rpc.serve<TakePortion>(std::bind_front(answer_helper<TakePortion>, std::ref(engine))),
+      rpc.serve<ReturnPage>(std::bind_front(answer_helper<ReturnPage>, std::ref(engine))),
       rpc.serve<HoldShards>([&engine](const Caller&, HoldShards request) {
         return engine.shuffle_buffer.hold(request.number);
       }),
-      rpc.serve<FetchShard>(
-          [&engine](const Caller&, FetchShard request) { return engine.shuffle_buffer.fetch(request); }),
       rpc.serve<DeliverPage>(
           [&engine](const Caller&, DeliverPage request) { return accept_page(engine, std::move(request)); }),
       rpc.listen<FragmentStarted>([&engine](const Address&, FragmentStarted message) {

@@ -1,7 +1,7 @@
 """One node's disk hangs for reads and syncs, while its event loop goes on answering."""
 
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from functools import partial
 from hashlib import md5
@@ -47,3 +47,28 @@ def test_finals_leave_a_node_whose_disk_hangs(make_cluster: Callable[..., Cluste
                 eventually(partial(is_final, end), 25)
         finally:
             stall.unlink()
+
+
+def test_a_shuffle_leaves_a_node_whose_disk_hangs(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    sound, hung, stall = cluster[0], cluster[1], cluster.directory / "stall"
+    library = cluster.compile_library("hanging_disk.c")
+    hung.environment |= {"LD_PRELOAD": str(library), "STALL_FILE": str(stall)}
+    cluster.form()
+    for table in "t", "other":
+        sound.sql(f"""CREATE TABLE {table} (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))
+                      WITH (event_time = 'ts', partitions = 6)""")
+    # So few records stay in memory. The first read to hang is then one of groups that have spilled.
+    sound.sql("INSERT INTO t SELECT g, now(), md5(g::text) FROM generate_series(1, 30000) g")
+    with ThreadPoolExecutor() as pool:
+        try:
+            stall.touch()
+            groups = pool.submit(sound.sql, "SELECT count(*) FROM (SELECT max(id) FROM t GROUP BY note) g",
+                                 options="-c work_mem=64kB -c statement_timeout=60s")
+            while not wait([groups], timeout=0.5).done:   # So that the node has to log.
+                with suppress(psycopg.OperationalError):
+                    sound.sql("INSERT INTO other VALUES (1, now())")
+            assert groups.result() == [(30000,)]
+        finally:
+            stall.unlink()
+    assert sound.metric("millrace_query_shuffles_total") > 0

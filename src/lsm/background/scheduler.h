@@ -25,6 +25,8 @@ class Scheduler {
   explicit Scheduler(Runtime& runtime, Tuning tuning = {}, std::function<double()> log_pressure = {});
   ~Scheduler();
 
+  const Tuning& tuning() const { return storage_->tuning; }
+
   // False while unflushed rows fill their share of memory, or the disk is nearly full. Leaders should then
   // hold or refuse writes. Cheap.
   bool has_room() const;

@@ -156,6 +156,13 @@ Task<Views> Host::read(TableId table, std::vector<PartitionId> partitions, ReadL
   co_return co_await hosted->read(std::move(partitions), level);
 }
 
+lsm::Snapshot Host::stored(TableId table, PartitionId partition) const {
+  const std::shared_ptr<HostedTable> hosted = find(table);
+  const auto replica = hosted->replicas().find(partition);
+  return replica == hosted->replicas().end() ? lsm::Snapshot()
+                                             : replica->second->store().records().disk_snapshot();
+}
+
 ReadHeaders::Reply Host::headers(const ReadHeaders& request) const {
   ReadHeaders::Reply headers;
   const std::shared_ptr<HostedTable> table = find(request.table);

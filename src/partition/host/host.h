@@ -52,6 +52,9 @@ class Host {
   // Views of those of `partitions` that this node leads and that reach `level` within about a second. An
   // unconfirmed view is a true prefix of the log, but a deposed leader's may be older than one seen before.
   Task<Views> read(TableId table, std::vector<PartitionId> partitions, ReadLevel level);
+  // The components of this node's replica, which may be a follower, or be far behind. Empty if there is none.
+  lsm::Snapshot stored(TableId table, PartitionId partition) const;
+  const lsm::Tuning& tuning() const { return scheduler_.tuning(); }
 
   // These work for any table that update() has named, whether or not it has replicas here; else they throw
   // kUnavailable.

@@ -1,5 +1,6 @@
 #include "window/source/server.h"
 
+#include "partition/host/disk_watch.h"
 #include "window/source/pull.h"
 #include "window/source/survey.h"
 
@@ -7,35 +8,6 @@ namespace millrace::window {
 namespace {
 
 constexpr Duration kSetsRememberedFor = 1min;
-// While a pull has taken this long, the disk is asked after at this interval.
-constexpr Duration kLookAtDiskEvery = 1s;
-
-// A node whose disk hangs still answers, so a merger or a reader would wait for it. A change of leader alone
-// is no reason to give way, since the views stay good and a long pull might never end.
-Task<PullPanes::Reply> unless_disk_hangs(const Context& context, partition::TableId table,
-                                         Task<PullPanes::Reply> answer) {
-  const Future<std::exception_ptr> ended(context.runtime);
-  PullPanes::Reply reply;
-  const auto work = [&]() -> Task<> {
-    try {
-      reply = co_await answer;
-      ended.set(nullptr);
-    } catch (...) {
-      ended.set(std::current_exception());
-    }
-  };
-  const auto watch = [&]() -> Task<> {
-    do {
-      co_await sleep(context.runtime, kLookAtDiskEvery);
-    } while (!context.partitions.has_handed_over_for_its_disk(table));
-    ended.set(std::make_exception_ptr(partition::disk_hangs()));
-  };
-  TaskScope tasks;
-  tasks.spawn(work());
-  tasks.spawn(watch());
-  if (const std::exception_ptr failure = co_await ended) std::rethrow_exception(failure);
-  co_return reply;
-}
 
 // The catalog may not have told this node of a new table yet.
 void check_known(const Context& context, partition::TableId table) {
@@ -125,8 +97,9 @@ Task<PullPanes::Reply> PaneServer::answer_with(PullPanes request, Find find) {
 
 Task<PullPanes::Reply> PaneServer::answer(PullPanes request) {
   const PullTerms terms = request.terms;
-  return unless_disk_hangs(context_, terms.table,
-                           answer_with(std::move(request), std::bind_front(&PaneCache::answer, &cache_)));
+  return partition::unless_disk_hangs(
+      context_.runtime, context_.partitions, terms.table,
+      answer_with(std::move(request), std::bind_front(&PaneCache::answer, &cache_)));
 }
 
 Task<GatherPanes::Reply> PaneServer::answer(GatherPanes request) {
@@ -138,7 +111,8 @@ Task<GatherPanes::Reply> PaneServer::answer(GatherPanes request) {
                            std::move(wanted.held), wanted.changes});
     return gather(context_, std::move(pull), std::move(asked.partitions), patience);
   };
-  return unless_disk_hangs(context_, terms.table, answer_with(std::move(request.pull), find));
+  return partition::unless_disk_hangs(context_.runtime, context_.partitions, terms.table,
+                                      answer_with(std::move(request.pull), find));
 }
 
 Task<SurveyRecords::Reply> PaneServer::answer(SurveyRecords request) const {

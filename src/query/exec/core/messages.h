@@ -7,6 +7,7 @@
 #include "base/rpc.h"
 #include "partition/routing/router.h"
 #include "query/exec/core/memory.h"
+#include "query/exec/core/portion.h"
 
 namespace millrace::query {
 
@@ -32,9 +33,49 @@ struct RunFragment {
   };
 
   uint64_t inbox = 0;
+  partition::TableId table = 0;
   Bytes fragment;
   Unread partitions;
   Allowance allowance;
+  std::vector<Address> helpers;  // Followers that have much less of this scan to lead.
+};
+
+// A leader asks a follower to take portions of a scan from it, for as long as it has any.
+struct HelpScan {
+  static constexpr std::string_view kName = "query.help_scan";
+
+  // It has returned the results of all that it took.
+  struct Reply {
+    uint64_t rows_scanned = 0;
+  };
+
+  uint64_t ticket = 0;
+  partition::TableId table = 0;
+  Bytes fragment;
+  std::map<partition::PartitionId, std::set<uint64_t>> components;  // Those that portions may name.
+  Allowance allowance;
+};
+
+// Each side also tells the other its best cutoff. See Fragment::Race.
+struct TakePortion {
+  static constexpr std::string_view kName = "query.take_portion";
+
+  struct Reply {
+    std::optional<Portion> portion;
+    std::optional<Column> cutoff;
+  };
+
+  uint64_t ticket = 0;
+  std::set<uint64_t> lacking;  // Of HelpScan::components.
+  std::optional<Column> cutoff;
+};
+
+struct ReturnPage {
+  static constexpr std::string_view kName = "query.return_page";
+  using Reply = std::monostate;
+
+  uint64_t ticket = 0;
+  Bytes page;
 };
 
 // Tells early what a slow RunFragment will not serve, so that it can be asked for elsewhere.
@@ -50,9 +91,8 @@ struct DeliverPage {
   using Reply = std::monostate;
 
   uint64_t inbox = 0;
-  uint32_t lane = 0;
   Bytes page;  // An encoded Batch.
-  // Ends the lane's piece: its pages since the last such are the whole result of reading this far.
+  // Ends a piece: the pages since the last such are the whole result of reading this far.
   std::optional<Unread> reached;
 };
 
@@ -72,6 +112,7 @@ struct FetchShard {
     bool has_more = false;
   };
 
+  partition::TableId table = 0;
   uint64_t number = 0;
   uint32_t shard = 0;
   uint64_t first_page = 0;
@@ -91,6 +132,7 @@ struct RunShard {
   };
 
   uint64_t inbox = 0;
+  partition::TableId table = 0;
   uint32_t shard = 0;
   std::vector<Shelved> sources;
   std::vector<Type> types;
@@ -99,6 +141,7 @@ struct RunShard {
 };
 
 Task<RunFragment::Reply> run_fragment(Engine& engine, Address coordinator, RunFragment request);
+Task<HelpScan::Reply> help_scan(Engine& engine, Address leader, HelpScan request);
 Task<RunShard::Reply> run_shard(Engine& engine, Address coordinator, RunShard request);
 
 }  // namespace millrace::query

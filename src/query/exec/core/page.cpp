@@ -55,6 +55,11 @@ Task<PagePtr> keep(Runtime& runtime, MemoryPtr memory, Batch rows) {
                  [memory = std::move(memory), rows = std::move(rows)] { return keep(memory, rows); });
 }
 
+Task<Bytes> read_encoded(Runtime& runtime, PagePtr page) {
+  if (!page->is_on_disk()) co_return page->encoded();
+  co_return co_await offload(runtime, Priority::kScan, [page] { return page->encoded(); });
+}
+
 Task<Batch> read(Runtime& runtime, PagePtr page) {
   if (!page->is_on_disk() && page->size() <= kLightBytes) co_return page->rows();
   co_return co_await offload(runtime, Priority::kScan, [page] { return page->rows(); });

@@ -49,6 +49,7 @@ PagePtr keep(const MemoryPtr& memory, const Batch& rows);
 // For the event loop.
 Task<PagePtr> keep(Runtime& runtime, MemoryPtr memory, Bytes encoded);
 Task<PagePtr> keep(Runtime& runtime, MemoryPtr memory, Batch rows);
+Task<Bytes> read_encoded(Runtime& runtime, PagePtr page);
 Task<Batch> read(Runtime& runtime, PagePtr page);
 
 }  // namespace millrace::query

@@ -45,7 +45,11 @@ class Dispatch {
         ended_(runtime_) {}
 
   Task<> run() {
-    for (const PartitionId partition : partitions_) unread_[partition] = kEndOfTime;
+    partition::Router& router = run_.engine.router();
+    for (const PartitionId partition : partitions_) {
+      unread_[partition] = kEndOfTime;
+      ++led_by_[router.leader(*router.table(table_), partition)];
+    }
     spawn(place(partitions_, {.deadline = runtime_.now() + kPatience,
                               .waiting_since = runtime_.now() - run_.waited_for_turn}));
     if (const std::exception_ptr failure = co_await ended_) std::rethrow_exception(failure);
@@ -84,7 +88,8 @@ class Dispatch {
   // Once it has set `started` to anything but an error, it answers for the partitions not redirected there.
   Task<> follow(Address node, Partitions partitions, Patience patience, Future<Result<Redirects>> started) {
     const auto inbox = std::make_shared<Inbox>(run_.engine, delivery_);
-    RunFragment request{inbox->number(), fragment_, {}, run_.memory->allowance()};
+    RunFragment request{
+        inbox->number(), table_, fragment_, {}, run_.memory->allowance(), helpers_for(node, partitions)};
     for (const PartitionId partition : partitions) request.partitions[partition] = unread_[partition];
     inbox->on_started = [&](Redirects redirected) {
       for (const partition::Redirect& redirect : redirected) std::erase(partitions, redirect.partition);
@@ -108,6 +113,18 @@ class Dispatch {
       co_await check_partners(partitions);
     patience.note_failure(asked, runtime_.now(), inbox->has_delivered() || inbox->was_held_up());
     co_await place_again(partitions, patience);
+  }
+
+  // Where every node leads its share, helping each other would only make more partial results to merge.
+  std::vector<Address> helpers_for(const Address& leader, const Partitions& partitions) {
+    const partition::TablePtr table = run_.engine.router().table(table_);
+    std::set<Address> helpers;
+    for (const PartitionId partition : partitions) {
+      for (const Address& node : table->partitions[partition]) {
+        if (node != leader && 2 * led_by_[node] <= partitions.size()) helpers.insert(node);
+      }
+    }
+    return {helpers.begin(), helpers.end()};
   }
 
   // A leader that joins waits for the other table's partition as long as this would, and then fails. Asking
@@ -156,6 +173,7 @@ class Dispatch {
   std::function<Task<>(Answer)> take_answer_;
 
   Unread unread_;
+  std::map<Address, size_t> led_by_;  // How many of the partitions, as was guessed at the start.
   std::set<PartitionId> missing_;
   std::string disk_trouble_;  // Added to the error, if the scan fails.
   size_t running_ = 0;

@@ -1,126 +1,128 @@
-// A leader's side of a query: has its partitions scanned on the workers, and sends or shelves the results.
+// A leader's side of a query: has its partitions scanned, here and by followers, and sends or shelves the
+// results.
 #include "query/engine.h"
+#include "query/exec/remote/delegation.h"
 #include "query/exec/remote/fragment_worker.h"
-#include "query/exec/streams/sources.h"
+#include "query/exec/remote/scan_divider.h"
 
 namespace millrace::query {
 namespace {
 
-// Each lane has its own groups, so more of them cost memory and merging.
-constexpr size_t kLanesMax = 8;
 // A fragment that ends sooner needs no FragmentStarted.
 constexpr Duration kPromptTime = 100ms;
-// A job takes milliseconds. While one has taken this long, the disk is asked after at this interval.
-constexpr Duration kJobTimeMax = 1s;
+// Once the leader has run out of portions, its helpers get as long again as that took, and at least this.
+constexpr Duration kHelperPatienceMin = 250ms;
 
 class FragmentRunner {
  public:
-  FragmentRunner(Engine& engine, Address coordinator, uint64_t inbox, std::shared_ptr<FragmentWork> work)
+  FragmentRunner(Engine& engine, Address coordinator, RunFragment request, std::shared_ptr<FragmentWork> work)
       : engine_(engine),
         runtime_(engine.runtime()),
         coordinator_(std::move(coordinator)),
-        inbox_(inbox),
-        work_(std::move(work)),
-        run_{.engine = engine, .memory = work_->memory},
-        lanes_ended_(runtime_) {}
+        request_(std::move(request)),
+        work_(std::move(work)) {
+    std::erase_if(request_.helpers, [&](const Address& helper) { return !engine.rpc.can_reach(helper); });
+  }
 
-  Task<RunFragment::Reply> run() {
-    std::vector<Task<>> lanes;
-    work_->lanes = std::min({runtime_.worker_count(), work_->partitions.size(), kLanesMax});
-    while (lanes.size() < work_->lanes) lanes.push_back(run_lane(lanes.size()));
-    lanes_left_ = lanes.size();
-    lanes.push_back(watch_disk());
-    co_await when_all(runtime_, std::move(lanes));
-    if (shards_) engine_.shuffle_buffer.put(inbox_, shards_);
+  Task<RunFragment::Reply> run(std::vector<partition::Snapshot> snapshots) {
+    if (snapshots.empty()) co_return {};
+    Unread nothing;
+    for (const partition::Snapshot& snapshot : snapshots) nothing[snapshot.partition] = kBeginningOfTime;
+    const auto divider = std::make_shared<ScanDivider>(work_, std::move(snapshots), request_.partitions,
+                                                       engine_.partitions.tuning(), request_.helpers.size());
+    for (bool has_ended = false; !has_ended;) {
+      Round round = co_await offload(
+          runtime_, Priority::kScan,
+          [divider, bytes = std::exchange(round_bytes_, 0)] { return divider->next(bytes); });
+      co_await read(std::move(round.portions), round.wants_helpers);
+      has_ended = round.is_last || work_->is_satisfied();
+      if (has_ended) round.reached = nothing;
+      // A small last piece goes with the reply.
+      if (!has_ended || piece_is_open_) co_await deliver(std::move(round.reached));
+    }
+    if (shards_) engine_.shuffle_buffer.put(request_.inbox, shards_);
     runtime_.metrics()["query_rows_scanned_total"] += static_cast<int64_t>(work_->rows_scanned);
-    co_return {.last_pages = std::move(answer_),
+    co_return {.last_pages = std::move(unsent_),
                .shelved = shards_ != nullptr,
-               .rows_scanned = work_->rows_scanned + run_.statistics.rows_scanned};
+               .rows_scanned = work_->rows_scanned + work_->rows_scanned_elsewhere};
   }
 
  private:
-  Task<> run_lane(uint32_t number) {
-    Jobs lane(runtime_, std::make_shared<FragmentWorker>(work_));
-    Holding partners(work_->memory);
-    Holding sending(work_->memory);
-    while (!lane->ended()) {
-      if (const auto partition = lane->wants_partners()) {
-        std::vector<Op> ops = co_await join_partners(*partition, partners);
-        lane->set_ops(std::move(ops));
-      }
-      std::optional<FragmentWorker::Output> output =
-          co_await watched(lane.run(std::mem_fn(&FragmentWorker::advance)));
-      if (!output) continue;
-      if (work_->fragment.shuffle) {
-        co_await add_to_answer(std::move(output->page));
-      } else {
-        sending.set_for_streaming(streaming_bytes(*work_->memory, output->page));
-        const DeliverPage delivery{inbox_, number, std::move(output->page), std::move(output->reached)};
-        or_throw(co_await engine_.rpc.call(coordinator_, delivery, kNoTimeout));
+  Task<> read(std::vector<Portion> portions, bool wants_helpers) {
+    std::vector<std::shared_ptr<Delegation>> helpers;
+    std::vector<std::shared_ptr<void>> helping;
+    if (wants_helpers) {
+      const HelpScan request = request_for_help(portions);
+      for (const Address& helper : request_.helpers) {
+        helpers.push_back(std::make_shared<Delegation>(engine_, work_, helpers.size() + 1));
+        helping.push_back(helpers.back()->start(helper, request));
       }
     }
-    if (std::optional<Bytes> page = lane->rest()) co_await add_to_answer(std::move(*page));
-    if (--lanes_left_ == 0) lanes_ended_.notify();
+    work_->add(std::move(portions));
+    const Instant began = runtime_.now();
+    co_await read_here();
+    const Instant deadline = runtime_.now() + std::max(kHelperPatienceMin, runtime_.now() - began);
+    for (const std::shared_ptr<Delegation>& helper : helpers) {
+      Pages pages = co_await helper->finish(deadline);
+      for (PagePtr& page : pages) co_await add_result(co_await read_encoded(runtime_, std::move(page)));
+    }
+    co_await read_here();  // What the helpers have given back.
   }
 
-  template <class T>
-  Task<T> watched(Task<T> job) {
-    const auto start = job_starts_.insert(runtime_.now());
-    const auto ending = on_release([this, start] { job_starts_.erase(start); });
-    co_return co_await job;
+  HelpScan request_for_help(std::span<const Portion> portions) const {
+    HelpScan request{.table = request_.table, .fragment = request_.fragment, .allowance = request_.allowance};
+    for (const Portion& portion : portions) {
+      for (const lsm::Part& part : portion.parts) {
+        if (part.identity) request.components[portion.partition].insert(*part.identity);
+      }
+    }
+    return request;
   }
 
-  // A node whose disk hangs still answers, so the coordinator would wait for it. A change of leader alone is
-  // no reason to give way, since the views stay good and a long scan might never end.
-  Task<> watch_disk() {
-    while (lanes_left_ > 0) {
-      const bool is_stuck = !job_starts_.empty() && runtime_.now() - *job_starts_.begin() >= kJobTimeMax;
-      if (is_stuck && engine_.partitions.has_handed_over_for_its_disk(work_->table->id))
-        throw Error(sqlstate::kIo, "{}", consensus::GroupStatus::kDiskHangs);
-      co_await lanes_ended_.wait_for(kJobTimeMax);
+  Task<> read_here() {
+    return run_lanes(engine_, work_, std::min(work_->lanes, work_->portions_left()),
+                     std::bind_front(&FragmentRunner::add_result, this));
+  }
+
+  // A shuffle's input stays on this node if it is large, so it is lost or kept as a whole.
+  Task<> add_result(Bytes page) {
+    round_bytes_ += page.size();
+    unsent_.push_back(std::move(page));
+    if (const std::optional<Fragment::Shuffle>& shuffle = work_->fragment.shuffle) {
+      if (round_bytes_ > shuffle->answer_bytes_max) co_await shelve(*shuffle);
+    } else if (round_bytes_ >= work_->page_bytes_max() / 4) {
+      co_await deliver(std::nullopt);
     }
   }
 
-  // A partner's partition is asked for like any other, since another table's may be led elsewhere.
-  Task<std::vector<Op>> join_partners(partition::PartitionId partition, Holding& holding) {
-    holding.set(0);
-    std::vector<Op> ops = work_->fragment.ops;
-    for (Op& op : ops) {
-      auto* join = std::get_if<Join>(&op);
-      if (!join || join->partner.empty()) continue;
-      auto partner = from_bytes<Fragment>(std::exchange(join->partner, {}));
-      std::erase_if(partner.partitions, [&](partition::PartitionId other) { return other != partition; });
-      co_await collect_right_side(run_, open_fragment(run_, std::move(partner)), *join, holding);
+  Task<> shelve(const Fragment::Shuffle& shuffle) {
+    if (!shards_) shards_ = std::make_shared<Shards>(shuffle, work_->memory);
+    for (const Bytes& page : std::exchange(unsent_, {})) {
+      co_await offload(runtime_, Priority::kScan,
+                       [shards = shards_, page] { shards->add(from_bytes<Batch>(page)); });
     }
-    ++runtime_.metrics()["query_partition_joins_total"];
-    co_return ops;
   }
 
-  // An answer that grows too large for a shuffle's coordinator goes to the shuffle buffer instead.
-  Task<> add_to_answer(Bytes page) {
-    if (Batch::encoded_rows(page.view()) == 0) co_return;
-    answer_bytes_ += page.size();
-    answer_.push_back(std::move(page));
-    const std::optional<Fragment::Shuffle>& shuffle = work_->fragment.shuffle;
-    if (!shuffle || answer_bytes_ <= shuffle->answer_bytes_max) co_return;
-    if (!shards_) shards_ = std::make_shared<Shards>(*shuffle, work_->memory);
-    for (const Bytes& each : std::exchange(answer_, {})) {
-      co_await watched(offload(runtime_, Priority::kScan,
-                               [shards = shards_, each] { shards->add(from_bytes<Batch>(each)); }));
+  // With `reached`, it ends the piece, so no lane may be running.
+  Task<> deliver(std::optional<Unread> reached) {
+    piece_is_open_ = !reached;
+    std::vector<Bytes> pages = std::exchange(unsent_, {});
+    if (pages.empty()) pages.push_back(to_bytes(Batch()));
+    for (Bytes& page : pages) {
+      const DeliverPage delivery{request_.inbox, std::move(page),
+                                 &page == &pages.back() ? reached : std::nullopt};
+      or_throw(co_await engine_.rpc.call(coordinator_, delivery, kNoTimeout));
     }
   }
 
   Engine& engine_;
   Runtime& runtime_;
   Address coordinator_;
-  uint64_t inbox_;
+  RunFragment request_;
   std::shared_ptr<FragmentWork> work_;
-  Run run_;
-  size_t lanes_left_ = 0;
-  Signal lanes_ended_;
-  std::multiset<Instant> job_starts_;  // Of those that are with the workers.
-  std::vector<Bytes> answer_;
-  size_t answer_bytes_ = 0;
+  std::vector<Bytes> unsent_;
+  size_t round_bytes_ = 0;  // Of its results so far.
+  bool piece_is_open_ = false;
   std::shared_ptr<Shards> shards_;
 };
 
@@ -128,23 +130,18 @@ class FragmentRunner {
 
 Task<RunFragment::Reply> run_fragment(Engine& engine, Address coordinator, RunFragment request) {
   const auto work =
-      std::make_shared<FragmentWork>(from_bytes<Fragment>(request.fragment), std::move(request.partitions));
-  work->table = catalog::find(engine.catalog.state()->tables, work->fragment.table);
-  if (!work->table || work->table->schema.size() < work->fragment.table_width) {
-    throw Error(sqlstate::kUnavailable, "{} does not know the table yet", engine.rpc.self());
-  }
-  work->memory = engine.memory_for(request.allowance);
+      std::make_shared<FragmentWork>(engine, from_bytes<Fragment>(request.fragment), request.allowance);
   std::vector<partition::PartitionId> asked;
-  for (const auto& [partition, before] : work->unread) asked.push_back(partition);
+  asked.reserve(request.partitions.size());
+  for (const auto& [partition, before] : request.partitions) asked.push_back(partition);
   partition::Views views =
-      co_await engine.partitions.read(work->table->id, std::move(asked), {.confirmed = true});
-  work->partitions = std::move(views.served);
+      co_await engine.partitions.read(request.table, std::move(asked), {.confirmed = true});
 
-  const Timer announcing = engine.runtime().after(views.redirected.empty() ? kPromptTime : 0ms, [&] {
-    engine.rpc.send(coordinator, FragmentStarted{request.inbox, views.redirected});
-  });
-  FragmentRunner runner(engine, coordinator, request.inbox, work);
-  RunFragment::Reply reply = co_await runner.run();
+  const FragmentStarted started{request.inbox, views.redirected};
+  const Timer announcing = engine.runtime().after(views.redirected.empty() ? kPromptTime : 0ms,
+                                                  [&] { engine.rpc.send(coordinator, started); });
+  FragmentRunner runner(engine, coordinator, std::move(request), work);
+  RunFragment::Reply reply = co_await runner.run(std::move(views.served));
   reply.redirected = views.redirected;
   co_return reply;
 }

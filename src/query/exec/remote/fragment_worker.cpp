@@ -1,134 +1,173 @@
 #include "query/exec/remote/fragment_worker.h"
 
-#include "column/kernels.h"
+#include "column/builder.h"
+#include "query/engine.h"
+#include "query/exec/operators/pipeline.h"
+#include "query/exec/remote/portion_reader.h"
+#include "query/exec/streams/sources.h"
 
 namespace millrace::query {
 namespace {
 
-constexpr size_t kPageBytesMax = size_t{1} << 20;
 constexpr size_t kPageRowsMax = 4 * kStepRows;
+
+// One lane. Its operators last for all its portions, unless they can finish after each. Use it on one thread
+// at a time.
+class FragmentWorker {
+ public:
+  FragmentWorker(std::shared_ptr<FragmentWork> work, size_t lanes, bool fetches)
+      : work_(std::move(work)),
+        fragment_(work_->fragment),
+        types_(fragment_.output_types()),
+        lanes_(lanes),
+        fetches_(fetches),
+        page_(types_) {}
+
+  bool ended() const { return ended_; }
+
+  // Whether it waits for a portion from another node, or to hear that there is none.
+  bool wants_portion() const { return fetches_ && !reader_ && !fetched_; }
+  void set_portion(std::optional<Portion> portion) {
+    fetches_ = portion.has_value();
+    fetched_ = std::move(portion);
+  }
+
+  // The partition for which it needs operators whose joins have their partners' rows, if it does.
+  std::optional<partition::PartitionId> wants_partners() const {
+    const bool wants = reader_ && !pipeline_ && !joined_ops_ && fragment_.has_partners();
+    return wants ? std::optional(partition_) : std::nullopt;
+  }
+  void set_ops(std::vector<Op> ops) { joined_ops_ = std::move(ops); }
+
+  // One job. Returns a page if one is full, or is the last.
+  std::optional<Bytes> advance(size_t steps) {
+    for (size_t i = 0; i < steps && !ended_ && !page_is_full() && !wants_portion() && !wants_partners();
+         ++i) {
+      step();
+      if (has_had_its_turn()) break;
+    }
+    if (page_.size() == 0 || !(ended_ || page_is_full())) return std::nullopt;
+    return to_bytes(std::exchange(page_, BatchBuilder(types_)).view());
+  }
+
+ private:
+  void step() {
+    if (const bool is_satisfied = work_->is_satisfied(); is_satisfied || (pipeline_ && pipeline_->ended())) {
+      pipeline_.reset();
+      reader_.reset();
+      ended_ = is_satisfied;
+    } else if (!pipeline_) {
+      start_pipeline();
+    } else if (pipeline_->needs_input()) {
+      read();
+    } else if (const std::optional<Batch> output = pipeline_->step()) {
+      page_.append(*output);
+      work_->note_result(output->rows);
+    }
+  }
+
+  void start_pipeline() {
+    if (!reader_) {
+      ended_ = !open_next_portion();
+      return;
+    }
+    pipeline_.emplace(joined_ops_ ? *joined_ops_ : fragment_.ops, fragment_.scan_types, work_->memory);
+    joined_ops_.reset();
+  }
+
+  void read() {
+    if (!reader_ && (fragment_.per_partition || !open_next_portion())) return pipeline_->feed(std::nullopt);
+    if (fragment_.race) follow_race();
+    std::optional<Batch> batch = reader_->next();
+    if (!batch) return reader_.reset();
+    if (batch->rows == 0) return;
+    work_->rows_scanned += batch->rows;
+    pipeline_->feed(std::move(batch));
+  }
+
+  void follow_race() {
+    const Column* own = pipeline_->cutoff();
+    std::optional<Column> cutoff = work_->tighten(own ? std::optional(*own) : std::nullopt);
+    if (!cutoff) return;
+    lsm::Bound bound{.column = fragment_.race->column};
+    (fragment_.race->descending ? bound.low : bound.high) = std::move(cutoff);
+    reader_->narrow(std::move(bound));
+  }
+
+  bool open_next_portion() {
+    std::optional<Portion> portion = fetched_ ? std::exchange(fetched_, std::nullopt) : work_->take();
+    if (!portion) return false;
+    partition_ = portion->partition;
+    reader_.emplace(fragment_, *work_->table, std::move(*portion), work_->memory, lanes_);
+    return true;
+  }
+
+  bool page_is_full() const {
+    return page_.size() >= kPageRowsMax ||
+           (page_.size() > 0 && page_.memory_bytes() >= work_->page_bytes_max());
+  }
+
+  std::shared_ptr<FragmentWork> work_;
+  const Fragment& fragment_;
+  std::vector<Type> types_;
+  size_t lanes_;
+  bool fetches_;
+  std::optional<Portion> fetched_;
+  partition::PartitionId partition_ = 0;
+  std::optional<PortionReader> reader_;
+  std::optional<std::vector<Op>> joined_ops_;
+  std::optional<Pipeline> pipeline_;
+  BatchBuilder page_;
+  bool ended_ = false;
+};
+
+// A partner's partition is asked for like any other, since another table's may be led elsewhere.
+Task<std::vector<Op>> join_partners(Engine& engine, FragmentWork& work, partition::PartitionId partition,
+                                    Holding& holding) {
+  holding.set(0);
+  Run run{.engine = engine, .memory = work.memory};
+  std::vector<Op> ops = work.fragment.ops;
+  for (Op& op : ops) {
+    auto* join = std::get_if<Join>(&op);
+    if (!join || join->partner.empty()) continue;
+    auto partner = from_bytes<Fragment>(std::exchange(join->partner, {}));
+    std::erase_if(partner.partitions, [&](partition::PartitionId other) { return other != partition; });
+    co_await collect_right_side(run, open_fragment(run, std::move(partner)), *join, holding);
+  }
+  work.rows_scanned_elsewhere += run.statistics.rows_scanned;
+  ++engine.runtime().metrics()["query_partition_joins_total"];
+  co_return ops;
+}
+
+Task<> run_lane(Engine& engine, std::shared_ptr<FragmentWork> work, size_t lanes, TakePage take_page,
+                FetchPortion fetch) {
+  Jobs lane(engine.runtime(), std::make_shared<FragmentWorker>(work, lanes, fetch != nullptr));
+  Holding partners(work->memory);
+  Holding sending(work->memory);
+  while (!lane->ended()) {
+    if (lane->wants_portion()) {
+      std::optional<Portion> portion = co_await fetch();
+      lane->set_portion(std::move(portion));
+    }
+    if (const auto partition = lane->wants_partners()) {
+      std::vector<Op> ops = co_await join_partners(engine, *work, *partition, partners);
+      lane->set_ops(std::move(ops));
+    }
+    std::optional<Bytes> page = co_await lane.run(std::mem_fn(&FragmentWorker::advance));
+    if (!page) continue;
+    if (!lane->ended() && !work->fragment.shuffle)
+      sending.set_for_streaming(streaming_bytes(*work->memory, *page));
+    co_await take_page(std::move(*page));
+  }
+}
 
 }  // namespace
 
-std::optional<partition::Snapshot> FragmentWork::take_partition() {
-  const std::scoped_lock lock(mutex);
-  if (partitions.empty()) return std::nullopt;
-  partition::Snapshot view = std::move(partitions.back());
-  partitions.pop_back();
-  return view;
+Task<> run_lanes(Engine& engine, std::shared_ptr<FragmentWork> work, size_t count, TakePage take_page,
+                 FetchPortion fetch) {
+  std::vector<Task<>> lanes;
+  while (lanes.size() < count) lanes.push_back(run_lane(engine, work, count, take_page, fetch));
+  co_await when_all(engine.runtime(), std::move(lanes));
 }
-
-Column FragmentWork::tighten(const Column& offered) {
-  const std::scoped_lock lock(mutex);
-  if (!cutoff || (compare_values(offered, 0, *cutoff, 0) > 0) == fragment.race->descending) cutoff = offered;
-  return *cutoff;
-}
-
-FragmentWorker::FragmentWorker(std::shared_ptr<FragmentWork> work)
-    : work_(std::move(work)),
-      fragment_(work_->fragment),
-      types_(fragment_.output_types()),
-      page_bytes_max_(std::min(kPageBytesMax, work_->memory->work_bytes() / 16)),
-      page_(types_) {
-  // Each piece indexes the joins' rows anew, which must not outweigh it.
-  for (const Op& op : fragment_.ops) {
-    if (const auto* join = std::get_if<Join>(&op)) piece_bytes_min_ += join->right_rows.memory_bytes();
-  }
-}
-
-std::optional<partition::PartitionId> FragmentWorker::wants_partners() const {
-  const bool wants = reader_ && !pipeline_ && !joined_ops_ && fragment_.has_partners();
-  return wants ? std::optional(partition_) : std::nullopt;
-}
-
-std::optional<FragmentWorker::Output> FragmentWorker::advance(size_t steps) {
-  for (size_t i = 0; i < steps && !ended_ && !piece_ended_ && !page_is_full() && !wants_partners(); ++i) {
-    step();
-    if (has_had_its_turn()) break;
-  }
-  if (std::exchange(piece_ended_, false) || (ended_ && piece_bytes_ > 0)) {
-    piece_bytes_ = 0;
-    return Output{take_page(), std::exchange(reached_, {})};
-  }
-  if (ended_ && page_.size() > 0) rest_ = take_page();
-  if (!page_is_full()) return std::nullopt;
-  Output output{take_page()};
-  piece_bytes_ += output.page.size();
-  return output;
-}
-
-void FragmentWorker::step() {
-  if (!pipeline_) {
-    start_pipeline();
-  } else if (pipeline_->ended()) {
-    end_pipeline();
-  } else if (pipeline_->needs_input()) {
-    read();
-  } else if (const std::optional<Batch> output = pipeline_->step()) {
-    page_.append(*output);
-  }
-}
-
-void FragmentWorker::start_pipeline() {
-  if (!reader_) {
-    ended_ = !open_next_partition();
-    return;
-  }
-  pipeline_.emplace(joined_ops_ ? *joined_ops_ : fragment_.ops, fragment_.scan_types, work_->memory);
-  joined_ops_.reset();
-  drained_ = false;
-}
-
-void FragmentWorker::end_pipeline() {
-  pipeline_.reset();
-  if (!drained_) {
-    // The operators need no more rows: of this partition, or if they span partitions, of any.
-    reader_.reset();
-    reached_[partition_] = kBeginningOfTime;
-    ended_ = !fragment_.per_partition;
-  }
-  // Rows that satisfy a LIMIT should not wait for the other lanes.
-  piece_ended_ = wants_to_end_piece() || (!drained_ && page_.size() > 0);
-}
-
-void FragmentWorker::read() {
-  if (const Column* cutoff = fragment_.race ? pipeline_->cutoff() : nullptr) {
-    lsm::Bound bound{.column = fragment_.race->column};
-    (fragment_.race->descending ? bound.low : bound.high) = work_->tighten(*cutoff);
-    reader_->narrow(std::move(bound));
-  }
-  std::optional<Batch> batch = reader_->next();
-  if (!batch) {
-    reader_.reset();
-    reached_[partition_] = kBeginningOfTime;
-    drained_ = fragment_.per_partition || wants_to_end_piece() || !open_next_partition();
-  } else if (batch->rows > 0) {
-    work_->rows_scanned += batch->rows;
-    pipeline_->feed(std::move(batch));
-  } else if (reader_->boundary() && !fragment_.per_partition && wants_to_end_piece()) {
-    reached_[partition_] = *reader_->boundary();
-    drained_ = true;
-  }
-  if (drained_) pipeline_->feed(std::nullopt);
-}
-
-bool FragmentWorker::open_next_partition() {
-  const std::optional<partition::Snapshot> view = work_->take_partition();
-  if (!view) return false;
-  partition_ = view->partition;
-  reader_.emplace(fragment_, *work_->table, *view, work_->unread.at(partition_), work_->memory, work_->lanes);
-  return true;
-}
-
-// A shuffle's input stays on this node, so it is lost or kept as a whole.
-bool FragmentWorker::wants_to_end_piece() const {
-  return !fragment_.shuffle && piece_bytes_ >= piece_bytes_min_;
-}
-
-bool FragmentWorker::page_is_full() const {
-  return page_.size() >= kPageRowsMax || (page_.size() > 0 && page_.memory_bytes() >= page_bytes_max_);
-}
-
-Bytes FragmentWorker::take_page() { return to_bytes(std::exchange(page_, BatchBuilder(types_)).view()); }
 
 }  // namespace millrace::query

@@ -106,7 +106,7 @@ std::shared_ptr<void> Inbox::open() {
   inboxes_.emplace(number_, shared_from_this());
   return on_release([self = shared_from_this()] {
     self->inboxes_.erase(self->number_);
-    for (const auto& [lane, piece] : std::exchange(self->pieces_, {})) self->delivery_->drop(piece);
+    if (const auto piece = std::exchange(self->piece_, std::nullopt)) self->delivery_->drop(*piece);
   });
 }
 
@@ -120,8 +120,8 @@ Task<> Inbox::take(DeliverPage request) {
     if (!error.is(code::kDiskFull) && !error.is(sqlstate::kIo)) throw;
   }
   if (!inboxes_.contains(number_)) throw query_has_ended();
-  if (!pieces_.contains(request.lane)) pieces_[request.lane] = to.open_.emplace(to.open_.end());
-  const ResultQueue::PieceRef piece = pieces_[request.lane];
+  if (!piece_) piece_ = to.open_.emplace(to.open_.end());
+  const ResultQueue::PieceRef piece = *piece_;
   piece->flows |= !page;
   piece->pages.push_back(page ? page
                               : std::make_shared<Page>(to.memory_, request.page, Page::Place::kMemory));
@@ -131,7 +131,7 @@ Task<> Inbox::take(DeliverPage request) {
   if (piece->flows || request.reached) to.release(*piece);
   if (request.reached) {
     to.drop(piece);
-    pieces_.erase(request.lane);
+    piece_.reset();
     has_delivered_ = true;
     for (const auto& [partition, time] : *request.reached) reached_[partition] = time;
     ++to.runtime_.metrics()["query_pieces_total"];
@@ -144,7 +144,7 @@ Task<> Inbox::take(DeliverPage request) {
 }
 
 void Inbox::check_nothing_half_used(const Address& node) const {
-  if (std::ranges::none_of(pieces_, [](const auto& open) { return open.second->flows; })) return;
+  if (!piece_ || !(*piece_)->flows) return;
   throw Error(sqlstate::kUnavailable,
               "node {} failed while sending rows that {} had no disk space to hold back; run the query again",
               node, rpc_.self());

@@ -61,7 +61,7 @@ class Inbox : public std::enable_shared_from_this<Inbox> {
 
   uint64_t number() const { return number_; }
 
-  // Makes the call, and takes its pages meanwhile. Pieces that are still open at its end are dropped. A node
+  // Makes the call, and takes its pages meanwhile. A piece that is still open at its end is dropped. A node
   // that cannot read its disk fails with kUnavailable, so that it gives way to another.
   template <class Request>
   Task<Result<typename Request::Reply>> call(const Address& node, const Request& request) {
@@ -94,7 +94,7 @@ class Inbox : public std::enable_shared_from_this<Inbox> {
   std::map<uint64_t, std::shared_ptr<Inbox>>& inboxes_;
   std::shared_ptr<ResultQueue> delivery_;
   uint64_t number_;
-  std::map<uint32_t, ResultQueue::PieceRef> pieces_;  // By lane.
+  std::optional<ResultQueue::PieceRef> piece_;  // The one that is open.
   bool has_delivered_ = false;
   bool was_held_up_ = false;
   Unread reached_;

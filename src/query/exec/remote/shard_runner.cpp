@@ -15,7 +15,10 @@ struct SourceLost {
 class ShardStream : public Stream {
  public:
   ShardStream(Rpc& rpc, const RunShard& request)
-      : rpc_(rpc), shard_(request.shard), sources_(request.sources.begin(), request.sources.end()) {
+      : rpc_(rpc),
+        table_(request.table),
+        shard_(request.shard),
+        sources_(request.sources.begin(), request.sources.end()) {
     // So that not all nodes ask the same source at once.
     if (!sources_.empty()) std::ranges::rotate(sources_, sources_.begin() + shard_ % sources_.size());
   }
@@ -33,7 +36,7 @@ class ShardStream : public Stream {
  private:
   Task<> fetch() {
     const auto& [node, number] = sources_.front();
-    const auto reply = co_await rpc_.call(node, FetchShard{number, shard_, next_page_}, kNoTimeout);
+    const auto reply = co_await rpc_.call(node, FetchShard{table_, number, shard_, next_page_}, kNoTimeout);
     if (!reply) throw SourceLost{number};
     fetched_.assign(reply->pages.begin(), reply->pages.end());
     next_page_ = reply->has_more ? next_page_ + reply->pages.size() : 0;
@@ -41,6 +44,7 @@ class ShardStream : public Stream {
   }
 
   Rpc& rpc_;
+  partition::TableId table_;
   uint32_t shard_;
   std::deque<Shelved> sources_;
   uint64_t next_page_ = 0;
@@ -57,12 +61,12 @@ Task<RunShard::Reply> run_shard(Engine& engine, Address coordinator, RunShard re
     while (std::optional<Batch> batch = co_await rows->next()) {
       Bytes page = co_await offload(engine.runtime(), Priority::kScan, [batch] { return to_bytes(*batch); });
       or_throw(
-          co_await engine.rpc.call(coordinator, DeliverPage{request.inbox, 0, std::move(page)}, kNoTimeout));
+          co_await engine.rpc.call(coordinator, DeliverPage{request.inbox, std::move(page)}, kNoTimeout));
     }
   } catch (const SourceLost& lost) {
     co_return {lost.number};
   }
-  or_throw(co_await engine.rpc.call(coordinator, DeliverPage{request.inbox, 0, to_bytes(Batch()), Unread()},
+  or_throw(co_await engine.rpc.call(coordinator, DeliverPage{request.inbox, to_bytes(Batch()), Unread()},
                                     kNoTimeout));
   co_return {};
 }

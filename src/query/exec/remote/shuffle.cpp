@@ -27,14 +27,16 @@ class Shuffle {
         engine_(run.engine),
         fragment_(std::move(fragment)),
         delivery_(std::make_shared<ResultQueue>(run)) {
-    std::set<Address> nodes;
+    std::set<Address> leaders;
     const partition::TablePtr table = engine_.router().table(fragment_.table);
-    for (const partition::PartitionId partition : fragment_.partitions)
-      nodes.insert(engine_.router().leader(*table, partition));
-    const size_t count = std::max<size_t>(nodes.size(), 1);
+    for (const partition::PartitionId partition : fragment_.partitions) {
+      leaders.insert(engine_.router().leader(*table, partition));
+      nodes_.insert(table->partitions[partition].begin(), table->partitions[partition].end());
+    }
     const size_t per_node = std::min(engine_.runtime().worker_count(), kShardsPerNodeMax);
-    fragment_.shuffle->shards = std::min(count * per_node, kShardsMax);
-    fragment_.shuffle->answer_bytes_max = std::min(kFunnelBytesMax, run.memory->work_bytes() / 2) / count;
+    fragment_.shuffle->shards = std::clamp<size_t>(nodes_.size() * per_node, 1, kShardsMax);
+    fragment_.shuffle->answer_bytes_max =
+        std::min(kFunnelBytesMax, run.memory->work_bytes() / 2) / std::max<size_t>(leaders.size(), 1);
   }
 
   const std::shared_ptr<ResultQueue>& delivery() const { return delivery_; }
@@ -128,7 +130,10 @@ class Shuffle {
   }
 
   Task<> run_round(std::vector<Address> nodes) {
-    RunShard request{.types = fragment_.output_types(), .ops = ops_, .allowance = run_.memory->allowance()};
+    RunShard request{.table = fragment_.table,
+                     .types = fragment_.output_types(),
+                     .ops = ops_,
+                     .allowance = run_.memory->allowance()};
     for (const auto& [number, source] : sources_) request.sources.push_back({source.node, number});
     std::vector<Task<>> calls;
     for (const uint32_t shard : unfinished_) {
@@ -160,7 +165,7 @@ class Shuffle {
   Engine& engine_;
   Fragment fragment_;
   std::shared_ptr<ResultQueue> delivery_;
-  std::set<Address> nodes_;
+  std::set<Address> nodes_;  // That may gather shards: followers too.
   std::vector<Bytes> answered_;
   std::vector<partition::PartitionId> answered_partitions_;
   std::map<uint64_t, Source> sources_;  // By their numbers on the shelves.

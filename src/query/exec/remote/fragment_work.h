@@ -1,0 +1,56 @@
+// What the lanes that run one fragment on one node share.
+#pragma once
+
+#include <list>
+#include <mutex>
+
+#include "query/exec/core/messages.h"
+#include "query/plan/fragment.h"
+
+namespace millrace::query {
+
+// Thread-safe.
+class FragmentWork {
+ public:
+  // Throws kUnavailable if this node does not know all of the table that the fragment reads.
+  FragmentWork(Engine& engine, Fragment fragment, const Allowance& allowance);
+
+  void add(std::vector<Portion> portions);
+  size_t portions_left() const;
+  // For one of the leader's lanes.
+  std::optional<Portion> take();
+  // For the helper with that number, which can read the parts that it `has`. It gets others only if the
+  // fragment needs them in the same portion, and they are few enough to send.
+  std::optional<Portion> take_for(uint32_t helper, const std::function<bool(const lsm::Part&)>& has);
+
+  // The best cutoff that any lane has offered.
+  std::optional<Column> tighten(const std::optional<Column>& offered);
+  // Counts rows of the result. Once a LIMIT has enough, nothing more needs reading.
+  void note_result(size_t rows) { rows_given_ += rows; }
+  bool is_satisfied() const { return rows_given_ >= rows_wanted_; }
+
+  size_t page_bytes_max() const { return std::min(size_t{1} << 20, memory->work_bytes() / 16); }
+  // Of the records that go along with one portion.
+  size_t sent_bytes_max() const { return std::min(Network::kMessageBytesMax / 2, memory->work_bytes() / 2); }
+
+  const Fragment fragment;
+  const partition::TablePtr table;
+  const MemoryPtr memory;
+  const size_t lanes;  // The most that may run on this node.
+  std::atomic<uint64_t> rows_scanned = 0;
+  std::atomic<uint64_t> rows_scanned_elsewhere = 0;  // By helpers, and for the partners of joins.
+
+ private:
+  using Place = std::list<Portion>::iterator;
+
+  Portion remove(Place place);
+  std::optional<Portion> share(Place place, const std::function<bool(const lsm::Part&)>& has);
+
+  uint64_t rows_wanted_ = UINT64_MAX;
+  std::atomic<uint64_t> rows_given_ = 0;
+  mutable std::mutex mutex_;
+  std::list<Portion> portions_;
+  std::optional<Column> cutoff_;
+};
+
+}  // namespace millrace::query

@@ -1,0 +1,82 @@
+#include "query/exec/remote/portion_reader.h"
+
+#include "column/kernels.h"
+#include "expr/rewrite.h"
+
+namespace millrace::query {
+
+PortionReader::PortionReader(const Fragment& fragment, const partition::TableDef& table, Portion portion,
+                             const MemoryPtr& memory, size_t readers)
+    : fragment_(fragment), table_(table), pages_(std::move(portion.pages)), holding_(memory) {
+  if (fragment.aside) {
+    auto aside = std::make_unique<partition::AsideReader>(table, *portion.aside.value,
+                                                          memory->limit_bytes() / 2 / readers);
+    aside_ = aside.get();
+    cursors_.push_back(std::move(aside));
+    return;
+  }
+  for (const Bytes& page : pages_) holding_.set(holding_.bytes() + page.size());
+  lsm::ScanSpec scan = fragment.scan;
+  if (portion.keys) scan.bounds.push_back(keys_ = keep_to(*portion.keys));
+  cursors_ = lsm::scan_parts(std::move(scan), portion.parts);
+  std::ranges::reverse(cursors_);
+  for (const lsm::Part& part : std::views::reverse(portion.parts)) is_sorted_.push_back(!part.in_memory);
+}
+
+// Returns the hint that lets storage skip most of the other keys.
+lsm::Bound PortionReader::keep_to(const Portion::Keys& keys) {
+  const std::vector<uint32_t>& columns = fragment_.scan.columns;
+  key_place_ = static_cast<uint32_t>(std::ranges::find(columns, keys.column) - columns.begin());
+  const Expr key = expr::column(key_place_, fragment_.scan_types.at(key_place_));
+  lsm::Bound hint{.column = keys.column};
+  std::vector<Expr> terms;
+  if (keys.low) {
+    terms.push_back(expr::call(">=", {key, *keys.low}));
+    hint.low = expr::repeat(*keys.low);
+  }
+  if (keys.high) {
+    terms.push_back(expr::call("<", {key, *keys.high}));
+    hint.high = expr::repeat(*keys.high);
+  }
+  has_key_.emplace(expr::conjunction(std::move(terms)));
+  return hint;
+}
+
+std::optional<Batch> PortionReader::next() {
+  if (!pages_.empty()) {
+    Batch batch = from_bytes<Batch>(pages_.back());
+    pages_.pop_back();
+    return batch;
+  }
+  if (cursors_.empty()) return std::nullopt;
+  std::optional<Batch> batch = cursors_.back()->next();
+  if (aside_ != nullptr) holding_.set(aside_->memory_bytes());
+  if (!batch) cursors_.pop_back();
+  if (!batch || batch->rows == 0) return Batch();
+  if (fragment_.aside) return wanted_aside(*batch);
+  return has_key_ ? with_own_keys(std::move(*batch)) : std::move(batch);
+}
+
+Batch PortionReader::with_own_keys(Batch batch) {
+  const Column& keys = batch.columns[key_place_];
+  if (is_sorted_[cursors_.size() - 1] && (!keys_.low || compare_values(keys, 0, *keys_.low, 0) >= 0) &&
+      (!keys_.high || compare_values(keys, batch.rows - 1, *keys_.high, 0) < 0))
+    return batch;
+  return batch.take(has_key_->filter(batch, std::nullopt));
+}
+
+void PortionReader::narrow(lsm::Bound bound) {
+  if (!cursors_.empty()) cursors_.back()->narrow(std::move(bound));
+}
+
+// The table may have gained columns since the query was planned, and they come before aside_reason.
+Batch PortionReader::wanted_aside(const Batch& all) const {
+  const size_t planned = fragment_.table_width;
+  Batch wanted{.rows = all.rows};
+  for (const uint32_t column : fragment_.scan.columns)
+    wanted.columns.push_back(
+        all.columns[column < planned ? column : column + table_.schema.size() - planned]);
+  return wanted;
+}
+
+}  // namespace millrace::query

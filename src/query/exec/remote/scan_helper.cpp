@@ -1,0 +1,38 @@
+// A follower's side of a scan: reads the components that the leader names, from its own copies.
+#include "query/engine.h"
+#include "query/exec/remote/fragment_worker.h"
+
+namespace millrace::query {
+
+Task<HelpScan::Reply> help_scan(Engine& engine, Address leader, HelpScan request) {
+  const auto work =
+      std::make_shared<FragmentWork>(engine, from_bytes<Fragment>(request.fragment), request.allowance);
+  std::map<partition::PartitionId, lsm::Copies> copies;
+  std::set<uint64_t> lacking;
+  for (const auto& [partition, wanted] : request.components) {
+    const lsm::Copies& held = copies[partition] =
+        lsm::copies_in(engine.partitions.stored(request.table, partition));
+    for (const uint64_t identity : wanted) {
+      if (!held.contains(identity)) lacking.insert(identity);
+    }
+  }
+  const auto fetch = [&]() -> Task<std::optional<Portion>> {
+    const TakePortion asking{request.ticket, lacking, work->tighten(std::nullopt)};
+    TakePortion::Reply reply = or_throw(co_await engine.rpc.call(leader, asking, kNoTimeout));
+    work->tighten(reply.cutoff);
+    if (!reply.portion) co_return std::nullopt;
+    ++engine.runtime().metrics()["query_portions_accepted_total"];
+    for (lsm::Part& part : reply.portion->parts)
+      part.source = copies.at(reply.portion->partition).at(part.identity.value());
+    co_return std::move(reply.portion);
+  };
+  const auto return_page = [&](Bytes page) -> Task<> {
+    const ReturnPage returning{request.ticket, std::move(page)};
+    or_throw(co_await engine.rpc.call(leader, returning, kNoTimeout));
+  };
+  co_await run_lanes(engine, work, work->lanes, std::ref(return_page), std::ref(fetch));
+  engine.runtime().metrics()["query_rows_scanned_total"] += static_cast<int64_t>(work->rows_scanned);
+  co_return {work->rows_scanned + work->rows_scanned_elsewhere};
+}
+
+}  // namespace millrace::query
