@@ -396,3 +396,34 @@ def test_a_backup_outlasts_all_the_nodes_that_it_began_with(cluster: Cluster, tm
             backup.send_signal(signal.SIGCONT)
         output = backup.communicate()[0]
     assert backup.returncode == 0 and "a: 500000 records" in output and "b: 10 records" in output, output
+
+
+@pytest.mark.parametrize("kept_in", ["component", "log"])
+def test_corrections_and_deletions_come_back(cluster: Cluster, tmp_path: Path, kept_in: str) -> None:
+    def outcomes(table: str, rows: str) -> list[object]:
+        reply = node.http(f"/v1/tables/{table}/records?on_error=aside", "id,ts,version\n" + rows).json()
+        return [reply["corrected"], reply["superseded"], reply["aside"]]
+
+    node = cluster[0]
+    node.sql("""CREATE TABLE t (id int, ts timestamptz, version int NOT NULL, PRIMARY KEY (id, ts))
+                WITH (event_time = 'ts', version_column = 'version', partitions = 1)""")
+    node.sql("INSERT INTO t SELECT g, '2024-01-01Z', 1 FROM generate_series(1, 100000) g")
+    cluster.run("backup", tmp_path)
+    node.sql("UPDATE t SET version = 2 WHERE id % 2 = 0")
+    node.sql("DELETE FROM t WHERE id % 5 = 0")
+    # A partition that is busy is not flushed for a backup.
+    while not any(tmp_path.glob("backups/0002*")) or not any(tmp_path.rglob(f"*.{kept_in}.0")):
+        with ThreadPoolExecutor(1) as pool:
+            backup = pool.submit(cluster.run, "backup", tmp_path)
+            while kept_in == "log" and not backup.done():
+                node.sql("INSERT INTO t VALUES (0, now(), 1)")
+        backup.result()
+
+    cluster.run("restore", tmp_path, "--table", "t", "--as", "u")
+    cluster.restart()
+    again = "".join(f"{key},2024-01-01T00:00Z,{version}\n" for key, version in [(2, 1), (4, 3), (5, 1)])
+    for table in "t", "u":
+        assert outcomes(table, again) == [1, 1, [{"row": 3, "reason": "conflict"}]]
+        assert node.sql(f"SELECT version, count(*) FROM {table} WHERE id > 0 GROUP BY 1 ORDER BY 1") == [
+            (1, 40_000), (2, 39_999), (3, 1)]
+        assert node.sql(f"SELECT count(*) FROM {table}_aside") == [(70_002,)]

@@ -18,6 +18,13 @@ void encode_manifest(Buffer& out, Manifest manifest, const Components& component
   out.append(to_stored(manifest).view());
 }
 
+Bytes encode_meta(Manifest manifest, const Components& components) {
+  Buffer meta;
+  meta.put(kFormatVersion);
+  encode_manifest(meta, std::move(manifest), components);
+  return meta.share();
+}
+
 }  // namespace
 
 Manifest decode_meta(Bytes meta) {
@@ -32,10 +39,14 @@ Bytes in_new_log(Bytes meta, const Commit& at, uint64_t version) {
   Manifest manifest = decode_meta(std::move(meta));
   invariant(manifest.checkpoint.unsaved.empty(), "a tree that changes its log has saved all its rows");
   manifest.version = version;
+  manifest.checkpoint.start_new_log();
   manifest.checkpoint.durable = at;
   manifest.checkpoint.through = at.position;
-  for (ComponentInfo& component : manifest.components) component.last_position = 0;
-  return to_bytes(std::pair(kFormatVersion, manifest));
+  // The positions of tombstones go on from one log to the next.
+  for (ComponentInfo& component : manifest.components) {
+    if (component.kind == ComponentKind::kRecords) component.last_position = 0;
+  }
+  return encode_meta(std::move(manifest), {});
 }
 
 Task<uint32_t> checksum_of(Runtime& runtime, std::shared_ptr<File> file) {
@@ -166,12 +177,7 @@ Task<> Store::apply(Edit edit) {
   }
 }
 
-Bytes Store::export_meta() const {
-  Buffer meta;
-  meta.put(kFormatVersion);
-  encode_manifest(meta, head_, *components_);
-  return meta.share();
-}
+Bytes Store::export_meta() const { return encode_meta(head_, *components_); }
 
 Export Store::export_all() const {
   Export all{checkpoint().durable.position, export_meta()};
