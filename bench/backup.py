@@ -20,7 +20,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 from harness.cluster import PROGRAM, Cluster, eventually  # noqa: E402
 
-COLUMNS = 8   # Of random numbers, so that merges do not shrink the table.
+COLUMNS = 8   # Of numbers that do not compress, so that merges do not shrink the table.
 
 
 def size_of(directory: Path) -> int:
@@ -47,7 +47,9 @@ def load(cluster: Cluster, millions: int) -> None:
                  {"".join(f"c{number} float8, " for number in range(COLUMNS))} PRIMARY KEY (id, ts))
                  WITH (event_time = 'ts', partitions = 6)""")
     for day in range(millions):
-        node.sql(f"""INSERT INTO history SELECT g, to_timestamp({day} * 86400) {", random()" * COLUMNS}
+        values = ", ".join(f"sqrt((g::bigint * {7919 + 2 * (COLUMNS * day + number)} % 100003)::float8 + g)"
+                           for number in range(COLUMNS))
+        node.sql(f"""INSERT INTO history SELECT g, to_timestamp({day} * 86400), {values}
                      FROM generate_series(1, 1000000) g""")
     for each in cluster.nodes:
         each.await_log_release()
@@ -59,6 +61,11 @@ def load(cluster: Cluster, millions: int) -> None:
 
 
 def time_copies(cluster: Cluster, backups: Path) -> None:
+    cluster[2].wipe()
+    cluster[2].start()
+    measure(cluster, "rebuild", lambda: eventually(
+        lambda: cluster[2].metric("millrace_lsm_installs_total") >= 12))
+    cluster.await_health()
     measure(cluster, "backup", lambda: cluster.run("backup", backups))
     first = size_of(backups)
     measure(cluster, "second backup", lambda: cluster.run("backup", backups, check=False))
@@ -66,11 +73,6 @@ def time_copies(cluster: Cluster, backups: Path) -> None:
     cluster[0].sql("DROP TABLE history")
     eventually(lambda: not subprocess.getoutput(f"find {cluster.directory} -name '*.component'"))
     measure(cluster, "restore", lambda: cluster.run("restore", backups))
-    shutil.rmtree(backups)
-    cluster[2].wipe()
-    cluster[2].start()
-    measure(cluster, "rebuild", lambda: eventually(
-        lambda: cluster[2].metric("millrace_lsm_installs_total") >= 12))
 
 
 def compare_acknowledgements(cluster: Cluster, backups: Path) -> None:
@@ -101,13 +103,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--millions", type=int, default=15, help="of records")
     parser.add_argument("--live", action="store_true")
+    parser.add_argument("--under", help="a directory on another disk, for the backups")
     options = parser.parse_args()
     arguments = ["--memory", "2GiB", "--scrub-every=8"]   # The logs are let go during the load.
-    with tempfile.TemporaryDirectory() as scratch, \
+    with tempfile.TemporaryDirectory() as scratch, tempfile.TemporaryDirectory(dir=options.under) as to, \
             closing(Cluster(Path(scratch, "nodes"), arguments=arguments)) as cluster:
         cluster.form()
         load(cluster, options.millions)
-        (compare_acknowledgements if options.live else time_copies)(cluster, Path(scratch, "backups"))
+        (compare_acknowledgements if options.live else time_copies)(cluster, Path(to, "backups"))
 
 
 if __name__ == "__main__":

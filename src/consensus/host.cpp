@@ -30,6 +30,8 @@ constexpr Duration kStopPatience = 1s;  // For each answer.
 
 uint64_t disk_reserve_bytes(const HostOptions& options) { return options.log_bytes_max / 32; }
 
+Duration delay_of(const SharedLog& log) { return std::max(log.write_delay(), log.last_write_delay()); }
+
 }  // namespace
 
 class Host::Impl {
@@ -43,8 +45,7 @@ class Host::Impl {
                      std::bind_front(&Continuity::testimony_for, &continuity_),
                      std::bind_front(&Impl::on_testimony, this)}),
         snapshots_(rpc, {options.snapshot_bytes_per_second, 2 * disk_reserve_bytes(options)},
-                   std::bind_front(&Impl::take_snapshot, this),
-                   [this] { return std::max(log.write_delay(), log.last_write_delay()); }),
+                   std::bind_front(&Impl::take_snapshot, this), [this] { return delay_of(log); }),
         services_{rpc, log, peers_, snapshots_, reserve_, voters_doubted, [this](GroupId id) { wake(id); }},
         oldest_since_(runtime.now()),
         log_bytes_(runtime.metrics()["log_bytes"]),
@@ -517,6 +518,8 @@ Signal& Host::voters_doubted() { return impl_->voters_doubted; }
 std::vector<Address> Host::peers_in_touch() const { return impl_->peers_in_touch(); }
 
 double Host::log_pressure() const { return impl_->log_pressure(); }
+
+Duration Host::log_delay() const { return delay_of(impl_->log); }
 
 bool Host::is_full() const { return impl_->is_full(); }
 

@@ -117,6 +117,8 @@ class Host {
   double log_pressure() const;
   // Whether the log takes no more commands.
   bool is_full() const;
+  // How long the log's latest write has taken, or zero if it is idle.
+  Duration log_delay() const;
   // Whether the node holds the group, or has left it.
   bool has_record_of(GroupId id) const;
   // Null unless it is open.

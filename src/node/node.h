@@ -11,7 +11,7 @@ namespace millrace::node {
 
 struct Node : Storage {
   Node(Runtime& runtime, const Options& options, backup::OpenStore open_store = {})
-      : Storage(runtime, options), backups(rpc, partitions, scheduler, std::move(open_store)) {}
+      : Storage(runtime, options), backups(rpc, groups, partitions, scheduler, std::move(open_store)) {}
 
   window::Service windows{rpc, catalog, partitions, router};
   query::Service queries{rpc, catalog, partitions, feeds, windows};

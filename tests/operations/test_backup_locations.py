@@ -1,6 +1,7 @@
 """Directories and buckets that hold many backups, and what can go wrong with them."""
 
 import itertools
+import ssl
 import subprocess
 from collections.abc import Callable
 from datetime import timedelta
@@ -261,14 +262,32 @@ def test_a_backup_waits_for_files_to_be_deleted(cluster: Cluster, bucket: s3.Sta
 @pytest.mark.parametrize("command", ["backup", "restore"])
 def test_a_location_that_cannot_be_used_is_refused(shared_cluster: Cluster, bucket: s3.StandIn,
                                                    tmp_path: Path, command: str) -> None:
-    for location, settings, complaint in [
-            *((f"{name}://lake/x", {}, f"{name}:// is not supported") for name in ("gs", "https", "file")),
-            ("s3:/lake/x", {}, "s3:/ is not supported"), ("s3://", {}, "name of a bucket"),
-            (f"{URL}/../x", {}, '".."'), (URL, {"AWS_SECRET_ACCESS_KEY": ""}, "AWS_SECRET_ACCESS_KEY"),
-            (URL, {"AWS_ENDPOINT_URL": str(bucket.port)}, "AWS_ENDPOINT_URL"),
-            (URL, {"AWS_SESSION_TOKEN": "a\r\nb: c"}, "line break"),
-            (URL, {"AWS_REGION": "elsewhere"}, "SignatureDoesNotMatch")]:
+    cases: list[tuple[str, dict[str, str], str]] = [
+        *((f"{name}://lake/x", {}, f"{name}:// is not supported") for name in ("gs", "https", "file")),
+        ("s3:/lake/x", {}, "s3:/ is not supported"), ("s3://", {}, "name of a bucket"),
+        (f"{URL}/../x", {}, '".."'), (URL, {"AWS_SECRET_ACCESS_KEY": ""}, "AWS_SECRET_ACCESS_KEY"),
+        (URL, {"AWS_ENDPOINT_URL": str(bucket.port)}, "AWS_ENDPOINT_URL"),
+        (URL, {"AWS_SESSION_TOKEN": "a\r\nb: c"}, "line break"),
+        (URL, {"AWS_REGION": "elsewhere"}, "SignatureDoesNotMatch")]
+    for location, settings, complaint in cases:
         done = shared_cluster.run(command, location, cwd=tmp_path, env=bucket.environment | settings,
                                   check=False)
         assert done.returncode != 0 and complaint in done.stderr
     assert not any(tmp_path.iterdir()) and not bucket.objects
+
+
+def test_an_endpoint_must_have_a_certificate_that_is_trusted(cluster: Cluster, tmp_path: Path) -> None:
+    certificate, key = tmp_path / "certificate", tmp_path / "key"
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=bucket",
+                    "-addext", "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key],
+                   check=True)
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(certificate, key)
+    server = s3.StandIn()
+    server.socket = tls.wrap_socket(server.socket, server_side=True)
+    environment = server.environment | {"AWS_ENDPOINT_URL": f"https://{server.port}"}
+    add(cluster[0], 1, 10)
+    with server:
+        assert "certificate" in cluster.run("backup", URL, env=environment, check=False).stderr
+        environment["AWS_CA_BUNDLE"] = str(certificate)
+        assert "this process" not in cluster.run("backup", URL, env=environment).stdout

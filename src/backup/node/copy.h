@@ -2,7 +2,7 @@
 #pragma once
 
 #include "backup/node/protocol.h"
-#include "base/semaphore.h"
+#include "backup/node/throttle.h"
 #include "partition/replica/replica.h"
 
 namespace millrace::backup {
@@ -10,7 +10,7 @@ namespace millrace::backup {
 struct CopyContext {
   Archive archive;
   lsm::Scheduler& scheduler;
-  Semaphore& pieces;  // That the node may have in memory.
+  Throttle& throttle;
 };
 
 // `image` is the replica's.

@@ -56,7 +56,7 @@ class Download {
     const std::shared_ptr<File> file =
         co_await on_disk([path = path_of(stored)](Disk& disk) { return disk.open(path, OpenMode::kWrite); });
     for (size_t piece = 0; piece < stored.pieces(); ++piece) {
-      const Semaphore::Permit permit = co_await context_.pieces.acquire();
+      const Semaphore::Permit permit = co_await context_.throttle.acquire(stored.bytes_of(piece));
       const Bytes contents = co_await read_piece(runtime_, context_.archive.store, stored, piece);
       co_await on_disk([file, piece, contents](Disk& disk) {
         require_room(disk, contents.size(), kFreeBytesMin);

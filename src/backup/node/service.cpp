@@ -9,11 +9,6 @@
 namespace millrace::backup {
 namespace {
 
-size_t pieces_for(const MemoryBudget& memory) {
-  constexpr size_t kPiecesMax = 16;
-  return std::clamp<size_t>(memory.limit_bytes() / 16 / StoredFile::kPieceBytes, 1, kPiecesMax);
-}
-
 // A request keeps both alive, since a replica refers to its table.
 struct Held {
   std::shared_ptr<partition::HostedTable> table;
@@ -24,12 +19,13 @@ struct Held {
 
 class Service::Impl {
  public:
-  Impl(Rpc& rpc, partition::Host& partitions, lsm::Scheduler& scheduler, OpenStore open_store)
+  Impl(Rpc& rpc, const consensus::Host& groups, partition::Host& partitions, lsm::Scheduler& scheduler,
+       OpenStore open_store)
       : runtime_(rpc.runtime()),
         partitions_(partitions),
         scheduler_(scheduler),
         open_store_(std::move(open_store)),
-        pieces_(runtime_, pieces_for(runtime_.memory())),
+        throttle_(runtime_, groups),
         handlers_{rpc.serve<SavePartition>(std::bind_front(&Impl::save, this)),
                   rpc.serve<CheckRestored>(std::bind_front(&Impl::check, this)),
                   rpc.serve<RestorePartition>(std::bind_front(&Impl::restore, this)),
@@ -72,7 +68,7 @@ class Service::Impl {
     if (!image) co_return SavePartition::Reply{{held.table->redirect(request.partition)}};
     if (held.replica->store().records().shape().types.size() > request.columns)
       throw Error(sqlstate::kChangedMeanwhile, "table {} has been altered", held.table->table()->name);
-    const CopyContext context{{runtime_, *store}, scheduler_, pieces_};
+    const CopyContext context{{runtime_, *store}, scheduler_, throttle_};
     co_return co_await upload(context, *held.replica, std::move(*image), request);
   }
 
@@ -94,7 +90,7 @@ class Service::Impl {
         fmt::format("{}/restore-{:016x}", consensus::Snapshots::kStagingDirectory, runtime_.random());
     const auto until_done =
         on_release([storage = scheduler_.storage(), directory] { storage->discard(directory); });
-    const CopyContext context{{runtime_, *store}, scheduler_, pieces_};
+    const CopyContext context{{runtime_, *store}, scheduler_, throttle_};
     consensus::ReceivedSnapshot files = co_await download(context, table, request, directory);
     co_await held.replica->restore(std::move(files), request.saved.header);
     co_return {};
@@ -104,13 +100,14 @@ class Service::Impl {
   partition::Host& partitions_;
   lsm::Scheduler& scheduler_;
   OpenStore open_store_;
-  Semaphore pieces_;
+  Throttle throttle_;
   std::map<uint64_t, std::weak_ptr<RelayedStore>> channels_;
   std::vector<std::shared_ptr<void>> handlers_;
 };
 
-Service::Service(Rpc& rpc, partition::Host& partitions, lsm::Scheduler& scheduler, OpenStore open_store)
-    : impl_(std::make_unique<Impl>(rpc, partitions, scheduler, std::move(open_store))) {}
+Service::Service(Rpc& rpc, const consensus::Host& groups, partition::Host& partitions,
+                 lsm::Scheduler& scheduler, OpenStore open_store)
+    : impl_(std::make_unique<Impl>(rpc, groups, partitions, scheduler, std::move(open_store))) {}
 
 Service::~Service() = default;
 

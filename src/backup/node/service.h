@@ -9,7 +9,8 @@ namespace millrace::backup {
 class Service {
  public:
   // Without `open_store`, all that it copies passes through the command.
-  Service(Rpc& rpc, partition::Host& partitions, lsm::Scheduler& scheduler, OpenStore open_store);
+  Service(Rpc& rpc, const consensus::Host& groups, partition::Host& partitions, lsm::Scheduler& scheduler,
+          OpenStore open_store);
   ~Service();
 
  private:

@@ -25,7 +25,8 @@ Task<std::vector<StoredFile>> upload_log(const CopyContext& context, Folder& fol
                                          lsm::Position through) {
   std::vector<StoredFile> files;
   while (after < through) {
-    const Semaphore::Permit permit = co_await context.pieces.acquire();
+    const Semaphore::Permit permit =
+        co_await context.throttle.acquire(files.empty() ? 0 : files.back().bytes);
     partition::LogEntries kept;
     for (size_t bytes = 0; after < through && bytes < kLogFileBytes;) {
       for (auto& [position, entry] : co_await replica.read_log(after + 1, through)) {
@@ -48,7 +49,7 @@ Task<> upload_component(const CopyContext& context, Folder& folder, StoredFile s
                         std::shared_ptr<File> file) {
   if (folder.has(stored)) co_return;
   for (size_t piece = 0; piece < stored.pieces(); ++piece) {
-    const Semaphore::Permit permit = co_await context.pieces.acquire();
+    const Semaphore::Permit permit = co_await context.throttle.acquire(stored.bytes_of(piece));
     co_await folder.write_piece(stored, piece, [file, piece, bytes = stored.bytes_of(piece)](Buffer& out) {
       for (uint64_t done = 0; done < bytes; done += kReadBytes)
         out.append(file->read(piece * StoredFile::kPieceBytes + done, kReadBytes).view());

@@ -45,7 +45,10 @@ TEST_F(BackupTest, ARestoreKeepsTheRecordsOfAViewThatAnEarlyReleaseDropped) {
 }
 
 TEST_F(BackupTest, NodesServeOnlyAnAdministratorOfTheCluster) {
-  cluster.sql("CREATE USER root PASSWORD 'his'; CREATE USER eve PASSWORD 'hers'; GRANT admin ON t TO eve");
+  cluster.sql("CREATE USER tester PASSWORD 'his'");
+  query::Session root(cluster[0].queries, cluster.login("tester"));
+  cluster.sql(root, "CREATE USER eve PASSWORD 'hers'");
+  ASSERT_THAT(cluster.sql(root, "GRANT admin ON t TO eve"), testing::ElementsAre("GRANT"));
   Rpc& eve = client({"eve", "hers"});
   const auto refusal = [&](Rpc& rpc, const auto& request) {
     const auto reply = cluster.world.run(rpc.call(SqlCluster::address(0), request, 10s));
@@ -58,7 +61,7 @@ TEST_F(BackupTest, NodesServeOnlyAnAdministratorOfTheCluster) {
               testing::Each(std::string(sqlstate::kNotAllowed)));
   // Nor can anybody replace the records of a table that is in use.
   EXPECT_EQ(
-      refusal(client({"root", "his"}), backup::RestorePartition{.table = id, .access = backup::Relayed{}}),
+      refusal(client({"tester", "his"}), backup::RestorePartition{.table = id, .access = backup::Relayed{}}),
       sqlstate::kInvalidParameter);
 }
 
