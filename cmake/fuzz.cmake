@@ -8,7 +8,7 @@ foreach(source IN LISTS sources)
   cmake_path(GET source STEM name)
   string(REGEX REPLACE "_fuzz\\.cpp$" "_seeds" seeds ${source})
   add_executable(${name} ${source})
-  target_link_libraries(${name} PRIVATE millrace_server millrace_node millrace_sim_runtime -fsanitize=fuzzer)
+  target_link_libraries(${name} PRIVATE millrace_kafka millrace_node millrace_sim_runtime -fsanitize=fuzzer)
   add_dependencies(fuzzers ${name})
   file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/corpus/${name})
   add_test(NAME ${name} COMMAND ${name} -max_total_time=${MILLRACE_FUZZ_SECONDS} -timeout=60

@@ -78,6 +78,13 @@ groups:
         annotations:
           summary: "A subscription on {{ $labels.instance }} is failing. See millrace.subscriptions."
 
+      - alert: MillraceKafkaSettingAside
+        expr: millrace_kafka_readers_setting_aside > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "A subscription on {{ $labels.instance }} sets most of its messages aside. See millrace.subscriptions."
+
       - alert: MillraceKafkaLoss
         expr: increase(millrace_kafka_losses_total[1h]) > 0
         labels: {severity: critical}

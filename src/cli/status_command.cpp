@@ -3,6 +3,7 @@
 
 #include "cli/client.h"
 #include "cli/command.h"
+#include "kafka/protocol.h"
 #include "node/survey.h"
 #include "partition/clock/client.h"
 #include "window/definition/marks.h"
@@ -151,6 +152,17 @@ Task<std::string> describe_clock(partition::Router& router, const node::Survey& 
   }
 }
 
+Task<> print_subscriptions(Rpc& rpc, const node::Survey& survey) {
+  std::set<std::string> names;
+  co_await for_each_index(rpc.runtime(), survey.nodes.size(), survey.nodes.size(), [&](size_t i) -> Task<> {
+    if (auto some =
+            co_await rpc.call(std::next(survey.nodes.begin(), i)->first, kafka::ListSettingAside{}, 1s))
+      names.merge(*some);
+  });
+  for (const std::string& name : names)
+    fmt::print("Subscription {} is setting most of its messages aside; see millrace.subscriptions.\n", name);
+}
+
 Task<int> status(Client& client, Duration wait) {
   const node::Survey survey = co_await (wait > 0s ? node::await_health(client.rpc, client.seeds, wait)
                                                   : node::survey(client.rpc, client.seeds, 2s));
@@ -165,6 +177,7 @@ Task<int> status(Client& client, Duration wait) {
     fmt::print("Table {}: {} partitions, {} views; {}\n", name, table->partitions.size(), views,
                co_await describe_clock(router, survey, table->id));
   }
+  co_await print_subscriptions(client.rpc, survey);
   fmt::print("\n");
   print_health(survey);
   co_return wait == 0s || survey.is_settled() ? EXIT_SUCCESS : EXIT_FAILURE;

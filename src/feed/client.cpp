@@ -71,11 +71,13 @@ Task<std::vector<Outcome>> Request::write(Batch records, Duration patience, Orig
 }
 
 Task<std::vector<Outcome>> Request::write_invalid(std::vector<std::string> raw_rows, Duration patience,
-                                                  bool has_unknown_fields) {
+                                                  bool has_unknown_fields, std::vector<std::string> causes) {
   ColumnBuilder texts({TypeId::kText});
   for (const std::string& raw : raw_rows) texts.add_string(format::printable(raw, SIZE_MAX));
+  format::Spellings noted;
+  for (uint32_t row = 0; row < causes.size(); ++row) noted.of_row[row] = '\n' + causes[row];
   co_return co_await send({{texts.view()}, texts.size()}, Outcome::kInvalid, patience,
-                          {.has_unknown_fields = has_unknown_fields});
+                          {.has_unknown_fields = has_unknown_fields}, std::move(noted));
 }
 
 Task<std::vector<Outcome>> Request::write_aside(Batch records, Outcome reason, Duration patience,

@@ -62,6 +62,7 @@ struct Bookmark {
 
 using Offsets = std::map<TopicPartition, int64_t>;
 using Stretches = std::map<TopicPartition, Stretch>;
+using Landmarks = std::map<TopicPartition, Landmark>;
 using Bookmarks = std::map<TopicPartition, Bookmark>;
 
 }  // namespace millrace::kafka

@@ -1,12 +1,15 @@
 #include "kafka/connection.h"
 
 #include <absl/strings/ascii.h>
+#include <curl/curl.h>
 #include <fmt/ranges.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 
 #include "base/codec.h"
 #include "format/scan.h"
+#include "kafka/owned.h"
 #include "kafka/refuse.h"
 
 namespace millrace::kafka {
@@ -20,6 +23,7 @@ constexpr std::string_view kAllowedProperties[] = {"auto.offset.reset",
                                                    "client.id",
                                                    "client.rack",
                                                    "enable.ssl.certificate.verification",
+                                                   "fetch.wait.max.ms",
                                                    "group.id",
                                                    "isolation.level",
                                                    "sasl.mechanism",
@@ -32,7 +36,12 @@ constexpr std::string_view kAllowedProperties[] = {"auto.offset.reset",
                                                    "ssl.key.password",
                                                    "ssl.key.pem"};
 
-constexpr const char* kSecretProperties[] = {"sasl.password", "ssl.key.password", "ssl.key.pem"};
+constexpr const char* kRegistryUser = "schema_registry_user";
+constexpr const char* kRegistryPassword = "schema_registry_password";
+constexpr const char* kRegistryAuthorities = "schema_registry_ca";
+
+constexpr const char* kSecretProperties[] = {"sasl.password", "ssl.key.password", "ssl.key.pem",
+                                             kRegistryPassword};
 
 // Takes a word, or a run in single or double quotes, in which a backslash escapes the next character.
 std::string take_value(std::string_view& text) {
@@ -62,6 +71,10 @@ Properties parse_properties(std::string_view text) {
     if (!properties.emplace(name, take_value(text)).second) refuse("CONNECTION has {} twice", name);
   }
   return properties;
+}
+
+std::string percent_decoded(const std::string& text) {
+  return Owned<char, curl_free>(curl_easy_unescape(nullptr, text.c_str(), 0, nullptr)).get();
 }
 
 // The first choice is the default.
@@ -98,6 +111,35 @@ Properties completed(Properties properties) {
 
 Properties parse_connection(std::string_view text) { return completed(parse_properties(text)); }
 
+Properties take_registry_options(SourceDef& source) {
+  Properties taken;
+  for (const char* name : {kRegistryUrl, kRegistryUser, kRegistryPassword, kRegistryAuthorities}) {
+    if (const auto option = source.options.extract(name)) taken[name] = option.mapped();
+  }
+  if (taken.empty()) return taken;
+  std::string& url = taken[kRegistryUrl];
+  std::string scheme;
+  std::string user;
+  std::string password;
+  std::string rest;
+  static const RE2 kUrl(R"((https?://)(?:([^:/@]+):([^/]*)@)?([\w.\-\[\]:]+(?:/[\w.~%/\-]*?)??)/*)");
+  if (!RE2::FullMatch(url, kUrl, &scheme, &user, &password, &rest))
+    refuse("schema_registry must be one URL, such as 'https://HOST:PORT'");
+  url = scheme + rest;
+  if (!user.empty() && (!taken.emplace(kRegistryUser, percent_decoded(user)).second ||
+                        !taken.emplace(kRegistryPassword, percent_decoded(password)).second))
+    refuse("the schema registry's login is given twice");
+  return taken;
+}
+
+RegistryAccess take_registry_access(Properties& properties) {
+  const auto take = [&](const char* name) {
+    const auto property = properties.extract(name);
+    return property ? property.mapped() : "";
+  };
+  return {take(kRegistryUrl), take(kRegistryUser), take(kRegistryPassword), take(kRegistryAuthorities)};
+}
+
 void store_connection(Properties properties, const std::optional<Vault>& vault, SourceDef& source) {
   Properties secrets;
   for (const char* name : kSecretProperties) secrets.insert(properties.extract(name));
@@ -122,7 +164,9 @@ Properties shown_connection(const SourceDef& source, uint64_t cluster) {
   Properties properties;
   for (const auto& [name, value] : source.options) {
     if (name == SourceDef::kConnection) properties.merge(parse_connection(value));
-    if (std::ranges::count(kAllowedProperties, name) > 0) properties[name] = value;
+    if (std::ranges::count(kAllowedProperties, name) > 0 || name == kRegistryUrl || name == kRegistryUser ||
+        name == kRegistryAuthorities)
+      properties[name] = value;
   }
   properties.try_emplace(SourceDef::kOffsetReset, "earliest");
   // Offsets say what one table holds. So a new table or cluster starts afresh, and a subscription that is

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "catalog/model/state.h"
+#include "kafka/schemas/registry.h"
 #include "kafka/vault.h"
 
 namespace millrace::kafka {
@@ -13,6 +14,13 @@ using Properties = std::map<std::string, std::string, std::less<>>;
 
 // Parses CONNECTION, and fills in the defaults.
 Properties parse_connection(std::string_view text);
+
+// The options of WITH that say how to reach a schema registry. They are stored as properties are.
+inline constexpr const char* kRegistryUrl = "schema_registry";
+// Checks them, and moves them from `source`.
+Properties take_registry_options(catalog::SourceDef& source);
+// Takes them out of what was stored, which leaves librdkafka's.
+RegistryAccess take_registry_access(Properties& properties);
 
 // Adds the properties to the options of `source`, with the secret ones encrypted if there is a vault.
 void store_connection(Properties properties, const std::optional<Vault>& vault, catalog::SourceDef& source);

@@ -2,17 +2,14 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 #include <librdkafka/rdkafka.h>
-#include <spdlog/spdlog.h>
-#include <sys/mman.h>
-#include <syslog.h>
 
-#include <array>
-#include <future>
 #include <ranges>
 
-#include "base/bytes.h"
-#include "runtime/descriptor.h"
+#include "format/print.h"
+#include "format/printable.h"
+#include "kafka/owned.h"
 
 namespace millrace::kafka {
 namespace {
@@ -24,44 +21,9 @@ constexpr int32_t kNoLeader = -1;
 constexpr std::chrono::milliseconds kWaitForFirst = 500ms;
 // Large batches are what makes a record cheap in every later stage.
 constexpr std::chrono::milliseconds kWaitForMore = 50ms;
-// librdkafka decompresses a whole answer at once, whatever its queue holds.
-constexpr size_t kExpansion = 32;
-constexpr size_t kFetchBytesMin = 1 << 20;
 
-template <auto kDestroy>
-struct Destroy {
-  void operator()(auto* object) const { kDestroy(object); }
-};
-
-template <class T, auto kDestroy>
-using Owned = std::unique_ptr<T, Destroy<kDestroy>>;
-
-using Config = Owned<rd_kafka_conf_t, rd_kafka_conf_destroy>;
 using PartitionList = Owned<rd_kafka_topic_partition_list_t, rd_kafka_topic_partition_list_destroy>;
-using Message = Owned<rd_kafka_message_t, rd_kafka_message_destroy>;
-using ErrorText = std::array<char, 512>;
-
-void set(const Config& config, const Properties& properties) {
-  for (const auto& [name, value] : properties) {
-    ErrorText error{};
-    if (rd_kafka_conf_set(config.get(), name.c_str(), value.c_str(), error.data(), error.size()) !=
-        RD_KAFKA_CONF_OK) {
-      throw Error(sqlstate::kInvalidParameter, "CONNECTION has a value that {} cannot take", name);
-    }
-  }
-}
-
-// Before 2.8.0, librdkafka takes a whole chain of certificates only from a file. That must last until the
-// consumer is made.
-std::unique_ptr<Descriptor> move_certificates_to_file(Properties& properties) {
-  const auto chain = properties.extract("ssl.certificate.pem");
-  if (!chain) return nullptr;
-  auto file = std::make_unique<Descriptor>(::memfd_create("certificates", MFD_CLOEXEC));
-  if (::write(file->number(), chain.mapped().data(), chain.mapped().size()) != std::ssize(chain.mapped()))
-    throw_io_error("keep", "ssl.certificate.pem");
-  properties["ssl.certificate.location"] = fmt::format("/proc/self/fd/{}", file->number());
-  return file;
-}
+using Event = Owned<rd_kafka_event_t, rd_kafka_event_destroy>;
 
 void expect_success(rd_kafka_resp_err_t code, std::string_view what) {
   if (code == RD_KAFKA_RESP_ERR_NO_ERROR) return;
@@ -69,19 +31,38 @@ void expect_success(rd_kafka_resp_err_t code, std::string_view what) {
   throw Error(missing ? kNoSuchPartition : sqlstate::kUnavailable, "{}: {}", what, rd_kafka_err2str(code));
 }
 
-void expect_success(rd_kafka_error_t* result) {
-  const Owned<rd_kafka_error_t, rd_kafka_error_destroy> error(result);
-  if (error) throw Error(sqlstate::kUnavailable, "{}", rd_kafka_error_string(error.get()));
-}
-
-Message receive(rd_kafka_t* handle, Clock::time_point deadline) {
-  const Clock::time_point now = Clock::now();
-  return Message(now < deadline ? rd_kafka_consumer_poll(handle, ((deadline - now) / 1ms) + 1) : nullptr);
-}
+std::string_view bytes_at(const void* data, size_t size) { return {static_cast<const char*>(data), size}; }
 
 Landmark landmark_of(const rd_kafka_message_t& message) {
-  const uint32_t of_time = checksum(std::to_string(rd_kafka_message_timestamp(&message, nullptr)));
-  return {message.offset, checksum({static_cast<const char*>(message.payload), message.len}, of_time)};
+  const fmt::format_int time(rd_kafka_message_timestamp(&message, nullptr));
+  return {message.offset,
+          checksum(bytes_at(message.payload, message.len), checksum({time.data(), time.size()}))};
+}
+
+void print_headers(const rd_kafka_message_t& message, Buffer& json) {
+  rd_kafka_headers_t* headers = nullptr;
+  if (rd_kafka_message_headers(&message, &headers) != RD_KAFKA_RESP_ERR_NO_ERROR) return;
+  const char* name = nullptr;
+  const void* value = nullptr;
+  size_t size = 0;
+  json.put('{');
+  for (size_t i = 0; rd_kafka_header_get_all(headers, i, &name, &value, &size) == RD_KAFKA_RESP_ERR_NO_ERROR;
+       ++i) {
+    if (i > 0) json.put(',');
+    format::print_json_string(json, format::printable(name, SIZE_MAX));
+    json.put(':');
+    value != nullptr ? format::print_json_string(json, format::printable(bytes_at(value, size), SIZE_MAX))
+                     : json.append("null");
+  }
+  json.put('}');
+}
+
+void add_whole(const rd_kafka_message_t& message, MessageList& list) {
+  Buffer headers;
+  print_headers(message, headers);
+  list.add({message.offset, rd_kafka_message_timestamp(&message, nullptr),
+            message.key != nullptr ? std::optional(bytes_at(message.key, message.key_len)) : std::nullopt,
+            bytes_at(message.payload, message.len), headers.view()});
 }
 
 // A landmark is committed as its offset's metadata, which Kafka's tools clear when they move an offset.
@@ -138,58 +119,27 @@ std::span<const rd_kafka_topic_partition_t> entries_of(const PartitionList& list
 
 }  // namespace
 
-void Consumer::check(const Properties& properties) { set(Config(rd_kafka_conf_new()), properties); }
+Consumer::Consumer(std::shared_ptr<Handles> handles, Properties connection, Tuning tuning)
+    : handles_(std::move(handles)),
+      connection_(std::move(connection)),
+      tuning_(tuning),
+      handle_(handles_->open(connection_, tuning)),
+      messages_(rd_kafka_queue_new(handle_->get()), rd_kafka_queue_destroy),
+      commits_(rd_kafka_queue_new(handle_->get()), rd_kafka_queue_destroy) {}
 
-Consumer::Consumer(Properties properties, Purpose purpose, size_t queue_bytes) {
-  const std::unique_ptr<Descriptor> certificates = move_certificates_to_file(properties);
-  Config config(rd_kafka_conf_new());
-  set(config, {{"client.id", "millrace"},
-               {"enable.auto.commit", "false"},
-               {"enable.partition.eof", "true"},
-               {"check.crcs", "true"},
-               {"fetch.wait.max.ms", "100"},
-               {"reconnect.backoff.max.ms", "2000"},
-               {"socket.keepalive.enable", "true"},
-               {"queued.min.messages", "1000000"},
-               {"queued.max.messages.kbytes", std::to_string(queue_bytes >> 10)},
-               {"fetch.max.bytes", std::to_string(std::max(queue_bytes / kExpansion, kFetchBytesMin))}});
-  set(config, properties);
-  // Whatever the subscription says, this is asked only when an offset is out of range, which must be told.
-  set(config, {{"auto.offset.reset", "error"}});
-  if (purpose == Purpose::kLooking)
-    set(config, {{"fetch.wait.max.ms", "10"},
-                 {"queued.min.messages", "1000"},
-                 {"max.partition.fetch.bytes", "262144"}});
-  if (purpose == Purpose::kGauging) set(config, {{"isolation.level", "read_uncommitted"}});
-  rd_kafka_conf_set_opaque(config.get(), this);
-  rd_kafka_conf_set_log_cb(
-      config.get(), [](const rd_kafka_t* handle, int level, const char* /*facility*/, const char* text) {
-        if (level <= LOG_WARNING) static_cast<Consumer*>(rd_kafka_opaque(handle))->complain(text);
-      });
-  rd_kafka_conf_set_offset_commit_cb(config.get(), [](rd_kafka_t* /*handle*/, rd_kafka_resp_err_t code,
-                                                      rd_kafka_topic_partition_list_t* offsets,
-                                                      void* opaque) {
-    auto& self = *static_cast<Consumer*>(opaque);
-    if (code != RD_KAFKA_RESP_ERR_NO_ERROR)
-      return self.complain(fmt::format("committing: {}", rd_kafka_err2str(code)));
-    for (const rd_kafka_topic_partition_t& entry : std::span(offsets->elems, offsets->cnt)) {
-      if (entry.err != RD_KAFKA_RESP_ERR_NO_ERROR) {
-        self.complain(fmt::format("committing for topic {}: {}", entry.topic, rd_kafka_err2str(entry.err)));
-        continue;
-      }
-      const std::scoped_lock lock(self.mutex_);
-      self.committed_.insert({entry.topic, entry.partition});
-    }
-  });
-
-  ErrorText error{};
-  handle_ = rd_kafka_new(RD_KAFKA_CONSUMER, config.get(), error.data(), error.size());
-  if (handle_ == nullptr) throw Error(sqlstate::kInvalidParameter, "{}", error.data());
-  std::ignore = config.release();  // The handle has taken it.
-  rd_kafka_poll_set_consumer(handle_);
+Consumer::~Consumer() {
+  while (!started_.empty()) stop(started_.begin()->first);
 }
 
-Consumer::~Consumer() { rd_kafka_destroy(handle_); }
+void Consumer::DestroyMessage::operator()(rd_kafka_message_t* message) const {
+  rd_kafka_message_destroy(message);
+}
+
+std::shared_ptr<rd_kafka_topic_t> Consumer::open_topic(const std::string& name) const {
+  rd_kafka_topic_t* topic = rd_kafka_topic_new(handle_->get(), name.c_str(), nullptr);
+  if (topic == nullptr) expect_success(rd_kafka_last_error(), "topic " + name);
+  return {topic, rd_kafka_topic_destroy};
+}
 
 Result<std::vector<TopicPartition>> Consumer::list_partitions(const std::string& topic) {
   const Result<Leaders> leaders = list_leaders(topic);
@@ -200,11 +150,11 @@ Result<std::vector<TopicPartition>> Consumer::list_partitions(const std::string&
 
 Result<Consumer::Leaders> Consumer::list_leaders(const std::string& name) {
   const std::string what = "topic " + name;
-  const Owned<rd_kafka_topic_t, rd_kafka_topic_destroy> topic(rd_kafka_topic_new(handle_, name.c_str(), {}));
-  if (!topic) expect_success(rd_kafka_last_error(), what);
+  const std::shared_ptr<rd_kafka_topic_t> topic = open_topic(name);
   const rd_kafka_metadata_t* answer = nullptr;
-  expect_success(rd_kafka_metadata(handle_, 0, topic.get(), &answer, kBrokerTimeoutMillis), what);
+  expect_success(rd_kafka_metadata(handle_->get(), 0, topic.get(), &answer, kBrokerTimeoutMillis), what);
   const Owned<const rd_kafka_metadata_t, rd_kafka_metadata_destroy> metadata(answer);
+  handles_->note_brokers(connection_, metadata->broker_cnt);
   Leaders leaders;
   for (const rd_kafka_metadata_topic_t& found : std::span(metadata->topics, metadata->topic_cnt)) {
     if (found.err != RD_KAFKA_RESP_ERR_NO_ERROR)
@@ -253,17 +203,11 @@ Ends Consumer::reachable_ends(const std::vector<TopicPartition>& partitions) {
   return ends;
 }
 
-Ends Consumer::high_watermarks(const std::vector<TopicPartition>& partitions) {
-  // Nothing else takes its errors off the queue.
-  while (Message(rd_kafka_consumer_poll(handle_, 0))) {
-  }
-  return reachable_ends(partitions);
-}
-
 Offsets Consumer::offsets_at(const std::vector<TopicPartition>& partitions, int64_t end) {
   if (partitions.empty()) return {};
   const PartitionList list = list_of(partitions, end);
-  expect_success(rd_kafka_offsets_for_times(handle_, list.get(), kBrokerTimeoutMillis), "asking for offsets");
+  expect_success(rd_kafka_offsets_for_times(handle_->get(), list.get(), kBrokerTimeoutMillis),
+                 "asking for offsets");
   Offsets offsets;
   for (const rd_kafka_topic_partition_t& found : entries_of(list)) {
     if (found.offset >= 0) offsets[{found.topic, found.partition}] = found.offset;
@@ -274,7 +218,7 @@ Offsets Consumer::offsets_at(const std::vector<TopicPartition>& partitions, int6
 Bookmarks Consumer::committed(const std::vector<TopicPartition>& partitions) {
   if (partitions.empty()) return {};
   const PartitionList list = list_of(partitions, RD_KAFKA_OFFSET_INVALID);
-  expect_success(rd_kafka_committed(handle_, list.get(), kBrokerTimeoutMillis),
+  expect_success(rd_kafka_committed(handle_->get(), list.get(), kBrokerTimeoutMillis),
                  "asking for the group's offsets");
   Bookmarks bookmarks;
   for (const rd_kafka_topic_partition_t& found : entries_of(list)) {
@@ -285,38 +229,91 @@ Bookmarks Consumer::committed(const std::vector<TopicPartition>& partitions) {
   return bookmarks;
 }
 
-void Consumer::assign(const std::vector<TopicPartition>& partitions, const Bookmarks& bookmarks) {
-  if (partitions.empty()) return;
+void Consumer::assign(const std::vector<TopicPartition>& partitions, const Bookmarks& bookmarks,
+                      const Landmarks& beacons) {
   Offsets starts;
   for (const TopicPartition& partition : partitions)
     starts[partition] =
         bookmarks.contains(partition) ? bookmarks.at(partition).next_offset : RD_KAFKA_OFFSET_BEGINNING;
-  expect_success(rd_kafka_incremental_assign(handle_, list_of(starts).get()));
+  start(starts);
+  beacons_.insert(beacons.begin(), beacons.end());
 }
 
-void Consumer::unassign(const TopicPartition& partition) {
-  expect_success(rd_kafka_incremental_unassign(handle_, list_of(Offsets{{partition, 0}}).get()));
+// These are librdkafka's older calls. Its assignments have one queue for a whole client, and in 2.0.2 keep
+// that from ever closing once a topic has been deleted.
+void Consumer::start(const Offsets& offsets) {
+  decltype(started_) topics;
+  for (const TopicPartition& partition : std::views::keys(offsets)) {
+    topics[partition] = open_topic(partition.topic);
+    stop(partition);
+  }
+  const auto partitions = std::views::keys(offsets);
+  handle_->claim({partitions.begin(), partitions.end()});
+  started_.merge(topics);
+  for (const auto& [partition, offset] : offsets) {
+    if (rd_kafka_consume_start_queue(started_.at(partition).get(), partition.number, offset,
+                                     messages_.get()) != 0)
+      expect_success(rd_kafka_last_error(), "topic " + partition.topic);
+  }
 }
 
-std::map<TopicPartition, Messages> Consumer::poll(size_t bytes_max, size_t records_max) {
-  std::map<TopicPartition, Messages> polled;
+// What the queue has of it is never received.
+void Consumer::stop(const TopicPartition& partition) {
+  const auto entry = started_.extract(partition);
+  if (!entry) return;
+  rd_kafka_consume_stop(entry.mapped().get(), entry.key().number);
+  beacons_.erase(entry.key());
+  handle_->release(entry.key());
+}
+
+Consumer::Received Consumer::receive(Clock::time_point deadline) {
+  Received message(rd_kafka_consume_queue(messages_.get(), 0));
+  if (!message) {
+    const Clock::time_point now = Clock::now();
+    if (now < deadline) message.reset(rd_kafka_consume_queue(messages_.get(), ((deadline - now) / 1ms) + 1));
+  }
+  if (!message) return message;
+  taken_bytes_ += message->len;
+  if (++taken_messages_ > tuning_.queued_messages() / 4 || taken_bytes_ > tuning_.queued_value_bytes() / 4)
+    wake_fetchers();
+  return message;
+}
+
+// Having found the queue full, a broker's thread does not look again for up to a second, unless it gets
+// something else to do.
+void Consumer::wake_fetchers() {
+  taken_messages_ = taken_bytes_ = 0;
+  if (waking_.valid() && waking_.wait_for(0s) != std::future_status::ready) return;
+  const auto started = std::views::keys(started_);
+  waking_ = std::async(std::launch::async, [this, partitions = std::vector(started.begin(), started.end())] {
+    return end_offsets(partitions);
+  });
+}
+
+Polled Consumer::poll(PollLimits limits) {
+  Polled polled;
   TopicPartition last;
   Messages* run = nullptr;  // Of `last`. Messages come in long runs.
+  const rd_kafka_topic_t* topic = nullptr;
+  std::optional<Landmark> beacon;
   Clock::time_point deadline = Clock::now() + kWaitForFirst;
-  for (size_t bytes = 0, records = 0; bytes < bytes_max && records < records_max;) {
-    const Message message = receive(handle_, deadline);
-    if (!message) break;
+  is_drained_ = false;
+  for (size_t bytes = 0, records = 0; bytes < limits.bytes && records < limits.records;) {
+    const Received message = receive(deadline);
+    if (!message) {
+      is_drained_ = true;
+      break;
+    }
     if (message->rkt == nullptr || message->partition < 0) {
-      // That all brokers are down comes after the cause, and would hide it.
-      if (message->err != RD_KAFKA_RESP_ERR__ALL_BROKERS_DOWN)
-        complain(rd_kafka_message_errstr(message.get()));
+      handle_->complain(rd_kafka_message_errstr(message.get()));
       continue;
     }
     if (run == nullptr) deadline = Clock::now() + kWaitForMore;
-    if (run == nullptr || message->partition != last.number ||
-        rd_kafka_topic_name(message->rkt) != last.topic) {
+    if (run == nullptr || message->partition != last.number || message->rkt != topic) {
       last = partition_of(*message);
+      topic = message->rkt;
       run = &polled[last];
+      beacon = beacons_.contains(last) ? std::optional(beacons_.at(last)) : std::nullopt;
     }
     if (run->stop) continue;
     if (message->err == RD_KAFKA_RESP_ERR__PARTITION_EOF) {
@@ -327,40 +324,51 @@ std::map<TopicPartition, Messages> Consumer::poll(size_t bytes_max, size_t recor
       run->stop =
           Error(message->err == RD_KAFKA_RESP_ERR__AUTO_OFFSET_RESET ? kOutOfRange : sqlstate::kUnavailable,
                 "{}", rd_kafka_message_errstr(message.get()));
-      unassign(last);
+      stop(last);
     } else {
       run->next_offset = message->offset + 1;
-      run->digest.add(landmark_of(*message));
-      if (message->len > 0) {
-        const std::string& payload =
-            run->payloads.emplace_back(static_cast<const char*>(message->payload), message->len);
-        records += std::ranges::count(payload, '{');
+      const Landmark landmark = landmark_of(*message);
+      if (landmark == beacon) {
+        run->digest = {};
+        run->starts_at_beacon = true;
       }
-      bytes += sizeof(std::string) + message->len;
+      run->digest.add(landmark);
+      bytes += sizeof(Landmark);
+      if (message->len == 0) continue;
+      const std::string_view value = bytes_at(message->payload, message->len);
+      const size_t before = run->with_values.bytes();
+      limits.only_values ? run->with_values.add({.offset = message->offset, .value = value})
+                         : add_whole(*message, run->with_values);
+      bytes += run->with_values.bytes() - before;
+      records += std::max<size_t>(std::ranges::count(value, '{'), 1);
     }
   }
   return polled;
 }
 
 void Consumer::commit(const Bookmarks& bookmarks) {
-  if (!bookmarks.empty()) expect_success(rd_kafka_commit(handle_, list_of(bookmarks).get(), 1), "committing");
+  if (!bookmarks.empty())
+    expect_success(
+        rd_kafka_commit_queue(handle_->get(), list_of(bookmarks).get(), commits_.get(), nullptr, nullptr),
+        "committing");
 }
 
 void Consumer::commit_and_wait(const Bookmarks& bookmarks) {
-  if (!bookmarks.empty()) expect_success(rd_kafka_commit(handle_, list_of(bookmarks).get(), 0), "committing");
+  if (!bookmarks.empty())
+    expect_success(rd_kafka_commit(handle_->get(), list_of(bookmarks).get(), 0), "committing");
 }
 
 std::map<TopicPartition, Digest> Consumer::read_again(Stretches stretches, Duration patience) {
   if (stretches.empty()) return {};
   Offsets starts;
   for (const auto& [partition, stretch] : stretches) starts[partition] = stretch.first;
-  expect_success(rd_kafka_incremental_assign(handle_, list_of(starts).get()));
+  start(starts);
 
   std::map<TopicPartition, Digest> found;
   const auto patiently = [&] { return Clock::now() + patience; };
   std::set<TopicPartition> cut_short;
   for (Clock::time_point deadline = patiently(); !stretches.empty();) {
-    const Message message = receive(handle_, deadline);
+    const Received message = receive(deadline);
     if (!message) break;
     const bool present = message->err == RD_KAFKA_RESP_ERR_NO_ERROR;
     if (!present && message->err != RD_KAFKA_RESP_ERR__PARTITION_EOF &&
@@ -379,30 +387,37 @@ std::map<TopicPartition, Digest> Consumer::read_again(Stretches stretches, Durat
     deadline = patiently();
     if (present && message->offset <= stretch.last) digest.add(landmark_of(*message));
     if (present && message->offset < stretch.last) continue;
-    unassign(partition);
+    stop(partition);
     stretches.erase(wanted);
   }
   for (const auto& [partition, stretch] : stretches) {
-    unassign(partition);
+    stop(partition);
     if (!cut_short.contains(partition)) found.erase(partition);
+  }
+  while (receive({})) {  // Frees what was fetched in vain.
   }
   return found;
 }
 
 std::set<TopicPartition> Consumer::take_committed() {
-  const std::scoped_lock lock(mutex_);
-  return std::exchange(committed_, {});
-}
-
-std::string Consumer::take_complaint() {
-  const std::scoped_lock lock(mutex_);
-  return std::exchange(complaint_, {});
-}
-
-void Consumer::complain(std::string_view complaint) {
-  spdlog::debug("librdkafka: {}", complaint);
-  const std::scoped_lock lock(mutex_);
-  complaint_ = complaint;
+  std::set<TopicPartition> committed;
+  while (const Event event{rd_kafka_queue_poll(commits_.get(), 0)}) {
+    if (const rd_kafka_resp_err_t code = rd_kafka_event_error(event.get());
+        code != RD_KAFKA_RESP_ERR_NO_ERROR) {
+      handle_->complain(fmt::format("committing: {}", rd_kafka_err2str(code)));
+      continue;
+    }
+    const rd_kafka_topic_partition_list_t* offsets = rd_kafka_event_topic_partition_list(event.get());
+    for (const rd_kafka_topic_partition_t& entry : std::span(offsets->elems, offsets->cnt)) {
+      if (entry.err == RD_KAFKA_RESP_ERR_NO_ERROR) {
+        committed.insert({entry.topic, entry.partition});
+      } else {
+        handle_->complain(
+            fmt::format("committing for topic {}: {}", entry.topic, rd_kafka_err2str(entry.err)));
+      }
+    }
+  }
+  return committed;
 }
 
 }  // namespace millrace::kafka

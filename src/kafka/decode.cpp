@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "column/builder.h"
 #include "format/printable.h"
 #include "format/readers/byte_order_mark.h"
 #include "format/readers/local_times.h"
@@ -11,24 +10,50 @@
 namespace millrace::kafka {
 namespace {
 
+// Few enough to stay in the cache.
+constexpr size_t kLinesBytesMax = size_t{256} << 10;
+
+// Which messages share a text is chance.
+std::string_view without_line_number(std::string_view cause) {
+  return cause.starts_with("line ") ? format::trim(cause.substr(cause.find_first_of(",:") + 1)) : cause;
+}
+
 class Decoder {
  public:
-  Decoder(format::ReadOptions options, size_t bytes_max)
-      : options_(std::move(options)), bytes_max_(bytes_max), records_(types_of(options_.schema)) {
+  Decoder(Contents& contents, format::ReadOptions options, size_t bytes_max)
+      : contents_(contents),
+        options_(std::move(options)),
+        bytes_max_(bytes_max),
+        records_(types_of(options_.schema)) {
     options_.keep_invalid = true;
   }
 
-  void add(std::string_view payload) {
-    const std::string_view text = format::trim(format::without_byte_order_marks(payload));
-    if (text.empty()) return;
+  void add(const Message& message) {
+    std::string_view json;
+    try {
+      json = contents_.json_of(message.value);
+    } catch (const Error& error) {
+      return reject(message, error.message());
+    }
+    const std::string_view text = format::trim(format::without_byte_order_marks(json));
+    if (text.empty() && json == message.value) return;
+    if (!text.starts_with('{') && !text.starts_with('[')) {
+      return reject(
+          message,
+          json == message.value
+              ? "the message is not a JSON object or array"
+              : "after its schema's id, the message is not a JSON object or array; check the option format");
+    }
     // The usual message is one line, and many of those are parsed together.
     if (text.starts_with('{') && !text.contains('\n') && text.size() <= format::kRecordBytesMax) {
       lines_.append(text);
       lines_.put('\n');
+      offsets_.push_back(message.offset);
+      if (lines_.size() > kLinesBytesMax) read_lines();
       return;
     }
     read_lines();
-    read_alone(payload);
+    read_alone(json, message.offset);
   }
 
   Decoded finish() {
@@ -38,32 +63,36 @@ class Decoder {
   }
 
  private:
+  void reject(const Message& message, std::string_view cause) {
+    read_lines();
+    decoded_.reject(message.offset, contents_.raw_form_of(message.value), cause);
+  }
+
   void read_lines() {
     if (lines_.empty()) return;
     const Bytes lines = std::exchange(lines_, {}).share();
+    const std::vector<int64_t> offsets = std::exchange(offsets_, {});
     try {
-      read(lines, format::Syntax::kNdjson);
+      read(lines, format::Syntax::kNdjson, offsets);
     } catch (const Error&) {  // One of them is not a single record, or cannot be read without the others.
-      for (const auto line : std::views::split(format::trim(lines.view()), '\n'))
-        read_alone(std::string_view(line));
+      for (size_t i = 0; const auto line : std::views::split(format::trim(lines.view()), '\n'))
+        read_alone(std::string_view(line), offsets[i++]);
     }
   }
 
-  void read_alone(std::string_view payload) {
-    const std::string_view text = format::trim(format::without_byte_order_marks(payload));
+  void read_alone(std::string_view text, int64_t offset) {
     try {
-      if (!text.starts_with('{') && !text.starts_with('['))
-        throw Error(sqlstate::kInvalidText, "the message is not a JSON object or array");
-      read(Bytes::copy_of(text), format::Syntax::kJson);
+      read(Bytes::copy_of(format::trim(format::without_byte_order_marks(text))), format::Syntax::kJson,
+           {&offset, 1});
     } catch (const format::MissingZone&) {
       throw;
     } catch (const Error& error) {
-      reject_whole(payload, error);
+      decoded_.reject(offset, text, error.message());
     }
   }
 
-  // Adds nothing if it throws.
-  void read(const Bytes& text, format::Syntax syntax) {
+  // Adds nothing if it throws. There is an offset for each record, or one for all.
+  void read(const Bytes& text, format::Syntax syntax, std::span<const int64_t> offsets) {
     options_.syntax = syntax;
     format::RecordReader reader(options_);
     reader.push(text);
@@ -93,11 +122,13 @@ class Decoder {
         if (syntax == format::Syntax::kJson && record.raw.size() + 4 > format::kRecordBytesMax) {
           of_a_long_one = record.cause;
         } else {
-          reject(std::move(record.raw), record.cause);
+          decoded_.reject(offsets[std::min<size_t>(record.row, offsets.size()) - 1], record.raw,
+                          without_line_number(record.cause.message()));
         }
       }
     }
-    if (of_a_long_one) reject_whole(text.view(), *of_a_long_one);
+    if (of_a_long_one) decoded_.reject(offsets[0], text.view(), of_a_long_one->message());
+    if (records_.memory_bytes() > bytes_max_) pack_records();
   }
 
   void pack_records() {
@@ -106,32 +137,29 @@ class Decoder {
     records_ = BatchBuilder(types_of(options_.schema));
   }
 
-  // The message's offset will be committed, so all of it is kept.
-  void reject_whole(std::string_view message, const Error& cause) {
-    while (!message.empty()) {
-      const std::string_view piece = format::whole_characters(message, format::kRecordBytesMax);
-      reject(std::string(piece), cause);
-      message.remove_prefix(piece.size());
-    }
-  }
-
-  void reject(std::string raw, const Error& cause) {
-    decoded_.invalid.push_back(std::move(raw));
-    decoded_.last_cause = cause.message();
-  }
-
+  Contents& contents_;
   format::ReadOptions options_;
   size_t bytes_max_;
   Buffer lines_;
+  std::vector<int64_t> offsets_;  // Of those.
   BatchBuilder records_;
   Decoded decoded_;
 };
 
 }  // namespace
 
-Decoded decode(std::span<const std::string> payloads, format::ReadOptions options, size_t bytes_max) {
-  Decoder decoder(std::move(options), bytes_max);
-  for (const std::string& payload : payloads) decoder.add(payload);
+void Decoded::reject(int64_t offset, std::string_view raw, std::string_view cause) {
+  first_invalid_offset = std::min(offset, first_invalid_offset.value_or(offset));
+  while (!raw.empty()) {
+    raw.remove_prefix(invalid.emplace_back(format::whole_characters(raw, format::kRecordBytesMax)).size());
+    causes.push_back(fmt::format("offset {}: {}", offset, format::printable(cause, 700)));
+  }
+}
+
+Decoded decode(const MessageList& messages, Contents& contents, format::ReadOptions options,
+               size_t bytes_max) {
+  Decoder decoder(contents, std::move(options), bytes_max);
+  for (size_t i = 0; i < messages.size(); ++i) decoder.add(messages[i]);
   return decoder.finish();
 }
 

@@ -1,7 +1,9 @@
 // From Kafka messages to records.
 #pragma once
 
+#include "column/builder.h"
 #include "format/readers/record_reader.h"
+#include "kafka/contents.h"
 
 namespace millrace::kafka {
 
@@ -12,17 +14,21 @@ struct Decoded {
     format::Spellings spellings;
   };
 
+  // The message's offset will be committed, so all of `raw` is kept, in as many rows as that takes.
+  void reject(int64_t offset, std::string_view raw, std::string_view cause);
+
   std::vector<Packed> earlier;  // These come before `records`.
   Batch records;                // In the order of the messages.
   format::Spellings spellings;
   std::vector<std::string> invalid;
-  std::string last_cause;  // Why the last of `invalid` is.
+  std::vector<std::string> causes;  // One for each of those.
+  std::optional<int64_t> first_invalid_offset;
 };
 
-// A message is a JSON object, several on separate lines, or an array of them. Whatever else it holds is
-// invalid, and never changes how another message is read. A message's records are packed once they take
-// `bytes_max`. Throws format::MissingZone.
-Decoded decode(std::span<const std::string> payloads, format::ReadOptions options,
+// As JSON, a message's value is an object, several on separate lines, or an array of them. Whatever else it
+// holds is invalid, and never changes how another message is read. A message's records are packed once they
+// take `bytes_max`. Throws format::MissingZone.
+Decoded decode(const MessageList& messages, Contents& contents, format::ReadOptions options,
                size_t bytes_max = SIZE_MAX);
 
 }  // namespace millrace::kafka

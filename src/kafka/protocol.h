@@ -3,7 +3,10 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
+
+#include "base/rpc.h"
 
 namespace millrace::kafka {
 
@@ -17,6 +20,7 @@ struct ReaderStatus {
   std::optional<uint64_t> lag;  // Offsets that Kafka has and the table has not acknowledged, if known.
   std::string error;
   std::string last_invalid;
+  bool sets_most_aside = false;  // Of its latest records.
 };
 
 struct AskReader {
@@ -25,6 +29,14 @@ struct AskReader {
 
   uint32_t source = 0;
   uint32_t reader = 0;
+};
+
+// For `millrace status`.
+struct ListSettingAside {
+  static constexpr std::string_view kName = "kafka.list_setting_aside";
+  using Reply = std::set<std::string>;  // The subscriptions that have such a reader on the node.
+
+  Permission permission() const { return {.needs_confirmation = true}; }
 };
 
 }  // namespace millrace::kafka

@@ -3,11 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
+#include <numeric>
 #include <ranges>
-#include <thread>
 
 #include "base/handle.h"
 #include "format/readers/local_times.h"
+#include "kafka/blocking.h"
+#include "kafka/transform.h"
 #include "lsm/rows/shape.h"
 #include "partition/clock/client.h"
 #include "server/record_stream.h"
@@ -19,42 +22,9 @@ namespace {
 using feed::Outcome;
 using feed::Progress;
 
-constexpr Duration kWatchPeriod = 1s;
-constexpr Duration kSweepPeriod = 5s;
-constexpr Duration kRetryDelay = 1s;
-// For a second reading. It is doubled whenever it runs out, or a slow link would never be read.
-constexpr Duration kPatienceMin = 3s;
-constexpr int64_t kSlownessMax = 16;
 constexpr size_t kFeedsAtOnce = 32;
-
-// A reader's share of the node's memory, for what librdkafka has fetched ahead.
-size_t queue_bytes(Runtime& runtime) {
-  return std::clamp(runtime.memory().limit_bytes() / 64, size_t{2} << 20, size_t{128} << 20);
-}
-
-// As offload(), for a call that waits for a broker and so must not occupy a worker.
-template <class Work, class T = std::invoke_result_t<Work&>>
-Task<T> blocking(Runtime& runtime, Work work) {
-  const Future<Result<T>> result(runtime);
-  std::thread([&runtime, result, work = std::move(work)] {
-    const auto give = [&](Result<T> outcome) {
-      runtime.post([result, outcome = std::move(outcome)]() mutable { result.set(std::move(outcome)); });
-    };
-    try {
-      give(work());
-    } catch (...) {
-      give(std::unexpected(server::current_error()));
-    }
-  }).detach();
-  co_return or_throw(co_await result);
-}
-
-// Closing waits for the brokers too, whichever thread lets go last.
-std::shared_ptr<Consumer> open_consumer(const Properties& properties, Consumer::Purpose purpose,
-                                        size_t queue_bytes) {
-  return {std::make_unique<Consumer>(properties, purpose, queue_bytes).release(),
-          [](Consumer* consumer) { std::thread([owned = std::unique_ptr<Consumer>(consumer)] {}).detach(); }};
-}
+// A shorter one is as quickly read twice.
+constexpr int64_t kBacklogMin = 1000;
 
 Task<> both(Runtime& runtime, Task<> first, Task<> second) {
   std::vector<Task<>> tasks;
@@ -65,24 +35,28 @@ Task<> both(Runtime& runtime, Task<> first, Task<> second) {
 
 }  // namespace
 
-Reader::Reader(catalog::Service& catalog, feed::Client& feeds, const catalog::SourceDef& source,
-               Settings settings, std::function<Properties()> connection, uint32_t number)
-    : catalog_(catalog),
-      feeds_(feeds),
-      router_(feeds.router()),
+Reader::Reader(const Surroundings& surroundings, const catalog::SourceDef& source, Settings settings,
+               std::function<Properties()> connection, uint32_t number)
+    : catalog_(surroundings.catalog),
+      feeds_(surroundings.feeds),
+      handles_(surroundings.handles),
+      query_pool_(surroundings.query_pool),
+      router_(feeds_.router()),
       runtime_(router_.runtime()),
       source_(source.id),
       subscription_(source.name),
       table_(source.table),
       settings_(std::move(settings)),
       connection_(std::move(connection)),
-      number_(number) {
+      number_(number),
+      queue_bytes_(std::clamp(runtime_.memory().limit_bytes() / 64, size_t{2} << 20, size_t{128} << 20)) {
   tasks_.spawn(run());
 }
 
 Task<> Reader::run() {
   while (true) {
-    if (const std::optional<Error> error = co_await server::failure_of(connect_and_read()))
+    if (const std::optional<Error> error = co_await server::failure_of(connect_and_read());
+        error && !error->is(kStartAgain))
       note_health(error->message());
     if (consumer_) committed_.merge(consumer_->take_committed());
     consumer_.reset();
@@ -96,15 +70,22 @@ Task<> Reader::run() {
 }
 
 Task<> Reader::connect_and_read() {
-  const Properties properties = connection_();
-  starts_at_latest_ = properties.at(catalog::SourceDef::kOffsetReset) == "latest";
-  std::tie(consumer_, scout_, gauge_) =
-      co_await blocking(runtime_, [properties, bytes = queue_bytes(runtime_)] {
-        return std::tuple(open_consumer(properties, Consumer::Purpose::kReading, bytes),
-                          open_consumer(properties, Consumer::Purpose::kLooking, bytes),
-                          open_consumer(properties, Consumer::Purpose::kGauging, bytes));
-      });
+  properties_ = connection_();
+  registry_ = std::make_shared<Registry>(take_registry_access(properties_));
+  gauge_ = co_await open_consumer(Purpose::kGauging);
   co_await both(runtime_, both(runtime_, keep_watching(), note_bookmarks()), keep_reading());
+}
+
+// Closing waits for the brokers too, whichever thread lets go last.
+Task<std::shared_ptr<Consumer>> Reader::open_consumer(Purpose purpose) {
+  const Tuning tuning = purpose == Purpose::kLooking
+                            ? Tuning{purpose, queue_bytes_ / 4, scout_waits_long_ ? 1000ms : 10ms}
+                            : Tuning{purpose, queue_bytes_, stalled_at_ ? 1000ms : 100ms};
+  return blocking(runtime_, [handles = handles_, properties = properties_, tuning] {
+    return std::shared_ptr<Consumer>(
+        std::make_unique<Consumer>(handles, properties, tuning).release(),
+        [](Consumer* consumer) { std::thread([owned = std::unique_ptr<Consumer>(consumer)] {}).detach(); });
+  });
 }
 
 // The feeds of all readers are opened before this one reads, so that the first to start cannot move the
@@ -116,7 +97,9 @@ Task<> Reader::discover() {
     throw Error(kNoSuchPartition, "a topic has lost partitions, so it has been deleted or made anew");
   }
   if (found.empty()) co_return;
-  if (starts_at_latest_ && discovered_.empty()) {
+  if (!scout_) scout_ = co_await open_consumer(Purpose::kLooking);
+  if (!consumer_) consumer_ = co_await open_consumer(Purpose::kReading);
+  if (properties_.at(catalog::SourceDef::kOffsetReset) == "latest" && discovered_.empty()) {
     for (const std::string& topic : settings_.topics) co_await skip_history(topic, found);
   }
   FeedStates states;
@@ -137,25 +120,69 @@ Task<> Reader::discover() {
                     feed_of(*forgotten)));
   }
   for (const TopicPartition& partition : replaced_) starts.erase(partition);
-  co_await open_feeds(found, states, starts);
+  co_await rewind(found, starts);
+  Offsets ends = co_await readable_ends(found);
+  co_await open_feeds(found, states, starts, ends);
   co_await close_lost_feeds(found, std::move(states));
 
-  std::vector<TopicPartition> mine;
-  std::ranges::copy_if(found, std::back_inserter(mine), std::bind_front(&Reader::is_mine, this));
-  for (const TopicPartition& partition : mine) {
+  co_await blocking(runtime_, [scout = scout_, topics = settings_.topics] {
+    // Or its first look would wait up to a second to learn of them.
+    for (const std::string& topic : topics) std::ignore = scout->list_partitions(topic);
+    return true;
+  });
+  for (const TopicPartition& partition : found) {
+    if (!is_mine(partition)) continue;
     const auto start = starts.contains(partition) ? std::optional(starts.at(partition)) : std::nullopt;
     if (start && start->next_offset > 0 && !start->last_message) unmarked_.insert(partition);
-    positions_.insert_or_assign(partition, Position{Trail(start), std::nullopt, runtime_.now()});
+    positions_.insert_or_assign(partition, Position{.trail = Trail(start),
+                                                    .last_message_at = runtime_.now(),
+                                                    .resumes_at = runtime_.now(),
+                                                    .end = ends[partition]});
   }
-  co_await blocking(runtime_,
-                    [consumer = consumer_, scout = scout_, topics = settings_.topics, mine, starts] {
-                      // Or its first look would wait up to a second to learn of them.
-                      for (const std::string& topic : topics) std::ignore = scout->list_partitions(topic);
-                      consumer->assign(mine, starts);
-                      return true;
-                    });
   discovered_.insert(found.begin(), found.end());
   status_.partitions = positions_.size();
+}
+
+// Moves the group's offsets back, as REFRESH PUBLICATION has asked.
+Task<> Reader::rewind(std::vector<TopicPartition> partitions, Bookmarks& starts) {
+  const std::shared_ptr<const catalog::SourceDef> stored = source();
+  catalog::NoteReading note{.source = source_};
+  Bookmarks earlier;
+  for (const TopicPartition& partition : partitions) {
+    const auto asked = stored->rewinds.find(feed_of(partition));
+    if (asked == stored->rewinds.end() || !is_mine(partition)) continue;
+    note.rewound.insert(*asked);
+    if (starts.contains(partition) && asked->second < starts[partition].next_offset)
+      earlier[partition] = {asked->second};
+  }
+  if (note.rewound.empty()) co_return;
+  const auto moved = std::views::keys(earlier);
+  // What Kafka has deleted since was read once, and so is not lost.
+  for (const auto& [partition, first] :
+       co_await blocking(runtime_, [consumer = consumer_, moved = std::vector(moved.begin(), moved.end())] {
+         return consumer->first_offsets(moved);
+       })) {
+    int64_t& offset = earlier[partition].next_offset;
+    offset = std::clamp(first, offset, starts[partition].next_offset);
+  }
+  for (const auto& [partition, bookmark] : earlier) starts[partition] = bookmark;
+  co_await blocking(runtime_, [consumer = consumer_, earlier] {
+    consumer->commit_and_wait(earlier);
+    return true;
+  });
+  or_throw(co_await catalog_.change(std::move(note)));
+}
+
+// Of those whose brokers answer. Reading must go on without the others.
+Task<Offsets> Reader::readable_ends(std::vector<TopicPartition> partitions) {
+  if (partitions.empty()) co_return Offsets();
+  co_return co_await blocking(runtime_, [consumer = consumer_, partitions] {
+    try {
+      return consumer->reachable_ends(partitions).offsets;
+    } catch (const Error&) {
+      return Offsets();
+    }
+  });
 }
 
 // A topic that has never been read has no feeds to hold the watermark for it, so all the others wait for it.
@@ -164,7 +191,7 @@ Task<std::vector<TopicPartition>> Reader::list_partitions() {
   std::string missing;
   for (const std::string& topic : settings_.topics) {
     const auto [some] = co_await blocking(
-        runtime_, [consumer = consumer_, topic] { return std::tuple(consumer->list_partitions(topic)); });
+        runtime_, [gauge = gauge_, topic] { return std::tuple(gauge->list_partitions(topic)); });
     if (some) {
       found.insert(found.end(), some->begin(), some->end());
       continue;
@@ -195,21 +222,12 @@ Task<> Reader::skip_history(std::string topic, std::vector<TopicPartition> parti
 }
 
 // One that is known already, and has nothing to read, is left as it is: it may have timed out.
-Task<> Reader::open_feeds(std::vector<TopicPartition> partitions, FeedStates states, Bookmarks starts) {
-  std::vector<TopicPartition> known;
-  std::ranges::copy_if(partitions, std::back_inserter(known), [&](const TopicPartition& partition) {
-    const std::string& state = states[feed_of(partition)];
-    return (state == "open" || state == "silent") && starts.contains(partition);
-  });
-  const Ends ends = co_await blocking(runtime_, [consumer = consumer_, known] {
-    try {
-      return consumer->reachable_ends(known);
-    } catch (const Error&) {
-      return Ends();  // Reading must start all the same, so all are opened.
-    }
-  });
+Task<> Reader::open_feeds(std::vector<TopicPartition> partitions, FeedStates states, Bookmarks starts,
+                          Offsets ends) {
   std::erase_if(partitions, [&](const TopicPartition& partition) {
-    return ends.offsets.contains(partition) && ends.offsets.at(partition) == starts.at(partition).next_offset;
+    const std::string& state = states[feed_of(partition)];
+    return (state == "open" || state == "silent") && starts.contains(partition) && ends.contains(partition) &&
+           ends.at(partition) == starts.at(partition).next_offset;
   });
   co_await for_each_index(runtime_, partitions.size(), kFeedsAtOnce, [&](size_t i) {
     return partition::open_feed(router_, table_, feed_of(partitions[i]));
@@ -232,21 +250,9 @@ Task<> Reader::close_lost_feeds(std::vector<TopicPartition> found, FeedStates st
   if (!lost.empty()) co_await partition::retire_feeds(router_, table_, std::move(lost));
 }
 
-// Takes the message before each such offset for its landmark. The marker of a transaction may lie between.
-Task<> Reader::find_landmarks() {
-  Stretches before;
-  for (const TopicPartition& partition : std::exchange(unmarked_, {})) {
-    const int64_t offset = positions_.at(partition).trail.fetched()->next_offset;
-    before[partition] = {std::max<int64_t>(offset - 2, 0), offset - 1};
-  }
-  if (before.empty()) co_return;
-  for (const auto& [partition, digest] : co_await blocking(
-           runtime_, [scout = scout_, before] { return scout->read_again(before, kPatienceMin); }))
-    positions_.at(partition).trail = Trail(Bookmark{before.at(partition).last + 1, digest.last});
-}
-
 // The next load is fetched and parsed while the last is written.
 Task<> Reader::keep_reading() {
+  while (discovered_.empty()) co_await sleep(runtime_, 20ms);
   for (Load load;;) {
     Task<> delivery = deliver(std::exchange(load, {}));
     co_await both(runtime_, std::move(delivery), fetch(load));
@@ -254,38 +260,29 @@ Task<> Reader::keep_reading() {
 }
 
 Task<> Reader::fetch(Load& load) {
-  co_await resume_stopped();
-  // A record takes every column's width once it is decoded, however short its message is.
-  const size_t records = queue_bytes(runtime_) / lsm::slot_bytes(types_of(router_.table(table_)->schema)) + 1;
-  auto polled = co_await blocking(runtime_, [consumer = consumer_, bytes = queue_bytes(runtime_) / 8,
-                                             records] { return consumer->poll(bytes, records); });
-  committed_.merge(consumer_->take_committed());
   co_await find_landmarks();
-  for (const auto& [partition, messages] : polled) co_await note_polled(partition, messages);
-  std::erase_if(polled, [](const auto& entry) { return !entry.second.next_offset; });
+  co_await start_fetching();
+  // A record takes every column's width once it is decoded, however short its message is.
+  const Consumer::PollLimits limits{
+      .bytes = queue_bytes_ / 8,
+      .records = queue_bytes_ / lsm::slot_bytes(types_of(router_.table(table_)->schema)) + 1,
+      .only_values = settings_.transform.empty()};
+  const auto polled = co_await blocking(
+      runtime_, [consumer = consumer_, limits] { return std::make_shared<Polled>(consumer->poll(limits)); });
+  committed_.merge(consumer_->take_committed());
+  for (const auto& [partition, messages] : *polled) co_await note_polled(partition, messages);
+  std::erase_if(*polled, [](const auto& entry) { return !entry.second.next_offset; });
+  if (consumer_->is_drained()) co_await check_for_stalls();
   load.confirmed = co_await check_trails();
-  if (polled.empty()) co_return;
-  const auto messages = std::make_shared<const decltype(polled)>(std::move(polled));
+  if (polled->empty()) co_return;
+  // Setting a message aside for want of these would only be followed by the whole topic. Meanwhile watch()
+  // keeps the feeds open.
   const auto clearing = on_release([this] { awaited_.clear(); });
+  const Schemas schemas = co_await find_schemas(polled);
   while (true) {
-    // Taken after the wait, so that a message may use a column that was added meanwhile.
-    load.table = router_.table(table_);
-    const format::ReadOptions options =
-        server::read_options_for(*load.table, settings_.values, settings_.conventions);
-    load.terms = server::terms_for(options);
     try {
-      load.parcels =
-          co_await offload(runtime_, Priority::kIntake, [messages, options, bytes = queue_bytes(runtime_)] {
-            std::vector<Parcel> parcels;
-            parcels.reserve(messages->size());
-            for (const auto& [partition, some] : *messages)
-              parcels.push_back({partition, decode(some.payloads, options, bytes), *some.next_offset});
-            return parcels;
-          });
-      co_return;
+      co_return co_await decode_into(load, polled, schemas);
     } catch (const format::MissingZone& refusal) {
-      // Setting the message aside would only be followed by the whole topic. Meanwhile watch() keeps the
-      // feeds open.
       awaited_ = fmt::format("waiting for a zone: {}", refusal.message());
       note_health(awaited_);
     }
@@ -293,18 +290,80 @@ Task<> Reader::fetch(Load& load) {
   }
 }
 
-Task<> Reader::resume_stopped() {
+Task<Schemas> Reader::find_schemas(std::shared_ptr<const Polled> polled) {
+  const Formats formats = settings_.formats;
+  while (formats.needs_registry()) {
+    try {
+      co_return co_await blocking(runtime_, [registry = registry_, polled, formats] {
+        std::set<uint32_t> ids;
+        for (const auto& [partition, messages] : *polled)
+          add_schemas_used(messages.with_values, formats, ids);
+        return registry->find(ids);
+      });
+    } catch (const Error& error) {
+      awaited_ = fmt::format("waiting for the schema registry: {}", error.message());
+      note_health(awaited_);
+    }
+    co_await sleep(runtime_, kRetryDelay);
+  }
+  co_return Schemas();
+}
+
+Task<> Reader::decode_into(Load& load, std::shared_ptr<const Polled> polled, Schemas schemas) {
+  // Taken after any wait, so that a message may use a column that was added meanwhile.
+  load.table = router_.table(table_);
+  const format::ReadOptions options =
+      server::read_options_for(*load.table, settings_.values, settings_.conventions);
+  load.terms = server::terms_for(options);
+  if (!settings_.transform.empty()) {
+    load.terms.named_fields.reset();
+    if (transformed_for_ != load.table) {
+      transform_ = co_await offload(runtime_, Priority::kIntake, [settings = settings_, table = load.table] {
+        return std::make_shared<const query::Transform>(bind_transform(settings, *table));
+      });
+    }
+    transformed_for_ = load.table;
+  }
+  load.parcels = co_await offload(
+      runtime_, Priority::kIntake,
+      [polled, options, schemas, formats = settings_.formats, select = transform_, pool = query_pool_,
+       bytes = queue_bytes_] {
+        Contents contents(formats, schemas);
+        std::vector<Parcel> parcels;
+        parcels.reserve(polled->size());
+        for (const auto& [partition, some] : *polled) {
+          parcels.push_back({partition,
+                             select ? transform(some.with_values, partition, contents, *select, pool, bytes)
+                                    : decode(some.with_values, contents, options, bytes),
+                             *some.next_offset});
+        }
+        return parcels;
+      });
+}
+
+// Of the partitions that are new or were stopped, and of those that have fallen far behind. The latter lose
+// what was fetched ahead.
+Task<> Reader::start_fetching() {
   std::vector<TopicPartition> due;
-  Bookmarks starts;
+  std::vector<TopicPartition> running;
   for (auto& [partition, position] : positions_) {
-    if (!position.resumes_at || *position.resumes_at > runtime_.now()) continue;
-    position.resumes_at.reset();
-    due.push_back(partition);
-    if (position.trail.fetched()) starts[partition] = *position.trail.fetched();
+    if (unmarked_.contains(partition) || position.resumes_at > runtime_.now()) continue;
+    (std::exchange(position.resumes_at, std::nullopt) ? due : running).push_back(partition);
+  }
+  Landmarks beacons = co_await place_beacons(due, kBacklogMin);
+  for (const auto& entry :
+       co_await place_beacons(running, 4 * Tuning{.queue_bytes = queue_bytes_}.queued_messages())) {
+    beacons.insert(entry);
+    due.push_back(entry.first);
   }
   if (due.empty()) co_return;
-  co_await blocking(runtime_, [consumer = consumer_, due, starts] {
-    consumer->assign(due, starts);
+  Bookmarks starts;
+  for (const TopicPartition& partition : due) {
+    if (const std::optional<Bookmark>& fetched = positions_.at(partition).trail.fetched())
+      starts[partition] = *fetched;
+  }
+  co_await blocking(runtime_, [consumer = consumer_, due, starts, beacons] {
+    consumer->assign(due, starts, beacons);
     return true;
   });
 }
@@ -312,7 +371,8 @@ Task<> Reader::resume_stopped() {
 Task<> Reader::note_polled(TopicPartition partition, const Messages& messages) {
   Position& position = positions_.at(partition);
   if (messages.next_offset) {
-    position.trail.note_fetched(*messages.next_offset, messages.digest, runtime_.now());
+    position.trail.note_fetched(messages, runtime_.now());
+    position.wanting_since.reset();
     position.trouble.clear();
   }
   if (!messages.stop) co_return;
@@ -327,97 +387,8 @@ Task<> Reader::note_polled(TopicPartition partition, const Messages& messages) {
   }
 }
 
-// Throws if a log is no longer the one that was read, or if one that has moved cannot be checked.
-Task<Bookmarks> Reader::check_trails() {
-  const bool sweep = runtime_.now() >= sweep_at_ && status_.lag;
-  if (sweep) sweep_at_ = runtime_.now() + kSweepPeriod;
-  std::vector<TopicPartition> due;
-  Stretches stretches;
-  for (const auto& [partition, position] : positions_) {
-    // One that waits its turn is checked when it moves. A look costs a whole fetch there.
-    const bool is_swept = sweep && !position.is_behind;
-    if (unmarked_.contains(partition) || (!is_swept && !position.trail.is_due(runtime_.now()))) continue;
-    due.push_back(partition);
-    if (const Digest& read = position.trail.unchecked(); read.last)
-      stretches[partition] = {read.first, read.last->offset};
-  }
-  std::map<TopicPartition, Digest> found;
-  const auto has_moved = [&](const TopicPartition& partition) {
-    return positions_.at(partition).trail.has_moved();
-  };
-  const Duration patience = kPatienceMin * (std::ranges::any_of(due, has_moved) ? slowness_ : 1);
-  if (!stretches.empty())
-    found = co_await blocking(
-        runtime_, [scout = scout_, stretches, patience] { return scout->read_again(stretches, patience); });
-  std::vector<TopicPartition> changed;
-  for (const auto& [partition, digest] : found) {
-    if (digest != positions_.at(partition).trail.unchecked()) changed.push_back(partition);
-  }
-  const Offsets expired = co_await expired_among(changed);
-  const std::set<TopicPartition> unproven = co_await unproven_among(expired, patience);
-
-  std::optional<Error> doubt;
-  Bookmarks confirmed;
-  for (const TopicPartition& partition : due) {
-    Trail& trail = positions_.at(partition).trail;
-    if (stretches.contains(partition) && !found.contains(partition)) {
-      if (!trail.has_moved()) continue;
-      doubt = Error(sqlstate::kUnavailable, "{} does not answer", feed_of(partition));
-      slowness_ = std::min<int64_t>(2 * patience / kPatienceMin, kSlownessMax);
-    } else if (std::ranges::binary_search(changed, partition) && !expired.contains(partition)) {
-      doubt = Error(kNoSuchPartition,
-                    "{} no longer has the messages from offset {}, and is read again from its beginning",
-                    feed_of(partition), stretches.at(partition).first);
-      co_await note_loss(doubt->message());
-      replaced_.insert(partition);
-    } else if (unproven.contains(partition)) {
-      doubt = Error(kNoSuchPartition,
-                    "{} may no longer be the log that was read, and is read again from its beginning",
-                    feed_of(partition));
-      replaced_.insert(partition);
-    } else if (const std::optional<Bookmark> bookmark = trail.confirm(runtime_.now())) {
-      confirmed[partition] = *bookmark;
-    }
-  }
-  if (doubt) throw Error(*doubt);
-  co_return confirmed;
-}
-
-// The first offsets of those whose messages Kafka's retention has taken since they were read. A topic that is
-// made anew may start as late, but the group's offsets go with the old one.
-Task<Offsets> Reader::expired_among(std::vector<TopicPartition> changed) {
-  Offsets expired;
-  if (changed.empty()) co_return expired;
-  const std::set<TopicPartition> known = with_offsets(changed);
-  const auto [firsts, committed] = co_await blocking(runtime_, [consumer = consumer_, changed] {
-    return std::pair(consumer->first_offsets(changed), consumer->committed(changed));
-  });
-  for (const auto& [partition, first] : firsts) {
-    const bool is_forgotten = !committed.contains(partition) && known.contains(partition);
-    if (first > positions_.at(partition).trail.unchecked().first && !is_forgotten) expired[partition] = first;
-  }
-  co_return expired;
-}
-
-// With the landmark gone, nothing says which log this is. But no message is skipped if what it still has, up
-// to the last one fetched, is just what was fetched.
-Task<std::set<TopicPartition>> Reader::unproven_among(Offsets expired, Duration patience) {
-  Stretches rests;
-  for (const auto& [partition, first] : expired) {
-    const std::optional<Landmark>& last = positions_.at(partition).trail.fresh().last;
-    if (last && first <= last->offset) rests[partition] = {first, last->offset};
-  }
-  std::set<TopicPartition> unproven;
-  if (rests.empty()) co_return unproven;
-  auto found = co_await blocking(
-      runtime_, [scout = scout_, rests, patience] { return scout->read_again(rests, patience); });
-  for (const TopicPartition& partition : std::views::keys(rests)) {
-    if (found[partition] != positions_.at(partition).trail.fresh()) unproven.insert(partition);
-  }
-  co_return unproven;
-}
-
 Task<> Reader::deliver(Load load) {
+  co_await note_first_invalid(load);
   std::vector<Task<>> deliveries;
   deliveries.reserve(load.parcels.size());
   for (Parcel& parcel : load.parcels) deliveries.push_back(deliver(load, std::move(parcel)));
@@ -428,13 +399,13 @@ Task<> Reader::deliver(Load load) {
 
 Task<> Reader::deliver(const Load& load, Parcel parcel) {
   Position& position = positions_.at(parcel.partition);
-  auto& [earlier, records, spellings, invalid, last_cause] = parcel.decoded;
+  auto& [earlier, records, spellings, invalid, causes, first_invalid_offset] = parcel.decoded;
   if (!earlier.empty() || records.rows > 0 || !invalid.empty()) {
     position.last_message_at = runtime_.now();
     feed::Request request = feeds_.begin(load.table, feed_of(parcel.partition), load.terms);
     if (!invalid.empty()) {
-      status_.last_invalid = fmt::format("{}: {}", feed_of(parcel.partition), last_cause);
-      co_await request.write_invalid(std::move(invalid), feed::Request::kForever, true);
+      status_.last_invalid = fmt::format("{}: {}", feed_of(parcel.partition), causes.back());
+      co_await request.write_invalid(std::move(invalid), feed::Request::kForever, true, std::move(causes));
     }
     for (Decoded::Packed& part : earlier) {
       Batch unpacked = co_await offload(runtime_, Priority::kIntake,
@@ -446,19 +417,49 @@ Task<> Reader::deliver(const Load& load, Parcel parcel) {
     const feed::Tally tally = request.tally();
     if (tally[Outcome::kUnacknowledged] > 0) throw Error(sqlstate::kUnavailable, "rows are unacknowledged");
     co_await request.finish();
-    status_.saved += tally[Outcome::kSaved];
-    status_.duplicate += tally[Outcome::kDuplicate];
-    status_.set_aside += tally.set_aside();
+    note_outcomes(tally);
   }
   position.acknowledged = parcel.next_offset;
+}
+
+// Stored before any offset passes them, so that REFRESH PUBLICATION misses none.
+Task<> Reader::note_first_invalid(const Load& load) {
+  const std::shared_ptr<const catalog::SourceDef> stored = source();
+  catalog::NoteReading note{.source = source_};
+  for (const Parcel& parcel : load.parcels) {
+    const std::optional<int64_t> offset = parcel.decoded.first_invalid_offset;
+    if (!offset) continue;
+    const auto known = stored->first_invalid.find(feed_of(parcel.partition));
+    if (known == stored->first_invalid.end() || *offset < known->second)
+      note.first_invalid[feed_of(parcel.partition)] = *offset;
+  }
+  if (!note.first_invalid.empty()) or_throw(co_await catalog_.change(std::move(note)));
+}
+
+void Reader::note_outcomes(const feed::Tally& tally) {
+  constexpr double kRecent = 1000;
+  const uint64_t records = std::reduce(tally.rows.begin(), tally.rows.end());
+  if (records == 0) return;
+  status_.saved += tally[Outcome::kSaved];
+  status_.duplicate += tally[Outcome::kDuplicate];
+  status_.set_aside += tally.set_aside();
+  runtime_.metrics()["kafka_set_aside_total"] += tally.set_aside();
+  const double kept = std::exp(-static_cast<double>(records) / kRecent);
+  recent_records_ = kept * recent_records_ + static_cast<double>(records);
+  recently_set_aside_ = kept * recently_set_aside_ + static_cast<double>(tally.set_aside());
+  status_.sets_most_aside = 2 * recently_set_aside_ > recent_records_;
 }
 
 Task<> Reader::keep_watching() {
   for (std::string complaint;;) {
     const std::optional<Error> error = co_await server::failure_of(watch());
     // librdkafka tells of a cause once, such as a certificate that it does not trust.
-    if (std::string latest = consumer_->take_complaint(); !latest.empty() || !error)
-      complaint = std::move(latest);
+    if (scout_) scout_->take_complaint();
+    const std::string of_gauge = gauge_->take_complaint();
+    std::string latest = consumer_ ? consumer_->take_complaint() : "";
+    if (latest.empty() && error) latest = of_gauge;
+    if (!latest.empty() || !error) complaint = std::move(latest);
+    if (error && (error->is(kTooManyClients) || error->is(kStartAgain))) throw Error(*error);
     if (error) status_.lag.reset();
     if (error && error->is(kNoSuchPartition) && !discovered_.empty()) throw Error(*error);
     std::string trouble = awaited_.empty() ? missing_topic_ : awaited_;
@@ -477,6 +478,10 @@ Task<> Reader::keep_watching() {
 // read before Kafka is asked, so whatever was produced before it is known to be in.
 Task<> Reader::watch() {
   co_await discover();
+  const auto is_asked_back = [&](const auto& entry) {
+    return source()->rewinds.contains(feed_of(entry.first));
+  };
+  if (std::ranges::any_of(positions_, is_asked_back)) throw Error(kStartAgain, "");
   std::map<std::string, std::optional<Timestamp>> progress;
   std::optional<Timestamp> furthest;
   const std::vector<partition::FeedStatus> feeds = co_await partition::list_feeds(router_, table_);
@@ -487,11 +492,16 @@ Task<> Reader::watch() {
   const auto mine = std::views::keys(positions_);
   const Ends ends =
       co_await blocking(runtime_, [gauge = gauge_, partitions = std::vector(mine.begin(), mine.end())] {
-        return gauge->high_watermarks(partitions);
+        return gauge->reachable_ends(partitions);
       });
 
   status_.lag = 0;
   if (ends.failure) status_.lag.reset();
+  for (auto& [partition, position] : positions_) {
+    position.end = ends.offsets.contains(partition) ? ends.offsets.at(partition) : 0;
+    if (!position.wanting_since) position.wanting_since = runtime_.now();
+    if (position.end <= position.trail.next_offset()) position.wanting_since.reset();
+  }
   std::vector<Task<>> reports;
   for (const auto& [partition, end] : ends.offsets) {
     Position& position = positions_.at(partition);

@@ -11,26 +11,47 @@
 #include "kafka/settings.h"
 #include "kafka/trail.h"
 
+namespace millrace::query {
+struct QueryPool;
+class Transform;
+}  // namespace millrace::query
+
 namespace millrace::kafka {
+
+// What a node's readers share.
+struct Surroundings {
+  catalog::Service& catalog;
+  feed::Client& feeds;
+  std::shared_ptr<Handles> handles;
+  std::shared_ptr<query::QueryPool> query_pool;
+};
 
 // It runs from its construction, and starts again from the committed offsets after any error. Two readers of
 // one share do no harm: each sends an unbroken run that begins within what is saved already.
 class Reader {
  public:
   // `connection` is called for each try, and its Error is reported as any other.
-  Reader(catalog::Service& catalog, feed::Client& feeds, const catalog::SourceDef& source, Settings settings,
+  Reader(const Surroundings& surroundings, const catalog::SourceDef& source, Settings settings,
          std::function<Properties()> connection, uint32_t number);
 
   const ReaderStatus& status() const { return status_; }
 
  private:
+  static constexpr Duration kWatchPeriod = 1s;
+  static constexpr Duration kRetryDelay = 1s;
+  // Not a failure: the reader only has to start again.
+  static constexpr std::string_view kStartAgain = "57P01";
+
   struct Position {
     Trail trail;
     std::optional<int64_t> acknowledged;  // Every message before this offset has its outcome.
     Instant last_message_at;
-    std::string trouble;                // Why it last stopped, until it gets further.
-    std::optional<Instant> resumes_at;  // While it is stopped.
-    bool is_behind = false;             // When Kafka was last asked.
+    std::string trouble;                   // Why it last stopped, until it gets further.
+    std::optional<Instant> resumes_at;     // While it is stopped.
+    bool is_behind = false;                // When Kafka was last asked.
+    int64_t end = 0;                       // Likewise, or 0 if it did not answer.
+    std::optional<Instant> wanting_since;  // Since when Kafka has had more, and none has come.
+    Instant next_beacon_at;
   };
 
   struct Parcel {
@@ -50,22 +71,37 @@ class Reader {
 
   Task<> run();
   Task<> connect_and_read();
+  Task<std::shared_ptr<Consumer>> open_consumer(Purpose purpose);
   Task<> discover();
+  Task<> rewind(std::vector<TopicPartition> partitions, Bookmarks& starts);
   Task<std::vector<TopicPartition>> list_partitions();
+  Task<Offsets> readable_ends(std::vector<TopicPartition> partitions);
   Task<> skip_history(std::string topic, std::vector<TopicPartition> partitions);
-  Task<> open_feeds(std::vector<TopicPartition> partitions, FeedStates states, Bookmarks starts);
+  Task<> open_feeds(std::vector<TopicPartition> partitions, FeedStates states, Bookmarks starts,
+                    Offsets ends);
   Task<> close_lost_feeds(std::vector<TopicPartition> found, FeedStates states);
-  Task<> find_landmarks();
 
   Task<> keep_reading();
   Task<> fetch(Load& load);
-  Task<> resume_stopped();
+  Task<Schemas> find_schemas(std::shared_ptr<const Polled> polled);
+  Task<> decode_into(Load& load, std::shared_ptr<const Polled> polled, Schemas schemas);
+  Task<> start_fetching();
   Task<> note_polled(TopicPartition partition, const Messages& messages);
+  Task<> deliver(Load load);
+  Task<> deliver(const Load& load, Parcel parcel);
+  Task<> note_first_invalid(const Load& load);
+  void note_outcomes(const feed::Tally& tally);
+
+  // These are in reader_checks.cpp.
+  Task<std::map<TopicPartition, Digest>> read_again(Stretches stretches, Duration patience);
+  Task<> find_landmarks();
+  Task<Landmarks> place_beacons(std::vector<TopicPartition> partitions, int64_t backlog_min);
+  Task<std::set<TopicPartition>> beacons_seen(std::vector<TopicPartition> partitions, Duration patience);
   Task<Bookmarks> check_trails();
   Task<Offsets> expired_among(std::vector<TopicPartition> changed);
   Task<std::set<TopicPartition>> unproven_among(Offsets expired, Duration patience);
-  Task<> deliver(Load load);
-  Task<> deliver(const Load& load, Parcel parcel);
+  Task<> check_for_stalls();
+  void note_stall();
 
   Task<> keep_watching();
   Task<> watch();
@@ -81,6 +117,8 @@ class Reader {
 
   catalog::Service& catalog_;
   feed::Client& feeds_;
+  std::shared_ptr<Handles> handles_;
+  std::shared_ptr<query::QueryPool> query_pool_;
   partition::Router& router_;
   Runtime& runtime_;
   uint32_t source_;
@@ -89,11 +127,23 @@ class Reader {
   Settings settings_;
   std::function<Properties()> connection_;
   uint32_t number_;
-  bool starts_at_latest_ = false;
+  size_t queue_bytes_;  // Its share of the node's memory, for what librdkafka has fetched ahead.
+
+  Properties properties_;
+  std::shared_ptr<Registry> registry_;
+  std::shared_ptr<const query::Transform> transform_;
+  partition::TablePtr transformed_for_;
+  // Set once a broker has seemed to need longer than a fetch's usual wait, as for remote storage.
+  std::optional<Instant> stalled_at_;
+  bool scout_waits_long_ = false;
+  // Of about its latest thousand records.
+  double recent_records_ = 0;
+  double recently_set_aside_ = 0;
 
   std::shared_ptr<Consumer> consumer_;
-  std::shared_ptr<Consumer> scout_;      // Reads again what the other has read.
-  std::shared_ptr<Consumer> gauge_;      // Asks where the logs end.
+  std::shared_ptr<Consumer> scout_;  // Reads again what the other has read.
+  std::shared_ptr<Consumer>
+      gauge_;  // Asks what logs there are, and where they end. The others are opened once it has an answer.
   Instant sweep_at_;                     // When it next looks in the partitions that have not moved.
   std::set<TopicPartition> replaced_;    // To be read from the beginning, whatever is committed.
   std::set<TopicPartition> discovered_;  // Of all readers.

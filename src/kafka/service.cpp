@@ -5,6 +5,7 @@
 #include "kafka/system_view.h"
 #include "partition/clock/client.h"
 #include "partition/table/placement.h"
+#include "runtime/limits.h"
 
 namespace millrace::kafka {
 namespace {
@@ -17,14 +18,24 @@ constexpr Duration kClosingDelay = 2s;
 
 Service::Service(catalog::Service& catalog, consensus::Host& groups, feed::Client& feeds,
                  query::Service& queries, std::optional<Vault> vault)
-    : catalog_(catalog), groups_(groups), feeds_(feeds), runtime_(feeds.router().runtime()), vault_(vault) {
+    : catalog_(catalog),
+      groups_(groups),
+      feeds_(feeds),
+      runtime_(feeds.router().runtime()),
+      vault_(vault),
+      surroundings_{catalog, feeds, std::make_shared<Handles>(port_connections_max() * 4 / 5),
+                    queries.memory_pool()} {
   Rpc& rpc = feeds.router().rpc();
-  serving_ = rpc.serve<AskReader>([this](const Caller&, AskReader request) { return answer(request); });
+  serving_ = {
+      rpc.serve<AskReader>([this](const Caller&, AskReader request) { return answer(request); }),
+      rpc.serve<ListSettingAside>([this](const Caller&, ListSettingAside) { return list_setting_aside(); })};
   queries.add_table(subscriptions_view(rpc, catalog));
   queries.check_sources_with(
       [this](catalog::SourceDef& source, const catalog::State& state) { prepare(source, state, vault_); });
   runtime_.metrics()["kafka_errors_total"] = 0;
   runtime_.metrics()["kafka_losses_total"] = 0;
+  runtime_.metrics()["kafka_set_aside_total"] = 0;
+  runtime_.metrics()["kafka_threads_max"] = surroundings_.handles->threads_max();
   tasks_.spawn(keep_placing());
 }
 
@@ -33,12 +44,19 @@ Task<> Service::keep_placing() {
   while (true) {
     follow(*catalog_.state());
     uint64_t messages = 0;
+    uint64_t setting_aside = 0;
     for (auto& [id, subscription] : subscriptions_) {
       place_readers(subscription);
-      for (const auto& [number, reader] : subscription.readers) messages += reader.status().lag.value_or(0);
+      for (const auto& [number, reader] : subscription.readers) {
+        messages += reader.status().lag.value_or(0);
+        setting_aside += reader.status().sets_most_aside ? 1 : 0;
+      }
     }
     lag = messages;
-    if (subscriptions_.empty()) {
+    runtime_.metrics()["kafka_readers_setting_aside"] = setting_aside;
+    const size_t threads = surroundings_.handles->threads();
+    runtime_.metrics()["kafka_threads"] = threads;
+    if (subscriptions_.empty() && threads == 0) {
       co_await catalog_.changes().wait();
     } else {
       co_await catalog_.changes().wait_for(kPlacingPeriod);
@@ -56,7 +74,8 @@ void Service::follow(const catalog::State& state) {
     return true;
   });
   for (const auto& [name, source] : state.sources) {
-    if (subscriptions_.contains(source->id)) continue;
+    const auto known = subscriptions_.find(source->id);
+    if (known != subscriptions_.end() && known->second.source->options == source->options) continue;
     Subscription& subscription = subscriptions_[source->id] = {source, {.readers = 0}};
     try {
       subscription.settings = settings_of(*source, state);
@@ -72,8 +91,8 @@ void Service::place_readers(Subscription& subscription) {
   };
   for (uint32_t number = 0; number < subscription.settings.readers; ++number) {
     const consensus::Group* group = groups_.find(partition::group_id(subscription.source->table, number));
-    if (group != nullptr && group->leading()) {
-      subscription.readers.try_emplace(number, catalog_, feeds_, *subscription.source, subscription.settings,
+    if (subscription.settings.is_enabled && group != nullptr && group->leading()) {
+      subscription.readers.try_emplace(number, surroundings_, *subscription.source, subscription.settings,
                                        connection, number);
     } else {
       subscription.readers.erase(number);
@@ -119,6 +138,16 @@ Task<AskReader::Reply> Service::answer(AskReader request) const {
   const auto reader = subscription->second.readers.find(request.reader);
   if (reader == subscription->second.readers.end()) co_return std::nullopt;
   co_return reader->second.status();
+}
+
+Task<ListSettingAside::Reply> Service::list_setting_aside() const {
+  ListSettingAside::Reply names;
+  for (const auto& [id, subscription] : subscriptions_) {
+    for (const auto& [number, reader] : subscription.readers) {
+      if (reader.status().sets_most_aside) names.insert(subscription.source->name);
+    }
+  }
+  co_return names;
 }
 
 }  // namespace millrace::kafka

@@ -31,14 +31,16 @@ class Service {
   Task<> keep_closing_feeds(std::shared_ptr<const catalog::SourceDef> dropped);
   Task<> close_feeds(std::shared_ptr<const catalog::SourceDef> dropped);
   Task<AskReader::Reply> answer(AskReader request) const;
+  Task<ListSettingAside::Reply> list_setting_aside() const;
 
   catalog::Service& catalog_;
   consensus::Host& groups_;
   feed::Client& feeds_;
   Runtime& runtime_;
   std::optional<Vault> vault_;
+  Surroundings surroundings_;
   std::map<uint32_t, Subscription> subscriptions_;
-  std::shared_ptr<void> serving_;
+  std::vector<std::shared_ptr<void>> serving_;
   TaskScope tasks_;
 };
 

@@ -2,13 +2,15 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <charconv>
 
 #include "format/parse.h"
-#include "kafka/consumer.h"
+#include "kafka/handle.h"
 #include "kafka/refuse.h"
+#include "kafka/transform.h"
 #include "partition/clock/client.h"
 
 namespace millrace::kafka {
@@ -16,6 +18,17 @@ namespace {
 
 constexpr int64_t kReadersMax = 64;
 constexpr size_t kTopicBytesMax = 249;
+constexpr std::string_view kOptions[] = {"format", "key_format", "schema_registry", "transform", "zone",
+                                         "epoch",  "readers",    "idle_after",      "enabled"};
+
+Format format_of(std::string_view text, bool of_key) {
+  if (text == "json") return Format::kJson;
+  if (text == "avro" || text == "protobuf") return Format::kRegistered;
+  if (!of_key) refuse("format must be json, avro or protobuf");
+  if (text == "integer") return Format::kInteger;
+  if (text != "text") refuse("key_format must be text, integer, json, avro or protobuf");
+  return Format::kText;
+}
 
 std::vector<std::string> topics_of(const std::string& list) {
   const auto is_legal = [](char c) { return absl::ascii_isalnum(c) || c == '.' || c == '_' || c == '-'; };
@@ -47,17 +60,25 @@ std::optional<Duration> idle_after_of(std::string_view text) {
 void prepare(catalog::SourceDef& source, const catalog::State& state, const std::optional<Vault>& vault) {
   if (source.name.contains('/')) refuse("a subscription's name cannot hold a slash");
   partition::check_feed_name(source.name);
-  const std::string connection = source.options.extract(catalog::SourceDef::kConnection).mapped();
+  const auto connection = source.options.extract(catalog::SourceDef::kConnection);
+  Properties registry = connection ? take_registry_options(source) : Properties();
   for (const auto& [name, value] : source.options) {
-    if (name != "topics" && name != "readers" && name != "idle_after" && name != "epoch" && name != "zone")
-      refuse(
-          "unrecognized subscription option \"{}\"; there are table, topic, readers, idle_after, epoch and "
-          "zone",
-          name);
+    if (connection && name != "topics" && std::ranges::count(kOptions, name) == 0)
+      refuse("unrecognized subscription option \"{}\"; there are table, topic, {}", name,
+             fmt::join(kOptions, ", "));
   }
-  settings_of(source, state);
-  Properties properties = parse_connection(connection);
-  Consumer::check(properties);
+  const Settings settings = settings_of(source, state);
+  if (settings.formats.needs_registry() && registry.empty() && !source.options.contains(kRegistryUrl))
+    refuse("Avro and Protobuf need the option schema_registry");
+  if (!settings.transform.empty()) {
+    if (connection && source.options.contains("epoch"))
+      refuse("a transform takes no epoch; use to_timestamp() in it");
+    bind_transform(settings, *catalog::find(state.tables, source.table));
+  }
+  if (!connection) return;
+  Properties properties = parse_connection(connection.mapped());
+  Handle::check(properties);
+  properties.merge(registry);
   store_connection(std::move(properties), vault, source);
 }
 
@@ -86,6 +107,10 @@ Settings settings_of(const catalog::SourceDef& source, const catalog::State& sta
   Settings settings{.conventions = {.names_zone = source.options.contains("zone")}};
   for (const auto& [name, value] : source.options) {
     if (name == "topics") settings.topics = topics_of(value);
+    if (name == "enabled") settings.is_enabled = format::parse_boolean(value);
+    if (name == "format") settings.formats.value = format_of(value, false);
+    if (name == "key_format") settings.formats.key = format_of(value, true);
+    if (name == "transform") settings.transform = value;
     if (name == "readers") settings.readers = readers_of(value);
     if (name == "idle_after") settings.idle_after = idle_after_of(value);
     if (name == "epoch") settings.values.epoch = format::parse_epoch_unit(value);

@@ -3,6 +3,7 @@
 
 #include "format/readers/conventions.h"
 #include "kafka/connection.h"
+#include "kafka/contents.h"
 
 namespace millrace::kafka {
 
@@ -12,11 +13,14 @@ struct Settings {
   // How long a partition that has been read to its end waits before it follows the other feeds.
   // By default it never does, and times out as any silent feed.
   std::optional<Duration> idle_after;
+  bool is_enabled = true;
+  Formats formats;
+  std::string transform;  // Empty if there is none.
   format::Options values;
   format::Conventions conventions;
 };
 
-// Checks a new subscription, and gives its options the form that the catalog stores. Throws
+// Checks a subscription, and gives the options of a new one the form that the catalog stores. Throws
 // kInvalidParameter, with a message that repeats nothing of a secret.
 void prepare(catalog::SourceDef& source, const catalog::State& state, const std::optional<Vault>& vault);
 

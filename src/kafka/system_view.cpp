@@ -16,7 +16,7 @@ struct Row {
   Properties properties;
   uint32_t reader;
   Address node;
-  ReaderStatus status = {.state = "down"};
+  ReaderStatus status;
 };
 
 Schema columns() {
@@ -25,7 +25,8 @@ Schema columns() {
   return {{"subscription", kText}, {"table_name", kText},  {"topics", kText},       {"brokers", kText},
           {"group_id", kText},     {"node", kText},        {"state", kText},        {"error", kText},
           {"last_invalid", kText}, {"reader", kBigint},    {"partitions", kBigint}, {"saved", kBigint},
-          {"duplicate", kBigint},  {"set_aside", kBigint}, {"lag", kBigint},        {"last_loss", kText}};
+          {"duplicate", kBigint},  {"set_aside", kBigint}, {"lag", kBigint},        {"last_loss", kText},
+          {"warning", kText}};
 }
 
 void append(const Row& row, BatchBuilder& batch) {
@@ -48,6 +49,7 @@ void append(const Row& row, BatchBuilder& batch) {
   }
   const auto loss = row.source->losses.find(row.reader);
   add_text(loss == row.source->losses.end() ? "" : loss->second);
+  add_text(status.sets_most_aside ? "most of its latest records were set aside" : "");
 }
 
 Task<> ask(Rpc& rpc, Address node, Row& row) {
@@ -64,9 +66,10 @@ Task<Batch> describe(Rpc& rpc, std::shared_ptr<const catalog::State> state, std:
   for (const auto& [name, source] : state->sources) {
     if (!state->allows(user, Right::kAdmin)) break;
     const Properties properties = shown_connection(*source, offsets_owner(*state));
-    const uint32_t readers = settings_of(*source, *state).readers;
-    for (uint32_t reader = 0; reader < readers; ++reader)
-      rows.push_back({source, catalog::find(state->tables, source->table), properties, reader});
+    const Settings settings = settings_of(*source, *state);
+    const ReaderStatus absent{.state = settings.is_enabled ? "down" : "disabled"};
+    for (uint32_t reader = 0; reader < settings.readers; ++reader)
+      rows.push_back({source, catalog::find(state->tables, source->table), properties, reader, {}, absent});
   }
   std::vector<Task<>> calls;
   for (Row& row : rows) {

@@ -101,6 +101,8 @@ void Service::add_table(VirtualTable table) { engine_->virtual_tables.push_back(
 void Service::check_sources_with(SourceCheck check) { engine_->check_source = std::move(check); }
 const std::vector<VirtualTable>& Service::tables() const { return engine_->virtual_tables; }
 
+std::shared_ptr<QueryPool> Service::memory_pool() const { return engine_->pool; }
+
 std::shared_ptr<SpillSpace> Service::spill_space() const { return engine_->pool->spill; }
 
 Task<> Service::cancel(int32_t pid, uint32_t key) { return cancel_by_key(*engine_, pid, key); }

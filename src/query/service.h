@@ -27,6 +27,7 @@ struct SubscribeRequest;
 namespace millrace::query {
 
 struct Engine;
+struct QueryPool;
 
 // Who reads a virtual table.
 struct Viewer {
@@ -42,7 +43,7 @@ struct VirtualTable {
   std::function<Task<Batch>(const Viewer&)> rows;
 };
 
-// Throws if a subscription cannot be created. Otherwise gives its options their stored form.
+// Throws if a subscription cannot have these options. Gives those of a new one their stored form.
 using SourceCheck = std::function<void(catalog::SourceDef&, const catalog::State&)>;
 
 class Service {
@@ -57,6 +58,7 @@ class Service {
   const std::vector<VirtualTable>& tables() const;
 
   std::shared_ptr<SpillSpace> spill_space() const;
+  std::shared_ptr<QueryPool> memory_pool() const;
 
   // Ends the running statement of the session that has this pid and cancel key, on whichever node that is.
   Task<> cancel(int32_t pid, uint32_t key);

@@ -7,7 +7,7 @@ import subprocess
 from collections.abc import Iterable
 from contextlib import closing
 
-from confluent_kafka import Consumer, TopicPartition
+from confluent_kafka import Consumer, Producer, TopicPartition
 
 _library = ctypes.CDLL("librdkafka.so.1")
 for _name in ("rd_kafka_new", "rd_kafka_mock_cluster_new", "rd_kafka_conf_new"):
@@ -47,6 +47,14 @@ class Broker:
         data = b"|".join(text.encode() if isinstance(text, str) else text for text in messages)
         subprocess.run(["kcat", "-q", "-F", "/dev/null", "-b", self.address, "-P", "-t", topic,
                         "-p", str(partition), "-D", "|", *options], input=data, check=True, timeout=60)
+
+    def send(self, topic: str, values: Iterable[bytes], **more: object) -> None:
+        """Any bytes, to the first partition. `more` may have a key, headers and a timestamp."""
+        producer = Producer({"bootstrap.servers": self.address})
+        producer.list_topics(topic, timeout=60)
+        for value in values:
+            producer.produce(topic, value, partition=0, **more)
+        assert producer.flush(60) == 0
 
     def produce_damaged(self, topic: str, partition: int) -> None:
         """A batch that fails its checksum. No producer would send it, and the mock does not look."""

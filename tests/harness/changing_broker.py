@@ -90,6 +90,7 @@ class ChangingBroker(socketserver.ThreadingTCPServer):
         self.missing_as = UNKNOWN_TOPIC  # What it says of a topic that it lacks.
         self.lagging_answers = 0  # So many fetches of a message find the high watermark before it.
         self.seconds_per_answer = 0.0  # For a fetch that has messages.
+        self.remote_before = 0  # Older messages come only to a fetch that may wait 0.2 s.
         self.fetch_bytes_asked: set[int] = set()
         self.keeps_offsets = True
         self.bytes_served = 0
@@ -150,6 +151,8 @@ class ChangingBroker(socketserver.ThreadingTCPServer):
                 self.lagging_answers, log = self.lagging_answers - 1, log[:offset]
             end, log = -1 if error else len(log), log[:self.open_from.get(number)]
             starts = range(offset // size * size, len(log), size) if not error and offset < len(log) else ()
+            if offset < self.remote_before and wait_millis < 200:
+                starts = ()
             data = b"".join(self.stored(log, start) for start in starts)[:bytes_max]
             self.bytes_served += len(data)
             self.served = len(log) if data else self.served

@@ -208,7 +208,7 @@ def test_no_offset_is_committed_before_its_record_is_saved(cluster: Cluster, bro
     ("", ", readers = 0", "readers must be"),
     ("", ", idle_after = '1 month'", "idle_after must be"),
     ("", ', "sasl.password" = hidden', 'option "sasl.password"'),
-    ("", ", format = 'avro'", 'option "format"'),
+    ("", ", format = 'avro'", "need the option schema_registry"),
 ])
 def test_wrong_options_are_refused_without_repeating_secrets(
         shared_cluster: Cluster, broker: Broker, connection: str, options: str, message: str) -> None:

@@ -105,7 +105,6 @@ def test_an_idle_partition_follows_though_another_broker_is_down(spread: Topic, 
     eventually(lambda: spread.watermark() == at(95) and spread.readers("state, lag") == [("running", 0)])
 
 
-@pytest.mark.xfail(reason="end-2: the leaders may be asked of that broker", strict=False)
 @pytest.mark.slow
 def test_an_idle_partition_follows_though_another_broker_hangs(spread: Topic) -> None:
     spread.subscribe(", readers = 1, idle_after = '1 second'")

@@ -17,7 +17,8 @@ SASL_HANDSHAKE, SASL_AUTHENTICATE, JOIN_GROUP, LOGIN_FAILED = 17, 36, 11, 58
 
 
 @pytest.mark.xfail(ctypes.CDLL("librdkafka.so.1").rd_kafka_version() < 0x02060100,
-                   reason="K47: librdkafka before 2.6.1 sends its nonce twice", raises=AssertionError)
+                   reason="a stated limit: librdkafka before 2.6.1 sends its nonce twice",
+                   raises=AssertionError)
 def test_a_scram_login_returns_the_nonce_as_kafka_4_demands(cluster: Cluster) -> None:
     given: list[str] = []
     returned: list[str] = []

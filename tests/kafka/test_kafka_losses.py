@@ -8,7 +8,7 @@ import pytest
 
 from harness.changing_broker import DENIED, ChangingBroker
 from harness.cluster import Cluster, eventually
-from harness.meters import START
+from harness.meters import START, at
 from harness.topics import ChangingTopic
 
 FORMAT_BYTE, IN_A_VALUE = 16, -3
@@ -197,15 +197,41 @@ def test_a_slow_broker_is_read(topic: ChangingTopic) -> None:
     assert topic.count() == 150 and topic.readers("last_loss") == {(None,)}
 
 
-@pytest.mark.xfail(reason="drivers-14: a second reading fetches past what it checks",
-                   raises=AssertionError, strict=False)
-def test_a_backlog_is_fetched_little_more_than_twice(make_topic: Callable[..., ChangingTopic]) -> None:
+def test_a_backlog_is_not_fetched_twice(make_topic: Callable[..., ChangingTopic]) -> None:
     topic = make_topic(None)
     topic.broker.seconds_per_answer = 0.02
     topic.make(*([message.ljust(2000) for message in topic.messages(1500)] for _ in range(4)))
     topic.subscribe("earliest")
     eventually(lambda: [offset for offset, _ in topic.broker.offsets.values()] == [1500] * 4)
-    assert topic.broker.bytes_served < 2.1 * 4 * 1500 * 2034
+    assert topic.broker.bytes_served < 1.5 * 4 * 1500 * 2034
+
+
+@pytest.mark.parametrize("kept", [100, 1400])
+def test_a_log_that_is_cut_while_its_backlog_is_read_has_nothing_skipped(
+        make_topic: Callable[..., ChangingTopic], kept: int) -> None:
+    topic = make_topic(None)
+    old, new = ([message.ljust(2000) for message in topic.messages(count)] for count in (1500, 1500 - kept))
+
+    class Fleeting(list[str]):
+        def __len__(self) -> int:
+            if topic.broker.bytes_served > 1 << 20:
+                topic.make(old[:kept] + new)
+            return super().__len__()
+
+    topic.node.sql(f"ALTER TABLE {topic.table} SET (allowed_lateness = 'forever')")
+    topic.make(Fleeting(old))
+    topic.subscribe("earliest")
+    of_new = f"SELECT count(*) FROM {topic.table} WHERE ts >= '{at(1500)}'"
+    eventually(lambda: topic.node.sql(of_new) == [(len(new),)])
+
+
+@pytest.mark.slow
+def test_a_backlog_in_remote_storage_is_read(topic: ChangingTopic) -> None:
+    topic.broker.remote_before = 50
+    topic.make(topic.messages(100))
+    topic.subscribe("earliest")
+    topic.await_commit(100)
+    assert topic.count() == 100
 
 
 def test_a_fetch_leaves_room_to_be_decompressed(topic: ChangingTopic) -> None:

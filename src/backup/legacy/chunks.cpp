@@ -49,7 +49,8 @@ Task<> read_records(Runtime& runtime, const TableDef& table, PartitionId partiti
 Task<> read_aside(Runtime& runtime, const TableDef& table, PartitionId partition, const SavedRows& saved,
                   Visit visit) {
   constexpr size_t kRowsPerVisit = 4096;
-  const Schema schema = partition::aside_schema(table);
+  Schema schema = partition::aside_schema(table);
+  schema.pop_back();  // These files have no aside_cause.
   // A table of 0.1.0 may have a column of that name too.
   const auto added =
       std::ranges::find(schema.begin() + table.schema.size(), schema.end(), "aside_at", &Field::name);

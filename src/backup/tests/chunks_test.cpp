@@ -11,7 +11,9 @@ namespace {
 // Only 0.1.0 allowed that name.
 TEST(Chunks, RowsSetAsideComeInTheirOrderThoughTheTableHasAnAsideAtOfItsOwn) {
   const partition::TableDef table{.id = 1, .schema = {{"aside_at", {TypeId::kTimestamp}}}};
-  BatchBuilder rows(types_of(partition::aside_schema(table)));
+  Schema columns = partition::aside_schema(table);
+  columns.pop_back();
+  BatchBuilder rows(types_of(columns));
   for (const auto [own, set_aside_at] : {std::pair<int64_t, int64_t>{1, 30}, {INT64_MAX, 20}, {3, 10}}) {
     rows[0].add(own);
     for (const size_t text : {1, 2, 4}) rows[text].add_null();

@@ -284,12 +284,32 @@ void apply_change(State& state, CreateSource create) {
       SourceDef{state.next_id++, create.source.name, create.source.table, create.source.options});
 }
 
+void keep_least(std::map<std::string, int64_t>& offsets, const std::map<std::string, int64_t>& more) {
+  for (const auto& [feed, offset] : more) {
+    int64_t& least = offsets.try_emplace(feed, offset).first->second;
+    least = std::min(least, offset);
+  }
+}
+
+void apply_change(State& state, const AlterSource& alter) {
+  const auto found = find(state.sources, alter.name);
+  if (!found) throw Error(sqlstate::kUndefinedObject, "subscription \"{}\" does not exist", alter.name);
+  SourceDef source = *found;
+  for (const auto& [name, value] : alter.options) source.options[name] = value;
+  if (alter.rewinds) keep_least(source.rewinds, std::exchange(source.first_invalid, {}));
+  put(state.sources, std::move(source));
+}
+
 void apply_change(State& state, const NoteReading& note) {
   const auto found = find(state.sources, note.source);
   if (!found) throw Error(sqlstate::kUndefinedObject, "the subscription has been dropped");
   SourceDef source = *found;
   source.bookmarked.insert(note.bookmarked.begin(), note.bookmarked.end());
   for (const auto& [reader, loss] : note.losses) source.losses[reader] = loss;
+  keep_least(source.first_invalid, note.first_invalid);
+  std::erase_if(source.rewinds, [&](const auto& rewind) {
+    return note.rewound.contains(rewind.first) && note.rewound.at(rewind.first) <= rewind.second;
+  });
   put(state.sources, std::move(source));
 }
 

@@ -112,11 +112,20 @@ struct DropSource {
   std::string name;
 };
 
+struct AlterSource {
+  std::string name;
+  std::map<std::string, std::string> options;  // Those that change.
+  bool rewinds = false;                        // To the first invalid message of each partition.
+};
+
 // Adds to what a subscription's readers have found.
 struct NoteReading {
   uint32_t source = 0;
   std::set<std::string> bookmarked;
   std::map<uint32_t, std::string> losses;
+  Since<6> since_6;
+  std::map<std::string, int64_t> first_invalid;
+  std::map<std::string, int64_t> rewound;
 };
 
 // The first user gets kAdmin on everything, and the last with that right can neither lose it nor be dropped
@@ -243,7 +252,7 @@ struct ClearTombstones {
 using Step =
     std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable, CreateView,
                  DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser, Grant, PutPlainView,
-                 RenameView, ReplaceView, ExpectOpenFields, ResetRetention, SetLocked>;
+                 RenameView, ReplaceView, ExpectOpenFields, ResetRetention, SetLocked, AlterSource>;
 
 // A transaction cannot know the ids that it will be given. So its steps call the first thing that they create
 // by this number, the second by the next, and so on.

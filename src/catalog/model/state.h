@@ -116,6 +116,10 @@ struct SourceDef {
   Since<3> since_3;
   std::set<std::string> bookmarked;        // The feeds of the partitions that have had an offset committed.
   std::map<uint32_t, std::string> losses;  // The last that each reader has met.
+  Since<6> since_6;
+  // Offsets, by feed: of the first message that was set aside as invalid, and from which to read again.
+  std::map<std::string, int64_t> first_invalid;
+  std::map<std::string, int64_t> rewinds;
 };
 
 inline constexpr std::string_view kAsideSuffix = "_aside";

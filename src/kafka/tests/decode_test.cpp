@@ -11,6 +11,14 @@ namespace {
 
 using testing::ElementsAre;
 
+Decoded decode(const std::vector<std::string>& payloads, const format::ReadOptions& options) {
+  MessageList messages;
+  for (int64_t offset = 10; const std::string& payload : payloads)
+    messages.add({.offset = offset++, .value = payload});
+  Contents contents;
+  return kafka::decode(messages, contents, options);
+}
+
 Decoded decode_numbers(const std::vector<std::string>& payloads) {
   return decode(payloads, {.schema = {{"n", {TypeId::kBigint}}}});
 }
@@ -58,7 +66,8 @@ TEST(Decode, ABadMessageSpoilsNoOther) {
     EXPECT_THAT(numbers_of(decoded), ElementsAre(1, 2));
     EXPECT_EQ(decoded.invalid.size(), 1 + bad.size() / format::kRecordBytesMax);
     EXPECT_TRUE(format::trim(absl::StrJoin(decoded.invalid, "")) == format::trim(bad));
-    EXPECT_NE(decoded.last_cause, "");
+    EXPECT_THAT(decoded.causes, testing::Each(testing::StartsWith("offset 11: ")));
+    EXPECT_EQ(decoded.first_invalid_offset, 11);
   }
 }
 

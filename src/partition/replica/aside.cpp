@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "format/printable.h"
+#include "format/scan.h"
 #include "lsm/rows/keys.h"
 
 namespace millrace::partition {
@@ -13,6 +15,8 @@ namespace {
 
 // The stored columns. The table's come last, so that adding one to the table adds one here.
 enum Stored : uint32_t { kAt, kDigest, kReason, kFeed, kRaw, kFirstOfTable };
+
+constexpr size_t kCauseBytesMax = 800;
 
 Timestamp time_at(const Batch& stored, uint32_t column, size_t row) {
   return timestamp(stored.columns[column].as<int64_t>()[row]);
@@ -106,13 +110,18 @@ std::vector<Int128> digests_in(const Batch& stored, const std::optional<format::
   return digests;
 }
 
-Column raw_texts_in(const Batch& stored) {
+// An invalid row has its raw text, and since 0.5.0 a zero byte and its cause.
+std::pair<Column, Column> raw_texts_and_causes_in(const Batch& stored) {
   ColumnBuilder texts({TypeId::kText});
+  ColumnBuilder causes({TypeId::kText});
   for (size_t row = 0; row < stored.rows; ++row) {
     const bool is_raw = stored.columns[kReason].string(row) == name_of(Outcome::kInvalid);
-    is_raw ? texts.append(stored.columns[kRaw], row, row + 1) : texts.add_null();
+    const std::string_view both = is_raw ? stored.columns[kRaw].string(row) : "";
+    const std::string_view text = both.substr(0, both.find('\0'));
+    is_raw ? texts.add_string(text) : texts.add_null();
+    both.size() > text.size() + 1 ? causes.add_string(both.substr(text.size() + 1)) : causes.add_null();
   }
-  return texts.view();
+  return {texts.view(), causes.view()};
 }
 
 }  // namespace
@@ -153,9 +162,9 @@ void AsideWriter::add_record(const Batch& records, uint32_t row, Outcome reason,
   add_heading(reason, feed, content);
 }
 
-void AsideWriter::add_unparsed(std::string_view raw, std::string_view feed) {
+void AsideWriter::add_unparsed(std::string_view raw, std::string_view feed, std::string_view cause) {
   for (size_t i = 0; i < table_columns_; ++i) rows_[kFirstOfTable + i].add_null();
-  rows_[kRaw].add_string(raw);
+  rows_[kRaw].add_string(std::string(raw) + '\0' + format::printable(format::trim(cause), kCauseBytesMax));
   Buffer content;
   encode(content, raw);
   add_heading(Outcome::kInvalid, feed, content);
@@ -228,7 +237,8 @@ std::optional<Batch> AsideReader::next() {
   }
   Batch arranged = records_in(*stored);
   for (const Stored column : {kReason, kFeed, kAt}) arranged.columns.push_back(stored->columns[column]);
-  arranged.columns.push_back(raw_texts_in(*stored));
+  const auto [texts, causes] = raw_texts_and_causes_in(*stored);
+  arranged.columns.insert(arranged.columns.end(), {texts, causes});
   return arranged.take(shown);
 }
 

@@ -27,7 +27,7 @@ class AsideWriter {
   void add_former(const Batch& records, uint32_t row, Outcome reason, std::string_view feed) {
     add_record(records, row, reason, feed, {}, {}, "");
   }
-  void add_unparsed(std::string_view raw, std::string_view feed);
+  void add_unparsed(std::string_view raw, std::string_view feed, std::string_view cause = {});
   bool empty() const { return rows_.size() == 0; }
   Batch finish() const { return rows_.view(); }
 

@@ -26,7 +26,7 @@ void set_aside(const Part& part, AsideWriter& aside) {
     if (!is_set_aside(outcome) || (outcome == Outcome::kConflict && !write.on_conflict.sets_aside)) continue;
     part.packed().load(row - write.rows.first_row(part.frame), write.types, record);
     if (outcome == Outcome::kInvalid) {
-      aside.add_unparsed(record.cells[0].text, write.feeds[row]);
+      aside.add_unparsed(record.cells[0].text, write.feeds[row], write.spellings[row]);
     } else {
       const std::string_view spellings = write.spellings[row];
       const bool is_restored = write.aside_as && !spellings.empty();

@@ -136,6 +136,7 @@ Schema aside_schema(const TableDef& table) {
   schema.push_back({"aside_feed", {TypeId::kText}});
   schema.push_back({"aside_at", {TypeId::kTimestamp}});
   schema.push_back({"aside_raw", {TypeId::kText}});
+  schema.push_back({"aside_cause", {TypeId::kText}});
   return schema;
 }
 

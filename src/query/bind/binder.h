@@ -69,6 +69,7 @@ struct Binder {
   bool reads_records = false;
   bool subscribes = false;
   bool defines_materialized_view = false;
+  bool defines_transform = false;
   bool hides_rows = false;  // It reads a view over something that the user may not read.
   // Otherwise the statement may run by this node's copy while the catalog is out of reach.
   bool needs_confirmed_catalog = false;

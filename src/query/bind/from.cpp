@@ -61,6 +61,20 @@ bool is_lateral(const Node& item) {
          (is(&item, PG_QUERY__NODE__NODE_RANGE_SUBSELECT) && item.range_subselect->lateral);
 }
 
+// The one operator that does the work of a join, if its right side only unnests a value of the left.
+std::optional<Unnest> as_unnest(const Join& join, const Plan& right) {
+  const auto* values = std::get_if<Values>(&right.source);
+  if (join.correlations.empty() || !values || values->rows.size() != 1 || !right.source_columns.empty() ||
+      !right.scalars.empty() || right.ops.size() != 1 || !std::holds_alternative<Unnest>(right.ops[0]) ||
+      (join.kind == Kind::kLeft && join.condition != expr::boolean(true)))
+    return std::nullopt;
+  Unnest unnest = std::get<Unnest>(right.ops[0]);
+  for (const auto& [parameter, value] : join.correlations)
+    unnest.container = substitute(unnest.container, parameter, value);
+  unnest.keeps_empty = join.kind == Kind::kLeft;
+  return unnest;
+}
+
 class FromBinder {
  public:
   explicit FromBinder(Level& level) : level_(level) {}
@@ -110,9 +124,14 @@ class FromBinder {
     } else if (swapped && join.kind == Kind::kRight) {
       join.kind = Kind::kLeft;
     }
-    join.right_types = held.plan.types;
-    join.right = std::move(held.plan);
-    streamed.plan.add(std::move(join));
+    if (std::optional<Unnest> unnest = as_unnest(join, held.plan)) {
+      streamed.plan.add(std::move(*unnest));
+      if (join.condition != expr::boolean(true)) streamed.plan.add(Filter{join.condition});
+    } else {
+      join.right_types = held.plan.types;
+      join.right = std::move(held.plan);
+      streamed.plan.add(std::move(join));
+    }
     if (afterwards != expr::boolean(true)) add_filter(level_, streamed.plan, afterwards);
     return {std::move(streamed.plan), std::exchange(level_.scope, {})};
   }

@@ -124,6 +124,7 @@ Expr bind_keyword_function(const Level& level, const std::string& name) {
   if (name == "pg_backend_pid" && level.context().now)
     return expr::constant(expr::kInteger, level.binder.environment.pid);
   const std::optional<std::string> fact = session_fact(level.binder.environment, name);
+  refuse_if(fact && level.binder.defines_transform, name + " in a transform");
   return fact ? expr::text(*fact) : level.call(name, {});
 }
 

@@ -253,6 +253,34 @@ Relation bind_subscription(Binder& binder, const PgQuery__FuncCall& call, const 
   return rows;
 }
 
+// jsonb_array_elements, jsonb_each, and their forms that give text.
+Relation bind_unnest(Level& level, const PgQuery__RangeFunction& function, const PgQuery__FuncCall& call,
+                     const std::string& name) {
+  // At a level of its own, columns to its left are outer values.
+  Level inner{.binder = level.binder, .outer = &level};
+  Expr container = bind_expr(inner, *arrange(call, name, {"from_json"}, 1)[0], {"functions in FROM"});
+  refuse_if(!inner.subqueries.empty(), "a correlated subquery in " + name);
+  if (!container.untyped && container.type != expr::kJsonb)
+    throw Error(code::kUndefinedFunction, "function {}({}) does not exist", name, container.type.name());
+  const Unnest unnest{.container = expr::assign(std::move(container), expr::kJsonb),
+                      .of_object = name.starts_with("jsonb_each"),
+                      .as_text = name.ends_with("_text")};
+  Plan plan(Values{{{}}}, {});
+  plan.add(unnest);
+  std::vector<std::string> columns{"key", "value", "ordinality"};
+  if (!unnest.of_object) columns.erase(columns.begin());
+  if (!function.ordinality) columns.pop_back();
+  add_scalars(inner, plan);
+  Relation rows = name_relation(std::move(plan), name, std::move(columns), function.alias);
+  if (rows.scope.names.size() == 1) {  // The function's own name then stands for its value too.
+    Scope::Name whole = rows.scope.names[0];
+    whole.column = whole.table;
+    whole.is_hidden = true;
+    rows.scope.names.push_back(std::move(whole));
+  }
+  return rows;
+}
+
 }  // namespace
 
 Relation bind_table(Level& level, const PgQuery__RangeVar& table) {
@@ -287,12 +315,15 @@ Plan bind_series(Level& level, Nodes nodes) {
 }
 
 Relation bind_table_function(Level& level, const PgQuery__RangeFunction& function) {
-  refuse_if(function.ordinality, "WITH ORDINALITY");
   refuse_if(function.is_rowsfrom || function.n_coldeflist > 0, "ROWS FROM or a column definition list");
   const Node& node = *items_of(*function.functions[0]).front();
   if (!is(&node, PG_QUERY__NODE__NODE_FUNC_CALL)) unsupported(describe(node) + " in FROM");
   const PgQuery__FuncCall& call = *node.func_call;
   const std::string name = builtin_name(MILLRACE_LIST(call, funcname));
+  if (name == "jsonb_array_elements" || name == "jsonb_array_elements_text" || name == "jsonb_each" ||
+      name == "jsonb_each_text")
+    return bind_unnest(level, function, call, name);
+  refuse_if(function.ordinality, "WITH ORDINALITY");
   if (name == "hop" || name == "tumble") return bind_windows(level, call, name == "hop", function.alias);
   if (name == "subscribe") return bind_subscription(level.binder, call, function.alias);
   if (name != "generate_series") unsupported(fmt::format("function {} in FROM", name));

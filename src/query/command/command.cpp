@@ -88,6 +88,8 @@ Command bind_command(Binder& binder, const Statement& statement) {
       return definition(binder, *node.drop_stmt, drop_relations);
     case PG_QUERY__NODE__NODE_CREATE_SUBSCRIPTION_STMT:
       return definition(binder, statement, create_source);
+    case PG_QUERY__NODE__NODE_ALTER_SUBSCRIPTION_STMT:
+      return definition(binder, *node.alter_subscription_stmt, alter_source);
     case PG_QUERY__NODE__NODE_DROP_SUBSCRIPTION_STMT:
       return definition(binder, *node.drop_subscription_stmt, drop_source);
     case PG_QUERY__NODE__NODE_CREATE_ROLE_STMT:

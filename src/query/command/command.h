@@ -164,6 +164,8 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
 Task<std::string> drop_relations(SessionState& session, Binder& binder, const PgQuery__DropStmt& drop);
 Task<std::string> rename_view(SessionState& session, Binder& binder, const PgQuery__RenameStmt& rename);
 Task<std::string> create_source(SessionState& session, Binder& binder, const Statement& statement);
+Task<std::string> alter_source(SessionState& session, Binder& binder,
+                               const PgQuery__AlterSubscriptionStmt& alter);
 Task<std::string> drop_source(SessionState& session, Binder& binder,
                               const PgQuery__DropSubscriptionStmt& drop);
 Task<std::string> create_user(SessionState& session, Binder& binder, const PgQuery__CreateRoleStmt& create);

@@ -116,6 +116,36 @@ Task<std::string> create_source(SessionState& session, Binder& binder, const Sta
   co_return "CREATE SUBSCRIPTION";
 }
 
+Task<std::string> alter_source(SessionState& session, Binder& binder,
+                               const PgQuery__AlterSubscriptionStmt& alter) {
+  binder.environment.require(Right::kAdmin);
+  catalog::AlterSource change{
+      .name = alter.subname,
+      .rewinds = alter.kind == PG_QUERY__ALTER_SUBSCRIPTION_TYPE__ALTER_SUBSCRIPTION_REFRESH};
+  refuse_if(change.rewinds ? alter.n_options > 0
+                           : alter.kind != PG_QUERY__ALTER_SUBSCRIPTION_TYPE__ALTER_SUBSCRIPTION_OPTIONS &&
+                                 alter.kind != PG_QUERY__ALTER_SUBSCRIPTION_TYPE__ALTER_SUBSCRIPTION_ENABLED,
+            "ALTER SUBSCRIPTION, other than ENABLE, DISABLE, SET (...) and REFRESH PUBLICATION,");
+  for (const auto& [name, value] : options_of(MILLRACE_LIST(alter, options))) {
+    static constexpr std::array kAlterable = {"enabled", "format", "key_format", "transform",
+                                              "readers", "epoch",  "idle_after", "zone"};
+    if (std::ranges::count(kAlterable, name) == 0) {
+      throw Error(sqlstate::kInvalidParameter,
+                  "ALTER SUBSCRIPTION can set only {}; for anything else, drop it and create it again",
+                  fmt::join(kAlterable, ", "));
+    }
+    change.options[name] = value.value_or("true");
+  }
+  const auto source = catalog::find(binder.environment.catalog->sources, change.name);
+  if (source && session.engine.check_source) {
+    catalog::SourceDef altered = *source;
+    for (const auto& [name, value] : change.options) altered.options[name] = value;
+    session.engine.check_source(altered, *binder.environment.catalog);
+  }
+  co_await change_catalog(session, binder.environment, {std::move(change)});
+  co_return "ALTER SUBSCRIPTION";
+}
+
 Task<std::string> drop_source(SessionState& session, Binder& binder,
                               const PgQuery__DropSubscriptionStmt& drop) {
   binder.environment.require(Right::kAdmin);

@@ -140,6 +140,12 @@ class Explainer {
          sort.limit ? fmt::format("; first {}", *sort.limit) : "");
   }
 
+  void step(const Unnest& unnest) {
+    line("Unnest: {}", unnest.of_object ? "the members of an object" : "the elements of an array");
+    if (unnest.of_object) names_.emplace_back("key");
+    names_.insert(names_.end(), {"value", "ordinality"});
+  }
+
   void step(const Hop& hop) {
     const window::WindowSpec& spec = hop.spec;
     const auto length = [&](Duration length) {

@@ -93,6 +93,7 @@ std::optional<Expr> before(const Op& op, uint32_t width, const Expr& term) {
             return sort.distinct_keys == 0 ? Moved(term) : if_determined_by(term, distinct_keys(sort));
           },
           [&](const Distinct&) { return Moved(term); },
+          [&](const Unnest&) { return Moved(on_input); },
           [&](const Hop&) { return Moved(on_input); },
           [&](const Window& window) { return if_determined_by(term, window.partition); },
           [&](const Join& join) { return join.keeps_unmatched_right() ? Moved() : Moved(on_input); },

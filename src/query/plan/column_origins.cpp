@@ -60,20 +60,22 @@ std::optional<Fragment::Race> Lineage::race_on(const Order& key) const {
 }
 
 void Lineage::follow(const Op& op) {
-  std::visit(Overloaded{
-                 [&](const Filter& filter) {
-                   for (const Expr& term : expr::conjuncts(filter.condition)) note_term(term);
-                 },
-                 [&](const Project& project) { redefine(project.values); },
-                 [&](const Hop&) { origins_.insert(origins_.end(), 2, kComputed); },
-                 [&](const Join& join) { follow_join(join); },
-                 [&](const Aggregate& aggregate) {
-                   redefine(aggregate.keys);
-                   gathered_ = true;
-                 },
-                 [&](const auto&) { gathered_ = true; },
-             },
-             op);
+  std::visit(
+      Overloaded{
+          [&](const Filter& filter) {
+            for (const Expr& term : expr::conjuncts(filter.condition)) note_term(term);
+          },
+          [&](const Project& project) { redefine(project.values); },
+          [&](const Unnest&) { origins_.insert(origins_.end(), types_after(op, {}).size(), kComputed); },
+          [&](const Hop&) { origins_.insert(origins_.end(), 2, kComputed); },
+          [&](const Join& join) { follow_join(join); },
+          [&](const Aggregate& aggregate) {
+            redefine(aggregate.keys);
+            gathered_ = true;
+          },
+          [&](const auto&) { gathered_ = true; },
+      },
+      op);
 }
 
 uint32_t Lineage::origin(const Expr& value) const {

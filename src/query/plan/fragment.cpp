@@ -27,7 +27,7 @@ bool works_row_by_row(const Op& op) {
            join->right_pages.pages.empty();
   }
   return std::holds_alternative<Filter>(op) || std::holds_alternative<Project>(op) ||
-         std::holds_alternative<Hop>(op);
+         std::holds_alternative<Hop>(op) || std::holds_alternative<Unnest>(op);
 }
 
 bool has_partner(const Op& op) {

@@ -49,6 +49,7 @@ void for_each_expr(Op& op, const ExprVisitor& visit) {
                    visit(limit.offset);
                  },
                  [&](Distinct& distinct) { each(distinct.keys); },
+                 [&](Unnest& unnest) { visit(unnest.container); },
                  [&](Hop& hop) { visit(hop.time); },
                  [&](Window& window) {
                    each(window.partition);
@@ -86,6 +87,10 @@ std::vector<Type> types_after(const Op& op, std::vector<Type> input) {
                    types = types_of_values(aggregate.keys);
                    for (const expr::State& state : aggregate.states) types.push_back(state.type());
                    if (aggregate.phase == Aggregate::Phase::kPartial) types = {expr::kBytes};
+                 },
+                 [&](const Unnest& unnest) {
+                   if (unnest.of_object) types.push_back(expr::kText);
+                   types.insert(types.end(), {unnest.as_text ? expr::kText : expr::kJsonb, expr::kBigint});
                  },
                  [&](const Hop&) { types.insert(types.end(), 2, expr::kTimestamp); },
                  [&](const Window& window) {

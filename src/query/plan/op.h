@@ -97,6 +97,15 @@ struct Hop {
   window::WindowSpec spec;
 };
 
+// Repeats each row for every element of a jsonb array, or member of an object. Adds the member's key, if it
+// has one, then the value, and then its number from 1.
+struct Unnest {
+  Expr container;
+  bool of_object = false;
+  bool as_text = false;
+  bool keeps_empty = false;  // A row that has none comes once, with NULLs.
+};
+
 struct Frame {
   enum class Unit : uint8_t { kRows, kRange, kGroups };
   enum class Edge : uint8_t { kUnbounded, kCurrent, kPreceding, kFollowing };
@@ -208,7 +217,7 @@ struct Join {
   bool keeps_unmatched_right() const { return kind == Kind::kRight || kind == Kind::kFull; }
 };
 
-using Op = std::variant<Filter, Project, Aggregate, Sort, Limit, Distinct, Hop, Window, Join>;
+using Op = std::variant<Filter, Project, Aggregate, Sort, Limit, Distinct, Hop, Window, Join, Unnest>;
 
 using ExprVisitor = std::function<void(Expr&)>;
 

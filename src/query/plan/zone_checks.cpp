@@ -52,6 +52,8 @@ class CheckFinder {
       used.insert(column);
     } else if (const auto* hop = std::get_if<Hop>(&op)) {
       take(hop->time);
+    } else if (const auto* unnest = std::get_if<Unnest>(&op)) {
+      take(unnest->container);
     } else if (auto* window = std::get_if<Window>(&op)) {
       WindowCall& call = window->calls[column - width];
       std::ranges::for_each(call.args, take);

@@ -167,8 +167,8 @@ export async function showAside() {
   ]);
   if (!reasons || !newest) return;
   note($('#reasons'), `In the last hour: ${reasons.map(({reason, n}) => `${count(n)} ${reason}`).join(', ') || 'nothing'}.`);
-  const rows = newest.slice(0, asideListed).map(({aside_at: at, aside_reason: reason, aside_feed: feed, aside_raw: raw, ...record}) =>
-    [time(at), reason, feed, raw ?? record]);
+  const rows = newest.slice(0, asideListed).map(({aside_at: at, aside_reason: reason, aside_feed: feed, aside_raw: raw, aside_cause: cause, ...record}) =>
+    [time(at), cause ? `${reason}: ${cause}` : reason, feed, raw ?? record]);
   show($('#aside'), rows.length ? table(['at', 'reason', 'feed', 'record'].map((name) => ({name})), rows, 30) : '');
   $('#more').hidden = newest.length <= asideListed;
 }

@@ -101,3 +101,29 @@ SELECT site, (WITH own AS (SELECT kw FROM r WHERE r.site = s.site) SELECT count(
 > 10 | 16
 > 20 | 1
 > 30 | 0
+
+SELECT * FROM jsonb_array_elements('[1, "a", null, {"b": [2]}]') WITH ORDINALITY;
+> 1 | 1
+> "a" | 2
+> null | 3
+> {"b": [2]} | 4
+SELECT n, e FROM (VALUES (1, '["a\"", null]'::jsonb), (2, '[]'), (3, NULL)) v (n, j), jsonb_array_elements_text(j) e
+  ORDER BY 1, 2;
+> 1 | a"
+> 1 | NULL
+SELECT * FROM (VALUES (1, '{"k": "v"}'::jsonb), (2, '{}')) v (n, j) LEFT JOIN jsonb_each(j) e ON true ORDER BY n;
+> 1 | {"k": "v"} | k | "v"
+> 2 | {} | NULL | NULL
+SELECT n, k, x FROM (VALUES (1, '{"a": 1, "b": 2}'::jsonb), (3, '{"a": 1}')) v (n, j)
+  LEFT JOIN jsonb_each_text(j) e (k, x) ON x::int = n ORDER BY n;
+> 1 | a | 1
+> 3 | NULL | NULL
+SELECT n, b.value FROM (VALUES (1, '[[1, 2], [3]]'::jsonb)) v (n, j)
+  JOIN jsonb_array_elements(j) WITH ORDINALITY a ON ordinality = n, jsonb_array_elements_text(a.value) b ORDER BY 2;
+> 1 | 1
+> 1 | 2
+SELECT count(*), sum(e::int) FROM (SELECT ('[' || repeat('1,', 9000 * n) || '2]')::jsonb AS j FROM generate_series(1, 2) n) v,
+  jsonb_array_elements(j) e;
+> 27002 | 27004
+SELECT * FROM jsonb_array_elements('{}');
+> ERROR 22023: cannot extract elements from an object

@@ -48,6 +48,7 @@ std::unique_ptr<Stage> make_stage(const Filter& filter);
 std::unique_ptr<Stage> make_stage(const Project& project);
 std::unique_ptr<Stage> make_stage(const Limit& limit);
 std::unique_ptr<Stage> make_stage(const Hop& hop);
+std::unique_ptr<Stage> make_stage(const Unnest& unnest);
 std::unique_ptr<Stage> make_stage(const Distinct& distinct, std::span<const Type> input, const Room& room);
 std::unique_ptr<Stage> make_stage(const Aggregate& aggregate, const Room& room);
 std::unique_ptr<Stage> make_stage(const Sort& sort, std::span<const Type> input, const Room& room);

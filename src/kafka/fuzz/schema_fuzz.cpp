@@ -1,0 +1,26 @@
+// The input is a schema, a zero byte and a message's body. Either is refused, or the result is one line of
+// JSON.
+#include <simdjson.h>
+
+#include "kafka/schemas/schema.h"
+
+namespace millrace::kafka {
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  const std::string_view input(reinterpret_cast<const char*>(data), size);
+  const SchemaText schema{"fuzzed", std::string(input.substr(0, input.find('\0')))};
+  const auto parse = input.starts_with("syntax") ? parse_protobuf_schema : parse_avro_schema;
+  Buffer json;
+  try {
+    parse({&schema, 1})->print_json(input.substr(std::min(schema.text.size() + 1, size)), json);
+  } catch (const Error&) {
+    return 0;
+  }
+  // A decimal may be too long for this parser.
+  const simdjson::error_code error = simdjson::dom::parser().parse(json.data(), json.size()).error();
+  invariant((error == simdjson::SUCCESS || error == simdjson::NUMBER_ERROR) && !json.view().contains('\n'),
+            "a message is one line of JSON");
+  return 0;
+}
+
+}  // namespace millrace::kafka

@@ -1,0 +1,307 @@
+// libprotobuf parses schemas and messages. Its own JSON has large integers as strings and knows no decimals,
+// so messages are printed here.
+#include <google/protobuf/compiler/importer.h>
+#include <google/protobuf/dynamic_message.h>
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/tokenizer.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+
+#include <map>
+
+#include "format/print.h"
+#include "format/printable.h"
+#include "kafka/schemas/values.h"
+
+namespace millrace::kafka {
+namespace {
+
+namespace proto = google::protobuf;
+using ProtoField = proto::FieldDescriptor;
+
+// A registry takes these as known, like those of google/protobuf, so no schema lists them as references.
+constexpr std::pair<const char*, const char*> kKnownFiles[] = {
+    {"confluent/meta.proto",
+     R"(syntax = "proto3"; package confluent; import "google/protobuf/descriptor.proto";
+        message Meta { string doc = 1; map<string, string> params = 2; repeated string tags = 3; }
+        extend google.protobuf.FileOptions { Meta file_meta = 1088; }
+        extend google.protobuf.MessageOptions { Meta message_meta = 1088; }
+        extend google.protobuf.FieldOptions { Meta field_meta = 1088; }
+        extend google.protobuf.EnumOptions { Meta enum_meta = 1088; }
+        extend google.protobuf.EnumValueOptions { Meta enum_value_meta = 1088; })"},
+    {"confluent/type/decimal.proto",
+     R"(syntax = "proto3"; package confluent.type;
+        message Decimal { bytes value = 1; uint32 precision = 2; int32 scale = 3; })"},
+    {"google/type/date.proto",
+     R"(syntax = "proto3"; package google.type;
+        message Date { int32 year = 1; int32 month = 2; int32 day = 3; })"},
+    {"google/type/timeofday.proto",
+     R"(syntax = "proto3"; package google.type;
+        message TimeOfDay { int32 hours = 1; int32 minutes = 2; int32 seconds = 3; int32 nanos = 4; })"},
+    {"google/type/latlng.proto",
+     R"(syntax = "proto3"; package google.type;
+        message LatLng { double latitude = 1; double longitude = 2; })"},
+    {"google/type/money.proto",
+     R"(syntax = "proto3"; package google.type;
+        message Money { string currency_code = 1; int64 units = 2; int32 nanos = 3; })"}};
+
+// The parser recurses without a limit. What else is wrong with the text, it will say itself.
+void check_nesting(const std::string& text) {
+  struct : proto::io::ErrorCollector {
+    void AddError(int /*line*/, int /*column*/, const std::string& /*message*/) override {}
+  } ignored;
+  proto::io::ArrayInputStream input(text.data(), static_cast<int>(text.size()));
+  proto::io::Tokenizer tokens(&input, &ignored);
+  for (size_t depth = 0; tokens.Next();) {
+    const std::string& token = tokens.current().text;
+    if ((token == "}" || token == ">") && depth > 0) --depth;
+    if ((token == "{" || token == "<") && ++depth > kNestingMax)
+      throw Error(sqlstate::kLimitExceeded, "it is nested over {} levels deep", kNestingMax);
+  }
+}
+
+class Files final : public proto::compiler::SourceTree, public proto::compiler::MultiFileErrorCollector {
+ public:
+  explicit Files(std::span<const SchemaText> texts) : texts_(std::begin(kKnownFiles), std::end(kKnownFiles)) {
+    for (const auto& [name, text] : texts) {
+      check_nesting(text);
+      texts_[name] = text;
+    }
+  }
+
+  proto::io::ZeroCopyInputStream* Open(const std::string& name) override {
+    const auto found = texts_.find(name);
+    if (found == texts_.end()) return nullptr;
+    return std::make_unique<proto::io::ArrayInputStream>(found->second.data(), found->second.size())
+        .release();
+  }
+
+  void AddError(const std::string& file, int line, int /*column*/, const std::string& message) override {
+    if (first_error_.empty())
+      first_error_ = format::printable(fmt::format("{}, line {}: {}", file, line + 1, message));
+  }
+
+  const std::string& first_error() const { return first_error_; }
+
+ private:
+  std::map<std::string, std::string> texts_;
+  std::string first_error_;
+};
+
+class Printer {
+ public:
+  explicit Printer(Buffer& out) : out_(out), start_(out.size()) {}
+
+  void print(const proto::Message& message, size_t depth) {
+    const proto::Reflection& values = *message.GetReflection();
+    if (!values.GetUnknownFields(message).empty()) throw_malformed("it has a field that the schema lacks");
+    if (print_well_known(message, depth)) return;
+    const proto::Descriptor& type = *message.GetDescriptor();
+    std::vector<const ProtoField*> set;
+    if (type.extension_range_count() > 0) values.ListFields(message, &set);
+    bool is_first = true;
+    const auto add = [&](const ProtoField& field, const std::string& name) {
+      out_.append(std::exchange(is_first, false) ? "\"" : ",\"");
+      out_.append(name);
+      out_.append("\":");
+      field.is_repeated() ? print_items(message, field, depth + 1)
+                          : print_value(message, field, {}, depth + 1);
+    };
+    out_.put('{');
+    for (int i = 0; i < type.field_count(); ++i) {
+      const ProtoField& field = *type.field(i);
+      // One that cannot be absent is not sent when it is zero.
+      if (!field.has_presence() || values.HasField(message, &field) ||
+          (field.has_default_value() && field.containing_oneof() == nullptr))
+        add(field, field.name());
+    }
+    for (const ProtoField* field : set) {
+      if (field->is_extension()) add(*field, field->full_name());
+    }
+    out_.put('}');
+  }
+
+ private:
+  // A schema may define something else under such a name, so the fields are checked too.
+  bool print_well_known(const proto::Message& message, size_t depth) {
+    const proto::Descriptor& type = *message.GetDescriptor();
+    const proto::Reflection& values = *message.GetReflection();
+    const auto is = [&](std::string_view name, std::initializer_list<ProtoField::CppType> fields) {
+      int i = 0;
+      return type.full_name() == name && std::cmp_equal(type.field_count(), fields.size()) &&
+             std::ranges::all_of(fields, [&](ProtoField::CppType wanted) {
+               const ProtoField& field = *type.field(i++);
+               return field.cpp_type() == wanted && !field.is_repeated();
+             });
+    };
+    if (is("google.protobuf.Timestamp", {ProtoField::CPPTYPE_INT64, ProtoField::CPPTYPE_INT32})) {
+      constexpr int64_t kSecondsMax = int64_t{1} << 40;  // Out of range, but safe to multiply.
+      const int64_t seconds = std::clamp(values.GetInt64(message, type.field(0)), -kSecondsMax, kSecondsMax);
+      const int32_t nanos = values.GetInt32(message, type.field(1));
+      if (nanos < 0 || nanos >= 1'000'000'000) throw_malformed("a timestamp's nanos are out of range");
+      print_time(out_, TimeKind::kInstant, seconds * 1'000'000 + nanos / 1000, 1'000'000);
+    } else if (is("google.protobuf.Duration", {ProtoField::CPPTYPE_INT64, ProtoField::CPPTYPE_INT32})) {
+      out_.put('"');
+      format::print_numeric(out_,
+                            Int128{values.GetInt64(message, type.field(0))} * 1'000'000'000 +
+                                values.GetInt32(message, type.field(1)),
+                            9);
+      out_.append("s\"");
+    } else if (is("confluent.type.Decimal",
+                  {ProtoField::CPPTYPE_STRING, ProtoField::CPPTYPE_UINT32, ProtoField::CPPTYPE_INT32})) {
+      print_decimal(out_, values.GetString(message, type.field(0)), values.GetInt32(message, type.field(2)));
+    } else if (type.field_count() == 1 && !type.field(0)->is_repeated() &&
+               type.file()->name() == "google/protobuf/wrappers.proto") {
+      print_value(message, *type.field(0), {}, depth);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  void print_items(const proto::Message& message, const ProtoField& field, size_t depth) {
+    const proto::Reflection& values = *message.GetReflection();
+    std::vector<std::string> members;
+    out_.put(field.is_map() ? '{' : '[');
+    for (int i = 0; i < values.FieldSize(message, &field); ++i) {
+      if (field.is_map()) {
+        members.push_back(member_of(values.GetRepeatedMessage(message, &field, i), depth + 1));
+        continue;
+      }
+      if (i > 0) out_.put(',');
+      print_value(message, field, i, depth + 1);
+    }
+    // A map's order differs from one reading to the next.
+    std::ranges::sort(members);
+    for (const std::string& member : members) out_.truncate(out_.size() - member.size());
+    for (const std::string& member : members) {
+      if (&member != members.data()) out_.put(',');
+      out_.append(member);
+    }
+    out_.put(field.is_map() ? '}' : ']');
+  }
+
+  // Prints it too, so that it counts towards the limit.
+  std::string member_of(const proto::Message& entry, size_t depth) {
+    const size_t begin = out_.size();
+    const ProtoField& key = *entry.GetDescriptor()->map_key();
+    const std::string_view quote = key.cpp_type() == ProtoField::CPPTYPE_STRING ? "" : "\"";
+    out_.append(quote);
+    print_value(entry, key, {}, depth);
+    out_.append(quote);
+    out_.put(':');
+    print_value(entry, *entry.GetDescriptor()->map_value(), {}, depth);
+    return std::string(out_.view().substr(begin));
+  }
+
+  void print_value(const proto::Message& message, const ProtoField& field, std::optional<int> item,
+                   size_t depth) {
+    using proto::Reflection;
+    const Reflection& values = *message.GetReflection();
+    const auto get = [&](auto single, auto repeated) {
+      return item ? (values.*repeated)(message, &field, *item) : (values.*single)(message, &field);
+    };
+    switch (field.cpp_type()) {
+      case ProtoField::CPPTYPE_INT32:
+        format::print_integer(out_, get(&Reflection::GetInt32, &Reflection::GetRepeatedInt32));
+        break;
+      case ProtoField::CPPTYPE_INT64:
+        format::print_integer(out_, get(&Reflection::GetInt64, &Reflection::GetRepeatedInt64));
+        break;
+      case ProtoField::CPPTYPE_UINT32:
+        format::print_integer(out_, get(&Reflection::GetUInt32, &Reflection::GetRepeatedUInt32));
+        break;
+      case ProtoField::CPPTYPE_UINT64:
+        format::print_numeric(out_, get(&Reflection::GetUInt64, &Reflection::GetRepeatedUInt64), 0);
+        break;
+      case ProtoField::CPPTYPE_FLOAT:
+        print_float(out_, get(&Reflection::GetFloat, &Reflection::GetRepeatedFloat));
+        break;
+      case ProtoField::CPPTYPE_DOUBLE:
+        print_float(out_, get(&Reflection::GetDouble, &Reflection::GetRepeatedDouble));
+        break;
+      case ProtoField::CPPTYPE_BOOL:
+        out_.append(get(&Reflection::GetBool, &Reflection::GetRepeatedBool) ? "true" : "false");
+        break;
+      case ProtoField::CPPTYPE_ENUM: {
+        const int number = get(&Reflection::GetEnumValue, &Reflection::GetRepeatedEnumValue);
+        const proto::EnumValueDescriptor* known = field.enum_type()->FindValueByNumber(number);
+        known != nullptr ? print_text(out_, known->name()) : format::print_integer(out_, number);
+        break;
+      }
+      case ProtoField::CPPTYPE_STRING:
+        (field.type() == ProtoField::TYPE_BYTES ? print_bytes : print_text)(
+            out_, get(&Reflection::GetString, &Reflection::GetRepeatedString));
+        break;
+      case ProtoField::CPPTYPE_MESSAGE:
+        print(item ? values.GetRepeatedMessage(message, &field, *item) : values.GetMessage(message, &field),
+              depth);
+    }
+    check_limits(out_, start_, depth);
+  }
+
+  Buffer& out_;
+  size_t start_;
+};
+
+class ProtobufSchema final : public MessageSchema {
+ public:
+  explicit ProtobufSchema(std::span<const SchemaText> texts) : files_(texts) {
+    database_.RecordErrorsTo(&files_);
+    file_ = pool_.FindFileByName(texts.back().name);
+    if (file_ == nullptr) throw Error(sqlstate::kInvalidText, "{}", files_.first_error());
+  }
+
+  void print_json(std::string_view body, Buffer& out) const override {
+    // Parsed, two bytes can become a whole object.
+    if (body.size() > kBodyBytesMax)
+      throw Error(sqlstate::kLimitExceeded, "a Protobuf message can have at most {} MiB",
+                  kBodyBytesMax >> 20);
+    BinaryInput in(body);
+    const proto::Descriptor* type = take_type(in);
+    alignas(8) std::array<char, 2048> first_block;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+    proto::Arena arena(first_block.data(), first_block.size());
+    proto::Message& message = *factory_.GetPrototype(type)->New(&arena);
+    proto::io::CodedInputStream stream(reinterpret_cast<const uint8_t*>(in.rest().data()),
+                                       static_cast<int>(in.rest().size()));
+    stream.SetRecursionLimit(kNestingMax);
+    stream.SetExtensionRegistry(&pool_, &factory_);
+    if (!message.MergePartialFromCodedStream(&stream) || !stream.ConsumedEntireMessage())
+      throw_malformed("it is not a " + type->full_name());
+    Printer(out).print(message, 0);
+  }
+
+ private:
+  static constexpr size_t kBodyBytesMax = size_t{1} << 20;
+
+  // The body starts with a path of positions to its type. An empty one means the file's first.
+  const proto::Descriptor* take_type(BinaryInput& in) const {
+    const auto length = static_cast<uint64_t>(in.take_zigzag());
+    const proto::Descriptor* type = nullptr;
+    for (uint64_t step = 0; step < std::max<uint64_t>(length, 1); ++step) {
+      const int64_t position = length == 0 ? 0 : in.take_zigzag();
+      if (position < 0 ||
+          position >= (type != nullptr ? type->nested_type_count() : file_->message_type_count()))
+        throw_malformed("it names a type that the schema lacks");
+      type = type != nullptr ? type->nested_type(static_cast<int>(position))
+                             : file_->message_type(static_cast<int>(position));
+    }
+    return type;
+  }
+
+  Files files_;
+  proto::DescriptorPoolDatabase built_in_{*proto::DescriptorPool::generated_pool()};
+  proto::compiler::SourceTreeDescriptorDatabase database_{&files_, &built_in_};
+  proto::DescriptorPool pool_{&database_, database_.GetValidationErrorCollector()};
+  mutable proto::DynamicMessageFactory factory_;
+  const proto::FileDescriptor* file_;
+};
+
+}  // namespace
+
+SchemaPtr parse_protobuf_schema(std::span<const SchemaText> texts) {
+  // Or it would write a line to the log for each bad message.
+  static const proto::LogSilencer kSilencer;
+  return std::make_shared<ProtobufSchema>(texts);
+}
+
+}  // namespace millrace::kafka

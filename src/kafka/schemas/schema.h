@@ -1,0 +1,54 @@
+// Binary messages are read by printing them as JSON, which then goes the way of any other.
+#pragma once
+
+#include <bit>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace millrace::kafka {
+
+inline constexpr size_t kMessageJsonBytesMax = size_t{8} << 20;
+// With all that it refers to.
+inline constexpr size_t kSchemaBytesMax = size_t{1} << 20;
+// Of messages and of schemas.
+inline constexpr size_t kNestingMax = 32;
+
+// Immutable, and safe on any thread.
+class MessageSchema {
+ public:
+  virtual ~MessageSchema() = default;
+
+  // Appends one line of JSON, without its end. `body` is what follows the schema's id. If it throws, it may
+  // have appended a part.
+  virtual void print_json(std::string_view body, Buffer& out) const = 0;
+};
+
+using SchemaPtr = std::shared_ptr<const MessageSchema>;
+
+struct SchemaText {
+  std::string name;  // By which others refer to it.
+  std::string text;
+};
+
+// The last text is the schema's own, and each comes after those that it refers to. These throw.
+SchemaPtr parse_avro_schema(std::span<const SchemaText> texts);
+SchemaPtr parse_protobuf_schema(std::span<const SchemaText> texts);
+
+// Confluent's framing: a zero byte, the id of a schema in four bytes, and the body.
+struct Framed {
+  static std::optional<Framed> in(std::string_view bytes) {
+    uint32_t id = 0;
+    if (bytes.size() <= sizeof id || bytes[0] != '\0') return std::nullopt;
+    std::memcpy(&id, &bytes[1], sizeof id);
+    return Framed{std::byteswap(id), bytes.substr(1 + sizeof id)};
+  }
+
+  uint32_t schema;
+  std::string_view body;
+};
+
+}  // namespace millrace::kafka

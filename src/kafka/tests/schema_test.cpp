@@ -1,0 +1,103 @@
+#include "kafka/schemas/schema.h"
+
+#include <gmock/gmock.h>
+
+namespace millrace::kafka {
+namespace {
+
+using namespace std::string_literals;
+using testing::HasSubstr;
+
+// The JSON, or else the error.
+std::string read(const std::string& schema, const std::string& body) {
+  const SchemaText text{"own", schema};
+  Buffer json;
+  try {
+    (schema.starts_with("syntax") ? parse_protobuf_schema : parse_avro_schema)({&text, 1})
+        ->print_json(body, json);
+  } catch (const Error& error) {
+    return error.message();
+  }
+  return std::string(json.view());
+}
+
+std::string logical(std::string_view type, std::string_view name, std::string_view more = "") {
+  return fmt::format(R"({{"type": "{}", "logicalType": "{}"{}}})", type, name, more);
+}
+
+std::string repeated(std::string_view text, size_t times) {
+  std::string all;
+  while (times-- > 0) all += text;
+  return all;
+}
+
+TEST(Avro, ReadsTheSpecificationsExamples) {
+  EXPECT_EQ(read(R"("long")", "\x7f"), "-64");
+  EXPECT_EQ(read(R"("long")", "\x80\x01"), "64");
+  EXPECT_EQ(read(R"({"type": "record", "name": "test", "fields": [
+                     {"name": "a", "type": "long"}, {"name": "b", "type": "string"}]})",
+                 "\x36\6foo"),
+            R"({"a":27,"b":"foo"})");
+  EXPECT_EQ(read(R"({"type": "array", "items": "long"})", "\4\6\x36\0"s), "[3,27]");
+  EXPECT_EQ(read(R"({"type": "array", "items": "long"})", "\1\2\6\2\x36\0"s), "[3,27]");
+  EXPECT_EQ(read(R"(["null", "string"])", "\2\2a"), R"("a")");
+}
+
+TEST(Avro, HasLogicalTypes) {
+  EXPECT_EQ(read(logical("long", "local-timestamp-micros"), "\2"), R"("1970-01-01T00:00:00.000001")");
+  EXPECT_EQ(read(logical("long", "timestamp-nanos"), "\1"), R"("1969-12-31T23:59:59.999999Z")");
+  EXPECT_EQ(read(logical("fixed", "uuid", R"(, "name": "f", "size": 16)"), "0123456789abcdef"),
+            R"("30313233-3435-3637-3839-616263646566")");
+  EXPECT_EQ(read(logical("fixed", "duration", R"(, "name": "f", "size": 12)"), "\1\0\0\0\2\0\0\0\3\0\0\0"s),
+            R"("P1M2DT0.003S")");
+  EXPECT_EQ(read(logical("fixed", "decimal", R"(, "name": "f", "size": 17, "precision": 5, "scale": 2)"),
+                 repeated("\xff", 17)),
+            "-0.01");
+  EXPECT_EQ(read(logical("int", "timestamp-millis"), "\2"), "1");
+}
+
+TEST(Avro, BelievesNoLength) {
+  EXPECT_THAT(read(R"("string")", "\1"), HasSubstr("ends too soon"));
+  EXPECT_THAT(read(R"("bytes")", "\xfe\xff\xff\xff\xff\x7f"), HasSubstr("ends too soon"));
+  EXPECT_THAT(read(R"("int")", "\x80\x80\x80\x80\x10"), HasSubstr("too long"));
+  EXPECT_THAT(read(R"({"type": "array", "items": "null"})", "\xfe\xff\xff\xff\xff\x7f"),
+              HasSubstr("over 8 MiB"));
+  EXPECT_THAT(read(R"({"type": "record", "name": "r", "fields": [{"name": "r", "type": "r"}]})", ""),
+              HasSubstr("nested"));
+}
+
+TEST(Avro, RefusesADeepSchema) {
+  EXPECT_THAT(
+      read(repeated(R"({"type": "array", "items": )", 1000) + R"("int")" + repeated("}", 1000), "\0"s),
+      HasSubstr("deep"));
+}
+
+TEST(Protobuf, HasDefaultsGroupsAndExtensions) {
+  EXPECT_EQ(read(R"(syntax = "proto2"; extend R { optional bool x = 9; }
+                    message R { optional double a = 1 [default = inf]; optional int32 b = 3; extensions 9;
+                                optional group G = 2 { required string s = 1; } })",
+                 "\0\x13\x0a\1x\x14\x48\1"s),
+            R"({"a":"Infinity","g":{"s":"x"},"x":true})");
+}
+
+TEST(Protobuf, KnowsTheFilesThatARegistryDoes) {
+  EXPECT_EQ(read(R"(syntax = "proto3"; import "confluent/meta.proto"; import "google/protobuf/duration.proto";
+                    message R { google.protobuf.Duration d = 1 [(confluent.field_meta) = {
+                      params: [{key: "a", value: "b"}]}]; })",
+                 "\0\x0a\2\x08\3"s),
+            R"({"d":"3.000000000s"})");
+}
+
+TEST(Protobuf, RefusesWhatDoesNotFit) {
+  const std::string schema = R"(syntax = "proto3"; message R { R r = 1; })";
+  EXPECT_THAT(read(schema, "\0\x10\1"s), HasSubstr("a field that the schema lacks"));
+  EXPECT_THAT(read(schema, "\2\2"), HasSubstr("a type that the schema lacks"));
+  std::string deep;
+  for (size_t level = 0; level < 40; ++level) deep.insert(0, {'\x0a', static_cast<char>(deep.size())});
+  EXPECT_THAT(read(schema, '\0' + deep), HasSubstr("it is not a R"));
+  EXPECT_THAT(read(schema + repeated("message M {", 50'000), ""), HasSubstr("nested"));
+  EXPECT_THAT(read(R"(syntax = "proto3"; import "CMakeLists.txt";)", ""), HasSubstr("not found"));
+}
+
+}  // namespace
+}  // namespace millrace::kafka

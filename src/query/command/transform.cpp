@@ -1,0 +1,110 @@
+#include "query/command/transform.h"
+
+#include "column/builder.h"
+#include "expr/rewrite.h"
+#include "query/bind/level.h"
+#include "query/exec/operators/pipeline.h"
+#include "query/optimize/optimize.h"
+#include "query/parse/errors.h"
+#include "query/plan/zone_checks.h"
+
+namespace millrace::query {
+namespace {
+
+constexpr size_t kTextBytesMax = size_t{64} << 10;
+constexpr size_t kResultBytesMax = size_t{32} << 20;
+constexpr size_t kStepsMax = 4096;
+
+OpenQuery bind_over(std::string_view select, const std::string& name, const Schema& input,
+                    const expr::Context& context) {
+  if (select.size() > kTextBytesMax)
+    throw Error(sqlstate::kLimitExceeded, "a transform can have at most {} KiB of SQL", kTextBytesMax >> 10);
+  const std::vector<Statement> statements = Statement::parse(select);
+  if (statements.size() != 1 || !statements[0].is_select())
+    throw Error(sqlstate::kInvalidParameter, "a transform must be one SELECT");
+  const std::vector<VirtualTable> none;
+  Binder binder{.environment = {.catalog = std::make_shared<catalog::State>(),
+                                .virtual_tables = &none,
+                                .context = context,
+                                .parameters = std::vector<Expr>()},
+                .defines_transform = true};
+  Query rows{Plan(Opaque{name}, input)};
+  for (const Field& field : input) rows.names.push_back(field.name);
+  Level level{.binder = binder};
+  level.with_queries.emplace(name, std::move(rows));
+  try {
+    return bind_select(binder, &level, *statements[0].tree().select_stmt);
+  } catch (const Error& error) {
+    if (!error.is(sqlstate::kUndefinedTable)) throw;
+    throw Error(error.code(), "{} for a transform, which can read only \"{}\"", error.message(), name);
+  }
+}
+
+bool works_row_by_row(const Op& op) {
+  return std::holds_alternative<Filter>(op) || std::holds_alternative<Project>(op) ||
+         std::holds_alternative<Unnest>(op);
+}
+
+void check_not_null(const Batch& records, const Schema& table) {
+  for (size_t i = 0; i < table.size(); ++i) {
+    if (table[i].not_null && records.columns[i].nulls.view().contains('\1'))
+      throw Error("23502", "null value in column \"{}\" violates not-null constraint", table[i].name);
+  }
+}
+
+}  // namespace
+
+Transform::Transform(std::string_view select, const std::string& input_name, const Schema& input,
+                     const partition::TableDef& table, const std::optional<std::string>& zone)
+    : table_(table.schema) {
+  for (const uint32_t column : table.key) table_[column].not_null = true;
+  const expr::Context context{
+      .zone = zone.value_or("UTC"), .refuses_unclear_times = true, .lacks_zone = !zone};
+  auto [plan, values, names] = bind_over(select, input_name, input, context);
+  refuse_if(!std::holds_alternative<Opaque>(plan.source) || !plan.scalars.empty() ||
+                !std::ranges::all_of(plan.ops, works_row_by_row),
+            fmt::format("a transform that does more than compute, filter and unnest the rows of \"{}\"",
+                        input_name));
+
+  Project records;
+  for (const Field& field : table_) {
+    if (field.not_null && std::ranges::count(names, field.name) == 0)
+      throw Error(sqlstate::kInvalidParameter, "the transform must give a column named \"{}\"", field.name);
+    records.values.push_back(expr::null(field.type));
+  }
+  const std::vector<uint32_t> columns = listed_columns(table_, names);
+  for (size_t i = 0; i < names.size(); ++i)
+    records.values[columns[i]] = expr::assign(std::move(values[i]), table_[columns[i]].type, context);
+  plan.add(std::move(records));
+  if (!zone) keep_zone_checks_of(table.event_time, plan);
+  // A condition on the message alone keeps it from being unnested.
+  push_down_filters(plan);
+  prune_columns(plan);
+  ops_ = std::move(plan.ops);
+  std::set<uint32_t> used;
+  for (Op& op : ops_) {
+    for_each_expr(op, [&](const Expr& value) { expr::add_columns_used(value, used); });
+    if (makes_new_columns(op)) break;
+  }
+  for (uint32_t column = 0; column < input.size(); ++column) used_.push_back(used.contains(column));
+}
+
+std::vector<Batch> Transform::apply(Batch rows, const std::shared_ptr<QueryPool>& pool) const {
+  Pipeline pipeline(ops_, types_of(rows), std::make_shared<QueryMemory>(pool, Allowance()));
+  std::optional<Batch> input = std::move(rows);
+  std::vector<Batch> records;
+  for (size_t steps = 0, bytes = 0; !pipeline.ended(); ++steps) {
+    if (steps > kStepsMax || bytes > kResultBytesMax)
+      throw Error(sqlstate::kLimitExceeded, "the transform makes too many rows of it");
+    if (pipeline.needs_input()) pipeline.feed(std::exchange(input, std::nullopt));
+    std::optional<Batch> some = pipeline.step();
+    if (!some) continue;
+    check_not_null(*some, table_);
+    for (Column& column : some->columns) column = without_unused_strings(column);
+    bytes += some->memory_bytes();
+    records.push_back(std::move(*some));
+  }
+  return records;
+}
+
+}  // namespace millrace::query
