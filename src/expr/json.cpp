@@ -1,7 +1,9 @@
 #include "expr/json.h"
 
+#include <bit>
 #include <cctype>
 #include <charconv>
+#include <cstring>
 
 #include "base/exertion.h"
 #include "expr/decimal.h"
@@ -12,22 +14,37 @@ namespace {
 bool is_container(std::string_view value) { return value.starts_with('{') || value.starts_with('['); }
 bool is_number(std::string_view value) { return type_of(value) == "number"; }
 
+// The place of the first of these characters from `at` on, or else the end. It reads nothing beyond `text`.
+template <char... kWanted>
+size_t find_from(std::string_view text, size_t at) {
+  using Block = char __attribute__((ext_vector_type(16)));
+  using Flags = bool __attribute__((ext_vector_type(16)));
+  for (; at + sizeof(Block) <= text.size(); at += sizeof(Block)) {
+    Block block;
+    std::memcpy(&block, &text[at], sizeof block);
+    const auto found =
+        __builtin_bit_cast(uint16_t, __builtin_convertvector(((block == kWanted) | ...), Flags));
+    if (found != 0) return at + std::countr_zero(found);
+  }
+  while (at < text.size() && ((text[at] != kWanted) && ...)) ++at;
+  return at;
+}
+
 // Of the string that `text` begins with, with its quotes.
 size_t string_length(std::string_view text) {
   size_t at = 1;
-  while (at < text.size() && text[at] != '"') at += text[at] == '\\' ? 2 : 1;
+  while ((at = find_from<'"', '\\'>(text, at)) < text.size() && text[at] == '\\') at += 2;
   return std::min(at + 1, text.size());
 }
 
 // Of the value that `text` begins with.
 size_t value_length(std::string_view text) {
-  int depth = 0;
-  size_t at = 0;
-  while (at < text.size()) {
+  if (text.starts_with('"')) return string_length(text);
+  if (!is_container(text)) return find_from<',', '}', ']'>(text, 0);
+  size_t at = 1;
+  for (int depth = 1; depth > 0 && (at = find_from<'"', '{', '[', '}', ']'>(text, at)) < text.size();) {
     const char c = text[at];
-    const bool closes = c == '}' || c == ']';
-    if (depth == 0 && (closes || c == ',')) break;
-    depth += (c == '{' || c == '[' ? 1 : 0) - (closes ? 1 : 0);
+    if (c != '"') depth += c == '{' || c == '[' ? 1 : -1;
     at += c == '"' ? string_length(text.substr(at)) : 1;
   }
   return at;

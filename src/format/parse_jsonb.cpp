@@ -33,7 +33,12 @@ enum class RepeatedField : uint8_t { kLastCounts, kRefused };
 
 class Normalizer {
  public:
-  Normalizer(RepeatedField repeated, size_t bytes_max) : repeated_(repeated), bytes_max_(bytes_max) {}
+  Normalizer(std::string_view text, RepeatedField repeated, size_t bytes_max)
+      : repeated_(repeated), bytes_max_(bytes_max), has_escapes_(text.contains('\\')) {
+    constexpr size_t kFewMembers = 16;
+    out_.reserve(text.size() + text.size() / 4 + kFewMembers);
+    members_.reserve(kFewMembers);
+  }
 
   std::string take() const { return std::string(out_.view()); }
 
@@ -63,10 +68,16 @@ class Normalizer {
   void add_atom(std::string_view token) {
     if (token == "true" || token == "false" || token == "null") return out_.append(token);
     if (!is_json_number(token)) throw simdjson::simdjson_error(simdjson::TAPE_ERROR);
-    out_.append(normalize_numeric(token));
+    const auto is_plain = [](char c) { return is_digit(c) || c == '.'; };
+    std::ranges::all_of(token, is_plain) ? out_.append(token) : out_.append(normalize_numeric(token));
   }
 
   void add_string(std::string_view text) {
+    if (!has_escapes_) {  // Then the parser has checked it as it is.
+      out_.put('"');
+      out_.append(text);
+      return out_.put('"');
+    }
     if (text.contains('\0'))
       throw Error("22P05", "unsupported Unicode escape sequence: \\u0000 cannot be text");
     if (!simdjson::validate_utf8(text.data(), text.size()))
@@ -87,20 +98,29 @@ class Normalizer {
   void add_object(ondemand::object object, size_t depth) {
     out_.put('{');
     const size_t start = out_.size();
-    std::vector<Member> members;
+    const size_t first = members_.size();
     for (auto field : object) {
+      if (members_.size() > first) out_.append(", ");
       const size_t begin = out_.size() - start;
       const std::string_view key = field.unescaped_key();
       add_string(key);
       out_.append(": ");
       add_value(field.value().value(), depth);
-      members.push_back({key, begin, out_.size() - start});
+      members_.push_back({key, begin, out_.size() - start});
     }
-    const std::string written(out_.view().substr(start));
+    put_in_order(std::span(members_).subspan(first), start, depth);
+    members_.resize(first);
+    out_.put('}');
+  }
+
+  void put_in_order(std::span<Member> members, size_t start, size_t depth) {
+    const auto place_of = [](const Member& m) { return std::pair(m.key.size(), m.key); };
+    if (std::ranges::adjacent_find(members, std::greater_equal(), place_of) == members.end()) return;
+    written_.assign(out_.view().substr(start));
     out_.truncate(start);
-    std::ranges::sort(members, {}, [](const Member& m) { return std::tuple(m.key.size(), m.key, m.begin); });
+    std::ranges::sort(members, {}, [&](const Member& m) { return std::pair(place_of(m), m.begin); });
     const auto text_of = [&](const Member& m) {
-      return std::string_view(written).substr(m.begin, m.end - m.begin);
+      return std::string_view(written_).substr(m.begin, m.end - m.begin);
     };
     std::string_view separator;
     for (size_t i = 0; i < members.size(); ++i) {
@@ -112,12 +132,14 @@ class Normalizer {
         throw Error("42701", "field \"{}\" is given twice", excerpt(members[i].key));
       }
     }
-    out_.put('}');
   }
 
   RepeatedField repeated_;
   size_t bytes_max_;
+  bool has_escapes_;
   Buffer out_;
+  std::vector<Member> members_;  // Of the objects that are open.
+  std::string written_;
 };
 
 std::string normalize(std::string_view text, RepeatedField repeated, size_t bytes_max) {
@@ -128,7 +150,7 @@ std::string normalize(std::string_view text, RepeatedField repeated, size_t byte
   wrapped.append("[").append(text).append("]");
   try {
     ondemand::document document = parser.iterate(wrapped.data(), wrapped.size(), wrapped.capacity());
-    Normalizer normalizer(repeated, bytes_max);
+    Normalizer normalizer(text, repeated, bytes_max);
     size_t values = 0;
     for (auto value : document.get_array()) {
       if (++values > 1) break;

@@ -2,7 +2,6 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <fmt/format.h>
 #include <librdkafka/rdkafka.h>
 
 #include <ranges>
@@ -34,9 +33,18 @@ void expect_success(rd_kafka_resp_err_t code, std::string_view what) {
 std::string_view bytes_at(const void* data, size_t size) { return {static_cast<const char*>(data), size}; }
 
 Landmark landmark_of(const rd_kafka_message_t& message) {
-  const fmt::format_int time(rd_kafka_message_timestamp(&message, nullptr));
-  return {message.offset,
-          checksum(bytes_at(message.payload, message.len), checksum({time.data(), time.size()}))};
+  // In a busy partition, many in a row have the same.
+  thread_local std::optional<int64_t> time;
+  thread_local uint32_t of_time = 0;
+  if (const int64_t own = rd_kafka_message_timestamp(&message, nullptr); time != own)
+    of_time = checksum(std::to_string(time.emplace(own)));
+  return {message.offset, checksum(bytes_at(message.payload, message.len), of_time)};
+}
+
+size_t count_braces(std::string_view text) {
+  size_t count = 0;
+  for (size_t at = 0; (at = text.find('{', at)) != std::string_view::npos; ++at) ++count;
+  return count;
 }
 
 void print_headers(const rd_kafka_message_t& message, Buffer& json) {
@@ -340,7 +348,7 @@ Polled Consumer::poll(PollLimits limits) {
       limits.only_values ? run->with_values.add({.offset = message->offset, .value = value})
                          : add_whole(*message, run->with_values);
       bytes += run->with_values.bytes() - before;
-      records += std::max<size_t>(std::ranges::count(value, '{'), 1);
+      records += std::max<size_t>(count_braces(value), 1);
     }
   }
   return polled;

@@ -43,6 +43,7 @@ void refuse_unclear_time(absl::Time wall, const absl::TimeZone& zone) {
 }
 
 void refuse_unclear_time(std::string_view text, Options values) {
+  if (text.size() > 1 && text.back() == 'Z' && is_digit(text[text.size() - 2])) return;
   values.zone = zone_named_in(text, values.date_order).value_or(values.zone);
   if (values.zone == absl::UTCTimeZone()) return;
   if (const std::optional<absl::Time> wall = wall_time(text, values)) refuse_unclear_time(*wall, values.zone);

@@ -31,6 +31,12 @@ void throw_malformed(std::string_view what) {
   throw Error("22P03", "the message does not fit its schema: {}", what);
 }
 
+void throw_past_limit(size_t depth) {
+  if (depth > kNestingMax)
+    throw Error(sqlstate::kLimitExceeded, "the message is nested over {} levels deep", kNestingMax);
+  throw Error(sqlstate::kLimitExceeded, "as JSON, the message has over {} MiB", kMessageJsonBytesMax >> 20);
+}
+
 void print_text(Buffer& out, std::string_view text) {
   format::check_utf8(text);
   format::print_json_string(out, text);

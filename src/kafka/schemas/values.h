@@ -35,12 +35,11 @@ class BinaryInput {
   std::string_view rest_;
 };
 
+[[noreturn]] void throw_past_limit(size_t depth);
+
 // `start` is where the message's JSON begins.
 inline void check_limits(const Buffer& out, size_t start, size_t depth) {
-  if (depth > kNestingMax)
-    throw Error(sqlstate::kLimitExceeded, "the message is nested over {} levels deep", kNestingMax);
-  if (out.size() - start > kMessageJsonBytesMax)
-    throw Error(sqlstate::kLimitExceeded, "as JSON, the message has over {} MiB", kMessageJsonBytesMax >> 20);
+  if (depth > kNestingMax || out.size() - start > kMessageJsonBytesMax) throw_past_limit(depth);
 }
 
 // These append JSON that a column of the matching type takes.
