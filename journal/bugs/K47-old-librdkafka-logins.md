@@ -1,6 +1,6 @@
 # Debian 12's librdkafka cannot log in to Kafka 4 with SCRAM
 
-**Found by** the project's own list of known issues. **The login is open.**
+**Found by** the project's own list of known issues. **The login is a stated limit.**
 
 **How it shows.** The last message of a SCRAM login has the client's nonce twice, which Kafka 4 refuses. Also, only the first certificate of `ssl.certificate.pem` was sent.
 

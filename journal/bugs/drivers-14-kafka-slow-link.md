@@ -7,8 +7,8 @@
 - **Fix.** Fetches are smaller (drivers-11), and a reader doubles its patience each time that it runs out, up to 48 s. A look at partitions that have not
   moved keeps the 3 s, or one dead broker would slow all the others.
   Partitions that wait their turn are not looked at, and a second reading takes 256 KiB of a partition at a time; 128 KiB was slower.
-- **Left.** The link is now busy with useful work throughout, but a second reading fetches past what it checks. The tester's case saved 85% in the 110 s that it
-  allows, having fetched 342 MiB. `test_a_backlog_is_fetched_little_more_than_twice` is expected to fail.
+- **Second fix.** A second reading still fetched past what it checked. The tester's case saved 85% in the 110 s that it
+  allows, having fetched 342 MiB. [Beacons](../kafka-clients.md#beacons) now spare a backlog that reading: `test_a_backlog_is_not_fetched_twice`.
 - **Tried in vain.** Letting the second reading fetch only when its queue is empty (`queued.min.messages=1`). The test's backlog of 12.2 MB then took 27.2 MB against 26.6, and 26 s against 3.
   A fetch has no end offset, so the last one of each check overshoots in any case.
 - **Cost.** After that, a broker that dies is noticed later.

@@ -41,7 +41,9 @@ class Registry(ThreadingHTTPServer):
         """Each reference is to the subject of its name."""
         number = len(self.answers) + 1
         listed = [{"name": name, "subject": name, "version": 1} for name in references]
-        answer = {"schema": schema, **more, **({"references": listed} if references else {})}
+        answer: dict[str, Any] = {"schema": schema, **more}
+        if references:
+            answer["references"] = listed
         self.answers[f"/schemas/ids/{number}"] = answer
         self.answers[f"/subjects/{quote(subject, safe='')}/versions/1"] = answer
         return number

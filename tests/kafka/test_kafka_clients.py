@@ -16,6 +16,7 @@ from harness.topics import ChangingTopic, Topic
 
 
 def threads(node: Node, name: str = "rdk:") -> int:
+    assert node.process
     count = 0
     for file in Path(f"/proc/{node.process.pid}/task").glob("*/comm"):
         with suppress(OSError):
@@ -59,4 +60,4 @@ def test_clients_are_shared_and_kept_within_a_fifth_of_the_open_files(
             topic.node.sql(f"DROP SUBSCRIPTION {topic.table}")
         for topic in topics[:3]:
             eventually(lambda: topic.count() == 5 and {*topic.readers("state")} == {("running",)})
-        assert max(threads(node, "rdk:main") for node in cluster.nodes) <= 3 + 2
+        eventually(lambda: max(threads(node, "rdk:main") for node in cluster.nodes) <= 3 + 2)

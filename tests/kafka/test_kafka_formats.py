@@ -3,7 +3,7 @@
 import json
 from collections.abc import Iterator
 from contextlib import closing
-from datetime import date, datetime, time, timedelta, timezone
+from datetime import date, time, timedelta, timezone
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
@@ -67,7 +67,8 @@ def test_avro_has_its_logical_types(topic: Topic, registry: Registry) -> None:
                   phase={"type": "enum", "name": "Phase", "symbols": ["A", "B"]}, again="Phase",
                   tags={"type": "map", "values": "int"}, next=["null", "More"])
     encode = registry.avro(record(meter="long", ts=MILLIS, kw=DECIMAL, note=["null", "string"], extra=more))
-    plain = {"on": True, "f": 0.1, "phase": "B", "again": "A", "tags": {"é\n": -3}, "next": None}
+    plain: dict[str, Any] = {
+        "on": True, "f": 0.1, "phase": "B", "again": "A", "tags": {"é\n": -3}, "next": None}
     send(topic, encode({"meter": 2**62 + 1, "ts": START, "kw": Decimal("-1.250"), "note": 'a "b"', "extra": {
         **plain, "day": date(1969, 7, 20), "raw": b"\0\xff", "clock": time(1, 2, 3, 4000),
         "d": [1.5, float("nan")]}}))
@@ -263,3 +264,18 @@ def test_a_disabled_subscription_reads_nothing_and_then_carries_on(topic: Topic)
     topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} ENABLE")
     assert rows(topic, 2) == [(1, 1), (2, 1)]
     assert topic.readers("saved, duplicate, last_loss") == [(1, 0, None)]
+
+
+@pytest.mark.parametrize("transform", [
+    "", "SELECT 1 AS meter, (value->>'ts')::timestamptz AS ts, (value->'kw')::int AS kw FROM message"],
+    ids=["plain", "transformed"])
+def test_the_highest_version_wins(topic: Topic, transform: str) -> None:
+    topic.node.sql(f"DROP TABLE {topic.table} CASCADE")
+    topic.node.sql(f"""CREATE TABLE {topic.table} (meter int, ts timestamptz, kw int NOT NULL,
+                       PRIMARY KEY (meter, ts)) WITH (event_time = 'ts', version_column = 'kw')""")
+    send(topic, reading(1, 0, 1))
+    subscribe(topic, transform=transform)
+    rows(topic, 1)
+    send(topic, reading(1, 0, 3), reading(1, 0, 2))
+    assert rows(topic, 3) == [(1, 3)]
+    assert topic.readers("saved, duplicate, set_aside") == [(2, 1, 0)]

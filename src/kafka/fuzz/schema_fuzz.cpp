@@ -16,8 +16,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   } catch (const Error&) {
     return 0;
   }
+  simdjson::dom::parser parser;
   // A decimal may be too long for this parser.
-  const simdjson::error_code error = simdjson::dom::parser().parse(json.data(), json.size()).error();
+  const simdjson::error_code error = parser.parse(json.data(), json.size()).error();
   invariant((error == simdjson::SUCCESS || error == simdjson::NUMBER_ERROR) && !json.view().contains('\n'),
             "a message is one line of JSON");
   return 0;

@@ -1,0 +1,50 @@
+# Avro, Protobuf and transforms
+
+## The problem
+
+Of seven shapes of message that head-ends write, only flat JSON with the table's names loaded. Avro, Protobuf, other names, Kafka Connect's envelope, an array of intervals and an id in the key were all set aside, without a cause.
+
+## Everything becomes JSON
+
+Decoding straight into columns would be quicker, but would repeat the loader's rules for names, open columns, zones and conversions, once for each format. A transform needs `jsonb` in any case.
+So a binary message is printed as one line of JSON, by its writer's schema. There is no reader's schema, and so nothing to resolve when a schema evolves.
+
+| library | used for | not used for, and why |
+|---|---|---|
+| libavro 1.11 | Checking a schema and resolving its names | Decoding. It has no logical types, and no limit on nesting or on the lengths that a message claims. This was judged from its interface, and not measured |
+| libprotobuf 3.21 | Parsing `.proto` text, and messages | Its JSON, which quotes large integers and knows no decimals |
+
+A key's format is stated, never guessed: a big-endian integer starts with a zero byte, just as a framed key does.
+
+Only the registry's error 40403 sets a message aside. Any other answer, also a bare 404, may be a proxy's or a wrong URL's, and makes the reader wait.
+
+## Transforms
+
+A lateral function ran as a join on demand, which plans a subquery for each row. `Unnest` is an operator, so a transform is one pipeline on a worker, and ad-hoc queries have it too.
+Only filters, projections and unnesting are allowed, since anything else would depend on which messages were polled together.
+An error does not name its row, so a batch that fails is halved until one message is left.
+
+## Loading what was set aside
+
+Loading it from `<table>_aside` would outlast Kafka's retention. But a row there lacks the key and headers if there was no transform at the time, and equal rows are shown once, so a transform that is added later would lose records.
+Instead the catalog keeps each partition's first invalid offset, and `REFRESH PUBLICATION` reads again from there.
+
+## Cost
+
+Three million records of three columns in one partition, into three nodes on four cores of a busy machine. The figures are CPU of all nodes, in nanoseconds a record.
+
+| | as first written | tuned | records a second, in the two runs |
+|---|--:|--:|--:|
+| Native feed, without its client | 73 | 190 | |
+| JSON, a backlog | 827 | 613 | 1,667,000; 1,580,000 |
+| Avro | 953 | 870 | 1,321,000; 901,000 |
+| Protobuf | 2,027 | 1,827 | 602,000; 430,000 |
+| JSON through a transform | 2,563 | 1,700 | 486,000; 535,000 |
+| A transform of 24 intervals a message | 2,090 | 857 | 545,000; 1,033,000 |
+| JSON, live at 300,000 a second | 1,853 | 1,657 | |
+
+Each is one run beside other work, and the first was under `perf`. So only the transforms' gain is beyond doubt. The native path did not change; its second run included a merge or flush.
+The tuning searches `jsonb` 16 bytes at a time, normalises it with fewer copies and checks, and keeps a timestamp's checksum. Its parts were not timed apart.
+About half of JSON's cost is librdkafka's, with its locks and its clock. A live reader pays that twice.
+
+No broker was to be had from Debian or conda-forge, so none of this has run against Kafka itself.
