@@ -136,17 +136,27 @@ def test_many_fairly_slow_views_stop_no_others_finals(make_cluster: MakeCluster)
     await_final(cluster[0], 30)
 
 
-@pytest.mark.parametrize("minutes", [2, 15, 60])
-def test_a_small_long_view_makes_no_large_one_keep_its_panes_as_long(cluster: Cluster, minutes: int) -> None:
-    create_table(cluster[0])
-    cluster[0].sql("ALTER TABLE t ADD COLUMN feeder int")
-    for name, size, last in [("all_feeders", "1 minute", 1000000), ("few_feeders", f"{minutes} minutes", 10)]:
-        cluster[0].sql(f"""CREATE MATERIALIZED VIEW {name} AS SELECT window_end, feeder, count(*)
-                           FROM HOP(t, ts, '10 seconds', '{size}') WHERE feeder <= {last} GROUP BY 1, 2""")
-    await_sets = """SELECT pane_set FROM millrace.views
-                    WHERE view_name LIKE '%feeders' AND pane_set NOT IN ('', 'none')"""
-    eventually(lambda: len(cluster[0].sql(await_sets)) == 2)
-    assert len(set(cluster[0].sql(await_sets))) == 2
+@pytest.mark.parametrize("minutes, feeders", [(2, 150000), (15, 20000), (60, 5000)])
+def test_a_small_long_view_makes_no_large_one_keep_its_panes_as_long(make_cluster: MakeCluster, minutes: int,
+                                                                     feeders: int) -> None:
+    cluster = make_cluster(arguments=["--memory", "256MiB"])
+    cluster.form()
+    node = cluster[0]
+    create_table(node)
+    node.sql("ALTER TABLE t ADD COLUMN feeder int")
+    for name, size, last in [("all_feeders", "20 seconds", 1000000), ("few_feeders", f"{minutes} minutes", 10)]:
+        node.sql(f"""CREATE MATERIALIZED VIEW {name} AS SELECT window_end, feeder, count(*), sum(id)
+                     FROM HOP(t, ts, '10 seconds', '{size}') WHERE feeder <= {last} GROUP BY 1, 2""")
+    sets = """SELECT count(*), count(DISTINCT pane_set) FROM millrace.views
+              WHERE view_name LIKE '%feeders' AND pane_set NOT IN ('', 'none')"""
+    eventually(lambda: node.sql(sets) == [(2, 1)])
+    node.sql(f"INSERT INTO t SELECT g, to_timestamp(0), g FROM generate_series(1, {feeders}) g")
+    node.sql("CALL seal('t', to_timestamp(10))")
+    eventually(lambda: node.sql(sets) == [(2, 2)])
+    is_small = "SELECT memory_bytes < 100000 FROM millrace.views WHERE view_name = 'few_feeders'"
+    eventually(lambda: node.sql(is_small) == [(True,)])
+    assert node.sql("SELECT count(*) FROM all_feeders WHERE window_end = to_timestamp(10)") == [(feeders,)]
+    assert not any(each.metric("millrace_window_pane_sets_suspended_total") for each in cluster.nodes)
 
 
 ENDLESS = quadratic("1000000 + {}::int")

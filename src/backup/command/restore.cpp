@@ -314,7 +314,7 @@ Contents narrowed(Contents contents, const RestoreOptions& options) {
   if (!contents.catalog.tables.contains(table->name)) return contents;  // Its views' queries name it.
   for (const auto& [name, view] : all.views) {
     if (view->table != table->id) continue;
-    contents.catalog.views[name] = view;
+    contents.catalog.views.put(name, view);
     if (const partition::TablePtr saved = catalog::saved_windows_of(all, view->id))
       contents.catalog.tables[saved->name] = saved;
   }

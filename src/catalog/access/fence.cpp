@@ -45,8 +45,8 @@ std::set<uint32_t> rights_to_fence(const State& before, const Change& change, co
   for (const Grant* grant : steps_of_kind<Grant>(change)) {
     if (grant->revoke) relations.insert(grant->relations.begin(), grant->relations.end());
   }
-  for (const auto& [name, view] : after.views) {
-    if (relations.contains(view->id)) relations.insert(view->table);
+  for (const uint32_t id : auto(relations)) {
+    if (const auto view = find(after.views, id)) relations.insert(view->table);
   }
   return relations;
 }
@@ -121,11 +121,10 @@ Task<> await_hearing(Rpc& rpc, partition::TablePtr table, std::vector<PartitionI
 // Those with a view whose name no longer stands for the same query.
 std::set<uint32_t> tables_of_changed_views(const State& before, const State& after) {
   std::set<uint32_t> tables;
-  if (before.views == after.views) return tables;
-  for (const auto& [name, old] : before.views) {
-    const auto view = find(after.views, name);
-    if (!view || view->plan_id() != old->plan_id()) tables.insert(old->table);
-  }
+  after.views.for_each_change_since(before.views, [&](const Views::Ptr& old, const Views::Ptr& view) {
+    if (old && (!view || view->name != old->name || view->plan_id() != old->plan_id()))
+      tables.insert(old->table);
+  });
   return tables;
 }
 

@@ -49,8 +49,7 @@ class ReadRights::Judge {
  private:
   bool allows(uint32_t id) const { return state_.allows(user_, Right::kRead, id); }
 
-  template <class Def>
-  bool allows_namesake(const ByName<Def>& defs, const std::string& name) const {
+  bool allows_namesake(const auto& defs, const std::string& name) const {
     const auto namesake = find(defs, name);
     return namesake && allows(namesake->id);
   }

@@ -20,7 +20,9 @@ std::set<Name> names_taken(const State& before, const State& after) {
     }
   };
   collect(before.tables, after.tables, &partition::TableDef::id, false);
-  collect(before.views, after.views, &ViewDef::id, false);
+  after.views.for_each_change_since(before.views, [&](const Views::Ptr& old, const Views::Ptr& view) {
+    if (old && (!view || view->name != old->name)) names.insert({old->name, false});
+  });
   collect(before.users, after.users, &User::incarnation, true);
   return names;
 }

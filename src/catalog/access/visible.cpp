@@ -10,9 +10,8 @@ State visible_to(const std::string& user, const State& state) {
   shown.tombstones.clear();
   if (user.empty()) return shown;
   shown.authority_salt.clear();
-  for (auto& [name, view] : shown.views) {
-    if (!state.allows(user, Right::kRead, view->id))
-      view = std::make_shared<const ViewDef>(ViewDef{view->id, name, view->table});
+  for (const auto& [name, view] : state.views) {
+    if (!state.allows(user, Right::kRead, view->id)) put(shown.views, {view->id, name, view->table});
   }
   for (auto& [name, view] : shown.plain_views) {
     if (!state.allows(user, Right::kRead, view->id))

@@ -127,15 +127,14 @@ Task<> Rebalancer::run() {
 // For tables that have gained nodes, or whose views are older than shards. Returns whether any lacked some.
 Task<bool> Rebalancer::add_shards() {
   const auto state = catalog_.state();
-  std::set<partition::TableId> with_views;
-  for (const auto& [name, view] : state->views) with_views.insert(view->table);
   // A group that was founded without its nodes' lineages would need them all for its first election.
   const bool knows_nodes = std::ranges::none_of(nodes_in_touch(), [](const NodeDef& node) {
     return node.state == NodeState::kActive && node.lineage == consensus::kNoLineage;
   });
   bool any_lacked = false;
   for (const auto& [name, table] : state->tables) {
-    const auto count = static_cast<uint32_t>(with_views.contains(table->id) ? usual_shard_count(*table) : 0);
+    const auto count =
+        static_cast<uint32_t>(state->views.has_any_of(table->id) ? usual_shard_count(*table) : 0);
     if (count <= table->shards.size()) continue;
     any_lacked = true;
     if (knows_nodes) std::ignore = co_await catalog_.change(AddShards{table->id, count});

@@ -44,7 +44,7 @@ void check_free(const State& state, std::string_view name) {
 }
 
 template <class Def>
-void add_relation(State& state, ByName<Def>& defs, Def def) {
+void add_relation(State& state, auto& defs, Def def) {
   check_free(state, def.name);
   const std::string aside = def.name + std::string(kAsideSuffix);
   if (std::is_same_v<Def, partition::TableDef> && state.has_relation(aside)) {
@@ -150,7 +150,9 @@ void drop_dependents(State& state, uint32_t relation, std::string_view dropped, 
       gone.push_back(entry.second->id);
       return true;
     };
-    std::erase_if(state.views, goes_too);
+    for (const auto& view : auto(state.views)) {
+      if (goes_too(view)) state.views.erase(view.first);
+    }
     std::erase_if(state.sources, goes_too);
     std::erase_if(state.plain_views, goes_too);
   }
@@ -247,11 +249,10 @@ void apply_change(State& state, PutPlainView given) {
   put(state.plain_views, std::move(view));
 }
 
-template <class Def>
-bool rename_in(ByName<Def>& defs, const RenameView& rename) {
+bool rename_in(auto& defs, const RenameView& rename) {
   const auto found = find(defs, rename.id);
   if (!found) return false;
-  Def renamed = *found;
+  auto renamed = *found;
   defs.erase(std::exchange(renamed.name, rename.name));
   put(defs, std::move(renamed));
   return true;
@@ -265,11 +266,12 @@ void apply_change(State& state, const RenameView& rename) {
 }
 
 void apply_change(State& state, const DropView& drop) {
-  const auto materialized = state.views.extract(drop.name);
+  const auto materialized = state.views.find(drop.name);
+  state.views.erase(drop.name);
   const auto plain = state.plain_views.extract(drop.name);
   if (!materialized && !plain)
     throw Error(sqlstate::kUndefinedTable, "view \"{}\" does not exist", drop.name);
-  const uint32_t id = plain ? plain.mapped()->id : materialized.mapped()->id;
+  const uint32_t id = plain ? plain.mapped()->id : materialized->id;
   check_same(drop.name, id, drop.id);
   drop_dependents(state, id, "view " + drop.name, drop.cascade);
 }

@@ -16,43 +16,42 @@ uint64_t reference_bytes(const State& state, const TableSizes& unrecorded) {
   return bytes;
 }
 
-uint64_t text_bytes(const auto& view) {
+uint64_t text_bytes_of(const auto& view) {
   uint64_t bytes = kBytesPerPart + view.name.size() + view.sql.size();
   for (const Field& column : view.columns) bytes += kBytesPerPart + column.name.size();
   return bytes;
 }
 
-struct ViewBytes {
-  explicit ViewBytes(const State& state) {
-    std::set<uint32_t> with_owner;
-    for (const auto& [name, user] : state.users) {
-      for (const auto& [relation, rights] : user->rights) {
-        if (user->owns(relation)) with_owner.insert(relation);
-      }
-    }
-    const auto add = [&](const auto& view, uint64_t bytes) {
-      all += bytes;
-      if (with_owner.contains(view.id) || !view.authors.empty()) owned += bytes;
-    };
-    for (const auto& [name, view] : state.views) add(*view, text_bytes(*view) + view->plan.size());
-    for (const auto& [name, view] : state.plain_views)
-      add(*view, text_bytes(*view) + kBytesPerPart * view->sources.size());
-  }
+uint64_t bytes_of(const ViewDef& view) { return text_bytes_of(view) + view.plan.size(); }
+uint64_t bytes_of(const PlainView& view) { return text_bytes_of(view) + kBytesPerPart * view.sources.size(); }
 
-  uint64_t all = 0;
-  uint64_t owned = 0;
-};
+uint64_t view_bytes(const State& state) {
+  uint64_t bytes = state.views.text_bytes() + state.views.plan_bytes();
+  for (const auto& [name, view] : state.plain_views) bytes += bytes_of(*view);
+  return bytes;
+}
+
+uint64_t owned_view_bytes(const State& state) {
+  std::set<uint32_t> with_owner;
+  for (const auto& [name, user] : state.users) {
+    for (const auto& [relation, rights] : user->rights) {
+      if (user->owns(relation)) with_owner.insert(relation);
+    }
+  }
+  uint64_t bytes = 0;
+  const auto add = [&](const auto& named) {
+    if (with_owner.contains(named.second->id) || !named.second->authors.empty())
+      bytes += bytes_of(*named.second);
+  };
+  std::ranges::for_each(state.views, add);
+  std::ranges::for_each(state.plain_views, add);
+  return bytes;
+}
 
 void check_growth(uint64_t before, uint64_t after, uint64_t limit, std::string_view what,
                   std::string_view advice) {
   if (after <= std::max(before, limit)) return;
   throw Error(sqlstate::kLimitExceeded, "{} would together exceed {} MiB; {}", what, limit >> 20, advice);
-}
-
-uint64_t plan_bytes(const State& state) {
-  uint64_t bytes = 0;
-  for (const auto& [name, view] : state.views) bytes += view->plan.size();
-  return bytes;
 }
 
 // Readers cannot leave an administrator without room.
@@ -64,7 +63,7 @@ void check_plans(const State& before, const Together& change, const State& after
       least_memory = std::min(least_memory, node.memory_bytes);
   }
   const uint64_t limit = plan_bytes_max(least_memory) / 4 * (is_admin ? 4 : 3);
-  if (plan_bytes(after) <= std::max(plan_bytes(before), limit)) return;
+  if (after.views.plan_bytes() <= std::max(before.views.plan_bytes(), limit)) return;
   throw Error(
       sqlstate::kLimitExceeded,
       "the plans of materialized views would together exceed {} KiB, which is all that the smallest "
@@ -77,6 +76,8 @@ void check_plans(const State& before, const Together& change, const State& after
 // A compiled view, and its pane set on leaders and mergers, take some 32 times its stored plan. All of them
 // may have a quarter of a node's memory.
 uint64_t plan_bytes_max(uint64_t memory_bytes) { return std::max(memory_bytes / 128, uint64_t{1} << 20); }
+
+uint64_t text_bytes(const ViewDef& view) { return text_bytes_of(view); }
 
 TableSizes unrecorded_sizes(const State& state) {
   TableSizes sizes;
@@ -98,11 +99,10 @@ void check_room(const State& before, const Together& change, State& after) {
                "reference tables", "a large table needs an event_time");
   if (before.views == after.views && before.plain_views == after.plain_views) return;
   if (change.memory_bytes) check_plans(before, change, after);
-  const ViewBytes old(before);
-  const ViewBytes views(after);
-  check_growth(old.all, views.all, kViewBytesMax, "the definitions of views", "drop some");
-  check_growth(old.owned, views.owned, kOwnedViewBytesMax, "the views of users who are no administrators",
-               "drop some");
+  check_growth(view_bytes(before), view_bytes(after), kViewBytesMax, "the definitions of views", "drop some");
+  if (view_bytes(after) <= kOwnedViewBytesMax) return;
+  check_growth(owned_view_bytes(before), owned_view_bytes(after), kOwnedViewBytesMax,
+               "the views of users who are no administrators", "drop some");
 }
 
 }  // namespace millrace::catalog

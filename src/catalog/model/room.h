@@ -18,4 +18,7 @@ uint64_t plan_bytes_max(uint64_t memory_bytes);
 // tables or the views past their limit, or further past it.
 void check_room(const State& before, const Together& change, State& after);
 
+// What a view counts for against the limits, beside its plan.
+uint64_t text_bytes(const ViewDef& view);
+
 }  // namespace millrace::catalog

@@ -90,8 +90,7 @@ void add_shards(const State& state, TableDef& table, size_t count) {
 
 void add_first_shards(State& state) {
   for (auto& [name, table] : state.tables) {
-    const auto is_its = [&](const auto& view) { return view.second->table == table->id; };
-    if (!table->shards.empty() || std::ranges::none_of(state.views, is_its)) continue;
+    if (!table->shards.empty() || !state.views.has_any_of(table->id)) continue;
     TableDef sharded = *table;
     add_shards(state, sharded, usual_shard_count(sharded));
     table = std::make_shared<const TableDef>(std::move(sharded));

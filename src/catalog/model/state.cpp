@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/model/room.h"
 #include "format/zone_rules.h"
 
 namespace millrace::catalog {
@@ -74,6 +75,56 @@ class Readers {
 std::string_view name_of(NodeState state) {
   constexpr std::array kNames = {"active", "draining", "lost"};
   return kNames.at(static_cast<size_t>(state));
+}
+
+Views Views::decode(Reader& in) {
+  Views views;
+  for (const auto& [name, view] : millrace::decode<ByName<ViewDef>>(in)) {
+    if (!view) throw Error(sqlstate::kDamaged, "view \"{}\" has no definition", name);
+    views.put(name, view);
+  }
+  return views;
+}
+
+Views::Ptr Views::at(std::string_view name) const {
+  Ptr view = find(name);
+  invariant(view != nullptr, "the view exists");
+  return view;
+}
+
+Views::Ptr Views::find(std::string_view name) const { return by_name_.get(name); }
+Views::Ptr Views::find(uint32_t id) const { return by_id_.get(id); }
+bool Views::has_any_of(uint32_t table) const { return counts_.get(table) > 0; }
+
+void Views::for_each_change_since(const Views& before,
+                                  const std::function<void(const Ptr&, const Ptr&)>& visit) const {
+  by_id_.for_each_change_since(before.by_id_, std::cref(visit));
+}
+
+bool Views::operator==(const Views& other) const {
+  bool is_same = size() == other.size();
+  if (is_same) for_each_change_since(other, [&](const Ptr&, const Ptr&) { is_same = false; });
+  return is_same;
+}
+
+void Views::put(const std::string& name, const Ptr& view) {
+  erase(name);
+  by_name_.set(name, view);
+  by_id_.set(view->id, view);
+  counts_.set(view->table, counts_.get(view->table) + 1);
+  plan_bytes_ += view->plan.size();
+  text_bytes_ += catalog::text_bytes(*view);
+}
+
+void Views::erase(std::string_view name) {
+  const Ptr view = find(name);
+  if (!view) return;
+  by_name_.erase(name);
+  by_id_.erase(view->id);
+  const size_t left = counts_.get(view->table) - 1;
+  left > 0 ? counts_.set(view->table, left) : counts_.erase(view->table);
+  plan_bytes_ -= view->plan.size();
+  text_bytes_ -= catalog::text_bytes(*view);
 }
 
 ZoneRules ZoneRules::of_this_program() {

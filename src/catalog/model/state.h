@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/network.h"
+#include "base/persistent_map.h"
 #include "catalog/model/user.h"
 #include "column/column.h"
 #include "partition/table/table.h"
@@ -151,6 +152,51 @@ std::shared_ptr<const Def> find(const ByName<Def>& defs, uint32_t id) {
   return nullptr;
 }
 
+// As a ByName, and stored as one. There may be many thousands, so neither a copy nor a change nor a search
+// visits them all.
+class Views {
+ public:
+  using Ptr = std::shared_ptr<const ViewDef>;
+
+  static Views decode(Reader& in);
+
+  auto begin() const { return by_name_.begin(); }
+  auto end() const { return by_name_.end(); }
+  size_t size() const { return by_name_.size(); }
+  bool empty() const { return size() == 0; }
+  bool contains(std::string_view name) const { return find(name) != nullptr; }
+  Ptr at(std::string_view name) const;
+  // These give null if there is none.
+  Ptr find(std::string_view name) const;
+  Ptr find(uint32_t id) const;
+  bool has_any_of(uint32_t table) const;
+  uint64_t plan_bytes() const { return plan_bytes_; }
+  // Their names, SQL and columns, as catalog/model/room.h counts them.
+  uint64_t text_bytes() const { return text_bytes_; }
+
+  // Calls `visit(old, present)` for each id whose definition is another, with null for none. It is quick if
+  // one came from the other by a few changes.
+  void for_each_change_since(const Views& before,
+                             const std::function<void(const Ptr&, const Ptr&)>& visit) const;
+  bool operator==(const Views& other) const;
+
+  // In place of any with its name.
+  void put(const Ptr& view) { put(view->name, view); }
+  void put(const std::string& name, const Ptr& view);
+  void erase(std::string_view name);
+
+ private:
+  PersistentMap<std::string, Ptr> by_name_;
+  PersistentMap<uint32_t, Ptr> by_id_;
+  PersistentMap<uint32_t, size_t> counts_;  // By table.
+  uint64_t plan_bytes_ = 0;
+  uint64_t text_bytes_ = 0;
+};
+
+inline void put(Views& views, ViewDef def) { views.put(std::make_shared<const ViewDef>(std::move(def))); }
+inline Views::Ptr find(const Views& views, std::string_view name) { return views.find(name); }
+inline Views::Ptr find(const Views& views, uint32_t id) { return views.find(id); }
+
 // Where the catalog went on without some of its replicas, and so perhaps without its last changes.
 struct Loss {
   consensus::Term term = 0;  // The first of the catalog's group after it.
@@ -216,7 +262,7 @@ struct State {
   partition::Relocation keeper_history;
   ByName<partition::TableDef> tables;
   ByName<ReferenceTable> reference_tables;
-  ByName<ViewDef> views;
+  Views views;
   ByName<SourceDef> sources;
   ByName<User> users;
   Since<2> since_2;

@@ -24,15 +24,19 @@ uint32_t width_of(const catalog::State& state, uint32_t id) {
 
 // Puts `source` into `known`, if it is among `defs`, without its newer columns.
 template <class Def>
-void add_source(const PlainView::Source& source, const catalog::ByName<Def>& defs, Schema Def::* columns,
-                catalog::ByName<Def>& known) {
+void add_source(const PlainView::Source& source, const auto& defs, Schema Def::* columns, auto& known) {
   std::shared_ptr<const Def> def = catalog::find(defs, source.id);
   if (def && ((*def).*columns).size() > source.columns) {
     const auto narrowed = std::make_shared<Def>(*def);
     ((*narrowed).*columns).resize(source.columns);
     def = narrowed;
   }
-  if (def) known[source.name] = def;
+  if (!def) return;
+  if constexpr (std::is_same_v<Def, catalog::ViewDef>) {
+    known.put(source.name, def);
+  } else {
+    known[source.name] = def;
+  }
 }
 
 // The relations that a view reads, as its text means them. There are no users, so all may be read.

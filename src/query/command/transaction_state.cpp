@@ -181,10 +181,10 @@ Task<> TransactionState::announce_views() const {
   const CatalogPtr saved = engine_->catalog.state();
   std::set<partition::TableId> tables;
   std::set<partition::TableId> must_hear;  // A table that is new has its views from the beginning.
-  for (const auto& [name, view] : result_->views) {
-    const auto created = is_draft_id(view->plan_id()) ? catalog::find(saved->views, name) : nullptr;
+  result_->views.for_each_change_since(saved->views, [&](const auto&, const catalog::Views::Ptr& view) {
+    const auto created = view && is_draft_id(view->plan_id()) ? saved->views.find(view->name) : nullptr;
     if (created) (is_draft_id(view->table) ? tables : must_hear).insert(created->table);
-  }
+  });
   // A retention that is given again has to wait as its first try did.
   for (const auto& [name, table] : result_->tables) {
     const auto alters = [&](const auto& edit) { return alteration_of(table->id, edit->step) != nullptr; };

@@ -36,10 +36,7 @@ void check_retention(const Environment& environment, const catalog::ViewDef& vie
 // It gives the table a watermark, which decides what becomes of other users' records.
 void check_first_view(const Environment& environment, const catalog::ViewDef& view) {
   const catalog::State& state = *environment.catalog;
-  const auto shares_table = [&](const auto& named) { return named.second->table == view.table; };
-  if (std::ranges::any_of(state.views, shares_table) ||
-      state.allows(environment.user, Right::kAdmin, view.table))
-    return;
+  if (state.views.has_any_of(view.table) || state.allows(environment.user, Right::kAdmin, view.table)) return;
   throw Error(sqlstate::kNotAllowed,
               "permission denied: the first materialized view of \"{}\" needs admin on it",
               *state.name_of(view.table));

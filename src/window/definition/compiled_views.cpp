@@ -9,28 +9,49 @@ namespace millrace::window {
 // Views that were made by an earlier release, or with more memory, may be past the limit on plans. They run
 // while they leave the node a quarter of its memory.
 std::set<ViewId> too_large_for(const catalog::State& state, uint64_t memory_bytes) {
+  const size_t bytes_max = 3 * catalog::plan_bytes_max(memory_bytes);
+  if (state.views.plan_bytes() <= bytes_max) return {};
   std::set<std::pair<size_t, ViewId>> by_size;
   for (const auto& [name, def] : state.views) by_size.emplace(def->plan.size(), ViewId{def->plan_id()});
   std::set<ViewId> left_out;
   for (size_t bytes = 0; const auto& [size, id] : by_size) {
     bytes += size;
-    if (bytes > 3 * catalog::plan_bytes_max(memory_bytes)) left_out.insert(id);
+    if (bytes > bytes_max) left_out.insert(id);
   }
   return left_out;
 }
 
 void CompiledViews::follow_catalog() {
   if (state_ && state_->version == catalog_.state()->version) return;
+  const catalog::Views before = state_ ? state_->views : catalog::Views();
   state_ = catalog_.state();
-  std::map<ViewId, Slot> before = std::exchange(slots_, {});
+  state_->views.for_each_change_since(before, [&](const catalog::Views::Ptr& old,
+                                                  const catalog::Views::Ptr& def) {
+    if (old && def && old->plan_id() == def->plan_id() && old->name == def->name && old->plan == def->plan)
+      return;
+    if (old) slots_.erase(ViewId{old->plan_id()});
+    if (def) slots_[ViewId{def->plan_id()}] = {def};
+  });
   for (const ViewId id : std::exchange(too_large_, too_large_for(*state_, memory_.limit_bytes()))) {
-    if (!too_large_.contains(id)) before.erase(id);
+    if (!too_large_.contains(id) && slots_.contains(id)) slots_.at(id).view.reset();
   }
-  for (const auto& [name, def] : state_->views) {
-    Slot& known = before[ViewId{def->plan_id()}];
-    const bool is_same = known.def && known.def->name == def->name && known.def->plan == def->plan;
-    slots_[ViewId{def->plan_id()}] = is_same ? std::move(known) : Slot{def};
+  std::erase_if(left_out_, [&](ViewId id) { return !slots_.contains(id) || !slots_.at(id).view; });
+}
+
+std::set<ViewId> CompiledViews::take_changes(partition::TableId table, Known& known) {
+  follow_catalog();
+  std::set<ViewId> changed;
+  state_->views.for_each_change_since(known.views, [&](const auto& old, const auto& present) {
+    for (const catalog::Views::Ptr& def : {old, present}) {
+      if (def && def->table == table) changed.insert(ViewId{def->plan_id()});
+    }
+  });
+  for (const ViewId id : known.too_large) {
+    if (!too_large_.contains(id) && slots_.contains(id) && slots_.at(id).def->table == table)
+      changed.insert(id);
   }
+  known = {state_->views, too_large_};
+  return changed;
 }
 
 bool CompiledViews::exists(ViewId id) {
@@ -46,6 +67,7 @@ SharedView CompiledViews::find(ViewId id) {
   } catch (const Error& error) {
     spdlog::error("view {} cannot run on this node: {}", slot.def->name, error.message());
     slot.view = nullptr;
+    left_out_.insert(id);
   }
   return *slot.view;
 }

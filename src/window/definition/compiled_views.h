@@ -11,6 +11,12 @@ std::set<ViewId> too_large_for(const catalog::State& state, uint64_t memory_byte
 
 class CompiledViews {
  public:
+  // What a caller of take_changes() has been told.
+  struct Known {
+    catalog::Views views;
+    std::set<ViewId> too_large;
+  };
+
   CompiledViews(catalog::Service& catalog, const MemoryBudget& memory) : catalog_(catalog), memory_(memory) {}
 
   // These go by the catalog's present state.
@@ -19,10 +25,14 @@ class CompiledViews {
   SharedView find(ViewId id);
   // Those of a view that exists, but cannot run on this node. It may on others.
   std::optional<Windows> windows_if_left_out(ViewId id);
+  // Those of any table that find() has found to be such.
+  const std::set<ViewId>& left_out() const { return left_out_; }
   // What has replaced a view, if anything has.
   SharedView successor_of(const View& view);
   // In the order of their ids.
   std::vector<SharedView> of_table(partition::TableId table);
+  // Those of the table for which find() may give something else than it did.
+  std::set<ViewId> take_changes(partition::TableId table, Known& known);
 
   // Also for a view that has been dropped or not yet created. Throws if its table is gone.
   SharedView compiled(const std::shared_ptr<const catalog::ViewDef>& def);
@@ -41,6 +51,7 @@ class CompiledViews {
   std::shared_ptr<const catalog::State> state_;
   std::map<ViewId, Slot> slots_;
   std::set<ViewId> too_large_;
+  std::set<ViewId> left_out_;
 };
 
 }  // namespace millrace::window

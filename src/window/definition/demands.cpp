@@ -15,6 +15,45 @@ Duration window_size_of(const catalog::ViewDef& view) {
   }
 }
 
+// It reads the plans of just the views that have changed.
+class WindowSizes {
+ public:
+  void follow(const catalog::Views& views) {
+    views.for_each_change_since(known_, [&](const catalog::Views::Ptr& old, const catalog::Views::Ptr& view) {
+      if (old) {
+        longest_first_.erase(entry_of(*old));
+        shortened_.erase({old->table, old->id});
+      }
+      if (!view) return;
+      longest_first_.insert(entry_of(*view));
+      if (view->former_size > window_size_of(*view)) shortened_[{view->table, view->id}] = view;
+    });
+    known_ = views;
+  }
+
+  partition::ViewDemands demands_on(partition::TableId table, uint64_t catalog_version) const {
+    const auto longest = longest_first_.lower_bound({table, Duration::min(), "", 0});
+    if (longest == longest_first_.end() || std::get<0>(*longest) != table) return {catalog_version};
+    partition::ViewDemands demands{catalog_version, std::get<std::string>(*longest),
+                                   -std::get<Duration>(*longest)};
+    for (const auto& [key, view] : std::ranges::subrange(shortened_.lower_bound({table, 0}),
+                                                         shortened_.upper_bound({table, UINT32_MAX})))
+      demands.shortened.push_back({view->id, view->plan_id(), view->former_size});
+    return demands;
+  }
+
+ private:
+  using Entry = std::tuple<partition::TableId, Duration, std::string, uint32_t>;
+
+  static Entry entry_of(const catalog::ViewDef& view) {
+    return {view.table, -window_size_of(view), view.name, view.id};
+  }
+
+  catalog::Views known_;
+  std::set<Entry> longest_first_;
+  std::map<std::pair<partition::TableId, uint32_t>, catalog::Views::Ptr> shortened_;
+};
+
 void add_window_ends(partition::WindowEnds& ends, const catalog::ViewDef& view) {
   try {
     ends.of_view[view.plan_id()] = [windows = Windows(window_of(view.plan))](
@@ -44,15 +83,11 @@ Task<Result<>> tell_clock(partition::Router& router, const catalog::State& state
 
 std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::State& state) {
   std::map<partition::TableId, partition::ViewDemands> demands;
-  for (const auto& [name, table] : state.tables) demands[table->id] = {state.version};
-  for (const auto& [name, view] : state.views) {
-    const Duration size = window_size_of(*view);
-    if (size > demands[view->table].window_size) demands[view->table] = {state.version, name, size};
-  }
-  for (const auto& [name, view] : state.views) {
-    if (view->former_size > 0s && view->former_size > window_size_of(*view))
-      demands[view->table].shortened.push_back({view->id, view->plan_id(), view->former_size});
-  }
+  // Only the time that this takes depends on the state of the last call.
+  static thread_local WindowSizes sizes;
+  sizes.follow(state.views);
+  for (const auto& [name, table] : state.tables)
+    demands[table->id] = sizes.demands_on(table->id, state.version);
   for (const auto& [name, table] : state.tables) {
     if (!table->rollup) continue;
     const auto view = catalog::find(state.views, table->rollup->view);

@@ -20,11 +20,22 @@ constexpr size_t kSharedCallsMax = 64;
 // Among equal values the maximum is the spelling that GROUP BY chooses.
 expr::State spelling_of(const Expr& key) { return {expr::State::Kind::kMax, {key}}; }
 
+// Numbers of one scale are spelt alike if they are equal.
+bool has_one_spelling(const Expr& value) {
+  if (!expr::is_spelled(value.type) || value.is_constant()) return true;
+  if (value.type != expr::kNumeric) return false;
+  if (value.is_call("floor") || value.is_call("ceil")) return true;
+  if (value.is_call("round") || value.is_call("trunc"))
+    return value.args.size() == 1 || value.args[1].is_constant();
+  return (value.is_call("+") || value.is_call("-") || value.is_call("*")) &&
+         std::ranges::all_of(value.args, has_one_spelling);
+}
+
 // A pane set's groups outlast its windows, so their keys have spellings from records of any window.
 ViewPlan with_spellings(ViewPlan plan) {
   const uint32_t rank = plan.rank_column();
   for (const Expr& key : plan.keys) {
-    if (expr::is_spelled(key.type) && std::ranges::count(plan.states, spelling_of(key)) == 0)
+    if (!has_one_spelling(key) && std::ranges::count(plan.states, spelling_of(key)) == 0)
       plan.states.push_back(spelling_of(key));
   }
   if (!plan.top || rank == plan.rank_column()) return plan;

@@ -95,10 +95,19 @@ struct ReadPage {
 // The table's pane sets, from the merger of its first shard.
 struct GetLayout {
   static constexpr std::string_view kName = "window.layout";
-  using Reply = partition::FromRole<Bytes>;  // A Layout.
+
+  struct Answer {
+    uint64_t tenure;  // Drawn at random by each merger, whose versions mean nothing to another.
+    Bytes changes;    // A Layout.
+  };
+
+  using Reply = partition::FromRole<Answer>;
 
   partition::TableId table;
-  ViewId newest_view;  // That the caller knows.
+  ViewId newest_view{};  // That the caller knows.
+  // Those of the last answer.
+  uint64_t tenure = 0;
+  uint64_t version = 0;
 };
 
 // The sealed panes that the caller's sealed sets lack, from any replica.

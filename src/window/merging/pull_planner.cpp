@@ -15,13 +15,6 @@ constexpr Duration kLookBack = 20s;
 constexpr Duration kLeapMin = 10min;
 // Further behind than this, it gives all its time to finals.
 constexpr Duration kLagMax = 1min;
-// A backlog is sealed a stretch at a time, so that it swamps no node. Stretches grow while the answers are
-// small.
-constexpr Duration kSealSpan = 1min;
-constexpr Duration kSealSpanMin = 250ms;
-constexpr uint64_t kSmallSealRecords = 1 << 24;
-constexpr size_t kSmallSealPanes = 2048;
-constexpr size_t kSmallSealBytes = size_t{16} << 20;
 // A set with more cells than this in one answer would hold up the others.
 constexpr size_t kLargeCells = 1 << 20;
 // Open panes are pulled at least this often, which leaves a seal only the stragglers.
@@ -37,27 +30,33 @@ constexpr Duration kPauseAfterRefusal = 2s;
 
 // Shards that start within a minute of each other mostly start at the same time, and so share their scans.
 Timestamp start_for(const PaneSet& set, Timestamp watermark, Timestamp finals_after) {
-  return set.needed_from(std::min(floor_to(watermark - kLookBack, kSealSpan), finals_after));
+  return set.needed_from(std::min(floor_to(watermark - kLookBack, 1min), finals_after));
 }
 
-Timestamp seal_end(const PaneSet& set, Timestamp from, Timestamp target, Duration span) {
-  if (target - from <= span) return target;
-  const Timestamp end = floor_to(from + span, span);
+Timestamp seal_end(const PaneSet& set, TimeRange wanted, const Stretches& stretches) {
+  const Timestamp end = stretches.first_of(wanted).end;
   const Timestamp cut = sealable(set, end);
-  return cut > from ? cut : end;
+  return end < wanted.end && cut > wanted.begin ? cut : end;
 }
 
-// The first of the stale stretches. One is never read in parts, since each delta covers all of it.
-TimeRanges first_of(const PaneSet& set, const TimeRanges& stale, Duration span) {
+// The first of the stale time. What lies between two edges is never read in parts, since each delta covers
+// all of it.
+TimeRanges first_of(const PaneSet& set, const TimeRanges& stale, const Stretches& stretches) {
   TimeRanges some;
-  for (TimeRange range : stale.list) {
-    if (span <= 0us) break;
-    if (range.end - range.begin > span)
-      range.end = std::min(range.end, set.between_edges(range.begin + span - 1us).end);
-    some.add(range);
-    span -= range.end - range.begin;
+  for (Duration taken{}; const TimeRange range : stale.list) {
+    const Timestamp end = std::min(range.end, set.between_edges(stretches.first_of(range).end - 1us).end);
+    taken += end - range.begin;
+    if (taken > stretches.span() && !some.empty()) break;
+    some.add(TimeRange{range.begin, end});
   }
   return some;
+}
+
+// As long as all the time that a seal round reads.
+TimeRange time_read(const Pull::Set& asked) {
+  TimeRange time = asked.range;
+  for (const TimeRange range : asked.held.stale.list) time.end += range.end - range.begin;
+  return time;
 }
 
 // For panes that are yet to be read.
@@ -77,16 +76,6 @@ size_t cells_in(const PanesFound& found) {
   size_t cells = 0;
   for (const PackedPane& pane : found.panes) cells += pane.cell_count;
   return cells;
-}
-
-bool is_small(const PanesFound& found) {
-  uint64_t records = 0;
-  std::set<Timestamp> starts;
-  for (const PackedPane& pane : found.panes) {
-    records += pane.records;
-    starts.insert(pane.range.begin);
-  }
-  return records < kSmallSealRecords && starts.size() < kSmallSealPanes && found.bytes() < kSmallSealBytes;
 }
 
 }  // namespace
@@ -114,7 +103,7 @@ bool is_warm(const PaneSet& set, Timestamp sealed_through, Timestamp watermark) 
 
 void PullPlanner::add(SharedPaneSet set) {
   const PaneSetId id = set->id;
-  sets_.emplace(id, Progress{.set = std::move(set), .seal_span = kSealSpan});
+  sets_.emplace(id, Progress{.set = std::move(set)});
 }
 
 Edit PullPlanner::restore(PaneSetId id, PaneCopy sealed, const Moment& moment) {
@@ -127,6 +116,14 @@ Edit PullPlanner::restore(PaneSetId id, PaneCopy sealed, const Moment& moment) {
 
 void PullPlanner::refresh_now() {
   for (auto& [id, progress] : sets_) progress.refresh_at = {};
+}
+
+std::vector<PaneSetId> PullPlanner::suspended() const {
+  std::vector<PaneSetId> ids;
+  for (const auto& [id, progress] : sets_) {
+    if (progress.phase == Phase::kSuspended) ids.push_back(id);
+  }
+  return ids;
 }
 
 SealedStatus PullPlanner::status_of(const Progress& progress) {
@@ -142,7 +139,7 @@ Edit PullPlanner::start(Progress& progress, PaneCopy sealed, Timestamp watermark
   progress.owed = progress.changes.stale.within(range);
   progress.may_be_thinned = sealed.state.thinned_before != kBeginningOfTime;
   progress.sealable.reset();
-  progress.seal_span = kSealSpan;
+  progress.stretches = Stretches(*progress.set);
   progress.sealing_by.reset();
   forget_open(progress);
   return {.set = progress.set->id,
@@ -318,13 +315,13 @@ void PullPlanner::add_to_seal(Progress& progress, const partition::ClockState& m
     return;
   progress.sealing_by = next_round();
   progress.seal_target = target;
-  progress.sealing_through = progress.owed.empty() ? seal_end(set, from, target, progress.seal_span) : from;
+  progress.sealing_through = progress.owed.empty() ? seal_end(set, {from, target}, progress.stretches) : from;
   pull.sets.push_back(
       {progress.set,
        {from, progress.sealing_through},
        progress.sealing_through > from ? progress.receipts : std::vector<Receipt>(),
        progress.is_unprivileged,
-       {{progress.held_from, from}, changes.positions, first_of(set, progress.owed, progress.seal_span)}});
+       {{progress.held_from, from}, changes.positions, first_of(set, progress.owed, progress.stretches)}});
   partition::ReadLevel& level = pull.terms.level;
   level.sealed_through = std::max(level.sealed_through, progress.sealing_through);
   if (progress.owed.empty()) level.confirmed |= progress.confirmations.begin(next_round());
@@ -407,7 +404,7 @@ std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled,
     if (is_seal && progress.sealing_by == round.id) {
       progress.sealing_by.reset();
       if (!has_failed && !is_refused) {
-        edit = absorb_seal(progress, round, asked, std::move(pulled->sets[i]), pulled->cutoff, moment);
+        edit = absorb_seal(progress, round, asked, std::move(pulled->sets[i]), *pulled, moment);
       } else if (!is_empty(asked.range)) {
         // Refreshes have meanwhile left the range to this seal, so without it the open panes have a gap.
         edit = drop_open(progress);
@@ -423,20 +420,18 @@ std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled,
 }
 
 Edit PullPlanner::absorb_seal(Progress& progress, const Round& round, const Pull::Set& asked,
-                              PanesFound found, Timestamp cutoff, const Moment& moment) {
+                              PanesFound found, const Pulled& pulled, const Moment& moment) {
   const TimeRange range = asked.range;
   invariant(range.begin == progress.sealed_through, "seals leave no gap");
   const bool rereads = !asked.held.stale.empty();
   if (found.is_slow) return set_apart(progress);
-  if (found.is_too_much) {
-    progress.seal_span = (rereads ? progress.seal_span : range.end - range.begin) / 4;
-    return progress.seal_span < kSealSpanMin ? suspend(progress, moment.now) : drop_open(progress);
-  }
-  if (range.end == progress.seal_target && !rereads) {
-    if (progress.phase == Phase::kCatchingUp) progress.phase = Phase::kCaughtUp;
-    progress.seal_span = std::min(progress.seal_span, kSealSpan);
-  } else if (is_small(found)) {
-    progress.seal_span = std::min(progress.seal_span * 4, WindowSpec::kSizeMax);
+  if (found.is_too_much)
+    return progress.stretches.note_too_much(time_read(asked)) ? drop_open(progress)
+                                                              : suspend(progress, moment.now);
+  if (range.end < progress.seal_target || rereads) {
+    progress.stretches.note_reply(time_read(asked), found, pulled.partitions);
+  } else if (progress.phase == Phase::kCatchingUp) {
+    progress.phase = Phase::kCaughtUp;
   }
   progress.is_large |= !rereads && range.end - range.begin <= kLivePaneMax && cells_in(found) > kLargeCells;
   progress.sealed_through = range.end;
@@ -444,7 +439,8 @@ Edit PullPlanner::absorb_seal(Progress& progress, const Round& round, const Pull
   const Timestamp first_read = rereads ? asked.held.stale.list[0].begin : range.begin;
   Edit edit{progress.set->id,
             is_empty(range) ? Edit::Kind::kRestate : Edit::Kind::kSeal,
-            {std::max(asked.held.range.begin, cutoff > first_read ? cutoff : kBeginningOfTime), range.end}};
+            {std::max(asked.held.range.begin, pulled.cutoff > first_read ? pulled.cutoff : kBeginningOfTime),
+             range.end}};
   if (found.receipts_honoured < asked.receipts.size()) {
     forget_open(progress);
     edit.dropped_from = range.begin;

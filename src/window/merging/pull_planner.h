@@ -24,6 +24,7 @@
 #include "partition/clock/reading.h"
 #include "window/merging/sealed_panes.h"
 #include "window/source/pull.h"
+#include "window/source/stretches.h"
 
 namespace millrace::window {
 
@@ -157,6 +158,7 @@ class PullPlanner {
 
   bool is_slow(PaneSetId id) const { return sets_.at(id).is_slow; }
   bool has(PaneSetId id) const { return sets_.contains(id); }
+  std::vector<PaneSetId> suspended() const;
   Phase phase(PaneSetId id) const { return sets_.at(id).phase; }
   // Whether a reader had better not wait for its finals, or its open panes.
   bool is_behind(PaneSetId id, Timestamp watermark) const;
@@ -210,7 +212,7 @@ class PullPlanner {
     TimeRanges owed;
     ReaderRounds confirmations;
     std::optional<Timestamp> sealable;  // As in SealedStatus.
-    Duration seal_span;                 // The most that one round seals.
+    Stretches stretches{*set};
     std::optional<RoundId> sealing_by;
     Timestamp sealing_through;
     Timestamp seal_target;  // As far as the watermark would have let that round go.
@@ -237,7 +239,7 @@ class PullPlanner {
   Instant refresh_due(const Progress& progress, Lane lane, const Moment& moment) const;
   void start_round(Lane lane, Pull pull, const Moment& moment, Effects& effects);
   Edit absorb_seal(Progress& progress, const Round& round, const Pull::Set& asked, PanesFound found,
-                   Timestamp cutoff, const Moment& moment);
+                   const Pulled& pulled, const Moment& moment);
   static void absorb_changes(Progress& progress, const Round& round, const Pull::Set& asked,
                              ChangesFound found, Edit& edit);
   std::optional<Edit> absorb_refresh(Progress& progress, const Round& round, const Pull::Set& asked,

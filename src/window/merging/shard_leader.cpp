@@ -104,42 +104,45 @@ void ShardLeader::wake() {
   woken_.notify();
 }
 
-void ShardLeader::assign(std::span<const SharedPaneSet> sets, std::map<ViewId, Member> members) {
-  std::map<PaneSetId, SharedSet> before = std::exchange(sets_, {});
-  for (const SharedPaneSet& set : sets) {
-    if (auto known = before.extract(set->id)) {
-      known.mapped()->views.clear();
-      sets_.insert(std::move(known));
-    } else {
-      sets_[set->id] = std::make_shared<Set>(set, restating_, piece_bytes_max_);
-      merger_.add(set);
-    }
-  }
-  for (const auto& [id, set] : before) {
-    set->views.clear();
-    set->restater.stop();
-    rounds_apart_.erase(id);
-    merger_.remove(id);
-  }
-  for (const auto& [id, outlet] : log_set_.outlets()) {
-    if (members_.contains(id) && members.contains(id) &&
-        members.at(id).view->revise_every() < members_.at(id).view->revise_every())
-      outlet->revise_at = {};
-  }
+void ShardLeader::add(const SharedPaneSet& set) {
+  sets_[set->id] = std::make_shared<Set>(set, restating_, piece_bytes_max_);
+  merger_.add(set);
+}
+
+void ShardLeader::remove(PaneSetId id) {
+  sets_.extract(id).mapped()->restater.stop();
+  rounds_apart_.erase(id);
+  merger_.remove(id);
+}
+
+void ShardLeader::assign(const std::map<ViewId, Member>& members) {
+  std::set<PaneSetId> touched;
   for (const auto& [id, member] : members) {
-    const auto old = members_.find(id);
-    if (member.set && old != members_.end() && old->second.set != member.set)
-      sets_.at(*member.set)->restater.doubt(sets_.at(*member.set)->holding);
-  }
-  members_ = std::move(members);
-  for (const auto& [id, member] : members_) {
-    if (member.set) sets_.at(*member.set)->views.push_back(id);
+    const auto old = members_.extract(id);
+    without_set_.erase(id);
+    if (old && old.mapped().set) sets_.at(*touched.insert(*old.mapped().set).first)->views.erase(id);
+    if (!member.view) continue;
+    members_.emplace(id, member);
+    const auto outlet = log_set_.outlets().find(id);
+    if (old && outlet != log_set_.outlets().end() &&
+        member.view->revise_every() < old.mapped().view->revise_every())
+      outlet->second->revise_at = {};
+    if (!member.set) {
+      without_set_.insert(id);
+      continue;
+    }
+    Set& set = *sets_.at(*touched.insert(*member.set).first);
+    set.views.insert(id);
+    if (old && old.mapped().set != member.set) set.restater.doubt(set.holding);
   }
   const std::set<uint32_t> readers = views_of_readers(*context_.catalog.state(), table_);
   const auto is_unprivileged = [&](ViewId id) { return readers.contains(members_.at(id).view->def->id); };
-  for (const auto& [id, set] : sets_)
+  for (const PaneSetId id : touched) {
+    const SharedSet& set = sets_.at(id);
     merger_.set_is_readers(id, std::ranges::any_of(set->views, is_unprivileged));
-  has_new_demand_ = true;
+    note_demand(*set);
+    tasks_.spawn(publish_soon(set));
+  }
   wake();
 }
 
@@ -238,24 +241,28 @@ void ShardLeader::note_demand(const Set& set) {
   merger_.set_demand(set.set->id, demand);
 }
 
-bool ShardLeader::is_unserved(const Member& member) const {
-  return !member.set || merger_.phase(*member.set) == PullPlanner::Phase::kSuspended;
+std::vector<ViewId> ShardLeader::unserved() const {
+  std::vector<ViewId> views(without_set_.begin(), without_set_.end());
+  for (const PaneSetId id : merger_.suspended())
+    std::ranges::copy(sets_.at(id)->views, std::back_inserter(views));
+  return views;
 }
 
 // A view that has no panes is computed where it is followed.
 void ShardLeader::pass_over_unserved() {
   if (clock_->reading().version == 0) return;
-  for (const auto& [id, member] : members_) {
-    const auto outlet = is_unserved(member) ? log_set_.outlets().find(id) : log_set_.outlets().end();
+  for (const ViewId id : unserved()) {
+    const auto outlet = log_set_.outlets().find(id);
     if (outlet != log_set_.outlets().end() &&
-        pass_over(outlet->second->result_log, member.view->windows, marks()))
+        pass_over(outlet->second->result_log, members_.at(id).view->windows, marks()))
       log_set_.announce();
   }
   // So is one that this node cannot run.
-  for (const auto& [id, outlet] : log_set_.outlets()) {
-    const std::optional<Windows> windows =
-        members_.contains(id) ? std::nullopt : context_.views.windows_if_left_out(id);
-    if (windows && pass_over(outlet->result_log, *windows, marks())) log_set_.announce();
+  for (const ViewId id : auto(context_.views.left_out())) {
+    const auto outlet = log_set_.outlets().find(id);
+    if (outlet == log_set_.outlets().end() || members_.contains(id)) continue;
+    const std::optional<Windows> windows = context_.views.windows_if_left_out(id);
+    if (windows && pass_over(outlet->second->result_log, *windows, marks())) log_set_.announce();
   }
 }
 
@@ -263,12 +270,12 @@ void ShardLeader::pass_over_unserved() {
 Task<> ShardLeader::confirm_seals() {
   while (true) {
     const Timestamp seal = marks().seal();
-    const auto waits = [&](const Member& member) {
-      const Windows& windows = member.view->windows;
-      return is_unserved(member) && closed_through(windows, seal) != closed_through(windows, confirmed_seal_);
+    const auto waits = [&](ViewId id) {
+      const Windows& windows = members_.at(id).view->windows;
+      return closed_through(windows, seal) != closed_through(windows, confirmed_seal_);
     };
     const partition::TablePtr table = catalog::find(context_.catalog.state()->tables, table_);
-    if (!table || std::ranges::none_of(std::views::values(members_), waits)) {
+    if (!table || std::ranges::none_of(unserved(), waits)) {
       co_await progressed_.wait();
       continue;
     }
@@ -422,6 +429,7 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
   if (panes.keys.rows > kShardGroupsMax ||
       (kind == Edit::Kind::kSeal && panes.memory_bytes > memory.limit_bytes / 4))
     listener_.on_short_of_memory();
+  if (kind == Edit::Kind::kSeal) foretell_size(set, sealed_through);
   if (set.charge.is_excessive() && !panes.list.empty()) shed(set, kind);
 }
 
@@ -446,6 +454,23 @@ void ShardLeader::note_start(Set& set) {
                set.set->name(), names_of_views({&set.set->id, 1}));
   ++context_.runtime.metrics()["window_pane_sets_suspended_total"];
   listener_.on_short_of_memory();
+  listener_.on_too_long(set.set->id);
+}
+
+// Early, so that its views can move to their new sets while it still serves them.
+void ShardLeader::foretell_size(Set& set, Timestamp newly_sealed_from) const {
+  const auto [shortest, longest] = std::ranges::minmax(set.set->def.windows, {}, &WindowSpec::size);
+  if (set.is_too_long || shortest.size == longest.size) return;
+  size_t bytes = 0;
+  std::optional<TimeRange> time;
+  for (const SharedPane& pane : set.holding.panes->within({newly_sealed_from, set.holding.sealed.end})) {
+    bytes += pane->memory_bytes;
+    widen(time, set.set->between_edges(pane->range.begin));
+  }
+  // A set may have half of the room, and this is a quarter of that.
+  set.is_too_long =
+      time && bytes * (longest.size / (time->end - time->begin)) > context_.memory->room_bytes() / 8;
+  if (set.is_too_long) listener_.on_too_long(set.set->id);
 }
 
 void ShardLeader::shed(Set& set, Edit::Kind kind) {

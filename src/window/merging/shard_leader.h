@@ -18,18 +18,23 @@ struct Member {
 
 class ShardLeader {
  public:
-  // What it tells the replica. Neither is called after stop().
+  // What it tells the replica. None is called after stop().
   struct Listener {
     std::function<void(PaneSetId, PaneCopy)> on_sealed;
     std::function<void()> on_short_of_memory;
+    // The set has windows of several lengths, and will be large once it holds the longest.
+    std::function<void(PaneSetId)> on_too_long;
   };
 
   ShardLeader(const Context& context, partition::TableId table, Shard shard, Listener listener);
   // Ends its work. Requests that are waiting get no answer, and may keep it alive until they notice.
   void stop();
 
-  // A set that is new to it does nothing until it is restored.
-  void assign(std::span<const SharedPaneSet> sets, std::map<ViewId, Member> members);
+  // The set does nothing until it is restored.
+  void add(const SharedPaneSet& set);
+  void remove(PaneSetId id);
+  // The members that have changed, with a null view for one that has gone.
+  void assign(const std::map<ViewId, Member>& members);
   bool is_restoring(PaneSetId id) const {
     return merger_.has(id) && merger_.phase(id) == PullPlanner::Phase::kRestoring;
   }
@@ -66,10 +71,11 @@ class ShardLeader {
     std::vector<PaneId> copied;  // Those that the replica has, in order.
     Publisher publisher;
     Restater restater;
-    std::vector<ViewId> views;
+    std::set<ViewId> views;
     Turns edits;  // For each edit, with the finals that follow from it.
     Turns revisions;
     bool wants_publishing = false;
+    bool is_too_long = false;  // The listener has been told so.
     Charge charge;
   };
 
@@ -83,7 +89,7 @@ class ShardLeader {
   void note_seal();
   void follow_demand();
   void note_demand(const Set& set);
-  bool is_unserved(const Member& member) const;
+  std::vector<ViewId> unserved() const;
   void pass_over_unserved();
   Task<> confirm_seals();
   std::vector<Served> followed(const Set& set) const;
@@ -99,6 +105,7 @@ class ShardLeader {
   Task<> apply_in_turn(Set& set, Edit edit);
   Task<> copy_to_replica(Set& set);
   void note_start(Set& set);
+  void foretell_size(Set& set, Timestamp newly_sealed_from) const;
   void shed(Set& set, Edit::Kind kind);
   void give_up(Set& set, const Error& error);
   bool is_current(const Set& set) const;
@@ -123,6 +130,7 @@ class ShardLeader {
   Restater::Shared restating_;
   std::map<PaneSetId, SharedSet> sets_;
   std::map<ViewId, Member> members_;
+  std::set<ViewId> without_set_;
   KeptPages pages_;
   Suspensions suspensions_;
   bool has_paused_sets_ = false;                            // As the result logs say.

@@ -8,8 +8,8 @@
 namespace millrace::window {
 namespace {
 
-// Views tend to be created many at a time, and each new set reads whole windows of records.
-constexpr Duration kPlanningPause = 200ms;
+// The layout also changes without the catalog, when a family parts its lengths.
+constexpr Duration kLayoutAskedEvery = 5s;
 // Leaders keep sealed panes for much longer than this, so a follower that takes over reads no record again.
 constexpr Duration kCopyEvery = 2s;
 constexpr size_t kCopyBytesMax = size_t{16} << 20;
@@ -21,18 +21,11 @@ constexpr Duration kProbeEvery = 400ms;
 constexpr Duration kIdleProbeEvery = 5s;
 constexpr Duration kParentPanesKeptFor = 2min;
 
-std::vector<ViewId> ids_of(std::span<const SharedView> views) {
-  std::vector<ViewId> ids;
-  for (const SharedView& view : views) ids.push_back(view->id());
-  return ids;
-}
-
-// Null if it cannot run here. A set that is in use has shown that it can.
-SharedPaneSet runnable(const Bytes& def, const std::map<ViewId, Member>& in_use) {
+// Null if it cannot run here.
+SharedPaneSet runnable(const Bytes& def) {
   try {
     auto set = std::make_shared<PaneSet>(from_bytes<PaneSetDef>(def));
-    if (std::ranges::count(std::views::values(in_use), set->id, &Member::set) == 0)
-      std::ignore = CompiledPaneSet(set->def);
+    std::ignore = CompiledPaneSet(set->def);
     return set;
   } catch (const Error& error) {
     spdlog::error("a pane set cannot run, so its views are computed one by one: {}", error.message());
@@ -68,7 +61,6 @@ ShardReplica::ShardReplica(const Context& context, partition::TableId table, Sha
       shard_(shard),
       group_(std::move(group)),
       clock_(context.partitions.clock(table)),
-      planning_(context.runtime, 1),
       catalog_changed_(context.runtime),
       sets_changed_(context.runtime) {
   tasks_.spawn(follow_group());
@@ -88,7 +80,10 @@ void ShardReplica::follow_catalog(uint32_t shard_count) {
   end_shard_leader();
   parent_panes_ = {shard_, std::exchange(sets_, {}), context_.runtime.now() + kParentPanesKeptFor};
   shard_.count = shard_count;
-  for (const auto& [id, set] : parent_panes_->sets) add_set(set->sealed_set.set());
+  for (const auto& [id, set] : parent_panes_->sets) {
+    add_set(set->sealed_set.set());
+    sets_.at(id)->uses = set->uses;
+  }
   if (term_) start_shard_leader();
 }
 
@@ -105,15 +100,21 @@ Task<> ShardReplica::follow_group() {
 void ShardReplica::start_shard_leader() {
   const auto on_sealed = [this](PaneSetId id, PaneCopy copy) { absorb(*sets_.at(id), std::move(copy)); };
   const auto on_short_of_memory = [this] { shard_leader_tasks_.spawn(ask_for_more_shards()); };
-  shard_leader_ = std::make_shared<ShardLeader>(context_, table_, shard_,
-                                                ShardLeader::Listener{on_sealed, on_short_of_memory});
-  assign();
+  const auto on_too_long = [this](PaneSetId id) {
+    if (layout_keeper_) layout_keeper_->part_lengths(id);
+  };
+  if (shard_.index == 0)
+    layout_keeper_ = std::make_shared<LayoutKeeper>(context_, table_, group_, adopted_layout());
+  shard_leader_ = std::make_shared<ShardLeader>(
+      context_, table_, shard_, ShardLeader::Listener{on_sealed, on_short_of_memory, on_too_long});
+  for (const auto& [id, set] : sets_) shard_leader_->add(set->sealed_set.set());
+  shard_leader_->assign(serving_);
   shard_leader_tasks_.spawn(restore_sets());
 }
 
 void ShardReplica::end_shard_leader() {
   shard_leader_tasks_.cancel();
-  unlogged_layout_ = {};
+  if (layout_keeper_) std::exchange(layout_keeper_, nullptr)->stop();
   if (shard_leader_) std::exchange(shard_leader_, nullptr)->stop();
 }
 
@@ -124,122 +125,135 @@ Task<> ShardReplica::ask_for_more_shards() {
   std::ignore = co_await context_.catalog.change(catalog::AddShards{table_, count});
 }
 
-Task<std::optional<Bytes>> ShardReplica::answer(GetLayout request) {
-  const Turns::Turn turn = co_await planning_.take();
-  const std::shared_ptr<ShardLeader> shard_leader = shard_leader_;
-  if (!shard_leader) co_return std::nullopt;
-  const std::shared_ptr<const catalog::State> state = context_.catalog.state();
-  const Layout layout = Layout::parse(unlogged_layout_.empty() ? group_->note() : unlogged_layout_);
-  std::vector<SharedView> views = context_.views.of_table(table_);
-  const bool is_laid_out = !layout.views.empty() && layout.views.back() >= request.newest_view;
-  if (!is_laid_out && state->next_id <= std::to_underlying(request.newest_view))
-    throw Error(sqlstate::kBusy, "the merger has yet to hear of the view");
-  if (state->version < layout.catalog_version || ids_of(views) == layout.views) co_return to_bytes(layout);
-  const Bytes next = co_await offload(context_.runtime, Priority::kRevision,
-                                      [layout, views = std::move(views), version = state->version] {
-                                        return to_bytes(revised(layout, views, version));
-                                      });
-  if (shard_leader_ != shard_leader) co_return std::nullopt;
-  if (std::exchange(unlogged_layout_, next).empty()) shard_leader_tasks_.spawn(log_layout());
-  co_return next;
+Task<std::optional<GetLayout::Answer>> ShardReplica::answer(GetLayout request) {
+  const std::shared_ptr<LayoutKeeper> keeper = layout_keeper_;
+  if (!keeper) co_return std::nullopt;
+  co_return co_await keeper->answer(request);
 }
 
-Task<> ShardReplica::log_layout() {
-  while (!unlogged_layout_.empty()) {
-    const Bytes layout = unlogged_layout_;
-    if (!co_await group_->write_note(layout)) {
-      co_await sleep(context_.runtime, kCopyEvery);
-    } else if (layout.view() == unlogged_layout_.view()) {
-      unlogged_layout_ = {};
-    }
-  }
+Layout ShardReplica::adopted_layout() const {
+  Layout layout = adopted_;
+  for (const auto& [view, set] : laid_out_)
+    layout.sets.try_emplace(set.first, set.second, std::vector<ViewId>(), layout.version)
+        .first->second.views.push_back(view);
+  return layout;
 }
 
 Task<> ShardReplica::follow_layout() {
-  for (std::vector<SharedView> known;;) {
-    std::vector<SharedView> views = context_.views.of_table(table_);
-    if (views == known) {
-      co_await catalog_changed_.wait();
+  CompiledViews::Known known;
+  std::set<ViewId> changed;
+  GetLayout request{table_};
+  for (Instant ask_at;;) {
+    changed.merge(context_.views.take_changes(table_, known));
+    if (changed.empty() && context_.runtime.now() < ask_at) {
+      co_await catalog_changed_.wait_until(ask_at);
       continue;
     }
+    ask_at = context_.runtime.now() + kLayoutAskedEvery;
+    const std::shared_ptr<const catalog::State> state = context_.catalog.state();
+    if (!changed.empty()) request.newest_view = std::max(request.newest_view, *changed.rbegin());
     try {
-      const GetLayout request{table_, views.empty() ? ViewId{} : views.back()->id()};
-      const std::optional<Bytes> layout =
-          views.empty() ? Bytes()
-                        : co_await partition::ask_role(context_.router, table_, partition::shard_group(0),
-                                                       kWaitMax, kAnswerTimeMax, [&] { return request; });
-      if (layout) {
-        const Layout parsed = Layout::parse(*layout);
-        co_await adopt(parsed, views);
+      if (!state->views.has_any_of(table_)) {
+        co_await adopt(std::exchange(changed, {}));
+      } else if (const auto answer =
+                     co_await partition::ask_role(context_.router, table_, partition::shard_group(0),
+                                                  kWaitMax, kAnswerTimeMax, [&] { return request; })) {
+        adopted_ = Layout::parse(answer->changes);
+        if (std::exchange(request.tenure, answer->tenure) != answer->tenure) {
+          for (const auto& [view, set] : std::exchange(laid_out_, {})) changed.insert(view);
+        }
+        request.version = adopted_.version;
+        for (const auto& [id, set] : std::exchange(adopted_.sets, {})) {
+          const Bytes def = Bytes::copy_of(set.def.view());  // Or it would keep the whole answer in memory.
+          for (const ViewId view : set.views) laid_out_[*changed.insert(view).first] = {id, def};
+        }
+        co_await adopt(changed);
         // It may be another program's, which is replaced when the first shard's merger is upgraded.
-        if (std::ranges::includes(parsed.views, ids_of(views))) known = std::move(views);
+        if (adopted_.next_id > 0) changed.clear();
       }
     } catch (const Error& error) {
       spdlog::debug("could not get the table's pane sets: {}", error.message());
     }
-    co_await sleep(context_.runtime, kPlanningPause);
+    if (!changed.empty()) co_await sleep(context_.runtime, kPlanningPause);
   }
 }
 
-Task<> ShardReplica::adopt(Layout layout, std::vector<SharedView> views) {
-  using Plan = std::pair<std::map<ViewId, Member>, std::vector<SharedPaneSet>>;
-  auto [members, sets] = co_await offload(
-      context_.runtime, Priority::kRevision,
-      [layout = std::move(layout), views = std::move(views), before = planned_] {
-        Plan plan;
-        for (const SharedView& view : views) plan.first[view->id()] = {view};
-        for (const Layout::Set& planned : layout.sets) {
-          const auto is_here = [&](ViewId id) { return plan.first.contains(id); };
-          if (std::ranges::none_of(planned.views, is_here)) continue;
-          const SharedPaneSet set = runnable(planned.def, before);
-          if (!set) continue;
-          plan.second.push_back(set);
-          for (const ViewId id : planned.views) {
-            const auto member = plan.first.find(id);
-            const auto known = before.find(id);
-            if (member == plan.first.end()) continue;
-            const bool is_same = known != before.end() && known->second.set == set->id &&
-                                 known->second.view->def->plan == member->second.view->def->plan;
-            member->second.binding =
-                is_same ? known->second.binding : window::bind(member->second.view, *set);
-            if (member->second.binding) member->second.set = set->id;
-          }
-        }
-        return plan;
-      });
-  planned_ = std::move(members);
-  for (SharedPaneSet& set : sets) {
-    if (!sets_.contains(set->id)) add_set(std::move(set));
+// Brings these views to what the catalog and the layout say.
+Task<> ShardReplica::adopt(std::set<ViewId> views) {
+  if (views.empty()) co_return;
+  std::map<ViewId, Member> members;
+  std::map<PaneSetId, std::pair<SharedPaneSet, Bytes>> sets;
+  for (const ViewId id : views) {
+    Member& member = members[id] = {context_.views.find(id)};
+    if (!context_.views.exists(id) && std::to_underlying(id) < context_.catalog.state()->next_id)
+      laid_out_.erase(id);
+    const auto place = laid_out_.find(id);
+    if (!member.view || place == laid_out_.end() || place->second.second.empty()) continue;
+    const auto& [set, def] = place->second;
+    member.set = set;
+    sets.try_emplace(set, sets_.contains(set) ? sets_.at(set)->sealed_set.set() : nullptr, def);
+    const auto known = planned_.find(id);
+    if (known != planned_.end() && known->second.set == set &&
+        known->second.view->def->plan == member.view->def->plan)
+      member.binding = known->second.binding;
   }
-  assign();
+  std::tie(members, sets) =
+      co_await offload(context_.runtime, Priority::kRevision,
+                       [members = std::move(members), sets = std::move(sets)]() mutable {
+                         for (auto& [id, set] : sets) {
+                           if (!set.first) set.first = runnable(set.second);
+                         }
+                         for (auto& [id, member] : members) {
+                           const SharedPaneSet set = member.set ? sets.at(*member.set).first : nullptr;
+                           if (set && !member.binding) member.binding = window::bind(member.view, *set);
+                           if (!member.binding) member.set.reset();
+                         }
+                         return std::pair(std::move(members), std::move(sets));
+                       });
+  for (const auto& [id, member] : members) {
+    if (member.set && !sets_.contains(*member.set)) add_set(sets.at(*member.set).first);
+  }
+  assign(members);
 }
 
 void ShardReplica::add_set(SharedPaneSet set) {
   const PaneSetId id = set->id;
+  if (shard_leader_) shard_leader_->add(set);
   tasks_.spawn(load(sets_[id] = std::make_shared<Set>(context_, shard_, std::move(set))));
 }
 
-void ShardReplica::assign() {
+// Adds to `left` the set that the view had there.
+void ShardReplica::record(std::map<ViewId, Member>& members, ViewId id, const Member& member,
+                          std::set<PaneSetId>& left) {
+  if (member.set) ++sets_.at(*member.set)->uses;
+  if (const auto old = members.extract(id); old && old.mapped().set)
+    --sets_.at(*left.insert(*old.mapped().set).first)->uses;
+  if (member.view) members.emplace(id, member);
+}
+
+// `planned` has the changes, with a null view for one that has gone.
+void ShardReplica::assign(const std::map<ViewId, Member>& planned) {
   const auto through = [&](const Member& member) {
     return sets_.at(*member.set)->sealed_set.reach().through;
   };
-  std::map<ViewId, Member> serving;
-  std::set<PaneSetId> used;
-  for (const auto& [id, planned] : planned_) {
+  std::set<PaneSetId> left;
+  for (const auto& [id, member] : planned) record(planned_, *moving_.insert(id).first, member, left);
+  std::map<ViewId, Member> moved;
+  std::erase_if(moving_, [&](ViewId id) {
+    const Member member = planned_.contains(id) ? planned_.at(id) : Member();
     const auto old = serving_.find(id);
-    const bool stays = old != serving_.end() && old->second.set && planned.set &&
-                       through(planned) < floor_to(through(old->second), kLivePaneMax);
-    const Member& member = serving[id] = stays ? old->second : planned;
-    if (planned.set) used.insert({*planned.set, *member.set});
+    if (old != serving_.end() && old->second.set && member.set &&
+        through(member) < floor_to(through(old->second), kLivePaneMax))
+      return false;
+    record(serving_, id, moved[id] = member, left);
+    return true;
+  });
+  if (shard_leader_) shard_leader_->assign(moved);
+  for (const PaneSetId id : left) {
+    if (sets_.at(id)->uses > 0) continue;
+    sets_.erase(id);
+    if (shard_leader_) shard_leader_->remove(id);
   }
-  serving_ = std::move(serving);
-  std::erase_if(sets_, [&](const auto& set) { return !used.contains(set.first); });
-  if (!shard_leader_) return;
-  std::vector<SharedPaneSet> sets;
-  sets.reserve(sets_.size());
-  for (const auto& [id, set] : sets_) sets.push_back(set->sealed_set.set());
-  shard_leader_->assign(sets, serving_);
-  sets_changed_.notify();
 }
 
 Task<> ShardReplica::tend() {
@@ -251,8 +265,7 @@ Task<> ShardReplica::tend() {
       for (const std::vector<SharedSet> sets(all.begin(), all.end()); co_await copy_from(leader, sets);)
         continue;
     }
-    const auto is_moving = [&](const auto& view) { return view.second.set != serving_.at(view.first).set; };
-    if (std::ranges::any_of(planned_, is_moving)) assign();
+    if (!moving_.empty()) assign({});
     const Instant now = context_.runtime.now();
     for (const auto& [id, set] : sets_) {
       if (set->state == Set::State::kReady && set->shelve_from <= now &&

@@ -5,10 +5,9 @@
 // election.
 #pragma once
 
-#include "partition/host/shard_group.h"
+#include "window/merging/layout_keeper.h"
 #include "window/merging/pane_files.h"
 #include "window/merging/shard_leader.h"
-#include "window/sharing/layout.h"
 
 namespace millrace::window {
 
@@ -31,7 +30,7 @@ class ShardReplica {
     return shard == shard_ ? shard_leader_ : nullptr;
   }
   // Nothing unless this node merges the first shard.
-  Task<std::optional<Bytes>> answer(GetLayout request);
+  Task<std::optional<GetLayout::Answer>> answer(GetLayout request);
   CopyPanes::Reply answer(const CopyPanes& request) const;
   void add_pane_files_directories(std::set<std::string>& directories) const;
 
@@ -46,6 +45,7 @@ class ShardReplica {
     State state = State::kLoading;
     Reach shelved;
     Instant shelve_from;
+    int uses = 0;  // In planned_ and serving_.
     Charge charge;
   };
 
@@ -62,11 +62,12 @@ class ShardReplica {
   void start_shard_leader();
   void end_shard_leader();
 
-  Task<> log_layout();
+  Layout adopted_layout() const;
   Task<> follow_layout();
-  Task<> adopt(Layout layout, std::vector<SharedView> views);
+  Task<> adopt(std::set<ViewId> views);
   void add_set(SharedPaneSet set);
-  void assign();
+  void record(std::map<ViewId, Member>& members, ViewId id, const Member& member, std::set<PaneSetId>& left);
+  void assign(const std::map<ViewId, Member>& planned);
 
   Task<> tend();
   Task<> watch_gatherers();
@@ -87,14 +88,16 @@ class ShardReplica {
   std::shared_ptr<partition::ClockFollower> clock_;
 
   std::map<PaneSetId, SharedSet> sets_;
+  Layout adopted_;  // Without its sets, which the next has by view.
+  std::map<ViewId, std::pair<PaneSetId, Bytes>> laid_out_;
   std::map<ViewId, Member> planned_;  // As the layout has it.
   std::map<ViewId, Member> serving_;  // A view stays with its old set until the new one has caught up.
+  std::set<ViewId> moving_;           // Those that do.
   std::optional<ParentPanes> parent_panes_;
 
   std::optional<consensus::Term> term_;
   std::shared_ptr<ShardLeader> shard_leader_;
-  Bytes unlogged_layout_;  // Of this shard leader. A full log takes none, and views must go on.
-  Turns planning_;
+  std::shared_ptr<LayoutKeeper> layout_keeper_;  // With that of the first shard.
   Signal catalog_changed_;
   Signal sets_changed_;
   TaskScope shard_leader_tasks_;

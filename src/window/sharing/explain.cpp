@@ -36,9 +36,10 @@ std::vector<std::string> explain_sharing(const SharedView& view, std::span<const
                                          const Schema& table) {
   if (view->depends_on_window)
     return {"Pane set: none; each window is scanned anew, since records are tested against its bounds"};
-  const std::vector<SharedPaneSet> sets = share(family);
-  const PaneSet& set = **std::ranges::find_if(
-      sets, [&](const SharedPaneSet& set) { return window::bind(view, *set) != nullptr; });
+  const std::vector<Sharers> groups = share({family.begin(), family.end()}, Lengths::kTogether);
+  const SharedPaneSet planned = set_for(*std::ranges::find_if(
+      groups, [&](const Sharers& sharers) { return std::ranges::count(sharers, view) > 0; }));
+  const PaneSet& set = *planned;
   const PaneSetDef& def = set.def;
 
   std::vector<std::string> names;

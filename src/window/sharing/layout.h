@@ -10,25 +10,29 @@
 
 namespace millrace::window {
 
+// It may also be just a part: the sets that have changed since some version.
 struct Layout {
   struct Set {
-    Bytes def;  // A PaneSetDef.
+    Bytes def;  // A PaneSetDef. Empty if its views are to do without.
     std::vector<ViewId> views;
+    uint64_t version = 0;  // Of the layout in which it last changed.
   };
 
   // An empty one unless `bytes` has one of this program's format and time zones.
   static Layout parse(const Bytes& bytes);
 
+  Layout changes_after(uint64_t known_version) const;
+  // Makes the next version. A set without views goes, and so do the largest definitions if all would not fit
+  // into a log entry.
+  void revise(std::map<PaneSetId, Set> changed);
+
   uint32_t format = kPaneFormat;
   uint64_t zone_rules = format::zone_rules_id();
-  uint64_t catalog_version = 0;
-  std::vector<ViewId> views;  // All that the catalog then had, also those without panes, in order.
-  std::vector<Set> sets;
+  uint64_t version = 0;
+  // It has all the views with lower ids, but for those that have no panes.
+  uint32_t next_id = 0;
+  std::set<FamilyId> with_lengths_apart;
+  std::map<PaneSetId, Set> sets;
 };
-
-// A pane set never changes. A new view that none can serve gets a new one, planned for its whole family, to
-// which the others move too. A set that serves no view is dropped, and views for which none can be made, or
-// fitted into a log entry, have none. Not for the event loop.
-Layout revised(const Layout& layout, std::span<const SharedView> views, uint64_t catalog_version);
 
 }  // namespace millrace::window

@@ -5,8 +5,17 @@
 
 namespace millrace::window {
 
-// Pane sets that between them serve `views`, which are of one family.
-std::vector<SharedPaneSet> share(std::span<const SharedView> views);
+using Sharers = std::vector<SharedView>;
+
+// A set keeps all its views' groups for as long as its longest window. Keeping lengths apart saves that
+// memory, but has more sets read each record.
+enum class Lengths : uint8_t { kTogether, kApart };
+
+// Divides views of one family into those that should share a set.
+std::vector<Sharers> share(Sharers views, Lengths lengths);
+SharedPaneSet set_for(std::span<const SharedView> views);
+// What its filter tests. Views that agree on that are the likeliest to share.
+std::set<expr::Expr> operands_of(const View& view);
 
 // The pane set that serves just this view.
 SharedPaneSet unshared(const SharedView& view);

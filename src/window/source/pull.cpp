@@ -119,6 +119,7 @@ class Collector {
 
   void add(PullPanes::Reply& reply) {
     pulled_.missing = without(pulled_.missing, reply.served);
+    pulled_.partitions += reply.served.size();
     pulled_.cutoff = std::max(pulled_.cutoff, reply.cutoff);
     pulled_.is_consistent &= reply.is_consistent;
     for (size_t i = 0; i < reply.sets.size(); ++i) pulled_.sets.at(i).add(std::move(reply.sets[i]));

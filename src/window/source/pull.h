@@ -26,6 +26,7 @@ struct Pulled {
   std::vector<partition::PartitionId> missing;  // In order.
   Timestamp cutoff = kBeginningOfTime;          // See PullPanes.
   bool is_consistent = true;
+  size_t partitions = 0;  // That have answered.
 };
 
 // Counts each of `partitions` once, and asks again for just those that are missing until `patience` is over.

@@ -1,7 +1,7 @@
 // Views and pane sets that cannot run, beside ones that can.
 #include "format/zone_rules.h"
 #include "window/definition/demands.h"
-#include "window/sharing/layout.h"
+#include "window/sharing/layout_planner.h"
 #include "window/sharing/sharing.h"
 #include "window/source/protocol.h"
 #include "window/tests/cluster.h"
@@ -49,19 +49,19 @@ TEST_F(Containment, AStoredViewWithABadPatternFailsAlone) {
 TEST_F(Containment, LargePaneSetsLeaveRoomInTheLayoutForSmallOnes) {
   form();
   const ModelView model{.window = {10s, 10s}};
-  std::vector<SharedView> views;
+  std::map<ViewId, SharedView> views;
   for (const size_t mebibytes : {22, 23, 24, 0}) {
     ViewPlan plan = model.plan();
     plan.keys.push_back(compare("tariff", "=", std::string(mebibytes << 20, 'x')));
     catalog::ViewDef def = model.def("v", table->id);
     def.id = 100 + views.size();
     def.plan = to_bytes(plan);
-    views.push_back(compile(std::make_shared<catalog::ViewDef>(def), *table));
+    views[ViewId{def.id}] = compile(std::make_shared<catalog::ViewDef>(def), *table);
   }
-  const Layout layout = revised({}, views, 1);
+  Layout layout;
+  layout.revise(LayoutPlanner(layout).revise({views}));
   EXPECT_LT(to_bytes(layout).size(), size_t{64} << 20);
-  EXPECT_THAT(layout.sets,
-              testing::Contains(testing::Field(&Layout::Set::views, std::vector{views.back()->id()})));
+  EXPECT_FALSE(layout.sets.at(unshared(views.rbegin()->second)->id).def.empty());
 }
 
 TEST_F(Containment, AStoredViewWithABadZoneInAnArgumentFailsAlone) {
@@ -103,10 +103,10 @@ TEST_F(Containment, ALeaderRefusesJustTheSetThatGoesByOtherRulesForZones) {
 }
 
 TEST(Layouts, OneThatWasPlannedWithOtherRulesForZonesIsPlannedAgain) {
-  Layout layout{.catalog_version = 7};
-  EXPECT_EQ(Layout::parse(to_bytes(layout)).catalog_version, 7);
+  Layout layout{.version = 7};
+  EXPECT_EQ(Layout::parse(to_bytes(layout)).version, 7);
   layout.zone_rules += 2;
-  EXPECT_EQ(Layout::parse(to_bytes(layout)).catalog_version, 0);
+  EXPECT_EQ(Layout::parse(to_bytes(layout)).version, 0);
 }
 
 }  // namespace

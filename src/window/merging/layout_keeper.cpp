@@ -1,0 +1,81 @@
+#include "window/merging/layout_keeper.h"
+
+namespace millrace::window {
+namespace {
+
+// The log takes a layout whole, and is needed only if all replicas restart. So a large one is logged seldom.
+constexpr size_t kLoggedBytesPerSecond = 64 << 10;
+constexpr Duration kLoggingPauseMax = 30s;
+constexpr Duration kRetryDelay = 2s;
+
+}  // namespace
+
+LayoutKeeper::LayoutKeeper(const Context& context, partition::TableId table,
+                           std::shared_ptr<partition::ShardGroup> group, Layout adopted)
+    : context_(context),
+      table_(table),
+      group_(std::move(group)),
+      tenure_(context.runtime.random() | 1),
+      layout_(Layout::parse(group_->note())),
+      logged_version_(layout_.version),
+      planned_(context.runtime) {
+  if (adopted.version > layout_.version) layout_ = std::move(adopted);
+  planner_ = std::make_shared<LayoutPlanner>(layout_);
+}
+
+void LayoutKeeper::stop() {
+  is_stopped_ = true;
+  planning_.cancel();
+  logging_.cancel();
+  planned_.notify();
+}
+
+Task<std::optional<GetLayout::Answer>> LayoutKeeper::answer(GetLayout request) {
+  // A catalog that is behind the layout would take its newest views for dropped ones.
+  if (const uint32_t next_id = context_.catalog.state()->next_id;
+      next_id >= layout_.next_id && planning_.size() == 0) {
+    changed_.merge(context_.views.take_changes(table_, known_));
+    if (changed_.empty() && too_long_.empty()) {
+      layout_.next_id = next_id;
+    } else {
+      planning_.spawn(plan());
+    }
+  }
+  if (planning_.size() > 0) co_await planned_.wait();
+  if (is_stopped_) co_return std::nullopt;
+  if (layout_.next_id <= std::to_underlying(request.newest_view))
+    throw Error(sqlstate::kBusy, "the merger has yet to hear of the view");
+  co_return GetLayout::Answer{
+      tenure_, to_bytes(layout_.changes_after(request.tenure == tenure_ ? request.version : 0))};
+}
+
+Task<> LayoutKeeper::plan() {
+  co_await sleep(context_.runtime,
+                 std::max<Duration>(planned_at_ + kPlanningPause - context_.runtime.now(), 0s));
+  const uint32_t next_id = context_.catalog.state()->next_id;
+  changed_.merge(context_.views.take_changes(table_, known_));
+  LayoutPlanner::Changes changes{.too_long = std::exchange(too_long_, {})};
+  for (const ViewId id : std::exchange(changed_, {})) changes.views[id] = context_.views.find(id);
+  layout_.revise(co_await offload(
+      context_.runtime, Priority::kRevision,
+      [planner = planner_, changes = std::move(changes)] { return planner->revise(changes); }));
+  layout_.next_id = next_id;
+  layout_.with_lengths_apart = planner_->with_lengths_apart();
+  planned_at_ = context_.runtime.now();
+  if (logging_.size() == 0) logging_.spawn(log());
+  planned_.notify();
+}
+
+// A full log takes none, and views must go on.
+Task<> LayoutKeeper::log() {
+  while (logged_version_ < layout_.version) {
+    const uint64_t version = layout_.version;
+    const Bytes note = to_bytes(layout_);
+    if (co_await group_->write_note(note)) logged_version_ = version;
+    const Duration pause =
+        std::min<Duration>(Duration(1s) * note.size() / kLoggedBytesPerSecond, kLoggingPauseMax);
+    co_await sleep(context_.runtime, logged_version_ == version ? pause : kRetryDelay);
+  }
+}
+
+}  // namespace millrace::window

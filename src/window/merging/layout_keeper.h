@@ -1,0 +1,48 @@
+// What the merger of a table's first shard does for the layout: it plans it, logs it, and tells all replicas.
+#pragma once
+
+#include "partition/host/shard_group.h"
+#include "window/definition/context.h"
+#include "window/merging/protocol.h"
+#include "window/sharing/layout_planner.h"
+
+namespace millrace::window {
+
+// Views tend to be created many at a time, and each new set reads whole windows of records.
+inline constexpr Duration kPlanningPause = 200ms;
+
+// Requests keep it alive while they run, even after stop().
+class LayoutKeeper {
+ public:
+  // It goes on from `adopted`, which this replica has been going by, or else from the one in the log.
+  LayoutKeeper(const Context& context, partition::TableId table, std::shared_ptr<partition::ShardGroup> group,
+               Layout adopted);
+  void stop();
+
+  // For a set whose long windows would make its short ones' groups take too much memory.
+  void part_lengths(PaneSetId set) { too_long_.insert(set); }
+  // Nothing if it has stopped.
+  Task<std::optional<GetLayout::Answer>> answer(GetLayout request);
+
+ private:
+  Task<> plan();
+  Task<> log();
+
+  const Context& context_;
+  partition::TableId table_;
+  std::shared_ptr<partition::ShardGroup> group_;
+  uint64_t tenure_;
+  Layout layout_;
+  uint64_t logged_version_ = 0;
+  std::shared_ptr<LayoutPlanner> planner_;
+  CompiledViews::Known known_;
+  std::set<ViewId> changed_;
+  std::set<PaneSetId> too_long_;
+  bool is_stopped_ = false;
+  Instant planned_at_;
+  Signal planned_;
+  TaskScope planning_;
+  TaskScope logging_;
+};
+
+}  // namespace millrace::window

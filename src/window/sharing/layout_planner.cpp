@@ -1,0 +1,137 @@
+#include "window/sharing/layout_planner.h"
+
+#include <spdlog/spdlog.h>
+
+namespace millrace::window {
+namespace {
+
+// New views are planned with those of this many of their family's newest sets, and of the newest that tests
+// the same operands.
+constexpr size_t kNewestSetsReopened = 8;
+// Every replica binds all the views of a set that is replaced, so one with more is left as it is.
+constexpr size_t kReopenedViewsMax = 1024;
+
+}  // namespace
+
+std::map<PaneSetId, Layout::Set> LayoutPlanner::revise(const Changes& changes) {
+  inherit(changes.views);
+  std::map<FamilyId, Sharers> added;
+  for (const auto& [id, view] : changes.views) {
+    if (!view) {
+      remove(id);
+    } else if (!view->depends_on_window && !set_of_.contains(id)) {
+      added[view->family].push_back(view);
+    }
+  }
+  std::set<FamilyId> parted;
+  for (const PaneSetId set : changes.too_long) {
+    if (!groups_.contains(set)) continue;
+    const FamilyId family = groups_.at(set).views.begin()->second->family;
+    if (with_lengths_apart_.insert(family).second) added.try_emplace(*parted.insert(family).first);
+  }
+  for (const auto& [family, views] : added) {
+    try {
+      std::erase_if(families_[family].sets, [&](PaneSetId set) { return !groups_.contains(set); });
+      if (parted.contains(family)) part_lengths(family);
+      place(family, views);
+    } catch (const Error& error) {
+      spdlog::error("no pane set can be planned for some views: {}", error.message());
+    }
+  }
+
+  std::map<PaneSetId, Layout::Set> sets;
+  for (const PaneSetId id : std::exchange(changed_, {})) {
+    Layout::Set& set = sets[id];
+    if (!groups_.contains(id)) continue;
+    set.def = groups_.at(id).set->encoded;
+    std::ranges::copy(std::views::keys(groups_.at(id).views), std::back_inserter(set.views));
+  }
+  return sets;
+}
+
+void LayoutPlanner::inherit(const std::map<ViewId, SharedView>& views) {
+  for (const auto& [id, old] : std::exchange(inherited_, {})) {
+    changed_.insert(id);
+    if (old.def.empty()) continue;
+    try {
+      const auto set = std::make_shared<PaneSet>(from_bytes<PaneSetDef>(old.def));
+      for (const ViewId view : old.views) {
+        if (views.contains(view) && views.at(view)) move(views.at(view), set);
+      }
+    } catch (const Error& error) {
+      spdlog::warn("a pane set is planned again, since it cannot run here: {}", error.message());
+    }
+  }
+}
+
+void LayoutPlanner::place(FamilyId id, const Sharers& views) {
+  const Family& family = families_.at(id);
+  Sharers unserved;
+  for (const SharedView& view : views) {
+    const auto serving = std::ranges::find_if(
+        family.sets, [&](PaneSetId set) { return window::bind(view, *groups_.at(set).set) != nullptr; });
+    serving == family.sets.end() ? unserved.push_back(view) : move(view, groups_.at(*serving).set);
+  }
+  if (unserved.empty()) return;
+  Sharers all = neighbours_of(family, unserved);
+  all.insert(all.end(), unserved.begin(), unserved.end());
+  const auto is_unserved = [&](const SharedView& view) { return !set_of_.contains(view->id()); };
+  for (const Sharers& sharers :
+       share(std::move(all), with_lengths_apart_.contains(id) ? Lengths::kApart : Lengths::kTogether)) {
+    if (std::ranges::any_of(sharers, is_unserved)) move_together(sharers);
+  }
+}
+
+Sharers LayoutPlanner::neighbours_of(const Family& family, const Sharers& views) const {
+  const auto newest = std::span(family.sets).last(std::min(family.sets.size(), kNewestSetsReopened));
+  std::set<PaneSetId> sets(newest.begin(), newest.end());
+  for (const SharedView& view : views) {
+    if (const auto alike = family.newest_by_operands.find(operands_of(*view));
+        alike != family.newest_by_operands.end())
+      sets.insert(alike->second);
+  }
+  Sharers neighbours;
+  for (const PaneSetId set : sets) {
+    if (const auto group = groups_.find(set);
+        group != groups_.end() && group->second.views.size() <= kReopenedViewsMax)
+      std::ranges::copy(std::views::values(group->second.views), std::back_inserter(neighbours));
+  }
+  return neighbours;
+}
+
+void LayoutPlanner::part_lengths(FamilyId id) {
+  Sharers all;
+  for (const PaneSetId set : families_.at(id).sets)
+    std::ranges::copy(std::views::values(groups_.at(set).views), std::back_inserter(all));
+  for (const Sharers& sharers : share(std::move(all), Lengths::kApart)) move_together(sharers);
+}
+
+void LayoutPlanner::move_together(const Sharers& views) {
+  const SharedPaneSet set = set_for(views);
+  for (const SharedView& view : views) move(view, set);
+}
+
+void LayoutPlanner::move(const SharedView& view, const SharedPaneSet& set) {
+  remove(view->id());
+  Family& family = families_[view->family];
+  const auto [group, is_new] = groups_.try_emplace(set->id, set);
+  if (is_new) {
+    std::erase(family.sets, set->id);
+    family.sets.push_back(set->id);
+  }
+  family.newest_by_operands[operands_of(*view)] = set->id;
+  group->second.views[view->id()] = view;
+  set_of_[view->id()] = set->id;
+  changed_.insert(set->id);
+}
+
+void LayoutPlanner::remove(ViewId view) {
+  const auto place = set_of_.extract(view);
+  if (!place) return;
+  const auto group = groups_.find(place.mapped());
+  group->second.views.erase(view);
+  if (group->second.views.empty()) groups_.erase(group);
+  changed_.insert(place.mapped());
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,56 @@
+// Revises a layout as views come and go, at a cost that does not grow with their number.
+//
+// A pane set never changes. A new view that none can serve is planned together with the views of a few sets
+// of its family. It gets a new set, to which those move that it serves too.
+#pragma once
+
+#include "window/sharing/layout.h"
+#include "window/sharing/sharing.h"
+
+namespace millrace::window {
+
+// Use it on one thread at a time, and not on the event loop.
+class LayoutPlanner {
+ public:
+  struct Changes {
+    std::map<ViewId, SharedView> views;  // Null for one that has gone.
+    std::set<PaneSetId> too_long;        // Their families keep lengths apart from now on.
+  };
+
+  // It knows no view yet. Those of the first revise() keep the sets that `layout` gives them.
+  explicit LayoutPlanner(const Layout& layout)
+      : inherited_(layout.sets), with_lengths_apart_(layout.with_lengths_apart) {}
+
+  // For Layout::revise().
+  std::map<PaneSetId, Layout::Set> revise(const Changes& changes);
+  const std::set<FamilyId>& with_lengths_apart() const { return with_lengths_apart_; }
+
+ private:
+  struct Group {
+    SharedPaneSet set;
+    std::map<ViewId, SharedView> views;
+  };
+
+  // The lists may name sets that have gone.
+  struct Family {
+    std::vector<PaneSetId> sets;  // Oldest first.
+    std::map<std::set<expr::Expr>, PaneSetId> newest_by_operands;
+  };
+
+  void inherit(const std::map<ViewId, SharedView>& views);
+  void place(FamilyId id, const Sharers& views);
+  Sharers neighbours_of(const Family& family, const Sharers& views) const;
+  void part_lengths(FamilyId id);
+  void move_together(const Sharers& views);
+  void move(const SharedView& view, const SharedPaneSet& set);
+  void remove(ViewId view);
+
+  std::map<PaneSetId, Layout::Set> inherited_;
+  std::set<FamilyId> with_lengths_apart_;
+  std::map<PaneSetId, Group> groups_;
+  std::map<ViewId, PaneSetId> set_of_;
+  std::map<FamilyId, Family> families_;
+  std::set<PaneSetId> changed_;
+};
+
+}  // namespace millrace::window
