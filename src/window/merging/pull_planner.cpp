@@ -101,6 +101,16 @@ bool is_warm(const PaneSet& set, Timestamp sealed_through, Timestamp watermark) 
   return sealed_through >= sealable(set, watermark) - kLookBack;
 }
 
+Timestamp PullPlanner::Progress::sealable_under(Timestamp watermark) const {
+  if (watermark == kBeginningOfTime) return watermark;
+  if (!around_watermark.contains(watermark)) {
+    around_watermark = {
+        window::sealable(*set, watermark),
+        std::min(set->between_edges(watermark).end, floor_to(watermark, kLivePaneMax) + kLivePaneMax)};
+  }
+  return around_watermark.begin;
+}
+
 void PullPlanner::add(SharedPaneSet set) {
   const PaneSetId id = set->id;
   sets_.emplace(id, Progress{.set = std::move(set)});
@@ -196,7 +206,7 @@ Edit PullPlanner::shed(PaneSetId id, Edit::Kind kind, Instant now) {
 bool PullPlanner::is_behind(PaneSetId id, Timestamp watermark) const {
   const Progress& progress = sets_.at(id);
   return progress.phase == Phase::kSuspended ||
-         progress.sealed_through < sealable(*progress.set, watermark) - kLagMax;
+         progress.sealed_through < progress.sealable_under(watermark) - kLagMax;
 }
 
 bool PullPlanner::ReaderRounds::begin(RoundId round) {
@@ -272,8 +282,10 @@ void PullPlanner::keep_up_with_clock(Progress& progress, const Moment& moment, E
     if (is_void) start_from(kBeginningOfTime);
     return;
   }
-  if (progress.phase == Phase::kCatchingUp && progress.sealed_through >= sealable(set, marks.seal()))
+  if (progress.phase == Phase::kCatchingUp &&
+      progress.sealed_through >= progress.sealable_under(marks.seal()))
     progress.phase = Phase::kCaughtUp;
+  if (!is_new && !is_void && marks.seal() <= progress.sealed_through + kLeapMin) return;
   const Timestamp from = start_for(set, marks.seal(), is_new ? kEndOfTime : progress.demand.finals_after);
   if (is_new || from > progress.sealed_through + kLeapMin) {
     start_from(from);
@@ -308,7 +320,7 @@ void PullPlanner::start_seal(Lane lane, std::span<Progress* const> sets, const M
 void PullPlanner::add_to_seal(Progress& progress, const partition::ClockState& marks, Pull& pull) const {
   const PaneSet& set = *progress.set;
   const Timestamp from = progress.sealed_through;
-  const Timestamp target = std::max(from, sealable(set, marks.seal()));
+  const Timestamp target = std::max(from, progress.sealable_under(marks.seal()));
   const ChangesHeld& changes = progress.changes;
   if (target == from && changes.restated == marks.restatements_done() && changes.stale.empty() &&
       !progress.confirmations.is_wanted)

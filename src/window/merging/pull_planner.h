@@ -191,8 +191,11 @@ class PullPlanner {
   struct Progress {
     // Where the open panes begin that refreshes may change.
     Timestamp frontier() const { return sealing_by ? sealing_through : sealed_through; }
+    // As sealable(). Every step asks, and the watermark has mostly not moved past an edge.
+    Timestamp sealable_under(Timestamp watermark) const;
 
     SharedPaneSet set;
+    mutable TimeRange around_watermark{kEndOfTime, kEndOfTime};  // For which that is its beginning.
     Phase phase = Phase::kRestoring;
     Instant suspended_until;
     Instant paused_until;

@@ -17,6 +17,9 @@ constexpr size_t kCopyBytesMax = size_t{16} << 20;
 constexpr Duration kShelvingPause = 5s;
 // Restatements may never cease.
 constexpr Duration kRestatedShelvingPause = 30s;
+// Each save takes several syncs however small it is, so the pause is at least this for each of the table's
+// sets.
+constexpr Duration kShelvingPausePerSet = 100ms;
 constexpr Duration kProbeEvery = 400ms;
 constexpr Duration kIdleProbeEvery = 5s;
 constexpr Duration kParentPanesKeptFor = 2min;
@@ -331,7 +334,7 @@ Task<> ShardReplica::shelve(SharedSet set) {
     pause = 1min;
   }
   set->state = Set::State::kReady;
-  set->shelve_from = context_.runtime.now() + pause;
+  set->shelve_from = context_.runtime.now() + std::max(pause, kShelvingPausePerSet * std::ssize(sets_));
 }
 
 void ShardReplica::add_pane_files_directories(std::set<std::string>& directories) const {

@@ -257,6 +257,7 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
 
   co_await update(request, lacking, reading);
 
+  const ChangePositions positions = positions_of(reading.views);
   std::vector<PanesFound> all(sets.size());
   std::vector<std::vector<SealedAt>> sealed(sets.size());
   for (size_t set = 0; set < sets.size(); ++set) {
@@ -283,7 +284,7 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
       }
       all[set].add(has_range ? panes.answer(wanted, terms.shard.index) : PanesFound{.is_too_much = true});
     }
-    all[set].changes.positions = positions_of(reading.views);
+    all[set].changes.positions = positions;
     if (!chosen[set].empty()) all[set].processor_time = chosen[set][0]->cost->take_unreported();
   }
   if (terms.purpose == Purpose::kSeal) co_await add_deltas(request, sets, reading, sealed, all);

@@ -1,6 +1,8 @@
 // What nodes ask of the partitions' leaders, and of the gatherers that ask them in a large cluster.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+
 #include "window/definition/context.h"
 #include "window/definition/shard.h"
 #include "window/panes/pane_store.h"
@@ -23,8 +25,9 @@ struct ChangePosition {
   auto operator<=>(const ChangePosition&) const = default;
 };
 
-// A merger's leave out the partitions that had had no change.
-using ChangePositions = std::map<partition::PartitionId, ChangePosition>;
+// A merger's leave out the partitions that had had no change. It is flat, since each set copies it several
+// times in a round.
+using ChangePositions = boost::container::flat_map<partition::PartitionId, ChangePosition>;
 
 inline ChangePosition position_of(const partition::Snapshot& view) {
   return {view.header.change_count, view.header.restated};

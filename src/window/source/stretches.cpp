@@ -45,10 +45,6 @@ TimeRange Stretches::first_of(TimeRange range) const {
                                           : TimeRange{range.begin, floor_to(range.begin + span_, span_)};
 }
 
-TimeRange Stretches::last_of(TimeRange range) const {
-  return range.end - span_ <= range.begin ? range : TimeRange{floor_to(range.end - 1us, span_), range.end};
-}
-
 void Stretches::note_reply(TimeRange stretch, const PanesFound& found, size_t partitions) {
   if (replies_to_wait_ > 0 && --replies_to_wait_ > 0) return;
   double records = 0;

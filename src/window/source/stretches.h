@@ -12,10 +12,9 @@ class Stretches {
  public:
   explicit Stretches(const PaneSet& set);
 
-  // The part of `range` to pull next, from its beginning or from its end.
+  // The part of `range` to pull next.
   TimeRange first_of(TimeRange range) const;
-  TimeRange last_of(TimeRange range) const;
-  // The most that those give now.
+  // The most that that gives now.
   Duration span() const { return span_; }
 
   // `found` is the reply for `stretch`, from so many partitions.

@@ -9,6 +9,7 @@
 #include "window/definition/turns.h"
 #include "window/service.h"
 #include "window/subscribe/baselines.h"
+#include "window/subscribe/pacer.h"
 
 namespace millrace::window {
 
@@ -53,6 +54,7 @@ class Backlog {
   enum class Lane : uint8_t { kFinals, kChanges };
 
   Turns& history_turns(Lane lane) { return lane == Lane::kFinals ? turns_ : change_turns_; }
+  Pacer& pacer() { return pacer_; }
   Baselines& baselines() { return baselines_; }
   // For events that cannot wait on disk: a turn that comes once there is room, or it is time to try the disk
   // again.
@@ -86,6 +88,7 @@ class Backlog {
   std::list<std::function<void()>> kept_;
   MemoryCharge kept_charge_;
   Baselines baselines_;
+  Pacer pacer_{runtime_};
   TaskScope tasks_;
 };
 

@@ -46,7 +46,7 @@ Task<> ChangeFollower::follow_next() {
     } else {
       co_await channel_.restated().wait_until(next_due());
     }
-    co_return;
+    co_return co_await outbox_.backlog().pacer().wait(Pacer::For::kNotices);
   }
   if (!restatement) restatement = {.number = followed(), .place = place_};
   while (sender_.cursor().through < restatement->finals_through) co_await sender_.advanced().wait();

@@ -45,6 +45,7 @@ std::string Subscriber::cursor_suffix(const Event& event) const {
 Task<> Subscriber::report_progress(Signal& heartbeat) {
   while (true) {
     co_await heartbeat.wait();
+    co_await outbox_.backlog().pacer().wait(Pacer::For::kNotices);
     // All or none, since there may be more views than the outbox has room for.
     const bool has_room = outbox_.has_room();
     for (auto& [id, view] : views_) {

@@ -61,6 +61,7 @@ Task<> ViewSubscription::run() {
         } else if (!co_await step()) {
           if (reported_through_ < sender_.cursor().through) report_progress();
           co_await channel_->changed().wait();
+          co_await outbox_.backlog().pacer().wait(Pacer::For::kResults);
         }
       }
     } catch (const Error& error) {

@@ -3,6 +3,7 @@
 #include "window/overload/need.h"
 #include "window/overload/triage.h"
 #include "window/sharing/sharing.h"
+#include "window/subscribe/pacer.h"
 #include "window/tests/cluster.h"
 
 namespace millrace::window {
@@ -118,6 +119,28 @@ TEST(PaceMeter, CountsOnlyWhatCannotBeSlowed) {
   EXPECT_EQ(records_at(1s), 1000);
   EXPECT_EQ(records_at(20s), 100);
   EXPECT_EQ(records_at(0s), 0);
+}
+
+using Crowds = ClusterTest;
+
+TEST_F(Crowds, OfSubscribersLetOthersUseTheLoopAndResultsGoFirst) {
+  form();
+  Runtime& runtime = router->runtime();
+  Pacer pacer(runtime);
+  std::vector<Pacer::For> served;
+  const auto subscriber = [&](Pacer::For what) -> Task<> {
+    co_await pacer.wait(what);
+    served.push_back(what);
+  };
+  TaskScope tasks;
+  for (int i = 0; i < 2000; ++i)
+    tasks.spawn(subscriber(i < 1000 ? Pacer::For::kNotices : Pacer::For::kResults));
+  size_t before_timer = 0;
+  const Timer timer = runtime.after(0s, [&] { before_timer = served.size(); });
+  world->run_for(1s);
+  EXPECT_LT(before_timer, 100);
+  ASSERT_EQ(served.size(), 2000);
+  EXPECT_EQ(std::count(served.begin(), served.begin() + 1300, Pacer::For::kResults), 1000);
 }
 
 class SuspendedViews : public ClusterTest {
