@@ -144,7 +144,7 @@ def test_a_small_long_view_makes_no_large_one_keep_its_panes_as_long(make_cluste
     node = cluster[0]
     create_table(node)
     node.sql("ALTER TABLE t ADD COLUMN feeder int")
-    for name, size, last in [("all_feeders", "20 seconds", 1000000), ("few_feeders", f"{minutes} minutes", 10)]:
+    for name, size, last in [("all_feeders", "20 seconds", 10**6), ("few_feeders", f"{minutes} minutes", 10)]:
         node.sql(f"""CREATE MATERIALIZED VIEW {name} AS SELECT window_end, feeder, count(*), sum(id)
                      FROM HOP(t, ts, '10 seconds', '{size}') WHERE feeder <= {last} GROUP BY 1, 2""")
     sets = """SELECT count(*), count(DISTINCT pane_set) FROM millrace.views

@@ -85,7 +85,7 @@ void Told::take(const Event& event, size_t key_count) {
     for (const std::string& line : lines_of(part.removed)) {
       // One that got a closed window whole may have got it without the row already.
       const bool was_there = window.rows.erase(key_of(line, key_count)) > 0;
-      EXPECT_TRUE(was_there);
+      EXPECT_TRUE(was_there || is_closed(event.status));
     }
     for (const std::string& line : lines_of(part.rows)) window.rows[key_of(line, key_count)] = line;
   }
