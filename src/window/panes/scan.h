@@ -29,6 +29,8 @@ class Scan {
 
   // Adds a partition's records that were logged after `position`. Zero is before every record.
   void read(const lsm::Snapshot& records, uint64_t position);
+  const lsm::ScanSpec& spec() const { return spec_; }
+  void read(std::unique_ptr<lsm::Cursor> cursor) { cursors_.push_back(std::move(cursor)); }
   void read(std::shared_ptr<const LoggedRows> rows) {
     cursors_.push_back(scan(std::move(rows), spec_, event_time_));
   }

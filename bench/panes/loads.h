@@ -1,0 +1,29 @@
+// Tables, their records and their views, on which to time a leader's work for views.
+#pragma once
+
+#include "base/time.h"
+#include "column/column.h"
+
+namespace millrace::bench {
+
+inline constexpr Timestamp kStart = timestamp(1'800'000'000'000'000);
+
+struct Size {
+  int64_t records_per_second = 250'000;  // One of six leaders for 30M meters.
+  int seconds = 30;
+  int views = 600;
+  uint64_t seed = 1;
+};
+
+// The table is called t. Its key is its first two columns, of which the second is the event time, ts.
+struct Load {
+  Schema schema;
+  std::vector<std::string> views;
+  std::vector<Batch> arrivals;  // For each second from kStart.
+  int seconds_per_refresh = 10;
+};
+
+std::vector<std::string> load_names();
+Load make_load(std::string_view name, const Size& size);
+
+}  // namespace millrace::bench
