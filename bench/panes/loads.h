@@ -11,6 +11,7 @@ inline constexpr Timestamp kStart = timestamp(1'800'000'000'000'000);
 struct Size {
   int64_t records_per_second = 250'000;  // One of six leaders for 30M meters.
   int seconds = 30;
+  int seconds_per_scan = 5;  // It divides ten.
   int views = 600;
   uint64_t seed = 1;
 };

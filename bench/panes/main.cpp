@@ -1,10 +1,10 @@
 // Times what a leader does for views, from decoded records to packed panes, on one thread.
 //
-//   pane_bench [rate=250000] [seconds=30] [views=600] [seed=1] [LOAD...]
+//   pane_bench [rate=250000] [seconds=30] [views=600] [seed=1] [scan=5] [LOAD...]
 #include "loads.h"
 #include "query/bind/binder.h"
 #include "runtime/cpu_meter.h"
-#include "window/panes/scan.h"
+#include "window/scan/scan.h"
 #include "window/sharing/layout.h"
 #include "window/source/pass.h"
 
@@ -14,7 +14,6 @@ namespace {
 using namespace window;
 
 constexpr size_t kBatchRows = 4096;
-constexpr int kSecondsPerScan = 2;
 constexpr int kUntimedSeconds = 10;
 constexpr uint32_t kEventTime = 1;
 constexpr uint32_t kShards = 2;
@@ -84,7 +83,7 @@ void scan(const std::vector<std::shared_ptr<Filler>>& fillers, std::span<const B
   evict_caches();
   const Duration began = thread_cpu_time();
   {
-    Scan scan(fillers, {}, kEventTime, true);
+    Scan scan(fillers, {}, kEventTime, true, kScanBytesMax);
     for (const Batch& second : seconds) scan.read(std::make_unique<Arrivals>(second, scan.spec(), extent));
     while (scan.step(size_t{24} << 20)) {
       size_t bytes = scan.memory_bytes();
@@ -103,7 +102,7 @@ void run(std::string_view name, const Size& size) {
   for (const SharedPaneSet& set : sets) compiled.push_back(std::make_shared<CompiledPaneSet>(set->def));
 
   Totals totals;
-  const int per_scan = std::min(kSecondsPerScan, load.seconds_per_refresh);
+  const int per_scan = std::min(size.seconds_per_scan, load.seconds_per_refresh);
   for (int second = 0; second + load.seconds_per_refresh <= std::ssize(load.arrivals);) {
     if (second == kUntimedSeconds) totals = {};
     Duration began = thread_cpu_time();
@@ -144,7 +143,7 @@ int main(int count, char** arguments) try {
       return word.starts_with(prefix);
     };
     if (!take("rate=", size.records_per_second) && !take("seconds=", size.seconds) &&
-        !take("views=", size.views) && !take("seed=", size.seed))
+        !take("views=", size.views) && !take("seed=", size.seed) && !take("scan=", size.seconds_per_scan))
       names.push_back(word);
   }
   for (const std::string& name : names.empty() ? load_names() : names) run(name, size);

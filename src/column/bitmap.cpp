@@ -69,6 +69,10 @@ void Bitmap::add(const Bitmap& other) {
   combine(other, [](uint64_t own, uint64_t others) { return own | others; });
 }
 
+void Bitmap::toggle(const Bitmap& other) {
+  combine(other, [](uint64_t own, uint64_t others) { return own ^ others; });
+}
+
 size_t Bitmap::count() const {
   return vectorized([words = std::span(words_)] {
     size_t count = 0;
@@ -77,33 +81,41 @@ size_t Bitmap::count() const {
   });
 }
 
+size_t Bitmap::count(size_t begin, size_t end) const {
+  return vectorized([words = words_.data(), begin, end] {
+    size_t count = 0;
+    for_each_word(begin, end,
+                  [&](size_t word, uint64_t bits) { count += std::popcount(words[word] & bits); });
+    return count;
+  });
+}
+
+bool Bitmap::empty() const {
+  return vectorized([words = std::span(words_)] {
+    uint64_t any = 0;
+    for (const uint64_t word : words) any |= word;
+    return any == 0;
+  });
+}
+
 Rows Bitmap::rows() const {
+  Rows all;
+  all.resize(rows(all).size());
+  return all;
+}
+
+RowSpan Bitmap::rows(Rows& storage) const {
   const size_t total = count();
   if (total == 0) return {};
-  Rows rows(total + kMaskRows);
-  vectorized([words = std::span(words_), data = rows.data()] {
+  if (storage.size() < total + kMaskRows) storage.resize(total + kMaskRows);
+  vectorized([words = std::span(words_), data = storage.data()] {
     uint32_t* out = data;
     for (uint32_t first = 0; const uint64_t word : words) {
       out += write_set_bits(word, first, out);
       first += kMaskRows;
     }
   });
-  rows.resize(total);
-  return rows;
-}
-
-void Bitmap::paint(uint8_t value, uint8_t* bytes) const {
-  using Values = uint8_t __attribute__((ext_vector_type(kMaskRows)));
-  vectorized([words = std::span(words_), value, bytes] {
-    const Values painted = value;
-    for (uint8_t* at = bytes; const uint64_t word : words) {
-      Values values;
-      std::memcpy(&values, at, sizeof values);
-      values = __builtin_bit_cast(Flags, word) ? painted : values;
-      std::memcpy(at, &values, sizeof values);
-      at += kMaskRows;
-    }
-  });
+  return {storage.data(), total};
 }
 
 }  // namespace millrace

@@ -17,19 +17,40 @@ class Bitmap {
   void keep(const Bitmap& other);
   void remove(const Bitmap& other);
   void add(const Bitmap& other);
+  void toggle(const Bitmap& other);
+
+  // The rows from `begin` up to `end`, of which there is at least one.
+  void add(size_t begin, size_t end) {
+    for_each_word(begin, end, [&](size_t word, uint64_t bits) { words_[word] |= bits; });
+  }
+  void remove(size_t begin, size_t end) {
+    for_each_word(begin, end, [&](size_t word, uint64_t bits) { words_[word] &= ~bits; });
+  }
+  size_t count(size_t begin, size_t end) const;
 
   // Keeps the rows whose value is from `least` to `least + span`, wrapping around. T is unsigned.
   template <class T>
   void keep_within(std::span<const T> values, T least, T span);
+  void add(uint32_t row) { words_[row / kMaskRows] |= uint64_t{1} << row % kMaskRows; }
   void remove(uint32_t row) { words_[row / kMaskRows] &= ~(uint64_t{1} << row % kMaskRows); }
 
   size_t count() const;
+  bool empty() const;
+  std::span<const uint64_t> words() const { return words_; }
   // In ascending order.
   Rows rows() const;
-  // Sets the byte of each of its rows. There must be room for a whole number of 64 rows.
-  void paint(uint8_t value, uint8_t* bytes) const;
+  // The same, in `storage`, which only ever grows.
+  RowSpan rows(Rows& storage) const;
 
  private:
+  template <class Visit>
+  [[gnu::always_inline]] static void for_each_word(size_t begin, size_t end, Visit visit) {
+    uint64_t bits = ~uint64_t{0} << begin % kMaskRows;
+    size_t word = begin / kMaskRows;
+    for (; word < (end - 1) / kMaskRows; ++word) visit(word, std::exchange(bits, ~uint64_t{0}));
+    visit(word, bits & ~uint64_t{0} >> -end % kMaskRows);
+  }
+
   void resize(size_t rows) {
     rows_ = rows;
     words_.resize((rows + kMaskRows - 1) / kMaskRows);

@@ -65,7 +65,9 @@ Accumulator::Accumulator(const State& state)
           std::make_shared<Plan>(state, Projection(state.inputs), std::optional<Evaluator>(state.filter))) {}
 Accumulator::Accumulator(std::shared_ptr<const Plan> plan)
     : plan_(std::move(plan)), cells_(make_cells(state())) {}
-Accumulator::Accumulator(const Accumulator& other) : Accumulator(other.plan_) { merge(other); }
+Accumulator::Accumulator(const Accumulator& other) : Accumulator(other.plan_) {
+  if (other.size() > 0) merge(other);
+}
 Accumulator::Accumulator(Accumulator&&) noexcept = default;
 Accumulator& Accumulator::operator=(Accumulator other) noexcept {
   plan_ = std::move(other.plan_);
@@ -102,6 +104,8 @@ void Accumulator::add(const Batch& inputs, RowSpan groups) {
   if (!ends) return cells_->update(inputs, groups);
   cells_->update_runs(inputs, {gather(groups, *ends), std::move(*ends)});
 }
+
+void Accumulator::add_runs(const Batch& inputs, const Runs& groups) { cells_->update_runs(inputs, groups); }
 
 void Accumulator::update_runs(const Batch& batch, const Runs& groups, Selection rows) {
   if (!plan_->filter) return cells_->update_runs(plan_->inputs.evaluate(batch, rows), groups);

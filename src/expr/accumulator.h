@@ -33,6 +33,7 @@ class Accumulator {
   void update_runs(const Batch& batch, const Runs& groups, Selection rows = {});
   // The same for inputs that have been evaluated, on rows that passed the filter. There is at least one.
   void add(const Batch& inputs, RowSpan groups);
+  void add_runs(const Batch& inputs, const Runs& groups);
 
   // Adds the i-th selected group of `from` to groups[i]. `from` is another accumulator of the same kind and
   // input types. `groups` may repeat, as in a roll-up; `from_groups` may not.

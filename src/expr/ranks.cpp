@@ -66,18 +66,19 @@ Ranks::Ranks(const Column& column) {
 template <class Slot>
 void Ranks::pack(const Column& column) {
   const std::span<const Slot> slots = column.as<Slot>();
-  // The ranks of doubles are hardly ever close.
-  if constexpr (!std::is_same_v<Slot, double>) {
-    spread_ = vectorized([slots] {
-      Slot least = slots[0];
-      Slot greatest = slots[0];
-      for (const Slot slot : slots) {
-        least = lesser(least, slot);
-        greatest = greater(greatest, slot);
+  spread_ = with_null_test(null_flags(column), [slots](auto is_null) {
+    return vectorized([slots, is_null] {
+      using Limits = std::numeric_limits<decltype(rank_of(Slot()))>;
+      auto least = Limits::max();
+      auto greatest = Limits::min();
+      for (size_t row = 0, end = slots.size(); row < end; ++row) {
+        const auto rank = rank_of(slots[row]);
+        least = lesser(least, is_null(row) ? Limits::max() : rank);
+        greatest = greater(greatest, is_null(row) ? Limits::min() : rank);
       }
       return RankRange{least, greatest};
     });
-  }
+  });
   width_ =
       std::bit_ceil(std::max<size_t>(1, (std::bit_width(distance(spread_.least, spread_.greatest)) + 7) / 8));
   with_unsigned(width_, [&]<class Offset>(Offset) {
@@ -91,6 +92,7 @@ void Ranks::narrow(RankRange range, Bitmap& rows) const {
   const RankRange wanted = range.both(spread_);
   if (wanted.least > wanted.greatest) return rows.assign_none(offsets_.size() / width_);
   with_unsigned(width_, [&]<class Offset>(Offset) {
+    if (wanted.least == spread_.least && wanted.greatest == spread_.greatest) return;
     rows.keep_within<Offset>(offsets_.as<Offset>(), distance(spread_.least, wanted.least),
                              distance(wanted.least, wanted.greatest));
   });

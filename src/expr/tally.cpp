@@ -15,7 +15,7 @@ using Line = int64_t __attribute__((ext_vector_type(8)));
 using Words = int64_t __attribute__((ext_vector_type(4)));
 
 bool suits_block(const State& state) {
-  if (state.distinct || state.filter || state.kind > State::Kind::kMax || state.inputs.empty()) return false;
+  if (state.distinct || state.kind > State::Kind::kMax || state.inputs.empty()) return false;
   const Layout layout = state.inputs[0].type.layout();
   return layout == Layout::kInt32 || layout == Layout::kInt64 || layout == Layout::kDouble;
 }
@@ -47,6 +47,8 @@ bool suits_block(const State& state) {
 }  // namespace
 
 Tally::Tally(std::span<const State> states) : states_(states.begin(), states.end()) {
+  invariant(std::ranges::none_of(states, [](const State& state) { return state.filter.has_value(); }),
+            "a tally's states take the same rows");
   Plan plan;
   for (size_t state = 0; state < states.size(); ++state) {
     if (!suits_block(states[state])) continue;
@@ -55,6 +57,8 @@ Tally::Tally(std::span<const State> states) : states_(states.begin(), states.end
         std::ranges::find(plan.inputs, expr, [](const Input& input) { return input.formula.expr(); });
     if (input == plan.inputs.end()) input = plan.inputs.insert(input, {Formula(expr)});
     input->states.push_back(state);
+    input->wanted.sum |= states[state].kind == State::Kind::kSum;
+    input->wanted.extremes |= states[state].picks_a_row();
     ++plan.block_states;
   }
   const auto counter = std::ranges::find_if(
@@ -63,20 +67,14 @@ Tally::Tally(std::span<const State> states) : states_(states.begin(), states.end
     if (states[state] == State() && counter != plan.inputs.end() && !counter->row_count) {
       counter->row_count = state;
     } else if (!suits_block(states[state])) {
-      add_other(plan, states[state], state);
+      plan.others.push_back(
+          {state, std::vector<Formula>(states[state].inputs.begin(), states[state].inputs.end())});
+      plan.others_only_count_rows &= states[state] == State();
     }
   }
   banks_.resize((plan.inputs.size() + 1) / 2);
   carries_.resize(plan.inputs.size());
   plan_ = std::make_shared<Plan>(std::move(plan));
-}
-
-void Tally::add_other(Plan& plan, const State& state, size_t index) {
-  auto alike = std::ranges::find(plan.others, state.filter, [](const Others& others) {
-    return others.filter ? std::optional(others.filter->expr()) : std::nullopt;
-  });
-  if (alike == plan.others.end()) alike = plan.others.insert(alike, {std::optional<Formula>(state.filter)});
-  alike->states.push_back({index, std::vector<Formula>(state.inputs.begin(), state.inputs.end())});
 }
 
 Accumulator& Tally::grown(size_t state) {
@@ -86,7 +84,7 @@ Accumulator& Tally::grown(size_t state) {
 
 void Tally::update(Worksheet& sheet, RowSpan groups, Selection rows) {
   if (groups.empty()) return;
-  for (const Others& others : plan_->others) update_others(sheet, others, groups, rows);
+  for (const auto& [state, inputs] : plan_->others) grown(state).add(sheet.evaluate(inputs, rows), groups);
   rows_ += groups.size();
   if (!blocks_pay()) return update_without_blocks(sheet, groups, rows);
   const auto rows_of = [&](const Worksheet::Measure& measure) {
@@ -112,28 +110,16 @@ bool Tally::blocks_pay() const {
 }
 
 void Tally::update_without_blocks(Worksheet& sheet, RowSpan groups, Selection rows) {
-  for (const auto& [formula, states, row_count] : plan_->inputs) {
+  for (const auto& [formula, states, row_count, wanted] : plan_->inputs) {
     const Batch values = sheet.evaluate({&formula, 1}, rows);
     for (const size_t state : states) grown(state).add(values, groups);
     if (row_count) grown(*row_count).add({.rows = groups.size()}, groups);
   }
 }
 
-void Tally::update_others(Worksheet& sheet, const Others& others, RowSpan groups, Selection rows) {
-  Rows their_groups;
-  Rows their_rows;
-  if (others.filter) {
-    Rows passed = flagged_rows(sheet.evaluate(*others.filter, rows).values);
-    if (passed.empty()) return;
-    groups = their_groups = gather(groups, passed);
-    rows = their_rows = rows ? gather(*rows, passed) : std::move(passed);
-  }
-  for (const auto& [state, inputs] : others.states) grown(state).add(sheet.evaluate(inputs, rows), groups);
-}
-
 // The values that do not fit their blocks go to the accumulators at once.
 Worksheet::Measure Tally::measure(Worksheet& sheet, size_t input, RowSpan groups, Selection rows) {
-  const auto& [formula, states, row_count] = plan_->inputs[input];
+  const auto& [formula, states, row_count, wanted] = plan_->inputs[input];
   Worksheet::Measure measure = sheet.measure(formula, rows);
   if (measure.misfits.empty()) return measure;
   const Column flags{kBoolean, measure.misfits};
@@ -190,14 +176,44 @@ void Tally::add_blocks(size_t first_input, size_t stride, std::array<const Block
 }
 
 void Tally::update_runs(Worksheet& sheet, const Runs& groups, Selection rows) {
-  if (!rows) {
-    for (size_t state = 0; state < states_.size(); ++state) grown(state).update_runs(sheet.batch(), groups);
-    return;
+  for (const auto& [state, inputs] : plan_->others)
+    grown(state).add_runs(sheet.evaluate(inputs, rows), groups);
+  for (const auto& [formula, states, row_count, wanted] : plan_->inputs) {
+    const Batch values = sheet.evaluate({&formula, 1}, rows);
+    for (const size_t state : states) grown(state).add_runs(values, groups);
+    if (row_count) grown(*row_count).add_runs({.rows = values.rows}, groups);
   }
-  // Each state would gather its inputs for itself.
-  Rows expanded;
-  groups.expand(expanded);
-  update(sheet, expanded, rows);
+}
+
+bool Tally::update_stretches(Worksheet& sheet, std::span<const Stretch> stretches, const Bitmap& rows) {
+  size_t wanted = 0;
+  for (const Stretch& stretch : stretches) wanted += stretch.count;
+  const auto columns_of = [&](const Input& input) { return sheet.block_columns(input.formula, wanted); };
+  if (!plan_->others_only_count_rows || !std::ranges::all_of(plan_->inputs, columns_of)) return false;
+  std::vector<Block> totals;
+  Rows groups;
+  totals.reserve(stretches.size() + 2 * sheet.batch().rows / Block::kValuesMax);
+  groups.reserve(totals.capacity());
+  for (const Input& input : plan_->inputs) {
+    const BlockColumns& columns = *columns_of(input);
+    for (auto [begin, end, count, group] : stretches) {
+      while (begin < end) {
+        const uint32_t stop = lesser<uint32_t>(end, begin / kMaskRows * kMaskRows + Block::kValuesMax);
+        totals.push_back(columns.total(rows, std::exchange(begin, stop), stop, input.wanted));
+        groups.push_back(group);
+      }
+    }
+    drain(input, {totals.data(), 1, totals.size(), groups.data()});
+    totals.clear();
+    groups.clear();
+  }
+  for (const Stretch& stretch : plan_->others.empty() ? stretches.first(0) : stretches) {
+    totals.push_back({int64_t{stretch.count} << Block::kCountBits});
+    groups.push_back(stretch.group);
+  }
+  for (const Other& row_count : plan_->others)
+    grown(row_count.state).merge({totals.data(), 1, totals.size(), groups.data()});
+  return true;
 }
 
 void Tally::drain(const Input& input, const Blocks& blocks) {

@@ -13,6 +13,15 @@ namespace millrace::expr {
 // Copies are deep. After a call throws, the contents mean nothing.
 class Tally {
  public:
+  // Neighbouring rows of one group.
+  struct Stretch {
+    uint32_t begin;
+    uint32_t end;
+    uint32_t count;  // Of those that are to be added.
+    uint32_t group;
+  };
+
+  // No state has a FILTER.
   explicit Tally(std::span<const State> states);
 
   // Adds groups that have no rows. Never shrinks.
@@ -20,6 +29,11 @@ class Tally {
   // Adds the i-th selected row to groups[i].
   void update(Worksheet& sheet, RowSpan groups, Selection rows = {});
   void update_runs(Worksheet& sheet, const Runs& groups, Selection rows = {});
+  // Adds those of `rows` that are in the stretches, several at a time. False, having done nothing, if the
+  // states or the values do not suit that.
+  bool update_stretches(Worksheet& sheet, std::span<const Stretch> stretches, const Bitmap& rows);
+  // For adding to one state in other ways. It may lack rows until settle().
+  Accumulator& grown(size_t state);
 
   // The states, with all the rows so far.
   std::span<const Accumulator> settle();
@@ -30,6 +44,7 @@ class Tally {
     Formula formula;
     std::vector<size_t> states;
     std::optional<size_t> row_count;  // The state count(*), if this input's blocks keep that too.
+    BlockColumns::Wanted wanted;
   };
 
   // A state that does not suit a block.
@@ -38,16 +53,11 @@ class Tally {
     std::vector<Formula> inputs;
   };
 
-  // Those that have the same FILTER, or none.
-  struct Others {
-    std::optional<Formula> filter;
-    std::vector<Other> states;
-  };
-
   struct Plan {
     std::vector<Input> inputs;
     size_t block_states = 0;
-    std::vector<Others> others;
+    std::vector<Other> others;
+    bool others_only_count_rows = true;
   };
 
   // Blocks that were taken out of a bank because they were full.
@@ -56,10 +66,8 @@ class Tally {
     Rows groups;
   };
 
-  static void add_other(Plan& plan, const State& state, size_t index);
   bool blocks_pay() const;
   void update_without_blocks(Worksheet& sheet, RowSpan groups, Selection rows);
-  void update_others(Worksheet& sheet, const Others& others, RowSpan groups, Selection rows);
   Worksheet::Measure measure(Worksheet& sheet, size_t input, RowSpan groups, Selection rows);
   template <size_t kWidth>
   void add_blocks(size_t first_input, size_t stride, std::array<const Block*, kWidth> sources, RowSpan groups,
@@ -67,7 +75,6 @@ class Tally {
   void carry(size_t first_input, uint32_t group, std::span<Block> blocks);
   void drain(const Input& input, const Blocks& blocks);
   void drain_carries(size_t input);
-  Accumulator& grown(size_t state);
 
   std::shared_ptr<const Plan> plan_;
   size_t groups_ = 0;

@@ -3,7 +3,7 @@
 
 #include <boost/align/aligned_allocator.hpp>
 
-#include "column/column.h"
+#include "column/bitmap.h"
 
 namespace millrace::expr {
 
@@ -37,6 +37,32 @@ using Bank = std::vector<Block, boost::alignment::aligned_allocator<Block, 2 * s
 // Writes a block for each row of a column of integers or doubles. Returns flags for the values that their
 // blocks leave out, or nothing if all fit.
 Bytes make_blocks(const Column& values, Block* blocks);
+
+// The same blocks with an array for each of their words, so that vectors add up neighbouring rows.
+class BlockColumns {
+ public:
+  // The words that matter.
+  struct Wanted {
+    bool sum = false;
+    bool extremes = false;
+  };
+
+  // Nothing if some value does not fit a block.
+  static std::optional<BlockColumns> of(const Column& values);
+
+  // Of those of `rows` from `begin` up to `end`, which are at most Block::kValuesMax apart.
+  Block total(const Bitmap& rows, size_t begin, size_t end, Wanted wanted) const;
+  size_t memory_bytes() const { return highs_.size() + lows_.size() + keys_.size(); }
+
+ private:
+  template <class Slot>
+  bool fill(const Column& values);
+
+  Bitmap known_;  // The rows that are not NULL.
+  Bytes highs_;   // Only of doubles.
+  Bytes lows_;
+  Bytes keys_;
+};
 
 // Every `stride`-th block from `first`, and the groups that they belong to. Null stands for 0, 1, 2...
 struct Blocks {

@@ -33,10 +33,7 @@ std::vector<State> every_light_state(const Batch& batch) {
     for (const State::Kind kind : {kCount, kSum, kMin, kMax})
       states.push_back({kind, {column(i, batch.columns[i].type)}});
   }
-  const Expr positive = call(">", {column(2, kInteger), number("0")});
-  states.push_back({.filter = positive});
-  states.push_back({kSum, {column(0, kDouble)}, positive});
-  states.push_back({kCount, {column(1, kBigint)}, positive, true});
+  states.push_back({.kind = kCount, .inputs = {column(1, kBigint)}, .distinct = true});
   return states;
 }
 

@@ -25,7 +25,7 @@ Column column_of(Type type, std::span<const T> choices, size_t rows, std::mt1993
 Rows passing(Worksheet& sheet, std::span<const Expr> terms) {
   Bitmap rows;
   rows.assign_all(sheet.batch().rows);
-  sheet.narrow(Condition(terms), rows);
+  sheet.narrow(predicates_of(terms), rows);
   return rows.rows();
 }
 

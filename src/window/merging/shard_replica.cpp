@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/model/shards.h"
-#include "window/panes/filler.h"
+#include "window/scan/filler.h"
 
 namespace millrace::window {
 namespace {

@@ -26,6 +26,8 @@ auto starting_in(List& panes, TimeRange range) {
   return std::span(first, std::ranges::lower_bound(first, panes.end(), range.end, {}, start_of));
 }
 
+}  // namespace
+
 PackedPane pack(TimeRange range, uint64_t records, const Batch& keys, std::span<const Accumulator> states) {
   if (keys.rows == 0) return {range, records};
   Buffer cells;
@@ -37,8 +39,6 @@ PackedPane pack(TimeRange range, uint64_t records, const Batch& keys, std::span<
           .cells = cells.share()};
 }
 
-}  // namespace
-
 Batch unpack_cells(const PackedPane& pane, std::span<Accumulator> states) {
   Reader in(pane.cells);
   Batch keys = Batch::decode(in);
@@ -46,11 +46,18 @@ Batch unpack_cells(const PackedPane& pane, std::span<Accumulator> states) {
   return keys;
 }
 
-std::vector<Rows> by_shard(const PaneSetDef& def, const Batch& keys, uint32_t shard_count) {
+Rows shards_of(const PaneSetDef& def, const Batch& keys, uint32_t shard_count) {
   std::vector<uint64_t> hashes(keys.rows);
   for (size_t key = 0; key < def.keys.size(); ++key) expr::mix_value_hashes(keys.columns[key], hashes);
+  Rows shards(keys.rows);
+  for (size_t row = 0; row < keys.rows; ++row) shards[row] = hashes[row] & (shard_count - 1);
+  return shards;
+}
+
+std::vector<Rows> by_shard(const PaneSetDef& def, const Batch& keys, uint32_t shard_count) {
+  const Rows shards = shards_of(def, keys, shard_count);
   std::vector<Rows> cells(shard_count);
-  for (uint32_t cell = 0; cell < keys.rows; ++cell) cells[hashes[cell] & (shard_count - 1)].push_back(cell);
+  for (uint32_t cell = 0; cell < keys.rows; ++cell) cells[shards[cell]].push_back(cell);
   return cells;
 }
 

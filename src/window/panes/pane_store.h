@@ -41,12 +41,17 @@ struct Removal {
 // A pane's cells by shard. Every part has the whole pane's count of records, and its error.
 using SplitPane = std::vector<PackedPane>;
 
+PackedPane pack(TimeRange range, uint64_t records, const Batch& keys,
+                std::span<const expr::Accumulator> states);
+
 // A group's shard follows from its keys without the class, so a shard has all that a view's row is made of.
 // Doubling `shard_count`, a power of two, splits shard i into i and i + shard_count.
 SplitPane split(const PaneSetDef& def, TimeRange range, uint64_t records, const Batch& keys,
                 std::span<const expr::Accumulator> states, uint32_t shard_count);
 
-// The rows of `keys` that each shard has.
+// The shard of each row of `keys`.
+Rows shards_of(const PaneSetDef& def, const Batch& keys, uint32_t shard_count);
+// The rows that each shard has.
 std::vector<Rows> by_shard(const PaneSetDef& def, const Batch& keys, uint32_t shard_count);
 
 // The same in a store, which numbers the groups. Several may cover the same stretch, each with other records.

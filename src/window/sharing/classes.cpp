@@ -13,8 +13,6 @@ using expr::Expr;
 using Flags = std::vector<uint8_t>;
 using Relation = expr::Bound::Relation;
 
-constexpr size_t kTestedFiltersMax = 20;
-
 struct Test {
   Expr operand;
   Relation relation;
@@ -181,9 +179,6 @@ Classes classes_for(std::span<const Terms> filters) {
     if (wanted[i] && id == Classes::kUnwanted) id = classes.count++;
     classes.table.push_back(id);
   }
-  if (!classes.dimensions.empty() && filters.size() <= kTestedFiltersMax &&
-      classes.count <= 2 * kTestedFiltersMax)
-    classes.filters.assign(filters.begin(), filters.end());
   return classes;
 }
 

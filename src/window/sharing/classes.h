@@ -32,9 +32,6 @@ struct Classes {
   // By the dimensions' codes, read as the digits of one number with the first most significant.
   std::vector<int32_t> table = {0};
   uint32_t count = 1;
-  // Those that the classes were made for, if they are so few that testing each is the quickest way to a
-  // record's class.
-  std::vector<Terms> filters;
 };
 
 // What a term tests. Terms with equal operands share a dimension.

@@ -10,10 +10,13 @@ namespace {
 using partition::PartitionId;
 using Purpose = PullTerms::Purpose;
 
-// A seal then has few records left to read, they are still in memory, and no scan holds it up for long.
-constexpr Duration kFillEvery = 2s;
-// But this often for sets whose scans take over a quarter of the time, so that each stays short.
-constexpr Duration kPressedFillEvery = 500ms;
+// The more records a scan has, the less each costs. But a seal may have to wait for one, so they are spaced
+// to take about this long, within the next two limits.
+constexpr Duration kFillTime = 300ms;
+constexpr Duration kFillGapMin = 500ms;
+// The records are then still in memory, and refreshes every 5 s need no fills between them.
+constexpr Duration kFillGapMax = 5500ms;
+constexpr Duration kTendEvery = 1s;
 // Sealed panes wait this long for the other shards, and for a merger that takes over.
 constexpr Duration kSealedKeptFor = 15s;
 constexpr Duration kSealedKeptWhenShort = 2s;
@@ -50,6 +53,7 @@ PaneCache::Entry::Entry(const Context& context, LocalPanes panes)
 
 PaneCache::PaneCache(const Context& context)
     : context_(context),
+      growth_(context),
       long_scans_(context.runtime, kLongScansMax),
       long_scans_apart_(context.runtime, kLongScansApartMax),
       updated_(context.runtime) {
@@ -129,7 +133,7 @@ Task<> PaneCache::scan(partition::TableId table, std::vector<Pass*> passes,
   scans_apart_ += is_apart ? 1 : 0;
   const auto leave = on_release([this, is_apart] { scans_apart_ -= is_apart ? 1 : 0; });
   const size_t workers = std::max<size_t>(context_.runtime.worker_count() / (is_apart ? scans_apart_ : 1), 1);
-  co_await run_passes(context_, table, std::move(passes), views, {priority, workers, is_apart});
+  co_await run_passes(context_, table, std::move(passes), views, {priority, workers, is_apart, growth_});
 }
 
 // It runs in the caller's task, and so ends if the caller gives up.
@@ -423,14 +427,13 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
   try {
     co_await scan(table, std::move(passes), views, priority, !jobs.empty() && jobs[0].entry->is_slow);
     const Instant scanned_at = context_.runtime.now();
-    std::vector<Task<>> takings;
+    std::vector<Taking> takings;
     for (auto& [entry, update, as_of] : jobs) {
-      if (update.filler) {
-        takings.push_back(take_panes(context_.runtime, priority, update.filler, entry->panes.shard_count(),
-                                     update.emptied_through, update.emptied, entry->cost));
-      }
+      if (update.filler)
+        takings.push_back({update.filler, entry->panes.shard_count(), update.emptied_through, &update.emptied,
+                           entry->cost});
     }
-    co_await when_all(context_.runtime, std::move(takings));
+    co_await take_panes(context_.runtime, growth_, priority, std::move(takings));
     for (Job& job : jobs) {
       note_corrections(job.entry->panes.set(), views, job.update.emptied);
       for (Pass& pass : job.update.passes) note_corrections(job.entry->panes.set(), views, pass.panes);
@@ -462,11 +465,11 @@ void PaneCache::finish(Job job, Instant began_at, Instant scanned_at) {
   } else if (is_seal) {
     entry.seals.emplace_back(now, entry.panes.sealed_through());
   } else {
-    const Instant last = std::exchange(entry.filled_at, now);
-    const bool is_pressed =
-        4 * (scanned_at - began_at) > std::clamp(now - last, kPressedFillEvery, kFillEvery);
-    entry.fill_at = is_pressed ? began_at + kPressedFillEvery : now + kFillEvery * 3 / 4;
-    if (is_pressed) hurry_until_ = now + 2 * kFillEvery;
+    const Duration last_gap = std::clamp(now - std::exchange(entry.filled_at, now), kFillGapMin, kFillGapMax);
+    const Duration gap = std::clamp(last_gap * kFillTime.count() / (scanned_at - began_at + 1us).count(),
+                                    kFillGapMin, kFillGapMax);
+    entry.fill_at = began_at + gap;
+    if (gap < 2 * kTendEvery) hurry_until_ = now + 4 * kTendEvery;
     entry.answered_as_of = job.answers_as_of.value_or(entry.answered_as_of);
   }
   entry.charge.set(entry.panes.memory_bytes());
@@ -474,8 +477,7 @@ void PaneCache::finish(Job job, Instant began_at, Instant scanned_at) {
 
 Task<> PaneCache::tend() {
   while (true) {
-    co_await sleep(context_.runtime,
-                   context_.runtime.now() < hurry_until_ ? kPressedFillEvery / 5 : kFillEvery / 2);
+    co_await sleep(context_.runtime, context_.runtime.now() < hurry_until_ ? kFillGapMin / 5 : kTendEvery);
     trim();
     keep_unsealed_in_memory();
     const auto is_fresh = [&](const SharedEntry& entry) { return context_.runtime.now() < entry->fill_at; };
@@ -529,7 +531,7 @@ void PaneCache::keep_unsealed_in_memory() const {
   std::map<partition::TableId, Timestamp> sealed;
   for (const auto& [key, entries] : entries_) {
     for (const SharedEntry& entry : entries) {
-      const bool is_at_work = entry->is_updating || now - entry->filled_at < 2 * kFillEvery;
+      const bool is_at_work = entry->is_updating || now < entry->fill_at + 3 * kTendEvery;
       if (entry->state != Entry::State::kFilling || !is_at_work) continue;
       Timestamp& least = sealed.try_emplace(key.table, kEndOfTime).first->second;
       least = std::min(least, entry->panes.sealed_through());
@@ -548,7 +550,7 @@ void PaneCache::trim() {
       const auto is_served = [&](const SharedView& view) {
         return window::bind(view, entry->panes.set()) != nullptr;
       };
-      const bool works_in_vain = entry->is_slow && entry->is_updating && unused > kFillEvery &&
+      const bool works_in_vain = entry->is_slow && entry->is_updating && unused > 2 * kTendEvery &&
                                  std::ranges::none_of(context_.views.of_table(key.table), is_served);
       if ((unused <= kept_for && !works_in_vain) || entry->waiters > 0) return false;
       return slow_tasks_.erase(entry) > 0 || !entry->is_updating;

@@ -128,6 +128,7 @@ class PaneCache {
   std::map<Key, std::vector<SharedEntry>> entries_;
   std::list<Seal> sealing_;
   KeptSnapshots kept_{context_.runtime};
+  Growth growth_;
   Turns long_scans_;
   Turns long_scans_apart_;
   size_t scans_apart_ = 0;

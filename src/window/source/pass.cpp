@@ -2,13 +2,13 @@
 
 #include "base/handle.h"
 #include "base/stoppable.h"
-#include "window/panes/scan.h"
+#include "window/scan/scan.h"
 
 namespace millrace::window {
 namespace {
 
 constexpr size_t kPanesMax = 8192;
-// What a scan takes before it has any groups: its cursors' blocks and its pool.
+// What a scan takes before it has any groups: its cursors' blocks and its page.
 constexpr size_t kScanBytesReserved = size_t{8} << 20;
 // What the fillers hold is charged between steps.
 constexpr size_t kStepBytes = size_t{24} << 20;
@@ -16,7 +16,7 @@ constexpr size_t kStepBytes = size_t{24} << 20;
 // A scan decodes its records and returns cells of its own, so each must have this much work for a record.
 constexpr size_t kWorkPerScan = 1024;
 
-// A scan that others wait for is timed when it has taken this long, and again as often. Its dear sets go
+// A scan that others wait for is judged once it has taken this long. Its dear sets go
 // apart from the next, which costs them nothing.
 constexpr Duration kTimedAfter = 750ms;
 // They are left out of this one too, and must then read their open records again.
@@ -27,6 +27,8 @@ constexpr std::chrono::nanoseconds kDear = 2us;
 constexpr std::chrono::nanoseconds kDearForReaders = 500ns;
 // With less, its time goes into fetching groups, and comes and goes with the machine's load.
 constexpr uint64_t kDearWorkMin = 64;
+// Small fillers are emptied together, since a job for each would keep the event loop busy.
+constexpr size_t kTakenAtOnceBytes = size_t{4} << 20;
 
 struct Source {
   lsm::Snapshot records;
@@ -40,20 +42,13 @@ TimeRange around(Timestamp time, TimeRange range) {
                             : TimeRange{.begin = range.end};
 }
 
-// The room that the running steps of some jobs may need. Jobs that divide a scan grow at the same moments, so
-// each must not count on the same room.
-struct Growth {
-  size_t bytes = 0;
-  Signal lessened;
-};
-
 // One scan, with a filler for each of its passes.
 class Job {
  public:
   // Only the first of the jobs that have a pass uses the pass's own filler.
-  Job(const Context& context, std::span<Pass* const> passes, const Pace& pace, bool is_first, Growth& growth)
+  Job(const Context& context, std::span<Pass* const> passes, const Pace& pace, bool is_first)
       : context_(context),
-        growth_(growth),
+        growth_(pace.growth),
         priority_(pace.priority),
         is_limited_(!pace.is_apart),
         charge_(context) {
@@ -61,28 +56,33 @@ class Job {
       fillers_.emplace_back(pass,
                             is_first && pass->filler
                                 ? pass->filler
-                                : std::make_shared<Filler>(pass->compiled_set, pass->range, pass->cuts));
+                                : std::make_shared<Filler>(pass->compiled_set, pass->range, pass->cuts),
+                            fillers_.size());
   }
 
   Task<> run(std::vector<Source> sources, TimeRange time, uint32_t event_time) {
-    // That of a slow set has no pool, and there may be hundreds.
+    // That of a slow set sorts nothing, and there may be hundreds.
     const size_t reserved =
         std::min(kScanBytesReserved, context_.memory->limit_bytes / 32) / (is_limited_ ? 1 : 32);
     charge_.set(reserved);
     std::vector<std::shared_ptr<Filler>> fillers;
     fillers.reserve(fillers_.size());
-    for (const auto& [pass, filler] : fillers_) fillers.push_back(filler);
-    const auto scan =
-        co_await offload(context_.runtime, priority_,
-                         [fillers = std::move(fillers), sources, time, event_time, is_limited = is_limited_] {
-                           auto opened = std::make_shared<Scan>(fillers, time, event_time, is_limited);
-                           for (const auto& [records, after, logged] : sources)
-                             logged ? opened->read(logged) : opened->read(records, after);
-                           return opened;
-                         });
-    const size_t step_bytes = std::min(kStepBytes, context_.memory->limit_bytes / 16);
+    for (const Target& target : fillers_) fillers.push_back(target.filler);
+    const ViewMemory& memory = *context_.memory;
+    const size_t free_bytes = memory.room_bytes() - std::min(memory.used_bytes, memory.room_bytes());
+    const size_t bytes =
+        std::max(reserved, std::min({kScanBytesMax, memory.limit_bytes / 8, free_bytes / 4}));
+    const auto scan = co_await offload(
+        context_.runtime, priority_,
+        [fillers = std::move(fillers), sources, time, event_time, bytes, is_limited = is_limited_] {
+          auto opened = std::make_shared<Scan>(fillers, time, event_time, is_limited, bytes);
+          for (const auto& [records, after, logged] : sources)
+            logged ? opened->read(logged) : opened->read(records, after);
+          return opened;
+        });
+    const size_t step_bytes = std::min(kStepBytes, memory.limit_bytes / 16) / (is_limited_ ? 1 : 32);
     for (bool has_more = true; has_more;) {
-      const std::shared_ptr<void> room = co_await room_to_grow(*scan, reserved);
+      const std::shared_ptr<void> room = co_await room_to_grow(*scan, reserved, step_bytes);
       const auto step = [scan, step_bytes] { return scan->step(step_bytes); };
       has_more = co_await (is_limited_ ? offload_stoppable(context_.runtime, priority_, step)
                                        : context_.slow_work->run(priority_, step));
@@ -95,56 +95,55 @@ class Job {
         .metrics()[is_of_changes ? "window_changes_scanned_total" : "window_records_scanned_total"] +=
         scan->records_read();
 
-    const std::shared_ptr<void> room = co_await room_to_grow(*scan, reserved);
-    std::vector<Task<>> takings;
-    for (const auto& [pass, filler] : fillers_) {
-      note_cost(*filler);
-      if (filler != pass->filler)
-        takings.push_back(take_panes(context_.runtime, priority_, filler, pass->shard_count, kEndOfTime,
-                                     pass->panes, pass->cost));
+    std::vector<Taking> takings;
+    for (Target& target : std::exchange(fillers_, {})) {
+      note_cost(*scan, target);
+      if (Pass& pass = *target.pass; target.filler != pass.filler)
+        takings.push_back({std::move(target.filler), pass.shard_count, kEndOfTime, &pass.panes, pass.cost});
     }
-    co_await when_all(context_.runtime, std::move(takings));
+    co_await take_panes(context_.runtime, growth_, priority_, std::move(takings));
   }
 
  private:
   struct Target {
     Pass* pass;
     std::shared_ptr<Filler> filler;
+    size_t place;  // In the scan.
+    Scan::Cost noted;
   };
 
-  static void note_cost(const Filler& filler) {
-    if (filler.records_seen() == 0) return;
-    filler.compiled_set().work_per_record = filler.work() / filler.records_seen();
+  // Small scans share little, and must not outweigh large ones.
+  static void note_cost(const Scan& scan, const Target& target) {
+    const CompiledPaneSet& set = target.filler->compiled_set();
+    const Scan::Cost cost = scan.cost_of(target.place);
+    set.recent_work += cost.work - set.recent_work / 4;
+    set.recent_records += cost.records - set.recent_records / 4;
   }
 
-  void note_time(Scan& scan) {
-    const uint64_t records = scan.records_added() - records_noted_;
-    records_noted_ += records;
-    for (size_t i = 0; const Duration time : scan.take_processor_times()) {
-      processor_time_ += time;
-      if (const SharedSetCost& cost = fillers_.at(i++).pass->cost) cost->add_scan(time, records);
+  void note_time(const Scan& scan) {
+    for (auto& [pass, filler, place, noted] : fillers_) {
+      const Scan::Cost cost = scan.cost_of(place);
+      const Duration time = std::max(std::chrono::round<Duration>(cost.total - noted.total), 0us);
+      noted.total += time;
+      if (pass->cost) pass->cost->add_scan(time, cost.records - std::exchange(noted.records, cost.records));
     }
   }
 
   // No allowance bounds the sum of many sets' work, and units tell little of time. So the clock decides.
-  void watch_costs(Scan& scan) {
-    if (const std::optional<Scan::Costs> costs = scan.end_timing()) mark_dear(*costs);
-    const Instant now = context_.runtime.now();
-    if (processor_time_ >= kTimedAfter / 4 && now - timed_at_ >= kTimedAfter) {
-      timed_at_ = now;
-      scan.begin_timing();
-    }
-    if (now - began_at_ < kDearLeftOutAfter) return;
-    for (const auto& [pass, filler] : fillers_) pass->is_too_much |= pass->is_slow;
+  void watch_costs(const Scan& scan) {
+    const Duration taken = context_.runtime.now() - began_at_;
+    if (scan.processor_time() >= kTimedAfter / 4 && taken >= kTimedAfter) mark_dear(scan);
+    if (taken < kDearLeftOutAfter) return;
+    for (const Target& target : fillers_) target.pass->is_too_much |= target.pass->is_slow;
   }
 
   // Only if that takes the greater part of the work from the others.
-  void mark_dear(const Scan::Costs& costs) const {
+  void mark_dear(const Scan& scan) const {
     std::vector<Pass*> dear;
     std::chrono::nanoseconds balance{};
-    for (const auto& [pass, filler] : fillers_) {
-      const Scan::Cost& cost = costs.at(filler.get());
-      const bool is_dear = cost.work >= kDearWorkMin &&
+    for (const auto& [pass, filler, place, noted] : fillers_) {
+      const Scan::Cost cost = scan.cost_of(place);
+      const bool is_dear = cost.work >= kDearWorkMin * cost.records &&
                            (cost.least >= kDear || (pass->is_unprivileged && priority_ != Priority::kScan &&
                                                     (cost.least >= kDearForReaders || cost.most >= kDear)));
       balance += (cost.least + cost.most) * (is_dear ? 1 : -1);
@@ -153,30 +152,21 @@ class Job {
     for (Pass* pass : dear) pass->is_slow |= balance.count() > 0;
   }
 
-  // The room lasts as long as the result. One job at a time always has it.
-  Task<std::shared_ptr<void>> room_to_grow(Scan& scan, size_t reserved) {
-    const auto needed = [this] {
-      size_t bytes = 0;
-      for (const auto& [pass, filler] : fillers_) bytes = std::max(bytes, filler->memory_bytes());
-      return bytes;
-    };
-    while (growth_.bytes > 0 && !context_.memory->has_room_for(growth_.bytes + needed())) {
-      co_await growth_.lessened.wait();
-      keep_in_bounds(scan, reserved);
-    }
-    const size_t bytes = needed();
-    growth_.bytes += bytes;
-    co_return on_release([&growth = growth_, bytes] {
-      growth.bytes -= bytes;
-      growth.lessened.notify();
-    });
+  // A step may end with the largest filler's tables doubling.
+  Task<std::shared_ptr<void>> room_to_grow(Scan& scan, size_t reserved, size_t step_bytes) {
+    size_t largest = 0;
+    for (const Target& target : fillers_) largest = std::max(largest, target.filler->memory_bytes());
+    std::shared_ptr<void> room = co_await growth_.reserve(step_bytes + largest, is_limited_);
+    // Others may have grown meanwhile.
+    keep_in_bounds(scan, reserved);
+    co_return room;
   }
 
   // One set's size must not be another's trouble, so only the largest is given up.
   void keep_in_bounds(Scan& scan, size_t reserved) {
     size_t bytes = std::max(reserved, scan.memory_bytes());
     std::pair<size_t, Pass*> largest;
-    for (const auto& [pass, filler] : fillers_) {
+    for (const auto& [pass, filler, place, noted] : fillers_) {
       const size_t own = filler->memory_bytes();
       bytes += own;
       if (own > largest.first) largest = {own, pass};
@@ -190,8 +180,8 @@ class Job {
     if (is_over && largest.second != nullptr) largest.second->is_too_much = true;
     std::erase_if(fillers_, [&](const Target& target) {
       if (!target.pass->is_too_much) return false;
-      note_cost(*target.filler);
-      scan.leave_out(*target.filler);
+      note_cost(scan, target);
+      scan.leave_out(target.place);
       return true;
     });
   }
@@ -201,12 +191,29 @@ class Job {
   Priority priority_;
   bool is_limited_;
   Instant began_at_ = context_.runtime.now();
-  Instant timed_at_ = began_at_;
-  Duration processor_time_{};
-  uint64_t records_noted_ = 0;
   std::vector<Target> fillers_;
   Charge charge_;
 };
+
+size_t work_per_record(const Pass& pass) {
+  return pass.compiled_set->recent_work / (pass.compiled_set->recent_records + 1);
+}
+
+Task<> take_together(Runtime& runtime, Growth& growth, Priority priority, std::vector<Taking> takings,
+                     size_t bytes) {
+  const std::shared_ptr<void> room = co_await growth.reserve(bytes, true);
+  auto taken = co_await offload(runtime, priority, [takings] {
+    std::vector<std::vector<SplitPane>> all;
+    all.reserve(takings.size());
+    for (const Taking& one : takings) {
+      const CostTimer timer(one.cost.get(), SetCost::Work::kScanning);
+      all.push_back(one.filler->take_panes(one.shard_count, one.through));
+    }
+    return all;
+  });
+  for (size_t i = 0; i < takings.size(); ++i)
+    std::ranges::move(taken[i], std::back_inserter(*takings[i].panes));
+}
 
 struct Team {
   std::vector<Pass*> passes;
@@ -216,12 +223,12 @@ struct Team {
 // As many as the work is worth, each with about as much.
 std::vector<Team> in_teams(std::span<Pass* const> passes, size_t count_max) {
   size_t work = 0;
-  for (const Pass* pass : passes) work += pass->compiled_set->work_per_record;
+  for (const Pass* pass : passes) work += work_per_record(*pass);
   std::vector<Team> teams(std::clamp<size_t>(work / kWorkPerScan, 1, count_max));
   for (Pass* pass : passes) {
     Team& team = *std::ranges::min_element(teams, {}, &Team::work_per_record);
     team.passes.push_back(pass);
-    team.work_per_record += pass->compiled_set->work_per_record;
+    team.work_per_record += work_per_record(*pass);
   }
   std::erase_if(teams, [](const Team& team) { return team.passes.empty(); });
   return teams;
@@ -242,7 +249,6 @@ Task<> scan_for(const Context& context, std::vector<Pass*> passes, TimeRange tim
   const bool is_history = pace.priority == Priority::kScan;
   const std::vector<Team> teams =
       in_teams(passes, is_history ? (pace.workers + sources.size() - 1) / sources.size() : pace.workers);
-  Growth growth{.lessened = Signal(context.runtime)};
   std::list<Job> jobs;
   std::vector<Task<>> running;
   for (const Team& team : teams) {
@@ -252,7 +258,7 @@ Task<> scan_for(const Context& context, std::vector<Pass*> passes, TimeRange tim
     std::vector<std::vector<Source>> shares(std::clamp<size_t>(worth, 1, sources.size()));
     for (size_t i = 0; i < sources.size(); ++i) shares[i % shares.size()].push_back(sources[i]);
     for (size_t i = 0; i < shares.size(); ++i) {
-      Job& job = jobs.emplace_back(context, team.passes, pace, i == 0, growth);
+      Job& job = jobs.emplace_back(context, team.passes, pace, i == 0);
       running.push_back(job.run(std::move(shares[i]), time, event_time));
     }
   }
@@ -274,14 +280,17 @@ Cuts cuts_for(const PaneSet& set, TimeRange range, std::vector<TimeRange> fine) 
   };
 }
 
-Task<> take_panes(Runtime& runtime, Priority priority, std::shared_ptr<Filler> filler, uint32_t shard_count,
-                  Timestamp through, std::vector<SplitPane>& panes, SharedSetCost cost) {
-  if (filler->pane_count() == 0) co_return;
-  std::vector<SplitPane> taken =
-      co_await offload(runtime, priority, timed(std::move(cost), SetCost::Work::kScanning, [=] {
-                         return filler->take_panes(shard_count, through);
-                       }));
-  std::ranges::move(taken, std::back_inserter(panes));
+Task<> take_panes(Runtime& runtime, Growth& growth, Priority priority, std::vector<Taking> takings) {
+  std::erase_if(takings, [](const Taking& taking) { return taking.filler->pane_count() == 0; });
+  std::vector<Task<>> jobs;
+  for (auto next = takings.begin(); next != takings.end();) {
+    std::vector<Taking> some;
+    size_t bytes = 0;
+    while (next != takings.end() && bytes < kTakenAtOnceBytes)
+      bytes += some.emplace_back(std::move(*next++)).filler->memory_bytes();
+    jobs.push_back(take_together(runtime, growth, priority, std::move(some), bytes));
+  }
+  co_await when_all(runtime, std::move(jobs));
 }
 
 const partition::Snapshot& view_of(std::span<const partition::Snapshot> views,

@@ -2,10 +2,14 @@
 #pragma once
 
 #include "window/definition/context.h"
-#include "window/panes/change_cursor.h"
-#include "window/panes/filler.h"
+#include "window/scan/change_cursor.h"
+#include "window/scan/filler.h"
+#include "window/source/growth.h"
 
 namespace millrace::window {
+
+// The most that a scan takes for the records that it sorts, and its tasks' cells.
+inline constexpr size_t kScanBytesMax = size_t{160} << 20;
 
 // A place in the log of each of some partitions. It means the same on every replica. Zero is before every
 // record.
@@ -39,6 +43,7 @@ struct Pace {
   Priority priority;
   size_t workers;  // The most that one scan is split among.
   bool is_apart;   // Whether the passes may take any time.
+  Growth& growth;
 };
 
 // Passes that start from the same positions, and overlap in time, share a scan. `views` has all their
@@ -46,9 +51,17 @@ struct Pace {
 Task<> run_passes(const Context& context, partition::TableId table, std::vector<Pass*> passes,
                   std::span<const partition::Snapshot> views, Pace pace);
 
-// Runs Filler::take_panes on a worker, and adds what it gives to `panes`.
-Task<> take_panes(Runtime& runtime, Priority priority, std::shared_ptr<Filler> filler, uint32_t shard_count,
-                  Timestamp through, std::vector<SplitPane>& panes, SharedSetCost cost);
+// A call of Filler::take_panes, whose result is added to `panes`.
+struct Taking {
+  std::shared_ptr<Filler> filler;
+  uint32_t shard_count;
+  Timestamp through;
+  std::vector<SplitPane>* panes;
+  SharedSetCost cost;  // May be null.
+};
+
+// On workers.
+Task<> take_panes(Runtime& runtime, Growth& growth, Priority priority, std::vector<Taking> takings);
 
 const partition::Snapshot& view_of(std::span<const partition::Snapshot> views,
                                    partition::PartitionId partition);

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "expr/rewrite.h"
-#include "window/sharing/selector.h"
+#include "window/sharing/classifier.h"
 #include "window/tests/model.h"
 
 namespace millrace::window {
@@ -36,7 +36,8 @@ TEST(Classes, SelectExactlyWhatEachFilterDoes) {
     const Classes classes = classes_for(filters);
     expr::Worksheet sheet;
     sheet.turn_to(batch);
-    const auto [rows, found] = Selector({}, classes).select(sheet);
+    std::optional<Rows> rows;
+    const Column found = Classifier(classes).classify(sheet, rows);
     for (const Terms& filter : filters) {
       const ClassMask accepted = accepted_classes(classes, filter).value();
       Rows selected;

@@ -1,4 +1,4 @@
-#include "window/panes/change_cursor.h"
+#include "window/scan/change_cursor.h"
 
 #include "column/builder.h"
 #include "column/flags.h"
