@@ -104,6 +104,11 @@ class Group {
   // it back after a while, so lasting moves go through set_voters().
   virtual bool transfer_leadership(const Address& to) = 0;
 
+  // Says whether the group is unused. If its replicas agree, it costs next to nothing once it has settled. It
+  // still takes commands and leaves a node that fails, but takes longer to notice a leader that alone has
+  // stopped.
+  virtual void set_may_rest(bool may_rest) = 0;
+
   // Says that the machine's storage is damaged. The replica stops leading and applying until a snapshot from
   // a peer is installed. It is not stored: a machine that finds damage as it opens reports it after open().
   virtual void rebuild(std::string why) = 0;

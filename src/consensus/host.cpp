@@ -19,6 +19,9 @@ constexpr Duration kSegmentPatience = 60s;
 // A log that has been too large for this long without releasing a segment is stuck, and not merely behind.
 constexpr Duration kReleasePatience = 60s;
 
+constexpr size_t kUrgedAtOnceMax = 64;
+constexpr size_t kForcedAtOnceMax = 1024;
+
 constexpr size_t kPrefetchedMax = 256;  // Replicas. More would push each other out of the cache.
 // A tick comes this much early if the replicas are at work anyway, which saves a wake-up with a cold cache.
 constexpr Duration kTickSlack = Peers::kTickInterval / 5;
@@ -31,6 +34,12 @@ constexpr Duration kStopPatience = 1s;  // For each answer.
 uint64_t disk_reserve_bytes(const HostOptions& options) { return options.log_bytes_max / 32; }
 
 Duration delay_of(const SharedLog& log) { return std::max(log.write_delay(), log.last_write_delay()); }
+
+std::vector<GroupId> distinct(std::vector<GroupId> ids) {
+  std::ranges::sort(ids);
+  ids.erase(std::ranges::unique(ids).begin(), ids.end());
+  return ids;
+}
 
 }  // namespace
 
@@ -46,7 +55,8 @@ class Host::Impl {
                      std::bind_front(&Impl::on_testimony, this)}),
         snapshots_(rpc, {options.snapshot_bytes_per_second, 2 * disk_reserve_bytes(options)},
                    std::bind_front(&Impl::take_snapshot, this), [this] { return delay_of(log); }),
-        services_{rpc, log, peers_, snapshots_, reserve_, voters_doubted, [this](GroupId id) { wake(id); }},
+        services_{
+            rpc, log, peers_, snapshots_, reserve_, voters_doubted, awake_, [this](GroupId id) { wake(id); }},
         oldest_since_(runtime.now()),
         log_bytes_(runtime.metrics()["log_bytes"]),
         log_full_(runtime.metrics()["log_full"]),
@@ -110,6 +120,20 @@ class Host::Impl {
   Replica* find(GroupId id) const {
     const auto found = replicas_.find(id);
     return found == replicas_.end() ? nullptr : found->second.get();
+  }
+
+  std::vector<GroupId> awake_groups() const {
+    std::vector<GroupId> ids = distinct(awake_);
+    std::erase_if(ids, [this](GroupId id) { return find(id) == nullptr; });
+    return ids;
+  }
+
+  std::vector<GroupId> groups_of(uint32_t table) const {
+    std::vector<GroupId> ids;
+    for (auto next = replicas_.lower_bound({table, 0}); next != replicas_.end() && next->first.table == table;
+         ++next)
+      ids.push_back(next->first);
+    return ids;
   }
 
   void note_voters_current_at(Instant time) { services_.voters_current_at = time; }
@@ -287,9 +311,7 @@ class Host::Impl {
 
   void flush() {
     check_machine();
-    std::vector<GroupId> woken = std::exchange(woken_, {});
-    std::ranges::sort(woken);
-    woken.erase(std::ranges::unique(woken).begin(), woken.end());
+    const std::vector<GroupId> woken = distinct(std::exchange(woken_, {}));
     prefetch(woken);
     for (const GroupId id : woken) {
       if (Replica* replica = find(id)) replica->flush();
@@ -298,16 +320,30 @@ class Host::Impl {
     log.write();
   }
 
+  // Those that rest take turns.
+  void tick_replicas() {
+    constexpr size_t kTicksPerRound = kRestingTickInterval / Peers::kTickInterval;
+    const size_t turn = ticks_++ % kTicksPerRound;
+    for (size_t i = replicas_.size() * turn / kTicksPerRound;
+         i < replicas_.size() * (turn + 1) / kTicksPerRound; ++i)
+      awake_.push_back(replicas_.nth(i)->first);
+    const std::vector<GroupId> due = awake_groups();
+    awake_.clear();
+    followers_pressure_percent_ = 0;
+    for (const GroupId id : due) {
+      Replica* replica = find(id);
+      if (replica == nullptr) continue;
+      followers_pressure_percent_ =
+          std::max(followers_pressure_percent_, replica->followers_pressure_percent());
+      replica->tick();
+    }
+  }
+
   Task<> keep_ticking() {
     for (;;) {
       tick_due_ = runtime.now() + Peers::kTickInterval;
       co_await early_tick_.wait_until(tick_due_);
-      followers_pressure_percent_ = 0;
-      for_each_replica([this](Replica& replica) {
-        followers_pressure_percent_ =
-            std::max(followers_pressure_percent_, replica.followers_pressure_percent());
-        replica.tick();
-      });
+      tick_replicas();
       flush();
       peers_.tick();
       continuity_.tick();
@@ -375,8 +411,16 @@ class Host::Impl {
     const bool urged = forced || runtime.now() - oldest_since_ > kSegmentPatience;
     const bool may_copy = aged || log.may_copy();
     bool may = true;
-    bool awaits_machine = false;
-    for (const auto [id, last] : auto(oldest->last_indexes)) {
+    bool all_done = true;
+    size_t machines_awaited = 0;
+    // A flush that waits its turn costs its followers a poll every moment, so few are asked for at once.
+    const size_t awaited_max = forced ? kForcedAtOnceMax : urged ? kUrgedAtOnceMax : 1;
+    if (released_before_.first != oldest->name.number) released_before_ = {oldest->name.number, {}};
+    const auto& groups = oldest->last_indexes;
+    for (auto next = groups.lower_bound(released_before_.second);
+         next != groups.end() && machines_awaited < awaited_max;) {
+      const auto [id, last] = *next;
+      if (all_done) released_before_.second = id;
       Replica::Release release = Replica::Release::kDone;
       if (Replica* replica = find(id)) {
         release = replica->release_through(last, urged, forced);
@@ -384,10 +428,11 @@ class Host::Impl {
         release = forced ? Replica::Release::kMustCopy : Replica::Release::kLater;
       }
       may &= release == Replica::Release::kDone || (release == Replica::Release::kMustCopy && may_copy);
-      awaits_machine |= release == Replica::Release::kLater;
-      if (awaits_machine && !urged) break;
+      all_done &= release == Replica::Release::kDone;
+      machines_awaited += release == Replica::Release::kLater ? 1 : 0;
+      next = groups.upper_bound(id);
     }
-    awaits_only_commits_ = !may && !awaits_machine;
+    awaits_only_commits_ = !may && machines_awaited == 0;
     return may;
   }
 
@@ -415,12 +460,15 @@ class Host::Impl {
   Peers peers_;
   Snapshots snapshots_;
   Reserve reserve_{disk_reserve_bytes(options)};
+  std::vector<GroupId> awake_;
+  size_t ticks_ = 0;
   Services services_;
   boost::container::flat_map<GroupId, std::unique_ptr<Replica>> replicas_;
   std::vector<GroupId> woken_;
   Instant tick_due_;
   Signal early_tick_{runtime};
   Instant oldest_since_;
+  std::pair<uint64_t, GroupId> released_before_;  // The groups before that one have let go of that segment.
   Instant within_size_at_;
   uint8_t followers_pressure_percent_ = 0;
   bool short_of_room_ = false;
@@ -504,8 +552,8 @@ void Host::on_diverged(std::function<void(GroupId)> handler) {
 }
 
 std::vector<GroupId> Host::groups_needing_floors() const {
-  std::vector<GroupId> ids = groups();
-  std::erase_if(ids, [&](GroupId id) { return find(id) == nullptr || !impl_->find(id)->needs_floor(); });
+  std::vector<GroupId> ids = awake_groups();
+  std::erase_if(ids, [&](GroupId id) { return !impl_->find(id)->needs_floor(); });
   return ids;
 }
 
@@ -526,6 +574,10 @@ bool Host::is_full() const { return impl_->is_full(); }
 bool Host::has_record_of(GroupId id) const { return impl_->find_log(id) != nullptr; }
 
 Group* Host::find(GroupId id) const { return impl_->find(id); }
+
+std::vector<GroupId> Host::groups_of(uint32_t table) const { return impl_->groups_of(table); }
+
+std::vector<GroupId> Host::awake_groups() const { return impl_->awake_groups(); }
 
 std::vector<GroupId> Host::groups() const {
   std::vector<GroupId> ids;

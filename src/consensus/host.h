@@ -125,6 +125,10 @@ class Host {
   Group* find(GroupId id) const;
   // Every group in the log that has not been dropped, open or not. One that is never opened should be.
   std::vector<GroupId> groups() const;
+  // The open ones of a table.
+  std::vector<GroupId> groups_of(uint32_t table) const;
+  // The open ones that do not rest. One that does has a leader, and nothing amiss: see Group::set_may_rest().
+  std::vector<GroupId> awake_groups() const;
 
  private:
   class Impl;

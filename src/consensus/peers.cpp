@@ -95,7 +95,7 @@ Peers::Peers(Rpc& rpc, Listener listener)
 Peers::Peer& Peers::watch(const Address& address) {
   const auto [found, added] = peers_.try_emplace(address);
   if (added) found->second.heard_at = rpc_.runtime().now();
-  found->second.watched = true;
+  found->second.watched_sweeps = 2;  // A group that rests asks only once in a sweep.
   return found->second;
 }
 
@@ -135,7 +135,7 @@ Instant Peers::heard_at(const Address& peer) const {
 }
 
 void Peers::send_envelope(const Address& to, Peer& peer) {
-  Envelope envelope{{run_, peer.run, peer.watched, peer.silent, listener_.testify(to)},
+  Envelope envelope{{run_, peer.run, peer.watched(), peer.silent, listener_.testify(to)},
                     std::move(peer.queue)};
   const std::vector<Bytes> data = envelope.detach_data();
   rpc_.send(to, envelope, data);
@@ -167,7 +167,8 @@ void Peers::receive(const Address& from, Envelope envelope) {
     listener_.on_event(from, Event::kRestarted);
   }
   // Two nodes may disagree on whether they share a group, and then only one of them sends heartbeats unasked.
-  const bool owes_heartbeat = head.watching && !peer.watched && peer.heard_at - peer.sent_at >= kTickInterval;
+  const bool owes_heartbeat =
+      head.watching && !peer.watched() && peer.heard_at - peer.sent_at >= kTickInterval;
   // Answer at once, so that the peer need not wait for a heartbeat to learn of this process.
   if (head.to_run != run_ || new_run || !was_heard || owes_heartbeat) send_envelope(from, peer);
   if (is_mutual && (new_run || !was_heard)) listener_.on_event(from, Event::kFound);
@@ -187,7 +188,7 @@ void Peers::lose(const Address& address) {
 bool Peers::send_late_heartbeats() {
   if (rpc_.runtime().now() - ticked_at_ < 2 * kTickInterval) return false;
   for (auto& [address, peer] : peers_) {
-    if (peer.watched) send_envelope(address, peer);
+    if (peer.watched()) send_envelope(address, peer);
   }
   return true;
 }
@@ -199,14 +200,14 @@ void Peers::tick() {
   for (auto& [address, peer] : peers_) {
     peer.heard_at = std::min(peer.heard_at + stall, now);
     const bool quiet = now - peer.heard_at > kSilenceMax;
-    peer.silent = quiet && peer.watched;
+    peer.silent = quiet && peer.watched();
     if (quiet) lose(address);
-    if (now - peer.sent_at >= kHeartbeatInterval && peer.watched) send_envelope(address, peer);
+    if (now - peer.sent_at >= kHeartbeatInterval && peer.watched()) send_envelope(address, peer);
   }
   if (now - swept_at_ < kSweepInterval) return;
   swept_at_ = now;
-  std::erase_if(peers_, [](const auto& peer) { return !peer.second.watched; });
-  for (auto& [address, peer] : peers_) peer.watched = false;
+  std::erase_if(peers_, [](const auto& peer) { return !peer.second.watched(); });
+  for (auto& [address, peer] : peers_) --peer.watched_sweeps;
 }
 
 }  // namespace millrace::consensus

@@ -49,12 +49,14 @@ class Peers {
   struct Peer {
     uint64_t run = 0;  // Names the peer's process. Zero until it has spoken.
     bool heard = true;
-    bool silent = false;   // Though watched, and for so long that it is lost.
-    bool watched = false;  // Since the last sweep.
+    bool silent = false;     // Though watched, and for so long that it is lost.
+    int watched_sweeps = 0;  // How many more it stays watched for.
     Instant heard_at;
     Instant sent_at;
     Messages queue;
     size_t queued_bytes = 0;
+
+    bool watched() const { return watched_sweeps > 0; }
   };
 
   Peer& watch(const Address& address);

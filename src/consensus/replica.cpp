@@ -99,7 +99,19 @@ void Replica::follow_node(const Rescue* rescue, bool stopped) {
   wake();
 }
 
-void Replica::set_voters(std::vector<Address> voters) { raft_.set_voters(std::move(voters)); }
+void Replica::set_voters(std::vector<Address> voters) {
+  raft_.set_voters(std::move(voters));
+  if (!wants_tick_) wake();
+}
+
+void Replica::set_may_rest(bool may_rest) {
+  if (std::exchange(may_rest_, may_rest) && !may_rest) wake();
+}
+
+bool Replica::is_resting() const {
+  return may_rest_ && raft_.is_resting() && has_state() && applied_ == log_.last_index() &&
+         outlook_.has_majority && unreadable_ <= log_.base().last.index && !needs_floor();
+}
 
 Membership Replica::members() const {
   const Membership& committed = log_.members_at(log_.commit());
@@ -182,6 +194,8 @@ void Replica::on_peer_event(const Address& peer, Peers::Event event) {
 }
 
 void Replica::tick() {
+  wants_tick_ = false;
+  raft_.set_may_rest(may_rest_ && fitness() == Fitness::kFit);
   raft_.tick();
   const bool majority = has_majority();
   if (std::exchange(outlook_.has_majority, majority) != majority) changed_.notify();
@@ -208,6 +222,9 @@ void Replica::flush() {
   evict();
   arm_election_timer();
   announce_changes();
+  if (wants_tick_ || is_resting()) return;
+  wants_tick_ = true;
+  services_.awake.push_back(id_);
 }
 
 void Replica::update_leading() {

@@ -1,6 +1,8 @@
 // Joins a Raft core to its machine, the shared log and the links.
 #pragma once
 
+#include <list>
+
 #include "consensus/host.h"
 #include "consensus/log/shared_log.h"
 #include "consensus/peers.h"
@@ -26,6 +28,8 @@ struct Services {
   Snapshots& snapshots;
   Reserve& reserve;
   Signal& voters_doubted;
+  std::vector<GroupId>&
+      awake;  // Those that want the next tick. Some may be there twice, or have been closed.
   std::function<void(GroupId)> wake;  // Has Replica::flush() called in this turn of the loop or the next.
   Room room = Room::kEnough;
   uint8_t pressure_percent = 0;  // Of this node's log.
@@ -60,6 +64,7 @@ class Replica final : public Group, private Surroundings {
   Membership members() const override;
   std::optional<EntryId> floor_with(const std::vector<Address>& voters) const override;
   bool transfer_leadership(const Address& to) override;
+  void set_may_rest(bool may_rest) override;
   void rebuild(std::string why) override;
   void await_snapshot(std::string why) override;
 
@@ -135,6 +140,7 @@ class Replica final : public Group, private Surroundings {
 
   Room room() const { return essential_ ? Room::kEnough : services_.room; }
   void wake() { services_.wake(id_); }
+  bool is_resting() const;
   void after_event();
   void update_leading();
   void answer_reads();
@@ -170,6 +176,8 @@ class Replica final : public Group, private Surroundings {
   Runtime& runtime_;
   GroupId id_;
   bool essential_;
+  bool may_rest_ = false;
+  bool wants_tick_ = false;
   StateMachine& machine_;
   GroupLog& log_;
 
@@ -191,7 +199,7 @@ class Replica final : public Group, private Surroundings {
   Raft raft_;
   Term leading_term_ = 0;
   std::optional<Address> successor_;
-  std::deque<Read> reads_;
+  std::list<Read> reads_;
   Outlook outlook_;
   // When all that it answered while it was not recognised will have expired.
   Instant doubted_until_;

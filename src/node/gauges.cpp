@@ -8,9 +8,8 @@ namespace {
 void count_replicas(Storage& node, Metrics& metrics) {
   int64_t without_majority = 0;
   int64_t recovering = 0;
-  for (const consensus::GroupId id : node.groups.groups()) {
+  for (const consensus::GroupId id : node.groups.awake_groups()) {
     const consensus::Group* group = node.groups.find(id);
-    if (group == nullptr) continue;
     without_majority += group->has_majority() ? 0 : 1;
     const consensus::GroupStatus status = group->status();
     recovering += status.role == consensus::GroupStatus::Role::kRecovering ? 1 : 0;

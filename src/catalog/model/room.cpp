@@ -8,6 +8,10 @@ constexpr uint64_t kViewBytesMax = Network::kMessageBytesMax / 4;
 // So that readers cannot leave an administrator without room.
 constexpr uint64_t kOwnedViewBytesMax = kViewBytesMax / 2;
 constexpr uint64_t kBytesPerPart = 32;
+// The memory that an empty table takes on every node, and that each of its replicas does.
+constexpr uint64_t kTableBytes = 24 << 10;
+constexpr uint64_t kReplicaBytes = 17 << 10;
+constexpr uint64_t kReplicaBytesPerColumn = 256;
 
 uint64_t reference_bytes(const State& state, const TableSizes& unrecorded) {
   uint64_t bytes = 0;
@@ -71,6 +75,27 @@ void check_plans(const State& before, const Together& change, const State& after
       limit >> 10);
 }
 
+void check_replicas(const State& before, const State& after) {
+  std::map<std::string_view, uint64_t> held;
+  std::set<std::string_view> gaining;
+  for (const auto& [name, table] : after.tables) {
+    for (const partition::Replicas& replicas : table->partitions) {
+      for (const Address& node : replicas)
+        held[node] += kReplicaBytes + kReplicaBytesPerColumn * table->schema.size();
+      if (table->id >= before.next_id) gaining.insert(replicas.begin(), replicas.end());
+    }
+  }
+  for (const NodeDef& node : after.nodes) {
+    if (node.memory_bytes == 0 || !gaining.contains(node.address)) continue;
+    if (held[node.address] + kTableBytes * after.tables.size() <= node.memory_bytes / 5) continue;
+    throw Error(
+        sqlstate::kLimitExceeded,
+        "the tables' partitions would take over a fifth of the --memory of node {}, even while empty; "
+        "give the table fewer partitions, drop some tables, or add memory or nodes",
+        node.address);
+  }
+}
+
 }  // namespace
 
 // A compiled view, and its pane set on leaders and mergers, take some 32 times its stored plan. All of them
@@ -97,6 +122,7 @@ void check_room(const State& before, const Together& change, State& after) {
   }
   check_growth(reference_bytes(before, unrecorded), reference_bytes(after, unrecorded), kReferenceBytesMax,
                "reference tables", "a large table needs an event_time");
+  if (after.next_id > before.next_id && before.tables != after.tables) check_replicas(before, after);
   if (before.views == after.views && before.plain_views == after.plain_views) return;
   if (change.memory_bytes) check_plans(before, change, after);
   check_growth(view_bytes(before), view_bytes(after), kViewBytesMax, "the definitions of views", "drop some");

@@ -7,6 +7,9 @@
 namespace millrace::consensus {
 namespace {
 
+// An entry this large is worth a read of its own, which spares reading the other groups' entries around it.
+constexpr uint32_t kDirectBytesMin = 32 << 10;
+
 std::optional<Bytes> read_entry(const File& file, const Place& place, bool direct) {
   const size_t before = direct ? place.offset % kDirectAlignment : 0;
   try {
@@ -47,7 +50,8 @@ Task<std::vector<Bytes>> SharedLog::read(std::vector<Place> places) {
     for (const auto& [file, place] : reads) {
       // The page cache reads ahead, but is not promised to agree with direct writes, so the disk has the last
       // word.
-      std::optional<Bytes> data = read_entry(*file, place, false);
+      std::optional<Bytes> data =
+          place.size < kDirectBytesMin ? read_entry(*file, place, false) : std::nullopt;
       if (!data) data = read_entry(*file, place, true);
       if (!data) break;
       found.push_back(std::move(*data));

@@ -68,6 +68,11 @@ bool Raft::may_stand() const {
   return !is_behind_floor() && (log_.last_index() > 0 || members().votes(world_.self()));
 }
 
+bool Raft::precedes(const Address& other) const {
+  const std::vector<Address>& voters = members().voters;
+  return std::ranges::find(voters, world_.self()) < std::ranges::find(voters, other);
+}
+
 void Raft::stand_soon() {
   Duration delay = up_to(kStagger / 5, world_.random());
   for (const Address& voter : members().voters) {
@@ -128,10 +133,16 @@ void Raft::handle(const Address& from, VoteRequest& request) {
   if (request.trial) {
     // The answer would leave together with the vote, and start another election before that is counted.
     if (is_saving_vote()) return;
+    // Voters notice a silence up to a tick apart, which undoes their stagger. The preferred one is the one
+    // that is ready to lead, so it claims its turn, once.
+    const bool is_preferred = request.last == log_.last() && precedes(from);
+    if (is_preferred && deadline() && world_.now() >= wait_until_ && world_.fitness() == Fitness::kFit &&
+        !std::exchange(has_claimed_turn_, true))
+      return stand(Candidacy::kTrial);
     // Yield to this candidate for a while, unless both stand at once and this one has the better claim. A
     // trial that has lingered is no claim: it may never succeed, and the other may need every vote.
     const bool at_once = candidacy_ == Candidacy::kTrial && world_.now() - stood_at_ < kTrialInterval / 2;
-    if (at_once && request.last == log_.last() && world_.self() < from) return;
+    if (at_once && is_preferred) return;
     if (candidacy_ == Candidacy::kTrial) candidacy_ = Candidacy::kNone;
     stand_at_ = world_.now() + kTrialInterval + up_to(kTrialInterval, world_.random());
     world_.send(from, VoteGrant{term() + 1, true, lineage(), 0, is_emptied()});

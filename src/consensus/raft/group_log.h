@@ -130,7 +130,7 @@ class GroupLog {
   Ballot ballot_;
   Base base_;
   uint64_t base_bytes_ = 0;
-  boost::container::deque<Slot, void, boost::container::deque_options_t<boost::container::block_size<32>>>
+  boost::container::deque<Slot, void, boost::container::deque_options_t<boost::container::block_size<8>>>
       slots_;
   std::map<LogIndex, Membership> memberships_;
   LogIndex commit_ = 0;

@@ -65,6 +65,7 @@ void Leadership::on_reply(const Address& from, const AppendReply& reply) {
     note_recognition();
   }
   follower.asked_at = reply.stamp.sent_at;
+  follower.rests = follower.was_told_to_rest && follower.asked_at == follower.sent_at;
   follower.has_state = reply.has_state;
   follower.full = reply.full;
   follower.slow = reply.slow;
@@ -108,13 +109,26 @@ void Leadership::poke(const Address& follower) {
   if (const auto found = followers_.find(follower); found != followers_.end()) found->second.due = true;
 }
 
-void Leadership::tick() {
+bool Leadership::owes(const Follower& follower) const {
+  return follower.probing || follower.synced < log_.last_index() || !follower.ready_since ||
+         follower.round_confirmed < round_;
+}
+
+bool Leadership::is_resting() const {
+  return std::ranges::all_of(followers_, [this](const auto& named) {
+    const auto& [address, follower] = named;
+    return !world_.hears(address) ||
+           (follower.rests && !owes(follower) && follower.commit_sent == log_.commit());
+  });
+}
+
+void Leadership::tick(bool may_rest) {
+  may_rest_ = may_rest;
   const Instant now = world_.now();
   for (auto& [address, follower] : followers_) {
     const Duration quiet = now - follower.sent_at;
-    const bool owes = follower.probing || follower.synced < log_.last_index() || !follower.ready_since ||
-                      follower.round_confirmed < round_;
-    follower.due |= quiet >= (owes ? kResendInterval : kKeepAliveInterval);
+    const Duration keep_alive = may_rest && follower.rests ? kRestingKeepAliveInterval : kKeepAliveInterval;
+    follower.due |= quiet >= (owes(follower) ? kResendInterval : keep_alive);
     follower.due |= quiet >= kCommitNoticeDelay && !follower.probing && follower.commit_sent < log_.commit();
     if (!reaches(address)) follower.ready_since.reset();
   }
@@ -197,6 +211,9 @@ void Leadership::on_loaded(const Address& follower, LogIndex first, std::vector<
 Stamp Leadership::stamp(Follower& follower) {
   follower.due = false;
   follower.sent_at = world_.now();
+  follower.was_told_to_rest = may_rest_;
+  if (std::exchange(follower.rests, false))
+    follower.heard_at = follower.sent_at;  // Its silence counts from here.
   follower.round_sent = round_;
   return {round_, follower.attempt, follower.sent_at};
 }
@@ -209,7 +226,7 @@ void Leadership::send_append(const Address& address, Follower& follower, std::ve
   if (follower.down_to_reserve && follower.votes && needs_reserves())
     needed_bytes = log_.bytes_between(previous.index, log_.last_index());
   world_.send(address, Append{stamp(follower), previous, std::move(entries), log_.commit(), replicated(),
-                              log_.last_membership_index(), needed_bytes});
+                              log_.last_membership_index(), needed_bytes, may_rest_});
 }
 
 void Leadership::send_rebase(const Address& address, Follower& follower) {
@@ -255,7 +272,7 @@ uint64_t Leadership::confirmed_round() const { return quorum_value(round_, &Foll
 bool Leadership::reaches(const Address& follower) const {
   const auto found = followers_.find(follower);
   return found != followers_.end() && world_.hears(follower) &&
-         world_.now() - found->second.heard_at < kGroupSilenceMax;
+         (found->second.rests || world_.now() - found->second.heard_at < kGroupSilenceMax);
 }
 
 bool Leadership::reaches_quorum(std::string_view leaving) const {

@@ -29,7 +29,9 @@ class Leadership {
   // Sends the follower something now.
   void poke(const Address& follower);
   void on_loaded(const Address& follower, LogIndex first, std::vector<Entry> entries);
-  void tick();
+  void tick(bool may_rest);
+  // Whether every follower within hearing has all, and expects nothing soon.
+  bool is_resting() const;
   // Commits what it can, and sends what is due.
   void flush(bool prompt_commits);
 
@@ -76,6 +78,8 @@ class Leadership {
     bool down_to_reserve = false;
     bool is_emptied = false;
     uint8_t pressure_percent = 0;
+    bool was_told_to_rest = false;  // By the last message.
+    bool rests = false;             // And has answered that.
     bool due = true;
     bool votes = false;
     bool has_state = true;  // Until it says otherwise. It has acknowledged nothing yet.
@@ -96,6 +100,7 @@ class Leadership {
 
   void note_recognition();
   bool may_commit_more() const;
+  bool owes(const Follower& follower) const;
   bool must_skip_ahead(const Follower& full) const;
   void probe(Follower& follower, LogIndex next);
   void feed(const Address& address, Follower& follower);
@@ -112,6 +117,7 @@ class Leadership {
   LogIndex first_index_;
   Lineage lineage_;
   Instant members_changed_at_;
+  bool may_rest_ = false;
   bool votes_ = false;
   bool recognised_ = false;
   bool has_unrecognised_ = false;

@@ -43,6 +43,7 @@ struct Append {
   LogIndex membership = 0;  // The leader's newest.
   // Only if no quorum has room: the size of the leader's entries after `previous`. It adds no more records.
   std::optional<uint64_t> needed_bytes;
+  bool rests = false;  // The next may take kRestingKeepAliveInterval.
 };
 
 // The leader no longer has what the follower lacks. The follower restarts its log here, and its machine

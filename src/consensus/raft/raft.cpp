@@ -81,13 +81,28 @@ void Raft::on_peer_restarted(const Address& peer) {
 void Raft::tick() {
   const Instant now = world_.now();
   if (leadership_) {
-    leadership_->tick();
+    leadership_->tick(may_rest_);
     steer();
-  } else if (leader_ && (!world_.hears(*leader_) || now - leader_heard_at_ > kGroupSilenceMax)) {
-    lose_leader();
+  } else if (leader_) {
+    const Duration silence = now - leader_heard_at_;
+    if (leader_rests_ && !may_rest_ && silence > kKeepAliveInterval) world_.send(*leader_, Hello{});
+    if (!world_.hears(*leader_) ||
+        silence > (leader_rests_ && may_rest_ ? kRestingSilenceMax : kGroupSilenceMax))
+      lose_leader();
   }
   if (!leader_ && is_saving_vote()) await_count();
   if (const auto due = deadline(); due && now >= *due) stand(Candidacy::kTrial);
+}
+
+void Raft::set_may_rest(bool may_rest) {
+  // The leader has had no reason to speak so far.
+  if (std::exchange(may_rest_, may_rest) && !may_rest && leader_rests_)
+    leader_heard_at_ = std::max(leader_heard_at_, world_.now() - kKeepAliveInterval);
+}
+
+bool Raft::is_resting() const {
+  if (!may_rest_ || !leader_ || !members().recognises(world_.self(), lineage())) return false;
+  return leadership_ ? leadership_->is_resting() && has_nowhere_to_steer() : leader_rests_;
 }
 
 std::optional<Instant> Raft::deadline() const {
@@ -119,12 +134,13 @@ void Raft::follow(const Address& leader, Stamp stamp) {
   withdraw();
   elections_failed_ = 0;
   wait_until_ = {};
-  stands_in_doubt_ = false;
+  stands_in_doubt_ = has_claimed_turn_ = false;
 }
 
 void Raft::handle(const Address& from, Append& append) {
   follow(from, append.stamp);
   leader_commit_ = append.commit;
+  leader_rests_ = append.rests;
   leader_membership_ = append.membership;
   needed_bytes_ = append.needed_bytes;
   if (!append.entries.empty() && refuses_entries()) {

@@ -27,6 +27,10 @@ class Raft {
   // When tick() is next needed, if that is sooner than its usual 100 ms.
   std::optional<Instant> deadline() const;
   void flush();
+  // As in Group.
+  void set_may_rest(bool may_rest);
+  // Whether tick() is needed only every kRestingTickInterval, until the next event.
+  bool is_resting() const;
 
   // The log is unreadable from `index`. The replica gives that part up, and takes a new lineage.
   void lose_from(LogIndex index);
@@ -99,6 +103,7 @@ class Raft {
   std::optional<std::vector<Address>> holders_to_ask() const;
   bool may_stand() const;
   bool may_support(const VoteRequest& request) const;
+  bool precedes(const Address& other) const;
   void stand_soon();
   void stand(Candidacy candidacy);
   void canvass(Candidacy candidacy);
@@ -117,6 +122,7 @@ class Raft {
   std::optional<Membership> renamed_members() const;
   std::optional<Membership> moved_members() const;
   void find_better_leader();
+  bool has_nowhere_to_steer() const;
 
   // losses.cpp
   void take_new_lineage();
@@ -140,6 +146,8 @@ class Raft {
   std::optional<Rescue> rescue_;
   Membership rescue_members_;
   bool stopped_ = false;
+  bool may_rest_ = false;
+  bool leader_rests_ = false;
 
   std::optional<Address> leader_;
   Instant leader_heard_at_;
@@ -157,6 +165,7 @@ class Raft {
   Lineages supporters_;
   std::set<Address> emptied_supporters_;
   bool stands_in_doubt_ = false;
+  bool has_claimed_turn_ = false;  // Since it last had a leader.
   std::vector<Address> awaited_holders_;
   Instant stood_at_;
   Instant stand_at_;

@@ -14,8 +14,11 @@ constexpr Duration kHandBackDelay = 2s;
 }  // namespace
 
 void Raft::steer() {
-  if (leadership_->reaches_quorum()) majority_at_ = world_.now();
-  if (world_.now() - majority_at_ > kMinorityPatience) {
+  // One that may rest keeps its majority until its next tick, however late that comes.
+  majority_at_ = std::min(majority_at_, world_.now());
+  if (leadership_->reaches_quorum()) {
+    majority_at_ = may_rest_ ? Instant::max() : world_.now();
+  } else if (world_.now() - majority_at_ > kMinorityPatience) {
     world_.count("raft_majorities_lost_total");
     resign({});
     return;
@@ -103,6 +106,13 @@ std::optional<Membership> Raft::moved_members() const {
     return next;
   }
   return {};
+}
+
+bool Raft::has_nowhere_to_steer() const {
+  const std::vector<Address>& voters = members().voters;
+  const auto is_up = [&](const Address& voter) { return voter == world_.self() || world_.hears(voter); };
+  return (wanted_voters_.empty() || voters == wanted_voters_) && members().learners.empty() &&
+         *std::ranges::find_if(voters, is_up) == world_.self() && leadership_->reaches_quorum();
 }
 
 void Raft::find_better_leader() {

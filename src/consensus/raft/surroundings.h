@@ -59,5 +59,9 @@ class Surroundings {
 // group that stops while its node runs.
 inline constexpr Duration kKeepAliveInterval = 1s;
 inline constexpr Duration kGroupSilenceMax = 3500ms;
+// The same for a group that rests, and how seldom that may be ticked.
+inline constexpr Duration kRestingKeepAliveInterval = 30s;
+inline constexpr Duration kRestingSilenceMax = 90s;
+inline constexpr Duration kRestingTickInterval = 8s;
 
 }  // namespace millrace::consensus

@@ -44,6 +44,10 @@ class Trial {
     if (cluster.up(node) && random_.chance(0.1)) cluster.inform(node, group);
     if (random_.chance(0.7)) node = cluster.leader(group).value_or(node);
     if (!cluster.up(node)) return;
+    // The first group never may, the last always, and the replicas of the other disagree.
+    for (size_t any = 0; any < kNodes; ++any) {
+      if (cluster.up(any)) cluster.group(any, group).set_may_rest(group + (any + writes_ / 50) % 2 >= 2);
+    }
     // Posted, so that a paused node acts on stale beliefs the moment that it resumes.
     cluster.machine(node).runtime().post([this, node, group] {
       cluster.machine(node).emplace<TaskScope>().spawn(random_.chance(0.7) ? write(node, group)

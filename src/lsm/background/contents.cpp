@@ -236,6 +236,7 @@ void Contents::rebase() {
   const Checkpoint& checkpoint = store_.checkpoint();
   while (!deferred_.empty() && deferred_.front().commit.position <= checkpoint.durable.position)
     take_deferred();
+  if (deferred_.empty()) decltype(deferred_)().swap(deferred_);
   deferred_rows_ = 0;
   for (const Deferred& entry : deferred_) deferred_rows_ += rows_beyond_checkpoint(entry);
   memory_.emplace(checkpointed_memory());

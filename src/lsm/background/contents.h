@@ -1,7 +1,7 @@
 // What a tree holds beyond its store: rows in memory, and log entries that a follower has put off decoding.
 #pragma once
 
-#include <deque>
+#include <boost/container/deque.hpp>
 
 #include "lsm/background/scheduler.h"
 #include "lsm/disk/store.h"
@@ -89,7 +89,8 @@ class Contents {
   Timestamp cutoff_ = kBeginningOfTime;
   Reread reread_;
   bool expects_to_lead_ = true;
-  std::deque<Deferred> deferred_;
+  // Unlike the standard one, it takes no memory until it is used.
+  boost::container::deque<Deferred> deferred_;
   Arena arena_;  // Of their rows.
   size_t deferred_bytes_ = 0;
   uint64_t deferred_rows_ = 0;  // That the checkpoint does not count.

@@ -21,6 +21,9 @@ constexpr size_t kFlushBytesPerRow = 64;  // For its keys, sorting them, and one
 constexpr size_t kFlushBytesPerBlockColumn = 384;
 constexpr size_t kLongStringBytes = 128;          // Enough to fill a block. Longer ones make it shorter.
 constexpr size_t kReplayStepBytesMax = 16 << 20;  // About 20 ms of work.
+// Members that are not busy are asked in turn: all within this many ticks, and at least so many in each.
+constexpr size_t kReviewTicks = 1min / kTick;
+constexpr size_t kReviewedMin = 256;
 constexpr size_t kMergeInputsMin = 4;
 constexpr size_t kMergesDueMax = 4;  // In one tree. A bucket that closes after an outage brings fewer.
 constexpr size_t kMergeBytes =
@@ -108,8 +111,25 @@ void Scheduler::pause_merges(Duration time) {
 }
 
 std::shared_ptr<void> Scheduler::enrol(Member& member) {
+  member.place_ = members_.size();
   members_.push_back(&member);
-  return on_release([this, &member] { std::erase(members_, &member); });
+  return on_release([this, &member] {
+    (members_[member.place_] = members_.back())->place_ = member.place_;
+    members_.pop_back();
+    if (member.is_awake_) std::erase(awake_, &member);
+  });
+}
+
+void Scheduler::review_members() {
+  const size_t count = std::max(std::min(members_.size(), kReviewedMin), members_.size() / kReviewTicks);
+  for (size_t i = 0; i < count; ++i) wake(*members_[next_member_++ % members_.size()]);
+  std::erase_if(awake_, [](Member* member) { return !(member->is_awake_ = member->is_busy()); });
+}
+
+const std::vector<Scheduler::Member*>& Scheduler::holders_of_memory() const {
+  size_t bytes = 0;
+  for (const Member* member : awake_) bytes += member->memory_bytes();
+  return bytes > slices_memory_.bytes() / 4 * 3 ? awake_ : members_;
 }
 
 void Scheduler::account_memory(size_t bytes_before, size_t bytes_now) {
@@ -135,12 +155,13 @@ void Scheduler::tick() {
   }
   if (!holds_up_writes()) failures_without_room_ = 0;
   const auto hangs = [](const Member* member) { return member->flush_delay() > kFlushDelayMax; };
-  has_hung_ = (has_hung_ || holds_up_writes()) && std::ranges::any_of(members_, hangs);
+  has_hung_ = (has_hung_ || holds_up_writes()) && std::ranges::any_of(awake_, hangs);
   if (++ticks_ % kFreshTicks == 0) storage_->fresh_files.forget_idle();
   if (ticks_ % kSearchAidTicks == 0) storage_->search_aids.forget_idle(kSearchAidRounds);
   merge_pace_.let_pass(kTick);
   routine_flushes_max_ = std::max(kRoutineFlushes, 2 * flushes_running_);
   runtime_.metrics()["lsm_memory_bytes"] = slices_memory_.bytes();
+  review_members();
   start_flushes();
   start_merges();
   delete_discarded();
@@ -159,15 +180,17 @@ void Scheduler::start_flushes() {
   const size_t affordable = runtime_.memory().limit_bytes() / 8 / flush_bytes_max();
   const size_t flushes_max = std::clamp<size_t>(affordable, 1, runtime_.worker_count() / 2 + 1);
   const size_t routine_max = std::min(routine_flushes_max_, flushes_max);
-  for (size_t asked = 0; asked < members_.size() && flushes_running_ < routine_max; ++asked) {
-    Member& member = *members_[next_member_++ % members_.size()];
+  for (size_t asked = 0; asked < awake_.size() && flushes_running_ < routine_max; ++asked) {
+    Member& member = *awake_[next_to_flush_++ % awake_.size()];
     if (member.flush_due()) member.flush(take_turn(flushes_running_), false);
   }
-  for (Member* member : members_) {
+  if (!short_of_memory()) return;
+  const std::vector<Member*> holders = holders_of_memory();
+  for (Member* member : holders) {
     if (short_of_memory()) member->free_spare_memory();
   }
-  while (flushes_running_ < flushes_max && short_of_memory() && !members_.empty()) {
-    Member& largest = **std::ranges::max_element(members_, {}, &Member::flushable_bytes);
+  while (flushes_running_ < flushes_max && short_of_memory() && !holders.empty()) {
+    Member& largest = **std::ranges::max_element(holders, {}, &Member::flushable_bytes);
     if (largest.flushable_bytes() == 0) return;
     ++runtime_.metrics()["lsm_pressure_flushes_total"];
     largest.flush(take_turn(flushes_running_), true);
@@ -179,7 +202,7 @@ void Scheduler::start_flushes() {
 // scans.
 void Scheduler::start_merges() {
   size_t most_due = 0;
-  for (Member* member : members_) most_due = std::max(most_due, member->merges_due());
+  for (Member* member : awake_) most_due = std::max(most_due, member->merges_due());
 
   note_backlog(most_due);
   behind_ = most_due > (behind_ ? 0 : 1);
@@ -193,7 +216,7 @@ void Scheduler::start_merges() {
     Member* smallest = nullptr;
     uint64_t smallest_bytes =
         std::max<uint64_t>(spare_disk_bytes(), 2);  // Dropping what has expired takes 1.
-    for (Member* member : members_) {
+    for (Member* member : awake_) {
       const uint64_t bytes = member->next_merge_bytes();
       if (bytes != 0 && bytes < smallest_bytes) std::tie(smallest, smallest_bytes) = std::pair(member, bytes);
     }
@@ -205,7 +228,7 @@ void Scheduler::start_merges() {
 void Scheduler::note_backlog(size_t most_due) {
   uint64_t bytes = 0;
   if (most_due > kMergesDueMax) {
-    for (Member* member : members_) bytes += member->merge_backlog_bytes();
+    for (Member* member : awake_) bytes += member->merge_backlog_bytes();
   }
   is_far_behind_ = bytes > runtime_.memory().limit_bytes() / 4;
 }

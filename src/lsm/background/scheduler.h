@@ -57,6 +57,9 @@ class Scheduler {
    public:
     virtual ~Member() = default;
 
+    // Whether work is running, is due, or may soon be. The others are asked only now and then: see wake().
+    virtual bool is_busy() = 0;
+    virtual size_t memory_bytes() const = 0;
     // Work that is due starts in the same turn of the loop as these are asked.
     virtual bool flush_due() = 0;
     // Frees what it holds only to save time.
@@ -72,6 +75,12 @@ class Scheduler {
     // The size of the smallest merge that could start, or zero.
     virtual uint64_t next_merge_bytes() = 0;
     virtual void merge(Turn turn) = 0;
+
+   private:
+    friend class Scheduler;
+
+    size_t place_ = 0;  // In `members_`.
+    bool is_awake_ = false;
   };
 
   // Whether a member may hold what only saves time.
@@ -101,6 +110,10 @@ class Scheduler {
   bool is_flushing() const { return flushes_running_ > 0; }
   // Until the returned handle is destroyed.
   [[nodiscard]] std::shared_ptr<void> enrol(Member& member);
+  // For when it may have become busy.
+  void wake(Member& member) {
+    if (!std::exchange(member.is_awake_, true)) awake_.push_back(&member);
+  }
   // Has the members asked again soon, rather than at the next tick.
   void poke();
   void account_memory(size_t bytes_before, size_t bytes_now);
@@ -115,6 +128,8 @@ class Scheduler {
   size_t narrow_flush_rows_max() const;
   Turn take_turn(size_t& running);
   void tick();
+  void review_members();
+  const std::vector<Member*>& holders_of_memory() const;
   void start_flushes();
   void start_merges();
   void note_backlog(size_t most_due);
@@ -125,7 +140,9 @@ class Scheduler {
   std::function<double()> log_pressure_;
   Scrubber scrubber_;
   std::vector<Member*> members_;
+  std::vector<Member*> awake_;
   size_t next_member_ = 0;
+  size_t next_to_flush_ = 0;
   MemoryCharge slices_memory_;
   size_t slices_bytes_max_;
   uint64_t free_disk_bytes_ = UINT64_MAX;

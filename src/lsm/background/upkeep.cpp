@@ -25,6 +25,7 @@ constexpr Duration kRecentMax = 20s;
 constexpr Duration kIdleMin = 2min;
 constexpr size_t kSliceBytesMax = size_t{1} << 30;  // Well within what a column can hold.
 constexpr size_t kStrayBytesMax = size_t{64} << 20;
+constexpr size_t kIdleBytesMax = 1 << 20;
 constexpr size_t kFlushSlicesMax = 16;
 constexpr size_t kTombstoneBytesMax = size_t{16} << 20;
 
@@ -75,6 +76,8 @@ bool Upkeep::must_persist() const {
 void Upkeep::persist_through(Position position) {
   if (!must_persist()) relied_on_leader_at_ = runtime_.now();
   persist_through_ = std::max(persist_through_, std::min(position, contents_.latest().position));
+  if (!must_persist()) return;
+  scheduler_.wake(*this);
   if (flush_due()) scheduler_.poke();
 }
 
@@ -101,6 +104,7 @@ bool Upkeep::persist_for_follower(Position position) {
 }
 
 void Upkeep::check_strays() {
+  scheduler_.wake(*this);
   if ((strays_overflow() || tombstones_overflow()) && can_flush()) scheduler_.poke();
 }
 
@@ -150,6 +154,11 @@ bool Upkeep::tombstones_overflow() const {
   return committed > 8 * tuning_.carried_rows_max ||
          (tombstones.memory_bytes() > kTombstoneBytesMax &&
           tombstones.view()->logged > contents_.store().checkpoint().tombstones_logged);
+}
+
+bool Upkeep::is_busy() {
+  return flushing_ || merging_ || must_persist() || !contents_.memory().slices().empty() ||
+         memory_bytes() > kIdleBytesMax || next_merge_bytes() != 0 || flush_due();
 }
 
 bool Upkeep::flush_due() {
@@ -228,6 +237,7 @@ void Upkeep::flush(Scheduler::Turn turn, bool to_free_memory) {
   ++runtime_.metrics()["lsm_flushes_started_total"];
   if (following_) ++runtime_.metrics()["lsm_follower_flushes_total"];
   flush_moved_at_ = runtime_.now();
+  scheduler_.wake(*this);
   scope_.spawn(run_guarded(run_flush(to_free_memory), std::move(turn), flushing_));
 }
 

@@ -38,6 +38,8 @@ class Upkeep final : public Scheduler::Member {
   // Between the steps of a replay. It returns at once unless memory is full and flushes can free some.
   Task<> await_room();
 
+  bool is_busy() override;
+  size_t memory_bytes() const override { return contents_.memory_bytes(); }
   bool flush_due() override;
   void free_spare_memory() override { contents_.leave_rows_to_log(); }
   size_t flushable_bytes() const override;

@@ -11,7 +11,7 @@ namespace {
 // Notices can be lost, and a new leader knows nobody to send them to.
 constexpr Duration kUrgentPollInterval = 250ms;
 constexpr Duration kBusyPollInterval = 3s;
-constexpr Duration kIdlePollInterval = 60s;
+constexpr Duration kIdlePollInterval = 20min;
 constexpr Duration kCallTimeout = 10s;
 constexpr Duration kCheckTimeout = 10min;
 constexpr Duration kLogWaitStep = 20ms;
@@ -95,7 +95,7 @@ Task<> Mirror::follow() {
       vain_polls_ = is_worth_waiting ? 0 : vain_polls_ + 1;
       polled_.reset();
     }
-    if (!poll_wanted_) co_await woken_.wait_for(kIdlePollInterval);
+    if (!poll_wanted_) co_await woken_.wait_for(jittered(runtime_, kIdlePollInterval));
   }
 }
 

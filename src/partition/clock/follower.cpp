@@ -7,15 +7,41 @@ namespace {
 
 // Longer than it takes the clock to find a new leader. After it, a follower tries the head's next replica.
 constexpr Duration kHeadWaitMax = 2500ms;
+constexpr Duration kUnusedAfter = 5s;
 
 }  // namespace
 
 ClockFollower::ClockFollower(Router& router, TableId table, Describe describe)
-    : router_(router), table_(table), describe_(std::move(describe)), changed_(router.runtime()) {
+    : router_(router),
+      table_(table),
+      describe_(std::move(describe)),
+      used_at_(router.runtime().now()),
+      changed_(router.runtime()),
+      woken_(router.runtime()) {
   tasks_.spawn(follow());
 }
 
-bool ClockFollower::in_touch() const { return heard_at_ && router_.runtime().now() - *heard_at_ < 2s; }
+bool ClockFollower::in_touch() const {
+  return rests() || (heard_at_ && router_.runtime().now() - *heard_at_ < 2s);
+}
+
+// The clocks may have been set during a rest. This node's own then shows by how much.
+ClusterTime ClockFollower::time() const {
+  const Duration passed = router_.runtime().now() - heard_at_.value_or(Instant());
+  const Duration shown = wall_time_at_rest_ ? router_.runtime().wall_time() - *wall_time_at_rest_ : passed;
+  return time_.after(std::min(passed, shown), std::max(passed, shown));
+}
+
+bool ClockFollower::is_unused() const { return router_.runtime().now() - used_at_ >= kUnusedAfter; }
+
+void ClockFollower::note_use() {
+  used_at_ = router_.runtime().now();
+  wake();
+}
+
+void ClockFollower::wake() {
+  if (std::exchange(reading_.rests, false)) woken_.notify();
+}
 
 void ClockFollower::stop() {
   tasks_.cancel();
@@ -38,6 +64,7 @@ std::optional<PartitionId> ClockFollower::head() {
 
 FollowClock ClockFollower::make_request() {
   FollowClock request{table_, describe_(), reading_.version, {}, reading_.marks.restatements_done()};
+  request.report.may_rest &= is_unused();
   request.report.node = router_.rpc().self();
   request.report.wall_time = router_.runtime().wall_time();
   if (const ClusterTime known = time(); known.is_sure()) request.report.remembered_time = known.earliest;
@@ -65,9 +92,10 @@ Task<FollowHead::Reply> ClockFollower::serve(FollowHead request) {
   for (const NodeReport& report : follow.passed_on)
     to_pass_on_[report.node] = {router_.runtime().now(), report};
 
+  if (!follow.leaves_at_rest(reading_.version)) wake();
   const Instant deadline = router_.runtime().now() + kHeadWaitMax;
   is_head_until_ = deadline + kHeadWaitMax;
-  for (bool has_news = in_touch() && reading_.version > follow.known_version; !has_news;) {
+  for (bool has_news = rests() || (in_touch() && reading_.version > follow.known_version); !has_news;) {
     if (!co_await changed_.wait_until(deadline)) co_return {};
     has_news = in_touch() && reading_.version >= follow.known_version;
   }
@@ -89,8 +117,13 @@ Task<> ClockFollower::follow() {
         // The answer was sent at some moment since the question, and may have been held up for all the rest.
         time_ = time().updated_by(reading_.time.after(0s, runtime.now() - asked_at_));
         heard_at_ = runtime.now();
+        reading_.rests &= is_unused();
+        wall_time_at_rest_ = rests() ? std::optional(runtime.wall_time()) : std::nullopt;
         changed_.notify();
+        if (rests() && co_await woken_.wait_for(kRestPeriod - jittered(runtime, kRestPeriod / 8)))
+          changed_.notify();
       }
+      if (std::exchange(reading_.rests, false)) changed_.notify();
     } catch (const Error&) {
       continue;  // The table is being dropped, and this follower with it.
     }

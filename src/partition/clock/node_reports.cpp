@@ -34,6 +34,11 @@ void NodeReports::hear(const NodeReport& report, Instant now) {
   coalesce(changed, RestatementLog::kLimits.changes_per_entry);
 }
 
+bool NodeReports::has_lately_heard(const Address& node, Instant now) const {
+  const auto found = nodes_.find(node);
+  return found != nodes_.end() && now - found->second.heard_at <= kReportLifetime;
+}
+
 void NodeReports::hear_clocks(std::vector<Timestamp> times, Instant now) {
   polled_at_ = now;
   polled_ = std::move(times);

@@ -17,6 +17,7 @@ class NodeReports {
   NodeReports(size_t partitions, Instant start) : start_(start), partitions_(partitions, {start, 0}) {}
 
   void hear(const NodeReport& report, Instant now);
+  bool has_lately_heard(const Address& node, Instant now) const;
   // Of the whole cluster. They stand in for those of the nodes that report, if they are more.
   void hear_clocks(std::vector<Timestamp> times, Instant now);
 

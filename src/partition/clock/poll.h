@@ -27,6 +27,7 @@ class ClockPoll {
 
   // The first few are asked to do the reading.
   void follow_nodes(std::vector<Address> nodes) { nodes_ = std::move(nodes); }
+  const std::vector<Address>& nodes() const { return nodes_; }
 
   // What the clocks that were read lately show now. Asking keeps them fresh for a while, so the first call
   // gives none.

@@ -74,6 +74,14 @@ struct NodeReport {
   std::vector<Leading> logs;             // Of `leads`.
   std::map<uint32_t, Timestamp> merged;  // By the shards that it merges. See ShardGroup::merged_through.
   std::vector<Slowdown> slowdowns;
+  bool may_rest = false;  // The table is not being used there, and has no work that time alone brings.
+};
+
+// From a clock that does not rest, to a node that has not reported.
+struct WakeFollower {
+  static constexpr std::string_view kName = "clock.wake_follower";
+
+  TableId table;
 };
 
 struct ReportFeed {
@@ -100,6 +108,9 @@ struct FollowClock {
   std::vector<NodeReport> passed_on;  // Of the nodes that follow through this one.
   uint32_t known_restated = 0;        // The last restatement that its reading has done.
 
+  // Whether it gives a clock that rests at `version` no reason to wake.
+  bool leaves_at_rest(uint64_t version) const { return known_version == version && may_rest(); }
+  bool may_rest() const { return report.may_rest && std::ranges::all_of(passed_on, &NodeReport::may_rest); }
   // The history of changes is most of a reading, and is the same until the next restatement is done.
   ClockReading without_known_changes(ClockReading reading) const {
     if (reading.marks.restatements_done() == known_restated) reading.marks.restatements.changes = {};

@@ -87,6 +87,7 @@ struct ClockReading {
   std::vector<PartitionId> unavailable;
   // Only for those who asked, and not for followers: each feed's longest wait at any node, the longest first.
   std::vector<Slowdown> slowdowns;
+  bool rests = false;  // Only for followers: nothing changes until they are sent WakeFollower.
 };
 
 struct FeedStatus {

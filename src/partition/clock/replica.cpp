@@ -14,6 +14,8 @@ namespace millrace::partition {
 namespace {
 
 constexpr Duration kFollowPeriod = 500ms;
+// Every node reports several times in this, and what the partitions have reached is recorded.
+constexpr Duration kRestAfter = 3s;
 constexpr size_t kHoldingFeedsNamed = 8;
 // In the place of a feed's name.
 constexpr std::string_view kWrites = "(unnamed write or transaction)";
@@ -78,7 +80,45 @@ void ClockReplica::on_leading(bool leading) {
       std::make_shared<Term>(NodeReports(table_->partitions.size(), now), Timekeeper(committed_, now), now);
   term_->timekeeper.restatements().begin_term(group_->group().term());
   poll_clocks();
+  wake_followers();
   tasks_.spawn(keep_time());
+}
+
+// The nodes have not reported meanwhile, so it knows as little of them as a new leader does.
+std::shared_ptr<ClockReplica::Term> ClockReplica::wake() {
+  if (!term_) return nullptr;
+  term_->needed_at = runtime_.now();
+  if (std::exchange(term_->resting_reading, std::nullopt)) {
+    term_->node_reports = NodeReports(table_->partitions.size(), runtime_.now());
+    poll_clocks();
+    wake_followers();
+    news_.notify();
+  }
+  return term_;
+}
+
+void ClockReplica::wake_followers() {
+  if (!views_.longest_view.empty()) return;  // They never rest.
+  const bool all_follow = views_.nodes <= NodeReports::kFewNodes;
+  std::set<Address> nodes(table_->clock.begin(), table_->clock.end());
+  for (const Replicas& some : all_follow ? std::span(&poll_.nodes(), 1) : std::span(table_->partitions))
+    nodes.insert(some.begin(), some.end());
+  for (const Address& node : nodes) {
+    if (!term_->node_reports.has_lately_heard(node, runtime_.now()))
+      router_.rpc().send(node, WakeFollower{table_->id});
+  }
+}
+
+bool ClockReplica::may_rest(const Moment& moment) const {
+  const ClockState& marks = committed_.marks;
+  const auto is_leased = [](const ClockRecord::Feed& feed) {
+    return feed.is_leased && feed.state != ClockRecord::FeedState::kClosed;
+  };
+  return runtime_.now() - term_->needed_at >= kRestAfter && term_->rounds_wanted <= term_->rounds_ended &&
+         moment.partitions_available && moment.time_is_sure && moment.catalog_is_confirmed &&
+         marks.restatements_done() == marks.restatements_issued() && !term_->node_reports.has_pending() &&
+         !term_->timekeeper.restatements().has_found_loss() &&
+         std::ranges::none_of(std::views::values(committed_.feeds), is_leased);
 }
 
 Task<> ClockReplica::keep_time() {
@@ -96,6 +136,7 @@ Task<> ClockReplica::keep_time() {
     const uint64_t round = ++term.rounds_begun;
     poll_clocks();
     const std::optional<Moment> now = moment();
+    if (!now || !now->partitions_available) wake_followers();
     if (!now) continue;
 
     term.timekeeper.advance(*now);
@@ -117,6 +158,13 @@ Task<> ClockReplica::keep_time() {
     }
     term.rounds_ended = round;
     progress_.notify();
+    if (may_rest(*now)) {
+      ClockReading& resting = term.resting_reading.emplace(reading(*now));
+      resting.time = {};
+      resting.rests = true;
+      ++runtime_.metrics()["clock_rests_total"];
+      while (term.resting_reading) co_await news_.wait();
+    }
     // Or callers that poll would keep every node of a large cluster busy.
     if (moves) co_await sleep(runtime_, began_at + cost_of_move(*table_) / 4 - runtime_.now());
   }
@@ -220,7 +268,7 @@ ClockReading ClockReplica::reading(const Moment& moment) const {
 }
 
 Task<ReportFeed::Reply> ClockReplica::serve(ReportFeed request) {
-  const std::shared_ptr<Term> term = term_;
+  const std::shared_ptr<Term> term = wake();
   const std::optional<Moment> now = co_await await_moment(term);
   if (!now) co_return redirect<ReportFeed::Reply>();
   const FeedReport& report = request.report;
@@ -236,6 +284,9 @@ Task<ReportFeed::Reply> ClockReplica::serve(ReportFeed request) {
 Task<FollowClock::Reply> ClockReplica::serve(FollowClock request) {
   const std::shared_ptr<Term> term = term_;
   if (!term) co_return redirect<FollowClock::Reply>();
+  if (term->resting_reading && request.leaves_at_rest(committed_.version))
+    co_return FollowClock::Reply{request.without_known_changes(*term->resting_reading)};
+  if (term->resting_reading || !request.may_rest()) wake();
   const bool knew_time = term->node_reports.cluster_time(runtime_.now(), clocks_expected()).has_value();
   if (!knew_time) poll_clocks();
   const bool knew_options = knows_options();
@@ -268,7 +319,7 @@ Task<FollowClock::Reply> ClockReplica::serve(FollowClock request) {
 }
 
 Task<RecordLogs::Reply> ClockReplica::serve(RecordLogs request) {
-  const std::shared_ptr<Term> term = term_;
+  const std::shared_ptr<Term> term = wake();
   if (!term) co_return redirect<RecordLogs::Reply>();
   term->timekeeper.restatements().record_soon(request.logs);
   // On a full disk nothing newer can be committed, and reads must go on.
@@ -285,7 +336,7 @@ Task<RecordLogs::Reply> ClockReplica::serve(RecordLogs request) {
 }
 
 Task<ClockCommand::Reply> ClockReplica::serve(ClockCommand request) {
-  const std::shared_ptr<Term> term = term_;
+  const std::shared_ptr<Term> term = wake();
   if (!term || !co_await group_->group().read_index()) co_return redirect<ClockCommand::Reply>();
   if (const auto* told = std::get_if<ClockCommand::FollowViews>(&request.action))
     term->hear_options(told->views);

@@ -18,6 +18,7 @@ class ClockReplica : private consensus::SmallMachine {
 
   void follow_table(TablePtr table);
   void follow_views(ViewDemands views) { views_ = std::move(views); }
+  void set_may_rest(bool may_rest) { group_->group().set_may_rest(may_rest); }
   // Stops the replica, and deletes its log and file.
   void destroy(lsm::TrashBatch& trash);
 
@@ -41,6 +42,9 @@ class ClockReplica : private consensus::SmallMachine {
     uint64_t heard_version = 0;
     std::optional<TableOptions> heard_options;
     bool has_heard_a_voter = false;  // Other than this node.
+    Instant needed_at = began_at;    // By a caller, or by a node that may not rest.
+    // While the clock rests it has no rounds, and this is its answer.
+    std::optional<ClockReading> resting_reading;
 
     void hear_options(const ViewDemands& views);
   };
@@ -56,6 +60,10 @@ class ClockReplica : private consensus::SmallMachine {
   Task<std::optional<Moment>> await_moment(std::shared_ptr<Term> term);
   Task<bool> commit_soon(std::shared_ptr<Term> term);
 
+  // Ends a rest, and puts off the next. Returns the term, or null.
+  std::shared_ptr<Term> wake();
+  void wake_followers();
+  bool may_rest(const Moment& moment) const;
   void poll_clocks();
   size_t clocks_expected() const;
   bool knows_options() const;

@@ -73,6 +73,9 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
         const std::shared_ptr<HostedTable> table = find(request.table);
         co_return co_await table->find(std::move(request));
       }));
+  handlers_.push_back(rpc.listen<WakeFollower>([this](const Address& /*from*/, WakeFollower notice) {
+    if (const auto found = tables_.find(notice.table); found != tables_.end()) found->second->clock()->wake();
+  }));
   serve_clock<ReportFeed>();
   serve_clock<FollowClock>();
   serve_clock<RecordLogs>();
@@ -89,7 +92,9 @@ void Host::serve_clock() {
     const TableId table = request.table;
     Reply reply;
     if (clock) reply = co_await clock->serve(std::move(request));
-    if (!reply.answer) reply.whereabouts = find(table)->redirect(kClock).whereabouts;
+    if (reply.answer) co_return reply;
+    find(table)->note_use();
+    reply.whereabouts = find(table)->redirect(kClock).whereabouts;
     co_return reply;
   }));
 }

@@ -54,6 +54,7 @@ LogRecorder& HostedTable::log_recorder() {
 
 void HostedTable::update(TablePtr table) {
   context_.table = table;
+  note_use();
   const Address& self = router_.rpc().self();
   for (const PartitionId id : table->partition_ids()) {
     const bool held = must_hold(groups_, *table, id, self);
@@ -101,6 +102,7 @@ void HostedTable::follow_views(ViewDemands views) {
   context_.window_ends = std::exchange(views.window_ends, {});
   context_.saves_windows_of = views.saves_windows_of;
   views_ = std::move(views);
+  if (!views_.longest_view.empty()) note_use();
   // A few nodes with wrong clocks may be most of a small table's, so all tell it the time.
   if (views_.nodes > 0 && views_.nodes <= NodeReports::kFewNodes) clock();
   if (clock_replica_) clock_replica_->follow_views(views_);
@@ -148,7 +150,8 @@ NodeReport HostedTable::describe() const {
   NodeReport report{.restated = UINT32_MAX,
                     .views = views_,
                     .epoch = table()->epoch,
-                    .slowdowns = context_.admission_queue.slowdowns(table()->id)};
+                    .slowdowns = context_.admission_queue.slowdowns(table()->id),
+                    .may_rest = may_rest()};
   for (uint32_t shard = 0; shard < shard_groups_.size(); ++shard) {
     const std::shared_ptr<ShardGroup>& group = shard_groups_[shard];
     if (group && group->merged_through) report.merged[shard] = *group->merged_through;
@@ -178,10 +181,33 @@ NodeReport HostedTable::describe() const {
   return report;
 }
 
+bool HostedTable::may_rest() const {
+  if (!views_.longest_view.empty() || table()->rollup || table()->options.idle_advance || !context_.clock)
+    return false;
+  const std::optional<Duration> retention = table()->options.deletes_after();
+  // The next report comes before any record is due that is later than this.
+  const Timestamp due =
+      retention
+          ? std::min(context_.clock->time().latest - *retention + 2 * ClockFollower::kRestPeriod, kEndOfTime)
+          : kBeginningOfTime;
+  return std::ranges::all_of(std::views::values(replicas_),
+                             [&](const auto& replica) { return replica->may_rest(due); });
+}
+
+void HostedTable::set_resting(bool rests) {
+  if (std::exchange(rests_, rests) == rests) return;
+  for (const auto& [id, replica] : replicas_) replica->set_resting(rests);
+  if (clock_replica_) clock_replica_->set_may_rest(rests);
+  for (const std::shared_ptr<ShardGroup>& group : shard_groups_) {
+    if (group) group->set_may_rest(rests);
+  }
+}
+
 Task<> HostedTable::follow_clock() {
   std::deque<std::pair<Instant, Timestamp>> watermarks;
   for (;;) {
     co_await context_.clock->changed().wait();
+    set_resting(context_.clock->rests());
     for (const auto& [id, replica] : replicas_) replica->follow_clock();
 
     const Instant now = context_.runtime.now();
@@ -209,6 +235,7 @@ bool HostedTable::has_settled(Instant heard_at, Timestamp watermark) const {
 }
 
 Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& sender, bool is_trusted) {
+  note_use();
   size_t rows = 0;
   for (const RowFrame& frame : RowFrame::all_in(request.frames.view())) rows += frame.rows();
   if (bytes_of(request) + rows * aside_bytes_per_row(*table()) > WriteRows::kBytesMax)
@@ -243,6 +270,7 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
 }
 
 Redirects HostedTable::not_led(std::vector<PartitionId> partitions) const {
+  note_use();
   std::erase_if(partitions, std::bind_front(&HostedTable::leader_of, this));
   return redirects(std::move(partitions));
 }
@@ -277,6 +305,7 @@ void HostedTable::submit(const std::shared_ptr<Write>& write, std::span<const Pa
 }
 
 Task<RestatePeriod::Reply> HostedTable::restate(RestatePeriod request) {
+  note_use();
   RestatePeriod::Reply reply;
   const Instant deadline = context_.runtime.now() + kReadWaitMax;
   const auto restate_one = [&](size_t i) -> Task<> {
@@ -312,6 +341,7 @@ Task<FindRecords::Reply> HostedTable::find(FindRecords request) {
 }
 
 Task<Views> HostedTable::read(std::vector<PartitionId> partitions, ReadLevel level) {
+  note_use();
   Views views;
   const Instant deadline = context_.runtime.now() + kReadWaitMax;
   const auto read_one = [&](PartitionId partition) -> Task<> {

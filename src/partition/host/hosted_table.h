@@ -32,6 +32,10 @@ class HostedTable {
   const std::shared_ptr<ClockFollower>& clock();
   LogRecorder& log_recorder();
 
+  // Keeps the table from resting for a while.
+  void note_use() const {
+    if (context_.clock) context_.clock->note_use();
+  }
   // Opens and deletes replicas to match `table`.
   void update(TablePtr table);
   void follow_views(ViewDemands views);
@@ -54,6 +58,8 @@ class HostedTable {
   Timestamp expiring_before() const;
   NodeReport describe() const;
   bool has_settled(Instant heard_at, Timestamp watermark) const;
+  bool may_rest() const;
+  void set_resting(bool rests);
   Task<> follow_clock();
 
   Router& router_;
@@ -67,6 +73,7 @@ class HostedTable {
   std::vector<std::shared_ptr<ShardGroup>> shard_groups_;
   std::pair<Instant, Timestamp> kept_from_{{}, kEndOfTime};  // With when that was asked for.
   bool has_been_updated_ = false;
+  bool rests_ = false;
   TaskScope tasks_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <charconv>
+
 #include "partition/table/placement.h"
 
 namespace millrace::partition {
@@ -40,8 +42,9 @@ void OrphanCleaner::sweep_pending() {
 
 void OrphanCleaner::delete_strays(const std::string& directory) {
   std::set<std::string> kept;
-  for (const consensus::GroupId id : groups_.groups()) {
-    if (directory_of(id.table) != directory || groups_.find(id) == nullptr) continue;
+  TableId table = 0;
+  std::from_chars(directory.data() + directory.rfind('/') + 1, directory.data() + directory.size(), table);
+  for (const consensus::GroupId id : groups_.groups_of(table)) {
     for (const std::string& path : paths_of(id.table, id.index)) kept.insert(path);
   }
   Disk& disk = groups_.runtime().disk();

@@ -14,6 +14,7 @@ class ShardGroup : private consensus::SmallMachine {
   void follow_table(const TableDef& table) { group_->group().set_voters(table.replicas(id_.index)); }
   // Stops the replica, and deletes its log and file.
   void destroy();
+  void set_may_rest(bool may_rest) { group_->group().set_may_rest(may_rest); }
 
   // Nothing unless this replica leads. It differs after any break.
   std::optional<consensus::Term> leading_in() const { return leading_in_; }

@@ -73,9 +73,11 @@ void Leader::follow_clock() {
     });
   }
   const Timestamp seal = is_in_doubt() ? header_.seal : marks.seal();
-  if (seal <= header_.seal && marks.cutoff <= header_.cutoff &&
-      marks.expiring_before <= header_.expiring_before)
-    return;
+  // Only what was set aside goes by that mark.
+  const bool may_expire = marks.expiring_before > header_.expiring_before &&
+                          header_.last_aside_at > kBeginningOfTime &&
+                          header_.last_aside_at >= header_.aside_cutoff();
+  if (seal <= header_.seal && marks.cutoff <= header_.cutoff && !may_expire) return;
   amend([&](PartitionState& header) {
     header.seal = std::max(header.seal, seal);
     header.cutoff = std::max(header.cutoff, marks.cutoff);

@@ -78,6 +78,19 @@ Task<std::vector<std::pair<lsm::Position, Bytes>>> Replica::reread(lsm::Position
   co_return entries;
 }
 
+bool Replica::may_rest(Timestamp due) {
+  if (is_restating_) return false;
+  if (!leader_ || due <= store_.header().cutoff) return true;
+  const Snapshot view = store_.view(partition_);
+  return !view.records.extent({.end = due}) && !view.aside.extent({.end = due});
+}
+
+void Replica::set_resting(bool rests) {
+  group_->set_may_rest(rests);
+  // Only views read it, and it is trimmed as the clock goes.
+  if (rests) store_.change_log().clear();
+}
+
 void Replica::follow_settling() {
   store_.records().expect_to_lead(is_heir());
   if (!installing_) store_.records().flush_before(context_.settled_before);
@@ -170,6 +183,7 @@ void Replica::on_leading(bool leading) {
   is_restating_ = false;
   restated_calls_.clear();
   taking_over_.cancel();
+  context_.clock->note_use();
   leader_.reset();
   if (leading) taking_over_.spawn(take_over());
   changed_.notify();

@@ -25,6 +25,9 @@ class Replica : private consensus::StateMachine {
   void follow_table();
   void follow_clock();
   void follow_settling();
+  // Whether it needs nothing of the clock, if the records before `due` are about to expire.
+  bool may_rest(Timestamp due);
+  void set_resting(bool rests);
 
   // Empty if this replica does not lead, or does not reach `level` by `deadline`.
   Task<std::optional<Snapshot>> read(ReadLevel level, Instant deadline);
