@@ -73,6 +73,20 @@ struct AwaitVersion {
   uint64_t version = 0;
 };
 
+// How often a node shows the leader that it is alive. The leader hears about fifty a second at most.
+inline Duration heartbeat_interval(const State& state) {
+  return std::max<Duration>(1s, 20ms * state.nodes.size());
+}
+
+// For the catalog's leader, as often as that, from a node that has a partition which takes many writes.
+struct Load {
+  static constexpr std::string_view kName = "catalog.load";
+  static constexpr Duration kMemory = 4s;  // Its figures are means over about this long.
+
+  uint32_t busy_permille = 0;                  // Of the loop, or of whatever else is scarcer.
+  std::map<consensus::GroupId, uint64_t> led;  // The bytes a second of those that it leads. None is zero.
+};
+
 // The bytes of the partitions that a node leads, for the catalog's leader.
 struct Sizes {
   static constexpr std::string_view kName = "catalog.sizes";

@@ -49,6 +49,7 @@ void Replica::apply_committed() {
 
 void Replica::apply(LogIndex index, const Entry& entry) {
   applied_ = index;
+  applied_bytes_ += entry.data.size();
   if (entry.kind == Entry::Kind::kCommand) machine_.apply(index, entry.data);
 }
 

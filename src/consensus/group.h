@@ -75,6 +75,8 @@ class Group {
   virtual bool is_exhausted() const = 0;
   // The last entry applied, whether a command or one of the group's own.
   virtual LogIndex applied() const = 0;
+  // Of all the entries that have been applied since it was opened.
+  virtual uint64_t applied_bytes() const = 0;
 
   // Reads back the first megabyte or two of the applied commands from `first` through `last`, which lie after
   // the machine's durable_index(). It may give none, and can then be asked again. Fails if the log has lost

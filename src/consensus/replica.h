@@ -56,6 +56,7 @@ class Replica final : public Group, private Surroundings {
   bool lives_on_reserve() const override;
   bool is_exhausted() const override { return room() == Room::kNone && is_full(); }
   LogIndex applied() const override { return applied_; }
+  uint64_t applied_bytes() const override { return applied_bytes_; }
   Task<Result<std::vector<std::pair<LogIndex, Bytes>>>> reread(LogIndex first, LogIndex last) override;
   Task<Result<LogIndex>> read_index() override;
   Signal& changed() override { return changed_; }
@@ -182,6 +183,7 @@ class Replica final : public Group, private Surroundings {
   GroupLog& log_;
 
   LogIndex applied_;
+  uint64_t applied_bytes_ = 0;
   mutable LogIndex known_durable_ =
       0;  // The machine has at least this. Asking it costs several cache misses.
   bool loading_ = false;

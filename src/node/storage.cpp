@@ -2,6 +2,7 @@
 
 #include "catalog/replication/rejoin.h"
 #include "consensus/snapshots.h"
+#include "node/load_meter.h"
 #include "upgrade/catalog.h"
 #include "upgrade/recoveries.h"
 #include "window/definition/demands.h"
@@ -48,6 +49,7 @@ Storage::Storage(Runtime& runtime, const Options& options)
     co_return true;
   });
   tasks_.spawn(keep_reporting_sizes());
+  tasks_.spawn(keep_reporting_load(*this));
 }
 
 Task<> Storage::keep_reporting_sizes() {

@@ -28,6 +28,14 @@ int64_t resident_peak_bytes() {
   return kib * 1024;
 }
 
+// For a processor, while it could have run. Zero if the kernel does not count that.
+int64_t waiting_micros(pid_t thread) {
+  int64_t running_nanos = 0;
+  int64_t waiting_nanos = 0;
+  std::ifstream(fmt::format("/proc/self/task/{}/schedstat", thread)) >> running_nanos >> waiting_nanos;
+  return waiting_nanos / 1000;
+}
+
 }  // namespace
 
 size_t resident_bytes() {
@@ -45,10 +53,11 @@ CpuMeter::CpuMeter(Metrics& metrics) {
   }
   clockid_t loop_clock{};
   pthread_getcpuclockid(pthread_self(), &loop_clock);
-  metrics.before_read([&metrics, loop_clock] {
+  metrics.before_read([&metrics, loop_clock, loop = gettid()] {
     rusage usage{};
     getrusage(RUSAGE_SELF, &usage);
     metrics["cpu_micros_total{work=\"loop\"}"] = read_micros(loop_clock);
+    metrics["loop_waiting_micros_total"] = waiting_micros(loop);
     metrics["process_cpu_micros_total"] = read_micros(CLOCK_PROCESS_CPUTIME_ID);
     metrics["process_page_faults_total"] = usage.ru_minflt + usage.ru_majflt;
     metrics["process_resident_bytes"] = static_cast<int64_t>(resident_bytes());

@@ -47,8 +47,6 @@ Transfers running_transfers(const State& state, const std::vector<NodeDef>& node
 
 }  // namespace
 
-Duration heartbeat_interval(const State& state) { return std::max<Duration>(1s, 20ms * state.nodes.size()); }
-
 Rebalancer::Rebalancer(Rpc& rpc, Service& catalog, Duration replace_after, uint64_t slack_bytes)
     : rpc_(rpc),
       catalog_(catalog),
@@ -105,6 +103,7 @@ Task<> Rebalancer::run() {
     co_await sleep(rpc_.runtime(),
                    busy ? kBusyRound + 1ms * std::ssize(catalog_.state()->nodes) : kIdleRound);
     co_await judge_nodes();
+    co_await start_moves(loads_.forecast(*catalog_.state(), rpc_.runtime().now()).relieve());
     const auto state = catalog_.state();
     if (state->version == settled_at_ && floors_due_.empty() && rpc_.runtime().now() < weigh_at) continue;
     weigh_at = rpc_.runtime().now() + kWeighEvery;
@@ -118,9 +117,10 @@ Task<> Rebalancer::run() {
     }
     stalled_.clear();
     for (const auto& [table, groups] : moving) co_await finish_moves(table, state->version, groups);
-    busy = co_await start_moves() || !moving.empty();
+    const bool knows_loads = rpc_.runtime().now() - started_at_ >= 2 * heartbeat_interval(*state);
+    busy = co_await start_moves(next_moves(*catalog_.state(), knows_loads)) || !moving.empty();
     busy = busy || co_await add_shards();
-    settled_at_ = busy ? 0 : state->version;
+    settled_at_ = busy || !knows_loads ? 0 : state->version;
   }
 }
 
@@ -192,7 +192,7 @@ Task<std::optional<CheckMembers::Reply>> Rebalancer::floor_after_move(consensus:
   co_return std::nullopt;
 }
 
-std::vector<Relocate> Rebalancer::next_moves(const State& state) const {
+std::vector<Relocate> Rebalancer::next_moves(const State& state, bool may_move_leaders) const {
   auto moving = moving_groups(state);
   const bool is_still = moving.empty();
   // A node that is being drained is never marked as lost, but no move can wait for a dead one.
@@ -200,8 +200,12 @@ std::vector<Relocate> Rebalancer::next_moves(const State& state) const {
   for (NodeDef& node : nodes) {
     if (node.state == NodeState::kDraining && is_overdue(node, state)) node.state = NodeState::kLost;
   }
+  Forecast forecast = loads_.forecast(state, rpc_.runtime().now());
   const auto plan = [&](partition::TableId table, const std::vector<Replicas>& groups, Transfers& transfers) {
-    return Relocate{table, plan_moves(nodes, groups, moving[table], transfers)};
+    const auto may_lead = [&](partition::PartitionId group, const Address& node) {
+      return may_move_leaders && forecast.allows({table, group}, node);
+    };
+    return Relocate{table, plan_moves(nodes, groups, moving[table], transfers, may_lead)};
   };
   Transfers none;
   Transfers transfers = running_transfers(state, nodes, stalled_);
@@ -217,11 +221,11 @@ std::vector<Relocate> Rebalancer::next_moves(const State& state) const {
 }
 
 // Returns whether there was anything to start.
-Task<bool> Rebalancer::start_moves() {
-  std::vector<Relocate> plans = next_moves(*catalog_.state());
+Task<bool> Rebalancer::start_moves(std::vector<Relocate> plans) {
   for (auto& [table, moves] : plans) {
     // The clock lives with the first partition, so that it needs no majority that the table does not.
     if (table != kKeepers && moves.contains(0)) moves[partition::kClock] = moves[0];
+    loads_.note_move({table, moves}, rpc_.runtime().now());
     std::ignore = co_await catalog_.change(Relocate{table, moves});
   }
   co_return !plans.empty();

@@ -3,14 +3,12 @@
 
 #include <set>
 
+#include "catalog/balance/loads.h"
 #include "catalog/balance/weights.h"
 #include "catalog/protocol.h"
 #include "catalog/service.h"
 
 namespace millrace::catalog {
-
-// How often a node shows the leader that it is alive. The leader hears about fifty a second at most.
-Duration heartbeat_interval(const State& state);
 
 // Lives for one term of leadership. All that it needs to resume another's work is in the catalog.
 class Rebalancer {
@@ -19,6 +17,7 @@ class Rebalancer {
 
   void hear_from(const Address& node);
   void hear_sizes(const GroupBytes& bytes);
+  void hear_load(const Address& node, Load load) { loads_.hear(node, std::move(load), rpc_.runtime().now()); }
   void hear_floors_due(const std::vector<consensus::GroupId>& groups);
   // Whether any replica is moving, or is about to.
   bool has_moves_ahead() const;
@@ -32,8 +31,8 @@ class Rebalancer {
   Task<> finish_moves(partition::TableId table, uint64_t version, Placements moving);
   Task<std::optional<CheckMembers::Reply>> floor_after_move(consensus::GroupId group, uint64_t version,
                                                             partition::Replicas replicas);
-  std::vector<Relocate> next_moves(const State& state) const;
-  Task<bool> start_moves();
+  std::vector<Relocate> next_moves(const State& state, bool may_move_leaders = true) const;
+  Task<bool> start_moves(std::vector<Relocate> plans);
   bool knows_all_sizes(const State& state) const;
   Duration silence(const Address& node) const;
   bool is_overdue(const NodeDef& node, const State& state) const;
@@ -45,6 +44,7 @@ class Rebalancer {
   Instant started_at_;
   std::map<Address, Instant> heard_at_;
   GroupBytes bytes_;
+  Loads loads_;
   std::set<consensus::GroupId> floors_due_;
   // Moves that copy nothing for now, for lack of a leader or of room. They must not hold up those that could.
   std::set<consensus::GroupId> stalled_;

@@ -57,7 +57,7 @@ class Layout {
 
   // Makes the most important improvement that it can to each group that `is_free`, as long as `may_copy` from
   // one node to another. Returns the groups changed.
-  std::vector<size_t> improve(auto is_free, auto may_copy) {
+  std::vector<size_t> improve(auto is_free, auto may_copy, const MayLead& may_lead = {}) {
     std::vector<size_t> changed;
     const auto sweep = [&](auto step, bool even_if_moving) {
       for (size_t group = 0; group < groups_.size(); ++group) {
@@ -67,6 +67,9 @@ class Layout {
         if (!after) continue;
         const auto newcomer = std::ranges::find_if(*after, [&](size_t node) { return !has(before, node); });
         if (newcomer != after->end() && !may_copy(address(source_of(before)), address(*newcomer))) continue;
+        if (newcomer == after->end() && may_lead && is_active(before.front()) &&
+            !may_lead(group, address(after->front())))
+          continue;
         count(before, -1);
         count(groups_[group] = *after, 1);
         changed.push_back(group);
@@ -246,7 +249,7 @@ Result<> place_table(const std::vector<NodeDef>& nodes, size_t rotation, CreateT
 }
 
 Placements plan_moves(const std::vector<NodeDef>& nodes, const std::vector<Replicas>& groups,
-                      const Placements& moving, Transfers& transfers) {
+                      const Placements& moving, Transfers& transfers, const MayLead& may_lead) {
   Layout layout(nodes, 0);
   for (const Replicas& replicas : groups) layout.add(replicas);
   const auto is_free = [&](size_t group) { return !moving.contains(group); };
@@ -259,7 +262,8 @@ Placements plan_moves(const std::vector<NodeDef>& nodes, const std::vector<Repli
     return true;
   };
   Placements moves;
-  for (const size_t group : layout.improve(is_free, may_copy)) moves[group] = layout.replicas(group);
+  for (const size_t group : layout.improve(is_free, may_copy, may_lead))
+    moves[group] = layout.replicas(group);
   return moves;
 }
 

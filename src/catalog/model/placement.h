@@ -26,10 +26,13 @@ struct Transfers {
   std::map<Address, int> by_node;  // Sent or received.
 };
 
+// Asked before a group's leadership is taken from an active node. Without one, it always may be.
+using MayLead = std::function<bool(partition::PartitionId group, const Address& node)>;
+
 // The next steps toward a good placement of one table's groups, which it adds to `transfers`. Empty if there
 // is nothing to improve, or nothing can start yet. Groups that are `moving` are changed only to leave a node
 // that is not active.
 Placements plan_moves(const std::vector<NodeDef>& nodes, const std::vector<partition::Replicas>& groups,
-                      const Placements& moving, Transfers& transfers);
+                      const Placements& moving, Transfers& transfers, const MayLead& may_lead = {});
 
 }  // namespace millrace::catalog

@@ -80,6 +80,9 @@ void ReplicatedService::start(Observer observer) {
   handlers_.push_back(rpc_.listen<Sizes>([this](const Address& /*from*/, const Sizes& sizes) {
     if (rebalancer_) rebalancer_->hear_sizes(sizes.bytes);
   }));
+  handlers_.push_back(rpc_.listen<Load>([this](const Address& from, Load load) {
+    if (rebalancer_) rebalancer_->hear_load(from, std::move(load));
+  }));
   handlers_.push_back(rpc_.listen<FloorsDue>([this](const Address& /*from*/, const FloorsDue& due) {
     if (rebalancer_) rebalancer_->hear_floors_due(due.groups);
   }));
@@ -133,6 +136,10 @@ void ReplicatedService::check_running() const {
 
 void ReplicatedService::report_sizes(GroupBytes bytes) {
   if (!leader_.empty() && !bytes.empty()) rpc_.send(leader_, Sizes{std::move(bytes)});
+}
+
+void ReplicatedService::report_load(const Load& load) {
+  if (!leader_.empty()) rpc_.send(leader_, load);
 }
 
 bool ReplicatedService::has_moves_ahead() const {

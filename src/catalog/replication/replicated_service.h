@@ -51,6 +51,7 @@ class ReplicatedService final : public Service {
 
   // Call about once a minute, with the partitions that this node leads.
   void report_sizes(GroupBytes bytes);
+  void report_load(const Load& load);
 
   Task<> introduce_self() override;
   // Whether that has succeeded. A group that is founded before then may not recognise this node.

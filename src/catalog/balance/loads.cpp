@@ -1,0 +1,121 @@
+#include "catalog/balance/loads.h"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+namespace millrace::catalog {
+namespace {
+
+constexpr double kBusy = 0.6;
+constexpr double kCalm = 0.3;
+// A move must leave its target no busier than this part of what its source was.
+constexpr double kGainMin = 0.85;
+constexpr double kFollowerWork = 0.15;  // Of a leader's.
+// A node that leads less is busy for other reasons.
+constexpr double kWorkMin = 500e3;
+// After a group has moved: until its nodes' reports show that, until it may move again, and until it may
+// return.
+constexpr Duration kSettlingTime = 3 * Load::kMemory;
+constexpr Duration kStayMin = 1min;
+constexpr Duration kReturnDelay = 10min;
+
+}  // namespace
+
+void Forecast::move(Group& group, const Address& to) {
+  nodes_[group.replicas.front()].work -= group.moving_work;
+  nodes_[to].work += group.moving_work;
+  std::iter_swap(group.replicas.begin(), std::ranges::find(group.replicas, to));
+  group.may_leave = group.may_return = false;
+}
+
+bool Forecast::allows(consensus::GroupId id, const Address& to) {
+  const auto found = groups_.find(id);
+  if (found == groups_.end()) return true;
+  Group& group = found->second;
+  if (!group.may_return || !nodes_[to].busy_per_work || nodes_[to].busy_with(group.moving_work) > kCalm)
+    return false;
+  move(group, to);
+  return true;
+}
+
+std::optional<consensus::GroupId> Forecast::shed_one(const Address& from) {
+  std::optional<std::pair<consensus::GroupId, Address>> best;
+  double best_outcome = nodes_[from].busy_with(0);
+  const double target_max = kGainMin * best_outcome;
+  for (const auto& [id, group] : groups_) {
+    if (!group.may_leave || group.replicas.front() != from) continue;
+    const auto busy_after = [&](const Address& to) {
+      return to != from && nodes_[to].busy_per_work ? nodes_[to].busy_with(group.moving_work) : INFINITY;
+    };
+    const Address& to = *std::ranges::min_element(group.replicas, {}, busy_after);
+    const double outcome = std::max(busy_after(to), nodes_[from].busy_with(-group.moving_work));
+    if (busy_after(to) > target_max || outcome >= best_outcome) continue;
+    best = {id, to};
+    best_outcome = outcome;
+  }
+  if (!best) return std::nullopt;
+  move(groups_.at(best->first), best->second);
+  return best->first;
+}
+
+// It goes on to well under the limit, since a node that is full has been holding writes back.
+std::vector<Relocate> Forecast::relieve() {
+  std::map<partition::TableId, Placements> moves;
+  for (const auto& [address, node] : nodes_) {
+    if (node.busy_with(0) <= kBusy || node.work < kWorkMin) continue;
+    while (node.busy_with(0) > kCalm) {
+      const std::optional<consensus::GroupId> id = shed_one(address);
+      if (!id) break;
+      moves[id->table][id->index] = groups_.at(*id).replicas;
+    }
+  }
+  std::vector<Relocate> plans;
+  plans.reserve(moves.size());
+  for (auto& [table, placements] : moves) plans.push_back({table, std::move(placements)});
+  return plans;
+}
+
+void Loads::note_move(const Relocate& move, Instant now) {
+  std::erase_if(moved_at_, [&](const auto& moved) { return now - moved.second >= kReturnDelay; });
+  for (const auto& [partition, replicas] : move.placements) moved_at_[{move.table, partition}] = now;
+}
+
+Forecast Loads::forecast(const State& state, Instant now) const {
+  const auto is_fresh = [&](Instant heard_at) { return now - heard_at <= 3 * heartbeat_interval(state); };
+  Forecast forecast;
+  std::set<Address> unsettled;
+  for (const auto& [leader, report] : reports_) {
+    if (now - report.first >= kReturnDelay) continue;
+    for (const auto& [id, bytes_per_second] : report.second.led) {
+      const partition::TablePtr table = find(state.tables, id.table);
+      if (!table || id.index >= table->partitions.size()) continue;
+      Forecast::Group& group = forecast.groups_[id];
+      group.replicas = table->partitions[id.index];
+      if (!is_fresh(report.first)) continue;
+      const auto work = static_cast<double>(bytes_per_second);
+      for (const Address& node : group.replicas)
+        forecast.nodes_[node].work += node == leader ? work : kFollowerWork * work;
+
+      const Duration stayed = moved_at_.contains(id) ? now - moved_at_.at(id) : kReturnDelay;
+      if (stayed < kSettlingTime) unsettled.insert(group.replicas.begin(), group.replicas.end());
+      const auto history = table->relocations.find(id.index);
+      if (leader != group.replicas.front() ||
+          (history != table->relocations.end() && !history->second.leaving.empty()))
+        continue;
+      group.moving_work = (1 - kFollowerWork) * work;
+      group.may_leave = stayed >= kStayMin;
+      group.may_return = stayed >= kReturnDelay;
+    }
+  }
+  for (auto& [address, node] : forecast.nodes_) {
+    const auto report = reports_.find(address);
+    const NodeDef* def = state.find_node(address);
+    if (report != reports_.end() && is_fresh(report->second.first) && !unsettled.contains(address) &&
+        def != nullptr && def->state == NodeState::kActive)
+      node.busy_per_work = report->second.second.busy_permille / 1e3 / node.work;
+  }
+  return forecast;
+}
+
+}  // namespace millrace::catalog

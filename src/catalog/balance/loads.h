@@ -1,0 +1,57 @@
+// Moving leadership by the load that nodes measure.
+//
+// A leader costs several times what a follower does, and moving it copies nothing. So a node that is busy, be
+// it because it leads much, is slow or shares its machine, hands groups to followers that would be less so.
+// They return to where placement.h wants them only if that node would then be half as busy.
+#pragma once
+
+#include "catalog/model/placement.h"
+#include "catalog/protocol.h"
+
+namespace millrace::catalog {
+
+// How busy the nodes would be after some moves.
+class Forecast {
+ public:
+  // Whether the group's leadership may move for another reason than load. If so, it counts as moved.
+  bool allows(consensus::GroupId id, const Address& to);
+  // The moves that relieve the busy nodes.
+  std::vector<Relocate> relieve();
+
+ private:
+  friend class Loads;
+
+  struct Node {
+    double work = 0;                      // In bytes a second that it leads, or their like.
+    std::optional<double> busy_per_work;  // Empty if it is not to be given more.
+
+    double busy_with(double more_work) const { return busy_per_work.value_or(0) * (work + more_work); }
+  };
+
+  struct Group {
+    partition::Replicas replicas;
+    double moving_work = 0;
+    bool may_leave = false;
+    bool may_return = false;
+  };
+
+  void move(Group& group, const Address& to);
+  std::optional<consensus::GroupId> shed_one(const Address& from);
+
+  std::map<Address, Node> nodes_;
+  std::map<consensus::GroupId, Group> groups_;  // Those that take many writes.
+};
+
+// What the nodes have lately reported.
+class Loads {
+ public:
+  void hear(const Address& node, Load load, Instant now) { reports_[node] = {now, std::move(load)}; }
+  void note_move(const Relocate& move, Instant now);
+  Forecast forecast(const State& state, Instant now) const;
+
+ private:
+  std::map<Address, std::pair<Instant, Load>> reports_;
+  std::map<consensus::GroupId, Instant> moved_at_;
+};
+
+}  // namespace millrace::catalog

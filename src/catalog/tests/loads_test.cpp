@@ -1,0 +1,110 @@
+#include "catalog/balance/loads.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace millrace::catalog {
+namespace {
+
+// Three nodes under a load that the busiest of them limits. Their costs differ from those that Forecast
+// assumes, and their measurements are off by up to a tenth.
+class LoadsTest : public testing::Test {
+ protected:
+  LoadsTest() {
+    state.nodes = {{"a"}, {"b"}, {"c"}};
+    table.partitions = place_groups(state.nodes, 6, 0);
+  }
+
+  void run_for(Duration time) {
+    for (const Instant end = now + time; now < end; now += 1s) {
+      state.tables["t"] = std::make_shared<partition::TableDef>(table);
+      report();
+      std::vector<Relocate> plans = loads.forecast(state, now).relieve();
+      Forecast forecast = loads.forecast(state, now);
+      Transfers transfers;
+      const auto may_lead = [&](partition::PartitionId group, const Address& to) {
+        return forecast.allows({table.id, group}, to);
+      };
+      if (plans.empty())
+        plans = {{table.id, plan_moves(state.nodes, table.partitions, {}, transfers, may_lead)}};
+      loads.note_move(plans.front(), now);
+      for (const auto& [group, replicas] : plans.front().placements)
+        table.partitions[group] = replicas, ++moves;
+    }
+  }
+
+  ptrdiff_t leads(const Address& node) const {
+    return std::ranges::count_if(table.partitions,
+                                 [&](const auto& replicas) { return replicas.front() == node; });
+  }
+
+  void report() {
+    const auto cost = [&](const Address& node) {
+      return slowness[node] * (0.12 + 0.88 * static_cast<double>(leads(node)) / 6);
+    };
+    taken = std::min(offered, 1 / std::max({cost("a"), cost("b"), cost("c")}));
+    for (const NodeDef& node : state.nodes) {
+      Load load{
+          static_cast<uint32_t>(cost(node.address) * taken * static_cast<double>(900 + random() % 200))};
+      for (const partition::PartitionId id : table.partition_ids()) {
+        if (table.partitions[id].front() == node.address)
+          load.led[{table.id, id}] = static_cast<uint64_t>(taken * 1e7);
+      }
+      if (node.address != silent) loads.hear(node.address, load, now);
+    }
+  }
+
+  State state;
+  partition::TableDef table{.id = 1};
+  Loads loads;
+  Instant now;
+  std::mt19937 random;
+  std::map<Address, double> slowness{{"a", 1}, {"b", 1}, {"c", 1}};
+  Address silent;
+  // In what one sound node can lead.
+  double offered = 10;
+  double taken = 0;
+  int moves = 0;
+};
+
+TEST_F(LoadsTest, NodesThatAreAllFullKeepWhatTheyLead) {
+  run_for(1h);
+  EXPECT_EQ(moves, 0);
+}
+
+TEST_F(LoadsTest, LeadershipLeavesASlowNodeOnceAndReturnsWhenThereIsRoom) {
+  slowness["b"] = 4;
+  run_for(30s);
+  EXPECT_EQ(leads("b"), 0);
+  EXPECT_GT(taken, 1.7);
+  run_for(1h);
+  EXPECT_EQ(moves, 2);
+  slowness["b"] = 1;
+  offered = 0.5;
+  run_for(1h);
+  EXPECT_EQ(leads("b"), 2);
+  EXPECT_EQ(moves, 4);
+}
+
+TEST_F(LoadsTest, NoLoadMakesLeadersGoBackAndForth) {
+  slowness["b"] = 3;
+  for (int tenths = 1; tenths < 30; ++tenths) {
+    offered = tenths / 10.0;
+    run_for(30min);
+  }
+  EXPECT_EQ(moves, 2);
+}
+
+TEST_F(LoadsTest, ANodeThatIsSilentIsGivenNothing) {
+  run_for(5s);
+  silent = "c";
+  run_for(5s);
+  slowness["b"] = 4;
+  run_for(1min);
+  EXPECT_EQ(leads("c"), 2);
+  EXPECT_GT(leads("a"), 2);
+}
+
+}  // namespace
+}  // namespace millrace::catalog
