@@ -180,7 +180,10 @@ Task<std::optional<CheckMembers::Reply>> Rebalancer::floor_after_move(consensus:
                                                                       uint64_t version, Replicas replicas) {
   bool has_leader = false;
   bool has_room = true;
+  const auto state = catalog_.state();
   for (const Address& node : replicas) {
+    // Waiting for it would hold up every other move.
+    if (const NodeDef* known = state->find_node(node); known != nullptr && known->is_given_up) continue;
     const Result<CheckMembers::Reply> reply =
         co_await rpc_.call(node, CheckMembers{version, group, replicas}, 1s);
     if (!reply) continue;
