@@ -43,7 +43,7 @@ Three million records of three columns in one partition, into three nodes on fou
 | A transform of 24 intervals a message | 2,090 | 857 | 545,000; 1,033,000 |
 | JSON, live at 300,000 a second | 1,853 | 1,657 | |
 
-Each is one run beside other work, and the first was under `perf`. So only the transforms' gain is beyond doubt. The native path did not change; its second run included a merge or flush.
+Each is one run beside other work, and the first was under `perf`. So only the transforms' gain is beyond doubt. The native path did not change; its second run had more background work.
 The tuning searches `jsonb` 16 bytes at a time, normalises it with fewer copies and checks, and keeps a timestamp's checksum. Its parts were not timed apart.
 About half of JSON's cost is librdkafka's, with its locks and its clock. A live reader pays that twice.
 

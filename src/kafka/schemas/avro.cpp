@@ -75,7 +75,7 @@ class Printer {
  private:
   void print(const AvroType& declared, size_t depth) {
     check_limits(out_, start_, depth);
-    switch (const AvroType& type = chosen(declared); type.kind) {
+    switch (const AvroType& type = *chosen(&declared); type.kind) {
       case AVRO_BOOLEAN:
         return print_boolean();
       case AVRO_INT32:
@@ -117,8 +117,8 @@ class Printer {
     return type.parts[index];
   }
 
-  const AvroType& chosen(const AvroType& type) {
-    return type.kind == AVRO_UNION ? *take_part(type).type : type;
+  const AvroType* chosen(const AvroType* type) {
+    return type->kind == AVRO_UNION ? take_part(*type).type : type;
   }
 
   void print_boolean() {
@@ -169,7 +169,8 @@ class Printer {
   void print_items(const AvroType& type, size_t depth) {
     const bool is_map = type.kind == AVRO_MAP;
     out_.put(is_map ? '{' : '[');
-    for (bool is_first = true; const int64_t count = in_.take_zigzag();) {
+    bool is_first = true;
+    for (int64_t count = in_.take_zigzag(); count != 0; count = in_.take_zigzag()) {
       if (count < 0) in_.take_zigzag();  // The size of the block.
       for (uint64_t left = count < 0 ? -static_cast<uint64_t>(count) : count; left > 0; --left) {
         if (!std::exchange(is_first, false)) out_.put(',');
