@@ -157,7 +157,7 @@ class Printer {
   void print_record(const AvroType& record, size_t depth) {
     out_.put('{');
     for (bool is_first = true; const auto& [lead, declared] : record.parts) {
-      const AvroType& type = chosen(*declared);
+      const AvroType& type = *chosen(declared);
       if (depth == 1 && type.kind == AVRO_NULL) continue;
       if (!std::exchange(is_first, false)) out_.put(',');
       out_.append(lead);
