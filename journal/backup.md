@@ -25,8 +25,9 @@ last entry that changed a row. If that and the table's losses are as in the last
 | Install them on each replica, beside the log | A follower may adopt the manifest of a leader that has not installed them yet, and nothing tells an empty replica from a restored one |
 | **Log an entry that no replica can apply** | One replica installs the files as its snapshot at that entry, and the others fetch a snapshot as usual. A tree that is past the entry has the rows. The store is read once and not three times. Chosen |
 
-The simulation found the price, once in 293 seeds with a restore. If the only replica with the files loses its disk after the others' logs have skipped the entry, none can go on.
-The restore then fails after 30 s, and is run again.
+The simulation found the price. A replica that awaits a snapshot may let go of its log, so if all three wait, entries after that one can be lost to all of them. The first version made this
+likely by logging its entry again every 20 ms, and it was at first mistaken for the loss of a disk. The entry is now logged once in a term. If no replica can go on all the same, the restore fails
+after 30 s and is run again.
 
 A roll-up's saved windows are filtered row by row on the node, since they are copied after their records and may be newer.
 

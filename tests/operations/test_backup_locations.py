@@ -263,12 +263,13 @@ def test_a_backup_waits_for_files_to_be_deleted(cluster: Cluster, bucket: s3.Sta
 def test_a_location_that_cannot_be_used_is_refused(shared_cluster: Cluster, bucket: s3.StandIn,
                                                    tmp_path: Path, command: str) -> None:
     cases: list[tuple[str, dict[str, str], str]] = [
-        *((f"{name}://lake/x", {}, f"{name}:// is not supported") for name in ("gs", "https", "file")),
         ("s3:/lake/x", {}, "s3:/ is not supported"), ("s3://", {}, "name of a bucket"),
         (f"{URL}/../x", {}, '".."'), (URL, {"AWS_SECRET_ACCESS_KEY": ""}, "AWS_SECRET_ACCESS_KEY"),
         (URL, {"AWS_ENDPOINT_URL": str(bucket.port)}, "AWS_ENDPOINT_URL"),
         (URL, {"AWS_SESSION_TOKEN": "a\r\nb: c"}, "line break"),
         (URL, {"AWS_REGION": "elsewhere"}, "SignatureDoesNotMatch")]
+    for scheme in "gs", "https", "file":
+        cases.append((f"{scheme}://lake/x", {}, f"{scheme}:// is not supported"))
     for location, settings, complaint in cases:
         done = shared_cluster.run(command, location, cwd=tmp_path, env=bucket.environment | settings,
                                   check=False)

@@ -11,7 +11,6 @@
 namespace millrace::backup {
 namespace {
 
-using partition::Outcome;
 using partition::TableDef;
 
 constexpr size_t kFeedsAtOnce = 64;

@@ -12,8 +12,18 @@ using partition::Redirects;
 
 constexpr Duration kLeaderPatience = 10s;
 constexpr Duration kSealPatience = 2s;
+constexpr Duration kDropCheckPeriod = 1s;
 constexpr int kTriesMax = 3;
 constexpr int kStartsMax = 3;
+
+bool is_dropped(const partition::TableDef& table, const catalog::State& state) {
+  return table.id < state.next_id && !catalog::find(state.tables, table.id);
+}
+
+// Leaving it out would give a catalog that never was, without what may have taken its place.
+Error dropped(const partition::TableDef& table) {
+  return {sqlstate::kChangedMeanwhile, "table {} has been dropped", table.name};
+}
 
 // What the tables of one backup share.
 struct Saving {
@@ -83,6 +93,7 @@ class TableSaver {
     std::string damage;
     const auto attempt = [&](Address node, auto) -> Task<Result<Redirects>> {
       Result<Redirects> left = co_await copy_from(std::move(node), partition);
+      if (!left) co_await check_not_dropped();
       if (left || left.error().is(sqlstate::kUnavailable)) co_return left;
       damage = fmt::format(" ({})", left.error().message());
       co_return std::unexpected(window::for_caller(left.error()));
@@ -91,6 +102,16 @@ class TableSaver {
       if ((co_await scatter(router_, table_->id, {partition}, kLeaderPatience, attempt)).empty()) co_return;
     }
     throw Error(sqlstate::kUnavailable, "{}{}", unreachable(*table_, {&partition, 1}).message(), damage);
+  }
+
+  // Its nodes say only that they do not know it, as if they were behind.
+  Task<> check_not_dropped() {
+    const Instant now = router_.runtime().now();
+    if (now < next_check_at_) co_return;
+    next_check_at_ = now + kDropCheckPeriod;
+    const auto present =
+        co_await catalog::fetch_state(router_.rpc(), saving_.session.seeds, kDropCheckPeriod);
+    if (present && is_dropped(*table_, *present)) throw dropped(*table_);
   }
 
   Task<Result<Redirects>> copy_from(Address node, PartitionId partition) {
@@ -113,6 +134,7 @@ class TableSaver {
   partition::Router router_;
   partition::ClockState marks_;
   SavedTable saved_;
+  Instant next_check_at_;
 };
 
 // Nodes tell of a move, but not once all that held a partition are gone.
@@ -128,8 +150,7 @@ Task<SavedTable> save_table(Saving& saving, partition::TablePtr table) {
     const Result<catalog::State> present =
         co_await catalog::fetch_state(saving.session.rpc, saving.session.seeds);
     const partition::TablePtr moved = present ? catalog::find(present->tables, table->id) : nullptr;
-    // Leaving it out would give a catalog that never was, without what may have taken its place.
-    if (present && !moved) throw Error(sqlstate::kChangedMeanwhile, "table {} has been dropped", table->name);
+    if (present && is_dropped(*table, *present)) throw dropped(*table);
     if (!failure->is(sqlstate::kUnavailable) || !moved || moved->version <= placed->version ||
         moved->partitions == placed->partitions)
       throw Error(*failure);

@@ -42,7 +42,7 @@ struct SavePartition {
   Permission permission() const { return {Right::kAdmin}; }
 };
 
-// As Replica::is_restored() and can_restore().
+// As Replica::is_restored() and can_restore(). One that needs a snapshot again does not count as restored.
 struct CheckRestored {
   struct Reply {
     bool is_restored = false;

@@ -75,7 +75,8 @@ class Service::Impl {
   Task<CheckRestored::Reply> check(Caller /*caller*/, CheckRestored request) {
     const Held held = find(request.table, request.partition);
     if (!held.replica) co_return {};
-    co_return {held.replica->is_restored(), held.replica->can_restore()};
+    co_return {held.replica->is_restored() && !held.replica->group().status().lacking,
+               held.replica->can_restore()};
   }
 
   Task<std::monostate> restore(Caller /*caller*/, RestorePartition request) {

@@ -81,8 +81,10 @@ bool Replica::is_restored() const {
 Task<> Replica::restore(consensus::ReceivedSnapshot files, PartitionState header) {
   prepared_image_ = std::move(files);
   const auto until_done = on_release([this] { prepared_image_.reset(); });
+  // Replicas that await a snapshot may let go of their logs, and nobody could then apply further entries.
+  consensus::Term logged_in = 0;
   while (installing_ || (prepared_image_ && can_restore())) {
-    if (leader_ && !awaited_image_) {
+    if (leader_ && !awaited_image_ && std::exchange(logged_in, leading_.term) != leading_.term) {
       leader_->amend([&](PartitionState& present) {
         if (present.restored_at > 0) return;
         present = transplanted(header, present);
