@@ -34,6 +34,7 @@ class Service::Impl {
  private:
   Held find(partition::TableId id, partition::PartitionId partition) const {
     const std::shared_ptr<partition::HostedTable> table = partitions_.find(id);
+    table->note_use();
     const auto found = table->replicas().find(partition);
     return {table, found == table->replicas().end() ? nullptr : found->second};
   }

@@ -182,7 +182,8 @@ NodeReport HostedTable::describe() const {
 }
 
 bool HostedTable::may_rest() const {
-  if (!views_.longest_view.empty() || table()->rollup || table()->options.idle_advance || !context_.clock)
+  if (!views_.longest_view.empty() || table()->rollup || table()->is_restoring ||
+      table()->options.idle_advance || !context_.clock)
     return false;
   const std::optional<Duration> retention = table()->options.deletes_after();
   // The next report comes before any record is due that is later than this.
