@@ -263,7 +263,8 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
   const OutcomeCounts counts = count_outcomes(outcomes.of_rows);
   if (is_edit)
     context_.runtime.metrics()["records_edited_total"] += counts[std::to_underlying(Outcome::kCorrected)];
-  for (size_t i = 0; i < counts.size() && !is_edit; ++i) totals_.add(static_cast<Outcome>(i), counts[i]);
+  for (size_t i = 0; i < counts.size() && !is_edit && !table()->rollup; ++i)
+    totals_.add(static_cast<Outcome>(i), counts[i]);
   std::vector<PartitionId> unfinished;
   for (const uint32_t frame : outcomes.unfinished_frames) unfinished.push_back(partitions[frame]);
   co_return WriteRows::Reply{std::move(outcomes.of_rows), redirects(std::move(unfinished)), outcomes.epoch,

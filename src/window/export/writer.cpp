@@ -140,9 +140,10 @@ Task<> WindowWriter::find_later_changes() {
 
 Task<> WindowWriter::flush() {
   Metrics& metrics = context_.runtime.metrics();
-  for (const WaitingRows& waiting : rows_)
-    metrics["window_rows_saved_total"] += static_cast<int64_t>(waiting.rows.rows);
+  size_t rows = 0;
+  for (const WaitingRows& waiting : rows_) rows += waiting.rows.rows;
   co_await write(std::exchange(rows_, {}));
+  metrics["window_rows_saved_total"] += static_cast<int64_t>(rows);
   co_await find_later_changes();
   const auto count = std::ssize(heads_);
   co_await write(std::exchange(heads_, {}));

@@ -196,8 +196,7 @@ TEST_F(Rollups, LargeWindowsAreSavedAndReadInPages) {
   write({}, start + 10s);
 
   // Its writer dies between the pages and the head.
-  const int64_t before = metric(R"(records_total{outcome="saved"})");
-  ASSERT_TRUE(world->run_until([&] { return metric(R"(records_total{outcome="saved"})") > before; }, 20s));
+  ASSERT_TRUE(world->run_until([&] { return metric("window_rows_saved_total") > 0; }, 20s));
   ASSERT_EQ(metric("window_finals_saved_total"), 0);
   for (const auto& node : nodes) node.machine->kill();
   for (size_t node = 0; node < nodes.size(); ++node) this->start(node);
