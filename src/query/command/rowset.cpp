@@ -5,6 +5,7 @@
 #include "format/printable.h"
 #include "query/deadline.h"
 #include "query/exec/core/stage.h"
+#include "query/exec/streams/sources.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -117,7 +118,7 @@ MemoryPtr memory_for_query(const SessionState& session, bool may_spill) {
       .query = session.engine.runtime().random(),
       .memory_bytes = session.settings.size_in_bytes("millrace.query_memory").value_or(UINT64_MAX),
       .work_bytes = session.settings.size_in_bytes("work_mem").value_or(UINT64_MAX),
-      .may_spill = may_spill};
+      .may_spill = may_spill, .user = session.login.user};
   return std::make_shared<QueryMemory>(session.engine.pool, allowance);
 }
 
@@ -132,7 +133,7 @@ Rowset::Rowset(SessionState& session, Plan plan, PlanTraits traits)
            .catalog = [&session] { return latest_catalog(session.draft); }},
       traits_(std::move(traits)),
       types_(plan.types),
-      rows_(open_plan(run_, over_saved_tables(session, std::move(plan)))) {}
+      plan_(over_saved_tables(session, std::move(plan))) {}
 
 // A subscription checks before each delivery, and waits while it cannot.
 Task<> Rowset::check_rights() {
@@ -145,20 +146,21 @@ Task<> Rowset::check_rights() {
 
 Task<std::optional<Batch>> Rowset::next() {
   if (interrupted_) throw Error(sqlstate::kCancelled, "the query was cancelled or has failed");
-  if (!rows_) co_return std::nullopt;
+  if (!rows_ && !plan_) co_return std::nullopt;
   // If this call does not return, the stream goes with it, and so does all the work that it has started.
   std::unique_ptr<Stream> rows = std::move(rows_);
   const auto ending = on_release([this] {
     if (!rows_) run_.shared.clear();
   });
   interrupted_ = true;
-  std::shared_ptr<void> turn;
+  Admission::Turn turn;
   const Instant asked_at = run_.engine.runtime().now();
-  if (traits_.heavy) turn = co_await run_.engine.admission.enter();
-  run_.waited_for_turn = run_.engine.runtime().now() - asked_at;
   std::optional<Batch> batch;
   std::optional<Error> failure;
   try {
+    if (!rows) rows = co_await start();
+    if (traits_.heavy) turn = co_await run_.engine.admission.enter(run_.memory->allowance().user);
+    run_.waited_for_turn = run_.engine.runtime().now() - asked_at;
     batch = co_await rows->next();
   } catch (const Error& error) {
     failure = traits_.hides_rows ? without_hidden_rows(error) : error;
@@ -170,6 +172,40 @@ Task<std::optional<Batch>> Rowset::next() {
   interrupted_ = false;
   if (batch) rows_ = std::move(rows);
   co_return batch;
+}
+
+Task<std::unique_ptr<Stream>> Rowset::start() {
+  Plan plan = *std::exchange(plan_, std::nullopt);
+  if (traits_.heavy && !run_.engine.admission.has_turn_for(run_.memory->allowance().user)) {
+    if (std::optional<Batch> all = co_await try_out_of_turn(plan)) {
+      traits_.heavy = false;
+      co_return open_rows(std::move(*all));
+    }
+  }
+  co_return open_plan(run_, std::move(plan));
+}
+
+// All the rows, if they take little time and memory. Otherwise the query leaves no trace, and can start
+// again.
+Task<std::optional<Batch>> Rowset::try_out_of_turn(Plan plan) {
+  Runtime& runtime = run_.engine.runtime();
+  Allowance small = run_.memory->allowance();
+  const Admission::Turn turn = co_await run_.engine.admission.enter_trial(small.user);
+  small.query = runtime.random();
+  small.memory_bytes /= Admission::kRunningMax;
+  const MemoryPtr memory = std::exchange(run_.memory, std::make_shared<QueryMemory>(run_.engine.pool, small));
+  try {
+    Holding holding(run_.memory);
+    co_return co_await within(runtime, runtime.now() + Admission::kTrialTime,
+                              collect(run_, std::move(plan), holding));
+  } catch (const Error& error) {
+    if (!error.is(sqlstate::kCancelled) && !error.is(sqlstate::kOutOfMemory) && !error.is(code::kDiskFull))
+      throw;
+  }
+  run_.memory = memory;
+  run_.statistics = {};
+  run_.shared.clear();
+  co_return std::nullopt;
 }
 
 void Rowset::abandon() {

@@ -41,9 +41,13 @@ class Rowset {
   void abandon();
 
  private:
+  Task<std::unique_ptr<Stream>> start();
+  Task<std::optional<Batch>> try_out_of_turn(Plan plan);
+
   Run run_;
   PlanTraits traits_;
   std::vector<Type> types_;
+  std::optional<Plan> plan_;  // Until it starts.
   std::unique_ptr<Stream> rows_;
   bool interrupted_ = false;
 };

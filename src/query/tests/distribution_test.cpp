@@ -170,6 +170,74 @@ TEST(Distribution, MoreQueriesThanMayRunAllEnd) {
   EXPECT_THAT(outcomes, testing::Each(ElementsAre("5050")));
 }
 
+// More queries of one user than may run, none of which ends.
+class Analysts {
+ public:
+  explicit Analysts(SqlCluster& cluster) {
+    cluster.world.conditions.job_delay_max = 5ms;  // Work takes no simulated time.
+    while (sessions_.size() < Admission::kRunningMax + 4) {
+      Session& session = sessions_.emplace_back(cluster[0].queries, "tester");
+      scope_.spawn(store_outcome(session, slow_query(2000), outcome_));
+    }
+    cluster.world.run_for(1s);
+  }
+
+  // It scans the table once for each step.
+  static std::string slow_query(int steps) {
+    return fmt::format("SELECT count((SELECT max(id) FROM t WHERE id > -i)) FROM generate_series(1, {}) i",
+                       steps);
+  }
+
+  const Lines& outcome() const { return outcome_; }
+
+ private:
+  std::list<Session> sessions_;
+  Lines outcome_;
+  TaskScope scope_;
+};
+
+TEST(Distribution, ACheapQueryDoesNotWaitForDearOnes) {
+  SqlCluster cluster;
+  load(cluster, 100);
+  const Analysts analysts(cluster);
+  cluster.sql("SET statement_timeout = '200ms'");
+  EXPECT_THAT(cluster.sql("SELECT id FROM t WHERE id = 7"), ElementsAre("7"));
+  EXPECT_THAT(cluster.sql("SELECT id FROM t WHERE id = 0"), ElementsAre("SELECT 0"));
+  EXPECT_THAT(cluster.sql("SELECT 1 / (id - 7) FROM t"), ElementsAre(StartsWith("ERROR 22012")));
+  EXPECT_THAT(analysts.outcome(), ElementsAre());
+}
+
+TEST(Distribution, AQueryThatOutlastsItsTrialStartsAgainInItsTurn) {
+  SqlCluster cluster;
+  load(cluster, 100);
+  Lines outcome;
+  TaskScope scope;
+  {
+    const Analysts analysts(cluster);
+    scope.spawn(store_outcome(cluster[0].session, Analysts::slow_query(200), outcome));
+    cluster.world.run_for(1s);
+    EXPECT_EQ(cluster.machine(0).runtime().metrics()["queries_waiting"], 5);
+  }
+  cluster.world.run_until([&] { return !outcome.empty(); });
+  EXPECT_THAT(outcome, ElementsAre("200"));
+}
+
+TEST(Distribution, UsersTakeTurns) {
+  sim::World world(1);
+  Runtime& runtime = world.add_client().runtime();
+  FairQueue queue(runtime, 1, 0, runtime.metrics()["waiting"]);
+  std::string order;
+  const auto work = [&](std::string user) -> Task<> {
+    const FairQueue::Turn turn = co_await queue.enter(user);
+    order += user;
+    co_await sleep(runtime, 1ms);
+  };
+  TaskScope scope;
+  for (const char user : std::string_view("aaaaabbc")) scope.spawn(work({user}));
+  world.run_for(1s);
+  EXPECT_EQ(order, "aabcabaa");
+}
+
 TEST(Distribution, ConcurrentChangesToAReferenceTableAllCount) {
   SqlCluster cluster;
   cluster.sql("CREATE TABLE counter (n int)");

@@ -1,48 +1,43 @@
-// Limits how many queries a node coordinates at once.
+// The order in which a node works on queries: cheap ones at once, and dear ones in turns that users share.
 #pragma once
 
-#include <list>
-
-#include "base/async.h"
-#include "base/handle.h"
+#include "query/exec/core/fair_queue.h"
+#include "query/exec/core/memory.h"
 
 namespace millrace::query {
 
-// First come, first served. A query holds its turn only while it computes, never while its client reads, so
-// an idle cursor blocks nobody.
+// Nothing is estimated: a query is cheap until it has taken some time.
 class Admission {
  public:
+  using Turn = FairQueue::Turn;
+
   static constexpr size_t kRunningMax = 16;
   static constexpr size_t kWaitingMax = 1000;
+  static constexpr Duration kTrialTime = 250ms;
+  static constexpr size_t kTrialsMax = 8;
 
-  explicit Admission(Runtime& runtime) : runtime_(runtime), waiting_(runtime.metrics()["queries_waiting"]) {}
+  explicit Admission(Runtime& runtime);
 
-  // The turn lasts as long as the result.
-  Task<std::shared_ptr<void>> enter() {
-    if (line_.size() >= kRunningMax + kWaitingMax) {
-      throw Error(sqlstate::kUnavailable, "{} queries are already waiting on this node", kWaitingMax);
-    }
-    const auto place = line_.emplace(line_.end(), runtime_);
-    const std::shared_ptr<void> turn = on_release([this, place] {
-      line_.erase(place);
-      admit();
-    });
-    admit();
-    co_await *place;
-    co_return turn;
-  }
+  // A query that this node coordinates holds a turn only while it computes, never while its client reads, so
+  // an idle cursor blocks nobody. One that would have to wait first gets a trial, in which it may end. Both
+  // throw kUnavailable if too many wait.
+  bool has_turn_for(const std::string& user) const { return queries_.has_place_for(user); }
+  Task<Turn> enter(std::string user);
+  Task<Turn> enter_trial(std::string user);
+
+  // For each job that any query gives this node's workers. Those of dear queries wait here, and not in the
+  // workers' queue, where they would be ahead of a cheap one's.
+  Task<Turn> enter_job(MemoryPtr query);
+  static void charge(QueryMemory& query, Duration processor_time);
 
  private:
-  void admit() {
-    size_t running = 0;
-    for (auto next = line_.begin(); next != line_.end() && running < kRunningMax; ++next, ++running)
-      next->set();
-    waiting_ = static_cast<int64_t>(line_.size() - running);
-  }
+  void check_room() const;
 
   Runtime& runtime_;
   Metrics::Value& waiting_;
-  std::list<Future<>> line_;  // Those at the front are running.
+  FairQueue queries_;
+  FairQueue trials_;
+  FairQueue jobs_;
 };
 
 }  // namespace millrace::query

@@ -12,7 +12,7 @@ constexpr size_t kOperatorShareMin = 128;
 
 }  // namespace
 
-QueryMemory::QueryMemory(std::shared_ptr<QueryPool> pool, Allowance asked)
+QueryMemory::QueryMemory(std::shared_ptr<QueryPool> pool, const Allowance& asked)
     : pool_(std::move(pool)), allowance_(asked) {
   allowance_.memory_bytes = std::min(asked.memory_bytes, pool_->budget.queries_bytes_max() / 4 * 3);
   allowance_.work_bytes = std::min(asked.work_bytes, allowance_.memory_bytes / 3);

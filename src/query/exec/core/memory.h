@@ -15,6 +15,7 @@ struct Allowance {
   uint64_t memory_bytes = UINT64_MAX;  // Past this it fails.
   uint64_t work_bytes = UINT64_MAX;    // Past this one operator spills.
   bool may_spill = true;               // Rows that spill wait for the end of the input, if there is one.
+  std::string user;                    // Whose turns it takes.
 };
 
 // What all queries on a node draw on.
@@ -30,7 +31,7 @@ struct QueryPool {
 // One query's share. Thread-safe.
 class QueryMemory {
  public:
-  QueryMemory(std::shared_ptr<QueryPool> pool, Allowance asked);
+  QueryMemory(std::shared_ptr<QueryPool> pool, const Allowance& asked);
 
   const Allowance& allowance() const { return allowance_; }
   size_t limit_bytes() const { return allowance_.memory_bytes; }
@@ -44,6 +45,8 @@ class QueryMemory {
   // hash table can still double.
   bool is_crowded_by(size_t bytes) const;
   bool has_room_for_page(size_t bytes) const;
+
+  Duration time_taken{};  // By its jobs on this node. Only for the loop.
 
  private:
   friend class Holding;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/stoppable.h"
-#include "query/exec/core/memory.h"
+#include "query/exec/core/admission.h"
 #include "query/exec/core/stage.h"
 
 namespace millrace::query {
@@ -31,7 +31,8 @@ class JobSize {
 template <class Work>
 class Jobs {
  public:
-  Jobs(Runtime& runtime, std::shared_ptr<Work> work) : runtime_(runtime), work_(std::move(work)) {}
+  Jobs(Runtime& runtime, Admission& admission, MemoryPtr query, std::shared_ptr<Work> work)
+      : runtime_(runtime), admission_(admission), query_(std::move(query)), work_(std::move(work)) {}
   Jobs(const Jobs&) = delete;
   ~Jobs() {
     if (has_run_ && (running_ || !work_->ended()))
@@ -44,10 +45,16 @@ class Jobs {
   // Calls `job(work, steps)` on a worker. It returns an optional, and stops early if it has a value.
   template <class Job>
   Task<std::invoke_result_t<Job, Work&, size_t>> run(Job job) {
+    const Admission::Turn turn = co_await admission_.enter_job(query_);
     has_run_ = running_ = true;
     const Instant started = runtime_.now();
-    auto result = co_await offload_stoppable(
-        runtime_, Priority::kScan, [work = work_, job, steps = size_.steps()] { return job(*work, steps); });
+    auto [result, took] =
+        co_await offload_stoppable(runtime_, Priority::kScan, [work = work_, job, steps = size_.steps()] {
+          const Duration before = processor_time();
+          auto outcome = job(*work, steps);
+          return std::pair(std::move(outcome), processor_time() - before);
+        });
+    Admission::charge(*query_, took);
     running_ = false;
     if (!result) size_.note_duration(runtime_.now() - started);
     co_return result;
@@ -55,6 +62,8 @@ class Jobs {
 
  private:
   Runtime& runtime_;
+  Admission& admission_;
+  MemoryPtr query_;
   std::shared_ptr<Work> work_;
   JobSize size_;
   bool has_run_ = false;

@@ -141,7 +141,8 @@ Task<std::vector<Op>> join_partners(Engine& engine, FragmentWork& work, partitio
 
 Task<> run_lane(Engine& engine, std::shared_ptr<FragmentWork> work, size_t lanes, TakePage take_page,
                 FetchPortion fetch) {
-  Jobs lane(engine.runtime(), std::make_shared<FragmentWorker>(work, lanes, fetch != nullptr));
+  Jobs lane(engine.runtime(), engine.admission, work->memory,
+            std::make_shared<FragmentWorker>(work, lanes, fetch != nullptr));
   Holding partners(work->memory);
   Holding sending(work->memory);
   while (!lane->ended()) {

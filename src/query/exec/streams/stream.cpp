@@ -67,7 +67,8 @@ bool may_fail_needlessly(const Join& join, Plan& right) {
 class PipelineStream : public Stream {
  public:
   PipelineStream(Run& run, std::unique_ptr<Stream> input, std::vector<Type> types, std::span<const Op> ops)
-      : runtime_(run.engine.runtime()),
+      : run_(run),
+        runtime_(run.engine.runtime()),
         input_(std::move(input)),
         make_([ops = std::vector(ops.begin(), ops.end()), types = std::move(types), memory = run.memory] {
           return std::make_shared<Pipeline>(ops, types, memory);
@@ -77,7 +78,7 @@ class PipelineStream : public Stream {
     if (!pipeline_) {
       std::shared_ptr<Pipeline> made = co_await compute_here_if_short(runtime_, Priority::kScan, make_);
       make_ = nullptr;
-      pipeline_.emplace(runtime_, std::move(made));
+      pipeline_.emplace(runtime_, run_.engine.admission, run_.memory, std::move(made));
     }
     Jobs<Pipeline>& pipeline = *pipeline_;
     while (!pipeline->ended()) {
@@ -99,6 +100,7 @@ class PipelineStream : public Stream {
     return std::nullopt;
   }
 
+  Run& run_;
   Runtime& runtime_;
   std::unique_ptr<Stream> input_;
   std::function<std::shared_ptr<Pipeline>()> make_;
