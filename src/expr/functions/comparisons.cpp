@@ -69,8 +69,16 @@ Column find_slots(const Column& column, const std::vector<T>& sorted) {
   const T* const values = column.as<T>().data();
   Bytes found;
   if (sorted.size() > kScannedMax) {
-    found = generate<uint8_t>(
-        column.size(), [&](size_t row) { return std::ranges::binary_search(sorted, values[row], Less()); });
+    // Stored keys come in long runs.
+    Buffer flags;
+    uint8_t* const is_listed = flags.extend<uint8_t>(column.size());
+    bool last = false;
+    for (size_t row = 0, rows = column.size(); row < rows; ++row) {
+      if (row == 0 || !Equal()(values[row], values[row - 1]))
+        last = std::ranges::binary_search(sorted, values[row], Less());
+      is_listed[row] = last;
+    }
+    found = flags.share();
   } else {
     found = generate<uint8_t>(column.size(), [](size_t) { return 0; });
     for (const T wanted : sorted) {

@@ -118,7 +118,8 @@ MemoryPtr memory_for_query(const SessionState& session, bool may_spill) {
       .query = session.engine.runtime().random(),
       .memory_bytes = session.settings.size_in_bytes("millrace.query_memory").value_or(UINT64_MAX),
       .work_bytes = session.settings.size_in_bytes("work_mem").value_or(UINT64_MAX),
-      .may_spill = may_spill, .user = session.login.user};
+      .may_spill = may_spill,
+      .user = session.login.user};
   return std::make_shared<QueryMemory>(session.engine.pool, allowance);
 }
 

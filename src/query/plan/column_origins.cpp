@@ -11,6 +11,8 @@ namespace {
 
 // A join narrows the scan by its keys if its right side has no more rows than this.
 constexpr size_t kJoinKeysMax = 1024;
+// Or than this, for those of its keys that are in the primary key.
+constexpr size_t kSoughtKeysMax = size_t{1} << 16;
 
 // A plan is made on the loop, and can do without them. An error is the join's to raise, if it matters.
 std::optional<Column> values_if_able(const Expr& value, const Batch& rows) {
@@ -30,6 +32,7 @@ Lineage::Lineage(const TableScan& scan)
     std::ranges::fill(origins_, kComputed);
   } else {
     if (keeps_equal_keys_together(*scan.table)) hash_key_ = scan.table->hash_key;
+    key_ = lsm::Shape{.key = scan.table->key, .time = scan.table->event_time}.order();
     never_null_.insert(scan.table->key.begin(), scan.table->key.end());
   }
 }
@@ -87,6 +90,7 @@ void Lineage::redefine(std::span<const Expr> values) {
   for (const Expr& value : values) origins.push_back(origin(value));
   origins_ = std::move(origins);
   if_marked_.clear();
+  sought_if_marked_.clear();
 }
 
 void Lineage::note_term(const Expr& term) {
@@ -96,9 +100,49 @@ void Lineage::note_term(const Expr& term) {
     never_null_.insert(origin(term.args[0].args[0]));
   } else if (term.is_column()) {
     for (const expr::Bound& bound : if_marked_[term.index]) note_bound(bound);
+    note_keys(sought_if_marked_[term.index]);
+  } else if (term.is_call("or")) {
+    note_keys(keys_of_alternatives(term.args));
   } else if (const std::optional<expr::Bound> bound = expr::as_bound(term)) {
     note_bound(*bound);
+    if (bound->values.size() > 1 && can_seek_by(term.args[0]))
+      note_keys({{origins_[bound->column]}, {{window::column_of(bound->values)}, bound->values.size()}});
   }
+}
+
+bool Lineage::can_seek_by(const Expr& value) const {
+  return std::ranges::count(key_, origin(value)) > 0 && !has_spellings(value);
+}
+
+// The columns to which every alternative gives one value, as those of (a, b) IN ((1, 2), (3, 4)) do.
+KeyList Lineage::keys_of_alternatives(std::span<const Expr> alternatives) const {
+  std::map<uint32_t, std::vector<Expr>> listed;
+  for (size_t i = 0; i < alternatives.size(); ++i) {
+    for (const Expr& term : expr::conjuncts(alternatives[i])) {
+      if (!term.is_call("=") || !expr::as_bound(term) || !can_seek_by(term.args[0])) continue;
+      std::vector<Expr>& values = listed[origin(term.args[0])];
+      if (values.size() == i) values.push_back(term.args[1]);
+    }
+  }
+  KeyList keys{.values = {.rows = alternatives.size()}};
+  for (const auto& [column, values] : listed) {
+    if (values.size() < alternatives.size()) continue;
+    keys.columns.push_back(column);
+    keys.values.columns.push_back(window::column_of(values));
+  }
+  return keys;
+}
+
+// Of several lists, the one with most columns is likely to leave fewest records.
+void Lineage::note_keys(KeyList keys) {
+  if (keys.columns.empty() || !keys.find(key_.front())) return;
+  if (sought_ && sought_->columns.size() >= keys.columns.size()) return;
+  Rows whole;
+  for (uint32_t row = 0; row < keys.values.rows; ++row) {
+    if (std::ranges::none_of(keys.values.columns, [&](const Column& key) { return key.is_null(row); }))
+      whole.push_back(row);
+  }
+  sought_ = {std::move(keys.columns), keys.values.take(whole)};
 }
 
 void Lineage::note_bound(expr::Bound bound) {
@@ -110,12 +154,19 @@ void Lineage::note_bound(expr::Bound bound) {
 
 void Lineage::follow_join(const Join& join) {
   if (gathered_) return;
+  const bool has_its_rows = join.partner.empty() && join.right_pages.pages.empty();
   const auto width = static_cast<uint32_t>(origins_.size());
-  for (size_t i = 0; i < join.left_keys.size() && join.right_rows.rows <= kJoinKeysMax; ++i) {
+  KeyList sought{.values = {.rows = join.right_rows.rows}};
+  for (size_t i = 0; i < join.left_keys.size() && join.right_rows.rows <= kSoughtKeysMax; ++i) {
     if (origin(join.left_keys[i]) == kComputed) continue;
     const std::optional<Column> keys =
         values_if_able(shift_columns(join.right_keys[i], -int64_t{width}), join.right_rows);
     if (!keys) continue;
+    if (has_its_rows && can_seek_by(join.left_keys[i]) && keys->type == join.left_keys[i].type) {
+      sought.columns.push_back(origin(join.left_keys[i]));
+      sought.values.columns.push_back(*keys);
+    }
+    if (join.right_rows.rows > kJoinKeysMax) continue;
     expr::Bound bound{join.left_keys[i].index, expr::Bound::Relation::kEqual};
     for (size_t row = 0; row < join.right_rows.rows; ++row) {
       if (!keys->is_null(row)) bound.values.push_back(expr::constant(*keys, row));
@@ -123,6 +174,8 @@ void Lineage::follow_join(const Join& join) {
     if (join.adds_mark()) if_marked_[width].push_back(bound);
     if (!join.keeps_unmatched_left()) note_bound(std::move(bound));
   }
+  if (join.adds_mark()) sought_if_marked_[width] = sought;
+  if (!join.keeps_unmatched_left()) note_keys(std::move(sought));
   origins_.insert(origins_.end(), join.adds_mark() ? 1 : join.right_types.size(), kComputed);
 }
 

@@ -13,6 +13,7 @@ class Lineage {
   explicit Lineage(const TableScan& scan);
 
   const std::vector<expr::Bound>& bounds() const { return bounds_; }
+  const std::optional<KeyList>& sought() const { return sought_; }
   bool drops_all() const { return drops_all_; }
 
   // Whether rows that agree in `keys` are always in the same partition.
@@ -33,15 +34,21 @@ class Lineage {
   void note_term(const Expr& term);
   void note_bound(expr::Bound bound);
   void follow_join(const Join& join);
+  bool can_seek_by(const Expr& value) const;
+  KeyList keys_of_alternatives(std::span<const Expr> alternatives) const;
+  void note_keys(KeyList keys);
 
   size_t partition_count_;
   std::vector<uint32_t> hash_key_;
+  std::vector<uint32_t> key_;  // In the order by which components are sorted.
   std::vector<uint32_t> origins_;
   // Once rows have been gathered, dropping some earlier would change the others' results.
   bool gathered_ = false;
   std::set<uint32_t> never_null_;
   std::vector<expr::Bound> bounds_;
   std::map<uint32_t, std::vector<expr::Bound>> if_marked_;  // What holds where a join's mark is true.
+  std::optional<KeyList> sought_;
+  std::map<uint32_t, KeyList> sought_if_marked_;
   bool drops_all_ = false;
 };
 

@@ -128,6 +128,7 @@ Fragment split_off_fragment(Plan& plan) {
   plan.ops.erase(plan.ops.begin(), op);
 
   std::ranges::transform(lineage.bounds(), std::back_inserter(fragment.scan.bounds), window::storage_bound);
+  fragment.sought = lineage.sought();
   if (!lineage.drops_all()) fragment.partitions = partitions_with(*scan.table, lineage.bounds());
   return fragment;
 }

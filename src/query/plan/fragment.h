@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lsm/snapshot.h"
+#include "query/plan/key_list.h"
 #include "query/plan/plan.h"
 
 namespace millrace::query {
@@ -29,6 +30,7 @@ struct Fragment {
   bool aside = false;
   lsm::ScanSpec scan;
   std::vector<Type> scan_types;
+  std::optional<KeyList> sought;  // A hint, as the scan's bounds are. The scan has its columns.
   std::vector<Op> ops;
   // Whether the operators gather rows that are all in one partition, and so can finish after each.
   bool per_partition = false;

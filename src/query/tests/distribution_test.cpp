@@ -130,6 +130,46 @@ TEST(Distribution, TheKeysOfASmallJoinChooseThePartitions) {
               ElementsAre("99"));
 }
 
+TEST(Distribution, ListsOfKeysAreSought) {
+  SqlCluster cluster;
+  cluster.sql(
+      "CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = ts, partitions = 5)");
+  cluster.sql(
+      "INSERT INTO t SELECT i % 2000, to_timestamp(i / 2000 * 86400) FROM generate_series(0, 7999) i");
+  cluster.world.run_for(60s);
+  // More rows than a join makes bounds of. Ten of them match.
+  cluster.sql("CREATE TABLE wanted (id int, ts timestamptz)");
+  cluster.sql(
+      "INSERT INTO wanted SELECT nullif(i, 99) * 200, to_timestamp(i % 4 * 86400) FROM generate_series(0, "
+      "1500) i");
+  Lines ids;
+  Lines pairs;
+  for (int i = 0; i < 10; ++i) {
+    ids.push_back(std::to_string(i * 200));
+    pairs.push_back(fmt::format("({}, '1970-01-0{}Z')", i * 200, 1 + i % 4));
+  }
+  const auto rows_scanned = [&] {
+    int64_t rows = 0;
+    for (size_t node = 0; node < 3; ++node)
+      rows += cluster.machine(node).runtime().metrics()["query_rows_scanned_total"];
+    return rows;
+  };
+  for (const auto& [rest, count] : std::vector<std::pair<std::string, size_t>>{
+           {fmt::format("WHERE id IN ({})", fmt::join(ids, ", ")), 40},
+           {fmt::format("WHERE (id, ts) IN ({})", fmt::join(pairs, ", ")), 10},
+           {"WHERE id = 7 OR (id = 1900 AND ts = '1970-01-01Z')", 5},
+           {"WHERE id IN (SELECT id FROM wanted)", 40},
+           {"WHERE (id, ts) IN (TABLE wanted)", 10},
+           {"JOIN wanted USING (ts, id)", 10},
+           {"JOIN (SELECT * FROM wanted WHERE id < 0) w USING (id, ts)", 0}}) {
+    const int64_t before = rows_scanned();
+    EXPECT_THAT(cluster.sql("SELECT count(*) FROM t " + rest), ElementsAre(std::to_string(count))) << rest;
+    EXPECT_LE(rows_scanned() - before, 2 * count * cluster.tuning.block_rows) << rest;
+  }
+  EXPECT_THAT(cluster.sql("SELECT count(*) FROM t WHERE id = 7 OR ts = '1970-01-01Z'"), ElementsAre("2003"));
+  EXPECT_THAT(cluster.sql("SELECT count(*) FROM t LEFT JOIN wanted USING (id, ts)"), ElementsAre("8000"));
+}
+
 TEST(Distribution, ALargeResultStreamsWithinALittleMemory) {
   SqlCluster cluster;
   load(cluster, 1000);

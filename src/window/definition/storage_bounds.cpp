@@ -22,11 +22,15 @@ Column column_of(std::span<const expr::Expr> constants) {
 }
 
 lsm::Bound storage_bound(const expr::Bound& bound) {
-  const Batch values{{column_of(bound.values)}, bound.values.size()};
+  return storage_bound_on(bound.column, bound.relation, column_of(bound.values));
+}
+
+lsm::Bound storage_bound_on(uint32_t column, Relation relation, const Column& compared) {
+  const Batch values{{compared}, compared.size()};
   const Rows order = sorted_rows(values, std::array{SortKey{0}});
-  lsm::Bound hint{.column = bound.column};
-  if (limits_below(bound.relation)) hint.low = values.columns[0].take(std::span(order).first(1));
-  if (limits_above(bound.relation)) hint.high = values.columns[0].take(std::span(order).last(1));
+  lsm::Bound hint{.column = column};
+  if (limits_below(relation)) hint.low = values.columns[0].take(std::span(order).first(1));
+  if (limits_above(relation)) hint.high = values.columns[0].take(std::span(order).last(1));
   if (order.size() > 1) hint.among = values.columns[0].take(order);
   return hint;
 }

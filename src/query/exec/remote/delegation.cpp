@@ -67,7 +67,9 @@ Task<TakePortion::Reply> Delegation::serve(TakePortion request) {
 Task<std::vector<Bytes>> Delegation::read_for_helper(Portion portion) {
   const Fragment& whole = work_->fragment;
   const auto reading = std::make_shared<FragmentWork>(
-      engine_, Fragment{.table = whole.table, .scan = whole.scan, .scan_types = whole.scan_types},
+      engine_,
+      Fragment{
+          .table = whole.table, .scan = whole.scan, .scan_types = whole.scan_types, .sought = whole.sought},
       work_->memory->allowance());
   reading->add({std::move(portion)});
   std::vector<Bytes> pages;

@@ -4,6 +4,15 @@
 #include "expr/rewrite.h"
 
 namespace millrace::query {
+namespace {
+
+// Of one of the table's columns, among those that are scanned.
+uint32_t place_of(const Fragment& fragment, uint32_t column) {
+  const std::vector<uint32_t>& columns = fragment.scan.columns;
+  return static_cast<uint32_t>(std::ranges::find(columns, column) - columns.begin());
+}
+
+}  // namespace
 
 PortionReader::PortionReader(const Fragment& fragment, const partition::TableDef& table, Portion portion,
                              const MemoryPtr& memory, size_t readers)
@@ -18,15 +27,46 @@ PortionReader::PortionReader(const Fragment& fragment, const partition::TableDef
   for (const Bytes& page : pages_) holding_.set(holding_.bytes() + page.size());
   lsm::ScanSpec scan = fragment.scan;
   if (portion.keys) scan.bounds.push_back(keys_ = keep_to(*portion.keys));
-  cursors_ = lsm::scan_parts(std::move(scan), portion.parts);
+  if (fragment.sought) {
+    seek(fragment.sought->in_partition(table, portion.partition), scan, portion.parts);
+  } else {
+    cursors_ = lsm::scan_parts(std::move(scan), portion.parts);
+  }
   std::ranges::reverse(cursors_);
   for (const lsm::Part& part : std::views::reverse(portion.parts)) is_sorted_.push_back(!part.in_memory);
 }
 
+// Each part is searched for the keys of its time. The leader has left out those that have none.
+void PortionReader::seek(const KeyList& keys, const lsm::ScanSpec& scan, std::span<const lsm::Part> parts) {
+  const size_t together = keys.find(table_.event_time) ? 1 : parts.size();
+  for (; !parts.empty(); parts = parts.subspan(together)) {
+    lsm::ScanSpec narrowed = scan;
+    const std::vector<lsm::Bound> bounds = keys.within(table_, parts.front().extent).bounds();
+    narrowed.bounds.insert(narrowed.bounds.begin(), bounds.begin(), bounds.end());
+    std::ranges::move(lsm::scan_parts(std::move(narrowed), parts.first(together)),
+                      std::back_inserter(cursors_));
+  }
+  if (keys.columns.size() == 1) return;
+  std::vector<uint64_t> hashes(keys.values.rows);
+  for (const Column& column : keys.values.columns) mix_hashes(column, hashes);
+  sought_hashes_.insert(hashes.begin(), hashes.end());
+}
+
+// A condition with a long list of pairs takes as long for each row, so it should get few.
+Batch PortionReader::with_sought_keys(const Batch& batch) const {
+  std::vector<uint64_t> hashes(batch.rows);
+  for (const uint32_t column : fragment_.sought->columns)
+    mix_hashes(batch.columns[place_of(fragment_, column)], hashes);
+  Rows kept;
+  for (uint32_t row = 0; row < batch.rows; ++row) {
+    if (sought_hashes_.contains(hashes[row])) kept.push_back(row);
+  }
+  return batch.take(kept);
+}
+
 // Returns the hint that lets storage skip most of the other keys.
 lsm::Bound PortionReader::keep_to(const Portion::Keys& keys) {
-  const std::vector<uint32_t>& columns = fragment_.scan.columns;
-  key_place_ = static_cast<uint32_t>(std::ranges::find(columns, keys.column) - columns.begin());
+  key_place_ = place_of(fragment_, keys.column);
   const Expr key = expr::column(key_place_, fragment_.scan_types.at(key_place_));
   lsm::Bound hint{.column = keys.column};
   std::vector<Expr> terms;
@@ -54,7 +94,8 @@ std::optional<Batch> PortionReader::next() {
   if (!batch) cursors_.pop_back();
   if (!batch || batch->rows == 0) return Batch();
   if (fragment_.aside) return wanted_aside(*batch);
-  return has_key_ ? with_own_keys(std::move(*batch)) : std::move(batch);
+  if (!sought_hashes_.empty()) batch = with_sought_keys(*batch);
+  return has_key_ && batch->rows > 0 ? with_own_keys(std::move(*batch)) : std::move(batch);
 }
 
 Batch PortionReader::with_own_keys(Batch batch) {

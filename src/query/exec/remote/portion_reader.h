@@ -1,6 +1,8 @@
 // The records of one portion that a fragment wants.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "expr/evaluator.h"
 #include "partition/replica/aside.h"
 #include "query/exec/core/memory.h"
@@ -24,6 +26,8 @@ class PortionReader {
 
  private:
   lsm::Bound keep_to(const Portion::Keys& keys);
+  void seek(const KeyList& keys, const lsm::ScanSpec& scan, std::span<const lsm::Part> parts);
+  Batch with_sought_keys(const Batch& batch) const;
   Batch with_own_keys(Batch batch);
   Batch wanted_aside(const Batch& all) const;
 
@@ -33,9 +37,10 @@ class PortionReader {
   std::vector<std::unique_ptr<lsm::Cursor>> cursors_;  // The next is at the back.
   std::vector<bool> is_sorted_;                        // For each of them.
   lsm::Bound keys_{};
-  uint32_t key_place_ = 0;                         // Among the scan's columns.
-  std::optional<expr::Evaluator> has_key_;         // One of the portion's.
-  const partition::AsideReader* aside_ = nullptr;  // If that is the cursor.
+  uint32_t key_place_ = 0;                             // Among the scan's columns.
+  std::optional<expr::Evaluator> has_key_;             // One of the portion's.
+  const partition::AsideReader* aside_ = nullptr;      // If that is the cursor.
+  boost::unordered_flat_set<uint64_t> sought_hashes_;  // If the keys have several columns.
   Holding holding_;
 };
 

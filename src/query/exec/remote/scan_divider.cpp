@@ -30,14 +30,11 @@ bool may_drop_rows(const Op& op) {
          !std::holds_alternative<Window>(op) && !std::holds_alternative<Limit>(op);
 }
 
-// How many values the bounds leave a column, if they name them.
-std::optional<size_t> values_sought(std::span<const lsm::Bound> bounds, uint32_t column) {
-  for (const lsm::Bound& bound : bounds) {
-    if (bound.column != column) continue;
-    if (bound.among) return bound.among->size();
-    if (bound.low && bound.high && compare_values(*bound.low, 0, *bound.high, 0) == 0) return 1;
-  }
-  return std::nullopt;
+bool has_one_value(std::span<const lsm::Bound> bounds, uint32_t column) {
+  return std::ranges::any_of(bounds, [&](const lsm::Bound& bound) {
+    return bound.column == column && bound.low && bound.high &&
+           compare_values(*bound.low, 0, *bound.high, 0) == 0;
+  });
 }
 
 }  // namespace
@@ -105,11 +102,15 @@ std::vector<lsm::Part> ScanDivider::wanted_parts(const partition::Snapshot& snap
   const Timestamp begin = std::min(end, std::max(scan.time.begin, snapshot.header.cutoff));
   std::vector<lsm::Part> parts = lsm::parts_of(snapshot.records, {begin, end});
   std::ranges::sort(parts, std::greater(), [](const lsm::Part& part) { return part.extent.end; });
-  if (const std::optional<size_t> seeks = values_sought(scan.bounds, sort_column_)) {
-    for (lsm::Part& part : parts) {
-      if (!part.in_memory) part.rows = std::min<uint64_t>(part.rows, *seeks * block_rows_);
-    }
+  const bool seeks_one = has_one_value(scan.bounds, sort_column_);
+  std::optional<KeyList> own;
+  if (fragment_.sought) own = fragment_.sought->in_partition(*work_->table, snapshot.partition);
+  if (!own && !seeks_one) return parts;
+  for (lsm::Part& part : parts) {
+    const size_t seeks = own ? own->within(*work_->table, part.extent).values.rows : 1;
+    if (!part.in_memory || seeks == 0) part.rows = std::min<uint64_t>(part.rows, seeks * block_rows_);
   }
+  std::erase_if(parts, [](const lsm::Part& part) { return part.rows == 0; });
   return parts;
 }
 
