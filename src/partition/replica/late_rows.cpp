@@ -104,6 +104,9 @@ LoggedChanges LateRows::logged(uint64_t count, std::span<const Type> types, Time
   if (kept.size() > 0) logged.rows = to_bytes(kept.view());
   logged.changes = changes_at(times, seal_);
   coalesce(logged.changes, PartitionState::kChangeLimits.changes_per_entry);
+  if (std::ranges::any_of(rows_, &Row::is_removed)) {
+    for (Change& change : logged.changes) change.removes = true;
+  }
   logged.marked = ranges_of(left_out, kMarkedMax);
   if (removed.size() > 0) logged.removed = to_bytes(removed.view());
   logged.removed_times = ranges_of(removed_times, kRemovedTimesMax);

@@ -163,7 +163,7 @@ Bytes Leader::note_changes(const LateRows& late) {
                                      has_views && !store_.change_log().is_half_full());
   if (const std::optional<TimeRange> doubted = std::exchange(doubted_, std::nullopt)) {
     logged.marked.push_back(*doubted);
-    logged.changes.push_back({*doubted, doubted->end});
+    logged.changes.push_back({.times = *doubted, .seal = doubted->end, .removes = true});
     coalesce(logged.changes, PartitionState::kChangeLimits.changes_per_entry);
   }
   return to_bytes(logged);

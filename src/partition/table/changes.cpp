@@ -19,6 +19,7 @@ void join_within(std::vector<Change>& sorted, Duration gap) {
     Change& last = sorted[joined - 1];
     last.times.end = std::max(last.times.end, change.times.end);
     last.seal = std::max(last.seal, change.seal);
+    last.removes |= change.removes;
   }
   sorted.resize(joined);
 }

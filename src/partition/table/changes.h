@@ -13,7 +13,8 @@ struct Change {
   bool alters_final(TimeRange window) const { return window.end <= seal && times.overlaps(window); }
 
   TimeRange times;
-  Timestamp seal;  // The latest under which records of `times` changed.
+  Timestamp seal;        // The latest under which records of `times` changed.
+  bool removes = false;  // Whether some may have been replaced or deleted.
 
   auto operator<=>(const Change&) const = default;
 };

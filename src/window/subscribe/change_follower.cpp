@@ -190,11 +190,20 @@ Task<> ChangeFollower::send_rows_before(Timestamp end, Restatement& restatement)
 
 Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
   if (is_empty(view_->windows.trimmed(ends))) co_return;
-  const TimeRange newest = sent_even_if_empty(ends, view_->windows);
-  if (const TimeRange older{ends.begin, newest.begin}; !is_empty(view_->windows.trimmed(older)))
-    co_await sender_.send_changed(view_->windows.covered_by(older), ends.begin - 1us);
-  HistoryWalk walk{
-      ends.begin - 1us, ends.end - 1us, {number, sender_.sends_rows(), newest}, Backlog::Lane::kChanges};
+  std::vector<partition::Change> changes =
+      channel_.marks().restatements.changes.after(sender_.cursor().restated, number);
+  std::erase_if(changes, [](const partition::Change& change) { return !change.removes; });
+  EndSet reduced;
+  reduced.add(changes, view_->windows);
+  reduced = reduced.within(ends);
+  History::Terms terms{number, sender_.sends_rows()};
+  if (!reduced.empty()) {
+    terms.including_empty = sent_even_if_empty(reduced.hull(), view_->windows);
+    const TimeRange older{reduced.hull().begin, terms.including_empty.begin};
+    if (!is_empty(view_->windows.trimmed(older)))
+      co_await sender_.send_changed(view_->windows.covered_by(older), ends.begin - 1us);
+  }
+  HistoryWalk walk{ends.begin - 1us, ends.end - 1us, terms, Backlog::Lane::kChanges};
   walk.send = [this](SharedWindowVersion window_version) -> Task<> {
     const Timestamp end = window_version->result.window.end;
     const bool is_large = window_version->is_paged() || window_version->result.rows.rows > Event::kRowsMax;
