@@ -108,9 +108,8 @@ class FragmentRunner {
     piece_is_open_ = !reached;
     std::vector<Bytes> pages = std::exchange(unsent_, {});
     if (pages.empty()) pages.push_back(to_bytes(Batch()));
-    for (Bytes& page : pages) {
-      const DeliverPage delivery{request_.inbox, std::move(page),
-                                 &page == &pages.back() ? reached : std::nullopt};
+    for (const Bytes& page : pages) {
+      const DeliverPage delivery{request_.inbox, page, &page == &pages.back() ? reached : std::nullopt};
       or_throw(co_await engine_.rpc.call(coordinator_, delivery, kNoTimeout));
     }
   }
