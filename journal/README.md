@@ -10,8 +10,11 @@ Entries use the names that the code had when they were written.
 - [The baseline](baseline.md)
 - [The benchmark's design](benchmark.md)
 - [The catalog and placement](catalog.md)
+- [Cheap queries first](cheap-queries-first.md)
 - [Making any set of views cheap](cheap-views.md)
 - [Windows that are closed on the right](closed-windows.md)
+- [Taking corrected records out of panes](corrections-in-panes.md)
+- [What steady late records cost subscribers of whole windows](cost-of-late-records.md)
 - [Late records travel as delta panes](delta-panes.md)
 - [Damage that nobody reads, and disks that take no more](disks.md)
 - [Months, a top N, filters and replacing a view](everyday-views.md)
@@ -22,6 +25,8 @@ Entries use the names that the code had when they were written.
 - [What a flush, a merge and a copy cost](flush-and-merge.md)
 - [Readers and subscribers follow changes, and no final waits for one](following-changes.md)
 - [Each recovery begins a new incarnation](incarnations.md)
+- [Sharing librdkafka's clients, and reading a backlog once](kafka-clients.md)
+- [Avro, Protobuf and transforms](kafka-formats.md)
 - [Knowing which Kafka log an offset counts in](kafka-landmarks.md)
 - [Kafka subscriptions](kafka.md)
 - [The catalog logs a large change in pieces](large-changes-in-pieces.md)
@@ -48,13 +53,16 @@ Entries use the names that the code had when they were written.
 - [What the table clock must take back](retention-and-loss.md)
 - [Retention waits for reports](retention-holds.md)
 - [Taking a right away](rights.md)
+- [Roll-ups are typed rows, and changes patch them](rollups-as-rows.md)
 - [Views that outlive their records](rollups.md)
 - [The runtime and its simulation](runtime.md)
 - [Large clusters](scale.md)
+- [Scans on all cores, and on followers](scans-on-followers.md)
 - [Scans](scans.md)
 - [Fencing writes against an old catalog](schema-fence.md)
 - [Searching components](searches.md)
 - [A certificate that says nothing about the secret, and tokens that can be revoked](secrets-and-tokens.md)
+- [Seeks for lists of keys](seeks-for-lists-of-keys.md)
 - [The SQL and HTTP ports](server.md)
 - [One hold on the watermark](simpler-holds.md)
 - [Costs in the simulation](simulated-costs.md)
@@ -62,10 +70,13 @@ Entries use the names that the code had when they were written.
 - [Clients and name servers that stall](stalled-clients.md)
 - [Stalls that were seen once, on machines that are gone](stalls-seen-once.md)
 - [A time without an offset needs a stated zone](stated-zones.md)
+- [UPDATE, DELETE and ON CONFLICT on stream tables](statements-that-change-records.md)
 - [Storage](storage.md)
 - [The table clock commits conclusions, not reports](table-clock.md)
+- [Planning and carrying thousands of views](thousands-of-views.md)
 - [The cluster's time is an interval](time-as-an-interval.md)
 - [Drops leave tombstones](tombstones.md)
+- [When views outrun the processors](too-many-views.md)
 - [Transactions over the catalog](transactions.md)
 - [Input that can be read in two ways](unclear-input.md)
 - [Reading and printing values](value-formats.md)

@@ -5,7 +5,7 @@
 #include "query/bind/binder.h"
 #include "runtime/cpu_meter.h"
 #include "window/scan/scan.h"
-#include "window/sharing/layout.h"
+#include "window/sharing/layout_planner.h"
 #include "window/source/pass.h"
 
 namespace millrace::bench {
@@ -44,15 +44,16 @@ std::vector<SharedPaneSet> sets_for(const Load& load) {
   const auto catalog = std::make_shared<catalog::State>();
   catalog::put(catalog->tables, table);
   const std::vector<query::VirtualTable> no_tables;
-  std::vector<SharedView> views;
+  std::map<ViewId, SharedView> views;
   for (const std::string& sql : load.views) {
     query::Binder binder{{.catalog = catalog, .virtual_tables = &no_tables}};
     catalog::ViewDef def = query::bind_view(binder, query::Statement::parse(sql)[0].tree(), {}, {});
     def.id = 2 + views.size();
-    views.push_back(compile(std::make_shared<catalog::ViewDef>(def), table));
+    views[ViewId{def.id}] = compile(std::make_shared<catalog::ViewDef>(def), table);
   }
   std::vector<SharedPaneSet> sets;
-  for (const auto& set : revised({}, views, 1).sets)
+  const window::Layout empty;
+  for (const auto& [id, set] : LayoutPlanner(empty).revise({views}))
     sets.push_back(std::make_shared<PaneSet>(from_bytes<PaneSetDef>(set.def)));
   return sets;
 }

@@ -128,8 +128,8 @@ def test_a_text_whose_update_took_effect_invites_no_retry(make_cluster: Callable
     for other in others:
         other.kill()
     text = f"UPDATE {near.table} SET kw = kw * 10; SELECT count(*) FROM {wide.table}"
-    response = eventually(lambda: (tried := node.http("/v1/sql", text)).status != 503 and tried)
-    assert response.json()["error"]["code"] == "40003"
+    code = eventually(lambda: {node.http("/v1/sql", text).json()["error"]["code"]} - {"57P03"})
+    assert code == {"40003"}
     assert node.sql(f"SELECT kw FROM {near.table}") == [(10,)]
 
 
