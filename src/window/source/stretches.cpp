@@ -46,7 +46,8 @@ TimeRange Stretches::first_of(TimeRange range) const {
 }
 
 void Stretches::note_reply(TimeRange stretch, const PanesFound& found, size_t partitions) {
-  if (replies_to_wait_ > 0 && --replies_to_wait_ > 0) return;
+  if (replies_to_wait_ > 0) --replies_to_wait_;
+  if (replies_to_wait_ > 0) return;
   double records = 0;
   std::set<Timestamp> starts;
   for (const PackedPane& pane : found.panes) {
