@@ -1,0 +1,26 @@
+# Corrected rows are hidden by tombstones
+
+**Problem.** Storage took each key to exist once. A second value was a conflict, and with a version in the key a view added both, so 5 corrected to 3 gave 8.
+
+Only the last option was built. The others were rejected by reasoning, and the speed of the chosen one has not been measured.
+
+| option | why not, or why |
+|---|---|
+| Merge versions in every scan, as LevelDB does | Scans concatenate cursors, so every one would pay, also in a table that is never corrected |
+| Bitmaps of row numbers for each component | The cheapest to scan. But followers may have other files, a merge must map rows that were hidden while it ran, and deleted keys would need a store by key anyway |
+| Tombstones only in the manifest | It must stay small, so scattered corrections would rewrite a component of millions of rows for a few dozen |
+| **Tombstones by key, in components of their own** | Copying, scrubbing, snapshots and backups take them like any file. Chosen |
+
+Tombstones are sorted by ten minutes of event time first. Sorted by key alone, a file that spans a day would be read whole for each of 144 components.
+
+Three rules keep the rest simple.
+
+- A tombstone stays in memory while its key has a row there. So rows in memory are never checked against files, and a search needs no stored tombstone of a replaced key.
+- A key changes at most once in an entry. The leader folds a request's versions together, and each replaced one still goes to the audit trail.
+- Reviving a deleted key takes two requests, of which the second names the deletions that the first found. With a flag alone, a request that a paused relay delivers late would undo a later `DELETE`.
+
+## What failed
+
+- A scan judged by a slice's first row whether any could be hidden. After a restart, carried strays come before replayed ones that are older, and a deleted row came back. The property test found it.
+- A restore rewrote the manifest without the new fields, and reset the tombstones' positions. They now go on from one log to the next.
+- Keeping the count of records exact when a row expires just as it is hidden took a special case for each race. Those were removed. The count may then be slightly low, until the tree has no tombstones.
