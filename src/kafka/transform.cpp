@@ -28,7 +28,7 @@ std::optional<int64_t> micros_of(const Message& message) {
   return millis >= 0 && millis <= kMillisMax ? std::optional(millis * 1000) : std::nullopt;
 }
 
-std::string quoted(std::string_view bytes) {
+std::string as_json_string(std::string_view bytes) {
   return format::to_json_string(format::printable(bytes, SIZE_MAX) == bytes ? std::string(bytes)
                                                                             : to_hex(bytes));
 }
@@ -121,7 +121,7 @@ class Transformer {
     try {
       value = jsonb_of(message);
     } catch (const Error&) {
-      value = quoted(contents_.raw_form_of(message.value));
+      value = as_json_string(contents_.raw_form_of(message.value));
     }
     decoded_.reject(
         message.offset,
