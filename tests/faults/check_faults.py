@@ -23,6 +23,8 @@ def whole_reads(history: History) -> list[TableRead | Count]:
 def check_isolations(ledger: Ledger, verdict: Verdict) -> None:
     """Such an answer is seldom stale, but nothing other than luck keeps it from being so."""
     reads: list[TableRead | Count | Audit] = [*whole_reads(ledger.history), *ledger.history.all(Audit)]
+    # A backup goes through any node that answers, so its read is no one node's.
+    reads = [read for read in reads if not (isinstance(read, TableRead) and read.restored)]
     for cut in ledger.history.all(Isolation):
         answered = [read.start for read in reads
                     if read.node == cut.node and cut.start < read.start and read.end < cut.end]
