@@ -127,9 +127,9 @@ class Transformer {
         message.offset,
         fmt::format(
             R"({{"key": {}, "value": {}, "headers": {}, "timestamp": {}, "topic": "{}", "partition": {}, "offset": {}}})",
-            message.key.transform(quoted).value_or("null"), value,
+            message.key.transform(as_json_string).value_or("null"), value,
             message.headers.empty() ? "{}" : message.headers,
-            micros_of(message).transform(format::to_rfc3339).transform(quoted).value_or("null"),
+            micros_of(message).transform(format::to_rfc3339).transform(as_json_string).value_or("null"),
             partition_.topic, partition_.number, message.offset),
         cause.message());
   }
