@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <random>
-
 namespace millrace::catalog {
 namespace {
 
@@ -45,8 +43,8 @@ class LoadsTest : public testing::Test {
     };
     taken = std::min(offered, 1 / std::max({cost("a"), cost("b"), cost("c")}));
     for (const NodeDef& node : state.nodes) {
-      Load load{
-          static_cast<uint32_t>(cost(node.address) * taken * static_cast<double>(900 + random() % 200))};
+      Load load{static_cast<uint32_t>(cost(node.address) * taken *
+                                      static_cast<double>(900 + ++reports * 73 % 200))};
       for (const partition::PartitionId id : table.partition_ids()) {
         if (table.partitions[id].front() == node.address)
           load.led[{table.id, id}] = static_cast<uint64_t>(taken * 1e7);
@@ -59,7 +57,7 @@ class LoadsTest : public testing::Test {
   partition::TableDef table{.id = 1};
   Loads loads;
   Instant now;
-  std::mt19937 random;
+  uint64_t reports = 0;
   std::map<Address, double> slowness{{"a", 1}, {"b", 1}, {"c", 1}};
   Address silent;
   // In what one sound node can lead.
