@@ -118,6 +118,17 @@ def test_a_bad_object_fails_a_restore_by_name_and_leaves_nothing(cluster: Cluste
     eventually(lambda: not any(path for each in cluster.nodes for path in each.data.glob("incoming/*")))
 
 
+def test_a_backup_inherits_no_damage_to_the_catalog_or_an_image(cluster: Cluster, tmp_path: Path) -> None:
+    add(cluster[0], 1, 10)
+    cluster.run("backup", tmp_path)
+    for kind in "reference", "catalog", "tables", "image":
+        for path in tmp_path.rglob(f"*.{kind}.0"):
+            path.write_bytes(bytes(path.stat().st_size))
+    cluster.run("backup", tmp_path)
+    cluster.run("restore", tmp_path, "--table", "t", "--as", "u")
+    assert held(cluster[0], "u") == 10
+
+
 @pytest.mark.skipif(not s3.MINIO, reason="MinIO is missing; see docs/internals/testing.md")
 def test_minio(cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     url = f"{URL}/a b+c&d=é/nightly/"
@@ -244,6 +255,17 @@ def test_keep_deletes_only_what_no_backup_needs(cluster: Cluster, bucket: s3.Sta
     bucket.objects[lease] = b"", bucket.objects[lease][1] - timedelta(minutes=1)
     assert components() and f"Removed backup {full}" in keep_one()
     assert not components() and not bucket.keys("leases/")
+
+
+def test_a_backup_starts_over_if_its_files_are_deleted(cluster: Cluster, bucket: s3.StandIn) -> None:
+    """That is what `--keep` does to one that was paused for longer than its lease."""
+    add(cluster[0], 1, 10)
+    with held_up(bucket, "PUT data/.*tables", cluster, "backup", URL) as paused:
+        for key in bucket.keys("data/"):
+            del bucket.objects[key]
+    assert paused.returncode == 0
+    cluster.run("restore", URL, "--table", "t", "--as", "u", env=bucket.environment)
+    assert held(cluster[0], "u") == 10
 
 
 def test_a_backup_waits_for_files_to_be_deleted(cluster: Cluster, bucket: s3.StandIn) -> None:

@@ -56,7 +56,13 @@ Task<StoredFile> Folder::write(std::string_view extension, Bytes contents) {
     return absl::BytesToHexString(catalog::sha256(contents.view()).substr(0, kDigestBytes));
   });
   const StoredFile stored = file(fmt::format("{}.{}", digest, extension), contents.size());
-  if (has(stored)) co_return stored;
+  try {
+    // Or every later backup would inherit the damage, and the catalog's files may never change.
+    if (has(stored) && (co_await read_file(*runtime_, *store_, stored)).view() == contents.view())
+      co_return stored;
+  } catch (const Error& error) {
+    if (!error.is(sqlstate::kBadObject)) throw;
+  }
   for (size_t piece = 0; piece < stored.pieces(); ++piece) {
     const Bytes part = contents.slice(piece * StoredFile::kPieceBytes, StoredFile::kPieceBytes);
     co_await write_piece(stored, piece, [part](Buffer& out) { out.append(part.view()); });

@@ -42,7 +42,7 @@ class Folder {
   // Whether it had all the pieces, and of the right sizes.
   bool has(const StoredFile& file) const;
 
-  // Names the file by its contents, and writes it unless it is there.
+  // Names the file by its contents, and writes it unless it is there and sound.
   Task<StoredFile> write(std::string_view extension, Bytes contents);
   // `read` runs on a worker, and appends the piece's contents.
   Task<> write_piece(StoredFile file, size_t piece, std::function<void(Buffer&)> read);

@@ -255,15 +255,24 @@ class Backup {
     co_await lease_.await_rivals();
   }
 
+  Task<> check_files(const Manifest& manifest) {
+    const Folder folder =
+        co_await Folder::list(archive_.runtime, archive_.store, cluster_prefix(manifest.cluster));
+    try {
+      for (const StoredFile& file : co_await archive_.files_of(manifest)) {
+        if (!folder.has(file))
+          throw Error(sqlstate::kChangedMeanwhile, "its file {} has been deleted", file.name);
+      }
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kBadObject)) throw;
+      throw Error(sqlstate::kChangedMeanwhile, "{}", error.message());  // One of those that name the others.
+    }
+  }
+
   // The lease may have lapsed while the files were copied. It need hold only from here on.
   Task<> publish(const Manifest& manifest) {
     co_await hold_lease();
-    const Folder folder =
-        co_await Folder::list(archive_.runtime, archive_.store, cluster_prefix(manifest.cluster));
-    for (const StoredFile& file : co_await archive_.files_of(manifest)) {
-      if (!folder.has(file))
-        throw Error(sqlstate::kChangedMeanwhile, "its file {} has been deleted", file.name);
-    }
+    co_await check_files(manifest);
     name_ = co_await archive_.next_name(manifest.began_at);
     if (lease_.is_unbroken()) co_await archive_.write_manifest(name_, manifest);
     if (lease_.is_unbroken()) co_return;
