@@ -11,6 +11,7 @@ namespace {
 // Notices can be lost, and a new leader knows nobody to send them to.
 constexpr Duration kUrgentPollInterval = 250ms;
 constexpr Duration kBusyPollInterval = 3s;
+constexpr Duration kUnfinishedPollInterval = 1min;  // While it has copies that it could not adopt.
 constexpr Duration kIdlePollInterval = 20min;
 constexpr Duration kCallTimeout = 10s;
 constexpr Duration kCheckTimeout = 10min;
@@ -95,7 +96,8 @@ Task<> Mirror::follow() {
       vain_polls_ = is_worth_waiting ? 0 : vain_polls_ + 1;
       polled_.reset();
     }
-    if (!poll_wanted_) co_await woken_.wait_for(jittered(runtime_, kIdlePollInterval));
+    const Duration pause = fetched_.empty() ? kIdlePollInterval : kUnfinishedPollInterval;
+    if (!poll_wanted_) co_await woken_.wait_for(jittered(runtime_, pause));
   }
 }
 
