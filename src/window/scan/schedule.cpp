@@ -84,8 +84,8 @@ void Schedule::turn_page() {
   largest_page_ = std::max(largest_page_, page_.size());
   // Weighing a sheet visits all that it has computed.
   if (page_.number() % kPagesPerWeighing == 1)
-    rows_that_fit_ = std::max<size_t>(
-        largest_page_ * (cell_bytes_max_ / 2) / (page_.sheet.memory_bytes() + 1), 4 * kPageRowsMin);
+    rows_that_fit_ = std::max<size_t>(largest_page_ * cell_bytes_max_ / (page_.sheet.memory_bytes() + 1),
+                                      4 * kPageRowsMin);
   size_t rows = std::min(page_rows_, rows_that_fit_);
   if (left < rows + 2 * kPageRowsMin) rows = left;
   page_.turn_to(lot.buckets, lot.next_row, rows);

@@ -14,6 +14,7 @@ using Flags = std::vector<bool>;
 // The distance in Classes::table between two codes of each dimension.
 std::vector<size_t> weights_of(const Classes& classes) {
   std::vector<size_t> weights;
+  weights.reserve(classes.dimensions.size());
   for (size_t weight = classes.table.size(); const Dimension& dimension : classes.dimensions)
     weights.push_back(weight /= dimension.code_count);
   return weights;
