@@ -1,5 +1,8 @@
 #include "lsm/memory/identity_set.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/simd.h"
 
 namespace millrace::lsm {
@@ -39,7 +42,12 @@ std::vector<uint32_t> IdentitySet::apart_with(uint32_t hash) const {
 }
 
 void IdentitySet::add_apart(uint32_t hash, uint32_t row) {
-  apart_.emplace(key_apart(hash, apart_with(hash).size()), row);
+  // Every version of a corrected key has a row, so counting them one by one would make a rebuild quadratic.
+  const auto is_taken = [&](uint32_t earlier) { return apart_.contains(key_apart(hash, earlier)); };
+  uint32_t free = 0;
+  while (is_taken(free)) free = 2 * free + 1;
+  const auto candidates = std::views::iota(free / 2, free + 1);
+  apart_.emplace(key_apart(hash, *std::ranges::partition_point(candidates, is_taken)), row);
 }
 
 void IdentitySet::add_all(std::span<const int64_t> times, std::span<const uint32_t> hashes, uint32_t first) {

@@ -29,8 +29,11 @@ class IdentitySet {
 
   size_t memory_bytes() const;
   bool has_room_for(size_t rows) const { return rows <= rows_max_; }
-  // The rows were not spread as expected.
-  bool is_crowded() const { return apart_.size() > rows_max_ / 8 + kGroupSlots; }
+  // The rows were not spread over time as expected, so a set without a time range may do better. Nothing does
+  // better than that one, though the versions of corrected keys overflow its groups.
+  bool is_crowded() const {
+    return groups_.size() > band_groups_ && apart_.size() > rows_max_ / 8 + kGroupSlots;
+  }
 
   // Of some rows, by their numbers in `rows`.
   struct Keys {
