@@ -1,11 +1,13 @@
 #include "window/subscribe/render.h"
 
+#include <cmath>
 #include <numeric>
 
 #include "column/flags.h"
 #include "column/kernels.h"
 #include "expr/columns.h"
 #include "expr/group_table.h"
+#include "expr/key_words.h"
 #include "format/print.h"
 
 namespace millrace::window {
@@ -213,12 +215,26 @@ WindowChange sum_of(std::span<const WindowChange> changes, const std::optional<e
           std::make_shared<WindowVersion>(std::move(changed))};
 }
 
+// mix_hashes() goes by value, but a subscriber sees the difference between 1.0 and 1.00, or 0 and -0.
+void mix_spellings(const Column& column, std::span<uint64_t> hashes) {
+  if (column.type.layout() == Layout::kDouble) {
+    for (size_t row = 0; const double value : column.as<double>())
+      hashes[row++] += value == 0 && std::signbit(value) ? checksum("-0") : 0;
+  } else if (expr::is_spelled(column.type)) {
+    for (size_t row = 0; row < hashes.size(); ++row)
+      hashes[row] += checksum(expr::bytes_of(column, row).value_or(""));
+  }
+}
+
 uint64_t digest_of_passing(const View& view, const WindowResult& result) {
   if (result.error) return checksum(result.error->message()) | 1;
   if (result.rows.rows == 0) return 0;
   std::vector<uint64_t> hashes(result.rows.rows);
   if (view.ranking) std::iota(hashes.begin(), hashes.end(), 0);  // The order of a top is part of it.
-  for (const Column& column : result.rows.columns) mix_hashes(column, hashes);
+  for (const Column& column : result.rows.columns) {
+    mix_spellings(column, hashes);
+    mix_hashes(column, hashes);
+  }
   return std::reduce(hashes.begin(), hashes.end());
 }
 
