@@ -31,3 +31,5 @@ So the user remembers which of those rights spare stream tables, until they are 
 - On a reference table, `DO UPDATE SET id = ...` looked up the row to replace by its new key, and overwrote another row. The script that is compared with PostgreSQL showed it.
 - Two rows with one key were first refused outright. Random statements showed that PostgreSQL refuses them only if the earlier takes effect, so each row now carries whether a later one has its key.
 - With `millrace.allow_incomplete`, an `UPDATE` would have skipped a missing partition with a warning. These statements ignore that setting.
+- A cancel abandoned the edits on their way, so 30,000 records changed after the client had read the table to see how far the statement had come. The session now owns those edits, and an error waits for them. Sending in waves that cannot be cancelled would have let one slow partition idle the others.
+- An expired record counted as stale, on the belief that the next read would not find it. A view may keep it for weeks, so the statement never ended. It is now refused. Changing it would break the leaders' promise that nothing changes in expired time, and skipping it would leave a row that a `DELETE` had matched.

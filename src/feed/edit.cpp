@@ -13,6 +13,7 @@ EditOutcome edit_outcome_of(Outcome outcome, bool is_in_doubt) {
     case Outcome::kCorrected:
       return EditOutcome::kApplied;
     case Outcome::kLate:
+    case Outcome::kExpired:  // A view may keep it stored, so reading it again would only find it again.
       return EditOutcome::kClosed;
     case Outcome::kSuperseded:
       return EditOutcome::kOldVersion;

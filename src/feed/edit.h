@@ -15,8 +15,8 @@ struct Edits {
 
 enum class EditOutcome : uint8_t {
   kApplied,
-  kStale,          // The key has other values, was deleted, or has expired.
-  kClosed,         // Its time is closed by allowed_lateness or frozen_before.
+  kStale,          // The key has other values, or was deleted.
+  kClosed,         // Its time is closed by allowed_lateness, frozen_before or retention.
   kOldVersion,     // The replacement does not raise the version.
   kFutureVersion,  // The replacement's version, or the record's time, is beyond max_ahead.
   kNotApplied,     // No leader took it by the deadline, so it may be sent again.

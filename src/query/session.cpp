@@ -298,6 +298,10 @@ std::optional<std::pair<Duration, Error>> Session::idle_limit() const {
                                  in_block ? "idle-in-transaction" : "idle-session"));
 }
 
+Task<> Session::await_edits() {
+  while (state_->edits.size() > 0) co_await state_->edit_ended.wait();
+}
+
 void Session::note_success() {
   for (const auto& [name, cursor] : state_->cursors) cursor->is_fetching = false;
 }

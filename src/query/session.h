@@ -83,6 +83,9 @@ class Session {
   // Call before that. A group that must not be repeated fails with 40003, where a retry would else be
   // invited.
   Error as_told(const Error& error) const;
+  // A statement that has failed or was cancelled may still have changes of records on their way. Await this
+  // before telling its error, so that what the client then reads is all that it changed.
+  Task<> await_edits();
 
   // Rises when a commit begins, and falls again if that is known to have made nothing. While it is higher
   // than when a call began, the call's own outcome is the only true one: a cancel or a timeout must wait for

@@ -10,7 +10,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.meters import Meters, at, reading
+from harness.meters import Meters, at, next_with, reading, subscribe
 from postgres import ask, running_postgres
 
 COLUMNS = "id int, ts timestamptz, kw int, grp text, PRIMARY KEY (id, ts)"
@@ -159,3 +159,58 @@ def test_a_driver_upserts_with_parameters(cluster: Cluster) -> None:
         assert cursor.rowcount == 6
         cursor.execute(f"DELETE FROM {meters.table} WHERE meter = %s AND ts = %s", (0, at(1)))
     assert cluster[0].sql(f"SELECT meter, kw, note FROM {meters.table}") == [(1, 9, "n5")]
+
+
+@pytest.mark.parametrize("statement", [
+    "UPDATE {0} SET kw = kw + 1 WHERE meter > 0",
+    "INSERT INTO {0} AS r SELECT -1 - meter, ts, 1 FROM {0} "
+    "ON CONFLICT (meter, ts) DO UPDATE SET kw = r.kw + 1"],
+    ids=["update", "upsert"])
+def test_a_cancelled_statement_changes_nothing_after_its_error(cluster: Cluster, statement: str) -> None:
+    table = Meters(cluster[0], SAVES_LATE, partitions=1).table
+    cluster[0].sql(f"INSERT INTO {table} SELECT i, '{at(1)}', 0 FROM generate_series(0, 100000) i")
+    cluster[0].sql(f"INSERT INTO {table} SELECT -1 - meter, ts, 0 FROM {table}")
+    cluster[0].sql(f"DELETE FROM {table} WHERE meter < 0")  # Bringing a key back is the slowest insert.
+    total = f"SELECT sum(kw) FROM {table}"
+    with cluster[0].connect() as connection, ThreadPoolExecutor(1) as pool:
+        updating = pool.submit(ask, connection, statement.format(table))
+        while not updating.done() and cluster[0].sql(total) == [(0,)]:
+            pass
+        connection.cancel()
+        assert updating.result().error in (None, "57014")
+    changed = cluster[0].sql(total)
+    cluster[0].sql(f"DELETE FROM {table} WHERE meter = 0")  # It queues behind what is on its way.
+    assert cluster[0].sql(total) == changed
+    replaced = cluster[0].sql(f"SELECT count(*) FROM {table}_aside WHERE aside_reason = 'replaced'")
+    assert replaced == cluster[0].sql(f"{total} WHERE meter > 0")
+
+
+@pytest.mark.parametrize("kind, old, new", [("numeric", "1.0", "1.00"), ("float8", "0", "-0"),
+                                            ("interval", "1 day", "24 hours")])
+def test_a_subscriber_hears_of_a_value_that_is_only_written_differently(
+        shared_cluster: Cluster, kind: str, old: str, new: str) -> None:
+    node, table = shared_cluster[0], f"respelled_{kind}"
+    node.sql(f"CREATE TABLE {table} (id int, ts timestamptz, x {kind}, PRIMARY KEY (id, ts)) "
+             "WITH (event_time = 'ts', partitions = 1)")
+    node.sql(f"CREATE MATERIALIZED VIEW {table}_last AS "
+             f"SELECT window_end, last(x) FROM TUMBLE({table}, ts, '10 seconds') GROUP BY 1")
+    node.sql(f"INSERT INTO {table} VALUES (1, '{at(1)}', '{old}'), (1, '{at(11)}', NULL)")
+    node.sql(f"CALL seal('{table}', '{at(20)}')")
+    with subscribe(node, view=f"{table}_last", emit="final", since=at(0)) as messages:
+        next_with(messages, window_end=at(20))
+        node.sql(f"UPDATE {table} SET x = '{new}'")
+        assert next_with(messages, status="restated")["window_end"] == at(10)
+
+
+def test_a_record_that_a_view_keeps_past_its_retention_is_refused(shared_cluster: Cluster) -> None:
+    node = shared_cluster[0]
+    node.sql("CREATE TABLE kept (id int, ts timestamptz, kw int, PRIMARY KEY (id, ts)) "
+             "WITH (event_time = 'ts', partitions = 1)")
+    node.sql("CREATE MATERIALIZED VIEW kept_sum AS "
+             "SELECT window_end, sum(kw) FROM HOP(kept, ts, '1 day', '7 days') GROUP BY 1")
+    node.sql("INSERT INTO kept VALUES (1, now() - interval '2 hours', 1), (2, now(), 1)")
+    node.sql("ALTER TABLE kept SET (retention = '1 hour')")
+    for statement in "UPDATE kept SET kw = 2", "DELETE FROM kept":
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="retention"):
+            node.sql(statement, options="-c statement_timeout=30s")
+    assert node.sql("SELECT kw FROM kept") == [(1,), (1,)]

@@ -117,6 +117,8 @@ struct Session::State {
   Activity activity;
   std::function<void(Interrupt)> interrupt = [](Interrupt) {};
   std::function<bool(Duration)> has_read_within = [](Duration) { return false; };  // Of the client.
+  Signal edit_ended{engine.runtime()};
+  TaskScope edits;  // They outlast their statement. See Session::await_edits().
 };
 
 using SessionState = Session::State;

@@ -16,6 +16,29 @@ constexpr size_t kBatchRowsMax = 4096;
 constexpr size_t kBatchBytesMax = size_t{2} << 20;
 constexpr size_t kBatchesInFlight = 8;
 
+using EditResult = std::expected<feed::Edited, std::exception_ptr>;
+
+Task<> run_edit(Task<feed::Edited> edit, Future<EditResult> result, Signal& ended) {
+  try {
+    result.set(co_await edit);
+  } catch (...) {
+    result.set(std::unexpected(std::current_exception()));
+  }
+  ended.notify();
+}
+
+// What has been sent cannot be called back, so the session learns its outcome even if this is cancelled.
+Task<feed::Edited> edit_in(SessionState& session, partition::TablePtr table, feed::Edits edits) {
+  Runtime& runtime = session.engine.runtime();
+  const Future<EditResult> ended(runtime);
+  Task<feed::Edited> edit =
+      feed::edit(session.engine.router(), std::move(table), std::move(edits), runtime.now() + kWritePatience);
+  session.edits.spawn(run_edit(std::move(edit), ended, session.edit_ended));
+  EditResult result = co_await ended;
+  if (!result) std::rethrow_exception(result.error());
+  co_return std::move(*result);
+}
+
 }  // namespace
 
 KeptRows::KeptRows(SessionState& session)
@@ -70,10 +93,12 @@ Task<RecordEditor::Limits> RecordEditor::read_limits() const {
   Limits limits{options.frozen_before.value_or(kBeginningOfTime)};
   const bool versions_are_times =
       options.version_column && table_->schema[*options.version_column].type == expr::kTimestamp;
-  if (!options.allowed_lateness && !versions_are_times) co_return limits;
+  if (!options.allowed_lateness && !options.retention && !versions_are_times) co_return limits;
   const partition::ClockReading clock = co_await partition::read_clock(session_.engine.router(), table_->id);
   if (options.allowed_lateness && clock.marks.seal() > kBeginningOfTime)
     limits.closed_before = std::max(limits.closed_before, clock.marks.seal() - *options.allowed_lateness);
+  if (options.retention && clock.time.is_sure())
+    limits.closed_before = std::max(limits.closed_before, clock.time.earliest - *options.retention);
   if (versions_are_times && clock.time.is_sure())
     limits.versions_through = clock.time.latest + options.max_ahead;
   co_return limits;
@@ -117,8 +142,9 @@ Error RecordEditor::refusal(EditOutcome outcome) const {
   const std::string& name = table_->name;
   if (outcome == EditOutcome::kClosed) {
     return {code::kWrongState,
-            "records of \"{}\" cannot be changed in time that frozen_before or allowed_lateness has closed",
-            name};
+            "records of \"{}\" cannot be changed in time that frozen_before, allowed_lateness or retention "
+            "has closed; leave them out by a condition on \"{}\"",
+            name, table_->schema[table_->event_time].name};
   }
   if (outcome == EditOutcome::kOldVersion) {
     return {code::kCheckViolation, "an update of \"{}\" must raise its version column, \"{}\"", name,
@@ -148,8 +174,7 @@ Task<Batch> RecordEditor::send(Batch changes) {
     feed::Edits edits{.expected = part_of(changes, 0), .epoch = table_->epoch};
     if (kind_ != Kind::kDelete) edits.replacements = part_of(changes, 1);
     sent_ += changes.rows;
-    const feed::Edited edited = co_await feed::edit(session_.engine.router(), table_, std::move(edits),
-                                                    session_.engine.runtime().now() + kWritePatience);
+    const feed::Edited edited = co_await edit_in(session_, table_, std::move(edits));
     const auto with = [&](EditOutcome outcome) {
       return rows_where(changes.rows, [&](size_t row) { return edited.outcomes[row] == outcome; });
     };

@@ -141,12 +141,36 @@ class Conflicts : public Stream {
   KeptRows& fresh_;
 };
 
+Task<> see_out(std::shared_ptr<Writer> writer, Signal& ended) {
+  task_detail::Outcome<void> ignored;  // Its statement has failed already.
+  co_await task_detail::capture(writer->await_outcomes(), ignored);
+  ended.notify();
+}
+
+// If this fails or is cancelled, the session waits for the rows that are on their way.
+Task<> insert_all(SessionState& session, std::shared_ptr<Writer> writer, KeptRows& fresh) {
+  bool is_under_way = false;
+  const auto handing_over = on_release([&] {
+    if (!is_under_way) return;
+    session.note_write();
+    session.edits.spawn(see_out(writer, session.edit_ended));
+  });
+  while (std::optional<Batch> batch = co_await fresh.take()) {
+    is_under_way = true;
+    co_await writer->write(std::move(*batch));
+  }
+  co_await writer->await_outcomes();
+  is_under_way = false;
+}
+
 // A row whose key somebody changes meanwhile starts again in the next round.
 Task<> upsert_records(SessionState& session, const Upsert& upsert, RecordEditor& editor, uint64_t& inserted) {
-  KeptRows rows(session);
+  const auto shared_rows = std::make_shared<KeptRows>(session);  // The writer may outlast the statement.
+  KeptRows& rows = *shared_rows;
   // It holds the watermark from here on, as any INSERT does while its query runs.
-  const std::unique_ptr<Writer> writer = co_await open_writer(
-      session, upsert.target, [&](Batch met) { return rows.add(flagged_as_last(std::move(met))); });
+  const std::shared_ptr<Writer> writer = co_await open_writer(
+      session, upsert.target,
+      [shared_rows](Batch met) { return shared_rows->add(flagged_as_last(std::move(met))); });
   for (Rowset given(session, upsert.rows, upsert.traits); std::optional<Batch> batch = co_await given.next();)
     co_await rows.add(std::move(*batch));
 
@@ -158,8 +182,7 @@ Task<> upsert_records(SessionState& session, const Upsert& upsert, RecordEditor&
     KeptRows stale = co_await editor.apply(co_await editor.plan(std::move(update), upsert.traits));
     while (const std::optional<Batch> changes = co_await stale.take())
       co_await rows.add(flagged_as_last(editor.part_of(*changes, 2)));
-    while (std::optional<Batch> batch = co_await fresh.take()) co_await writer->write(std::move(*batch));
-    co_await writer->await_outcomes();
+    co_await insert_all(session, writer, fresh);
   }
   inserted = co_await writer->finish();
 }

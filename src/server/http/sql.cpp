@@ -63,6 +63,7 @@ class SqlCall {
   Task<> respond() {
     std::optional<Error> error = co_await failure_of(answer());
     if (!error) co_return co_await body_.finish();
+    co_await session_.await_edits();
     error = session_.as_told(*error);
     const std::string members = fmt::format(R"("error":{},"completed":[{}])", to_json(*error), completed_);
     if (!call_.connection.has_responded()) {

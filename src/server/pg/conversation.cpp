@@ -109,6 +109,7 @@ Task<> Conversation::converse() {
     portals_.end_fetches(error.has_value());
     runner_.send_warnings();
     if (error) {
+      co_await session_.await_edits();
       error = session_.as_told(*error);
       if (parts_.awaits_next) co_await end_batch();  // The batch has no part in the error.
       parts_ = {};

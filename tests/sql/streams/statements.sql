@@ -26,15 +26,15 @@ SELECT * FROM hourly WHERE window_end <= '2025-12-31 12:00Z' ORDER BY 1;
 ALTER TABLE r SET (frozen_before = '2025-12-31 10:30Z');
 > ALTER TABLE
 DELETE FROM r;
-> ERROR 55000: records of "r" cannot be changed in time that frozen_before or allowed_lateness has closed
+> ERROR 55000: records of "r" cannot be changed in time that frozen_before, allowed_lateness or retention has closed; leave them out by a condition on "ts"
 UPDATE r SET v = v + 1;
-> ERROR 55000: records of "r" cannot be changed in time that frozen_before or allowed_lateness has closed
+> ERROR 55000: records of "r" cannot be changed in time that frozen_before, allowed_lateness or retention has closed; leave them out by a condition on "ts"
 INSERT INTO r VALUES (2, '2025-12-31 10:00Z', 1, 1) ON CONFLICT (id, ts) DO UPDATE SET (kw, v) = (excluded.kw, excluded.v);
 > INSERT 0 1
 ALTER TABLE r SET (allowed_lateness = '30 minutes');
 > ALTER TABLE
 DELETE FROM r WHERE ts = '2025-12-31 11:00Z';
-> ERROR 55000: records of "r" cannot be changed in time that frozen_before or allowed_lateness has closed
+> ERROR 55000: records of "r" cannot be changed in time that frozen_before, allowed_lateness or retention has closed; leave them out by a condition on "ts"
 ALTER TABLE r SET (allowed_lateness = '1 hour');
 > ALTER TABLE
 BEGIN;

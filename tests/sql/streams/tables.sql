@@ -93,7 +93,7 @@ SELECT node, state FROM millrace.nodes ORDER BY node;
 > n2:1 | up
 
 UPDATE t SET n = 0;
-> ERROR 55000: records of "t" cannot be changed in time that frozen_before or allowed_lateness has closed
+> ERROR 55000: records of "t" cannot be changed in time that frozen_before, allowed_lateness or retention has closed; leave them out by a condition on "ts"
 ALTER TABLE t SET (partitions = 8);
 > ERROR 0A000: changing a table's partitions is not supported
 ALTER TABLE t DROP COLUMN n;
