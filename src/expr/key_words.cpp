@@ -322,4 +322,15 @@ size_t KeyStore::memory_bytes() const {
   return bytes;
 }
 
+bool tells_equals_apart(const Expr& value) {
+  static constexpr std::string_view kComparisons[] = {"=", "<>", "<", "<=", ">", ">=", "in", "is null"};
+  if (value.is_column()) return is_spelled(value.type) || value.type == kReal || value.type == kDouble;
+  const bool compares =
+      std::ranges::any_of(kComparisons, [&](std::string_view name) { return value.is_call(name); });
+  return std::ranges::any_of(value.args, [compares](const Expr& arg) {
+    const Expr& operand = arg.is_call("cast") && is_number(arg.type) ? arg.args[0] : arg;
+    return (!compares || !operand.is_column()) && tells_equals_apart(operand);
+  });
+}
+
 }  // namespace millrace::expr

@@ -31,6 +31,9 @@ using Words = std::vector<Word>;
 
 // Whether equal values may be written differently, as 1.0 and 1.00 are.
 inline bool is_spelled(Type type) { return type == kNumeric || type == kInterval || type == kJsonb; }
+// Whether `value` may differ between rows whose columns are equal, as the text of 1.0 and 1.00 or of 0 and -0
+// does. A condition of that kind would split a group, if it were applied before grouping.
+bool tells_equals_apart(const Expr& value);
 
 class KeyStore {
  public:

@@ -72,3 +72,20 @@ def test_status_names_a_rollup_that_is_behind(cluster: Cluster) -> None:
     node.sql("""CREATE MATERIALIZED VIEW endless WITH (retention = 'forever') AS
                 SELECT window_end, count(*) FROM HOP(t, ts, '1 second', '10 minutes') GROUP BY 1""")
     assert "Roll-up endless is behind" in cluster.run("status").stdout
+
+
+def test_a_condition_on_a_keys_spelling_splits_no_group(cluster: Cluster) -> None:
+    node = cluster[0]
+    node.sql("""CREATE TABLE t (meter int, ts timestamptz, kw real, amount numeric, PRIMARY KEY (meter, ts))
+                WITH (event_time = 'ts', partitions = 1)""")
+    node.sql("INSERT INTO t VALUES (1, '2026-01-01Z', '0', 1.5), (2, '2026-01-01Z', '-0', 1.50)")
+    node.sql("CALL seal('t', '2026-02-01Z')")
+    node.sql("""CREATE MATERIALIZED VIEW by_kw AS
+                SELECT window_end, kw, count(*) AS n FROM TUMBLE(t, ts, '1 minute') GROUP BY 1, 2""")
+    expected = {
+        "SELECT n FROM by_kw WHERE kw::text = '0'": [(2,)],
+        "SELECT count(*) FROM t GROUP BY kw HAVING kw::text = '0'": [(2,)],
+        "SELECT count(*) FROM t GROUP BY amount HAVING amount::text = '1.50'": [(2,)],
+        "SELECT * FROM (SELECT DISTINCT x FROM (VALUES (1.5), (1.50)) v (x)) q WHERE x::text = '1.50'": [],
+        "SELECT n FROM (SELECT kw, count(*) OVER (PARTITION BY kw) n FROM t) q WHERE kw::text = '0'": [(2,)]}
+    assert {query: node.sql(query) for query in expected} == expected

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "expr/key_words.h"
 #include "expr/rewrite.h"
 #include "query/optimize/optimize.h"
 #include "query/parse/overloaded.h"
@@ -78,7 +79,7 @@ std::optional<Expr> if_determined_by(const Expr& term, std::span<const Expr> key
   const bool determined = std::ranges::all_of(expr::columns_used(term), [&](uint32_t index) {
     return std::ranges::any_of(keys, [&](const Expr& key) { return key.is_column() && key.index == index; });
   });
-  return determined ? std::optional(term) : std::nullopt;
+  return determined && !expr::tells_equals_apart(term) ? std::optional(term) : std::nullopt;
 }
 
 // The form that a condition on the output of `op` takes on its input, if it can be applied there instead.
@@ -88,11 +89,14 @@ std::optional<Expr> before(const Op& op, uint32_t width, const Expr& term) {
   return std::visit(
       Overloaded{
           [&](const Project& project) { return inlined(term, project.values); },
-          [&](const Aggregate& groups) { return groups.keys.empty() ? Moved() : inlined(term, groups.keys); },
+          [&](const Aggregate& groups) {
+            return groups.keys.empty() || expr::tells_equals_apart(term) ? Moved()
+                                                                         : inlined(term, groups.keys);
+          },
           [&](const Sort& sort) {
             return sort.distinct_keys == 0 ? Moved(term) : if_determined_by(term, distinct_keys(sort));
           },
-          [&](const Distinct&) { return Moved(term); },
+          [&](const Distinct&) { return expr::tells_equals_apart(term) ? Moved() : Moved(term); },
           [&](const Unnest&) { return Moved(on_input); },
           [&](const Hop&) { return Moved(on_input); },
           [&](const Window& window) { return if_determined_by(term, window.partition); },

@@ -45,16 +45,15 @@ std::optional<uint32_t> output_of_key(const ViewPlan& plan, uint32_t key) {
 GroupTerms terms_on_groups(const ViewPlan& plan, std::span<const Expr> terms) {
   GroupTerms found;
   for (const Expr& term : terms) {
-    // Anything but a comparison might tell a record's spelling of a key from its group's.
+    if (expr::can_fail(term) || expr::tells_equals_apart(term)) continue;
     const auto is_key = [&](uint32_t column) {
       if (column >= plan.outputs.size()) return false;
       const Expr& output = plan.outputs[column];
       return output.is_column() && output.index >= ViewPlan::kFirstKey &&
-             output.index < ViewPlan::kFirstKey + plan.keys.size() &&
-             (!expr::is_spelled(output.type) || expr::as_bound(term));
+             output.index < ViewPlan::kFirstKey + plan.keys.size();
     };
     const std::set<uint32_t> columns = expr::columns_used(term);
-    if (columns.empty() || !std::ranges::all_of(columns, is_key) || expr::can_fail(term)) continue;
+    if (columns.empty() || !std::ranges::all_of(columns, is_key)) continue;
     found.push_back(expr::remap_columns(
         term, [&](uint32_t column) { return plan.outputs[column].index - ViewPlan::kFirstKey; }));
   }
