@@ -57,3 +57,16 @@ A reader's condition on keys also becomes part of the filter when old windows ar
   A pane with too many groups is now sliced by group at once, and a span grows again.
 - The change logs were taken to hold all that the clock restates. A restatement that 0.4.0 left unfinished is in none, and its window stayed as it was. The clock now names the last such restatement.
 - A saver could start before the upgrade had added the columns. It now waits, and a writer refuses a table without them.
+
+## A former saver's head
+
+A saver that was cut off had a head on its way. Its window's only record was deleted, and the successor, which found neither records nor a head, wrote nothing. Then the head arrived, and stayed.
+This happened at 38 of 180 simulated moments. Pausing the saver never caused it. A patch could likewise bring back a deleted group.
+
+| option | verdict |
+|---|---|
+| Void every window in a deletion's range | A sparse table with a short slide has millions |
+| Let the partition refuse heads of older restatements | It is complete, but partitions would have to know what a head is |
+| Void windows that have only rows, confirm leadership between rows and heads, and write a head for an empty patch | Chosen. It costs a round trip for each batch |
+
+Two cases are not covered, and neither has been seen: the head of a failed window, which has no rows, and a node that saves in place of a merger with too little memory, which has no leadership to confirm.

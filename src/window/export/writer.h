@@ -11,7 +11,12 @@ namespace millrace::window {
 // start, and the first head with a number stays. Its calls throw Error, after which it is of no use.
 class WindowWriter {
  public:
-  WindowWriter(const Context& context, feed::Client& feeds, SharedView view, partition::TableId saved_in);
+  // Runs between rows and their heads, and throws if another node may have taken over. So that node finds the
+  // rows of any head that is still on its way.
+  using Fence = std::function<Task<>()>;
+
+  WindowWriter(const Context& context, feed::Client& feeds, SharedView view, partition::TableId saved_in,
+               Fence fence = {});
 
   // Writes a closed window's rows. They count for nothing until the result is given to a head.
   Task<Head> add_rows(SharedWindowVersion window_version);
@@ -52,6 +57,7 @@ class WindowWriter {
 
   const Context& context_;
   SharedView view_;
+  Fence fence_;
   SavedLayout layout_;
   feed::Request request_;
   int64_t next_number_;

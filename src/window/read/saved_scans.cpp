@@ -17,7 +17,8 @@ lsm::Bound between(uint32_t column, Type type, T low, T high) {
 // Keeps the highest head of each window, and narrows its range from the far end to stay small.
 class Selection {
  public:
-  Selection(TimeRange ends, bool descending) : ends_(ends), descending_(descending) {}
+  Selection(TimeRange ends, bool descending, int64_t least_number)
+      : ends_(ends), descending_(descending), least_number_(least_number) {}
 
   TimeRange ends() const { return ends_; }
   std::vector<HeadRecord> records() const {
@@ -31,9 +32,10 @@ class Selection {
     const std::vector<Column>& columns = records.columns;
     const int64_t number = columns[SavedColumn::kNumber].as<int64_t>()[row];
     const Timestamp end = timestamp(columns[SavedColumn::kWindowEnd].as<int64_t>()[row]);
-    if (columns[SavedColumn::kPage].as<int32_t>()[row] != 0 || number < 0 || !ends_.contains(end)) return;
+    if (columns[SavedColumn::kPage].as<int32_t>()[row] != 0 || number < least_number_ || !ends_.contains(end))
+      return;
     if (const auto known = by_end_.find(end); known != by_end_.end()) {
-      if (known->second.number > number) return;
+      if (known->second.number > number || number < 0) return;
       remove(known);
     }
     bytes_ += weight_of(by_end_[end] = {number, end, columns[SavedColumn::kWeight].as<int64_t>()[row],
@@ -54,6 +56,7 @@ class Selection {
 
   TimeRange ends_;
   bool descending_;
+  int64_t least_number_;
   std::map<Timestamp, HeadRecord> by_end_;
   int64_t bytes_ = 0;
 };
@@ -64,13 +67,14 @@ ReadHeads::Answer select(const partition::Snapshot& view, const ReadHeads& reque
   const std::optional<TimeRange> extent = view.records.extent(ends);
   if (!extent) return {view.header.cutoff, {}, {ends.end, ends.end}};
   const TimeRange some = intersection(*extent, ends);
+  const int64_t least_number = request.with_headless ? INT64_MIN : 0;
   Selection selection(intersection(some, request.descending ? TimeRange{.begin = some.end - request.span}
                                                             : TimeRange{.end = some.begin + request.span}),
-                      request.descending);
+                      request.descending, least_number);
   const lsm::ScanSpec spec{selection.ends(),
                            lsm::consecutive(SavedColumn::kFirstOfRow),
                            {between<int32_t>(SavedColumn::kPage, expr::kInteger, 0, 0),
-                            between<int64_t>(SavedColumn::kNumber, expr::kBigint, 0, INT64_MAX)}};
+                            between<int64_t>(SavedColumn::kNumber, expr::kBigint, least_number, INT64_MAX)}};
   for (const std::unique_ptr<lsm::Cursor>& cursor : view.records.scan(spec)) {
     while (cursor->extent().overlaps(selection.ends())) {
       const std::optional<Batch> batch = cursor->next();

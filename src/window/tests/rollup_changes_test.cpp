@@ -207,5 +207,42 @@ TEST_P(RollupChanges, EachChangeCountsOnceThoughNodesKeepDying) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RollupChanges, testing::Range(1, 7));
 
+class DelayedHead : public RollupChanges {
+ protected:
+  // Cuts the saver off about when it sends its next head, and meanwhile deletes the last record.
+  void delete_behind_saver() {
+    const int64_t saved = metric("window_rows_saved_total");
+    ASSERT_TRUE(world->run_until([&] { return metric("window_rows_saved_total") > saved; }));
+    const auto rows_saved = [](const Node& node) -> int64_t {
+      return node.machine->runtime().metrics()["window_rows_saved_total"];
+    };
+    world->run_for(GetParam() * 200us);
+    world->isolate(std::ranges::max(nodes, {}, rows_saved).machine->address());
+    correct(records.size() - 1, {});
+    await_saving();
+    world->heal();
+    world->run_for(20s);
+  }
+};
+
+TEST_P(DelayedHead, DoesNotReviveAnEmptiedWindow) {
+  form(3, GetParam(), {.allowed_lateness = std::nullopt});
+  write(std::vector<Record>{{GetParam(), kHour + 1s}}, kHour + 1h);
+  const TestView& view = create_rollup({.window = {10s, 10s}, .keys = {"meter"}});
+  delete_behind_saver();
+  expect_right(view);
+}
+
+TEST_P(DelayedHead, DoesNotReviveADeletedGroup) {
+  form_with_meters(4);
+  const TestView& view = create_rollup({.window = {10s, 10s}, .keys = {"meter"}});
+  await_saving();
+  write(std::vector<Record>{{100 + GetParam(), kHour + 1s}}, {});
+  delete_behind_saver();
+  expect_right(view);
+}
+
+INSTANTIATE_TEST_SUITE_P(Moments, DelayedHead, testing::Range(0, 30));
+
 }  // namespace
 }  // namespace millrace::window
