@@ -10,7 +10,7 @@ namespace millrace {
 namespace {
 
 TEST(PersistentMap, AgreesWithAMapAndKeepsItsCopies) {
-  std::mt19937 random(1);
+  std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed): the test must repeat.
   std::vector<std::pair<PersistentMap<int, int>, std::map<int, int>>> versions(1);
   for (int value = 1; value <= 3000; ++value) {
     auto [map, model] = versions.back();

@@ -39,7 +39,7 @@ Task<Batch> find_records(Router& router, TablePtr table, Batch rows, Duration pa
       FindRecords request{table->id};
       for (const PartitionId partition : partitions)
         request.keys[partition] = keys.take(by_partition[partition]);
-      auto reply = co_await router.rpc().call(std::move(node), std::move(request), patience);
+      auto reply = co_await router.rpc().call(std::move(node), request, patience);
       if (!reply) co_return std::unexpected(reply.error());
       for (FoundRecords& some : reply->found) {
         found.append(some.records);

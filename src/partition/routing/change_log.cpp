@@ -1,6 +1,7 @@
 #include "partition/routing/change_log.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/codec.h"
 
@@ -46,8 +47,8 @@ std::optional<ChangedRows> ChangeLog::Reader::after(uint64_t count, TimeRange wa
 std::optional<uint64_t> ChangeLog::Reader::count_at(uint32_t restatement) const {
   if (!shared_) return std::nullopt;
   const std::scoped_lock lock(shared_->mutex);
-  for (auto kept = shared_->entries.rbegin(); kept != shared_->entries.rend(); ++kept) {
-    if (kept->changes.count <= through_ && kept->previous <= restatement) return kept->changes.count - 1;
+  for (const auto& kept : std::views::reverse(shared_->entries)) {
+    if (kept.changes.count <= through_ && kept.previous <= restatement) return kept.changes.count - 1;
   }
   return std::nullopt;
 }

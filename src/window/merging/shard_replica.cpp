@@ -200,7 +200,7 @@ Task<> ShardReplica::adopt(std::set<ViewId> views) {
         known->second.view->def->plan == member.view->def->plan)
       member.binding = known->second.binding;
   }
-  std::tie(members, sets) =
+  const auto [bound, runnable_sets] =
       co_await offload(context_.runtime, Priority::kRevision,
                        [members = std::move(members), sets = std::move(sets)]() mutable {
                          for (auto& [id, set] : sets) {
@@ -213,10 +213,10 @@ Task<> ShardReplica::adopt(std::set<ViewId> views) {
                          }
                          return std::pair(std::move(members), std::move(sets));
                        });
-  for (const auto& [id, member] : members) {
-    if (member.set && !sets_.contains(*member.set)) add_set(sets.at(*member.set).first);
+  for (const auto& [id, member] : bound) {
+    if (member.set && !sets_.contains(*member.set)) add_set(runnable_sets.at(*member.set).first);
   }
-  assign(members);
+  assign(bound);
 }
 
 void ShardReplica::add_set(SharedPaneSet set) {
