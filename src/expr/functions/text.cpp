@@ -59,9 +59,11 @@ Text trim_both(Text text, Text characters) { return trim_left(trim_right(text, c
 
 std::string repeated(Text text, int64_t times) {
   check_size(times * std::ssize(text));
-  note_work(std::max<int64_t>(times, 0) * text.size());
-  std::string out;
-  for (; times > 0 && !text.empty(); --times) out += text;
+  const size_t bytes = std::max<int64_t>(times, 0) * text.size();
+  note_work(bytes);
+  std::string out(text.substr(0, bytes));
+  out.reserve(bytes);
+  while (out.size() < bytes) out.append(out, 0, bytes - out.size());
   return out;
 }
 
@@ -69,7 +71,9 @@ template <bool kOnLeft>
 std::string pad(Text text, int32_t length, Text fill) {
   const int64_t missing = int64_t{length} - utf8::length(text);
   if (missing <= 0 || fill.empty()) return std::string(first_chars(text, length));
-  const std::string padding(first_chars(repeated(fill, missing / utf8::length(fill) + 1), missing));
+  const int32_t fill_length = utf8::length(fill);
+  std::string padding = repeated(fill, missing / fill_length + 1);
+  padding.resize(padding.size() - after_chars(fill, missing % fill_length).size());
   return kOnLeft ? padding + std::string(text) : std::string(text) + padding;
 }
 
