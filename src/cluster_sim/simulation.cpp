@@ -4,6 +4,7 @@
 
 #include "cluster_sim/backups.h"
 #include "cluster_sim/column_adder.h"
+#include "cluster_sim/corrector.h"
 #include "cluster_sim/faults.h"
 #include "cluster_sim/loss.h"
 #include "cluster_sim/retention_changer.h"
@@ -24,7 +25,9 @@ constexpr double kLossChance = 0.2;
 
 class Run {
  public:
-  explicit Run(uint64_t seed) : stage_(seed) {}
+  explicit Run(uint64_t seed) : stage_(seed) {
+    if (seed % 3 == 0) corrector_.emplace(stage_);
+  }
 
   // The processes hold tasks that refer to the clients, so they end first.
   ~Run() {
@@ -58,6 +61,7 @@ class Run {
       statements.push_back(fmt::format("CALL open_feed('readings', '{}')", Feeds::name(feed)));
     }
     statements.push_back(stage_.scenario.views.front().create_statement());
+    if (corrector_) std::ranges::copy(Corrector::create_statements(), std::back_inserter(statements));
     for (const std::string& statement : statements)
       stage_.world.run(run_sql(*stage_.nodes.node(0), statement));
 
@@ -99,6 +103,7 @@ class Run {
     stage_.model.close();
     for (const Subscriber& subscriber : subscribers_) await_changes(subscriber);
     read_somewhere([&](size_t at) { return column_adder_.read_back(at); });
+    if (corrector_) read_somewhere([&](size_t at) { return corrector_->read_back(at); });
     for (const ViewSpec& view : stage_.scenario.views) {
       read_somewhere([&](size_t at) { return sql_.read_view(at, view, all); });
     }
@@ -163,6 +168,7 @@ class Run {
       feeds_.tick();
       sql_.tick();
       column_adder_.tick();
+      if (corrector_) corrector_->tick();
       if (stage_.scenario.retention) retention_changer_.tick();
       for (Subscriber& subscriber : subscribers_) subscriber.tick();
       const auto watch = [&] {
@@ -182,6 +188,7 @@ class Run {
   Feeds feeds_{stage_};
   SqlClients sql_{stage_, feeds_};
   ColumnAdder column_adder_{stage_};
+  std::optional<Corrector> corrector_;
   RetentionChanger retention_changer_{stage_};
   std::list<Subscriber> subscribers_;
   std::optional<Faults> faults_;

@@ -1,0 +1,47 @@
+// A table whose few records are corrected by version, replayed, edited and deleted, through any node.
+//
+// A record's values follow from its version, and every change moves its key forward: to a higher version, or
+// to the deletion of that version. So a change that is lost or undone shows as a step back.
+#pragma once
+
+#include "cluster_sim/stage.h"
+
+namespace millrace::simulation {
+
+class Corrector {
+ public:
+  static std::vector<std::string> create_statements();
+
+  explicit Corrector(Stage& stage) : stage_(stage) {}
+
+  void tick();
+  // Checks the table, and the view against it. False if the cluster could not answer.
+  Task<bool> read_back(size_t at);
+
+ private:
+  static constexpr int32_t kKeys = 40;
+
+  struct State {
+    int32_t version = 0;  // Zero before the key's first record.
+    bool is_deleted = false;
+
+    auto operator<=>(const State&) const = default;
+  };
+
+  struct History {
+    State reached;             // By what clients have been told.
+    int32_t last_sent = 0;     // The highest version.
+    int32_t last_deleted = 0;  // The highest that a deletion was sent for.
+  };
+
+  void note(int32_t id, State state);
+  Task<> act(size_t at);
+  Task<> write(size_t at, partition::TablePtr table);
+  Task<> edit(size_t at, partition::TablePtr table);
+  Task<bool> scan(size_t at);
+
+  Stage& stage_;
+  std::array<History, kKeys> keys_;
+};
+
+}  // namespace millrace::simulation
