@@ -9,6 +9,7 @@ Entries use the names that the code had when they were written.
 - [A backup is the stored files and the end of the log](backup.md)
 - [The baseline](baseline.md)
 - [The benchmark's design](benchmark.md)
+- [Buckets and shared tasks](buckets-and-shared-tasks.md)
 - [The catalog and placement](catalog.md)
 - [Cheap queries first](cheap-queries-first.md)
 - [Making any set of views cheap](cheap-views.md)
@@ -24,6 +25,7 @@ Entries use the names that the code had when they were written.
 - [An upload's first values win](first-values-win.md)
 - [What a flush, a merge and a copy cost](flush-and-merge.md)
 - [Readers and subscribers follow changes, and no final waits for one](following-changes.md)
+- [Corrected rows are hidden by tombstones](hiding-corrected-rows.md)
 - [Each recovery begins a new incarnation](incarnations.md)
 - [Sharing librdkafka's clients, and reading a backlog once](kafka-clients.md)
 - [Avro, Protobuf and transforms](kafka-formats.md)
@@ -34,6 +36,7 @@ Entries use the names that the code had when they were written.
 - [Late records are ordinary rows, and a restatement moves nothing](late-records.md)
 - [Looking up and storing late rows](late-rows-on-disk.md)
 - [Ordered folders, ordinary names, and checks that run side by side](layout-and-ci.md)
+- [Leadership by load](leaders-by-load.md)
 - [A voter is a node and a lineage](lineages.md)
 - [From socket to log to reply](links-and-beats.md)
 - [Losing a zone, and the busiest node](losing-a-zone.md)
@@ -41,6 +44,7 @@ Entries use the names that the code had when they were written.
 - [One event loop a node, with workers beside it](one-loop-and-workers.md)
 - [One SQL text has one meaning](one-meaning.md)
 - [Past the peak](overload.md)
+- [Pacing writes by their flushes](pacing.md)
 - [Calls go around a broken link](partial-cuts.md)
 - [Checking the promises about late records](promise-check-of-late-records.md)
 - [Query plans](query-plans.md)
@@ -49,6 +53,7 @@ Entries use the names that the code had when they were written.
 - [Faults found by rereading the manual's caveats](release-review.md)
 - [Raft on one shared log](replication.md)
 - [A request is judged as of the pause that it outlived](requests-and-pauses.md)
+- [Tables that rest](resting-tables.md)
 - [A restore changes nothing that it can keep](restores.md)
 - [What the table clock must take back](retention-and-loss.md)
 - [Retention waits for reports](retention-holds.md)
@@ -73,6 +78,7 @@ Entries use the names that the code had when they were written.
 - [UPDATE, DELETE and ON CONFLICT on stream tables](statements-that-change-records.md)
 - [Storage](storage.md)
 - [The table clock commits conclusions, not reports](table-clock.md)
+- [Taking over on workers](takeover.md)
 - [Planning and carrying thousands of views](thousands-of-views.md)
 - [The cluster's time is an interval](time-as-an-interval.md)
 - [Drops leave tombstones](tombstones.md)
