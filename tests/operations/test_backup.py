@@ -320,6 +320,22 @@ def test_a_backup_outlasts_the_drop_of_a_later_table(cluster: Cluster, tmp_path:
         pytest.fail(backup.result().stderr)
 
 
+def back_up_around(change: Callable[[], None], cluster: Cluster, location: Path) -> str:
+    """The output of a backup that stands still, once it has begun to copy, for all the steps of `change`."""
+    with subprocess.Popen([PROGRAM, "backup", location, "--cluster", cluster.addresses], text=True,
+                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as backup:
+        while backup.poll() is None and not any(location.glob("data/*")):
+            pass
+        backup.send_signal(signal.SIGSTOP)
+        try:
+            change()
+        finally:
+            backup.send_signal(signal.SIGCONT)
+        output = backup.communicate()[0]
+    assert backup.returncode == 0, output
+    return output
+
+
 def test_a_backup_holds_what_has_taken_the_place_of_a_dropped_table(
         cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     node = cluster[0]
@@ -328,13 +344,13 @@ def test_a_backup_holds_what_has_taken_the_place_of_a_dropped_table(
     node.sql("INSERT INTO a SELECT generate_series(1, 2000000), '2020-01-01Z'")
     create(node)
     send(node, "1,2024-01-01T00:00:00Z,old\n")
-    with ThreadPoolExecutor(1) as pool:
-        backup = pool.submit(cluster.run, "backup", tmp_path / "backup")
-        eventually(lambda: backup.done() or any(tmp_path.glob("backup/data/*")))
+
+    def replace_table() -> None:
         node.sql("DROP TABLE t CASCADE")
         create(node)
         send(node, "1,2024-01-01T00:00:00Z,new\n")
-    started_over = "starts over" in backup.result().stdout
+
+    started_over = "starts over" in back_up_around(replace_table, cluster, tmp_path / "backup")
 
     target = make_cluster()
     target.form()
@@ -381,21 +397,16 @@ def test_a_backup_outlasts_all_the_nodes_that_it_began_with(cluster: Cluster, tm
     newcomers = [cluster.add_node() for _ in founders]
     for node in newcomers:
         node.kill()
-    with subprocess.Popen([PROGRAM, "backup", tmp_path / "backup", "--cluster", cluster.addresses], text=True,
-                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as backup:
-        while backup.poll() is None and not any(tmp_path.glob("backup/data/*")):
-            pass
-        backup.send_signal(signal.SIGSTOP)   # It stands for a long one.
-        try:
-            for node in newcomers:
-                node.start()
-            for node in founders:
-                eventually(lambda: not cluster.run("drain", node.address, "--remove", check=False).returncode)
-                node.kill()
-        finally:
-            backup.send_signal(signal.SIGCONT)
-        output = backup.communicate()[0]
-    assert backup.returncode == 0 and "a: 500000 records" in output and "b: 10 records" in output, output
+
+    def replace_nodes() -> None:
+        for node in newcomers:
+            node.start()
+        for node in founders:
+            eventually(lambda: not cluster.run("drain", node.address, "--remove", check=False).returncode)
+            node.kill()
+
+    output = back_up_around(replace_nodes, cluster, tmp_path / "backup")
+    assert "a: 500000 records" in output and "b: 10 records" in output, output
 
 
 @pytest.mark.parametrize("kept_in", ["component", "log"])
