@@ -96,3 +96,8 @@ On the same loaded machine the spike took 39, 126 and 67, so a factor of two or 
 - JSON fields are still picked from whole documents, though storage keeps them apart.
 
 All scans now reserve from one account before each step. That did not cure [paused-7](bugs/paused-7-scans-of-several-views.md) or [record-3](bugs/record-3-view-by-meter-overruns-memory.md): both tests still fail.
+
+## At full size
+
+With 30M meters on six nodes of an idle host, all of the views' work went from 252 to 157 ns a record in `grid`, and from 2,086 to 776 in `mixed --hot-keys`, against 0.4.0. That includes the sharing rules.
+Work for revisions did not fall: it is 356 of those 776, and was 341. On a host whose memory had not been touched, `grid` gained nothing, since about half of the scans' time went into the first touch of pages, mostly for the sort.
