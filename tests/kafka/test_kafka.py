@@ -140,12 +140,12 @@ def test_a_subscription_closes_no_other_senders_feed(shared_cluster: Cluster, br
     assert "closed" not in [topic.feeds()[feed] for feed in others]
 
 
-def test_messages_that_kafka_deleted_unread_are_logged(shared_cluster: Cluster, broker: Broker) -> None:
+def test_messages_that_kafka_deleted_unread_are_logged(cluster: Cluster, broker: Broker) -> None:
     def complaints() -> list[str]:
-        return [line for node in shared_cluster.nodes for line in node.log.read_text().splitlines()
+        return [line for node in cluster.nodes for line in node.log.read_text().splitlines()
                 if f"subscription {topic.table}:" in line]
 
-    topic = Topic(shared_cluster[0], broker, partitions=1)
+    topic = Topic(cluster[0], broker, partitions=1)
     topic.subscribe(", readers = 1")
     topic.produce(0, [0])
     eventually(lambda: topic.committed() == 5)
@@ -158,7 +158,7 @@ def test_messages_that_kafka_deleted_unread_are_logged(shared_cluster: Cluster, 
     eventually(lambda: topic.committed() == 8005)
     assert "out of range" in eventually(complaints)[0] and 5 < topic.count() < 8005
     assert "out of range" in topic.readers("last_loss")[0][0]
-    assert sum(node.metric("millrace_kafka_losses_total") for node in shared_cluster.nodes) == 1
+    assert sum(node.metric("millrace_kafka_losses_total") for node in cluster.nodes) == 1
 
 
 def test_another_node_takes_over_from_a_killed_one(cluster: Cluster, broker: Broker) -> None:
