@@ -178,7 +178,7 @@ Expr make_call(std::string function, Type type, std::vector<Expr> args) {
 }
 
 Expr fold(Expr call) {
-  if (call.kind != Expr::Kind::kCall || call.is_call(kUnlessFailing)) return call;
+  if (call.kind != Expr::Kind::kCall || call.is_call(kUnlessFailing) || call.is_call(kAsOf)) return call;
   // The type that a parameter has taken is yet to be read from it.
   if (std::ranges::count(call.args, Expr::Kind::kParameter, &Expr::kind) > 0 && call.args.size() > 1)
     return call;

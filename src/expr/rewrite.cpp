@@ -101,7 +101,8 @@ Expr conjunction(std::vector<Expr> terms) { return call("and", std::move(terms))
 
 bool can_fail(const Expr& expr) {
   if (expr.kind != Expr::Kind::kCall || expr.is_call(kUnlessFailing)) return false;
-  return (!is_control(expr) && Registry::instance().implementation(expr).can_fail(expr)) ||
+  return (!is_control(expr) && !expr.is_call(kAsOf) &&
+          Registry::instance().implementation(expr).can_fail(expr)) ||
          std::ranges::any_of(expr.args, can_fail);
 }
 

@@ -34,6 +34,10 @@ bool can_fail(const Expr& expr);
 inline constexpr std::string_view kUnlessFailing = "unless failing";
 Expr unless_failing(Expr term);
 
+// A call that has no implementation: a column of a dimension's row. It cannot fail, and must be replaced
+// before it is evaluated. See window/definition/attribute.h.
+inline constexpr std::string_view kAsOf = "as of";
+
 // A term that compares a column with constants, none of them NULL, all of exactly the column's type.
 struct Bound {
   enum class Relation : uint8_t { kEqual, kLess, kLessOrEqual, kGreater, kGreaterOrEqual };

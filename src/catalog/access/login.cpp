@@ -79,8 +79,11 @@ class ReadRights::Judge {
       return std::ranges::all_of(view->second->sources,
                                  [&](const PlainView::Source& source) { return may_go_on(source.id); });
     }
-    if (const auto view = reads_.views.find(id); view != reads_.views.end())
-      return reads_.follows ? allows_namesake(state_.views, view->second->name) : allows(view->second->table);
+    if (const auto view = reads_.views.find(id); view != reads_.views.end()) {
+      if (reads_.follows) return allows_namesake(state_.views, view->second->name);
+      return allows(view->second->table) &&
+             std::ranges::all_of(view->second->dimensions, std::bind_front(&Judge::allows, this));
+    }
     // A table that is gone, or not yet committed, has no rows but those that the query was bound with.
     if (!reads_.follows) return true;
     const auto table = reads_.reference_tables.find(id);

@@ -79,6 +79,9 @@ std::vector<NodeDef>::iterator existing_node(State& state, const Address& addres
 }
 
 bool depends_on(const auto& def, uint32_t relation) { return def.table == relation; }
+bool depends_on(const ViewDef& view, uint32_t relation) {
+  return view.table == relation || std::ranges::count(view.dimensions, relation) > 0;
+}
 bool depends_on(const PlainView& view, uint32_t relation) {
   return std::ranges::count(view.sources, relation, &PlainView::Source::id) > 0;
 }
@@ -172,8 +175,15 @@ void check_table(const State& state, uint32_t id) {
   if (!find(state.tables, id)) throw Error(sqlstate::kUndefinedTable, "the table has been dropped");
 }
 
+void check_dimensions(const State& state, const ViewDef& view) {
+  for (const uint32_t id : view.dimensions) {
+    if (!find(state.reference_tables, id)) check_table(state, id);
+  }
+}
+
 void apply_change(State& state, CreateView create) {
   check_table(state, create.view.table);
+  check_dimensions(state, create.view);
   // One that is restored may have had these.
   create.view.replacement = 0;
   create.view.former_size = 0s;
@@ -215,6 +225,7 @@ void apply_change(State& state, ReplaceView replace) {
         view.name);
   }
   check_columns_kept(*old, view, std::equal_to());
+  check_dimensions(state, view);
   view.replacement = state.next_id++;
   put(state.views, std::move(view));
 }
@@ -543,10 +554,14 @@ void for_each_id(Step& step, const std::function<void(uint32_t&)>& visit) {
   if (auto* alter = std::get_if<AlterTable>(&step)) visit(alter->table.id);
   if (auto* replace = std::get_if<ReplaceReferenceTable>(&step)) visit(replace->table.id);
   if (auto* drop = std::get_if<DropTable>(&step)) visit(drop->id);
-  if (auto* create = std::get_if<CreateView>(&step)) visit(create->view.table);
+  if (auto* create = std::get_if<CreateView>(&step)) {
+    visit(create->view.table);
+    std::ranges::for_each(create->view.dimensions, visit);
+  }
   if (auto* replace = std::get_if<ReplaceView>(&step)) {
     visit(replace->view.id);
     visit(replace->view.table);
+    std::ranges::for_each(replace->view.dimensions, visit);
   }
   if (auto* drop = std::get_if<DropView>(&step)) visit(drop->id);
   if (auto* create = std::get_if<CreateSource>(&step)) visit(create->source.table);

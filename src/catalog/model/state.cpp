@@ -32,8 +32,11 @@ class Readers {
   bool may_read_stored(const User& user, uint32_t relation) const {
     const auto view = find(state_.views, relation);
     if (!view) return user.has(Right::kRead, relation);
-    const auto may_read_table = [&](const User& other) { return other.has(Right::kRead, view->table); };
-    return may_read_table(user) || (user.has(Right::kRead, relation) && all(view->authors, may_read_table));
+    const auto may_read_tables = [&](const User& other) {
+      const auto may_read_one = [&](uint32_t table) { return other.has(Right::kRead, table); };
+      return may_read_one(view->table) && std::ranges::all_of(view->dimensions, may_read_one);
+    };
+    return may_read_tables(user) || (user.has(Right::kRead, relation) && all(view->authors, may_read_tables));
   }
 
   // Whether they all still exist, and pass the test.
@@ -96,6 +99,14 @@ Views::Ptr Views::find(std::string_view name) const { return by_name_.get(name);
 Views::Ptr Views::find(uint32_t id) const { return by_id_.get(id); }
 bool Views::has_any_of(uint32_t table) const { return counts_.get(table) > 0; }
 
+std::set<uint32_t> Views::dimensions_of(uint32_t table) const {
+  std::set<uint32_t> dimensions;
+  for (auto entry = join_counts_.lower_bound(std::pair(table, 0U));
+       entry != join_counts_.end() && entry->first.first == table; ++entry)
+    dimensions.insert(entry->first.second);
+  return dimensions;
+}
+
 void Views::for_each_change_since(const Views& before,
                                   const std::function<void(const Ptr&, const Ptr&)>& visit) const {
   by_id_.for_each_change_since(before.by_id_, std::cref(visit));
@@ -112,6 +123,10 @@ void Views::put(const std::string& name, const Ptr& view) {
   by_name_.set(name, view);
   by_id_.set(view->id, view);
   counts_.set(view->table, counts_.get(view->table) + 1);
+  for (const uint32_t dimension : view->dimensions) {
+    const std::pair join(view->table, dimension);
+    join_counts_.set(join, join_counts_.get(join) + 1);
+  }
   plan_bytes_ += view->plan.size();
   text_bytes_ += catalog::text_bytes(*view);
 }
@@ -121,8 +136,13 @@ void Views::erase(std::string_view name) {
   if (!view) return;
   by_name_.erase(name);
   by_id_.erase(view->id);
-  const size_t left = counts_.get(view->table) - 1;
-  left > 0 ? counts_.set(view->table, left) : counts_.erase(view->table);
+  const auto count_down = [](auto& counts, const auto& key) {
+    const size_t left = counts.get(key) - 1;
+    left > 0 ? counts.set(key, left) : counts.erase(key);
+  };
+  count_down(counts_, view->table);
+  for (const uint32_t dimension : view->dimensions)
+    count_down(join_counts_, std::pair(view->table, dimension));
   plan_bytes_ -= view->plan.size();
   text_bytes_ -= catalog::text_bytes(*view);
 }

@@ -65,6 +65,8 @@ struct ViewDef {
   bool retention_was_reset = false;  // So `sql` may name a retention that it rightly lacks.
   Since<6> since_6;
   Duration former_size{};  // The longest window of the plans that it has replaced.
+  // The tables and reference tables that it joins with AS_OF, each once. The plan names them by place here.
+  std::vector<uint32_t> dimensions;
 };
 
 // A query with a name, which runs whenever it is read.
@@ -170,6 +172,8 @@ class Views {
   Ptr find(std::string_view name) const;
   Ptr find(uint32_t id) const;
   bool has_any_of(uint32_t table) const;
+  // Those that the table's views join.
+  std::set<uint32_t> dimensions_of(uint32_t table) const;
   uint64_t plan_bytes() const { return plan_bytes_; }
   // Their names, SQL and columns, as catalog/model/room.h counts them.
   uint64_t text_bytes() const { return text_bytes_; }
@@ -188,7 +192,8 @@ class Views {
  private:
   PersistentMap<std::string, Ptr> by_name_;
   PersistentMap<uint32_t, Ptr> by_id_;
-  PersistentMap<uint32_t, size_t> counts_;  // By table.
+  PersistentMap<uint32_t, size_t> counts_;                            // By table.
+  PersistentMap<std::pair<uint32_t, uint32_t>, size_t> join_counts_;  // By table and dimension.
   uint64_t plan_bytes_ = 0;
   uint64_t text_bytes_ = 0;
 };
