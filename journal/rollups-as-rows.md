@@ -66,7 +66,9 @@ This happened at 38 of 180 simulated moments. Pausing the saver never caused it.
 | option | verdict |
 |---|---|
 | Void every window in a deletion's range | A sparse table with a short slide has millions |
-| Let the partition refuse heads of older restatements | It is complete, but partitions would have to know what a head is |
-| Void windows that have only rows, confirm leadership between rows and heads, and write a head for an empty patch | Chosen. It costs a round trip for each batch |
+| Void windows that have only rows, confirm leadership between rows and heads, and write a head for an empty patch | Built first, and deleted. It missed a failed window, which has no rows, and a node that saves in place of a merger with too little memory, which has no leadership to confirm |
+| Fence by the term of the saver's shard | The stand-in has no term |
+| **Fence by restatement.** A write names the last one that it includes, and a saver's read of heads first logs the one that it follows | Chosen. A stale head is either in that read or refused, whoever sent it. Partitions compare two numbers and need not know what a head is, which had been the objection. It costs one log entry for each batch |
 
-Two cases are not covered, and neither has been seen: the head of a failed window, which has no rows, and a node that saves in place of a merger with too little memory, which has no leadership to confirm.
+A saver's read logs the number that its heads claim, which may be lower than the one that they include. Otherwise, saving new windows in the rests of a long batch would fence that batch off.
+A stand-in and a merger may save side by side and fence each other. The loser's pause doubles each time, up to five minutes, so the other's batch can end.

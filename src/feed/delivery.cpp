@@ -99,7 +99,8 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
                       .reading = write.reading,
                       .is_restored = write.is_restored,
                       .on_conflict = write.on_conflict,
-                      .revives_through = write.revives_through};
+                      .revives_through = write.revives_through,
+                      .fencing_token = write.fencing_token};
     Buffer frames;
     size_t count = 0;
     for (const PartitionId partition : partitions) count += rows_of[partition].size();

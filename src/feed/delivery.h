@@ -23,6 +23,7 @@ struct Shipment {
   partition::OnConflict on_conflict;
   partition::Deletions revives_through;
   std::optional<Batch> replacements;
+  std::optional<uint32_t> fencing_token;
 
   bool unparsed() const { return aside_as == partition::Outcome::kInvalid; }
 };

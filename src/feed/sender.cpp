@@ -8,7 +8,8 @@ namespace millrace::feed {
 using partition::Outcome;
 
 Task<std::vector<Outcome>> Sender::send(Shipment write, Instant deadline, Origin origin) {
-  Route route = write.aside_as || terms_.is_restored ? Route::kDirect : Route::kCheapest;
+  Route route =
+      write.aside_as || terms_.is_restored || terms_.fencing_token ? Route::kDirect : Route::kCheapest;
   Delivery whole = co_await deliver(router_, current_, as_of_now(write, origin), deadline, route);
   std::vector<Outcome>& outcomes = whole.outcomes;
   const auto rows_with = [&](Outcome outcome) {
@@ -60,6 +61,7 @@ Shipment Sender::as_of_now(Shipment write, Origin origin) const {
   }
   if (terms_.authorise || terms_.named_fields || goes_by_zone) write.epoch = current_->epoch;
   write.is_restored = terms_.is_restored;
+  write.fencing_token = terms_.fencing_token;
   write.on_conflict = {!terms_.may_correct || terms_.may_correct(), terms_.revives,
                        !terms_.keeps_conflicts_out};
   if (!terms_.named_fields) return write;

@@ -25,6 +25,7 @@ struct Terms {
   // A key that is stored is kDuplicate, whatever its values and version, and nothing is set aside for it.
   // If a try that got no answer may have stored it, the row is unacknowledged instead.
   bool keeps_conflicts_out = false;
+  std::optional<uint32_t> fencing_token;  // As in WriteRows.
 };
 
 // What only the reader knows of some rows.

@@ -260,6 +260,7 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
   write->place = std::move(place);
   submit(std::exchange(write, nullptr), partitions);
   Outcomes outcomes = co_await answer;
+  if (outcomes.is_fenced) throw Error(WriteRows::kFenced, "a newer writer has taken over");
   const OutcomeCounts counts = count_outcomes(outcomes.of_rows);
   if (is_edit)
     context_.runtime.metrics()["records_edited_total"] += counts[std::to_underlying(Outcome::kCorrected)];

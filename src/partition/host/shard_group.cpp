@@ -18,12 +18,6 @@ void ShardGroup::destroy() {
   groups_.drop(id_);
 }
 
-Task<bool> ShardGroup::still_leads_in(consensus::Term term) {
-  if (leading_in_ != term) co_return false;
-  const Result<consensus::LogIndex> confirmed = co_await group_->group().read_index();
-  co_return confirmed.has_value() && leading_in_ == term;
-}
-
 Task<Result<>> ShardGroup::write_note(Bytes note) {
   if (!group_) co_return fail(sqlstate::kUnavailable, "this node no longer has the shard");
   const Result<Bytes> applied = co_await group_->propose(std::move(note));

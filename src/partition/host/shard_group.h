@@ -18,8 +18,6 @@ class ShardGroup : private consensus::SmallMachine {
 
   // Nothing unless this replica leads. It differs after any break.
   std::optional<consensus::Term> leading_in() const { return leading_in_; }
-  // Asks a majority whether this replica still leads in `term`.
-  Task<bool> still_leads_in(consensus::Term term);
   // A hint, or empty.
   Address leader() const { return group_ ? group_->group().leader().value_or("") : ""; }
   // Notified when leading_in() changes.

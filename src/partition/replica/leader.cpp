@@ -256,6 +256,10 @@ std::vector<Part> Leader::take_waiting() {
   std::vector<Part> taken(std::make_move_iterator(waiting_.begin()), std::make_move_iterator(end));
   waiting_.erase(waiting_.begin(), end);
   std::erase_if(taken, [&](const Part& part) {
+    if (part.write->fencing_token.value_or(UINT32_MAX) < header_.fence) {
+      part.write->outcomes.is_fenced = true;
+      return true;
+    }
     if (part.write->epoch >= header_.epoch) return false;
     part.write->outcomes.epoch = std::max(part.write->outcomes.epoch, header_.epoch);
     return true;

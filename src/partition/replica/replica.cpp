@@ -135,10 +135,13 @@ Task<> Replica::run_restating(TimeRange period, std::optional<uint64_t> token) {
 
 Task<std::optional<Snapshot>> Replica::read(ReadLevel level, Instant deadline) {
   if (level.confirmed && (!leader_ || !co_await group_->read_index())) co_return std::nullopt;
+  if (leader_ && store_.header().fence < level.fence)
+    leader_->amend([&](PartitionState& header) { header.fence = std::max(header.fence, level.fence); });
   while (leader_ && !store_.damaged()) {
     const PartitionState& header = store_.header();
     if (header.seal >= level.sealed_through && header.restated >= level.restated &&
-        header.epoch >= level.epoch && header.retention_epoch >= level.retention_epoch) {
+        header.fence >= level.fence && header.epoch >= level.epoch &&
+        header.retention_epoch >= level.retention_epoch) {
       Snapshot view = store_.view(partition_);
       view.last_loss = leading_.last_loss;
       view.through_last_change = leading_;

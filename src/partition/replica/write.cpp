@@ -86,6 +86,7 @@ Write::Write(const TableDef& table, WriteRows request, std::vector<RowFrame> fra
       on_conflict(request.on_conflict),
       revives_through(std::move(request.revives_through)),
       replacements(std::move(request.replacements)),
+      fencing_token(request.fencing_token),
       // A client's right was checked by this node's catalog.
       epoch(std::min(request.epoch.value_or(table.epoch), table.epoch)),
       entry_bytes_per_row(aside_bytes_per_row(table)),

@@ -10,7 +10,8 @@ namespace millrace::partition {
 struct Outcomes {
   std::vector<Outcome> of_rows;
   Rows unfinished_frames;  // Those with a row that is unacknowledged.
-  Epoch epoch = 0;         // This and the rest are as in WriteRows::Reply.
+  bool is_fenced = false;
+  Epoch epoch = 0;  // This and the rest are as in WriteRows::Reply.
   Deletions deleted_through;
   std::set<PartitionId> in_doubt;
 };
@@ -34,12 +35,13 @@ struct Write {
   std::vector<Type> types;
   FeedNames feeds;
   format::Spellings spellings;
-  // These five are as in WriteRows.
+  // These six are as in WriteRows.
   std::optional<Outcome> aside_as;
   std::vector<PartitionId> partitions;
   OnConflict on_conflict;
   Deletions revives_through;
   std::optional<Batch> replacements;
+  std::optional<uint32_t> fencing_token;
   Column version_times;             // Of the rows, if the table's versions are times.
   Epoch epoch;                      // The oldest under which it was parsed or authorised.
   bool restated = false;            // By CALL restate, so allowed_lateness does not keep them out.

@@ -36,6 +36,7 @@ struct WriteRows {
   static constexpr std::string_view kName = "partition.write";
   static constexpr Lane kLane = Lane::kUrgent;
   static constexpr size_t kBytesMax = 32 << 20;  // That it may add to log entries, if every row is set aside.
+  static constexpr std::string_view kFenced = "40001";
 
   TableId table;
   FeedNames feeds;
@@ -61,6 +62,8 @@ struct WriteRows {
   // Makes the rows edits: each that is stored just so is replaced by its row here, or is deleted if this has
   // no columns, and is then kCorrected. Otherwise it is kConflict, or has the reason why it may not change.
   std::optional<Batch> replacements;
+  // If a partition has logged a higher fence, it saves no row, and the request fails with kFenced.
+  std::optional<uint32_t> fencing_token;
 
   bool unparsed() const { return aside_as == Outcome::kInvalid; }
   Permission permission() const {

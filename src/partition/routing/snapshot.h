@@ -51,6 +51,7 @@ struct PartitionState {
       0;  // The last term whose leader was sure to lack no seal. See Leader::end_doubt().
   // A restore gave it its rows with the first entry at or after this position. Zero if none did.
   lsm::Position restored_at = 0;
+  uint32_t fence = 0;  // Writes with a lower fencing token are refused.
 
   bool has_pending() const { return changes.earliest_after(restated) < kEndOfTime; }
   // As `cutoff`, for the rows set aside, by their aside_at.
@@ -69,6 +70,9 @@ struct ReadLevel {
   Epoch epoch = 0;
   // Waits until it, and the table's clock, have taken on this epoch's retention.
   Epoch retention_epoch = 0;
+  // Has the partition log this fence, so that the view holds every write with a lower token that it ever
+  // will.
+  uint32_t fence = 0;
 };
 
 // Immutable, and usable on any thread.

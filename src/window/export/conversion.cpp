@@ -23,7 +23,7 @@ Task<TimeRange> convert_some(const Context& context, feed::Client& feeds, Shared
         rest = {old.window_end, ends.end};
         break;
       }
-      if (!writer) writer.emplace(context, feeds, view, saved_in);
+      if (!writer) writer.emplace(context, feeds, view, saved_in, std::nullopt);
       try {
         Head head = co_await writer->add_rows(loaded[i]);
         co_await writer->add_head(kFirstHeadNumber + old.number, old.window_end, std::move(head));

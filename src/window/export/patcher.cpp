@@ -181,7 +181,7 @@ Task<> Patcher::load_saved(Work work) {
   });
   const uint32_t restated = changes_.through();
   for (TimeRange ends{wanted.begin()->first, wanted.rbegin()->first + 1us}; !is_empty(ends);) {
-    SavedReader::Stretch stretch = co_await reader_.list(saved_in_, ends);
+    SavedReader::Stretch stretch = co_await reader_.list(saved_in_, ends, marks_.restatements.done);
     std::vector<SavedWindow> windows;
     std::vector<Touched*> theirs;
     for (SavedWindow& window : stretch.windows) {
@@ -249,9 +249,11 @@ Task<> Patcher::read_again(Work work) {
 }
 
 // A patch takes in those before it that are not much larger, so a window has few and a row is copied seldom.
-// Even an empty one gets a head, which outranks any that an earlier saver has on its way.
 Task<> Patcher::write(Touched& touched) {
   Head& head = touched.saved->head;
+  if (touched.patch.rows == 0 &&
+      touched.counted_through <= std::max(head.counted_through, changes_.through()))
+    co_return;
   RowRun all{.count = touched.patch.rows, .bytes = touched.patch.memory_bytes()};
   size_t kept = head.patches.size();
   for (size_t run = kept; run-- > 0;) {

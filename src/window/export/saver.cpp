@@ -40,18 +40,12 @@ std::map<Address, std::set<ViewId>> left_to_largest_node(const catalog::State& s
   return left;
 }
 
-std::shared_ptr<partition::ShardGroup> electing_group(const Context& context, partition::TableId saved_in,
-                                                      const View& view) {
-  const size_t shards = context.router.table(view.table())->shards.size();
-  return shards == 0 ? nullptr : context.partitions.shard_group(view.table(), saved_in % shards);
-}
-
-bool is_saver(const Context& context, partition::TableId saved_in, const View& view,
+bool is_saver(const Context& context, const partition::TableDef& saved_in, const View& view,
               const std::map<Address, std::set<ViewId>>& left) {
   const partition::TablePtr table = context.router.table(view.table());
   if (table->shards.empty()) return false;
-  const uint32_t shard = saved_in % table->shards.size();
-  const auto group = electing_group(context, saved_in, view);
+  const uint32_t shard = saved_in.id % table->shards.size();
+  const auto group = context.partitions.shard_group(view.table(), shard);
   return (group && group->leading_in()) ||
          std::ranges::any_of(table->shards[shard].replicas, [&](const Address& node) {
            return left.contains(node) && left.at(node).contains(view.id());
@@ -62,12 +56,11 @@ bool is_saver(const Context& context, partition::TableId saved_in, const View& v
 
 class Savers::Saver {
  public:
-  Saver(const Context& context, feed::Client& feeds, Resaving& resaving,
-        const std::map<Address, std::set<ViewId>>& left, const SharedView& view, partition::TableId saved_in)
+  Saver(const Context& context, feed::Client& feeds, Resaving& resaving, const SharedView& view,
+        partition::TableId saved_in)
       : context_(context),
         feeds_(feeds),
         resaving_(resaving),
-        left_to_this_node_(left),
         plain_view_(view),
         view_(showing_states(view, *context.router.table(view->table()))),
         saved_in_(saved_in) {
@@ -115,15 +108,6 @@ class Savers::Saver {
 
   ClockState latest_marks() const { return context_.partitions.clock(view_->table())->reading().marks; }
 
-  WindowWriter::Fence fence() const {
-    const auto group = electing_group(context_, saved_in_, *view_);
-    return [this, group, term = group ? group->leading_in() : std::nullopt]() -> Task<> {
-      bool still_saves = is_saver(context_, saved_in_, *plain_view_, left_to_this_node_);
-      if (term) still_saves = co_await group->still_leads_in(*term);
-      if (!still_saves) throw Error(sqlstate::kUnavailable, "another node has taken over");
-    };
-  }
-
   Task<> catch_up() {
     const ClockState marks = latest_marks();
     const partition::RollupMark* mark = marks.rollups.of_view(view_->def->plan_id());
@@ -166,7 +150,7 @@ class Savers::Saver {
   Task<> save_newer(const ClockState& marks, uint32_t restated) {
     SavedWindows next{saved_.restated, marks.seal()};
     if (const TimeRange ends = whole({saved_.through + 1us, next.through + 1us}, marks); !is_empty(ends)) {
-      WindowWriter writer(context_, feeds_, view_, saved_in_, fence());
+      WindowWriter writer(context_, feeds_, view_, saved_in_, marks.restatements.done);
       const std::unique_ptr<WindowReader> reader = reader_of(ends, marks);
       const Instant report_at = context_.runtime.now() + kReportEvery;
       while (const SharedWindowVersion window_version = co_await reader->next_of_any_size()) {
@@ -245,7 +229,7 @@ class Savers::Saver {
     TaskScope collecting;
     collecting.spawn(keep_collecting(*next_changes));
 
-    WindowWriter writer(context_, feeds_, view_, saved_in_, fence());
+    WindowWriter writer(context_, feeds_, view_, saved_in_, marks.restatements.done);
     Patcher patcher(context_, view_, saved_in_, writer, *changes_, marks);
     const EndSet known = changed.without(changes_->unknown());
     for (TimeRange ends : known.ranges()) {
@@ -279,7 +263,7 @@ class Savers::Saver {
 
   Task<> save_again(const EndSet& changed, const ClockState& marks, Timestamp through,
                     std::function<Task<>()> after_each) {
-    WindowWriter writer(context_, feeds_, view_, saved_in_, fence());
+    WindowWriter writer(context_, feeds_, view_, saved_in_, marks.restatements.done);
     for (const TimeRange range : changed.ranges()) {
       const TimeRange ends = whole(intersection(range, {.end = through + 1us}), marks);
       if (is_empty(ends)) continue;
@@ -306,19 +290,16 @@ class Savers::Saver {
   }
 
   // A loss or a deletion can leave a saved window with no records at all, which no reader then comes across.
-  // One that has only rows is voided too, since an earlier saver's head may yet arrive.
   Task<> void_stale(std::span<const TimeRange> changed, const ClockState& marks, SavedWindows next) {
-    WindowWriter writer(context_, feeds_, view_, saved_in_);
+    WindowWriter writer(context_, feeds_, view_, saved_in_, marks.restatements.done);
     SavedReader reader(context_, view_, false);
     for (const TimeRange range : changed) {
       for (TimeRange ends = whole(co_await surely_unexpired(range, marks), marks); !is_empty(ends);) {
-        const SavedReader::Stretch stretch = co_await reader.list(saved_in_, ends, true);
+        const SavedReader::Stretch stretch = co_await reader.list(saved_in_, ends, next.restated);
         for (const auto& [record, head] : stretch.windows) {
-          const Timestamp start = record.is_missing() ? view_->windows.last_ending_by(record.window_end).begin
-                                                      : head.window_start;
-          if (record.is_missing() ? next.restated > 0 : record.restated() < next.restated)
+          if (record.restated() < next.restated)
             co_await writer.add_head(head_number(next.restated) - 1, record.window_end,
-                                     {start, Status::kRestated});
+                                     {head.window_start, Status::kRestated});
         }
         ends = intersection(stretch.rest, {.begin = reader.cutoff()});
       }
@@ -334,7 +315,6 @@ class Savers::Saver {
   const Context& context_;
   feed::Client& feeds_;
   Resaving& resaving_;
-  const std::map<Address, std::set<ViewId>>& left_to_this_node_;
   SharedView plain_view_;
   SharedView view_;  // The same, showing its states.
   partition::TableId saved_in_;
@@ -370,10 +350,9 @@ bool Savers::follow_catalog() {
     are_any = true;
     const SharedView view =
         context_.views.find(ViewId{catalog::find(state->views, table->rollup->view)->plan_id()});
-    if (!view || !is_saver(context_, table->id, *view, left_to_this_node_)) continue;
+    if (!view || !is_saver(context_, *table, *view, left_to_this_node_)) continue;
     std::unique_ptr<Saver>& saver = savers_[table->id] = std::move(before[table->id]);
-    if (!saver)
-      saver = std::make_unique<Saver>(context_, feeds_, resaving_, left_to_this_node_, view, table->id);
+    if (!saver) saver = std::make_unique<Saver>(context_, feeds_, resaving_, view, table->id);
   }
   return are_any;
 }

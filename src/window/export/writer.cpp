@@ -44,12 +44,11 @@ std::vector<Batch> in_pieces(const Batch& rows, Head& head) {
 }  // namespace
 
 WindowWriter::WindowWriter(const Context& context, feed::Client& feeds, SharedView view,
-                           partition::TableId saved_in, Fence fence)
+                           partition::TableId saved_in, std::optional<uint32_t> restated)
     : context_(context),
       view_(std::move(view)),
-      fence_(std::move(fence)),
       layout_(view_->plan),
-      request_(feeds.begin(context.router.table(saved_in), "")),
+      request_(feeds.begin(context.router.table(saved_in), "", {.fencing_token = restated})),
       next_number_(INT64_MIN + static_cast<int64_t>(context.runtime.random() >> 2)),
       charge_(context) {
   if (request_.table()->schema.size() < SavedColumn::kFirstOfRow + layout_.types().size())
@@ -146,7 +145,6 @@ Task<> WindowWriter::flush() {
   co_await write(std::exchange(rows_, {}));
   metrics["window_rows_saved_total"] += static_cast<int64_t>(rows);
   co_await find_later_changes();
-  if (fence_ && !heads_.empty()) co_await fence_();
   const auto count = std::ssize(heads_);
   co_await write(std::exchange(heads_, {}));
   metrics["window_finals_saved_total"] += count;

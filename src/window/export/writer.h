@@ -11,12 +11,10 @@ namespace millrace::window {
 // start, and the first head with a number stays. Its calls throw Error, after which it is of no use.
 class WindowWriter {
  public:
-  // Runs between rows and their heads, and throws if another node may have taken over. So that node finds the
-  // rows of any head that is still on its way.
-  using Fence = std::function<Task<>()>;
-
+  // All that it writes must include restatement `restated`. It fails once a later one is the table's fence:
+  // see SavedReader::list(). Without a number, it may only copy heads that the table has.
   WindowWriter(const Context& context, feed::Client& feeds, SharedView view, partition::TableId saved_in,
-               Fence fence = {});
+               std::optional<uint32_t> restated);
 
   // Writes a closed window's rows. They count for nothing until the result is given to a head.
   Task<Head> add_rows(SharedWindowVersion window_version);
@@ -57,7 +55,6 @@ class WindowWriter {
 
   const Context& context_;
   SharedView view_;
-  Fence fence_;
   SavedLayout layout_;
   feed::Request request_;
   int64_t next_number_;

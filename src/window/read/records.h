@@ -47,8 +47,6 @@ constexpr int64_t head_number(uint32_t restated) { return kFirstHeadNumber + 2 *
 
 struct HeadRecord {
   uint32_t restated() const { return static_cast<uint32_t>(number % kFirstHeadNumber / 2); }
-  // It stands for rows whose head is yet to come. See ReadHeads::with_headless.
-  bool is_missing() const { return number < 0; }
   bool is_old() const { return number < kFirstHeadNumber; }
 
   int64_t number = 0;

@@ -153,13 +153,12 @@ SavedReader::SavedReader(const Context& context, SharedView view, bool descendin
       descending_(descending),
       span_(4 * view_->plan.window.slide) {}
 
-Task<SavedReader::Stretch> SavedReader::list(partition::TableId saved_in, TimeRange ends,
-                                             bool with_headless) {
+Task<SavedReader::Stretch> SavedReader::list(partition::TableId saved_in, TimeRange ends, uint32_t fence) {
   ++context_.runtime.metrics()["window_saved_reads_total"];
   const partition::TablePtr table = co_await find_table(context_, saved_in);
-  ReadHeads::Answer answer = co_await ask(context_, table,
-                                          ReadHeads{saved_in, partitions_of_pages(*table, 0, 0).front(), ends,
-                                                    descending_, span_, with_headless});
+  ReadHeads::Answer answer = co_await ask(
+      context_, table,
+      ReadHeads{saved_in, partitions_of_pages(*table, 0, 0).front(), ends, descending_, span_, fence});
   cutoff_ = std::max(cutoff_, answer.cutoff);
   last_loss_ = answer.last_loss;
   const int64_t bytes =
@@ -168,11 +167,9 @@ Task<SavedReader::Stretch> SavedReader::list(partition::TableId saved_in, TimeRa
   if (bytes > kStretchBytesMax / 4 * 3) span_ = span_ / 2 + 1us;
   co_return co_await offload(context_.runtime, Priority::kScan, [answer = std::move(answer)] {
     Stretch stretch{.rest = answer.rest};
-    for (const HeadRecord& record : answer.records) {
-      Head head;
-      if (!record.is_missing()) head = record.is_old() ? head_of_old(record) : from_stored<Head>(record.head);
-      stretch.windows.push_back({record, std::move(head)});
-    }
+    for (const HeadRecord& record : answer.records)
+      stretch.windows.push_back(
+          {record, record.is_old() ? head_of_old(record) : from_stored<Head>(record.head)});
     return stretch;
   });
 }

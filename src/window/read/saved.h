@@ -26,8 +26,9 @@ class SavedReader {
 
   SavedReader(const Context& context, SharedView view, bool descending);
 
-  // Some windows from one end of `ends`, or none if that raises cutoff() into them.
-  Task<Stretch> list(partition::TableId saved_in, TimeRange ends, bool with_headless = false);
+  // Some windows from one end of `ends`, or none if that raises cutoff() into them. From then on the table
+  // takes no head that lacks restatement `fence`.
+  Task<Stretch> list(partition::TableId saved_in, TimeRange ends, uint32_t fence = 0);
   // Their rows, or at least those of `groups`. A window with many comes paged. None come if that raises
   // cutoff() into them.
   Task<std::vector<SharedWindowVersion>> load(partition::TableId saved_in, std::vector<SavedWindow> windows,

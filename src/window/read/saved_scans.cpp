@@ -17,8 +17,7 @@ lsm::Bound between(uint32_t column, Type type, T low, T high) {
 // Keeps the highest head of each window, and narrows its range from the far end to stay small.
 class Selection {
  public:
-  Selection(TimeRange ends, bool descending, int64_t least_number)
-      : ends_(ends), descending_(descending), least_number_(least_number) {}
+  Selection(TimeRange ends, bool descending) : ends_(ends), descending_(descending) {}
 
   TimeRange ends() const { return ends_; }
   std::vector<HeadRecord> records() const {
@@ -32,10 +31,9 @@ class Selection {
     const std::vector<Column>& columns = records.columns;
     const int64_t number = columns[SavedColumn::kNumber].as<int64_t>()[row];
     const Timestamp end = timestamp(columns[SavedColumn::kWindowEnd].as<int64_t>()[row]);
-    if (columns[SavedColumn::kPage].as<int32_t>()[row] != 0 || number < least_number_ || !ends_.contains(end))
-      return;
+    if (columns[SavedColumn::kPage].as<int32_t>()[row] != 0 || number < 0 || !ends_.contains(end)) return;
     if (const auto known = by_end_.find(end); known != by_end_.end()) {
-      if (known->second.number > number || number < 0) return;
+      if (known->second.number > number) return;
       remove(known);
     }
     bytes_ += weight_of(by_end_[end] = {number, end, columns[SavedColumn::kWeight].as<int64_t>()[row],
@@ -56,7 +54,6 @@ class Selection {
 
   TimeRange ends_;
   bool descending_;
-  int64_t least_number_;
   std::map<Timestamp, HeadRecord> by_end_;
   int64_t bytes_ = 0;
 };
@@ -67,14 +64,13 @@ ReadHeads::Answer select(const partition::Snapshot& view, const ReadHeads& reque
   const std::optional<TimeRange> extent = view.records.extent(ends);
   if (!extent) return {view.header.cutoff, {}, {ends.end, ends.end}};
   const TimeRange some = intersection(*extent, ends);
-  const int64_t least_number = request.with_headless ? INT64_MIN : 0;
   Selection selection(intersection(some, request.descending ? TimeRange{.begin = some.end - request.span}
                                                             : TimeRange{.end = some.begin + request.span}),
-                      request.descending, least_number);
+                      request.descending);
   const lsm::ScanSpec spec{selection.ends(),
                            lsm::consecutive(SavedColumn::kFirstOfRow),
                            {between<int32_t>(SavedColumn::kPage, expr::kInteger, 0, 0),
-                            between<int64_t>(SavedColumn::kNumber, expr::kBigint, least_number, INT64_MAX)}};
+                            between<int64_t>(SavedColumn::kNumber, expr::kBigint, 0, INT64_MAX)}};
   for (const std::unique_ptr<lsm::Cursor>& cursor : view.records.scan(spec)) {
     while (cursor->extent().overlaps(selection.ends())) {
       const std::optional<Batch> batch = cursor->next();
@@ -160,11 +156,11 @@ ReadSavedRows::Answer select(const partition::Snapshot& view, const ReadSavedRow
 }
 
 template <class Request>
-Task<typename Request::Reply> answer_as_leader(const Context& context, Request request) {
+Task<typename Request::Reply> answer_as_leader(const Context& context, Request request, uint32_t fence = 0) {
   const partition::TablePtr table = catalog::find(context.catalog.state()->tables, request.table);
   if (!table) co_return {};
   partition::Views views =
-      co_await context.partitions.read(table->id, {request.partition}, {.confirmed = true});
+      co_await context.partitions.read(table->id, {request.partition}, {.confirmed = true, .fence = fence});
   if (views.served.empty()) co_return {.ask_instead = views.redirected.front().leader};
   try {
     co_return {co_await offload(context.runtime, Priority::kScan,
@@ -183,7 +179,7 @@ Task<typename Request::Reply> answer_as_leader(const Context& context, Request r
 int64_t weight_of(const HeadRecord& record) { return record.weight + kBytesPerWindow; }
 
 Task<ReadHeads::Reply> answer_saved(const Context& context, ReadHeads request) {
-  return answer_as_leader(context, request);
+  return answer_as_leader(context, request, request.fence);
 }
 
 Task<ReadSavedRows::Reply> answer_saved(const Context& context, ReadSavedRows request) {

@@ -26,8 +26,8 @@ struct ReadHeads {
   partition::PartitionId partition = 0;
   TimeRange ends;
   bool descending = false;
-  Duration span = 1us;         // It goes no further than this from the first window that there may be.
-  bool with_headless = false;  // Also names the windows that have only rows so far.
+  Duration span = 1us;  // It goes no further than this from the first window that there may be.
+  uint32_t fence = 0;   // As in partition::ReadLevel.
 };
 
 // The records of some runs that one partition has.

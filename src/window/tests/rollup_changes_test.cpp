@@ -233,6 +233,19 @@ TEST_P(DelayedHead, DoesNotReviveAnEmptiedWindow) {
   expect_right(view);
 }
 
+TEST_P(DelayedHead, DoesNotReviveAFailedWindow) {
+  form(3, GetParam(), {.allowed_lateness = std::nullopt});
+  write(std::vector<Record>{{.meter = 100, .time = kHour + 1s, .load = 5},
+                            {.meter = GetParam(), .time = kHour + 11s, .load = 0}},
+        kHour + 1h);
+  const ModelView::Term divides{
+      expr::call(">", {expr::call("/", {expr::number("100"), col("load")}), expr::number("0")}),
+      [](const Record& /*record*/, TimeRange /*window*/) { return true; }};
+  const TestView& view = create_rollup({.window = {10s, 10s}, .terms = {divides}, .keys = {"meter"}});
+  delete_behind_saver();
+  expect_right(view);
+}
+
 TEST_P(DelayedHead, DoesNotReviveADeletedGroup) {
   form_with_meters(4);
   const TestView& view = create_rollup({.window = {10s, 10s}, .keys = {"meter"}});
