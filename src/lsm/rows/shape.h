@@ -33,6 +33,8 @@ struct Shape {
   // The event time: a timestamp that is never NULL.
   uint32_t time = 0;
   SameRecord same_record;  // If it is empty, they never are.
+  // The times say nothing of when rows come. So no period gets a slice, and components are merged by size.
+  bool ignores_time = false;
 
   // The columns that components are sorted by: the rest of the key, then time.
   std::vector<uint32_t> order() const {

@@ -11,6 +11,7 @@
 #include "base/memory.h"
 #include "column/column.h"
 #include "partition/table/changes.h"
+#include "partition/table/dimension.h"
 
 namespace millrace::partition {
 
@@ -28,6 +29,15 @@ struct LoggedChanges {
   std::vector<Change> changes;    // Of all its rows, for PartitionState::changes. The log does not keep them.
   Bytes removed;                  // As `rows`: those that it replaced or deleted.
   std::vector<TimeRange> removed_times;
+
+  // The dimension that has changed, or zero if records have. `rows` and `removed` are then the same records.
+  TableId dimension = 0;
+  // With that: covers the times of all the records, sealed or open, that now join other rows.
+  std::vector<TimeRange> rejoined;
+  // Snapshot::dimensions after the entry, for `rows`, and before it, for `removed`. Each replica fills them
+  // in.
+  Dimensions dimensions;
+  Dimensions removed_dimensions;
 };
 
 struct ChangedRows {

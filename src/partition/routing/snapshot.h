@@ -52,6 +52,8 @@ struct PartitionState {
   // A restore gave it its rows with the first entry at or after this position. Zero if none did.
   lsm::Position restored_at = 0;
   uint32_t fence = 0;  // Writes with a lower fencing token are refused.
+  std::vector<AttachedDimension> colocated;
+  RejoinHistory rejoined;  // Derived, like `changes`.
 
   bool has_pending() const { return changes.earliest_after(restated) < kEndOfTime; }
   // As `cutoff`, for the rows set aside, by their aside_at.
@@ -77,12 +79,19 @@ struct ReadLevel {
 
 // Immutable, and usable on any thread.
 struct Snapshot {
+  // The position of the last change of a dimension that may have touched records which were stored by then
+  // and lie in `times`, or zero. The same on every replica.
+  uint64_t last_dimension_change(TimeRange times) const { return header.rejoined.last_within(times); }
+
   PartitionId partition;
   uint64_t position;  // The last log entry that it holds.
   PartitionState header;
   lsm::Snapshot records;
   lsm::Snapshot aside;  // Read it with AsideReader (partition/replica/aside.h).
   ChangeLog::Reader change_log;
+  // Those that views join. Each of their changes that touches a record is in the change log.
+  Dimensions dimensions;
+  Dimensions colocated;  // All that are colocated, joined or not, for queries that keep no panes.
   // The last term in which its group gave replicas up. Only Host::read() gives it.
   consensus::Term last_loss = 0;
   Leading

@@ -85,6 +85,7 @@ std::vector<PartitionId> TableDef::partition_ids() const {
 }
 
 std::vector<PartitionId> TableDef::group_ids() const {
+  if (colocate_with != 0) return {};
   std::vector<PartitionId> ids = partition_ids();
   ids.push_back(kClock);
   for (uint32_t index = 0; index < shards.size(); ++index) ids.push_back(shard_group(index));

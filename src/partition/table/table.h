@@ -126,6 +126,11 @@ struct TableDef {
   // restates all time.
   uint32_t meaning = 0;
   bool is_restoring = false;  // Only the restore may read or write it, since it may lack records.
+  // Makes it a dimension (see dimension.h). It is then event_time too, and the last column of `key`.
+  std::optional<uint32_t> valid_from;
+  // The table whose partitions hold this dimension's rows, or zero. It then has no groups and no clock of its
+  // own: `partitions` and `relocations` are copies of that table's.
+  TableId colocate_with = 0;
 
   // Throws while it is being restored.
   void check_is_whole() const;
@@ -136,7 +141,7 @@ struct TableDef {
     return partition == kClock ? clock : partitions[partition];
   }
   std::vector<PartitionId> partition_ids() const;
-  // Those, and the clock's and the shards'.
+  // Those, and the clock's and the shards'. None if it is colocated.
   std::vector<PartitionId> group_ids() const;
   // The nodes that are, or are still, replicas of a partition.
   Replicas holders(PartitionId partition) const;
