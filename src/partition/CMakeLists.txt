@@ -1,3 +1,5 @@
 find_package(simdjson REQUIRED)
-millrace_layer(partition USES millrace_consensus millrace_format millrace_lsm simdjson::simdjson TEST_USES millrace_sim_runtime
+# Only nodes join dimensions, so the installed client library does without `expr`.
+millrace_layer(partition USES millrace_consensus $<BUILD_INTERFACE:millrace_expr> millrace_format millrace_lsm
+               simdjson::simdjson TEST_USES millrace_sim_runtime
                ORDER table routing admission clock replica host)

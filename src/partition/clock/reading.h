@@ -39,8 +39,10 @@ struct ViewDemands {
   WindowEnds window_ends;
   TableId saves_windows_of = 0;  // If the table is a roll-up's, the one that has the records.
   std::vector<ShortenedView> shortened;
-  std::optional<TableOptions> options;  // For a clock's leader whose own catalog is older.
-  uint32_t meaning = 0;                 // TableDef's.
+  std::optional<TableOptions> options;    // For a clock's leader whose own catalog is older.
+  uint32_t meaning = 0;                   // TableDef's.
+  std::vector<TableId> small_dimensions;  // Those that its views join.
+  uint32_t ids_drawn = 0;                 // By the catalog. Unlike its version, that never goes back.
 };
 
 // The committed state of a table's time. Nothing in it moves back, unless a loss is accepted.

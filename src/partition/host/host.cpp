@@ -36,6 +36,7 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
           [this](TableId table) { return finals_are_late_ && finals_are_late_(table); }),
       group_commit_(router.runtime()),
       change_logs_(std::make_shared<ChangeLogPool>(router.runtime().memory())),
+      dimension_copies_(std::make_unique<DimensionCopies>(router)),
       poll_(router.rpc()),
       totals_(router.runtime().metrics()),
       orphan_cleaner_(groups) {
@@ -73,6 +74,12 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
         const std::shared_ptr<HostedTable> table = find(request.table);
         co_return co_await table->find(std::move(request));
       }));
+  handlers_.push_back(rpc.serve<FetchDimension>(
+      [this](Caller /*caller*/, FetchDimension request) -> Task<FetchDimension::Reply> {
+        Views views = co_await read(request.table, {0}, {.confirmed = true});
+        if (views.served.empty()) co_return FetchDimension::Reply{std::move(views.redirected)};
+        co_return co_await dimension_copies_->serve(request, std::move(views.served.front()));
+      }));
   handlers_.push_back(rpc.listen<WakeFollower>([this](const Address& /*from*/, WakeFollower notice) {
     if (const auto found = tables_.find(notice.table); found != tables_.end()) found->second->clock()->wake();
   }));
@@ -109,13 +116,25 @@ void Host::update(TablePtr table) {
   std::shared_ptr<HostedTable>& hosted = tables_[table->id];
   if (hosted && hosted->table() == table) return;
   if (!hosted)
-    hosted = std::make_shared<HostedTable>(router_, groups_, scheduler_, transport_, admission_queue_,
-                                           group_commit_, change_logs_, poll_, totals_, table);
+    hosted =
+        std::make_shared<HostedTable>(router_, groups_, scheduler_, transport_, admission_queue_,
+                                      group_commit_, change_logs_, *dimension_copies_, poll_, totals_, table);
   hosted->update(table);
   orphan_cleaner_.sweep(table->id);
 }
 
-void Host::follow_views(TableId table, ViewDemands views) { find(table)->follow_views(std::move(views)); }
+void Host::follow_views(TableId table, ViewDemands views) {
+  const bool joins_others = views.small_dimensions != find(table)->views().small_dimensions;
+  find(table)->follow_views(std::move(views));
+  if (joins_others) forget_spare_dimensions();
+}
+
+void Host::forget_spare_dimensions() {
+  std::set<TableId> joined;
+  for (const auto& [id, hosted] : tables_)
+    joined.insert(hosted->views().small_dimensions.begin(), hosted->views().small_dimensions.end());
+  dimension_copies_->forget_unless([&](TableId dimension) { return joined.contains(dimension); });
+}
 
 void Host::drop(const std::set<TableId>& tables) {
   if (tables.empty()) return;
@@ -130,6 +149,7 @@ void Host::drop(const std::set<TableId>& tables) {
   }
   groups_.forget_if([&](consensus::GroupId id) { return tables.contains(id.table); });
   for (const TableId table : tables) orphan_cleaner_.sweep(table);
+  forget_spare_dimensions();
 }
 
 void Host::drop_strays() {

@@ -27,6 +27,7 @@ struct ReplicaStatus {
   uint64_t merge_backlog_bytes = 0;
 };
 
+class DimensionCopies;
 class HostedTable;
 class ShardGroup;
 
@@ -78,6 +79,7 @@ class Host {
  private:
   Task<WriteRows::Reply> write(Caller caller, WriteRows request);
   ReadHeaders::Reply headers(const ReadHeaders& request) const;
+  void forget_spare_dimensions();
   template <class Request>
   void serve_clock();
 
@@ -89,6 +91,7 @@ class Host {
   AdmissionQueue admission_queue_;
   GroupCommit group_commit_;
   std::shared_ptr<ChangeLogPool> change_logs_;
+  std::unique_ptr<DimensionCopies> dimension_copies_;
   ClockPoll poll_;
   OutcomeTotals totals_;
   OrphanCleaner orphan_cleaner_;

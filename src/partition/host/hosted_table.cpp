@@ -5,6 +5,7 @@
 
 #include "partition/clock/client.h"
 #include "partition/table/placement.h"
+#include "partition/table/small_dimension.h"
 
 namespace millrace::partition {
 namespace {
@@ -30,13 +31,17 @@ size_t bytes_of(const WriteRows& request) {
 HostedTable::HostedTable(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler,
                          lsm::ComponentTransport& transport, AdmissionQueue& admission_queue,
                          GroupCommit& group_commit, std::shared_ptr<ChangeLogPool> change_logs,
-                         ClockPoll& poll, OutcomeTotals& totals, TablePtr table)
+                         DimensionCopies& dimension_copies, ClockPoll& poll, OutcomeTotals& totals,
+                         TablePtr table)
     : router_(router),
       groups_(groups),
       poll_(poll),
-      context_{router.runtime(),       router,          scheduler, transport, admission_queue, group_commit,
-               std::move(change_logs), std::move(table)},
-      totals_(totals) {}
+      context_{
+          router.runtime(),       router,           scheduler,       transport, admission_queue, group_commit,
+          std::move(change_logs), dimension_copies, std::move(table)},
+      totals_(totals) {
+  context_.views = &views_;
+}
 
 const std::shared_ptr<ClockFollower>& HostedTable::clock() {
   if (!context_.clock) {
@@ -106,10 +111,45 @@ void HostedTable::follow_views(ViewDemands views) {
   // A few nodes with wrong clocks may be most of a small table's, so all tell it the time.
   if (views_.nodes > 0 && views_.nodes <= NodeReports::kFewNodes) clock();
   if (clock_replica_) clock_replica_->follow_views(views_);
+  if (views_.small_dimensions.empty()) {
+    dimension_watch_.cancel();
+  } else if (dimension_watch_.size() == 0) {
+    dimension_watch_.spawn(watch_small_dimensions());
+  }
+}
+
+// Reads do not depend on this. It has changes restated while nobody reads, and keeps the heirs' copies warm.
+Task<> HostedTable::watch_small_dimensions() {
+  for (;; co_await sleep(context_.runtime, 500ms)) {
+    if (replicas_.empty()) continue;
+    co_await context_.dimension_copies.refresh(views_.small_dimensions);
+    for (const auto& [id, replica] : replicas_) {
+      if (replica->leader() != nullptr) replica->leader()->follow_small_dimensions();
+    }
+  }
+}
+
+// It is measured only when what has been written since the last time may have filled it.
+Task<> HostedTable::check_room_in_dimension(size_t bytes) {
+  if (dimension_bytes_ >= SmallDimension::kBytesMax) {
+    const Views views = co_await read({0}, {});
+    if (views.served.empty()) co_return;
+    auto measure = [table = table(), records = views.served.front().records] {
+      return read_dimension(*table, records).memory_bytes();
+    };
+    dimension_bytes_ = co_await offload(context_.runtime, Priority::kIntake, std::move(measure));
+  }
+  if (dimension_bytes_ >= SmallDimension::kBytesMax) {
+    throw Error(sqlstate::kLimitExceeded,
+                "dimension \"{}\" has reached {} MiB; a large one needs colocate_with", table()->name,
+                SmallDimension::kBytesMax >> 20);
+  }
+  dimension_bytes_ += bytes;
 }
 
 void HostedTable::destroy(lsm::TrashBatch& trash) {
   tasks_.cancel();
+  dimension_watch_.cancel();
   for (const auto& [id, replica] : std::exchange(replicas_, {})) replica->destroy(trash);
   if (clock_replica_) std::exchange(clock_replica_, nullptr)->destroy(trash);
   for (const std::shared_ptr<ShardGroup>& group : std::exchange(shard_groups_, {})) {
@@ -244,6 +284,8 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
   context_.group_commit.hear(sender, rows);
   const std::vector<PartitionId> partitions = request.partitions;
   const bool is_edit = request.replacements.has_value();
+  if (is_small_dimension(*table()) && !(is_edit && request.replacements->columns.empty()))
+    co_await check_room_in_dimension(bytes_of(request) + rows * lsm::slot_bytes(types_of(table()->schema)));
   // One that has come to the wrong node is told so at once.
   const bool leads_any = std::ranges::any_of(partitions, std::bind_front(&HostedTable::leader_of, this));
   AdmissionQueue::Place place = leads_any ? co_await await_turn(request, sender, rows) : nullptr;
@@ -346,6 +388,9 @@ Task<FindRecords::Reply> HostedTable::find(FindRecords request) {
 Task<Views> HostedTable::read(std::vector<PartitionId> partitions, ReadLevel level) {
   note_use();
   Views views;
+  if (level.joins && !views_.small_dimensions.empty() &&
+      !co_await context_.dimension_copies.refresh(views_.small_dimensions))
+    co_return Views{.redirected = redirects(std::move(partitions))};
   const Instant deadline = context_.runtime.now() + kReadWaitMax;
   const auto read_one = [&](PartitionId partition) -> Task<> {
     std::optional<Snapshot> view;

@@ -18,11 +18,12 @@ class HostedTable {
 
   HostedTable(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler,
               lsm::ComponentTransport& transport, AdmissionQueue& admission_queue, GroupCommit& group_commit,
-              std::shared_ptr<ChangeLogPool> change_logs, ClockPoll& poll, OutcomeTotals& totals,
-              TablePtr table);
+              std::shared_ptr<ChangeLogPool> change_logs, DimensionCopies& dimension_copies, ClockPoll& poll,
+              OutcomeTotals& totals, TablePtr table);
   ~HostedTable();
 
   const TablePtr& table() const { return context_.table; }
+  const ViewDemands& views() const { return views_; }
   const Replicas& replicas() const { return replicas_; }
   // Null unless this node has a replica of the clock.
   const std::shared_ptr<ClockReplica>& clock_replica() const { return clock_replica_; }
@@ -61,6 +62,8 @@ class HostedTable {
   bool may_rest() const;
   void set_resting(bool rests);
   Task<> follow_clock();
+  Task<> watch_small_dimensions();
+  Task<> check_room_in_dimension(size_t bytes);
 
   Router& router_;
   consensus::Host& groups_;
@@ -74,7 +77,9 @@ class HostedTable {
   std::pair<Instant, Timestamp> kept_from_{{}, kEndOfTime};  // With when that was asked for.
   bool has_been_updated_ = false;
   bool rests_ = false;
+  size_t dimension_bytes_ = SIZE_MAX;  // If it is a small dimension: about what it has, or more.
   TaskScope tasks_;
+  TaskScope dimension_watch_;
 };
 
 }  // namespace millrace::partition

@@ -25,6 +25,7 @@ PartitionState transplanted(PartitionState saved, const PartitionState& present)
   saved.change_count = present.change_count;
   saved.last_loss = present.last_loss;
   saved.led_in = present.led_in;
+  for (DimensionVersion& version : saved.small_dimensions) version = {.digest = version.digest};
   return saved;
 }
 

@@ -153,9 +153,23 @@ Timestamp Leader::unchanged_before() const {
   return before;
 }
 
+std::optional<consensus::LogIndex> Leader::follow_small_dimensions() {
+  const consensus::LogIndex next = group_.next_index();
+  if (!small_dimensions_.follow(context_.dimension_copies, context_.views->small_dimensions,
+                                context_.views->ids_drawn, header_.small_dimensions, next))
+    return std::nullopt;
+  if (small_dimensions_.logged_at() == next) amend([](PartitionState& /*changed already*/) {});
+  return small_dimensions_.logged_at();
+}
+
+// Every row of a small dimension is a change, since its copies are told apart by their count of those.
+LateRows Leader::start_late_rows() const {
+  return LateRows(is_small_dimension(*context_.table) ? kEndOfTime : header_.seal);
+}
+
 // Returns Entry::changes.
 Bytes Leader::note_changes(const LateRows& late) {
-  if (late.empty() && !doubted_) return {};
+  if (late.empty() && !doubted_ && !small_dimensions_.has_differences()) return {};
   header_changed_ = true;
   const bool has_views = context_.window_size > 0s;
   const Timestamp needed_from = has_views ? header_.seal - context_.window_size - kSealingMargin : kEndOfTime;
@@ -166,6 +180,7 @@ Bytes Leader::note_changes(const LateRows& late) {
     logged.changes.push_back({.times = *doubted, .seal = doubted->end, .removes = true});
     coalesce(logged.changes, PartitionState::kChangeLimits.changes_per_entry);
   }
+  small_dimensions_.mark_differences(logged, header_.cutoff);
   return to_bytes(logged);
 }
 
@@ -183,6 +198,8 @@ void Leader::propose() {
   const bool can_take =
       !in_gap && context_.scheduler.has_room() && group_.has_room() && !group_.is_alone() && time.is_known();
 
+  // In an entry of their own, so that views which do not join can skip it.
+  if (small_dimensions_.has_differences() && !group_.is_exhausted()) propose_rows({}, time);
   if (!group_.is_exhausted()) propose_rows(can_take ? take_waiting() : std::vector<Part>(), time);
   if (can_take && !corrections_.empty() && !group_.is_exhausted()) propose_corrections(time);
 
@@ -202,7 +219,7 @@ void Leader::propose_rows(std::vector<Part> parts, ClusterTime time) {
   Proposal proposal{group_.next_index()};
   const Bytes records = admit(proposal.index, parts, limits);
   std::optional<AsideWriter> aside;
-  LateRows late(header_.seal);
+  LateRows late = start_late_rows();
   proposal.pending_outcome_sets.reserve(parts.size());
   for (Part& part : parts) {
     search_later(part.take_unknown());
@@ -229,7 +246,7 @@ void Leader::propose_corrections(ClusterTime time) {
     proposal.pending_outcome_sets.emplace_back(std::move(part));
   }
   if (!aside.empty()) proposal.entry.aside = to_bytes(aside.finish());
-  LateRows late(header_.seal);
+  LateRows late = start_late_rows();
   late.add(corrections.added, corrections.removed, context_.table->event_time);
   log_entry(std::move(proposal), records, late);
 }
@@ -316,6 +333,7 @@ void Leader::commit(consensus::LogIndex index) {
   Proposal proposal = std::move(proposals_.front());
   proposals_.pop_front();
   store_.commit(index, proposal.entry, context_.runtime.now());
+  small_dimensions_.forget_before(index);
   for (PendingOutcomes& pending_outcomes : proposal.pending_outcome_sets) pending_outcomes.keep();
 }
 

@@ -8,6 +8,7 @@
 #include "partition/admission/group_commit.h"
 #include "partition/clock/log_recorder.h"
 #include "partition/replica/corrections.h"
+#include "partition/replica/dimension_versions.h"
 #include "partition/replica/late_rows.h"
 #include "partition/replica/store.h"
 #include "partition/replica/write.h"
@@ -23,6 +24,7 @@ struct TableContext {
   AdmissionQueue& admission_queue;
   GroupCommit& group_commit;
   std::shared_ptr<ChangeLogPool> change_logs;
+  DimensionCopies& dimension_copies;
   TablePtr table;
   std::shared_ptr<ClockFollower> clock;
   std::optional<LogRecorder> log_recorder;  // With `clock`.
@@ -31,6 +33,7 @@ struct TableContext {
   Duration window_size{};  // This and the next two are as in ViewDemands.
   WindowEnds window_ends;
   TableId saves_windows_of = 0;
+  const ViewDemands* views = nullptr;
 };
 
 // Destroying it answers every waiting row as unacknowledged, and takes back the rows that it staged.
@@ -44,6 +47,10 @@ class Leader {
   void follow_clock();
   // Logs the table's epoch and retention, if they have changed.
   void follow_table();
+  // Logs the latest copies of the small dimensions that views join. Returns the entry that must then be
+  // committed, or nothing if this node is behind.
+  std::optional<consensus::LogIndex> follow_small_dimensions();
+  const DimensionVersions& small_dimensions() const { return small_dimensions_; }
   // After an election that may have lost entries, windows through the clock's seal may have counted rows
   // that are gone. So the leader logs no seal until it is told that one, and then marks the time as changed.
   bool is_in_doubt() const { return header_.led_in != group_.term(); }
@@ -74,6 +81,7 @@ class Leader {
   void propose_corrections(ClusterTime time);
   AsideWriter start_aside(ClusterTime time);
   void log_entry(Proposal proposal, const Bytes& records, const LateRows& late);
+  LateRows start_late_rows() const;
   Bytes note_changes(const LateRows& late);
   std::vector<Part> take_waiting();
   Bytes admit(consensus::LogIndex index, std::span<const Part> parts, const Limits& limits);
@@ -90,6 +98,7 @@ class Leader {
   PartitionState header_;  // As of the next entry, and as that has it: without its changes.
   bool header_changed_ = false;
   std::optional<TimeRange> doubted_;  // The next entry marks it.
+  DimensionVersions small_dimensions_{context_.runtime.now()};
 
   std::vector<Part> waiting_;
   std::vector<Part> unsearched_;

@@ -137,12 +137,16 @@ Task<std::optional<Snapshot>> Replica::read(ReadLevel level, Instant deadline) {
   if (level.confirmed && (!leader_ || !co_await group_->read_index())) co_return std::nullopt;
   if (leader_ && store_.header().fence < level.fence)
     leader_->amend([&](PartitionState& header) { header.fence = std::max(header.fence, level.fence); });
-  while (leader_ && !store_.damaged()) {
+  const consensus::Term term = leading_.term;
+  const std::optional<consensus::LogIndex> joined_at =
+      leader_ && level.joins ? leader_->follow_small_dimensions() : 0;
+  while (leader_ && !store_.damaged() && joined_at && (!level.joins || leading_.term == term)) {
     const PartitionState& header = store_.header();
     if (header.seal >= level.sealed_through && header.restated >= level.restated &&
         header.fence >= level.fence && header.epoch >= level.epoch &&
-        header.retention_epoch >= level.retention_epoch) {
+        header.retention_epoch >= level.retention_epoch && leading_.last_command >= *joined_at) {
       Snapshot view = store_.view(partition_);
+      leader_->small_dimensions().add_to(view);
       view.last_loss = leading_.last_loss;
       view.through_last_change = leading_;
       view.through_last_change.last_command = last_change_;

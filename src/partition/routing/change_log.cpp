@@ -31,12 +31,23 @@ std::optional<ChangedRows> ChangeLog::Reader::after(uint64_t count, TimeRange wa
   if (entries.empty() || entries.front().changes.count > count + 1 || entries.back().changes.count < through_)
     return std::nullopt;
 
+  std::map<Dimensions, Dimensions> widened;  // So that equal ones stay equal.
+  const auto joined = [&](LoggedChanges changes) {
+    if (joined_.empty()) return changes;
+    for (Dimensions* dimensions : {&changes.dimensions, &changes.removed_dimensions}) {
+      const auto [known, is_new] = widened.try_emplace(*dimensions, *dimensions);
+      for (size_t i = 0; is_new && i < joined_.size(); ++i)
+        known->second = known->second.with(joined_[i].first, joined_[i].second);
+      *dimensions = known->second;
+    }
+    return changes;
+  };
   ChangedRows found;
   for (uint64_t next = count + 1; next <= through_; ++next) {
     const LoggedChanges& changes = entries[next - entries.front().changes.count].changes;
-    if (!changes.rows.empty() && changes.extent.overlaps(wanted)) found.logged.push_back(changes);
+    if (!changes.rows.empty() && changes.extent.overlaps(wanted)) found.logged.push_back(joined(changes));
     if (std::ranges::any_of(changes.removed_times, [&](TimeRange times) { return times.overlaps(wanted); }))
-      found.removing.push_back(changes);
+      found.removing.push_back(joined(changes));
     for (const TimeRange times : changes.marked) {
       if (times.overlaps(wanted)) found.marked.push_back(times);
     }

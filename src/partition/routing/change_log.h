@@ -71,12 +71,16 @@ class ChangeLog {
     std::optional<ChangedRows> after(uint64_t count, TimeRange wanted = {}) const;
     // The count when that restatement was logged, given that a change has come since. Nothing likewise.
     std::optional<uint64_t> count_at(uint32_t restatement) const;
+    // Has all rows join this state of a small dimension. Wherever an earlier one differed, the time is
+    // marked.
+    void join(TableId dimension, DimensionPtr state) { joined_.emplace_back(dimension, std::move(state)); }
 
    private:
     friend class ChangeLog;
 
     std::shared_ptr<Shared> shared_;
     uint64_t through_ = 0;
+    std::vector<std::pair<TableId, DimensionPtr>> joined_;
   };
 
   explicit ChangeLog(std::shared_ptr<ChangeLogPool> pool) : pool_(std::move(pool)) {}

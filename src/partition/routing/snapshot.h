@@ -53,6 +53,7 @@ struct PartitionState {
   lsm::Position restored_at = 0;
   uint32_t fence = 0;  // Writes with a lower fencing token are refused.
   std::vector<AttachedDimension> colocated;
+  std::vector<DimensionVersion> small_dimensions;
   RejoinHistory rejoined;  // Derived, like `changes`.
 
   bool has_pending() const { return changes.earliest_after(restated) < kEndOfTime; }
@@ -75,6 +76,8 @@ struct ReadLevel {
   // Has the partition log this fence, so that the view holds every write with a lower token that it ever
   // will.
   uint32_t fence = 0;
+  // Waits until it has logged every change of its views' small dimensions that was acknowledged before.
+  bool joins = false;
 };
 
 // Immutable, and usable on any thread.

@@ -92,6 +92,23 @@ struct AttachedDimension {
   bool operator==(const AttachedDimension&) const = default;
 };
 
+inline bool is_small_dimension(const TableDef& table) { return table.valid_from && table.colocate_with == 0; }
+
+// Which state of a small dimension a partition's records join.
+struct DimensionVersion {
+  // A restore gives dimensions new ids, so it keeps only the digest.
+  bool is_restored() const { return dimension == 0; }
+
+  TableId dimension = 0;
+  uint64_t digest = 0;  // Of its rows.
+  // These two are as in the dimension's own partition, and say where to look for what has changed since.
+  uint32_t restated = 0;
+  consensus::Term last_loss = 0;
+  uint32_t ids_drawn = 0;  // A leader whose catalog has drawn fewer may not know of a view that joins it.
+
+  bool operator==(const DimensionVersion&) const = default;
+};
+
 // What a node's catalog says of the dimensions that are colocated with one table.
 struct ColocatedDimensions {
   Epoch epoch = 0;  // That table's.

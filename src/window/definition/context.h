@@ -3,12 +3,12 @@
 
 #include <set>
 
+#include "base/shared_calls.h"
 #include "base/spill_space.h"
 #include "partition/clock/client.h"
 #include "partition/host/host.h"
 #include "window/definition/compiled_views.h"
 #include "window/definition/costs.h"
-#include "window/definition/shared_calls.h"
 #include "window/definition/slow_work.h"
 
 namespace millrace::window {

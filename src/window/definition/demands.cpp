@@ -1,6 +1,7 @@
 #include "window/definition/demands.h"
 
 #include "partition/clock/client.h"
+#include "partition/table/dimension.h"
 #include "window/definition/plan.h"
 
 namespace millrace::window {
@@ -105,6 +106,11 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
   for (const auto& [name, table] : state.tables) {
     demands[table->id].options = table->options;
     demands[table->id].meaning = table->meaning;
+    demands[table->id].ids_drawn = state.next_id;
+    for (const partition::TableId id : state.views.dimensions_of(table->id)) {
+      if (partition::is_small_dimension(*catalog::find(state.tables, id)))
+        demands[table->id].small_dimensions.push_back(id);
+    }
   }
   for (auto& [table, views] : demands) views.nodes = state.nodes.size() - lost;
   return demands;

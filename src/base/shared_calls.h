@@ -5,7 +5,7 @@
 
 #include "base/async.h"
 
-namespace millrace::window {
+namespace millrace {
 
 // A caller that finds a call under way for its key waits for the next, with all others who do.
 template <class Key, class T>
@@ -45,4 +45,4 @@ class SharedCalls {
   TaskScope tasks_;
 };
 
-}  // namespace millrace::window
+}  // namespace millrace

@@ -1,0 +1,48 @@
+// The versions of small dimensions that a partition's leader has logged.
+//
+// A partition takes a new version in the entry that marks the times at which it differs from the old one. So
+// a pane that outlives that entry is the same under both.
+#pragma once
+
+#include <deque>
+
+#include "partition/replica/dimension_copies.h"
+
+namespace millrace::partition {
+
+class DimensionVersions {
+ public:
+  // A copy from before `leads_since` may be older than one that the last leader logged.
+  explicit DimensionVersions(Instant leads_since) : leads_since_(leads_since) {}
+
+  // Makes `versions`, which the entry at `next` or the first after it will log, name the latest copies of the
+  // dimensions that views join by this node's catalog. False, and nothing changes, if this node's
+  // copies or catalog are behind.
+  bool follow(const DimensionCopies& copies, std::span<const TableId> joined, uint32_t ids_drawn,
+              std::vector<DimensionVersion>& versions, consensus::LogIndex next);
+  // The versions are logged once this is committed.
+  consensus::LogIndex logged_at() const { return taken_.empty() ? 0 : taken_.back().from; }
+  // Whether the next entry must have changes, and adds them to those.
+  bool has_differences() const { return !differences_.empty(); }
+  void mark_differences(LoggedChanges& logged, Timestamp cutoff);
+
+  // Gives a snapshot the versions that are logged in it.
+  void add_to(Snapshot& snapshot) const;
+  void forget_before(consensus::LogIndex committed);
+
+ private:
+  struct Taken {
+    consensus::LogIndex from = 0;
+    std::map<TableId, std::shared_ptr<const SmallDimension>> states;
+  };
+
+  std::vector<TimeRange> changed_times(TableId dimension, const DimensionCopies::Copy& copy,
+                                       std::span<const DimensionVersion> logged) const;
+
+  Instant leads_since_;
+  std::deque<Taken> taken_;  // Oldest first.
+  std::vector<Change> differences_;
+  std::set<TableId> differing_;
+};
+
+}  // namespace millrace::partition

@@ -1,0 +1,153 @@
+#include "partition/table/small_dimension.h"
+
+#include "column/builder.h"
+#include "column/kernels.h"
+#include "lsm/rows/keys.h"
+#include "partition/table/changes.h"
+
+namespace millrace::partition {
+namespace {
+
+constexpr uint32_t kNone = expr::GroupTable::kNoGroup;
+
+// The last row is all NULL, and stands for none.
+Batch sorted_and_padded(const Batch& rows, std::span<const uint32_t> key) {
+  std::vector<SortKey> order;
+  order.reserve(key.size());
+  for (const uint32_t column : key) order.push_back({column});
+  Batch nulls{.rows = 1};
+  for (const Column& column : rows.columns) nulls.columns.push_back(Column::all_null(column.type, 1));
+  BatchBuilder all(types_of(rows));
+  all.append(rows.take(sorted_rows(rows, order)));
+  all.append(nulls);
+  return all.view();
+}
+
+Batch series_of(const Batch& rows, std::span<const uint32_t> key) {
+  return lsm::project(rows, key.first(key.size() - 1));
+}
+
+// Either may have columns that the other lacks.
+bool identical_rows(const Batch& a, size_t a_row, const Batch& b, size_t b_row) {
+  if (a.columns.size() < b.columns.size()) return identical_rows(b, b_row, a, a_row);
+  for (size_t i = 0; i < a.columns.size(); ++i) {
+    const bool is_same = i < b.columns.size() ? identical_values(a.columns[i], a_row, b.columns[i], b_row)
+                                              : a.columns[i].is_null(a_row);
+    if (!is_same) return false;
+  }
+  return true;
+}
+
+// Walks through one series in order of time.
+struct Timeline {
+  int64_t next_change() const { return next < end ? valid_from[next] : INT64_MAX; }
+  void advance_to(int64_t time) {
+    if (next < end && valid_from[next] == time) in_force = next++;
+  }
+
+  std::span<const int64_t> valid_from;
+  uint32_t in_force;
+  uint32_t next = 0;
+  uint32_t end = 0;
+};
+
+}  // namespace
+
+SmallDimension::SmallDimension(const TableDef& table, const Batch& rows)
+    : valid_from_(table.key.back()),
+      rows_(sorted_and_padded(rows, table.key)),
+      series_(types_of(series_of(rows, table.key))) {
+  Rows series;
+  series_.assign(series_of(rows_.slice(0, rows.rows), table.key), series);
+  for (uint32_t row = 0; row < rows.rows; ++row) {
+    if (series[row] == starts_.size()) starts_.push_back(row);
+  }
+  starts_.resize(series_.size() + 1, rows.rows);
+}
+
+Batch SmallDimension::as_of(const Batch& keys, const Column& times,
+                            std::span<const DimensionColumn> columns) const {
+  const uint32_t no_row = starts_.back();
+  Rows found(keys.rows, kNone);
+  if (no_row > 0) series_.find(keys, found);
+  const int64_t* const since = valid_from().data();
+  const std::span<const int64_t> at = times.as<int64_t>();
+  for (size_t row = 0; row < keys.rows; ++row) {
+    const uint32_t series = std::exchange(found[row], no_row);
+    if (series == kNone || times.is_null(row)) continue;
+    const int64_t* const first = since + starts_[series];
+    const int64_t* next = since + starts_[series + 1];
+    if (next[-1] > at[row]) next = std::upper_bound(first, next, at[row]);
+    if (next > first) found[row] = next - since - 1;
+  }
+  Batch joined{.rows = keys.rows};
+  for (const auto& [number, type] : columns) {
+    Column column =
+        number < rows_.columns.size() ? rows_.columns[number].take(found) : Column::all_null(type, keys.rows);
+    if (!column.nulls.view().contains('\1')) column.nulls = {};
+    joined.columns.push_back(std::move(column));
+  }
+  return joined;
+}
+
+std::vector<TimeRange> SmallDimension::differences(const SmallDimension& other, size_t count_max) const {
+  std::vector<Change> changes;
+  const auto timeline = [](const SmallDimension& of, uint32_t series) {
+    return series == kNone
+               ? Timeline{of.valid_from(), of.starts_.back()}
+               : Timeline{of.valid_from(), of.starts_.back(), of.starts_[series], of.starts_[series + 1]};
+  };
+  const auto compare = [&](uint32_t own_series, uint32_t other_series) {
+    Timeline ours = timeline(*this, own_series);
+    Timeline theirs = timeline(other, other_series);
+    const auto next_change = [&] { return std::min(ours.next_change(), theirs.next_change()); };
+    while (ours.next < ours.end || theirs.next < theirs.end) {
+      const int64_t begin = next_change();
+      ours.advance_to(begin);
+      theirs.advance_to(begin);
+      const TimeRange times{std::max(timestamp(begin), kBeginningOfTime),
+                            std::min(timestamp(next_change()), kEndOfTime)};
+      if (!lsm::is_empty(times) && !identical_rows(rows_, ours.in_force, other.rows_, theirs.in_force))
+        changes.push_back({times});
+    }
+  };
+
+  Rows counterparts(series_.size(), kNone);
+  if (other.starts_.back() > 0) other.series_.find(series_.keys(), counterparts);
+  std::vector<bool> is_compared(other.series_.size());
+  for (uint32_t series = 0; series < series_.size(); ++series) {
+    compare(series, counterparts[series]);
+    if (counterparts[series] != kNone) is_compared[counterparts[series]] = true;
+  }
+  for (uint32_t series = 0; series < is_compared.size(); ++series) {
+    if (!is_compared[series]) compare(kNone, series);
+  }
+
+  coalesce(changes, count_max);
+  std::vector<TimeRange> times;
+  times.reserve(changes.size());
+  for (const Change& change : changes) times.push_back(change.times);
+  return times;
+}
+
+uint64_t SmallDimension::digest() const {
+  uint64_t digest = 0;
+  for (uint64_t number = 0; const Column& column : rows_.columns) {
+    ++number;
+    const size_t width = column.type.width();
+    for (uint64_t row = 0; row < rows_.rows; ++row) {
+      if (column.is_null(row)) continue;
+      digest +=
+          checksum(column.type.layout() == Layout::kString ? column.string(row)
+                                                           : column.values.view().substr(row * width, width),
+                   checksum("cell", number << 32 | row));
+    }
+  }
+  return digest;
+}
+
+size_t SmallDimension::memory_bytes() const {
+  return rows_.memory_bytes() + series_.memory_bytes() + starts_.size() * sizeof(uint32_t);
+}
+
+}  // namespace millrace::partition
