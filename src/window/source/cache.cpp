@@ -109,7 +109,9 @@ void PaneCache::rest_unwanted(const PullTerms& terms) {
 Task<PaneCache::Reading> PaneCache::read(const PullPanes& request, PullPanes::Reply& reply) const {
   const PullTerms& terms = request.terms;
   const Instant asked_at = context_.runtime.now();
-  partition::Views views = co_await context_.partitions.read(terms.table, request.partitions, terms.level);
+  partition::ReadLevel level = terms.level;
+  level.joins = true;
+  partition::Views views = co_await context_.partitions.read(terms.table, request.partitions, level);
   reply.served = partitions_of(views.served);
   reply.redirects = std::move(views.redirected);
   for (const partition::Snapshot& view : views.served) {

@@ -116,6 +116,7 @@ Task<GatherPanes::Reply> PaneServer::answer(GatherPanes request) {
 }
 
 Task<SurveyRecords::Reply> PaneServer::answer(SurveyRecords request) const {
+  request.level.joins = true;
   partition::Views views =
       co_await context_.partitions.read(request.table, request.partitions, request.level);
   SurveyRecords::Reply reply{std::move(views.redirected)};
