@@ -11,6 +11,7 @@ constexpr double kBusy = 0.6;
 constexpr double kCalm = 0.3;
 // A move must leave its target no busier than this part of what its source was.
 constexpr double kGainMin = 0.85;
+constexpr double kHeirShare = 0.75;  // Of its load, that counts in choosing between it and the third replica.
 constexpr double kFollowerWork = 0.15;  // Of a leader's.
 // A node that leads less is busy for other reasons.
 constexpr double kWorkMin = 500e3;
@@ -48,7 +49,11 @@ std::optional<consensus::GroupId> Forecast::shed_one(const Address& from) {
     const auto busy_after = [&](const Address& to) {
       return to != from && nodes_[to].busy_per_work ? nodes_[to].busy_with(group.moving_work) : INFINITY;
     };
-    const Address& to = *std::ranges::min_element(group.replicas, {}, busy_after);
+    // The second replica has the entries in memory, and gets the group anyway if its leader gives up.
+    const Address& to = *std::ranges::min_element(group.replicas, {}, [&](const Address& node) {
+      const bool is_heir = group.replicas.size() > 1 && node == group.replicas[1];
+      return busy_after(node) * (is_heir && busy_after(node) <= target_max ? kHeirShare : 1);
+    });
     const double outcome = std::max(busy_after(to), nodes_[from].busy_with(-group.moving_work));
     if (busy_after(to) > target_max || outcome >= best_outcome) continue;
     best = {id, to};

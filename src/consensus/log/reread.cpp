@@ -34,7 +34,7 @@ bool SharedLog::lies_at(GroupId id, LogIndex index, const Place& place) const {
 }
 
 // Stops before the first place that does not hold what was written there.
-Task<std::vector<Bytes>> SharedLog::read(std::vector<Place> places) {
+Task<std::vector<Bytes>> SharedLog::read(std::vector<Place> places, Priority priority) {
   // A moved entry has its new place before the write that puts it there has ended.
   if (writing_ && releasing_) co_await written_.wait();
 
@@ -45,7 +45,7 @@ Task<std::vector<Bytes>> SharedLog::read(std::vector<Place> places) {
     if (segment == segments_.end() || segment->name.number != place.segment) break;
     reads.emplace_back(segment->file, place);
   }
-  co_return co_await offload(runtime_, Priority::kFlush, [reads = std::move(reads)] {
+  co_return co_await offload(runtime_, priority, [reads = std::move(reads)] {
     std::vector<Bytes> found;
     for (const auto& [file, place] : reads) {
       // The page cache reads ahead, but is not promised to agree with direct writes, so the disk has the last
@@ -63,7 +63,8 @@ Task<std::vector<Bytes>> SharedLog::read(std::vector<Place> places) {
 Task<SharedLog::Loaded> SharedLog::load(GroupId id, LogIndex first, LogIndex last) {
   std::vector<Place> places;
   for (LogIndex index = first; index <= last; ++index) places.push_back(groups_.at(id).place(index));
-  std::vector<Bytes> found = co_await read(places);
+  // Writes wait for a new leader's reads, and a leader whose flushes hang must still feed its successor.
+  std::vector<Bytes> found = co_await read(places, Priority::kIntake);
   runtime_.metrics()["log_entries_reread_total"] += static_cast<int64_t>(found.size());
 
   Loaded loaded;
@@ -98,7 +99,7 @@ Task<std::optional<std::pair<GroupId, LogIndex>>> SharedLog::release_oldest_segm
 
   releasing_ = true;
   std::vector<Bytes> found;
-  if (!places.empty()) found = co_await read(std::move(places));
+  if (!places.empty()) found = co_await read(std::move(places), Priority::kFlush);
   if (found.size() < moves.size()) {
     releasing_ = false;
     const Move& bad = moves[found.size()];

@@ -92,7 +92,7 @@ class SharedLog {
   Place add_entry(GroupId id, const GroupLog& log, LogIndex index, Bytes data, bool moved);
   void finish_write(const WriteJob& job);
   bool lies_at(GroupId id, LogIndex index, const Place& place) const;
-  Task<std::vector<Bytes>> read(std::vector<Place> places);
+  Task<std::vector<Bytes>> read(std::vector<Place> places, Priority priority);
 
   Runtime& runtime_;
   uint64_t segment_bytes_;

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kTick = 500ms;
 // Several times what a step of a flush takes on a node that is overloaded.
 constexpr Duration kFlushDelayMax = 5s;
+// And for no flush at all to finish a step. Writers wait for this and for a takeover, and give up after 8 s.
+constexpr Duration kStandstillMax = 2s;
 // Reusing memory is cheaper than touching more, so flushes are kept only while someone reads them.
 constexpr uint64_t kFreshTicks = 15s / kTick;
 constexpr uint64_t kSearchAidTicks = 3s / kTick;
@@ -154,8 +156,7 @@ void Scheduler::tick() {
     spdlog::warn("cannot tell how much disk is free: {}", error.message());
   }
   if (!holds_up_writes()) failures_without_room_ = 0;
-  const auto hangs = [](const Member* member) { return member->flush_delay() > kFlushDelayMax; };
-  has_hung_ = (has_hung_ || holds_up_writes()) && std::ranges::any_of(awake_, hangs);
+  watch_flushes();
   if (++ticks_ % kFreshTicks == 0) storage_->fresh_files.forget_idle();
   if (ticks_ % kSearchAidTicks == 0) storage_->search_aids.forget_idle(kSearchAidRounds);
   merge_pace_.let_pass(kTick);
@@ -165,6 +166,19 @@ void Scheduler::tick() {
   start_flushes();
   start_merges();
   delete_discarded();
+}
+
+// A flush that hangs may be abandoned, so its end alone does not show that the disk works.
+void Scheduler::watch_flushes() {
+  const Instant now = runtime_.now();
+  Duration longest{};
+  for (const Member* member : awake_) longest = std::max(longest, member->flush_delay());
+  if (longest <= kStandstillMax) {
+    if (hung_at_ && (flush_moved_at_ >= *hung_at_ || pressure() == 0)) hung_at_.reset();
+  } else if (holds_up_writes() && (longest > kFlushDelayMax || now - flush_moved_at_ > kStandstillMax)) {
+    if (!hung_at_) spdlog::warn("flushes hang while writes wait for them, so others are to lead if they can");
+    hung_at_ = now;
+  }
 }
 
 Scheduler::Turn Scheduler::take_turn(size_t& running) {

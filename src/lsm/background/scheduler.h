@@ -38,8 +38,8 @@ class Scheduler {
   double pressure() const { return std::max(memory_pressure(), log_pressure_ ? log_pressure_() : 0); }
 
   // True from when flushes fail while writes wait for them, until there is room again. Likewise if
-  // one hangs, until it moves.
-  bool is_stuck() const { return failures_without_room_ > 1 || has_hung_; }
+  // they hang, until they are seen to move or none is needed.
+  bool is_stuck() const { return failures_without_room_ > 1 || hung_at_.has_value(); }
 
   // Near the node's limit, unflushed rows give up as much of their share as all else has taken beyond its
   // own.
@@ -117,6 +117,7 @@ class Scheduler {
   // Has the members asked again soon, rather than at the next tick.
   void poke();
   void account_memory(size_t bytes_before, size_t bytes_now);
+  void note_flush_step() { flush_moved_at_ = runtime_.now(); }
   void note_failure() { failures_without_room_ += holds_up_writes() ? 1 : 0; }
 
  private:
@@ -128,6 +129,7 @@ class Scheduler {
   size_t narrow_flush_rows_max() const;
   Turn take_turn(size_t& running);
   void tick();
+  void watch_flushes();
   void review_members();
   const std::vector<Member*>& holders_of_memory() const;
   void start_flushes();
@@ -154,7 +156,8 @@ class Scheduler {
   size_t merges_running_ = 0;
   size_t replays_running_ = 0;
   size_t failures_without_room_ = 0;
-  bool has_hung_ = false;
+  Instant flush_moved_at_;
+  std::optional<Instant> hung_at_;
   Instant merges_paused_until_ = Instant::min();
   MergePace merge_pace_;
   bool behind_ = false;

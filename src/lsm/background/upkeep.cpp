@@ -308,7 +308,7 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
     }
     co_await contents_.fetch_and_replay_some();
     co_await sleep(runtime_, 0us);
-    flush_moved_at_ = runtime_.now();
+    note_flush_step();
   }
   leader_merges_ = false;
   contents_.memory().fill_slices();
@@ -331,7 +331,7 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
   for (FlushPart& part : cut_into_parts(written, strays, scheduler_.flush_rows_max(plan.shape),
                                         scheduler_.flush_bytes_max(), rules.settled_before)) {
     if (part.rows() > 0) edit.added.push_back(co_await write(std::move(part), plan));
-    flush_moved_at_ = runtime_.now();
+    note_flush_step();
   }
   const Components records = edit.added;
   const TombstoneRun carried_tombstones(co_await save_tombstones(plan, strays.carried, edit));
@@ -349,7 +349,13 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
   note_flush(plan, records);
 }
 
+void Upkeep::note_flush_step() {
+  flush_moved_at_ = runtime_.now();
+  scheduler_.note_flush_step();
+}
+
 void Upkeep::note_flush(const FlushPlan& plan, const Components& written) {
+  note_flush_step();
   ++runtime_.metrics()["lsm_flushes_total"];
   if (written.empty()) return;
   runtime_.metrics()["lsm_flushed_bytes_total"] += bytes_of(written);

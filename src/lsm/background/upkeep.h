@@ -68,6 +68,7 @@ class Upkeep final : public Scheduler::Member {
   // Returns those that are carried.
   Task<Batch> save_tombstones(FlushPlan& plan, Rows carried_strays, Store::Edit& edit);
   Task<> run_flush(bool to_free_memory);
+  void note_flush_step();
   void note_flush(const FlushPlan& plan, const Components& written);
   const std::vector<Components>& due_merges();
   Task<> drop_expired(Store::Edit drop);

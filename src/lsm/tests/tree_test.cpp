@@ -662,7 +662,7 @@ TEST(Stuck, ANodeWhoseFlushHangsIsStuckOnceItsMemoryIsFullAndUntilTheFlushMoves)
     replica.write({{fmt::format("sensor {}", entry), entry * kSecond}});
     world.run_for(1ms);
   }
-  world.run_for(6s);
+  world.run_for(3s);
   EXPECT_TRUE(replica.scheduler->is_stuck());
   replica.machine.disk_faults = {};
   world.run_for(1min);

@@ -58,6 +58,12 @@ Task<AdmissionQueue::Place> AdmissionQueue::admit(Request request, std::function
   co_return place;
 }
 
+void AdmissionQueue::dismiss(TableId table) {
+  for (auto next = waiters_.begin(); next != waiters_.end();) {
+    if (const auto& [number, waiter] = *next++; waiter.request.feed.table == table) stop_waiting(number);
+  }
+}
+
 // A request's own size does not count, or small ones would starve large ones.
 std::optional<Cause> AdmissionQueue::why_full() const {
   if (const std::optional<Cause> shortage = shortage_()) return shortage;

@@ -38,6 +38,8 @@ class AdmissionQueue {
 
   // Null if the request is to be sent again now: because `let_go` was called, or it has waited too long.
   Task<Place> admit(Request request, std::function<void()> let_go);
+  // Has the table's waiting requests sent again now, since some of their rows have another leader.
+  void dismiss(TableId table);
 
   // The table's feeds that are kept waiting, or some hundreds of them.
   std::vector<Slowdown> slowdowns(TableId table) const;

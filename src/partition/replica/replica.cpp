@@ -191,6 +191,7 @@ void Replica::on_leading(bool leading) {
   restated_calls_.clear();
   taking_over_.cancel();
   context_.clock->note_use();
+  if (leader_) context_.admission_queue.dismiss(context_.table->id);
   leader_.reset();
   if (leading) taking_over_.spawn(take_over());
   changed_.notify();

@@ -78,6 +78,17 @@ TEST_F(AdmissionQueueTest, AFloodKeepsANodeBusyAndWaitsOutsideIt) {
   EXPECT_LT(longest, 300ms);
 }
 
+TEST_F(AdmissionQueueTest, RequestsLeaveAFullNodeAsSoonAsTheirTableHasAnotherLeader) {
+  shortage = Cause::kMemory;
+  const Call& call = send("north", 0);
+  admission_queue.dismiss(2);
+  world.run_for(1ms);
+  EXPECT_FALSE(call.answered);
+  admission_queue.dismiss(1);
+  world.run_for(1ms);
+  EXPECT_TRUE(call.answered && !call.place);
+}
+
 TEST_F(AdmissionQueueTest, ASlowDiskIsKeptBusyToo) { EXPECT_GT(flood(500ms, 10e6).first, 0.99); }
 
 TEST_F(AdmissionQueueTest, AFloodSettlesAtThePaceOfItsFlushes) {
