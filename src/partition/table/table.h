@@ -131,6 +131,9 @@ struct TableDef {
   // The table whose partitions hold this dimension's rows, or zero. It then has no groups and no clock of its
   // own: `partitions` and `relocations` are copies of that table's.
   TableId colocate_with = 0;
+  // Its user left the partitions to the cluster. Each set of replicas then has one leader, until load spreads
+  // them.
+  bool gathers_leaders = false;
 
   // Throws while it is being restored.
   void check_is_whole() const;
