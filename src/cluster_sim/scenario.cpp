@@ -13,22 +13,45 @@ ViewSpec draw_view(sim::Random& random, size_t number) {
           .count_min = random.chance(0.8) ? 1 : 3};
 }
 
+// A tumbling view, and one or two on top of it.
+void add_stack(sim::Random& random, std::vector<ViewSpec>& views) {
+  const size_t top = views.size() + 1 + random.below(2);
+  const int32_t load_min = views.back().load_min;
+  const bool by_meter = random.chance(0.5);
+  Duration slide = 1s;
+  for (std::optional<size_t> source; views.size() <= top; source = views.size() - 1) {
+    const bool is_top = views.size() == top;
+    slide *= source ? 1 + random.below(2) : 2;
+    views.push_back({.name = fmt::format("v{}", views.size()),
+                     .slide = slide,
+                     .size = slide * (is_top ? 1 + random.below(3) : 1),
+                     .by_meter = by_meter,
+                     .load_min = load_min,
+                     .count_min = is_top && random.chance(0.2) ? 3 : 1,
+                     .is_rollup = random.chance(0.6),
+                     .source = source});
+  }
+}
+
 }  // namespace
 
 std::string ViewSpec::create_statement() const {
-  const std::string windows =
-      slide == size ? fmt::format("TUMBLE(readings, ts, INTERVAL '{} seconds')", size / 1s)
-                    : fmt::format("HOP(readings, ts, INTERVAL '{} seconds', INTERVAL '{} seconds')",
-                                  slide / 1s, size / 1s);
+  const std::string input = source ? fmt::format("v{}, window_start", *source) : "readings, ts";
+  const std::string windows = slide == size
+                                  ? fmt::format("TUMBLE({}, INTERVAL '{} seconds')", input, size / 1s)
+                                  : fmt::format("HOP({}, INTERVAL '{} seconds', INTERVAL '{} seconds')",
+                                                input, slide / 1s, size / 1s);
+  const std::string_view count = source ? "sum(n)::bigint" : "count(*)";
   return fmt::format(
-      "CREATE MATERIALIZED VIEW IF NOT EXISTS {0}{5} AS SELECT window_start, window_end, {1} AS g, count(*) "
-      "AS "
-      "n, "
-      "sum(load) AS total, max(load) AS top FROM {2}{3} GROUP BY window_start, window_end, {1}{4}",
-      name, by_meter ? "meter" : "feeder", windows,
-      load_min > 0 ? fmt::format(" WHERE load >= {}", load_min) : "",
-      count_min > 1 ? fmt::format(" HAVING count(*) >= {}", count_min) : "",
-      is_rollup ? " WITH (retention = '5 years')" : "");
+      "CREATE MATERIALIZED VIEW IF NOT EXISTS {}{} AS SELECT window_start, window_end, {} AS g, {} AS n, {} "
+      "FROM {}{} GROUP BY 1, 2, 3{}",
+      name, is_rollup ? " WITH (retention = '5 years')" : "",
+      source     ? "g"
+      : by_meter ? "meter"
+                 : "feeder",
+      count, source ? "sum(total)::bigint AS total, max(top) AS top" : "sum(load) AS total, max(load) AS top",
+      windows, load_min > 0 && !source ? fmt::format(" WHERE load >= {}", load_min) : "",
+      count_min > 1 ? fmt::format(" HAVING {} >= {}", count, count_min) : "");
 }
 
 Scenario::Scenario(sim::Random& random)
@@ -54,6 +77,7 @@ Scenario::Scenario(sim::Random& random)
   for (size_t count = 1 + random.below(3); views.size() < count;)
     views.push_back(draw_view(random, views.size()));
   views.front().is_rollup = random.chance(retention ? 0.6 : 0.3);
+  if (random.chance(retention ? 0.6 : 0.3)) add_stack(random, views);
 }
 
 std::string Scenario::create_statement() const {

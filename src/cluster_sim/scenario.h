@@ -18,6 +18,7 @@ struct ViewSpec {
   int32_t load_min = 0;
   int64_t count_min = 1;
   bool is_rollup = false;
+  std::optional<size_t> source;  // The view that it is stacked on, which is such that its rows stay the same.
 
   std::string create_statement() const;
 };

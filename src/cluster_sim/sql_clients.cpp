@@ -164,6 +164,8 @@ Task<bool> SqlClients::read_view(size_t at, const ViewSpec& view, TimeRange ends
 }
 
 Task<> SqlClients::create_view(size_t at, size_t view) {
+  const std::optional<size_t> source = stage_.scenario.views[view].source;
+  if (source && !created_[*source]) co_return co_await create_view(at, *source);
   stage_.on_cue(Stage::Cue::kChangingSchema);
   if (co_await attempt_sql(stage_, at, stage_.scenario.views[view].create_statement())) created_[view] = true;
 }

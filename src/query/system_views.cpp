@@ -220,7 +220,8 @@ Task<Table> views(Engine& engine, std::string user) {
          time(saved ? status.saved_through : std::nullopt),
          time(saved ? status.old_meaning_before : std::nullopt), interval(status.finals_behind),
          expr::constant(expr::kDouble, std::chrono::duration<double>(status.processor_time).count()),
-         number(status.memory_bytes), text_or_null(status.suspended_for)});
+         number(status.memory_bytes), text_or_null(status.suspended_for),
+         text_or_null(state->name_of(status.view->source).value_or(""))});
   }
   co_return rows;
 }
@@ -313,7 +314,8 @@ void add_system_views(Engine& engine) {
        {"finals_behind", kInterval},
        {"cpu_seconds", expr::kDouble},
        {"memory_bytes", kBigint},
-       {"suspended_for", kText}});
+       {"suspended_for", kText},
+       {"source_view", kText}});
   add(engine, "shards", shards,
       {{"table_name", kText},
        {"shard", kBigint},

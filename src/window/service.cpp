@@ -1,6 +1,7 @@
 #include "window/service.h"
 
 #include "catalog/model/rollups.h"
+#include "catalog/model/stacked_views.h"
 #include "window/definition/marks.h"
 #include "window/export/saver.h"
 #include "window/merging/shard_host.h"
@@ -218,6 +219,16 @@ Task<std::vector<ShardStatus>> Service::shards() {
 
 std::vector<std::string> Service::explain(const catalog::ViewDef& def) {
   const SharedView view = impl_->views.compiled(std::make_shared<catalog::ViewDef>(def));
+  const std::shared_ptr<const catalog::State> state = impl_->context.catalog.state();
+  if (view->is_stacked()) {
+    std::vector<std::string> lines{"Pane set: none; each window is aggregated from its source's rows"};
+    for (const ViewPtr& source : catalog::views_under(*state, def)) {
+      lines.push_back(fmt::format("{:{}}Source: {} {}", "", 2 * lines.size(),
+                                  catalog::saved_windows_of(*state, source->id) ? "roll-up" : "view",
+                                  source->name));
+    }
+    return lines;
+  }
   std::vector<SharedView> family = impl_->views.of_table(def.table);
   std::erase_if(family, [&](const SharedView& other) { return other->family != view->family; });
   if (std::ranges::count(family, view) == 0) family.push_back(view);

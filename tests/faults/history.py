@@ -47,6 +47,7 @@ class View:
     least_value: int = 0
     top: int | None = None   # It keeps only so many groups of a window: those with the greatest totals.
     is_rollup: bool = False
+    is_stacked: bool = False  # It reads a roll-up that has a row for each record.
 
 
 @dataclass

@@ -86,7 +86,7 @@ class Reader(Actor):
             self.run.recorder.add(Count(start, time.time(), self.node, rows[0][0]))
 
     def read_view(self) -> None:
-        view = self.random.choices(STANDING_VIEWS, [5, 4, 1, 2])[0]
+        view = self.random.choices(STANDING_VIEWS, [5, 4, 1, 2, 2])[0]
         since, until = self.period(4000)
         # With a condition on groups, saved windows are read though the mergers hold them too.
         of_all_groups = "member >= -1 AND" if self.node % 2 else ""

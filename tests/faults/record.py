@@ -16,7 +16,8 @@ from .history import Breakdown, Stored
 from .operators import Caller, Restater, Sealer, ViewMaker
 from .readers import Prober, Reader, Sleeper, Subscriber, record_of
 from .retention import CREATE_RECENT, RecentFeed, RecentReader, RecentSubscriber
-from .schema import BY_METER, CREATE_TABLE, EACH_SECOND, SLIDING, STANDING_VIEWS, TOP_METERS, create_view
+from .schema import (BY_METER, CREATE_SOURCE, CREATE_TABLE, EACH_SECOND, SLIDING, STANDING_VIEWS, TOP_METERS,
+                     create_view)
 
 PATIENCE_S = 180
 
@@ -58,7 +59,7 @@ class Clients:
         self._caller.insist(CREATE_TABLE)
         if self._caller.insist("SELECT count(*) FROM readings") != [[0]]:
             raise ValueError("the table readings has records: drop it, recent, debits and credits first")
-        for statement in CREATE_RECENT + CREATE_BOOKS:
+        for statement in [CREATE_SOURCE, *CREATE_RECENT, *CREATE_BOOKS]:
             self._caller.insist(statement)
         for view in STANDING_VIEWS:
             self._run.recorder.add(view)

@@ -2,6 +2,7 @@
 
 #include "backup/command/loader.h"
 #include "catalog/model/rollups.h"
+#include "catalog/model/stacked_views.h"
 #include "partition/clock/client.h"
 #include "upgrade/catalog.h"
 #include "window/definition/demands.h"
@@ -103,31 +104,46 @@ class TableRestorer {
   }
 
   Task<> restore_views() {
-    for (const auto& [name, def] : contents_.catalog.views) {
-      if (def->table != original_.id) continue;
-      catalog::ViewDef view = *def;
+    const catalog::State& original = contents_.catalog;
+    std::multimap<size_t, catalog::Views::Ptr> sources_first;
+    for (const auto& [name, def] : original.views) {
+      if (def->table == original_.id) sources_first.emplace(catalog::views_under(original, *def).size(), def);
+    }
+    // By view, or zero for the table: it has all its rows from this time on.
+    std::map<uint32_t, Timestamp> whole_from{{0, saved_.cutoff}};
+    for (const auto& [depth, def] : sources_first) {
+      catalog::CreateView create{*def};
+      catalog::ViewDef& view = create.view;
       view.table = id();
-      co_await session_.change({catalog::CreateView{view}});
+      if (const catalog::Views::Ptr source = original.views.find(def->source)) {
+        view.source = id_of(co_await session_.state(), source->name);
+        create.source_fingerprint = catalog::fingerprint(*source);
+      }
+      co_await session_.change({create});
+      const Timestamp cutoff = whole_from[def->id] = whole_from.at(def->source);
       const partition::TablePtr saved_windows = catalog::saved_windows_of(contents_.catalog, def->id);
       if (!saved_windows) continue;
-      view.id = id_of(co_await session_.state(), name);
-      co_await restore_saved_windows(view, *saved_windows);
+      view.id = id_of(co_await session_.state(), view.name);
+      whole_from[def->id] = co_await restore_saved_windows(view, *saved_windows, cutoff);
     }
     co_await window::announce_views(table_.router, co_await session_.state(), id());
   }
 
-  // Only those that have lost records. The view saves the others again, and so as the restored records have
-  // them.
-  Task<> restore_saved_windows(const catalog::ViewDef& view, const TableDef& original) {
+  // Only those that have lost input to `cutoff`. The view saves the others again, and so as the restored
+  // records have them. Returns the time from which it has all its windows.
+  Task<Timestamp> restore_saved_windows(const catalog::ViewDef& view, const TableDef& original,
+                                        Timestamp cutoff) {
     const window::Windows windows(window::window_of(view.plan));
-    const TimeRange kept{contents_.tables.at(original.id).cutoff,
-                         window::first_whole_end(windows, saved_.cutoff)};
+    TimeRange kept{contents_.tables.at(original.id).cutoff, window::first_whole_end(windows, cutoff)};
     partition::Rollup rollup{.view = view.id,
                              .retention = original.rollup->retention,
                              .meaning = original.rollup->meaning,
                              .had_pages = original.rollup->had_pages};
     if (const auto from = saved_.saved_from.find(original.id); from != saved_.saved_from.end()) {
-      rollup.is_restored = window::first_whole_end(windows, from->second) < kept.end;
+      const Timestamp first = window::first_whole_end(windows, std::min(from->second, cutoff));
+      rollup.is_restored = first < kept.end;
+      // Or a view on this one would take the windows that were never saved for empty.
+      if (rollup.is_restored) kept.begin = std::max(kept.begin, first);
     } else {
       rollup.is_restored = co_await loader_.has_saved_windows(original, kept);
     }
@@ -138,6 +154,10 @@ class TableRestorer {
     co_await loader_.load_records(original, table, kept);
     co_await partition::expire(table.router, table.def->id, kept.begin);
     co_await table.alter(mark_whole);
+    if (!rollup.is_restored) co_return cutoff;
+    co_return kept.begin == kBeginningOfTime
+        ? kept.begin
+        : std::min(cutoff, windows.first_ending_after(kept.begin - 1us).begin);
   }
 
   const Session& session_;

@@ -8,6 +8,7 @@
 #include "catalog/model/rollups.h"
 #include "catalog/model/room.h"
 #include "catalog/model/shards.h"
+#include "catalog/model/stacked_views.h"
 
 namespace millrace::catalog {
 namespace {
@@ -80,7 +81,8 @@ std::vector<NodeDef>::iterator existing_node(State& state, const Address& addres
 
 bool depends_on(const auto& def, uint32_t relation) { return def.table == relation; }
 bool depends_on(const ViewDef& view, uint32_t relation) {
-  return view.table == relation || std::ranges::count(view.dimensions, relation) > 0;
+  return view.table == relation || view.source == relation ||
+         std::ranges::count(view.dimensions, relation) > 0;
 }
 bool depends_on(const PlainView& view, uint32_t relation) {
   return std::ranges::count(view.sources, relation, &PlainView::Source::id) > 0;
@@ -181,9 +183,18 @@ void check_dimensions(const State& state, const ViewDef& view) {
   }
 }
 
+void check_source(const State& state, const ViewDef& view, const std::string& bound_to) {
+  check_source(state, view);
+  const auto source = find(state.views, view.source);
+  if (source && fingerprint(*source) != bound_to)
+    throw Error(sqlstate::kChangedMeanwhile, "\"{}\" was replaced by another statement", source->name);
+}
+
 void apply_change(State& state, CreateView create) {
   check_table(state, create.view.table);
   check_dimensions(state, create.view);
+  check_free(state, create.view.name);
+  check_source(state, create.view, create.source_fingerprint);
   // One that is restored may have had these.
   create.view.replacement = 0;
   create.view.former_size = 0s;
@@ -224,6 +235,8 @@ void apply_change(State& state, ReplaceView replace) {
         "view \"{}\" has saved windows that a new query could not compute; RENAME it, and create another",
         view.name);
   }
+  check_none_above(state, *old, "replace");
+  check_source(state, view, replace.source_fingerprint);
   check_columns_kept(*old, view, std::equal_to());
   check_dimensions(state, view);
   view.replacement = state.next_id++;
@@ -233,7 +246,10 @@ void apply_change(State& state, ReplaceView replace) {
 void apply_change(State& state, const ResetRetention& reset) {
   const auto found = find(state.views, reset.view);
   if (!found) throw Error(sqlstate::kUndefinedTable, "the view has been dropped");
-  if (const partition::TablePtr saved = saved_windows_of(state, reset.view)) state.tables.erase(saved->name);
+  if (const partition::TablePtr saved = saved_windows_of(state, reset.view)) {
+    check_none_above(state, *found, "delete the saved windows of");
+    state.tables.erase(saved->name);
+  }
   ViewDef view = *found;
   view.retention_was_reset = true;
   put(state.views, std::move(view));
@@ -498,8 +514,12 @@ void check_authority(const State& state, const Together& together) {
   }
   for (const Step& step : together.steps) {
     const auto* drop = std::get_if<DropView>(&step);
-    const auto view = drop ? find(state.views, drop->id) : nullptr;
-    if (view && saved_windows_of(state, view->id) && !state.allows(actor.user, Right::kAdmin, view->table)) {
+    const auto named = drop ? find(state.views, drop->id) : nullptr;
+    if (!named || state.allows(actor.user, Right::kAdmin, named->table)) continue;
+    std::vector<Views::Ptr> dropped{named};
+    if (drop->cascade) std::ranges::move(views_above(state, named->id), std::back_inserter(dropped));
+    for (const Views::Ptr& view : dropped) {
+      if (!saved_windows_of(state, view->id)) continue;
       throw Error(sqlstate::kNotAllowed,
                   "permission denied: deleting the saved windows of \"{}\" needs admin on \"{}\"", view->name,
                   *state.name_of(view->table));
@@ -556,11 +576,13 @@ void for_each_id(Step& step, const std::function<void(uint32_t&)>& visit) {
   if (auto* drop = std::get_if<DropTable>(&step)) visit(drop->id);
   if (auto* create = std::get_if<CreateView>(&step)) {
     visit(create->view.table);
+    if (create->view.source != 0) visit(create->view.source);
     std::ranges::for_each(create->view.dimensions, visit);
   }
   if (auto* replace = std::get_if<ReplaceView>(&step)) {
     visit(replace->view.id);
     visit(replace->view.table);
+    if (replace->view.source != 0) visit(replace->view.source);
     std::ranges::for_each(replace->view.dimensions, visit);
   }
   if (auto* drop = std::get_if<DropView>(&step)) visit(drop->id);

@@ -69,6 +69,8 @@ struct DropTable {
 
 struct CreateView {
   ViewDef view;
+  Since<6> since_6;
+  std::string source_fingerprint;  // Of the view that it was bound to, if it is stacked.
 };
 
 // `view` has the id of the one that it replaces, whose table it must have and whose columns it must begin
@@ -78,6 +80,8 @@ struct ReplaceView {
   Since<4> since_4;
   // It computes just what the plan with its plan_id() does, so all that goes by that id stays.
   bool keeps_results = false;
+  Since<6> since_6;
+  std::string source_fingerprint;  // As in CreateView.
 };
 
 // Creates it; or if it has an id, replaces that view, whose columns it must begin with.

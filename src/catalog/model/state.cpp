@@ -32,11 +32,12 @@ class Readers {
   bool may_read_stored(const User& user, uint32_t relation) const {
     const auto view = find(state_.views, relation);
     if (!view) return user.has(Right::kRead, relation);
-    const auto may_read_tables = [&](const User& other) {
+    const auto may_read_input = [&](const User& other) {
+      if (view->source != 0) return may_read_stored(other, view->source);
       const auto may_read_one = [&](uint32_t table) { return other.has(Right::kRead, table); };
       return may_read_one(view->table) && std::ranges::all_of(view->dimensions, may_read_one);
     };
-    return may_read_tables(user) || (user.has(Right::kRead, relation) && all(view->authors, may_read_tables));
+    return may_read_input(user) || (user.has(Right::kRead, relation) && all(view->authors, may_read_input));
   }
 
   // Whether they all still exist, and pass the test.

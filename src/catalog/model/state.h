@@ -67,6 +67,8 @@ struct ViewDef {
   Duration former_size{};  // The longest window of the plans that it has replaced.
   // The tables and reference tables that it joins with AS_OF, each once. The plan names them by place here.
   std::vector<uint32_t> dimensions;
+  // The view whose rows it aggregates, or zero. It then has that one's `table` and `dimensions`.
+  uint32_t source = 0;
 };
 
 // A query with a name, which runs whenever it is read.

@@ -87,12 +87,12 @@ Task<> expire(Router& router, TableId table, Timestamp before) {
   co_await command(router, table, ClockCommand::Expire{before});
 }
 
-Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows saved) {
-  co_await command(router, table, ClockCommand::NoteSaved{saved_in, saved});
+Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows saved, Timestamp from) {
+  co_await command(router, table, ClockCommand::NoteSaved{saved_in, saved, from});
 }
 
-Task<> note_outlived(Router& router, TableId saved_in, Timestamp before) {
-  co_await command(router, saved_in, ClockCommand::NoteOutlived{before});
+Task<> note_outlived(Router& router, TableId saved_in, Timestamp before, uint64_t catalog_version) {
+  co_await command(router, saved_in, ClockCommand::NoteOutlived{before, catalog_version});
 }
 
 Task<> await_restatement(Router& router, TableId table) {

@@ -44,10 +44,10 @@ Task<> restore_absences(Router& router, TableId table, std::vector<Absence> abse
 Task<> expire(Router& router, TableId table, Timestamp before);
 
 // Lets retention take the records of the windows that a roll-up has saved.
-Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows saved);
+Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows saved, Timestamp from);
 // Lets retention take the saved windows that end before `before`, since their records could not give them
-// again.
-Task<> note_outlived(Router& router, TableId saved_in, Timestamp before);
+// again, and no view of that catalog needs them.
+Task<> note_outlived(Router& router, TableId saved_in, Timestamp before, uint64_t catalog_version);
 
 // Returns once a restatement has numbered every change that was acknowledged before the call.
 Task<> await_restatement(Router& router, TableId table);

@@ -189,10 +189,13 @@ struct ClockCommand {
   struct NoteSaved {
     TableId saved_in;
     SavedWindows saved;
+    Timestamp from = kEndOfTime;  // RollupMark's, if the clock does not know it yet.
   };
-  // To the clock of a roll-up's saved windows: those that end before this have lost records.
+  // To the clock of a roll-up's saved windows: those that end before this have lost records, and no view of
+  // that catalog needs them.
   struct NoteOutlived {
     Timestamp before;
+    uint64_t catalog_version = 0;
   };
   // Takes over the absences of the table that this one is restored from.
   struct RestoreAbsences {

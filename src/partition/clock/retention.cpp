@@ -44,18 +44,20 @@ void Retention::hear_of_node(const NodeReport& report) {
   follow_views(report.views);
   ClockState& marks = record_.marks;
   // A partition's is ahead only if this clock has lost its last states. The records are gone all the same.
-  raise_cutoff(report.cutoff);
+  raise_cutoff(report.cutoff, report.views);
   // Its retention may be too short. With the newest catalog an epoch is lower only after an accepted loss.
   if (report.epoch < marks.retention_epoch && report.views.catalog_version < record_.catalog_version) return;
   marks.retention_epoch = report.epoch;
-  raise_cutoff(std::min(report.expiring_end, marks.expiring_before));
+  raise_cutoff(std::min(report.expiring_end, marks.expiring_before), report.views);
 }
 
-void Retention::raise_cutoff(Timestamp cutoff) {
+void Retention::raise_cutoff(Timestamp cutoff, const ViewDemands& views) {
   ClockState& marks = record_.marks;
   if (cutoff <= marks.cutoff) return;
   marks.cutoff = cutoff;
-  std::erase_if(marks.absences, [&](const Absence& absence) { return absence.through < cutoff; });
+  // An open window of a view on a roll-up may have begun long before.
+  std::erase_if(marks.absences,
+                [&](const Absence& absence) { return absence.through < cutoff - views.size_on_rollups; });
 }
 
 void Retention::follow_views(const ViewDemands& views) {

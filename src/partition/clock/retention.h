@@ -22,15 +22,17 @@ class Retention {
     follow_views(command.views);
   }
   void apply(const ClockCommand::NoteSaved& command, const Moment& /*moment*/) {
-    record_.marks.rollups.note_saved(command.saved_in, command.saved);
+    record_.marks.rollups.note_saved(command.saved_in, command.saved, command.from);
   }
   void apply(const ClockCommand::NoteOutlived& command, const Moment& /*moment*/) {
-    record_.outlived_before = std::max(record_.outlived_before, command.before);
+    // A newer catalog may have another view that needs them.
+    if (command.before < record_.outlived_before || command.catalog_version >= record_.catalog_version)
+      record_.outlived_before = command.before;
   }
   void apply(const ClockCommand::Expire& command, const Moment& moment);
 
  private:
-  void raise_cutoff(Timestamp cutoff);
+  void raise_cutoff(Timestamp cutoff, const ViewDemands& views);
   void follow_shortened(const std::vector<ShortenedView>& views);
   void review_dropped_view(const Moment& moment);
   Duration former_size() const;

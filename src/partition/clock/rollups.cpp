@@ -1,8 +1,16 @@
 #include "partition/clock/rollups.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace millrace::partition {
+namespace {
+
+auto needing_records(const std::vector<RollupMark>& all) {
+  return std::views::filter(all, &RollupMark::needs_records);
+}
+
+}  // namespace
 
 const RollupMark* RollupMarks::of_view(uint32_t view) const {
   const auto found = std::ranges::find(all_, view, &RollupMark::view);
@@ -12,7 +20,8 @@ const RollupMark* RollupMarks::of_view(uint32_t view) const {
 void RollupMarks::follow(std::vector<RollupMark> wanted, Timestamp cutoff) {
   for (RollupMark& rollup : wanted) {
     const auto known = std::ranges::find(all_, rollup.saved_in, &RollupMark::saved_in);
-    rollup.from = known == all_.end() ? std::min(rollup.from, cutoff) : known->from;
+    if (rollup.needs_records) rollup.from = std::min(rollup.from, cutoff);
+    if (known != all_.end()) rollup.from = known->from;
     const RollupMark before = known == all_.end() ? RollupMark{} : *known;
     rollup.saved = before.saved;
     rollup.old_meaning_before = rollup.meaning > before.meaning ? cutoff : before.old_meaning_before;
@@ -20,21 +29,23 @@ void RollupMarks::follow(std::vector<RollupMark> wanted, Timestamp cutoff) {
   all_ = std::move(wanted);
 }
 
-void RollupMarks::note_saved(TableId saved_in, SavedWindows saved) {
+void RollupMarks::note_saved(TableId saved_in, SavedWindows saved, Timestamp from) {
   const auto known = std::ranges::find(all_, saved_in, &RollupMark::saved_in);
-  if (known != all_.end()) known->saved = std::max(known->saved, saved);
+  if (known == all_.end()) return;
+  known->saved = std::max(known->saved, saved);
+  if (known->from == kEndOfTime) known->from = from;
 }
 
 Timestamp RollupMarks::needed_from(Timestamp due) const {
   Timestamp from = due;
-  for (const RollupMark& rollup : all_)
+  for (const RollupMark& rollup : needing_records(all_))
     from = std::min(from, std::min(due, rollup.saved.through) - rollup.window_size);
   return std::max(from, kBeginningOfTime);
 }
 
 Timestamp RollupMarks::frozen_before(Timestamp cutoff, const WindowEnds& ends) const {
   Timestamp before = kBeginningOfTime;
-  for (const RollupMark& rollup : all_) {
+  for (const RollupMark& rollup : needing_records(all_)) {
     if (rollup.from >= cutoff) continue;
     const auto known = ends.of_view.find(rollup.view);
     before = std::max(before, known != ends.of_view.end()
@@ -46,13 +57,14 @@ Timestamp RollupMarks::frozen_before(Timestamp cutoff, const WindowEnds& ends) c
 
 const RollupMark* RollupMarks::behind(uint32_t restated, Timestamp through) const {
   const auto found = std::ranges::find_if(all_, [&](const RollupMark& rollup) {
-    return rollup.saved.restated < restated || rollup.saved.through < through;
+    return rollup.needs_records && (rollup.saved.restated < restated || rollup.saved.through < through);
   });
   return found == all_.end() ? nullptr : &*found;
 }
 
 const RollupMark* RollupMarks::longest() const {
-  return all_.empty() ? nullptr : &*std::ranges::max_element(all_, {}, &RollupMark::window_size);
+  auto some = needing_records(all_);
+  return some.empty() ? nullptr : &*std::ranges::max_element(some, {}, &RollupMark::window_size);
 }
 
 RollupMarks RollupMarks::decode(Reader& in) {

@@ -28,6 +28,8 @@ struct RollupMark {
   uint32_t meaning = 0;  // Rollup's.
   // The windows that start earlier had lost their records when that last rose, and are as they were.
   Timestamp old_meaning_before = kBeginningOfTime;
+  // Otherwise it is computed from another roll-up's windows, and only its saver can tell `from`.
+  bool needs_records = true;
 
   bool operator==(const RollupMark&) const = default;
 };
@@ -48,7 +50,9 @@ class RollupMarks {
 
   // Keeps what is known of those that remain. `cutoff` is the table's.
   void follow(std::vector<RollupMark> wanted, Timestamp cutoff);
-  void note_saved(TableId saved_in, SavedWindows saved);
+  void note_saved(TableId saved_in, SavedWindows saved, Timestamp from);
+
+  // The rest go by the roll-ups that need records.
 
   // The time from which records are needed, if those before `due` are past retention. A window's records
   // stay until it is saved and the last of them is due, so a record that the table takes always counts.

@@ -1,6 +1,7 @@
 #include "query/bind/stored_query.h"
 
 #include "query/bind/level.h"
+#include "query/bind/stacked_windows.h"
 #include "query/exec/core/stage.h"
 #include "query/parse/errors.h"
 
@@ -77,6 +78,20 @@ void add_top(Plan& groups, const ViewPlan& view) {
   groups.add(Filter{view.top->filter});
 }
 
+Plan windowed_input(Binder& binder, const catalog::ViewDef& view, const ViewPlan& plan) {
+  const std::shared_ptr<const catalog::State> state = binder.environment.whole_catalog();
+  if (const catalog::Views::Ptr source = state->views.find(view.source)) {
+    Plan rows = bind_materialized_view(binder, source);
+    rows.add(hop_over(*source, plan.window));
+    return rows;
+  }
+  const partition::TablePtr table = catalog::find(state->tables, view.table);
+  Plan rows(TableScan{table, row_range(0, plan.table_columns)},
+            {table->schema.begin(), table->schema.begin() + plan.table_columns});
+  rows.add(Hop{rows.column(table->event_time), plan.window});
+  return rows;
+}
+
 }  // namespace
 
 PlainView define_plain_view(Binder& binder, const Statement& create) {
@@ -130,12 +145,15 @@ Plan bind_plain_view(Binder& binder, const PlainView& view) {
   return rows;
 }
 
-Plan bind_uncommitted_view(Binder& binder, const catalog::ViewDef& view, Schema columns) {
+Plan bind_materialized_view(Binder& binder, const catalog::Views::Ptr& def) {
+  const catalog::ViewDef& view = *def;
+  Schema columns = view.columns;
+  columns.insert(columns.end(), {{"window_status", expr::kText}, {"missing_feeds", expr::kText}});
+  if (!catalog::is_draft_id(view.plan_id()) || binder.defines_materialized_view)
+    return {ViewScan{def}, std::move(columns)};
+
   const ViewPlan plan = window::parse_plan(view.plan);
-  const partition::TablePtr table = catalog::find(binder.environment.whole_catalog()->tables, view.table);
-  Plan rows(TableScan{table, row_range(0, plan.table_columns)},
-            {table->schema.begin(), table->schema.begin() + plan.table_columns});
-  rows.add(Hop{rows.column(table->event_time), plan.window});
+  Plan rows = windowed_input(binder, view, plan);
   if (plan.filter) rows.add(Filter{*plan.filter});
   Aggregate groups{plan.keys, plan.states};
   groups.keys.insert(groups.keys.begin(),

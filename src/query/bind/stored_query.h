@@ -11,8 +11,8 @@ catalog::PlainView define_plain_view(Binder& binder, const Statement& create);
 // Needs no right on what the view reads.
 Plan bind_plain_view(Binder& binder, const catalog::PlainView& view);
 
-// Only the session that is creating the view knows of it, so none of its windows is final. `columns` are
-// those of a ViewScan.
-Plan bind_uncommitted_view(Binder& binder, const catalog::ViewDef& view, Schema columns);
+// A ViewScan, unless only the session that is creating the view knows of it. None of its windows is then
+// final.
+Plan bind_materialized_view(Binder& binder, const catalog::Views::Ptr& def);
 
 }  // namespace millrace::query

@@ -3,6 +3,7 @@
 
 #include "format/zone.h"
 #include "query/bind/level.h"
+#include "query/bind/stacked_windows.h"
 #include "query/bind/stored_query.h"
 #include "query/bind/window_spec.h"
 #include "query/exec/core/stage.h"
@@ -63,12 +64,7 @@ std::optional<Relation> find_in_catalog(Binder& binder, const std::string& name,
     binder.environment.require(Right::kRead, view->id, name);
     if (const auto table = catalog::find(state.tables, view->table)) table->check_is_whole();
     binder.reads_records = true;
-    Schema columns = view->columns;
-    columns.insert(columns.end(), {{"window_status", expr::kText}, {"missing_feeds", expr::kText}});
-    Relation windows =
-        named(catalog::is_draft_id(view->plan_id()) ? bind_uncommitted_view(binder, *view, std::move(columns))
-                                                    : Plan(ViewScan{view}, std::move(columns)),
-              name, alias);
+    Relation windows = named(bind_materialized_view(binder, view), name, alias);
     windows.scope.names.back().is_hidden = true;
     return windows;
   }
@@ -181,9 +177,8 @@ Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, co
   std::vector<std::string> table = name_argument(binder, *args[0]);
   if (table.size() == 3 && is_in_stored_view(level)) table.erase(table.begin());
   Relation rows = find_relation(level, schema_in(table), table.back(), nullptr);
-  // Or its two pairs of window_start and window_end would be called ambiguous.
-  refuse_if(binder.defines_materialized_view && std::holds_alternative<ViewScan>(rows.plan.source),
-            "a materialized view over another materialized view");
+  if (const auto* scan = std::get_if<ViewScan>(&rows.plan.source); scan && rows.plan.ops.empty())
+    rows.scope.record_order = order_of_rows(*scan->view);
   const std::string column = name_argument(binder, *args[1]).back();
   const Scope::Name* time = rows.scope.find("", column);
   if (!time) throw Error(code::kUndefinedColumn, "column \"{}\" does not exist", column);
@@ -212,8 +207,11 @@ Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, co
   for (const Scope::Name& name : rows.scope.names) columns.push_back(name.column);
   columns.insert(columns.end(), {"window_start", "window_end"});
   Relation windowed = name_relation(std::move(rows.plan), table.back(), std::move(columns), alias);
-  for (size_t i = 0; i < rows.scope.names.size(); ++i)
-    windowed.scope.names[i].is_hidden = rows.scope.names[i].is_hidden;
+  for (size_t i = 0; i < rows.scope.names.size(); ++i) {
+    Scope::Name& name = windowed.scope.names[i];
+    name.is_hidden =
+        rows.scope.names[i].is_hidden || name.column == "window_start" || name.column == "window_end";
+  }
   windowed.scope.record_order = std::move(rows.scope.record_order);
   return windowed;
 }

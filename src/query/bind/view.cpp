@@ -3,6 +3,7 @@
 #include "window/definition/view.h"
 #include "expr/rewrite.h"
 #include "query/bind/level.h"
+#include "query/bind/stacked_windows.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -156,16 +157,33 @@ class AfterGrouping {
   bool has_ranks_ = false;
 };
 
+window::WindowSpec windows_of(const Source& source, const Hop* hop) {
+  if (const auto* view = std::get_if<ViewScan>(&source); view && hop)
+    return stacked_windows(*view->view, *hop);
+  const auto* scan = std::get_if<TableScan>(&source);
+  refuse_if(
+      !scan || scan->aside || !hop,
+      "a materialized view that is not directly over HOP or TUMBLE of a stream table or materialized view");
+  refuse_if(hop->time.index != scan->table->event_time,
+            "a materialized view over a time other than the event time");
+  return hop->spec;
+}
+
+// They change while a window's rows stay, and the new view has its own.
+void refuse_labels_of_source(const ViewPlan& view, const catalog::ViewDef& source) {
+  for_each_input(view, [&](const Expr& input) {
+    for (const uint32_t column : expr::columns_used(input)) {
+      refuse_if(column >= source.columns.size() && column < view.table_columns,
+                "the window_status or missing_feeds of its source in a materialized view");
+    }
+  });
+}
+
 ViewPlan as_view(Binder& binder, const Plan& plan) {
   refuse_other_clauses(plan);
   std::span<const Op> ops = plan.ops;
-  const auto* scan = std::get_if<TableScan>(&plan.source);
-  const Hop* hop = take<Hop>(ops);
-  refuse_if(!scan || scan->aside || !hop,
-            "a materialized view that is not directly over HOP or TUMBLE of a stream table");
-  refuse_if(hop->time.index != scan->table->event_time,
-            "a materialized view over a time other than the event time");
-  ViewPlan view{.window = hop->spec, .table_columns = static_cast<uint32_t>(scan->columns.size())};
+  ViewPlan view{.window = windows_of(plan.source, take<Hop>(ops)),
+                .table_columns = static_cast<uint32_t>(plan.source_columns.size())};
   if (const auto* where = take<Filter>(ops)) view.filter = where->condition;
 
   const auto* aggregate = take<Aggregate>(ops);
@@ -193,8 +211,16 @@ catalog::ViewDef bind_view(Binder& binder, const Node& select, Nodes column_name
   ViewPlan plan = as_view(binder, query.plan);
   plan.revise_every = options.revise_every;
   plan.restate_within = options.restate_within;
-  const partition::TableDef& table = *std::get<TableScan>(query.plan.source).table;
-  const catalog::ViewDef view{.table = table.id, .columns = query.columns(), .plan = to_bytes(plan)};
+  catalog::ViewDef view{.columns = query.columns(), .plan = to_bytes(plan)};
+  if (const auto* scan = std::get_if<ViewScan>(&query.plan.source)) {
+    refuse_labels_of_source(plan, *scan->view);
+    view.table = scan->view->table;
+    view.dimensions = scan->view->dimensions;
+    view.source = scan->view->id;
+  } else {
+    view.table = std::get<TableScan>(query.plan.source).table->id;
+  }
+  const partition::TableDef& table = *catalog::find(binder.environment.whole_catalog()->tables, view.table);
   return *window::compile(std::make_shared<catalog::ViewDef>(view), table)->def;
 }
 

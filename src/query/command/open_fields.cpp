@@ -131,7 +131,8 @@ std::set<std::string> check_views(const Environment& environment, const partitio
   for (const auto& [name, view] : state.views) {
     if (view->table != table.id) continue;
     checked.insert(catalog::fingerprint(*view));
-    if (const auto plan = window::try_parse_plan(view->plan); plan && loss.is_read_by(*plan))
+    if (const auto plan = window::try_parse_plan(view->plan);
+        plan && view->source == 0 && loss.is_read_by(*plan))
       (catalog::saved_windows_of(state, view->id) ? rollups : readers).push_back(name);
   }
   // A view on another can read no more than that one shows.
@@ -193,7 +194,8 @@ Task<std::optional<std::set<std::string>>> check_open_fields(Engine& engine, Cat
 void expect_open_fields(const catalog::State& state, const catalog::ViewDef& view,
                         std::vector<catalog::Step>& steps) {
   const partition::TablePtr table = catalog::find(state.tables, view.table);
-  if (can_lose_fields(table) && Loss(*table, std::nullopt).is_read_by(window::parse_plan(view.plan)))
+  if (view.source == 0 && can_lose_fields(table) &&
+      Loss(*table, std::nullopt).is_read_by(window::parse_plan(view.plan)))
     steps.emplace_back(catalog::ExpectOpenFields::of(*table));
 }
 

@@ -1,5 +1,6 @@
 // Creating views. Whoever may read what a view reads may create it, and then owns it.
 #include "catalog/model/rollups.h"
+#include "catalog/model/stacked_views.h"
 #include "expr/rewrite.h"
 #include "query/bind/stored_query.h"
 #include "query/command/command.h"
@@ -21,16 +22,19 @@ std::vector<catalog::Step> with_owner(const Environment& environment, catalog::S
   return steps;
 }
 
-// Records are kept until their windows are final.
+// Records, or the saved windows that stand in for them, are kept until their windows are final.
 void check_retention(const Environment& environment, const catalog::ViewDef& view) {
   const partition::TablePtr table = catalog::find(environment.catalog->tables, view.table);
   const Duration size = window::window_of(view.plan).size;
-  if (size <= table->options.retention.value_or(size) ||
+  const catalog::Views::Ptr rollup = catalog::rollup_under(*environment.catalog, view);
+  const partition::TablePtr held =
+      rollup ? catalog::saved_windows_of(*environment.catalog, rollup->id) : table;
+  if (size <= held->options.retention.value_or(size) ||
       environment.catalog->allows(environment.user, Right::kAdmin, table->id))
     return;
   throw Error(sqlstate::kNotAllowed,
-              "permission denied: a window that is longer than the retention of \"{}\" needs admin on it",
-              table->name);
+              "permission denied: a window that is longer than the retention of \"{}\" needs admin on {}",
+              rollup ? rollup->name : table->name, rollup ? "its table" : "it");
 }
 
 // It gives the table a watermark, which decides what becomes of other users' records.
@@ -73,9 +77,9 @@ bool asks_for_empty_group(const Expr& condition, const window::ViewPlan& plan, c
 void warn_if_waiting_for_nothing(SessionState& session, const catalog::State& state,
                                  const catalog::ViewDef& view) {
   const window::ViewPlan plan = window::parse_plan(view.plan);
-  if (!plan.having ||
-      !asks_for_empty_group(*plan.having, plan, catalog::find(state.tables, view.table)->schema))
-    return;
+  const catalog::Views::Ptr source = state.views.find(view.source);
+  const Schema& columns = source ? source->columns : catalog::find(state.tables, view.table)->schema;
+  if (!plan.having || !asks_for_empty_group(*plan.having, plan, columns)) return;
   session.warn(
       Error(code::kWarning,
             "view \"{}\" asks for groups without records, but such a group has no row, so that condition "
@@ -117,12 +121,13 @@ Bytes widened_plan(const catalog::ViewDef& view, uint32_t table_columns) {
   return to_bytes(plan);
 }
 
-// A roll-up cannot be replaced, but the script that made it may be run again.
-bool repeats_rollup(const catalog::State& state, const catalog::ViewDef& view) {
+// Neither a roll-up nor the source of another view can be replaced, but the script that made it may be run
+// again.
+bool repeats_fixed_view(const catalog::State& state, const catalog::ViewDef& view) {
   const auto old = catalog::find(state.views, view.id);
   const uint32_t table_columns = window::parse_plan(view.plan).table_columns;
-  return catalog::saved_windows_of(state, view.id) && old->table == view.table &&
-         old->columns == view.columns &&
+  return (catalog::saved_windows_of(state, view.id) || !catalog::views_above(state, view.id).empty()) &&
+         old->table == view.table && old->source == view.source && old->columns == view.columns &&
          widened_plan(*old, table_columns) == widened_plan(view, table_columns);
 }
 
@@ -180,13 +185,15 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
   view.id = may_replace
                 ? id_to_replace(environment, environment.catalog->views, view.name, "materialized view")
                 : 0;
+  const catalog::Views::Ptr source = environment.catalog->views.find(view.source);
+  const std::string bound_to = source ? catalog::fingerprint(*source) : "";
   std::vector<catalog::Step> steps;
   if (view.id == 0) {
-    steps = with_owner(environment, catalog::CreateView{view});
-  } else if (!repeats_rollup(*environment.catalog, view)) {
+    steps = with_owner(environment, catalog::CreateView{.view = view, .source_fingerprint = bound_to});
+  } else if (!repeats_fixed_view(*environment.catalog, view)) {
     view.authors = authors_of_replacement(environment, view.id);
     view.former_size = window::former_size_after(*environment.catalog->views.at(view.name));
-    steps.emplace_back(catalog::ReplaceView{view});
+    steps.emplace_back(catalog::ReplaceView{.view = view, .source_fingerprint = bound_to});
   } else {
     const catalog::ViewDef& old = *environment.catalog->views.at(view.name);
     if (auto replace = with_new_options(old, view)) steps.emplace_back(std::move(*replace));

@@ -206,10 +206,7 @@ TEST_F(DefinitionTest, ErrorsNameWhatIsNotSupported) {
       {"ALTER USER ann SET statement_timeout = 5", "ALTER USER ... SET, is not supported"},
       {"CREATE USER bob NOLOGIN", "a role without LOGIN is not supported"},
       {"CREATE USER bob NOREPLICATION", "NOREPLICATION for a user is not supported"},
-      {"CREATE USER bob CONNECTION LIMIT 3", "CONNECTION LIMIT for a user is not supported"},
-      {"CREATE MATERIALIZED VIEW w AS SELECT window_end, count(*) FROM TUMBLE(v, window_end, '1 day') GROUP "
-       "BY 1",
-       "over another materialized view is not supported"}};
+      {"CREATE USER bob CONNECTION LIMIT 3", "CONNECTION LIMIT for a user is not supported"}};
   Session ann(cluster[0].queries, cluster.login("ann"));
   for (const auto& [sql, error] : errors) EXPECT_THAT(cluster.sql(ann, sql), ElementsAre(HasSubstr(error)));
 }

@@ -1,5 +1,6 @@
 #include "window/definition/demands.h"
 
+#include "catalog/model/stacked_views.h"
 #include "partition/clock/client.h"
 #include "partition/table/dimension.h"
 #include "window/definition/plan.h"
@@ -19,18 +20,27 @@ Duration window_size_of(const catalog::ViewDef& view) {
 // It reads the plans of just the views that have changed.
 class WindowSizes {
  public:
-  void follow(const catalog::Views& views) {
-    views.for_each_change_since(known_, [&](const catalog::Views::Ptr& old, const catalog::Views::Ptr& view) {
-      if (old) {
-        longest_first_.erase(entry_of(*old));
-        shortened_.erase({old->table, old->id});
-      }
-      if (!view) return;
-      longest_first_.insert(entry_of(*view));
-      if (view->former_size > window_size_of(*view)) shortened_[{view->table, view->id}] = view;
-    });
-    known_ = views;
+  void follow(const catalog::State& state) {
+    state.views.for_each_change_since(known_,
+                                      [&](const catalog::Views::Ptr& old, const catalog::Views::Ptr& view) {
+                                        if (old) remove(*old);
+                                        if (old) stacked_.erase(old->id);
+                                        if (view) add(view);
+                                        if (view && view->source != 0) stacked_[view->id] = view;
+                                      });
+    known_ = state.views;
+    // Their sources can become roll-ups at any time.
+    sizes_on_rollups_.clear();
+    for (const auto& [id, view] : stacked_) {
+      add(view);
+      if (!catalog::rollup_under(state, *view)) continue;
+      remove(*view);
+      Duration& size = sizes_on_rollups_[view->table];
+      size = std::max(size, window_size_of(*view));
+    }
   }
+
+  const std::map<partition::TableId, Duration>& sizes_on_rollups() const { return sizes_on_rollups_; }
 
   partition::ViewDemands demands_on(partition::TableId table, uint64_t catalog_version) const {
     const auto longest = longest_first_.lower_bound({table, Duration::min(), "", 0});
@@ -50,7 +60,20 @@ class WindowSizes {
     return {view.table, -window_size_of(view), view.name, view.id};
   }
 
+  void add(const catalog::Views::Ptr& view) {
+    longest_first_.insert(entry_of(*view));
+    if (view->former_size > window_size_of(*view)) shortened_[{view->table, view->id}] = view;
+  }
+
+  void remove(const catalog::ViewDef& view) {
+    longest_first_.erase(entry_of(view));
+    shortened_.erase({view.table, view.id});
+  }
+
   catalog::Views known_;
+  std::map<uint32_t, catalog::Views::Ptr> stacked_;
+  std::map<partition::TableId, Duration> sizes_on_rollups_;
+  // These two have the views that need records.
   std::set<Entry> longest_first_;
   std::map<std::pair<partition::TableId, uint32_t>, catalog::Views::Ptr> shortened_;
 };
@@ -86,9 +109,10 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
   std::map<partition::TableId, partition::ViewDemands> demands;
   // Only the time that this takes depends on the state of the last call.
   static thread_local WindowSizes sizes;
-  sizes.follow(state.views);
+  sizes.follow(state);
   for (const auto& [name, table] : state.tables)
     demands[table->id] = sizes.demands_on(table->id, state.version);
+  for (const auto& [table, size] : sizes.sizes_on_rollups()) demands[table].size_on_rollups = size;
   for (const auto& [name, table] : state.tables) {
     if (!table->rollup) continue;
     const auto view = catalog::find(state.views, table->rollup->view);
@@ -100,7 +124,8 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
          .saved_in = table->id,
          .window_size = window_size_of(*view),
          .from = table->rollup->is_restored ? kBeginningOfTime : kEndOfTime,
-         .meaning = table->rollup->meaning});
+         .meaning = table->rollup->meaning,
+         .needs_records = !catalog::rollup_under(state, *view)});
   }
   const auto lost = std::ranges::count(state.nodes, catalog::NodeState::kLost, &catalog::NodeDef::state);
   for (const auto& [name, table] : state.tables) {

@@ -43,6 +43,7 @@ struct ViewPlan {
 
   // `filter`, `keys` and `states` see the table's columns as they were when the view was created, followed by
   // window_start and window_end. A view that uses those two there shares nothing and scans each window anew.
+  // A stacked view has its source's columns in place of the table's, and two that it never uses.
   uint32_t table_columns = 0;
   std::optional<expr::Expr> filter;
   std::vector<expr::Expr> keys;  // GROUP BY, without window_start and window_end themselves.

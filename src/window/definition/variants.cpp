@@ -99,9 +99,12 @@ SharedView narrowed(SharedView view, const GroupTerms& terms, const partition::T
   ViewPlan plan = view->plan;
   // The view's own filter comes first, since it may guard its keys.
   std::vector<Expr> all = plan.filter ? expr::conjuncts(*plan.filter) : std::vector<Expr>();
-  std::ranges::move(on_records(plan, terms), std::back_inserter(all));
+  std::vector<Expr> added = on_records(plan, terms);
+  std::ranges::copy(added, std::back_inserter(all));
   plan.filter = expr::conjunction(std::move(all));
-  return std::make_shared<View>(view->def, std::move(plan), table);
+  const auto narrow = std::make_shared<View>(view->def, std::move(plan), table);
+  narrow->narrowed_by = std::move(added);
+  return narrow;
 }
 
 bool has_mergeable_results(const ViewPlan& plan) {
@@ -120,6 +123,7 @@ std::vector<uint32_t> show_states(ViewPlan& plan) {
 }
 
 SharedView showing_states(SharedView view, const partition::TableDef& table) {
+  if (view->is_stacked()) return view;  // A changed record does not tell how its states change.
   ViewPlan plan = view->plan;
   show_states(plan);
   if (plan.outputs.size() == view->plan.outputs.size()) return view;
@@ -136,6 +140,7 @@ SharedView only_states(const View& view, const partition::TableDef& table) {
     plan.outputs.push_back(state_column(plan, state));
   const auto bare = std::make_shared<View>(view.def, std::move(plan), table);
   bare->terms = view.terms;  // One of them may follow from HAVING.
+  bare->narrowed_by = view.narrowed_by;
   return bare;
 }
 

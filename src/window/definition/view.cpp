@@ -117,7 +117,7 @@ FamilyId family_of(const View& view, const partition::TableDef& table) {
   if (groups_by_identity(plan, table))
     encode(traits, plan.window.size > plan.window.slide &&
                        std::ranges::all_of(plan.states, &expr::State::picks_a_row));
-  if (view.depends_on_window) encode(traits, view.id());
+  if (!view.has_panes()) encode(traits, view.id());
   return FamilyId{XXH3_64bits(traits.data(), traits.size())};
 }
 

@@ -30,6 +30,10 @@ struct View {
 
   ViewId id() const { return ViewId{def->plan_id()}; }
   partition::TableId table() const { return def->table; }
+  // Whether its records are the rows of another view.
+  bool is_stacked() const { return def->source != 0; }
+  // Otherwise no merger computes it, but whoever reads or follows it.
+  bool has_panes() const { return !depends_on_window && !is_stacked(); }
   Duration revise_every() const;
   Duration restate_within() const;
   // What readers get, once all the shards of an assembled window are together.
@@ -40,11 +44,12 @@ struct View {
   std::shared_ptr<const catalog::ViewDef> def;
   ViewPlan plan;
   Windows windows;
-  // Whether its filter, keys or states use window_start or window_end. Such a view has no panes.
+  // Whether its filter, keys or states use window_start or window_end.
   bool depends_on_window = false;
   // The filter as terms that may be tested in any order. One that can fail stays whole. Terms
   // may be added that exclude only records which cannot affect the results.
   std::vector<expr::Expr> terms;
+  std::vector<expr::Expr> narrowed_by;  // What narrowed() has added to the filter.
   FamilyId family{};
   // Whether its results may depend on the rules of a place's time zone.
   bool uses_zones = false;

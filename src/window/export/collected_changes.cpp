@@ -1,6 +1,7 @@
 #include "window/export/collected_changes.h"
 
 #include "window/definition/marks.h"
+#include "window/definition/stacking.h"
 #include "window/definition/variants.h"
 #include "window/sharing/sharing.h"
 
@@ -33,16 +34,28 @@ Task<> CollectedChanges::collect(partition::ClockState marks) {
   const uint32_t done = marks.restatements_done();
   if (done <= through_) co_return;
   const Windows& windows = view_->windows;
-  EndSet altered;
-  altered.add(marks.restatements.changes.after(through_), windows);
-  altered = altered.within({.begin = first_whole_end(windows, marks.cutoff)});
+  std::vector<partition::Change> changes = marks.restatements.changes.after(through_);
+  const Timestamp first_whole = first_whole_end(windows, input_cutoff(context_, *view_, marks));
+  const EndSet altered =
+      outdated_by(changes, *view_).within({.begin = std::max(first_whole, marks.cutoff + 1us)});
+  if (view_->is_stacked()) {  // Its windows outlast their records.
+    std::erase_if(changes,
+                  [&](const partition::Change& change) { return change.times.begin >= marks.cutoff; });
+    for (const EndSet expired = outdated_by(changes, *view_); const TimeRange ends : expired.ranges())
+      unknown_.add(ends);
+  }
   bool is_known =
       !view_->ranking && !view_->depends_on_window && marks.restatements.last_unlogged <= through_;
+  if (is_known && !altered.empty() && !set_) {
+    states_view_ = view_->is_stacked() ? groups_of_records(context_, *view_)
+                                       : only_states(*view_, *context_.router.table(view_->table()));
+    is_known = states_view_ != nullptr;
+    if (is_known) set_ = unshared(states_view_);
+  }
   if (is_known && !altered.empty()) {
-    if (!set_) set_ = unshared(states_view_ = only_states(*view_, *context_.router.table(view_->table())));
-    std::vector<PanesFound> found =
-        co_await pull_changes(context_, set_, windows.covered_by(altered.hull()),
-                              {ChangesWanted{through_, done}, ChangesWanted{through_, done, true}}, marks);
+    std::vector<PanesFound> found = co_await pull_changes(
+        context_, set_, intersection(windows.covered_by(altered.hull()), {.begin = marks.cutoff}),
+        {ChangesWanted{through_, done}, ChangesWanted{through_, done, true}}, marks);
     size_t cells = 0;
     size_t bytes = 0;
     for (size_t kind = 0; kind < panes_.size(); ++kind) {
@@ -62,12 +75,14 @@ Task<> CollectedChanges::collect(partition::ClockState marks) {
       });
       for (const PanesFound& some : found) {
         for (const TimeRange times : some.changes.marked.list)
-          unknown_.add_windows(ends_altered_by({times, marks.seal()}, windows), windows);
+          unknown_.add_windows(
+              ends_altered_by({times, view_->is_stacked() ? kUsableTime.end : marks.seal()}, windows),
+              windows);
       }
     }
   }
   if (!is_known) {
-    unknown_.add(marks.restatements.changes.after(after_), windows);
+    unknown_ = outdated_by(marks.restatements.changes.after(after_), *view_);
     panes_ = {};
     charge_.set(0);
   }

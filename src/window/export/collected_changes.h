@@ -27,7 +27,7 @@ class CollectedChanges {
   // The windows whose changes it lacks. It has all that alter the others, if those have their records.
   const EndSet& unknown() const { return unknown_; }
 
-  // The panes are of this set, which serves this view from only_states().
+  // The panes are of this set, which serves this view from only_states() or groups_of_records().
   const SharedView& states_view() const { return states_view_; }
   const SharedPaneSet& set() const { return set_; }
   const std::vector<PackedPane>& added() const { return panes_[0]; }

@@ -1,6 +1,8 @@
 #include "window/export/patcher.h"
 
 #include "base/stoppable.h"
+#include "window/definition/marks.h"
+#include "window/read/recomputation.h"
 #include "window/sharing/sharing.h"
 
 namespace millrace::window {
@@ -122,7 +124,7 @@ Task<TimeRange> Patcher::patch_some(TimeRange ends) {
   co_await for_each(work, [view = view_, after = changes_.after()](Touched& touched) {
     touched.apply_changes(*view, after);
   });
-  co_await read_again(work);
+  co_await (view_->is_stacked() ? read_source_again(work) : read_again(work));
   co_await for_each(work, [view = view_](Touched& touched) { touched.make_patch(*view); });
   for (Touched& touched : *work) {
     if (touched.saved && !touched.needs_computing) co_await write(touched);
@@ -248,6 +250,32 @@ Task<> Patcher::read_again(Work work) {
       });
 }
 
+Task<> Patcher::read_source_again(Work work) {
+  for (Touched& touched : *work) {
+    if (touched.needs_computing || touched.to_read.rows == 0) continue;
+    context_.runtime.metrics()["window_groups_read_again_total"] +=
+        static_cast<int64_t>(touched.to_read.rows);
+    const SharedView narrow = co_await offload(
+        context_.runtime, Priority::kScan,
+        [view = view_, table = context_.router.table(view_->table()), keys = touched.to_read] {
+          return only_states(*narrowed(view, terms_passing(keys), *table), *table);
+        });
+    const TimeRange window = touched.window;
+    Recomputation recomputation(context_, narrow, {.of_source = {Required{window.end, changes_.through()}}});
+    const Chunk chunk = co_await recomputation.take({window.end, window.end + 1us}, marks_);
+    if (chunk.results.empty()) {
+      touched.needs_computing = !is_empty(chunk.rest);
+      continue;
+    }
+    const WindowResult& found = chunk.results.front();
+    touched.needs_computing = found.error.has_value();
+    if (touched.needs_computing || found.keys.rows == 0) continue;
+    touched.after = co_await offload(context_.runtime, Priority::kScan, [found, keys = touched.to_read] {
+      return GroupStates{found.keys, found.rows}.take(rows_among(found.keys, keys));
+    });
+  }
+}
+
 // A patch takes in those before it that are not much larger, so a window has few and a row is copied seldom.
 Task<> Patcher::write(Touched& touched) {
   Head& head = touched.saved->head;
@@ -284,7 +312,7 @@ Task<> Patcher::write(Touched& touched) {
   } else if (pages.patch->rows > 0) {
     head.patches.push_back(co_await writer_.add_patch(touched.window.end, std::move(*pages.patch)));
   }
-  head.status = Status::kRestated;
+  if (!view_->is_stacked() || is_restated(touched.window, marks_)) head.status = Status::kRestated;
   head.counted_through = touched.counted_through;
   head.rows_rewritten = rewritten;
   has_wasted_room_ |= rewritten > head.rows.count + kSpareRows;

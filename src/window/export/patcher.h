@@ -34,6 +34,7 @@ class Patcher {
   Task<Work> find_touched(TimeRange ends);
   Task<> load_saved(Work work);
   Task<> read_again(Work work);
+  Task<> read_source_again(Work work);
   Task<> write(Touched& touched);
 
   const Context& context_;

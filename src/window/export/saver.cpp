@@ -3,10 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "base/handle.h"
+#include "catalog/model/stacked_views.h"
 #include "partition/host/shard_group.h"
 #include "window/definition/marks.h"
+#include "window/definition/stacking.h"
 #include "window/export/conversion.h"
 #include "window/export/patcher.h"
+#include "window/export/source_hold.h"
 #include "window/read/reader.h"
 
 namespace millrace::window {
@@ -63,7 +66,8 @@ class Savers::Saver {
         resaving_(resaving),
         plain_view_(view),
         view_(showing_states(view, *context.router.table(view->table()))),
-        saved_in_(saved_in) {
+        saved_in_(saved_in),
+        hold_(*context.catalog.state(), view->def->id) {
     if (context.router.table(saved_in)->rollup->had_pages) unconverted_ = kUsableTime;
     tasks_.spawn(run());
   }
@@ -92,9 +96,11 @@ class Savers::Saver {
     const Instant until = context_.runtime.now() + short_of_retention(kReportEvery);
     const std::shared_ptr<partition::ClockFollower> clock = context_.partitions.clock(view_->table());
     const auto has_work = [&](const ClockState& marks) {
+      const SavedWindows input = input_of(marks);
       return marks.rollups.of_view(view_->def->plan_id()) != nullptr &&
-             (closed_through(view_->windows, marks.seal()) > saved_.through ||
-              marks.restatements_done() > std::max(saved_.restated, changes_ ? changes_->through() : 0));
+             (closed_through(view_->windows, input.through) > saved_.through ||
+              input.restated > std::max(saved_.restated, changes_ ? changes_->through() : 0) ||
+              hold_.catalog_version() != context_.catalog.state()->version);
     };
     while (!has_work(clock->reading().marks) && context_.runtime.now() < until)
       co_await clock->changed().wait_until(until);
@@ -106,12 +112,31 @@ class Savers::Saver {
     return retention ? std::min(*retention / 20, pause) : pause;
   }
 
-  ClockState latest_marks() const { return context_.partitions.clock(view_->table())->reading().marks; }
+  // How far it can save. On a roll-up it waits for that one's saver, and so reads no records.
+  SavedWindows input_of(const ClockState& marks) const {
+    const catalog::Views::Ptr source = catalog::rollup_under(*context_.catalog.state(), *view_->def);
+    const partition::RollupMark* mark = source ? marks.rollups.of_view(source->plan_id()) : nullptr;
+    if (mark == nullptr) return {marks.restatements_done(), marks.seal()};
+    return {std::min(mark->saved.restated, marks.restatements_done()),
+            std::min(mark->saved.through, marks.seal())};
+  }
+
+  // As if the clock had come only that far.
+  ClockState latest_marks() const {
+    ClockState marks = context_.partitions.clock(view_->table())->reading().marks;
+    const SavedWindows input = input_of(marks);
+    marks.restatements.done = input.restated;
+    if (input.through < marks.seal()) marks.watermark = input.through;
+    return marks;
+  }
 
   Task<> catch_up() {
     const ClockState marks = latest_marks();
     const partition::RollupMark* mark = marks.rollups.of_view(view_->def->plan_id());
     if (mark == nullptr || mark->saved_in != saved_in_) co_return;
+    // A new view on this one must not wait for its hold while this catches up.
+    if (hold_.catalog_version() != context_.catalog.state()->version) co_await report_outlived(marks);
+    co_await hear_input_cutoff(context_, *view_, marks);
     if (mark->saved < saved_) co_await report(saved_);  // The clock may have lost it.
     saved_ = std::max(saved_, mark->saved);
     if (saved_.restated > marks.restatements_done()) co_return;
@@ -126,16 +151,22 @@ class Savers::Saver {
 
   // It is repeated now and then, since that clock too may lose it.
   Task<> report_outlived(const ClockState& marks) {
-    const Timestamp before = first_whole_end(view_->windows, marks.cutoff);
+    if (const auto state = context_.catalog.state(); state->version != hold_.catalog_version()) {
+      hold_ = SourceHold(*state, view_->def->id);
+      // That clock may have heard of this catalog first, and passed over the last report.
+      repeat_outlived_at_ = std::min(repeat_outlived_at_, context_.runtime.now() + kReportEvery);
+    }
+    const Timestamp before = std::min(first_whole_end(view_->windows, input_cutoff(context_, *view_, marks)),
+                                      hold_.needed_from(marks));
     if (before == outlived_before_ && context_.runtime.now() < repeat_outlived_at_) co_return;
-    co_await partition::note_outlived(context_.router, saved_in_, before);
+    co_await partition::note_outlived(context_.router, saved_in_, before, hold_.catalog_version());
     outlived_before_ = before;
     repeat_outlived_at_ = context_.runtime.now() + kRetryDelayMax;
   }
 
   // Of the windows that have all their records.
   TimeRange whole(TimeRange ends, const ClockState& marks) const {
-    const Timestamp from = first_whole_end(view_->windows, marks.cutoff);
+    const Timestamp from = first_whole_end(view_->windows, input_cutoff(context_, *view_, marks));
     return view_->windows.trimmed(intersection(intersection(ends, kUsableTime), {.begin = from}));
   }
 
@@ -161,17 +192,15 @@ class Savers::Saver {
       }
       co_await writer.finish(next.through);
       // An earlier try may have saved one that has been emptied since.
-      EndSet altered;
-      altered.add(marks.restatements.changes.after(0), view_->windows);
-      altered = altered.within({ends.begin, std::min(ends.end, next.through + 1us)});
+      const EndSet altered = outdated_by(marks.restatements.changes.after(0), *view_)
+                                 .within({ends.begin, std::min(ends.end, next.through + 1us)});
       if (!altered.empty()) co_await void_stale(altered.ranges(), marks, {restated, next.through});
     }
     co_await report(next);
   }
 
   Task<> follow_restatements(const ClockState& marks) {
-    EndSet changed;
-    changed.add(marks.restatements.changes.after(saved_.restated), view_->windows);
+    EndSet changed = outdated_by(marks.restatements.changes.after(saved_.restated), *view_);
     const std::span<const partition::Loss> losses = marks.restatements.losses_after(saved_.restated);
     if (!losses.empty() && losses.front().number <= marks.restatements.done)
       co_return co_await save_after_loss(std::move(changed), marks);
@@ -257,7 +286,9 @@ class Savers::Saver {
       next.through = std::min(next.through, loss.watermark);
       changed.add({.begin = std::min(loss.from, loss.watermark) + 1us});
     }
-    co_await save_again(changed, marks, next.through, []() -> Task<> { co_return; });
+    // A stacked view's older windows stay, even if the loss has taken its source's.
+    co_await save_again(changed.within({.begin = marks.cutoff + 1us}), marks, next.through,
+                        []() -> Task<> { co_return; });
     co_await report(next);
   }
 
@@ -308,7 +339,8 @@ class Savers::Saver {
   }
 
   Task<> report(SavedWindows saved) {
-    co_await partition::note_saved(context_.router, view_->table(), saved_in_, saved);
+    co_await partition::note_saved(context_.router, view_->table(), saved_in_, saved,
+                                   input_cutoff(context_, *view_, latest_marks()));
     saved_ = saved;
   }
 
@@ -318,13 +350,14 @@ class Savers::Saver {
   SharedView plain_view_;
   SharedView view_;  // The same, showing its states.
   partition::TableId saved_in_;
+  SourceHold hold_;
   SavedWindows saved_;
   std::unique_ptr<CollectedChanges> changes_;      // Since those were saved. It may be null.
   TimeRange unconverted_{kEndOfTime, kEndOfTime};  // Windows that end here may be of an earlier release.
   bool awaits_turn_ = false;
   Instant changing_since_;
-  std::optional<Instant> batch_due_at_;  // Nothing before the first.
-  Timestamp outlived_before_ = kBeginningOfTime;
+  std::optional<Instant> batch_due_at_;       // Nothing before the first.
+  std::optional<Timestamp> outlived_before_;  // As it last reported.
   Instant repeat_outlived_at_ = Instant::max();
   TaskScope tasks_;
 };

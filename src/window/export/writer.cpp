@@ -60,7 +60,7 @@ Task<> WindowWriter::add(SharedWindowVersion window_version, uint32_t restated) 
   Head head = co_await add_rows(std::move(window_version));
   // With more memory it would have had rows, so its records must stay.
   if (head.error && head.error->is(sqlstate::kOutOfMemory)) throw Error(*head.error);
-  const bool has_states = has_mergeable_results(view_->plan);
+  const bool has_states = !view_->is_stacked() && has_mergeable_results(view_->plan);
   if (has_states) head.counted_through = restated;
   heads_.push_back({head_number(restated), end, std::move(head), has_states});
   co_await add_waiting(kBytesPerHead);

@@ -3,6 +3,7 @@
 #include "base/stoppable.h"
 #include "expr/rewrite.h"
 #include "window/definition/marks.h"
+#include "window/definition/stacking.h"
 #include "window/merging/shard_combiner.h"
 #include "window/source/survey.h"
 
@@ -125,8 +126,18 @@ WindowReader::WindowReader(const Context& context, SharedView view, ReadRequest 
   request_.ends = intersection(request_.ends, kUsableTime);
   // The mergers would assemble and send every group.
   sources_.prefers_saved = !groups_.empty();
-  if (narrowed_ != view_ && names_few_keys(*view_, groups_, *context.router.table(view_->table())))
+  if (!view_->has_panes() ||
+      (narrowed_ != view_ && names_few_keys(*view_, groups_, *context.router.table(view_->table()))))
     sources_.unheld = {};
+}
+
+void WindowReader::serve_as_source(ReadDemands demands) {
+  demands_ = demands;
+  if (demands_.required) demands_.required->is_for_subscriber = false;
+  is_source_ = sources_.prefers_saved = true;
+  if (!demands.prefers_records) return;
+  sources_.unheld = {};
+  pass_over_saved();
 }
 
 Duration WindowReader::clock_patience() const {
@@ -134,10 +145,13 @@ Duration WindowReader::clock_patience() const {
 }
 
 Task<> WindowReader::begin() {
+  recomputation_.demand_of_source(demands_);
   co_await read_marks();
   if (is_empty(request_.ends)) co_return;
   std::vector<Task<>> surveys;
-  if (!required_ && !is_empty(intersection(request_.ends, {sources_.whole.begin, clock_.marks.seal() + 1us})))
+  const TimeRange changing{std::max(sources_.whole.begin, clock_.marks.cutoff), clock_.marks.seal() + 1us};
+  if ((!demands_.required || demands_.required->counts_pending) &&
+      !is_empty(intersection(request_.ends, changing)))
     surveys.push_back(find_pending());
   if (view_->windows.trimmed(request_.ends).end > clock_.marks.seal() + 1us)
     surveys.push_back(find_last_open());
@@ -149,7 +163,8 @@ Task<> WindowReader::read_marks() {
   clock_is_fresh_ = heard.is_fresh;
   if (heard.is_fresh || heard.reading.version > clock_.version) clock_ = std::move(heard.reading);
   const partition::ClockState& marks = clock_.marks;
-  if (required_ && (marks.seal() < required_->watermark || marks.restatements.done < required_->restated))
+  if (demands_.required &&
+      (marks.seal() < demands_.required->watermark || marks.restatements.done < demands_.required->restated))
     throw Error(sqlstate::kUnavailable, "the table's clock cannot be reached");
   if (stuck_seal_) clock_.marks.watermark = std::min(*stuck_seal_, marks.seal());
   TimeRange& ends = request_.ends;
@@ -164,8 +179,9 @@ Task<> WindowReader::find_pending() {
   const partition::TablePtr table = context_.router.table(view_->table());
   const bool saves_late_records = table->options.allowed_lateness != 0s;
   const uint32_t done = clock_.marks.restatements.done;
-  const Survey found = co_await survey_changes(context_, table->id, done,
-                                               saves_late_records ? kWatchPatience : kWatchInterval);
+  const Survey found =
+      co_await survey_changes(context_, table->id, done, saves_late_records ? kWatchPatience : kWatchInterval,
+                              demands_.required ? demands_.required->watermark : kBeginningOfTime);
   if (saves_late_records && !found.missing.empty()) {
     left_out_ = partition::unreachable(*table, found.missing);
     if (!request_.allow_incomplete) throw Error(*left_out_);
@@ -173,6 +189,7 @@ Task<> WindowReader::find_pending() {
   // A restatement is done only once every partition has logged it, so any one of them can rule that out.
   if (!clock_is_fresh_ && (found.missing.size() == table->partitions.size() || found.restated > done))
     saved_state_ = SavedState::kDoubted;
+  pending_changes_ = found.changes;
   pending_.add(found.changes, view_->windows);
   note_changes();
   find_sources();
@@ -190,24 +207,31 @@ Task<> WindowReader::find_last_open() {
 
 void WindowReader::note_changes() {
   const partition::ClockState& marks = clock_.marks;
-  altered_ = pending_;
+  // Whoever follows the restatements hears of the pending changes later.
+  altered_ = demands_.required ? EndSet() : pending_;
   altered_.add(marks.restatements.changes.after(0), view_->windows);
   const partition::RollupMark* rollup = marks.rollups.of_view(view_->def->plan_id());
   if (rollup == nullptr) return;
-  sources_.outdated = outdated_windows(rollup->saved, marks, view_->windows);
-  for (const TimeRange ends : pending_.ranges()) sources_.outdated.add(ends);
+  const bool needs_all = !is_source_ || !demands_.required || demands_.required->counts_pending;
+  std::vector<partition::Change> unsaved = pending_changes_;
+  if (needs_all || rollup->saved.restated < demands_.required->restated)
+    std::ranges::copy(marks.restatements.changes.after(rollup->saved.restated), std::back_inserter(unsaved));
+  sources_.outdated = outdated_by(unsaved, *view_);
+  if (lacks_loss(rollup->saved, marks)) sources_.outdated.add({.begin = marks.cutoff});
 }
 
 // Also passes over the windows that have no source.
 void WindowReader::find_sources() {
   const partition::ClockState& marks = clock_.marks;
   const Windows& windows = view_->windows;
-  const Timestamp first_whole = sources_.whole.begin = first_whole_end(windows, marks.cutoff);
+  const Timestamp cutoff = input_cutoff(context_, *view_, marks);
+  const Timestamp first_whole = sources_.whole.begin = first_whole_end(windows, cutoff);
   sources_.saved = {kEndOfTime, kEndOfTime};
   if (const partition::RollupMark* rollup = marks.rollups.of_view(view_->def->plan_id());
       rollup && saved_state_ != SavedState::kUnreachable) {
     const bool is_trusted = saved_state_ == SavedState::kTrusted;
-    sources_.saved = {std::max(first_whole_end(windows, rollup->from), saved_reader_.cutoff()),
+    sources_.saved = {std::max(first_whole_end(windows, rollup->from == kEndOfTime ? cutoff : rollup->from),
+                               saved_reader_.cutoff()),
                       std::max(first_whole, is_trusted ? rollup->saved.through + 1us : kBeginningOfTime)};
   }
   TimeRange& ends = request_.ends;
@@ -221,7 +245,7 @@ void WindowReader::find_sources() {
 // The table is scanned only for windows that the mergers say they do not hold, or for a reader that will do
 // without some partitions. It never is because a merger is slow.
 Task<ReadWindows::Answer> WindowReader::ask_mergers(TimeRange ends) {
-  if (view_->depends_on_window || stuck_seal_ || !recomputation_.missing().empty() ||
+  if (!view_->has_panes() || stuck_seal_ || !recomputation_.missing().empty() ||
       !context_.views.exists(view_->id()))
     co_return {};
   const partition::ClockState& marks = clock_.marks;
@@ -234,7 +258,7 @@ Task<ReadWindows::Answer> WindowReader::ask_mergers(TimeRange ends) {
                             marks.restatements_done(),
                             request_.allow_incomplete ? kIncompleteMergerPatience : kMergerPatience,
                             pending_.overlaps(ends),
-                            required_ && required_->is_for_subscriber,
+                            demands_.required && demands_.required->is_for_subscriber,
                             view_->shows_states};
   try {
     co_return co_await read_from(context_, request, ShardCombiner::For::kThisNode);
@@ -248,7 +272,8 @@ Task<ReadWindows::Answer> WindowReader::ask_mergers(TimeRange ends) {
 // Throws kClockMoved if so. The windows that it has not closed are then read as provisional, from the table.
 Task<> WindowReader::check_seal() {
   const Timestamp seal = clock_.marks.seal();
-  if (seal <= checked_seal_ || stuck_seal_ || required_ || !recomputation_.missing().empty()) co_return;
+  if (seal <= checked_seal_ || stuck_seal_ || demands_.required || !recomputation_.missing().empty())
+    co_return;
   const partition::TablePtr table = context_.router.table(view_->table());
   const SurveyRecords request{
       table->id, table->partition_ids(), {kEndOfTime - 1us, kEndOfTime}, {.confirmed = true}};
@@ -435,18 +460,19 @@ Task<std::optional<WindowResult>> WindowReader::next_whole() {
   co_return co_await PageReader(context_, view_, window_version).whole();
 }
 
-// Whether it is closed and has all its records, but its rows did not fit in memory.
+// Whether it is closed or stacked, and has all its records, but its rows did not fit in memory.
 bool WindowReader::needs_parts(const WindowResult& result) const {
   return result.error && result.error->is(sqlstate::kOutOfMemory) &&
-         sources_.whole.contains(result.window.end) && result.window.end <= clock_.marks.seal() &&
-         recomputation_.missing().empty();
+         sources_.whole.contains(result.window.end) &&
+         (result.window.end <= clock_.marks.seal() || view_->is_stacked()) && !recomputation_.is_incomplete();
 }
 
 Task<SharedWindowVersion> WindowReader::next_of_any_size() {
   const SharedWindowVersion window_version = co_await next_window_version();
   if (!window_version || !needs_parts(window_version->result)) co_return window_version;
   try {
-    co_return co_await Recomputation(context_, view_, {}).spool(window_version->result.window, clock_.marks);
+    co_return co_await Recomputation(context_, narrowed_, {.of_source = demands_})
+        .spool(window_version->result.window, clock_.marks);
   } catch (const Error& error) {
     throw error.is(kClockMoved) ? Error(sqlstate::kUnavailable, "{}", error.message()) : error;
   }
@@ -469,9 +495,11 @@ Task<WindowResult> WindowReader::next_part() {
 Task<std::optional<WindowResult>> WindowReader::next_rows() {
   if (!request_.in_parts) co_return co_await next_whole();
   if (std::holds_alternative<std::monostate>(in_hand_)) {
-    const SharedWindowVersion window_version = co_await next_window_version();
+    // Each part would read all of a stacked view's source again.
+    const bool spools = view_->is_stacked();
+    const SharedWindowVersion window_version = co_await (spools ? next_of_any_size() : next_window_version());
     if (!window_version) co_return std::nullopt;
-    if (needs_parts(window_version->result)) {
+    if (!spools && needs_parts(window_version->result)) {
       in_hand_.emplace<InParts>(context_, narrowed_, window_version->result.window);
     } else if (window_version->is_paged()) {
       in_hand_.emplace<PageReader>(context_, view_, window_version);
@@ -531,8 +559,11 @@ Task<> WindowReader::watch_partitions(Future<Outcome> outcome) const {
 }
 
 std::optional<Error> WindowReader::warning() const {
-  if (recomputation_.missing().empty()) return left_out_;
-  return partition::unreachable(*context_.router.table(view_->table()), recomputation_.missing());
+  return recomputation_.warning().or_else([&] { return left_out_; });
+}
+
+bool WindowReader::is_incomplete() const {
+  return recomputation_.is_incomplete() || (saved_state_ == SavedState::kUnreachable && last_retired_);
 }
 
 }  // namespace millrace::window

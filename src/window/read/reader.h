@@ -32,14 +32,11 @@ class WindowReader final : public Reading {
   // As next_window_version(), with its rows, however many.
   Task<std::optional<WindowResult>> next_whole();
 
-  struct Required {
-    Timestamp watermark;
-    uint32_t restated;
-    bool is_for_subscriber = false;  // See ReadWindows.
-  };
-  // For those who follow the restatements themselves. The windows then count the changes through `restated`,
-  // and need not count pending ones. The reader fails with kUnavailable unless the clock has come this far.
-  void require(Required required) { required_ = required; }
+  void require(Required required) { demands_.required = required; }
+  // For a reader whose windows go into a stacked view.
+  void serve_as_source(ReadDemands demands);
+  // Under allow_incomplete, whether records or windows have been left out so far.
+  bool is_incomplete() const;
   // Computes every window that has its records, though it may be saved.
   void pass_over_saved() { saved_state_ = SavedState::kDoubted; }
   // Makes next_window_version() also give the empty windows that end in `ends`. They are closed, and read in
@@ -102,7 +99,8 @@ class WindowReader final : public Reading {
   ReadRequest request_;  // Its `ends` are those that are left.
   GroupTerms groups_;
   SharedView narrowed_;  // The view of just those, for whatever is computed from records.
-  std::optional<Required> required_;
+  ReadDemands demands_;
+  bool is_source_ = false;
   TimeRange including_empty_{kEndOfTime, kEndOfTime};
   std::optional<TimeRange> last_retired_;
   std::optional<Error> left_out_;  // Under allow_incomplete.
@@ -112,7 +110,8 @@ class WindowReader final : public Reading {
   bool clock_is_fresh_ = false;
   Timestamp checked_seal_ = kBeginningOfTime;
   std::optional<Timestamp> stuck_seal_;  // It stands in for the watermark, which a partition does not log.
-  // The windows that were altered by changes which the clock did not have when the read began, and by any.
+  std::vector<partition::Change> pending_changes_;  // That the clock did not have when the read began.
+  // The windows that were altered by those, and by any.
   EndSet pending_;
   EndSet altered_;
 

@@ -30,12 +30,6 @@ bool grows_with_records(const expr::State& state) {
   return state.distinct || state.kind >= expr::State::Kind::kDistinctSketch;
 }
 
-SharedWindowVersion failed(WindowResult result, const partition::ClockState& marks) {
-  result.status = Status::kFailed;
-  annotate(result, marks);
-  return std::make_shared<WindowVersion>(std::move(result));
-}
-
 }  // namespace
 
 Error loss_during_read(const View& view) {
@@ -53,8 +47,25 @@ Recomputation::Recomputation(const Context& context, SharedView view, Options op
       options_(options),
       chunk_span_(kFirstChunkSlides * view_->plan.window.slide),
       charge_(context) {
-  may_unroll_ = !options_.each_alone && UnrolledView::suits(*view_);
+  if (view_->is_stacked()) source_.emplace(context, view_, options_.allow_incomplete);
+  may_unroll_ = !options_.each_alone && !source_ && UnrolledView::suits(*view_);
   options_.each_alone |= view_->depends_on_window;
+}
+
+std::optional<Error> Recomputation::warning() const {
+  if (!missing_.empty()) return partition::unreachable(*context_.router.table(view_->table()), missing_);
+  return source_ ? source_->warning() : std::nullopt;
+}
+
+void Recomputation::annotate(WindowResult& result, const partition::ClockState& marks) const {
+  window::annotate(result, marks);
+  if (source_) source_->annotate(result);
+}
+
+SharedWindowVersion Recomputation::failed(WindowResult result, const partition::ClockState& marks) const {
+  result.status = Status::kFailed;
+  annotate(result, marks);
+  return std::make_shared<WindowVersion>(std::move(result));
 }
 
 void Recomputation::start_over(const SharedView& view) {
@@ -95,10 +106,14 @@ Task<std::optional<TimeRange>> Recomputation::find_records(TimeRange range, Time
 
 // Narrows `ends` to the windows that may have records. A partition takes records before the watermark until
 // it has logged it, so only then does a closed window stay empty.
-Task<TimeRange> Recomputation::skip_empty(TimeRange ends, Timestamp watermark) {
+Task<TimeRange> Recomputation::skip_empty(TimeRange ends, const partition::ClockState& marks) {
   const Windows& windows = view_->windows;
   const TimeRange covered = windows.covered_by(ends);
-  const std::optional<TimeRange> records = co_await find_records(covered, std::min(covered.end, watermark));
+  std::optional<TimeRange> records;
+  if (source_ && covered.begin < marks.cutoff) records = co_await source_->find_saved(covered, marks);
+  if (const TimeRange stored = intersection(covered, {.begin = source_ ? marks.cutoff : kBeginningOfTime});
+      !is_empty(stored))
+    widen(records, co_await find_records(stored, std::min(covered.end, marks.seal())));
   if (!records) co_return {ends.end, ends.end};
   co_return intersection(ends,
                          {records->begin + 1us, windows.last_starting_by(records->end - 1us).end + 1us});
@@ -110,7 +125,7 @@ Task<Chunk> Recomputation::take(TimeRange ends, partition::ClockState marks) {
   if (std::exchange(watermark_, marks.seal()) != marks.seal()) workspace_ = nullptr;
   // A survey costs about as much as the one pull that it could spare.
   if (std::exchange(should_skip_, false) && ends.begin + kFirstChunkSlides * windows.spec().slide < ends.end)
-    ends = co_await skip_empty(ends, marks.seal());
+    ends = co_await skip_empty(ends, marks);
   ends = windows.trimmed(ends);
   if (is_empty(ends)) co_return {.rest = ends};
 
@@ -130,7 +145,7 @@ Task<Chunk> Recomputation::take(TimeRange ends, partition::ClockState marks) {
     may_unroll_ = false;
     co_return {.rest = ends};
   }
-  const Timestamp sealed = missing_.empty() ? marks.seal() : kBeginningOfTime;
+  const Timestamp sealed = is_incomplete() ? kBeginningOfTime : marks.seal();
   Chunk chunk{.rest = {some.end, some.begin}};
   try {
     chunk = co_await (slice_.count > 1 ? sweep_in_slices(some, marks) : sweep(some, marks));
@@ -202,8 +217,8 @@ Task<Chunk> Recomputation::sweep(TimeRange some, const partition::ClockState& ma
   last_loss_ = last_loss(marks.restatements.done, marks);
   co_await load(needed, marks);
   const SweepRequest request{some, options_.descending, kChunkWindowsMax,
-                             missing_.empty() ? marks.seal() : kBeginningOfTime,
-                             missing_.empty() ? Status::kProvisional : Status::kIncomplete};
+                             is_incomplete() ? kBeginningOfTime : marks.seal(),
+                             is_incomplete() ? Status::kIncomplete : Status::kProvisional};
   co_return co_await offload_stoppable(
       context_.runtime, Priority::kScan,
       [workspace = workspace_, panes = panes_, request, condense = options_.condense] {
@@ -272,7 +287,8 @@ Task<SharedWindowVersion> Recomputation::spool(TimeRange window, partition::Cloc
 Task<SharedWindowVersion> Recomputation::spool_parts(TimeRange window, const partition::ClockState& marks) {
   const auto spool = co_await offload(context_.runtime, Priority::kScan,
                                       [space = context_.spill] { return std::make_shared<Spool>(space); });
-  WindowVersion window_version{.result = {window}, .spool = spool};
+  WindowVersion window_version{
+      .result = {window, window.end <= marks.seal() ? Status::kFinal : Status::kProvisional}, .spool = spool};
   annotate(window_version.result, marks);
   ranked_ = {};
   ranked_records_.clear();
@@ -420,6 +436,7 @@ Task<> Recomputation::load(TimeRange needed, const partition::ClockState& marks)
 // Nothing if it is too much.
 Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(SharedPaneSet set, TimeRange part,
                                                                       const partition::ClockState& marks) {
+  if (source_) co_return co_await source_->pull(std::move(set), part, slice_, options_.of_source);
   // A deposed leader would lack late records of any time.
   const partition::ReadLevel level{.confirmed = true,
                                    .sealed_through = std::min(part.end, marks.seal()),

@@ -1,8 +1,10 @@
-// Computes a view's windows from stored records, with no help from the mergers.
+// Computes a view's windows from stored records, with no help from the mergers. A stacked view's records are
+// its source's rows.
 #pragma once
 
 #include "window/definition/end_set.h"
 #include "window/panes/sweep.h"
+#include "window/read/source_rows.h"
 #include "window/read/unrolled_view.h"
 #include "window/results/window_version.h"
 #include "window/source/pull.h"
@@ -23,9 +25,12 @@ class Recomputation {
     bool each_alone = false;
     // With that, and no top: is given each part of a result on a worker, to make it smaller.
     void (*condense)(WindowResult&) = nullptr;
+    ReadDemands of_source;
   };
 
   Recomputation(const Context& context, SharedView view, Options options);
+
+  void demand_of_source(ReadDemands demands) { options_.of_source = demands; }
 
   // Some windows from one end of `ends`: perhaps none, but it always leaves less. Those that `marks` closes
   // are final. Throws kClockMoved.
@@ -46,6 +51,9 @@ class Recomputation {
   Task<std::optional<TimeRange>> find_records(TimeRange range, Timestamp sealed_through = kBeginningOfTime);
   // The partitions left out so far.
   const std::vector<partition::PartitionId>& missing() const { return missing_; }
+  // Whether those or anything else has made its results incomplete, and what it has done without.
+  bool is_incomplete() const { return !missing_.empty() || (source_ && source_->is_incomplete()); }
+  std::optional<Error> warning() const;
 
  private:
   // What is touched on workers.
@@ -57,7 +65,9 @@ class Recomputation {
   };
 
   void start_over(const SharedView& view);
-  Task<TimeRange> skip_empty(TimeRange ends, Timestamp watermark);
+  Task<TimeRange> skip_empty(TimeRange ends, const partition::ClockState& marks);
+  void annotate(WindowResult& result, const partition::ClockState& marks) const;
+  SharedWindowVersion failed(WindowResult result, const partition::ClockState& marks) const;
   Task<Chunk> sweep(TimeRange some, const partition::ClockState& marks);
   Task<Chunk> sweep_in_slices(TimeRange some, const partition::ClockState& marks);
   Task<Part> sweep_part(TimeRange window, const partition::ClockState& marks);
@@ -74,6 +84,7 @@ class Recomputation {
   const Context& context_;
   SharedView view_;
   Options options_;
+  std::optional<SourceRows> source_;  // Of a stacked view.
   bool may_unroll_ = false;
   std::shared_ptr<const UnrolledView> unrolled_;  // Made when it is first needed.
   SharedPaneSet set_;

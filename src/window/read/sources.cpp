@@ -18,15 +18,8 @@ SourceChoice choose_source(const Sources& sources, TimeRange ends, bool descendi
   return {unsaved.contains(first) ? Source::kRecords : Source::kSaved, intersection(ends, sources.unheld)};
 }
 
-EndSet outdated_windows(const partition::SavedWindows& saved, const partition::ClockState& marks,
-                        const Windows& windows) {
-  EndSet outdated;
-  if (!marks.restatements.losses_after(saved.restated).empty() || saved.restated > marks.restatements.done) {
-    outdated.add(TimeRange());
-  } else {
-    outdated.add(marks.restatements.changes.after(saved.restated), windows);
-  }
-  return outdated;
+bool lacks_loss(const partition::SavedWindows& saved, const partition::ClockState& marks) {
+  return !marks.restatements.losses_after(saved.restated).empty() || saved.restated > marks.restatements.done;
 }
 
 }  // namespace millrace::window

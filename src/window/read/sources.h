@@ -28,9 +28,7 @@ struct SourceChoice {
 // window must be whole or saved. One that has lost records is read as it was saved, even if it is outdated.
 SourceChoice choose_source(const Sources& sources, TimeRange ends, bool descending);
 
-// The ends of the saved windows that a restatement after the roll-up's last has changed. After a loss that is
-// all of them.
-EndSet outdated_windows(const partition::SavedWindows& saved, const partition::ClockState& marks,
-                        const Windows& windows);
+// Whether a loss may have outdated any saved window that has records.
+bool lacks_loss(const partition::SavedWindows& saved, const partition::ClockState& marks);
 
 }  // namespace millrace::window

@@ -3,6 +3,7 @@
 #include "expr/columns.h"
 #include "expr/value_hash.h"
 #include "window/definition/marks.h"
+#include "window/definition/stacking.h"
 #include "window/source/survey.h"
 
 namespace millrace::window {
@@ -58,7 +59,10 @@ Task<std::optional<WindowResult>> next_published(const Context& context, SharedV
 }
 
 Recomputation::Options checking(const View& view) {
-  return {.descending = true, .each_alone = true, .condense = view.ranking ? nullptr : condense};
+  return {.descending = true,
+          .each_alone = true,
+          .condense = view.ranking ? nullptr : condense,
+          .of_source = {.prefers_records = true}};
 }
 
 // That a window did not fit in memory says nothing of its rows, so that is thrown.
@@ -87,7 +91,7 @@ Task<bool> has_changed(const Context& context, const View& view, TimeRange windo
   const Survey found = co_await survey_changes(context, table->id, done, kClockPatience);
   if (!found.missing.empty()) throw partition::unreachable(*table, found.missing);
   const partition::ClockState later = (co_await latest_clock_reading(context, table->id)).marks;
-  if (later.cutoff > window.begin || !later.restatements.losses_after(done).empty())
+  if (input_cutoff(context, view, later) > window.begin || !later.restatements.losses_after(done).empty())
     throw Error(kClockMoved, "view \"{}\" keeps changing while it is verified", view.def->name);
   co_return std::ranges::any_of(found.changes,
                                 [&](const partition::Change& change) { return change.alters_final(window); });
@@ -117,7 +121,8 @@ Task<Verdict> look_again(const Context& context, SharedView view, TimeRange wind
 Task<> compare(const Context& context, SharedView view, TimeRange& ends, int64_t windows_max,
                Verification& verification) {
   const partition::ClockState marks = (co_await latest_clock_reading(context, view->table())).marks;
-  const Timestamp retained = view->windows.first_starting_from(std::max(marks.cutoff, kUsableTime.begin)).end;
+  const Timestamp retained =
+      view->windows.first_starting_from(std::max(input_cutoff(context, *view, marks), kUsableTime.begin)).end;
   ends = intersection(ends, {retained, marks.seal() + 1us});
 
   Recomputation recomputation(context, view, checking(*view));

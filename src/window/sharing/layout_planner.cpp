@@ -19,7 +19,7 @@ std::map<PaneSetId, Layout::Set> LayoutPlanner::revise(const Changes& changes) {
   for (const auto& [id, view] : changes.views) {
     if (!view) {
       remove(id);
-    } else if (!view->depends_on_window && !set_of_.contains(id)) {
+    } else if (view->has_panes() && !set_of_.contains(id)) {
       added[view->family].push_back(view);
     }
   }

@@ -67,12 +67,12 @@ Task<Survey> shared_survey(const Context& context, SurveyRecords request, Durati
 }
 
 Task<Survey> survey_changes(const Context& context, partition::TableId table, uint32_t number,
-                            Duration patience) {
+                            Duration patience, Timestamp seal) {
   return survey(context,
                 {table,
                  context.router.table(table)->partition_ids(),
                  {kEndOfTime - 1us, kEndOfTime},
-                 {.confirmed = true},
+                 {.confirmed = true, .sealed_through = seal},
                  number},
                 patience);
 }

@@ -45,7 +45,7 @@ Channel::Channel(const Context& context, SharedView view, std::shared_ptr<ShardC
                                         Instant::max());
   tasks_.spawn(follow_log());
   tasks_.spawn(follow_clock());
-  if (view_->depends_on_window) tasks_.spawn(revise_here());
+  if (!view_->has_panes()) tasks_.spawn(revise_here());
 }
 
 std::shared_ptr<Channel> Channel::join(std::shared_ptr<Channel> channel, Emit emit) {

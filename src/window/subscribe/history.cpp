@@ -19,7 +19,8 @@ History::History(const Context& context, const SharedView& view, Timestamp after
       extended_(context.runtime),
       charge_(context) {
   ++context.runtime.metrics()["window_history_reads_total"];
-  reader_->require({through, terms.restated, terms.takes_rows});
+  // A record can be late for a stacked view's source, and in time for its own first final.
+  reader_->require({through, terms.restated, terms.takes_rows, view->is_stacked()});
   reader_->include_empty(terms.including_empty);
 }
 

@@ -4,6 +4,7 @@
 #include "catalog/model/rollups.h"
 #include "partition/clock/client.h"
 #include "window/definition/marks.h"
+#include "window/definition/stacking.h"
 #include "window/subscribe/history_walk.h"
 #include "window/subscribe/loss_follower.h"
 
@@ -83,9 +84,11 @@ Task<> ViewSubscription::start() {
     // Until it is done, nobody knows whether the cursor's finals still stand.
     if (marks.restatements.has_unfinished_loss()) throw clock_is_behind();
   }
+  co_await hear_input_cutoff(context_, *view_, marks);
+  const Timestamp cutoff = input_cutoff(context_, *view_, marks);
   channel_ = channels_.join(view_, sender_.options().emit, marks, after_);
   Cursor cursor;
-  Timestamp retained_from = marks.cutoff;
+  Timestamp retained_from = cutoff;
   if (after_) {
     cursor = *after_;
     retained_from = std::max(sender_.retained_from(), std::exchange(cursor.claims_from, kBeginningOfTime));
@@ -100,11 +103,11 @@ Task<> ViewSubscription::start() {
     began_after_ = cursor.through;
   }
   // It has no claim to a replacement's windows that are cut, if it has lost none of the view before.
-  if (std::exchange(replaced_from_, std::nullopt) >= marks.cutoff) retained_from = marks.cutoff;
+  if (std::exchange(replaced_from_, std::nullopt) >= cutoff) retained_from = cutoff;
   // Retention cuts into no open window that it knows of. If one is cut, all were before this query came.
-  if (cursor.through >= marks.cutoff && marks.seal() > kUsableTime.begin &&
-      view_->windows.first_ending_after(marks.seal()).begin < marks.cutoff)
-    retained_from = marks.cutoff;
+  if (cursor.through >= cutoff && marks.seal() > kUsableTime.begin &&
+      view_->windows.first_ending_after(marks.seal()).begin < cutoff)
+    retained_from = cutoff;
   sender_.begin(view_, *channel_, cursor, retained_from, after_.has_value());
   begin_following(marks);
 }

@@ -1,0 +1,123 @@
+#include "window/definition/stacking.h"
+
+#include "catalog/model/stacked_views.h"
+#include "expr/key_words.h"
+#include "expr/rewrite.h"
+
+namespace millrace::window {
+namespace {
+
+using expr::Expr;
+
+constexpr Duration kClockPatience = 2s;
+
+// `value` is over the plan's outputs. Nothing if it depends on more than their group's keys.
+std::optional<Expr> on_input(const Expr& value, const ViewPlan& plan) {
+  const Expr on_groups = expr::rewrite(value, [&](const Expr& node) {
+    return node.is_column() ? std::optional(plan.outputs.at(node.index)) : std::nullopt;
+  });
+  const auto is_key = [&](uint32_t column) {
+    return column >= ViewPlan::kFirstKey && column < ViewPlan::kFirstKey + plan.keys.size();
+  };
+  if (!std::ranges::all_of(expr::columns_used(on_groups), is_key) ||
+      (!on_groups.is_column() && expr::tells_equals_apart(on_groups)))
+    return std::nullopt;
+  return expr::rewrite(on_groups, [&](const Expr& node) {
+    return node.is_column() ? std::optional(plan.keys[node.index - ViewPlan::kFirstKey]) : std::nullopt;
+  });
+}
+
+std::optional<Expr> unless_it_uses_bounds(std::optional<Expr> input, const ViewPlan& plan) {
+  if (!input) return input;
+  const std::set<uint32_t> used = expr::columns_used(*input);
+  return used.empty() || *used.rbegin() < plan.table_columns ? input : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<TimeRange> find_cut_window(const Windows& inner, const Windows& outer) {
+  using std::chrono::January;
+  constexpr int kFirstEdges = 1024;
+  constexpr Timestamp kFrom = std::chrono::sys_days(std::chrono::year(2024) / January / 1);
+  constexpr Timestamp kUntil = std::chrono::sys_days(std::chrono::year(2040) / January / 1);
+  // Even edges show a misfit at once. Others do as zones change their offsets, or months their lengths.
+  Timestamp edge = kFrom;
+  for (int edges = 0; edge < kUntil || edges < 4; ++edges) {
+    edge = outer.between_edges(edges < kFirstEdges ? edge : edge + 23h).end;
+    const TimeRange window = inner.last_starting_by(edge);
+    if (window.begin != edge) return window;
+  }
+  return std::nullopt;
+}
+
+SharedView source_of(const Context& context, const View& view) {
+  const catalog::Views::Ptr source = context.catalog.state()->views.find(view.def->source);
+  if (!source)
+    throw Error(sqlstate::kUndefinedTable, "the source of view \"{}\" has been dropped", view.def->name);
+  return context.views.compiled(source);
+}
+
+Timestamp input_cutoff(const Context& context, const View& view, const partition::ClockState& marks) {
+  if (!view.is_stacked()) return marks.cutoff;
+  const SharedView source = source_of(context, view);
+  const Timestamp computed_from = input_cutoff(context, *source, marks);
+  const partition::RollupMark* rollup = marks.rollups.of_view(source->def->plan_id());
+  if (rollup == nullptr) return computed_from;
+  Timestamp saved_from = context.partitions.clock(rollup->saved_in)->reading().marks.cutoff;
+  if (saved_from > kUsableTime.begin) saved_from = source->windows.first_ending_after(saved_from - 1us).begin;
+  return std::min(computed_from, std::max(rollup->from, saved_from));
+}
+
+Task<> hear_input_cutoff(const Context& context, const View& view, const partition::ClockState& marks) {
+  const Instant deadline = context.runtime.now() + kClockPatience;
+  for (const catalog::Views::Ptr& source : catalog::views_under(*context.catalog.state(), *view.def)) {
+    const partition::RollupMark* rollup = marks.rollups.of_view(source->plan_id());
+    if (rollup == nullptr) continue;
+    const std::shared_ptr<partition::ClockFollower> clock = context.partitions.clock(rollup->saved_in);
+    while (clock->reading().version == 0) {
+      if (co_await clock->changed().wait_until(deadline)) continue;
+      throw Error(sqlstate::kUnavailable, "the saved windows of view \"{}\" cannot be reached", source->name);
+    }
+  }
+}
+
+EndSet outdated_by(std::span<const partition::Change> changes, const View& view) {
+  EndSet ends;
+  for (partition::Change change : changes) {
+    if (view.is_stacked()) change.seal = kUsableTime.end;
+    ends.add_windows(ends_altered_by(change, view.windows), view.windows);
+  }
+  return ends;
+}
+
+std::vector<std::optional<Expr>> keys_on_records(const catalog::State& state, const catalog::ViewDef& view) {
+  const ViewPlan own = parse_plan(view.plan);
+  std::vector<std::optional<Expr>> keys;
+  keys.reserve(own.keys.size());
+  for (const Expr& key : own.keys) keys.push_back(unless_it_uses_bounds(key, own));
+  for (const catalog::Views::Ptr& source : catalog::views_under(state, view)) {
+    const ViewPlan plan = parse_plan(source->plan);
+    for (std::optional<Expr>& key : keys) {
+      if (key) key = unless_it_uses_bounds(on_input(*key, plan), plan);
+    }
+  }
+  return keys;
+}
+
+SharedView groups_of_records(const Context& context, const View& view) {
+  // The groups of a top compete.
+  SharedView lowest = source_of(context, view);
+  while (!lowest->ranking && lowest->is_stacked()) lowest = source_of(context, *lowest);
+  if (lowest->ranking || lowest->depends_on_window || view.plan.keys.empty()) return nullptr;
+  ViewPlan plan{.window = view.plan.window,
+                .table_columns = lowest->plan.table_columns,
+                .filter = lowest->plan.filter,
+                .states = {{expr::State::Kind::kCount}}};
+  for (std::optional<Expr>& key : keys_on_records(*context.catalog.state(), *view.def)) {
+    if (!key) return nullptr;
+    plan.keys.push_back(std::move(*key));
+  }
+  return std::make_shared<View>(lowest->def, std::move(plan), *context.router.table(view.table()));
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,33 @@
+// What follows from a view being stacked on another. See journal/views-on-views.md.
+#pragma once
+
+#include "window/definition/context.h"
+#include "window/definition/end_set.h"
+
+namespace millrace::window {
+
+// A window of `inner` that an edge of `outer` cuts, if any does in the present decades.
+std::optional<TimeRange> find_cut_window(const Windows& inner, const Windows& outer);
+
+// Throws if it has been dropped.
+SharedView source_of(const Context& context, const View& view);
+
+// The view's windows that start before this cannot be computed, since retention has taken some of their
+// input. If that is a roll-up's windows, it is as this node last heard.
+Timestamp input_cutoff(const Context& context, const View& view, const partition::ClockState& marks);
+// Returns once this node has heard of that at all. Throws kUnavailable.
+Task<> hear_input_cutoff(const Context& context, const View& view, const partition::ClockState& marks);
+
+// The windows that may be saved without these changes. A stacked view is saved from its source as of a
+// restatement, so it may also lack a change that came while its window was open.
+EndSet outdated_by(std::span<const partition::Change> changes, const View& view);
+
+// For each of the view's keys, its value in terms of the table's columns, if one record decides it.
+std::vector<std::optional<expr::Expr>> keys_on_records(const catalog::State& state,
+                                                       const catalog::ViewDef& view);
+
+// A view of the table's records with the stacked view's windows and keys. A record can affect only the group
+// that it has there. Null if there is no such view.
+SharedView groups_of_records(const Context& context, const View& view);
+
+}  // namespace millrace::window

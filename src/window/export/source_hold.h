@@ -1,0 +1,30 @@
+// Keeps a roll-up's saved windows from its retention while the views on it need them.
+#pragma once
+
+#include "catalog/model/state.h"
+#include "partition/clock/reading.h"
+#include "window/definition/spec.h"
+
+namespace millrace::window {
+
+// It goes by one version of the catalog.
+class SourceHold {
+ public:
+  SourceHold(const catalog::State& state, uint32_t rollup);
+
+  uint64_t catalog_version() const { return catalog_version_; }
+  // The windows that end before this are not needed. A view needs all those in a window of its own until no
+  // record can change that, its subscribers have had time to get it, and it is saved as it is.
+  Timestamp needed_from(const partition::ClockState& marks) const;
+
+ private:
+  struct Dependent {
+    uint32_t plan_id;
+    std::optional<Windows> windows;  // Nothing if this program cannot read its plan.
+  };
+
+  uint64_t catalog_version_;
+  std::vector<Dependent> dependents_;
+};
+
+}  // namespace millrace::window

@@ -1,0 +1,25 @@
+// What a reader asks of the windows that it is given, and so of those of the views under them.
+#pragma once
+
+#include <optional>
+
+#include "base/time.h"
+
+namespace millrace::window {
+
+// For those who follow the restatements themselves. The windows then count the changes through `restated`.
+// The read fails with kUnavailable unless the clock has come this far.
+struct Required {
+  Timestamp watermark;
+  uint32_t restated;
+  bool is_for_subscriber = false;  // See ReadWindows.
+  // They also count the pending changes, as far as those were logged before the watermark was.
+  bool counts_pending = false;
+};
+
+struct ReadDemands {
+  std::optional<Required> required;
+  bool prefers_records = false;  // To the mergers' panes and to saved windows.
+};
+
+}  // namespace millrace::window

@@ -1,0 +1,179 @@
+#include "window/read/source_rows.h"
+
+#include "base/stoppable.h"
+#include "window/definition/stacking.h"
+#include "window/read/reader.h"
+#include "window/scan/scan.h"
+#include "window/source/survey.h"
+
+namespace millrace::window {
+namespace {
+
+constexpr Duration kPatience = 4s;
+constexpr size_t kBatchRows = 8192;
+constexpr size_t kStepBytes = 4 << 20;
+
+// Gives rows of one window as records. Any column after the window's own is their time.
+class RowCursor final : public lsm::Cursor {
+ public:
+  RowCursor(const WindowResult& result, std::vector<uint32_t> columns)
+      : time_(result.window.begin), rows_(result.rows), columns_(std::move(columns)) {}
+
+  TimeRange extent() const override { return {time_, time_ + 1us}; }
+
+  std::optional<Batch> next() override {
+    if (given_ == rows_.rows) return std::nullopt;
+    const Batch some = rows_.slice(given_, std::min(given_ + kBatchRows, rows_.rows));
+    given_ += some.rows;
+    Batch records{.rows = some.rows};
+    for (const uint32_t column : columns_) {
+      records.columns.push_back(
+          column < some.columns.size()
+              ? some.columns[column]
+              : expr::repeat(expr::constant(expr::kTimestamp, micros(time_)), some.rows));
+    }
+    return records;
+  }
+
+ private:
+  Timestamp time_;
+  Batch rows_;
+  std::vector<uint32_t> columns_;
+  size_t given_ = 0;
+};
+
+// The panes of one pull, while they fill.
+class Aggregation {
+ public:
+  Aggregation(const Context& context, const View& view, const SharedPaneSet& set, TimeRange part, Shard slice)
+      : context_(context),
+        part_(part),
+        time_column_(view.plan.table_columns),
+        filler_(std::make_shared<Filler>(
+            std::make_shared<CompiledPaneSet>(set->def, slice), part,
+            [set, part](Timestamp time) { return intersection(set->between_edges(time), part); })),
+        charge_(context) {}
+
+  void add(WindowResult rows) {
+    if (rows.error) {
+      const TimeRange stretch = filler_->cuts()(rows.window.begin);
+      failed_.try_emplace(stretch.begin, PackedPane{stretch, 1, std::move(rows.error)});
+    } else if (rows.rows.rows > 0) {
+      waiting_.push_back(std::move(rows));
+    }
+  }
+
+  // Aggregates the rows that were added. False if the panes have outgrown the memory.
+  Task<bool> catch_up() {
+    if (waiting_.empty()) co_return true;
+    const auto scan = std::make_shared<Scan>(std::vector{filler_}, part_, time_column_, false, kStepBytes);
+    for (const WindowResult& rows : std::exchange(waiting_, {}))
+      scan->read(std::make_unique<RowCursor>(rows, scan->spec().columns));
+    for (bool has_more = true; has_more;) {
+      has_more = co_await offload_stoppable(context_.runtime, Priority::kScan,
+                                            [scan] { return scan->step(kStepBytes); });
+      // Growing or packing takes about as much again.
+      charge_.set(2 * filler_->memory_bytes());
+      if (charge_.is_excessive()) co_return false;
+    }
+    context_.runtime.metrics()["window_source_rows_total"] += static_cast<int64_t>(scan->records_read());
+    co_return true;
+  }
+
+  Task<std::vector<PackedPane>> finish() {
+    if (filler_->has_failed()) throw Error(sqlstate::kInternal, "the rows of a view could not be aggregated");
+    std::vector<SplitPane> filled = co_await offload(context_.runtime, Priority::kScan,
+                                                     [filler = filler_] { return filler->take_panes(1); });
+    std::map<Timestamp, PackedPane> by_start = std::move(failed_);
+    for (SplitPane& pane : filled) by_start.try_emplace(pane.front().range.begin, pane.front());
+    const auto panes = std::views::values(by_start);
+    co_return {panes.begin(), panes.end()};
+  }
+
+ private:
+  const Context& context_;
+  TimeRange part_;
+  uint32_t time_column_;
+  std::shared_ptr<Filler> filler_;
+  std::vector<WindowResult> waiting_;
+  std::map<Timestamp, PackedPane> failed_;  // By start.
+  Charge charge_;
+};
+
+}  // namespace
+
+Task<std::optional<TimeRange>> SourceRows::find_saved(TimeRange range, const partition::ClockState& marks) {
+  std::optional<TimeRange> extent;
+  for (SharedView source = view_; source->is_stacked();) {
+    source = source_of(context_, *source);
+    const partition::RollupMark* rollup = marks.rollups.of_view(source->def->plan_id());
+    if (rollup == nullptr) continue;
+    const partition::TablePtr table = context_.router.table(rollup->saved_in);
+    const Timestamp known_cutoff = context_.partitions.clock(table->id)->reading().marks.cutoff;
+    const Survey found = co_await survey(
+        context_,
+        {table->id, table->partition_ids(), {range.begin + 1us, range.end + 1us}, {.confirmed = true}},
+        kPatience);
+    if (found.extent)
+      widen(extent, intersection(range, {found.extent->begin - 1us, found.extent->end - 1us}));
+    // Or windows that retention has taken would pass for empty.
+    if (found.cutoff > std::max(range.begin, known_cutoff))
+      throw Error(kClockMoved, "retention has passed part of view \"{}\"", source->def->name);
+    if (found.missing.empty()) continue;
+    warning_ = partition::unreachable(*table, found.missing);
+    if (!allow_incomplete_) throw Error(*warning_);
+    is_incomplete_ = true;
+  }
+  co_return extent;
+}
+
+Task<std::optional<std::vector<PackedPane>>> SourceRows::pull(SharedPaneSet set, TimeRange part, Shard slice,
+                                                              ReadDemands demands) {
+  const SharedView source = source_of(context_, *view_);
+  const TimeRange ends{source->windows.first_starting_from(part.begin).end,
+                       source->windows.last_starting_by(part.end - 1us).end + 1us};
+  if (is_empty(ends)) co_return std::vector<PackedPane>();
+  WindowReader reader(context_, source,
+                      {.view = source->def,
+                       .ends = ends,
+                       .allow_incomplete = allow_incomplete_,
+                       .terms = view_->narrowed_by});
+  reader.serve_as_source(demands);
+  Aggregation aggregation(context_, *view_, set, part, slice);
+  while (true) {
+    const SharedWindowVersion window_version = co_await reader.next_of_any_size();
+    if (reader.last_retired() && !reader.is_incomplete())
+      throw Error(kClockMoved, "retention has passed part of view \"{}\"", source->def->name);
+    if (!window_version) break;
+    WindowResult result = window_version->result;
+    for (const std::string& feed : result.missing_feeds) absences_[feed].insert(result.window.begin);
+    if (view_->windows.between_edges(result.window.begin).end < result.window.end) {
+      result.error =
+          Error(sqlstate::kInvalidParameter,
+                R"(by the time zones' rules for that time, a window of view "{}" cuts one of "{}")",
+                view_->def->name, source->def->name);
+    }
+    aggregation.add(std::move(result));
+    for (PageReader pages(context_, source, window_version);
+         window_version->is_paged() && pages.has_more();) {
+      aggregation.add(co_await pages.next());
+      if (!co_await aggregation.catch_up()) co_return std::nullopt;
+    }
+    if (!reader.has_window_version() && !co_await aggregation.catch_up()) co_return std::nullopt;
+  }
+  if (!warning_) warning_ = reader.warning();
+  is_incomplete_ |= reader.is_incomplete();
+  co_return co_await aggregation.finish();
+}
+
+void SourceRows::annotate(WindowResult& result) const {
+  if (!is_closed(result.status)) return;
+  std::set<std::string> feeds(result.missing_feeds.begin(), result.missing_feeds.end());
+  for (const auto& [feed, starts] : absences_) {
+    const auto first = starts.lower_bound(result.window.begin);
+    if (first != starts.end() && *first < result.window.end) feeds.insert(feed);
+  }
+  result.missing_feeds.assign(feeds.begin(), feeds.end());
+}
+
+}  // namespace millrace::window
