@@ -34,7 +34,8 @@ def test_changes_pass_up_to_reads_and_subscribers(shared_cluster: Cluster) -> No
     node = shared_cluster[0]
     meters = Meters(node, ", allowed_lateness = 'forever'")
     top = f"{meters.table}_top"
-    stack(node, top, f"HOP({minutes_of(meters)}, window_start, '1 minute', '2 minutes')", "retention = '1 year'")
+    minutes = minutes_of(meters)
+    stack(node, top, f"HOP({minutes}, window_start, '1 minute', '2 minutes')", "retention = '1 year'")
     meters.save(reading(1, 1), reading(1, 11, 2), reading(2, 21, 4), reading(3, 31, 8), progress=at(50))
     with subscribe(shared_cluster[1], view=top, emit="changes", since=at(0)) as messages:
         # It is late for the lowest view, and in time for the others.
@@ -55,7 +56,8 @@ def test_a_failed_window_fails_those_above_until_it_is_corrected(shared_cluster:
     node = shared_cluster[0]
     meters = Meters(node, ", allowed_lateness = 'forever'", view=False)
     node.sql(f"""CREATE MATERIALIZED VIEW {meters.view} WITH (retention = '1 year') AS
-                 SELECT window_start, meter, 6 / sum(kw) AS kw FROM TUMBLE({meters.table}, ts, '10 s') GROUP BY 1, 2""")
+                 SELECT window_start, meter, 6 / sum(kw) AS kw
+                 FROM TUMBLE({meters.table}, ts, '10 s') GROUP BY 1, 2""")
     minutes = minutes_of(meters)
     meters.save(reading(1, 1, 0), reading(2, 11, 2), reading(2, 61, 3), progress=at(120))
     with subscribe(node, view=minutes, emit="changes", since=at(0)) as messages:
@@ -100,7 +102,7 @@ def test_a_month_outlives_its_records_hours_and_days(
     february = datetime(2025, 1, 31, 23, tzinfo=UTC)
     hours = [(february + timedelta(hours=hour)).isoformat() for hour in range((28 + 20) * 24)]
     meters.save(feed="south", progress="2025-03-05T00:00:00Z")
-    meters.save(*({"meter": 1, "ts": hour, "kw": 1} for hour in hours), feed="north")
+    meters.save(*({"meter": 1, "ts": hour, "kw": 1} for hour in hours), feed="north", progress=hours[-1])
     node.sql(f"CALL seal('{meters.table}', '2025-03-06Z')")
     meters.save(feed="south", progress="2025-05-01T00:00:00Z")
     node.sql(f"ALTER TABLE {meters.table} SET (retention = '2 seconds')")
@@ -133,7 +135,7 @@ def test_a_month_outlives_its_records_hours_and_days(
 @pytest.mark.slow
 def test_more_groups_than_memory_holds(make_cluster: Callable[..., Cluster]) -> None:
     count = 600_000
-    cluster = make_cluster(1, ["--memory", f"{LIMIT_MIB}MiB"])
+    cluster = make_cluster(3, ["--memory", f"{LIMIT_MIB}MiB"])
     cluster.form()
     node = cluster[0]
     meters = Meters(node, view=False)
@@ -145,8 +147,8 @@ def test_more_groups_than_memory_holds(make_cluster: Callable[..., Cluster]) -> 
 
     def await_saved(view: str, seconds: int) -> None:
         node.sql(f"CALL seal('{meters.table}', '{at(seconds)}')")
-        eventually(lambda: node.sql(f"""SELECT 1 FROM millrace.views
-                                        WHERE view_name = '{view}' AND saved_through = '{at(seconds)}'"""), 240)
+        saved = f"SELECT view_name FROM millrace.views WHERE saved_through = '{at(seconds)}'"
+        eventually(lambda: (view,) in node.sql(saved), 240)
 
     def read_open_and_saved() -> None:
         totals = "SELECT window_status, count(*), sum(kw) FROM coarse GROUP BY 1"

@@ -43,7 +43,7 @@ struct ViewDemands {
   uint32_t meaning = 0;                   // TableDef's.
   std::vector<TableId> small_dimensions;  // Those that its views join.
   uint32_t ids_drawn = 0;                 // By the catalog. Unlike its version, that never goes back.
-  Duration size_on_rollups{};           // The longest window of a view that is stacked on a roll-up.
+  Duration size_on_rollups{};             // The longest window of a view that is stacked on a roll-up.
 };
 
 // The committed state of a table's time. Nothing in it moves back, unless a loss is accepted.

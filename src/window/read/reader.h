@@ -42,6 +42,8 @@ class WindowReader final : public Reading {
   // Makes next_window_version() also give the empty windows that end in `ends`. They are closed, and read in
   // order.
   void include_empty(TimeRange ends) { including_empty_ = ends; }
+  // The watermark that it goes by, once it has begun.
+  Timestamp seal() const { return clock_.marks.seal(); }
   // The last window that was passed over because retention had cut into it.
   std::optional<TimeRange> last_retired() const { return last_retired_; }
 

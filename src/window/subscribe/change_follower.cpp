@@ -192,7 +192,9 @@ Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
   if (is_empty(view_->windows.trimmed(ends))) co_return;
   std::vector<partition::Change> changes =
       channel_.marks().restatements.changes.after(sender_.cursor().restated, number);
-  std::erase_if(changes, [](const partition::Change& change) { return !change.removes; });
+  // A new record too can take rows from a stacked view's source.
+  if (!view_->is_stacked())
+    std::erase_if(changes, [](const partition::Change& change) { return !change.removes; });
   EndSet reduced;
   reduced.add(changes, view_->windows);
   reduced = reduced.within(ends);

@@ -132,6 +132,15 @@ Task<> Channel::revise_here() {
     }
     if (newest.size() == kRevisedWindowsMax)
       result_log.stop_revising_before(newest.back()->result.window.end);
+    for (const auto& [end, before] : result_log.provisional()) {
+      const auto is_it = [&](const SharedWindowVersion& one) { return one->result.window.end == end; };
+      if (end > reader.seal() && before->result.rows.rows > 0 && std::ranges::none_of(newest, is_it)) {
+        const bool is_whole = !reader.is_incomplete();
+        newest.push_back(std::make_shared<WindowVersion>(
+            WindowResult{before->result.window, is_whole ? Status::kProvisional : Status::kIncomplete},
+            Basis{.is_whole = is_whole}));
+      }
+    }
     for (SharedWindowVersion& window_version : newest) result_log.revise(std::move(window_version));
     changed().notify();
   }

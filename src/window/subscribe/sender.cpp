@@ -77,6 +77,7 @@ Task<> Sender::send_final(SharedWindowVersion window_version, Priority priority,
   // The final has overtaken this node's reading, without which its cursor could show no loss.
   if (clock_->reading().marks.seal() < end) co_await clock_->changed().wait_for(kReadingPatience);
   const Turns::Turn turn = co_await take_turn();
+  co_await close_emptied(end - 1us);
   retained_from_ = std::min(retained_from_, result.window.begin);
   const auto revised = provisional_.find(end);
   const uint32_t last_revision = revised == provisional_.end() ? 0 : revised->second.revision;
@@ -87,6 +88,28 @@ Task<> Sender::send_final(SharedWindowVersion window_version, Priority priority,
     co_await send_closed(delivery_of(window_version, last_revision + 1, next), priority, more_follows);
   }
   advance(end);
+}
+
+Task<> Sender::pass_empty(Timestamp through) {
+  if (!provisional_.empty() && provisional_.begin()->first <= through) {
+    const Turns::Turn turn = co_await take_turn();
+    co_await close_emptied(through);
+  }
+  advance(through);
+}
+
+// These have lost all their records since they were revised. The caller has the turn.
+Task<> Sender::close_emptied(Timestamp through) {
+  while (!provisional_.empty() && provisional_.begin()->first <= through) {
+    Cursor next = cursor_;
+    next.through = provisional_.begin()->first;
+    if (const uint32_t revision = provisional_.begin()->second.revision; revision > 0) {
+      const SharedWindowVersion final =
+          empty_window(view_->windows.last_ending_by(next.through), Status::kFinal);
+      co_await send_closed(delivery_of(final, revision + 1, next), Priority::kPane);
+    }
+    advance(next.through);
+  }
 }
 
 void Sender::advance(Timestamp through) {

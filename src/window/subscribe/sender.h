@@ -42,7 +42,7 @@ class Sender {
   // The next window that has records.
   Task<> send_final(SharedWindowVersion window_version, Priority priority, bool more_follows = false);
   // No window between the cursor and `through` has records.
-  void advance(Timestamp through);
+  Task<> pass_empty(Timestamp through);
   // An empty message for the newest closed window, which has had none.
   Task<> renew_cursor(Status status);
 
@@ -95,6 +95,8 @@ class Sender {
   };
 
   Task<Turns::Turn> take_turn();
+  Task<> close_emptied(Timestamp through);
+  void advance(Timestamp through);
   Delivery delivery_of(SharedWindowVersion window_version, uint32_t revision, const Cursor& next) const;
   Cursor after_restated(Timestamp end) const;
   Task<bool> send_closed(Delivery delivery, Priority priority, bool more_follows = false);

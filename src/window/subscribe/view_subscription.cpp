@@ -206,7 +206,7 @@ Task<bool> ViewSubscription::step() {
   } else if (const SharedWindowVersion final = result_log.final_after(through)) {
     co_await send_live(final);
   } else {
-    sender_.advance(result_log.through());
+    co_await sender_.pass_empty(result_log.through());
   }
   co_return true;
 }
@@ -254,7 +254,7 @@ Task<> ViewSubscription::send_history(Timestamp through) {
                 view_->def->name);
   };
   walk.is_overtaken = [this] { return lacks_loss(); };
-  if (co_await walk.run(context_.runtime, *channel_, outbox_)) sender_.advance(through);
+  if (co_await walk.run(context_.runtime, *channel_, outbox_)) co_await sender_.pass_empty(through);
 }
 
 // A cursor is of no use once retention has cut into the window after it, even if that had no rows. So the
