@@ -19,6 +19,9 @@ class File {
   virtual uint64_t size() const = 0;
   // Returns fewer bytes only at the end of the file. The result is aligned and padded like a Buffer.
   virtual Bytes read(uint64_t offset, size_t size) const = 0;
+  // Hints. After the first, a read fetches no more than it asks for. The second starts fetching some bytes.
+  virtual void expect_random_reads() const {}
+  virtual void prefetch(uint64_t /*offset*/, size_t /*size*/) const {}
   virtual void write(uint64_t offset, std::string_view bytes) = 0;
   // Makes the contents durable. The name is durable only after Disk::sync_directory. After a failure, what
   // was unsynced may be readable and yet never reach the disk, whatever later syncs say, until it is written

@@ -4,7 +4,7 @@ set_target_properties(millrace_client PROPERTIES EXPORT_NAME client)
 # `cmake --install build/release --component client` installs it, with the layers below it.
 include(CMakePackageConfigHelpers)
 set(component COMPONENT client EXCLUDE_FROM_ALL)
-set(targets base runtime column format consensus lsm partition catalog feed client)
+set(targets base runtime column format expr consensus lsm partition catalog feed client)
 list(TRANSFORM targets PREPEND millrace_)
 install(TARGETS ${targets} EXPORT millrace-targets ARCHIVE DESTINATION lib/millrace ${component}
         INCLUDES DESTINATION include)

@@ -12,6 +12,8 @@ Mapping mapping_of(RowSpan groups, Selection from_groups, size_t from_size) {
   return {groups.size(), groups.data(), from_groups ? from_groups->data() : nullptr};
 }
 
+bool is_total(const State& state) { return !state.distinct && state.kind <= State::Kind::kSum; }
+
 }  // namespace
 
 void Cells::update_runs(const Batch& inputs, const Runs& groups) {
@@ -19,6 +21,8 @@ void Cells::update_runs(const Batch& inputs, const Runs& groups) {
   groups.expand(expanded);
   update(inputs, expanded);
 }
+
+void Cells::add_totals(const Column& totals, RowSpan groups) { update({{totals}, groups.size()}, groups); }
 
 void Cells::add_blocks(const Blocks& /*blocks*/) { panic("this state does not suit a block"); }
 
@@ -106,6 +110,16 @@ void Accumulator::add(const Batch& inputs, RowSpan groups) {
 }
 
 void Accumulator::add_runs(const Batch& inputs, const Runs& groups) { cells_->update_runs(inputs, groups); }
+
+size_t Accumulator::summary_width() const {
+  if (!is_total(state())) return state().inputs.size();
+  return is_float(state().type()) ? 2 : 1;
+}
+
+void Accumulator::add_summaries(const Batch& inputs, RowSpan groups) {
+  if (!is_total(state())) return add(inputs, groups);
+  for (const Column& totals : inputs.columns) cells_->add_totals(totals, groups);
+}
 
 void Accumulator::update_runs(const Batch& batch, const Runs& groups, Selection rows) {
   if (!plan_->filter) return cells_->update_runs(plan_->inputs.evaluate(batch, rows), groups);

@@ -34,6 +34,10 @@ class Accumulator {
   // The same for inputs that have been evaluated, on rows that passed the filter. There is at least one.
   void add(const Batch& inputs, RowSpan groups);
   void add_runs(const Batch& inputs, const Runs& groups);
+  // As add(), for rows that each stand for many. A count or a sum takes their total instead of its input: as
+  // a number of the same scale, or as two doubles whose sum is exact. `inputs` has summary_width() columns.
+  void add_summaries(const Batch& inputs, RowSpan groups);
+  size_t summary_width() const;
 
   // Adds the i-th selected group of `from` to groups[i]. `from` is another accumulator of the same kind and
   // input types. `groups` may repeat, as in a roll-up; `from_groups` may not.

@@ -32,6 +32,17 @@ void Aggregation::add(const Batch& batch, Selection rows) {
   }
 }
 
+void Aggregation::add_summaries(const Batch& rows) {
+  auto next = rows.columns.begin();
+  const auto take = [&](size_t columns) {
+    const auto first = std::exchange(next, next + columns);
+    return Batch{{first, next}, rows.rows};
+  };
+  assign_groups(take(groups_.keys().columns.size()));
+  for (Accumulator& accumulator : accumulators_)
+    accumulator.add_summaries(take(accumulator.summary_width()), assigned_);
+}
+
 void Aggregation::add_empty_group() { assign_groups({.rows = 1}); }
 
 void Aggregation::merge(const Aggregation& from) {

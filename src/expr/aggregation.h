@@ -15,6 +15,8 @@ class Aggregation {
   const GroupTable& groups() const { return groups_; }
 
   void add(const Batch& batch, Selection rows = {});
+  // `rows` has the values of the keys, and then what Accumulator::add_summaries() takes for each state.
+  void add_summaries(const Batch& rows);
   // Makes the one group that an aggregate without GROUP BY has even if there are no rows.
   void add_empty_group();
 

@@ -3,6 +3,7 @@
 #include "lsm/parts.h"
 #include "lsm/read/block_filter.h"
 #include "lsm/read/snapshot_state.h"
+#include "lsm/read/summary_reader.h"
 #include "lsm/rows/keys.h"
 
 namespace millrace::lsm {
@@ -123,6 +124,20 @@ class ComponentCursor final : public SievingCursor {
 
   void keep_to(const Part& part) { fraction_ = {part.number, part.count}; }
 
+  bool has_summary() const override { return reader_ && reader_->info().has_summary(); }
+
+  std::optional<Batch> next_summaries(const SummarySpec& spec) override {
+    if (!root_) {
+      read_root();
+      SummaryReader::Scope scope{extent_};
+      for (size_t page = page_number_; seek(*root_, page, page_end_); ++page) scope.pages.push_back(page);
+      if (may_be_hidden_)
+        scope.hides_rows = [this](size_t page, size_t block) { return !hidden_in(page, block).empty(); };
+      summaries_ = std::make_unique<SummaryReader>(*reader_, scan_->shape, spec, std::move(scope));
+    }
+    return summaries_ ? summaries_->next() : std::nullopt;
+  }
+
   std::optional<Batch> next() override {
     if (!reader_) return std::nullopt;
     if (!root_) read_root();
@@ -132,6 +147,7 @@ class ComponentCursor final : public SievingCursor {
       if (!seek(*root_, page_number_, page_end_)) {
         reader_.reset();  // Closes the file, since a query may hold thousands of finished cursors.
         hidden_.reset();
+        summaries_.reset();
         return std::nullopt;
       }
       page_ = reader_->page(*root_, page_number_++);
@@ -165,6 +181,9 @@ class ComponentCursor final : public SievingCursor {
   }
 
   bool may_match(const Index& index, size_t entry) const {
+    if (summaries_ && (&index == root_.get() ? summaries_->has_answered(entry)
+                                             : summaries_->has_answered(page_number_ - 1, entry)))
+      return false;
     return index.extent(entry, scan_->shape.time).overlaps(extent_) &&
            index.may_match(entry, block_filter_.bounds());
   }
@@ -186,11 +205,15 @@ class ComponentCursor final : public SievingCursor {
     return reader_->open(*page_, block_, column, scan_->shape.types[column]).slice(begin, end);
   }
 
-  Rows hidden() override {
-    if (!may_be_hidden_) return {};
+  Rows hidden_in(size_t page, size_t block) {
     if (!hidden_) hidden_.emplace(scan_->tombstones, reader_->info());
     reader_->read_ahead_to(0);
-    Rows rows = hidden_->in_block(*reader_, scan_->shape, page_number_ - 1, block_);
+    return hidden_->in_block(*reader_, scan_->shape, page, block);
+  }
+
+  Rows hidden() override {
+    if (!may_be_hidden_) return {};
+    Rows rows = hidden_in(page_number_ - 1, block_);
     std::erase_if(rows, [this](uint32_t row) { return row < begin_ || row >= end_; });
     for (uint32_t& row : rows) row -= begin_;
     return rows;
@@ -199,6 +222,7 @@ class ComponentCursor final : public SievingCursor {
   bool may_be_hidden_;
   std::optional<HiddenInComponent> hidden_;
   std::optional<ComponentReader> reader_;
+  std::unique_ptr<SummaryReader> summaries_;
   std::shared_ptr<const Index> root_;
   std::shared_ptr<const Index> page_;
   size_t page_number_ = 0;  // The next to consider.

@@ -12,6 +12,8 @@
 
 namespace millrace::lsm {
 
+struct SummarySpec;
+
 // Says that only rows whose `column` is not NULL and is within [low, high] are of interest.
 struct Bound {
   uint32_t column;
@@ -48,6 +50,12 @@ class Cursor {
   virtual std::optional<Batch> next() = 0;
   // One more hint for the rest of the scan, in place of the last one given here.
   virtual void narrow(Bound /*bound*/) {}
+
+  // Whether it may have summaries by key and hour. Any component has some of its whole pages.
+  virtual bool has_summary() const { return false; }
+  // As next(), but gives summary rows, whose records next() then leaves out. Whoever wants them takes them
+  // all first, with the same spec.
+  virtual std::optional<Batch> next_summaries(const SummarySpec& /*spec*/) { return std::nullopt; }
 };
 
 // The committed rows of a tree at one position. Immutable, cheap to copy, and safe on any thread. It pins

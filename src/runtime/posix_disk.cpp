@@ -108,6 +108,12 @@ class PosixFile final : public File {
     return buffer.share().slice(start, done);
   }
 
+  void expect_random_reads() const override { posix_fadvise(cached_.number(), 0, 0, POSIX_FADV_RANDOM); }
+
+  void prefetch(uint64_t offset, size_t size) const override {
+    posix_fadvise(cached_.number(), offset, size, POSIX_FADV_WILLNEED);
+  }
+
   void write(uint64_t offset, std::string_view bytes) override {
     const int file = (direct_ ? *direct_ : cached_).number();
     for (size_t done = 0; done < bytes.size();) {

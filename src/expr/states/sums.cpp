@@ -47,6 +47,13 @@ class Counts final : public Cells {
     });
   }
 
+  void add_totals(const Column& totals, RowSpan groups) override {
+    with_fixed_slot(totals.type, [&, counts = counts_.data()]<class Slot>(Slot) {
+      for (size_t row = 0; const Slot total : totals.as<Slot>())
+        counts[groups[row++]] += static_cast<int64_t>(total);
+    });
+  }
+
   void merge(const Cells& from, const Mapping& mapping, Direction direction) override {
     vectorized([mapping, counts = counts_.data(), others = static_cast<const Counts&>(from).counts_.data(),
                 sign = static_cast<int64_t>(direction)] {
@@ -119,6 +126,12 @@ class FixedSums final : public Cells {
     }
   }
 
+  void add_totals(const Column& totals, RowSpan groups) override {
+    with_fixed_slot(totals.type, [&]<class Slot>(Slot) {
+      for (size_t row = 0; const Slot total : totals.as<Slot>()) add_wide(groups[row++], total);
+    });
+  }
+
   void merge(const Cells& from, const Mapping& mapping, Direction direction) override {
     const auto& other = static_cast<const FixedSums&>(from);
     Sum* const sums = sums_.data();
@@ -176,8 +189,11 @@ class FixedSums final : public Cells {
       low += value & UINT32_MAX;
       high += value >> 32;
     }
-    const Int128 total = (Int128{high} << 32) + low;
-    const auto rest = static_cast<int64_t>(total);
+    add_wide(group, (Int128{high} << 32) + low);
+  }
+
+  [[gnu::always_inline]] void add_wide(size_t group, Int128 total) {
+    const auto rest = static_cast<Sum>(total);
     add(sums_.data(), group, rest);
     if (total != rest) wrap(group, static_cast<int64_t>((total - rest) >> 64));
   }

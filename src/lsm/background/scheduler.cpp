@@ -219,6 +219,7 @@ void Scheduler::start_merges() {
   for (Member* member : awake_) most_due = std::max(most_due, member->merges_due());
 
   note_backlog(most_due);
+  has_merges_due_ = most_due > 0;
   behind_ = most_due > (behind_ ? 0 : 1);
   runtime_.metrics()["lsm_merges_behind"] = behind_;
   merge_pace_.set_behind(behind_);

@@ -88,6 +88,7 @@ class Scheduler {
   const std::shared_ptr<Storage>& storage() const { return storage_; }
   Scrubber& scrubber() { return scrubber_; }
   MergePace& merge_pace() { return merge_pace_; }
+  bool has_merges_due() const { return has_merges_due_; }  // In any tree.
   // For the next step of a merge.
   Priority merge_priority() const;
   // How many rows one job is to merge, or zero for a single step. Each job waits for a turn of the loop,
@@ -160,6 +161,7 @@ class Scheduler {
   std::optional<Instant> hung_at_;
   Instant merges_paused_until_ = Instant::min();
   MergePace merge_pace_;
+  bool has_merges_due_ = false;
   bool behind_ = false;
   bool is_far_behind_ = false;
   uint64_t ticks_ = 0;

@@ -5,6 +5,7 @@
 #include "base/handle.h"
 #include "lsm/background/tombstone_upkeep.h"
 #include "lsm/disk/key_filter.h"
+#include "lsm/disk/summary_writer.h"
 
 namespace millrace::lsm {
 namespace {
@@ -416,7 +417,26 @@ uint64_t Upkeep::next_merge_bytes() {
   if (merging_ || pauses_ > 0) return 0;
   // A full disk may be unable to copy the leader's components, and so never take its manifest.
   if ((!leader_merges_ || !scheduler_.has_disk_room()) && has_expired_component()) return 1;
-  return leader_merges_ || due_merges().empty() ? 0 : bytes_of(due_merges().front());
+  if (leader_merges_) return 0;
+  if (!due_merges().empty()) return bytes_of(due_merges().front());
+  const ComponentPtr old = next_to_summarize();
+  return old ? old->info.bytes : 0;
+}
+
+// What earlier releases merged is written again, newest first, while the node has nothing else to merge.
+ComponentPtr Upkeep::next_to_summarize() const {
+  if (following_ || scheduler_.has_merges_due() || contents_.memory().shape().key.empty()) return nullptr;
+  for (const ComponentPtr& component : std::views::reverse(*contents_.store().records())) {
+    if (component->info.merged && !component->info.summary && !component->gains_no_summary) return component;
+  }
+  return nullptr;
+}
+
+Task<> Upkeep::summarize(ComponentPtr component) {
+  component->gains_no_summary = !co_await offload(
+      runtime_, Priority::kMerge,
+      [component, shape = contents_.memory().shape()] { return is_worth_summarizing(component, shape); });
+  if (!component->gains_no_summary) co_await run_merge({component});
 }
 
 void Upkeep::merge(Scheduler::Turn turn) {
@@ -425,7 +445,9 @@ void Upkeep::merge(Scheduler::Turn turn) {
       *contents_.store().records(), std::back_inserter(drop.removed),
       [&](const ComponentPtr& component) { return component->info.extent.end <= drop.cutoff; });
   runtime_.metrics()["lsm_expired_components_total"] += drop.removed.size();
-  Task<> work = drop.removed.empty() ? run_merge(due_merges().front()) : drop_expired(std::move(drop));
+  Task<> work = !drop.removed.empty()  ? drop_expired(std::move(drop))
+                : due_merges().empty() ? summarize(next_to_summarize())
+                                       : run_merge(due_merges().front());
   scope_.spawn(run_guarded(std::move(work), std::move(turn), merging_));
 }
 
@@ -485,6 +507,7 @@ Task<> Upkeep::run_merge(Components inputs) {
   runtime_.metrics()["lsm_hidden_rows_merged_total"] += edit.hidden_rows_dropped;
   co_await contents_.store().apply(std::move(edit));
   ++runtime_.metrics()["lsm_merges_total"];
+  if (output && output->info.has_summary()) ++runtime_.metrics()["lsm_summaries_total"];
   runtime_.metrics()["lsm_merged_bytes_total"] += bytes_of(inputs);
 }
 

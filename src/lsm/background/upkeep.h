@@ -74,6 +74,8 @@ class Upkeep final : public Scheduler::Member {
   Task<> drop_expired(Store::Edit drop);
   std::shared_ptr<Merge> start_merge(const Components& inputs, Timestamp cutoff) const;
   Task<> run_merge(Components inputs);
+  ComponentPtr next_to_summarize() const;
+  Task<> summarize(ComponentPtr component);
   Task<> run_guarded(Task<> work, Scheduler::Turn turn, bool& running);
 
   Scheduler& scheduler_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lsm/disk/summary_index.h"
+
 namespace millrace::lsm {
 namespace {
 
@@ -136,17 +138,22 @@ auto ComponentReader::checked(const Bytes& bytes, Location location, Decode deco
   }
 }
 
-std::shared_ptr<const Index> ComponentReader::index_at(Location location) {
-  return component_->folder->storage().cache.get<Index>({info().file, location.offset}, [&] {
+template <class T>
+std::shared_ptr<const T> ComponentReader::index_at(Location location) {
+  return component_->folder->storage().cache.get<T>({info().file, location.offset}, [&] {
     return checked(read_bytes(location.offset, end_of(location)).at(location), location,
-                   [](const Bytes& bytes) { return from_bytes<Index>(bytes); });
+                   [](const Bytes& bytes) { return from_bytes<T>(bytes); });
   });
 }
 
-std::shared_ptr<const Index> ComponentReader::root() { return index_at(info().root); }
+std::shared_ptr<const Index> ComponentReader::root() { return index_at<Index>(info().root); }
+
+std::shared_ptr<const SummaryIndex> ComponentReader::summary_index() {
+  return index_at<SummaryIndex>(info().summary.value());
+}
 
 std::shared_ptr<const Index> ComponentReader::page(const Index& root, size_t entry) {
-  return index_at(root.locations[entry]);
+  return index_at<Index>(root.locations[entry]);
 }
 
 void ComponentReader::for_each_block(const std::function<void(const Index&, size_t)>& visit) {
@@ -162,6 +169,24 @@ EncodedColumn ComponentReader::open(const Index& page, size_t block, uint32_t co
   if (column >= page.zones.columns.size()) return EncodedColumn(Column::all_null(type, page.rows[block]));
   return checked(column_bytes(page, block, column), location_of(page, block, column),
                  [&](const Bytes& bytes) { return EncodedColumn(type, page.rows[block], bytes); });
+}
+
+EncodedColumn ComponentReader::open_at(Location location, Type type, size_t rows, Held& held, size_t bytes) {
+  if (!held.has(location)) held = read_bytes(location.offset, location.offset + bytes);
+  return checked(held.at(location), location,
+                 [&](const Bytes& encoded) { return EncodedColumn(type, rows, encoded); });
+}
+
+void ComponentReader::prefetch(Location location) {
+  if (file_) file_->prefetch(location.offset, location.size);
+}
+
+void ComponentReader::prefetch(const Index& page, size_t begin, size_t end, uint32_t column) {
+  for (; begin < end && column < page.zones.columns.size(); ++begin) {
+    const uint64_t offset = location_of(page, begin, column).offset;
+    begin = last_adjacent(page, begin, column, end);
+    prefetch({offset, static_cast<uint32_t>(end_of(location_of(page, begin, column)) - offset)});
+  }
 }
 
 Column ComponentReader::read_field(const Index& page, size_t block, uint32_t column, const FieldPick& pick) {

@@ -7,6 +7,8 @@
 
 namespace millrace::lsm {
 
+struct SummaryIndex;
+
 // Keeps its file on disk for as long as it lives. Thread-safe.
 struct Component {
   // Of its aids, in Storage::search_aids.
@@ -32,7 +34,8 @@ struct Component {
   mutable std::atomic<bool> failed_check = false;
   // Those that were looked for in its blocks, since it was last weighed whether it needs a search aid.
   mutable std::atomic<uint64_t> keys_sought = 0;
-  mutable std::atomic<bool> needs_bloom = false;  // KeyFilter::by_series() has been tried in vain.
+  mutable std::atomic<bool> needs_bloom = false;       // KeyFilter::by_series() has been tried in vain.
+  mutable std::atomic<bool> gains_no_summary = false;  // So has a summary of a sample.
 };
 
 using ComponentPtr = std::shared_ptr<const Component>;
@@ -44,29 +47,6 @@ std::shared_ptr<const Bytes> fresh_bytes(const Component& component);
 // Opens the file only when it must, and checks all that it reads. Throws kDamaged or kIo.
 class ComponentReader {
  public:
-  // Reads through the page cache.
-  explicit ComponentReader(ComponentPtr component) : component_(std::move(component)) {}
-  // For every block, in order: reads past the page cache, and at least `sweep_bytes` at a time.
-  ComponentReader(ComponentPtr component, size_t sweep_bytes)
-      : component_(std::move(component)), sweep_bytes_(sweep_bytes) {}
-
-  const ComponentInfo& info() const { return component_->info; }
-
-  std::shared_ptr<const Index> root();
-  std::shared_ptr<const Index> page(const Index& root, size_t entry);
-  // Calls `visit(page, block)` in order, and reads ahead.
-  void for_each_block(const std::function<void(const Index&, size_t)>& visit);
-
-  // One column of a block. If it was added to the tree later, it is all NULL.
-  EncodedColumn open(const Index& page, size_t block, uint32_t column, Type type);
-  Column read_field(const Index& page, size_t block, uint32_t column, const FieldPick& pick);
-  // Says that a column which is read from now on will be wanted of the page's blocks before `end` too.
-  void read_ahead_to(size_t end) { ahead_end_ = end; }
-  // One stored column of a block, decoded. The second goes through the cache.
-  Column read(const Index& page, size_t block, uint32_t column);
-  std::shared_ptr<const Column> read_cached(const Index& page, size_t block, uint32_t column);
-
- private:
   // Some of the file, or all of it.
   struct Held {
     uint64_t offset = 0;
@@ -78,11 +58,41 @@ class ComponentReader {
     Bytes at(Location part) const { return bytes.slice(part.offset - offset, part.size); }
   };
 
+  // Reads through the page cache.
+  explicit ComponentReader(ComponentPtr component) : component_(std::move(component)) {}
+  // For every block, in order: reads past the page cache, and at least `sweep_bytes` at a time.
+  ComponentReader(ComponentPtr component, size_t sweep_bytes)
+      : component_(std::move(component)), sweep_bytes_(sweep_bytes) {}
+
+  const ComponentInfo& info() const { return component_->info; }
+
+  std::shared_ptr<const Index> root();
+  std::shared_ptr<const Index> page(const Index& root, size_t entry);
+  std::shared_ptr<const SummaryIndex> summary_index();
+  // Calls `visit(page, block)` in order, and reads ahead.
+  void for_each_block(const std::function<void(const Index&, size_t)>& visit);
+
+  // One column of a block. If it was added to the tree later, it is all NULL.
+  EncodedColumn open(const Index& page, size_t block, uint32_t column, Type type);
+  Column read_field(const Index& page, size_t block, uint32_t column, const FieldPick& pick);
+  // Says that a column which is read from now on will be wanted of the page's blocks before `end` too.
+  void read_ahead_to(size_t end) { ahead_end_ = end; }
+  // One stored column of a block, decoded. The second goes through the cache.
+  Column read(const Index& page, size_t block, uint32_t column);
+  std::shared_ptr<const Column> read_cached(const Index& page, size_t block, uint32_t column);
+  // Values that are outside the blocks. Unless `held` has them, it gets so many bytes from their start.
+  EncodedColumn open_at(Location location, Type type, size_t rows, Held& held, size_t bytes);
+  // These start fetching an index, and a column of the page's blocks from `begin` up to `end`.
+  void prefetch(Location location);
+  void prefetch(const Index& page, size_t begin, size_t end, uint32_t column);
+
+ private:
   Held read_bytes(uint64_t begin, uint64_t end);
   Bytes column_bytes(const Index& page, size_t block, uint32_t column);
   template <class Decode>
   auto checked(const Bytes& bytes, Location location, Decode decode) const;
-  std::shared_ptr<const Index> index_at(Location location);
+  template <class T>
+  std::shared_ptr<const T> index_at(Location location);
 
   ComponentPtr component_;
   std::optional<size_t> sweep_bytes_;

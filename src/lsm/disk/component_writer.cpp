@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "column/encoding.h"
+#include "lsm/disk/summary_writer.h"
 #include "lsm/rows/keys.h"
 
 namespace millrace::lsm {
@@ -26,13 +27,16 @@ struct EncodedBlocks {
   }
 };
 
+// Calls `visit(block, values, encoded size)` for each.
 EncodedBlocks encode_blocks(const NarrowColumn& column, Type type, std::span<const RowSpan> blocks,
-                            bool sorted) {
+                            bool sorted, auto visit) {
   EncodedBlocks encoded;
   ColumnBuilder zones(type);
   for (const RowSpan rows : blocks) {
     const Column values = column.take(rows);
+    const size_t start = encoded.bytes.size();
     encode_values(values, Effort::kThorough, encoded.bytes);
+    visit(encoded.ends.size(), values, encoded.bytes.size() - start);
     if (encoded.ends.empty())
       encoded.bytes.reserve(encoded.bytes.size() * (blocks.size() + blocks.size() / 8));
     encoded.ends.push_back(encoded.bytes.size());
@@ -63,7 +67,13 @@ ComponentWriter::ComponentWriter(std::shared_ptr<Component> component, Shape sha
   component_->info.extent = kNoTime;
   file_.append(kMagic);
   file_.append(to_bytes(kFormatVersion).view());
+  if (component_->info.merged && component_->info.kind == ComponentKind::kRecords && !shape_.key.empty()) {
+    summary_ = std::make_unique<SummaryWriter>(shape_, component_->folder->storage(),
+                                               std::bind_front(&ComponentWriter::put, this));
+  }
 }
+
+ComponentWriter::~ComponentWriter() = default;
 
 std::vector<RowSpan> ComponentWriter::cut_blocks(std::span<const std::optional<NarrowColumn>> columns,
                                                  RowSpan rows) const {
@@ -116,6 +126,20 @@ void ComponentWriter::add(const RowSource& source) {
     if (shape_.types[i].layout() == Layout::kString && !made[i]) made[i].emplace(pieces_of(i));
   }
   const std::vector<RowSpan> blocks = cut_blocks(made, rows);
+  if (summary_) {
+    summary_->begin_blocks(blocks.size(), [&](size_t block) {
+      Batch keys{.rows = blocks[block].size()};
+      for (const uint32_t i : order_)
+        keys.columns.push_back((made[i] ? *made[i] : made[i].emplace(pieces_of(i))).take(blocks[block]));
+      return keys;
+    });
+  }
+  const auto encode = [&](uint32_t i, const NarrowColumn& column, size_t first, size_t count) {
+    return encode_blocks(column, shape_.types[i], std::span(blocks).subspan(first, count), i == order_[0],
+                         [&](size_t block, const Column& values, size_t bytes) {
+                           if (summary_) summary_->add(first + block, i, values, bytes);
+                         });
+  };
 
   Rows edge_rows;  // The first of each block, and the last of all.
   for (const RowSpan block : blocks) edge_rows.push_back(block.front());
@@ -128,8 +152,7 @@ void ComponentWriter::add(const RowSource& source) {
     // Each block has a dictionary of its own, so together they may take far more than the column does.
     const size_t chars = column.strings().chars.size();
     if (chars * blocks.size() > buffered_bytes_max / made.size()) made[i] = column;
-    columns.push_back(made[i] ? EncodedBlocks()
-                              : encode_blocks(column, shape_.types[i], blocks, i == order_[0]));
+    columns.push_back(made[i] ? EncodedBlocks() : encode(i, column, 0, blocks.size()));
     edges.columns.push_back(column.take(edge_rows));
   }
   edges = project(edges, order_);
@@ -143,7 +166,7 @@ void ComponentWriter::add(const RowSource& source) {
     page_.rows.push_back(blocks[block].size());
     page_.first_keys.append(edges, block, block + 1);
     for (size_t i = 0; i < columns.size(); ++i) {
-      if (made[i]) columns[i] = encode_blocks(*made[i], shape_.types[i], {&blocks[block], 1}, i == order_[0]);
+      if (made[i]) columns[i] = encode(i, *made[i], block, 1);
       const size_t at = made[i] ? 0 : block;
       stripe_bytes_ += stripe_.emplace_back(columns[i].block(at)).size();
       page_.zones[i].append(columns[i].zones, 2 * at, 2 * at + 2);
@@ -152,6 +175,7 @@ void ComponentWriter::add(const RowSource& source) {
     if (page_.rows.size() == tuning.page_blocks) end_page();
     if (file_.size() > buffered_bytes_max) file_.write_some();
   }
+  if (summary_) summary_->end_blocks();
   last_key_ = edges.slice(blocks.size(), edges.rows);
   component_->info.rows += rows.size();
   component_->info.extent = hull(component_->info.extent, extent_of(columns[shape_.time].zones));
@@ -200,6 +224,7 @@ void ComponentWriter::end_page() {
 ComponentPtr ComponentWriter::finish() {
   if (component_->info.rows == 0) return nullptr;
   if (!page_.rows.empty()) end_page();
+  component_->info.summary = summary_ ? summary_->finish() : Location();
   const Index root = root_.view();
   component_->info.root = put(to_bytes(root).view());
   file_.pad();

@@ -7,6 +7,8 @@
 
 namespace millrace::lsm {
 
+class SummaryWriter;
+
 inline constexpr size_t kIndexEntryBytes = 64;     // Generously, for one column of one block.
 inline constexpr size_t kBlockBytesMax = 1 << 20;  // Decoded. A merge holds a block of each input.
 
@@ -15,6 +17,8 @@ class ComponentWriter {
  public:
   // `component` has its file number and origins. The writer fills in the rest.
   ComponentWriter(std::shared_ptr<Component> component, Shape shape);
+  ComponentWriter(const ComponentWriter&) = delete;
+  ~ComponentWriter();
 
   // Merged rows are mostly scanned, and seldom searched for, so their blocks are larger.
   size_t block_rows() const {
@@ -56,6 +60,7 @@ class ComponentWriter {
   std::vector<Bytes> stripe_;
   size_t stripe_bytes_ = 0;
   Batch last_key_;
+  std::unique_ptr<SummaryWriter> summary_;  // Only for merged records that have a key.
 };
 
 }  // namespace millrace::lsm

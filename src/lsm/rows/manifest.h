@@ -26,6 +26,8 @@ struct ComponentInfo {
     return last_position > records.tombstones_applied && extent.overlaps(records.extent);
   }
 
+  bool has_summary() const { return summary && summary->size > 0; }
+
   uint64_t identity = 0;  // Shared by its copies on other replicas.
   uint64_t file = 0;
   uint64_t bytes = 0;
@@ -41,6 +43,9 @@ struct ComponentInfo {
   ComponentKind kind = ComponentKind::kRecords;
   // Of records: the tombstones up to this position have been applied, and a later one hides its key's row.
   Position tombstones_applied = 0;
+  // Of its SummaryIndex, with size zero if it has none. Missing if it was written before there were
+  // summaries.
+  std::optional<Location> summary;
 };
 
 struct Commit {

@@ -24,11 +24,19 @@ struct Tuning {
   uint64_t free_bytes_min = 256 << 20;     // With less free disk than this, there is no room.
   Duration scrub_every = 24h;              // Each stored file is read back and checked this often,
   uint64_t scrub_bytes_per_second_max = 32 << 20;  // unless that would take more than this.
+  size_t summarized_rows_min = 48;  // A block is summarized if this many records share a row, on average,
+  size_t summary_percent_max = 3;   // and the summary adds no more than this to their size.
 
-  // Of that, what a merge or a copy leaves to the log, and what a flush does, which lets the log go.
+  // Of `free_bytes_min`, what a merge or a copy leaves to the log, and what a flush does, which lets the log
+  // go.
   uint64_t kept_bytes(bool by_flush) const { return free_bytes_min / (by_flush ? 128 : 8); }
 
-  static Tuning tiny() { return {8, 64, 8, 16, 3, 4, 1024, 1500, 0}; }
+  static Tuning tiny() {
+    Tuning tuning{8, 64, 8, 16, 3, 4, 1024, 1500, 0};
+    tuning.summarized_rows_min = 1;
+    tuning.summary_percent_max = 10'000;
+    return tuning;
+  }
 };
 
 }  // namespace millrace::lsm
