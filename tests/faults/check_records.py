@@ -6,7 +6,8 @@ import math
 from bisect import bisect_left, bisect_right
 from collections import Counter
 
-from .history import ALLOWED_LATENESS_MS, MAX_AHEAD_MS, Count, NamedWrite, Record, TableRead
+from .history import (ALLOWED_LATENESS_MS, MAX_AHEAD_MS, VERSIONS, Correction, Count, NamedWrite, Record,
+                      TableRead)
 from .ledger import Ledger
 from .verdict import Verdict
 
@@ -50,6 +51,13 @@ def check_outcomes(ledger: Ledger, verdict: Verdict) -> None:
         if repeats:
             verdict.expect("2: a record is not saved twice",
                            write.saved <= write.outcomes.count("stored") - repeats, write)
+
+
+def check_corrections(ledger: Ledger, verdict: Verdict) -> None:
+    for each in ledger.history.all(Correction):
+        kept = each.stored == [10 * VERSIONS] or (each.stored == [VERSIONS] and not each.updated)
+        verdict.expect("1: no correction is lost, undone or applied twice",
+                       not each.stored if each.deleted else kept, each)
 
 
 def check_added_columns(ledger: Ledger, verdict: Verdict) -> None:

@@ -19,6 +19,7 @@ ALLOWED_LATENESS_MS = 20_000   # So some late records are saved, and some set as
 FEED_TIMEOUT_S = 10
 MAX_AHEAD_MS = 600_000
 RETENTION_MS, RECENT_VIEW_SIZE_MS = 30_000, 5000
+VERSIONS = 3   # Of each corrected record. Its value is its version.
 KILLED = "killed"   # The error of a `millrace feed` that was given up.
 
 
@@ -289,6 +290,16 @@ class Isolation:
 
 
 @dataclass
+class Correction:
+    """All versions of a record were acknowledged, and then one UPDATE multiplied its value by ten."""
+    at: float
+    key: int
+    updated: bool   # Otherwise it may or may not have.
+    deleted: bool
+    stored: list[int] = field(default_factory=list)   # Its values at the end.
+
+
+@dataclass
 class Breakdown:
     """A node ended by itself, or the cluster did not heal."""
     at: float
@@ -298,7 +309,7 @@ class Breakdown:
 KINDS = {kind.__name__: kind for kind in (View, Write, Call, TableRead, Count, ViewRead, Subscription, Window,
                                           Progress, Refusal, Stored, RecentWrite, RecentRead, RollupRead,
                                           RecentFinal, NamedWrite, Transfer, Audit, Fault, Outage, Isolation,
-                                          Breakdown)}
+                                          Breakdown, Correction)}
 E = TypeVar("E")
 
 

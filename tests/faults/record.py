@@ -11,6 +11,7 @@ from .actor import Run, now_ms
 from .backups import Archivist
 from .books import CREATE_BOOKS, Bookkeeper
 from .columns import ColumnAdder
+from .corrections import Corrector
 from .feeds import DenseFeed, Feed, FrailFeed, NativeFeed, SqlFeed, UntidyFeed
 from .history import Breakdown, Stored
 from .operators import Caller, Restater, Sealer, ViewMaker
@@ -38,7 +39,7 @@ class Clients:
         self._load = self._start([
             *feeds, ViewMaker(run, "views"), Restater(run, "restater"), Sealer(run, "sealer"),
             RecentFeed(run, "recent_feed"), RecentSubscriber(run, "recent_subscriber"),
-            ColumnAdder(run, "columns"), Bookkeeper(run, "bookkeeper"),
+            ColumnAdder(run, "columns"), Bookkeeper(run, "bookkeeper"), Corrector(run, "corrector"),
             *([Archivist(run, "archivist")] if run.backups else []),
             *(Reader(run, f"reader_{n}", n) for n in nodes), *(Prober(run, f"prober_{n}", n) for n in nodes)])
         self._watchers = self._start([

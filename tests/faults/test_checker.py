@@ -7,9 +7,9 @@ import pytest
 
 from .check import check
 from .check_faults import assured_progress
-from .history import (LATENESS_MS, Audit, Breakdown, Call, Count, Fault, History, Isolation, NamedWrite,
-                      Outage, Progress, RecentFinal, RecentRead, RecentWrite, Record, Refusal, RollupRead,
-                      Stored, Subscription, TableRead, Transfer, View, ViewRead, Window, Write)
+from .history import (LATENESS_MS, Audit, Breakdown, Call, Correction, Count, Fault, History, Isolation,
+                      NamedWrite, Outage, Progress, RecentFinal, RecentRead, RecentWrite, Record, Refusal,
+                      RollupRead, Stored, Subscription, TableRead, Transfer, View, ViewRead, Window, Write)
 from .schema import aggregate
 
 A, B, C = Record(1, 100_100, 0, 7), Record(2, 100_900, 0, 14), Record(1, 101_000, 0, 21)
@@ -52,6 +52,7 @@ class Story:
         self.recent_final = RecentFinal(103.5, 101_000, (102_000, 2000))
         self.outrun = RecentFinal(133.0, 102_000, None)
         self.named = NamedWrite(103.0, 0, "widening_0", 7, 200, "", stored=7)
+        self.correction = Correction(103.0, 1, updated=True, deleted=False, stored=[30])
         self.transfer = Transfer(110.0, 110.1, 1, commits=True, done=True)
         self.given_up = Transfer(110.2, 110.3, 2, commits=True, done=False)
         self.audit = Audit(111.0, 111.1, 1, 0, [1, 2], [1, 2])
@@ -81,6 +82,9 @@ def test_an_honest_history_passes() -> None:
     ("1: an acknowledged record is stored", change("stored", records=[A, B, LATE])),
     ("1: an acknowledged record is stored", change("stored", records=[A, B, C._replace(value=0), LATE])),
     ("1: a new column has the value", change("named", stored=None)),
+    ("1: no correction is lost", change("correction", stored=[3])),
+    ("1: no correction is lost", change("correction", stored=[300])),
+    ("1: no correction is lost", change("correction", deleted=True)),
     ("6: an error says to try again", change("named", status=400)),
     ("1: a transaction is whole", change("audit", credits=[1])),
     ("1: only COMMIT makes a change", change("transfer", commits=False)),

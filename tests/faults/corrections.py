@@ -1,0 +1,61 @@
+"""Records that are corrected by version, then updated or deleted, and then replayed."""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Callable
+from dataclasses import replace
+
+from .actor import Actor, now_ms
+from .client import Failed, time_text
+from .history import VERSIONS, Correction
+
+KEYS_AT_ONCE = 10
+PATIENCE_S = 15
+
+
+class Corrector(Actor):
+    def __call__(self) -> None:
+        self.insist("""CREATE TABLE IF NOT EXISTS corrected (id bigint, ts timestamptz, value int,
+                         version int NOT NULL, PRIMARY KEY (id, ts))
+                       WITH (event_time = 'ts', version_column = 'version', partitions = 2)""")
+        made = [correction for _ in self.ticks(0.2, 1) for correction in self.correct(now_ms())]
+        stored: dict[int, list[int]] = {}
+        for key, value in self.insist("SELECT id, value FROM corrected"):
+            stored.setdefault(key, []).append(value)
+        for correction in made:
+            self.run.recorder.add(replace(correction, stored=stored.get(correction.key, [])))
+
+    def correct(self, at_ms: int) -> list[Correction]:
+        keys = range(at_ms, at_ms + KEYS_AT_ONCE)
+        lines = [f"{key},{time_text(at_ms)},{version},{version}\n"
+                 for key in keys for version in range(1, VERSIONS + 1)]
+        self.random.shuffle(lines)
+        body = "id,ts,value,version\n" + "".join(lines)
+        these = f"WHERE ts = '{time_text(at_ms)}'"
+
+        self.repeat(lambda: self.send(body))
+        updated = self.change(f"UPDATE corrected SET value = value * 10, version = version + 1 {these}")
+        self.repeat(lambda: self.change(f"DELETE FROM corrected {these} AND id % 2 = 0"))
+        self.repeat(lambda: self.send(body))
+        return [Correction(time.time(), key, updated, key % 2 == 0) for key in keys]
+
+    def repeat(self, succeeds: Callable[[], bool]) -> None:
+        while not succeeds():
+            if self.run.given_up.wait(0.5):
+                raise TimeoutError(f"{self.name} never got through")
+
+    def send(self, body: str) -> bool:
+        path = "/v1/tables/corrected/records?on_error=aside"
+        try:
+            return self.run.client.post(self.any_node(), path, body, PATIENCE_S)[0] in (200, 207)
+        except Failed:
+            return False
+
+    def change(self, statement: str) -> bool:
+        """False if it is not known to have taken effect."""
+        try:
+            self.run.client.sql(self.any_node(), statement, PATIENCE_S)
+        except Failed:
+            return False
+        return True
