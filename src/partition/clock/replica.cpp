@@ -228,20 +228,22 @@ std::optional<Moment> ClockReplica::moment() const {
   const Instant now = runtime_.now();
   const std::optional<ClusterTime> time = term_->node_reports.cluster_time(now, clocks_expected());
   if (!time || !knows_options()) return std::nullopt;
-  return Moment{
-      .now = now,
-      .cluster_time = time->earliest,
-      .options = options(),
-      .partitions_available = term_->node_reports.unavailable(now).empty(),
-      .sealed_through = term_->node_reports.sealed_through(),
-      .merged_through = term_->node_reports.merged_through(table_->shards.size()),
-      .time_is_sure = time->is_sure(),
-      .time_doubt = std::max(term_->node_reports.fastest_clock(now), time->earliest) - time->earliest,
-      .views = views_,
-      .last_loss = group_->group().members().last_loss,
-      .saves_windows = table_->rollup.has_value(),
-      .catalog_is_confirmed = groups_.voters_current_at() >= term_->began_at,
-      .unchanged_before = term_->node_reports.unchanged_before()};
+  // After a pause, every report may be from before it. This node's own clock is never held up.
+  const Timestamp fastest =
+      std::max({term_->node_reports.fastest_clock(now), runtime_.wall_time(), time->earliest});
+  return Moment{.now = now,
+                .cluster_time = time->earliest,
+                .options = options(),
+                .partitions_available = term_->node_reports.unavailable(now).empty(),
+                .sealed_through = term_->node_reports.sealed_through(),
+                .merged_through = term_->node_reports.merged_through(table_->shards.size()),
+                .time_is_sure = time->is_sure(),
+                .time_doubt = fastest - time->earliest,
+                .views = views_,
+                .last_loss = group_->group().members().last_loss,
+                .saves_windows = table_->rollup.has_value(),
+                .catalog_is_confirmed = groups_.voters_current_at() >= term_->began_at,
+                .unchanged_before = term_->node_reports.unchanged_before()};
 }
 
 Task<std::optional<Moment>> ClockReplica::await_moment(std::shared_ptr<Term> term) {
