@@ -109,6 +109,27 @@ Bytes decode_chars(size_t size, Reader& in) {
   return chars.share();
 }
 
+// An entry that no row uses may be that of an erased row, so none is ever encoded.
+Column with_only_used_strings(const Column& shared) {
+  Column column = shared.strings.size() > 2 * shared.size() ? without_unused_strings(shared) : shared;
+  std::vector<uint32_t> codes(column.strings.size());
+  for (const uint32_t code : column.as<uint32_t>()) codes[code] = 1;
+  if (std::ranges::count(codes, 0) == 0) return column;
+  Buffer offsets;
+  Buffer chars;
+  offsets.put(uint32_t{0});
+  for (uint32_t code = 0, next = 0; code < codes.size(); ++code) {
+    if (std::exchange(codes[code], next) == 0) continue;
+    chars.append(column.strings[code]);
+    offsets.put(static_cast<uint32_t>(chars.size()));
+    ++next;
+  }
+  const auto renumbered = [to = codes.data()](uint32_t code) { return to[code]; };
+  column.values = converted<uint32_t>(column.as<uint32_t>(), renumbered).share();
+  column.strings = {offsets.share(), chars.share()};
+  return column;
+}
+
 void encode_strings(const Column& column, Effort effort, Buffer& out) {
   const auto offsets = column.strings.offsets.as<uint32_t>();
   std::vector<int32_t> lengths(column.strings.size());
@@ -241,7 +262,8 @@ void encode_values(const Column& column, Effort effort, Buffer& out) {
     case Layout::kDouble:
       return encode_doubles(filled.as<double>(), column.type.id == TypeId::kReal, effort, out);
     case Layout::kString:
-      filled = without_unused_strings(filled);
+      if (nulls.size() == column.size()) filled.strings = Column::all_null(column.type, 1).strings;
+      filled = with_only_used_strings(filled);
       if (column.type.id != TypeId::kJsonb) return encode_strings(filled, effort, out);
       filled.nulls = column.nulls;
       return encode_jsonb(filled, effort, out);

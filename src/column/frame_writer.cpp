@@ -87,11 +87,7 @@ FrameWriter::FrameWriter(const Batch& batch) {
                                                 integers.extend<int64_t>(batch.rows))
                                   .places;
       source.column.values = integers.share();
-    } else if (column.type.layout() == Layout::kString && is_tiny(column.strings)) {
-      entries_.resize(column.strings.size());
-      std::iota(entries_.begin(), entries_.end(), 0);
-      if (!entries_.empty()) write_entries(column.strings, source.tiny_dictionary);
-    } else if (column.type.layout() == Layout::kString) {
+    } else if (column.type.layout() == Layout::kString && !is_tiny(column.strings)) {
       source.renumbered.resize(column.strings.size());
     }
   }
@@ -163,8 +159,10 @@ void FrameWriter::write_strings(Source& source, RowSpan rows, size_t traits_at, 
   const std::span<uint32_t> codes = gather<uint32_t>(
       rows, [from = source.column.as<uint32_t>().data()](uint32_t row) { return from[row]; });
   if (source.renumbered.empty()) {
+    uint32_t used = 0;
+    for (const uint32_t code : codes) used |= 1U << code;
     put_integers<uint32_t>(codes, out);
-    return out.append(source.tiny_dictionary.view());
+    return out.append(tiny_dictionary(source, used));
   }
   entries_.clear();
   for (uint32_t& code : codes) {
@@ -179,6 +177,26 @@ void FrameWriter::write_strings(Source& source, RowSpan rows, size_t traits_at, 
     put_integers<uint32_t>(codes, out);
   }
   write_entries(source.column.strings, out);
+}
+
+// A frame is logged as it is, so it must hold no value of another frame's rows: those may have been erased.
+std::string_view FrameWriter::tiny_dictionary(Source& source, uint32_t used) {
+  for (const auto& [entries, written] : source.tiny_dictionaries) {
+    if (entries == used) return written.view();
+  }
+  const Strings& all = source.column.strings;
+  Buffer offsets;
+  Buffer chars;
+  offsets.put(uint32_t{0});
+  entries_.clear();
+  for (uint32_t code = 0; code < all.size(); ++code) {
+    if ((used >> code & 1) != 0) chars.append(all[code]);
+    offsets.put(static_cast<uint32_t>(chars.size()));
+    entries_.push_back(code);
+  }
+  Buffer written;
+  write_entries({offsets.share(), chars.share()}, written);
+  return source.tiny_dictionaries.emplace_back(used, written.share()).second.view();
 }
 
 void FrameWriter::write_entries(const Strings& strings, Buffer& out) {

@@ -19,13 +19,16 @@ class FrameWriter {
     uint8_t decimal_places = 0;
     // For a large dictionary: by code, one more than the entry's code in the frame being written, or zero.
     std::vector<uint32_t> renumbered;
-    Buffer tiny_dictionary;  // Otherwise: all of it, as every frame has it.
+    // Otherwise: all of it, with those entries empty that a frame does not use. By a bit for each that it
+    // does.
+    std::vector<std::pair<uint32_t, Bytes>> tiny_dictionaries;
   };
 
   void write_column(Source& source, RowSpan rows, Buffer& out);
   template <class T, class ValueOf>
   std::span<T> gather(RowSpan rows, ValueOf value_of);
   void write_strings(Source& source, RowSpan rows, size_t traits_at, Buffer& out);
+  std::string_view tiny_dictionary(Source& source, uint32_t used);
   void write_entries(const Strings& strings, Buffer& out);
 
   std::vector<Source> sources_;
