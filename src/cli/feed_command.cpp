@@ -305,12 +305,12 @@ class Feeder {
 
   void print_summary() const {
     tell(stderr, "{}", erase_line());
-    std::string versions;
-    for (const Outcome outcome : {Outcome::kCorrected, Outcome::kSuperseded}) {
-      if (tally_[outcome] > 0) versions += fmt::format("{} {}, ", tally_[outcome], name_of(outcome));
+    std::string rarer;
+    for (const Outcome outcome : {Outcome::kCorrected, Outcome::kSuperseded, Outcome::kErased}) {
+      if (tally_[outcome] > 0) rarer += fmt::format("{} {}, ", tally_[outcome], name_of(outcome));
     }
     tell(stdout, "{} saved, {} duplicate, {}{} set aside, in {:.1f} s\n", tally_[Outcome::kSaved],
-         tally_[Outcome::kDuplicate], versions, tally_.set_aside(), seconds());
+         tally_[Outcome::kDuplicate], rarer, tally_.set_aside(), seconds());
     std::ignore = std::fflush(stdout);
     if (tally_.set_aside() == 0) return;
     tell(stderr, "{}; see {}_aside{}\n", tally_.describe_aside(), options_.table, tally_.advice_on_late());

@@ -64,8 +64,8 @@ class Feed::Impl {
     if (tally.set_aside() > 0 && !options_.expect_aside)
       throw Error("22000", "{}; see {}_aside{}", tally.describe_aside(), definition_->name,
                   tally.advice_on_late());
-    return {tally[Outcome::kSaved], tally[Outcome::kDuplicate], tally.set_aside(), tally[Outcome::kCorrected],
-            tally[Outcome::kSuperseded]};
+    return {tally[Outcome::kSaved],     tally[Outcome::kDuplicate],  tally.set_aside(),
+            tally[Outcome::kCorrected], tally[Outcome::kSuperseded], tally[Outcome::kErased]};
   }
 
   Counts advance(Time progress) {

@@ -44,6 +44,7 @@ struct Counts {
   // In a table with a version_column. Both are as good as saved.
   uint64_t corrected = 0;
   uint64_t superseded = 0;
+  uint64_t erased = 0;  // An erasure covers them, so they were stored nowhere.
 };
 
 struct Failure : std::runtime_error {

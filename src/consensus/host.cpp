@@ -406,7 +406,8 @@ class Host::Impl {
       oldest_since_ = runtime.now();
       return false;
     }
-    const bool aged = runtime.now() - oldest->started_at > options.file_age_max;
+    const bool aged =
+        runtime.now() - oldest->started_at > options.file_age_max || log.is_to_be_purged(*oldest);
     const bool forced = aged || short_of_room_ || log.bytes() > options.log_bytes_max;
     const bool urged = forced || runtime.now() - oldest_since_ > kSegmentPatience;
     const bool may_copy = aged || log.may_copy();
@@ -568,6 +569,8 @@ std::vector<Address> Host::peers_in_touch() const { return impl_->peers_in_touch
 double Host::log_pressure() const { return impl_->log_pressure(); }
 
 Duration Host::log_delay() const { return delay_of(impl_->log); }
+
+Task<> Host::purge_log() { return impl_->log.purge(); }
 
 bool Host::is_full() const { return impl_->is_full(); }
 

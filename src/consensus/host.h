@@ -115,6 +115,8 @@ class Host {
   // or of a follower that one of its leaders cannot commit without. A log that waiting would not shrink has
   // none.
   double log_pressure() const;
+  // Has the machines persist, and returns once the log's files have nothing that they had stored by the call.
+  Task<> purge_log();
   // Whether the log takes no more commands.
   bool is_full() const;
   // How long the log's latest write has taken, or zero if it is idle.

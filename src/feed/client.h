@@ -45,9 +45,10 @@ struct Tally {
 
   uint64_t operator[](Outcome outcome) const { return rows[static_cast<size_t>(outcome)]; }
   void add(std::span<const Outcome> outcomes);
-  // Those that the table has, or has a later version of.
+  // Those that the table has, or has a later version of, or has erased.
   uint64_t accepted() const {
-    return stored() + (*this)[Outcome::kDuplicate] + (*this)[Outcome::kSuperseded];
+    return stored() + (*this)[Outcome::kDuplicate] + (*this)[Outcome::kSuperseded] +
+           (*this)[Outcome::kErased];
   }
   // Those of them that changed it.
   uint64_t stored() const { return (*this)[Outcome::kSaved] + (*this)[Outcome::kCorrected]; }

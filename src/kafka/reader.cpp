@@ -441,7 +441,7 @@ void Reader::note_outcomes(const feed::Tally& tally) {
   const uint64_t records = std::reduce(tally.rows.begin(), tally.rows.end());
   if (records == 0) return;
   status_.saved += tally[Outcome::kSaved] + tally[Outcome::kCorrected];
-  status_.duplicate += tally[Outcome::kDuplicate] + tally[Outcome::kSuperseded];
+  status_.duplicate += tally[Outcome::kDuplicate] + tally[Outcome::kSuperseded] + tally[Outcome::kErased];
   status_.set_aside += tally.set_aside();
   runtime_.metrics()["kafka_set_aside_total"] += tally.set_aside();
   const double kept = std::exp(-static_cast<double>(records) / kRecent);

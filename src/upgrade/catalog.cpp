@@ -38,6 +38,14 @@ void spare_stream_tables(catalog::State& state) {
   }
 }
 
+void add_erasure_secrets(catalog::State& state) {
+  for (const auto& [name, old] : auto(state.tables)) {
+    partition::TableDef table = *old;
+    table.erasure_secret = catalog::erasure_secret_for(state, table.id);
+    catalog::put(state.tables, std::move(table));
+  }
+}
+
 }  // namespace
 
 catalog::State converted(catalog::State state) {
@@ -51,6 +59,7 @@ catalog::State converted(catalog::State state) {
   give_todays_meanings(state);
   add_columns_of_saved_rows(state);
   log_lost_retentions(state);
+  add_erasure_secrets(state);
   state.layout = kLayout;
   return state;
 }

@@ -1,5 +1,9 @@
 #include "catalog/model/change.h"
 
+#include <xxhash.h>
+
+#include <bit>
+
 #include <algorithm>
 
 #include "catalog/model/given_up.h"
@@ -98,6 +102,8 @@ void apply_change(State& state, CreateTable create) {
       rollup && (!find(state.views, rollup->view) || saved_windows_of(state, rollup->view)))
     throw Error(sqlstate::kChangedMeanwhile, "the view was changed by another statement");
   create.table.first_lineages = state.lineages();
+  if (create.table.erasure_secret == 0)
+    create.table.erasure_secret = erasure_secret_for(state, state.next_id);
   for (const partition::PartitionId id : create.table.group_ids())
     found_without_given_up(state, create.table, id);
   add_relation(state, state.tables, std::move(create.table));
@@ -595,6 +601,11 @@ void for_each_id(Step& step, const std::function<void(uint32_t&)>& visit) {
     visit(given->view.id);
     for (PlainView::Source& source : given->view.sources) visit(source.id);
   }
+}
+
+Int128 erasure_secret_for(const State& state, partition::TableId table) {
+  const Bytes drawn = to_bytes(std::pair(state.cluster, state.lineages()));
+  return std::bit_cast<Int128>(XXH3_128bits_withSeed(drawn.data(), drawn.size(), table));
 }
 
 Result<> place_new_tables(const std::vector<NodeDef>& nodes, uint32_t next_id, Change& change) {

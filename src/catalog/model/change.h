@@ -306,6 +306,9 @@ std::vector<const Kind*> steps_of_kind(const Change& change) {
   return found;
 }
 
+// For a table that has no TableDef::erasure_secret. It follows from what the nodes have drawn at random.
+Int128 erasure_secret_for(const State& state, partition::TableId table);
+
 // Places the tables that `change` creates on some of `nodes`. `next_id` is the state's.
 Result<> place_new_tables(const std::vector<NodeDef>& nodes, uint32_t next_id, Change& change);
 

@@ -165,6 +165,27 @@ void SharedLog::trim_spares(bool short_of_room) {
   spares_.pop_front();
 }
 
+// A spare that is reused keeps its old contents beyond the new ones.
+Task<> SharedLog::purge() {
+  const uint64_t last = purged_through_ = segments_.back().name.number;
+  segment_end_due_ = checkpoint_due_ = true;
+  write();
+  const auto remove_spares = [&disk = runtime_.disk(), last] {
+    bool has_segments = false;
+    for (const std::string& name : disk.list(kLogDirectory)) {
+      const auto segment = SegmentName::parse(name.substr(0, name.rfind(kSpareSuffix)));
+      if (!segment || segment->number > last) continue;
+      if (name.ends_with(kSpareSuffix)) disk.remove(segment->path() + kSpareSuffix);
+      has_segments |= !name.ends_with(kSpareSuffix);
+    }
+    disk.sync_directory(kLogDirectory);
+    return !has_segments;
+  };
+  while (segments_.front().name.number <= last || releasing_ ||
+         !co_await offload(runtime_, Priority::kFlush, remove_spares))
+    co_await sleep(runtime_, 50ms);
+}
+
 void SharedLog::note_change(GroupId id, const GroupLog& log) {
   changed_[id] = log.bytes_between(log.written(), log.last_index());
   urgent_ |= log.state_changed();
@@ -230,7 +251,7 @@ SharedLog::WriteJob SharedLog::prepare_write() {
   Segment& head = segments_.back();
   job.path = head.name.path();
   job.file = head.file;
-  if (!head.file && !spares_.empty()) {
+  if (!head.file && !spares_.empty() && spares_.back().number > purged_through_) {
     job.reused_path = std::move(spares_.back().path);
     spares_.pop_back();
   }
@@ -300,7 +321,8 @@ Place SharedLog::add_entry(GroupId id, const GroupLog& log, LogIndex index, Byte
 void SharedLog::finish_write(const WriteJob& job) {
   segments_.back().file = job.file;
   synced_sequence_ = job.witness.sequence;
-  if (!job.released_path.empty()) spares_.push_back({job.released_path + kSpareSuffix, runtime_.now()});
+  if (!job.released_path.empty())
+    spares_.push_back({job.released_path + kSpareSuffix, runtime_.now(), segments_.front().name.number - 1});
   ++syncs_;
   bytes_written_ += static_cast<int64_t>(job.frame.size());
   for (const GroupId id : in_frame_) {

@@ -60,6 +60,10 @@ class SharedLog {
   void end_segment_older_than(Duration age);
   // Starts a new one with the next write, if the present one is the only one and that large.
   void end_segment_larger_than(uint64_t bytes);
+  // Returns once the files of the present segments and spares are deleted, and none has been reused. Its
+  // owner must release them meanwhile.
+  Task<> purge();
+  bool is_to_be_purged(const Segment& segment) const { return segment.name.number <= purged_through_; }
   // The segment to release next, if it is complete and no release is under way.
   const Segment* oldest_segment() const;
   // Copies to the head of the log what the groups still hold in the oldest segment, then recycles that.
@@ -79,6 +83,7 @@ class SharedLog {
   struct Spare {
     std::string path;
     Instant released_at;
+    uint64_t number;  // Of its last segment.
   };
   struct WriteJob;
 
@@ -103,6 +108,7 @@ class SharedLog {
   std::deque<Spare> spares_;
   uint64_t sequence_ = 0;
   uint64_t synced_sequence_ = 0;
+  uint64_t purged_through_ = 0;  // The number of a segment.
   bool was_vouched_for_ = false;
   std::optional<Witness> found_without_witness_;
   bool closed_ = false;

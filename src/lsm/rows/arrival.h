@@ -22,7 +22,8 @@ class Arrival {
   std::span<const int64_t> times() const { return times_.as<int64_t>(); }
   std::span<const uint32_t> hashes() const { return hashes_.as<uint32_t>(); }
 
-  Bytes reading;  // For Shape::same_record.
+  Bytes reading;             // For Shape::same_record.
+  bool must_repack = false;  // Some of its rows must not reach the log, even beside others in their frame.
 
  private:
   Bytes bytes_;

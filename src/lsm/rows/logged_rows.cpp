@@ -41,7 +41,8 @@ class Framer {
     const auto verdicts = std::span(offered_.verdicts).subspan(start, offer.rows.size());
     const size_t inserted = count_inserted(verdicts);
     heading_.rows += inserted;
-    if (places_.empty() && offer.is_whole() && 2 * inserted >= offer.rows.size()) [[likely]] {
+    const bool packs_anew = 2 * inserted < offer.packed().rows() || offer.arrival->must_repack;
+    if (places_.empty() && offer.is_whole() && !packs_anew) [[likely]] {
       for (size_t i = 0, left = verdicts.size() - inserted; left > 0; ++i) {
         if (verdicts[i] != Verdict::kInserted) heading_.left_out.push_back(start + i), --left;
       }
@@ -50,7 +51,6 @@ class Framer {
     if (places_.empty()) places_ = consecutive(offered_.size());
     if (inserted == 0) return;
     Rows taken;  // Of the frame.
-    const bool packs_anew = 2 * inserted < offer.packed().rows();
     for (size_t i = 0; i < verdicts.size(); ++i) {
       if (verdicts[i] != Verdict::kInserted) continue;
       places_[start + i] = rows_ + (packs_anew ? taken.size() : offer.row_in_frame(i));

@@ -17,8 +17,8 @@ struct Location {
   uint32_t checksum = 0;
 };
 
-// What the rows of a component are. See rows/tombstones.h.
-enum class ComponentKind : uint8_t { kRecords, kReplacedKeys, kDeletedKeys };
+// What the rows of a component are. See rows/tombstones.h and rows/receipts.h.
+enum class ComponentKind : uint8_t { kRecords, kReplacedKeys, kDeletedKeys, kReceipts };
 
 struct ComponentInfo {
   // For one of tombstones.
@@ -41,7 +41,7 @@ struct ComponentInfo {
 
   Since<6> since_6;
   ComponentKind kind = ComponentKind::kRecords;
-  // Of records: the tombstones up to this position have been applied, and a later one hides its key's row.
+  // The tombstones and erasure rules up to this position have been applied. Later ones may hide its rows.
   Position tombstones_applied = 0;
   // Of its SummaryIndex, with size zero if it has none. Missing if it was written before there were
   // summaries.
@@ -65,6 +65,14 @@ struct LastTombstone {
   Position position = 0;
 };
 
+// Their positions are as those of tombstones.
+struct Sweeps {
+  bool is_running() const { return ended < begun; }
+
+  Position begun = 0;
+  Position ended = 0;
+};
+
 // Every row logged up to `through` is in a component, in `carried`, or described by `unsaved`.
 struct Checkpoint {
   // For a tree that goes on with an empty log, as after a restore. Call it before `through` is reset.
@@ -85,6 +93,9 @@ struct Checkpoint {
   std::vector<LastTombstone> last_tombstones;
   // The positions of tombstones go on from those of the tree's earlier logs: they are the log's plus this.
   Position earlier_positions = 0;
+  Bytes erasure_rules;  // An encoded Batch, or nothing if there are none.
+  ErasureShape erasure_shape;
+  Sweeps sweeps;
 };
 
 struct Manifest {

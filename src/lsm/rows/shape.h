@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "column/column.h"
@@ -43,6 +44,17 @@ struct Shape {
     columns.push_back(time);
     return columns;
   }
+};
+
+// How erasure rules apply to a tree's rows. See rows/erasures.h.
+struct ErasureShape {
+  std::vector<uint32_t> key;  // The columns whose values a rule names. NULL matches none.
+  uint32_t event_time = 0;
+  // If the tree has this time too, a rule covers only the rows that arrived before it was made.
+  std::optional<uint32_t> arrival;
+  // If given, an erased row stays, with NULL in the columns from this one on.
+  std::optional<uint32_t> blanked_from;
+  std::optional<Int128> secret;  // Without one, a rule leaves no receipt.
 };
 
 // How an offered row relates to what the tree holds.

@@ -15,7 +15,7 @@ Timestamp needed_for_restatements_from(const ClockState& marks, const Moment& mo
   const RestatementLog& log = marks.restatements;
   Timestamp from = moment.unchanged_before;
   for (const ChangeHistory::Entry& entry : log.changes.entries) {
-    if (marks.rollups.behind(entry.last) != nullptr) from = std::min(from, entry.changes.front().times.begin);
+    if (marks.rollups.behind(entry.last) != nullptr) from = std::min(from, entry.holds_from());
   }
   if (!log.losses.empty() && marks.rollups.behind(log.losses.back().number) != nullptr)
     return kBeginningOfTime;
@@ -27,7 +27,7 @@ uint32_t last_change_in_the_way(const ClockState& marks, Timestamp due) {
   const RestatementLog& log = marks.restatements;
   uint32_t last = log.losses.empty() ? 0 : log.losses.back().number;
   for (const ChangeHistory::Entry& entry : log.changes.entries) {
-    if (entry.changes.front().times.begin < due) last = std::max(last, entry.last);
+    if (entry.holds_from() < due) last = std::max(last, entry.last);
   }
   return last;
 }
@@ -162,7 +162,7 @@ Timestamp Retention::lately_restated_from(const Moment& moment) {
   const RestatementLog& log = record_.marks.restatements;
   if (restatements_seen_ < log.done)
     lately_restated_.emplace_back(moment.now,
-                                  log.changes.earliest_after(std::exchange(restatements_seen_, log.done)));
+                                  log.changes.holds_from_after(std::exchange(restatements_seen_, log.done)));
   std::erase_if(lately_restated_, [&](const auto& one) { return moment.now - one.first >= kPublishingTime; });
   return lately_restated_.empty() ? kEndOfTime : std::ranges::min(std::views::values(lately_restated_));
 }

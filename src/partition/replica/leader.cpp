@@ -147,7 +147,7 @@ Limits Leader::limits_at(ClusterTime time) const {
 
 Timestamp Leader::unchanged_before() const {
   const uint32_t known = context_.clock->reading().marks.restatements_done();
-  Timestamp before = std::min(store_.header().changes.earliest_after(known),
+  Timestamp before = std::min(store_.header().changes.holds_from_after(known),
                               expired_before(context_.clock->time().earliest));
   for (const Proposal& proposal : proposals_) before = std::min(before, proposal.earliest_change);
   return before;

@@ -16,6 +16,16 @@ struct Moved {
   bool operator==(const Moved&) const = default;
 };
 
+// How far the bytes of erased records have gone. See docs/internals/erasure.md.
+struct ErasureProgress {
+  lsm::Position last_rule = 0;
+  lsm::Position last_sweep = 0;           // That a VACUUM began.
+  lsm::Position purged_through = 0;       // No node has any byte that the rules up to here have erased.
+  Timestamp unpurged_since = kEndOfTime;  // No later rule is older.
+
+  bool operator==(const ErasureProgress&) const = default;
+};
+
 // A partition's state apart from its rows. A log entry that changes it carries it whole, but for
 // `changes`, which each replica derives.
 struct PartitionState {
@@ -51,7 +61,9 @@ struct PartitionState {
       0;  // The last term whose leader was sure to lack no seal. See Leader::end_doubt().
   // A restore gave it its rows with the first entry at or after this position. Zero if none did.
   lsm::Position restored_at = 0;
-  uint32_t fence = 0;  // Writes with a lower fencing token are refused.
+  uint32_t fence = 0;          // Writes with a lower fencing token are refused.
+  uint32_t dropped_below = 0;  // Of the rows that were written with a lower token, replaced ones may be gone.
+  ErasureProgress erasures;
   std::vector<AttachedDimension> colocated;
   std::vector<DimensionVersion> small_dimensions;
   RejoinHistory rejoined;  // Derived, like `changes`.

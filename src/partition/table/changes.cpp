@@ -20,6 +20,7 @@ void join_within(std::vector<Change>& sorted, Duration gap) {
     last.times.end = std::max(last.times.end, change.times.end);
     last.seal = std::max(last.seal, change.seal);
     last.removes |= change.removes;
+    last.expired_before = std::min(last.expired_before, change.holds_from());
   }
   sorted.resize(joined);
 }
@@ -71,6 +72,16 @@ Timestamp ChangeHistory::earliest_after(uint32_t number) const {
   for (const Entry& entry : entries_after(entries, number))
     earliest = std::min(earliest, entry.changes.front().times.begin);
   return earliest;
+}
+
+Timestamp Entry::holds_from() const {
+  return std::ranges::min(std::views::transform(changes, &Change::holds_from));
+}
+
+Timestamp ChangeHistory::holds_from_after(uint32_t number) const {
+  Timestamp from = kEndOfTime;
+  for (const Entry& entry : entries_after(entries, number)) from = std::min(from, entry.holds_from());
+  return from;
 }
 
 Timestamp ChangeHistory::retained_from_after(uint32_t number) const {

@@ -11,10 +11,14 @@ namespace millrace::partition {
 struct Change {
   // A window's first final has every record that was logged before the seal passed its end.
   bool alters_final(TimeRange window) const { return window.end <= seal && times.overlaps(window); }
+  Timestamp holds_from() const { return std::max(times.begin, expired_before); }
 
   TimeRange times;
   Timestamp seal;        // The latest under which records of `times` changed.
   bool removes = false;  // Whether some may have been replaced or deleted.
+  // Retention does not wait for windows before this to be restated. An erasure reaches the oldest records,
+  // so a steady stream of them would otherwise stop it.
+  Timestamp expired_before = kBeginningOfTime;
 
   auto operator<=>(const Change&) const = default;
 };
@@ -32,6 +36,8 @@ struct ChangeHistory {
 
   // Of the restatements from `first` through `last`.
   struct Entry {
+    Timestamp holds_from() const;
+
     uint32_t first;
     uint32_t last;
     std::vector<Change> changes;
@@ -45,6 +51,8 @@ struct ChangeHistory {
   std::vector<Change> after(uint32_t number, uint32_t through = UINT32_MAX) const;
   // The earliest time among those, or kEndOfTime.
   Timestamp earliest_after(uint32_t number) const;
+  // The least Change::holds_from() among those.
+  Timestamp holds_from_after(uint32_t number) const;
   // The least Entry::retained_from among those.
   Timestamp retained_from_after(uint32_t number) const;
   // The last restatement that has a change, or zero.

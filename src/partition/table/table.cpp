@@ -124,9 +124,9 @@ OutcomeCounts count_outcomes(std::span<const Outcome> outcomes) {
 }
 
 std::string_view name_of(Outcome outcome) {
-  constexpr std::string_view kNames[] = {"saved",     "duplicate",  "late",     "future",
-                                         "expired",   "conflict",   "invalid",  "unacknowledged",
-                                         "corrected", "superseded", "replaced", "deleted"};
+  constexpr std::string_view kNames[] = {"saved",    "duplicate", "late",           "future",    "expired",
+                                         "conflict", "invalid",   "unacknowledged", "corrected", "superseded",
+                                         "erased",   "replaced",  "deleted"};
   return kNames[static_cast<size_t>(outcome)];
 }
 

@@ -134,6 +134,8 @@ struct TableDef {
   // Its user left the partitions to the cluster. Each set of replicas then has one leader, until load spreads
   // them.
   bool gathers_leaders = false;
+  // Keys the hashes of erased keys. A restored table has its original's.
+  Int128 erasure_secret = 0;
 
   // Throws while it is being restored.
   void check_is_whole() const;
@@ -169,21 +171,22 @@ enum class Outcome : uint8_t {
   kUnacknowledged,
   kCorrected,   // It has replaced a lower version.
   kSuperseded,  // A higher version is stored.
+  kErased,      // An erasure covers it, and it is stored nowhere.
   // No writer is told these two. They are why the values that a record had are in <table>_aside.
   kReplaced,
   kDeleted,
 };
 
-inline constexpr size_t kOutcomes = std::to_underlying(Outcome::kSuperseded) + 1;
+inline constexpr size_t kOutcomes = std::to_underlying(Outcome::kErased) + 1;
 using OutcomeCounts = std::array<uint64_t, kOutcomes>;
 OutcomeCounts count_outcomes(std::span<const Outcome> outcomes);
 
 constexpr bool is_set_aside(Outcome outcome) {
   return outcome >= Outcome::kLate && outcome <= Outcome::kInvalid;
 }
-// The table has the record, or a later version of it.
+// The table has the record, or a later version of it, or has erased it.
 constexpr bool is_accepted(Outcome outcome) {
-  return outcome <= Outcome::kDuplicate || outcome == Outcome::kCorrected || outcome == Outcome::kSuperseded;
+  return outcome <= Outcome::kDuplicate || (outcome >= Outcome::kCorrected && outcome <= Outcome::kErased);
 }
 std::string_view name_of(Outcome outcome);
 

@@ -268,6 +268,7 @@ class RecordsCall {
       out.append(fmt::format(R"("corrected":{},"superseded":{},)", tally[Outcome::kCorrected],
                              tally[Outcome::kSuperseded]));
     }
+    if (tally[Outcome::kErased] > 0) out.append(fmt::format(R"("erased":{},)", tally[Outcome::kErased]));
     out.append(R"("aside":[)");
     co_await unsaved_.write(body, false, [&](uint64_t row, Outcome outcome) {
       out.append(fmt::format(R"({{"row":{},"reason":"{}"}})", row, partition::name_of(outcome)));
