@@ -172,6 +172,11 @@ Task<int> status(Client& client, Duration wait) {
                            [&](partition::TableId id) { return catalog::find(survey.state.tables, id); });
   if (!survey.state.tables.empty()) fmt::print("\n");
   for (const auto& [name, table] : survey.state.tables) {
+    if (table->colocate_with != 0) {
+      fmt::print("Table {}: a dimension in the partitions of {}\n", name,
+                 *survey.state.name_of(table->colocate_with));
+      continue;
+    }
     const auto views = std::ranges::count(survey.state.views, table->id,
                                           [](const auto& view) { return view.second->table; });
     fmt::print("Table {}: {} partitions, {} views; {}\n", name, table->partitions.size(), views,

@@ -295,6 +295,8 @@ Task<Result<ReportReceipt>> ProgressReporter::deliver(FeedReport report, std::op
     return ReportFeed{table_, report, durable};
   };
   try {
+    if (router_.table(table_)->valid_from)
+      co_return ReportReceipt{.committed = true};  // It has no watermark.
     for (const Instant deadline = runtime_.now() + kDeliveryPatience; runtime_.now() < deadline;) {
       std::optional<ReportReceipt> receipt = co_await ask_clock(router_, table_, kWaitForClock, make_request);
       clock_reachable_ = receipt.has_value();

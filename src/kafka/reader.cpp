@@ -213,6 +213,7 @@ Task<> Reader::skip_history(std::string topic, std::vector<TopicPartition> parti
   for (const partition::FeedStatus& feed : co_await partition::list_feeds(router_, table_)) {
     if (is_feed_of(feed.feed, subscription_, topic)) co_return;
   }
+  if (!with_offsets(partitions).empty()) co_return;  // A dimension has no feeds.
   Bookmarks starts;
   for (const auto& [partition, end] : ends) starts[partition] = {end};
   co_await blocking(runtime_, [consumer = consumer_, partitions, starts] {

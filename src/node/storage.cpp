@@ -59,7 +59,10 @@ Task<> Storage::keep_reporting_sizes() {
     co_await sleep(runtime, 30s + Duration(runtime.random() % Duration(30s).count()));
     catalog::GroupBytes bytes;
     for (const partition::ReplicaStatus& replica : partitions.status()) {
-      if (replica.role == "leader") bytes[{replica.table, replica.partition}] = replica.bytes;
+      const auto table = tables_.find(replica.table);
+      if (replica.role != "leader" || table == tables_.end()) continue;
+      const partition::TableId holder = table->second->colocate_with;
+      bytes[{holder != 0 ? holder : replica.table, replica.partition}] += replica.bytes;
     }
     catalog.report_sizes(std::move(bytes));
   }
@@ -80,6 +83,7 @@ void Storage::follow(const catalog::State& state) {
   partitions.follow_nodes(std::move(nodes));
   for (const auto& [id, table] : tables_) partitions.update(table);
   for (const auto& [id, views] : window::demands_of(state)) partitions.follow_views(id, views);
+  for (const auto& [id, table] : tables_) partitions.follow_dimensions(id, state.views.dimensions_of(id));
 
   // Those that were placed here while the node was down are known only from a current catalog.
   if (ready() && (!first_groups_ || !catalog.is_introduced())) first_groups_ = groups.groups();

@@ -39,11 +39,11 @@ class ImageLoader final : public Loader {
     if (kept.begin >= kept.end) co_return 0;
     const SavedTable& saved = contents_.tables.at(original.id);
     const size_t at_once = kPartitionsPerNode * (co_await session_.state()).nodes.size();
-    co_await for_each_index(runtime_, saved.partitions.size(), at_once,
-                            [&](partition::PartitionId partition) {
-                              return load(table, {table.def->id, partition, saved.partitions[partition],
-                                                  original.rollup ? std::optional(kept) : std::nullopt});
-                            });
+    co_await for_each_index(
+        runtime_, saved.partitions.size(), at_once, [&](partition::PartitionId partition) {
+          return load(table, {table.def->id, partition, saved.partitions[partition],
+                              original.rollup ? std::optional(kept) : std::nullopt, table.dimensions});
+        });
     co_return saved.total(&SavedPartition::records);
   }
 
@@ -125,7 +125,7 @@ Task<> restore_named(const Session& session, const Place& place, Lease& lease, R
   const Contents contents = co_await archive.read_contents(co_await archive.read_manifest(options.backup));
   session.report(fmt::format("Restoring backup {}", options.backup));
   ImageLoader loader(session, place, options.backup, contents);
-  co_await restore_contents(session, narrowed(contents, options), loader);
+  co_await restore_contents(session, narrowed(contents, options, session.report), loader);
 }
 
 }  // namespace

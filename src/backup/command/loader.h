@@ -22,6 +22,8 @@ class NewTable {
   Task<> alter(std::function<void(partition::TableDef&)> edit);
 
   partition::TablePtr def;  // Null until it is created.
+  // The ids of its colocated dimensions, by those in the backup.
+  std::map<partition::TableId, partition::TableId> dimensions;
   partition::Router router;
   feed::Client feeds{router};
 
@@ -44,7 +46,7 @@ class Loader {
 };
 
 // What the options choose of a backup's contents, converted to this release.
-Contents narrowed(Contents contents, const RestoreOptions& options);
+Contents narrowed(Contents contents, const RestoreOptions& options, const Report& report);
 
 // Makes all that the catalog of such contents has.
 Task<> restore_contents(const Session& session, Contents contents, Loader& loader);

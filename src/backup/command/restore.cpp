@@ -42,6 +42,7 @@ class TableRestorer {
     // It may have been lowered since a record was saved, and this cluster's clock may be behind.
     timeless.options.max_ahead = kAheadWhileRestoring;
     co_await table_.create(timeless, original_.partitions.size());
+    co_await create_colocated();
 
     const uint64_t records = co_await loader_.load_records(original_, table_, {.begin = saved_.cutoff});
     co_await restore_time();
@@ -62,7 +63,10 @@ class TableRestorer {
         fmt::format("Table {}: {} records, and {} set aside", original_.name, records, set_aside));
   }
 
-  Task<> open() { return table_.alter(mark_whole); }
+  Task<> open() {
+    co_await table_.alter(mark_whole);
+    for (NewTable& dimension : colocated_) co_await dimension.alter(mark_whole);
+  }
 
   Task<> drop() {
     if (table_.def)
@@ -82,6 +86,17 @@ class TableRestorer {
  private:
   static void mark_whole(TableDef& table) { table.is_restoring = false; }
   partition::TableId id() const { return table_.def->id; }
+
+  // Their rows come with the table's partitions.
+  Task<> create_colocated() {
+    for (const auto& [name, original] : contents_.catalog.tables) {
+      if (original->colocate_with != original_.id) continue;
+      TableDef dimension = *original;
+      dimension.colocate_with = id();
+      co_await colocated_.emplace_back(session_).create(std::move(dimension), 0);
+      table_.dimensions[original->id] = colocated_.back().def->id;
+    }
+  }
 
   Task<> restore_time() {
     partition::Router& router = table_.router;
@@ -115,6 +130,8 @@ class TableRestorer {
       catalog::CreateView create{*def};
       catalog::ViewDef& view = create.view;
       view.table = id();
+      for (uint32_t& dimension : view.dimensions)
+        dimension = id_of(co_await session_.state(), original.name_of(dimension).value());
       if (const catalog::Views::Ptr source = original.views.find(def->source)) {
         view.source = id_of(co_await session_.state(), source->name);
         create.source_fingerprint = catalog::fingerprint(*source);
@@ -166,6 +183,7 @@ class TableRestorer {
   const TableDef& original_;
   const SavedTable& saved_;
   NewTable table_;
+  std::list<NewTable> colocated_;
 };
 
 // The ids of all relations, by name.
@@ -275,7 +293,9 @@ Task<> clear_the_way(const Session& session, const catalog::State& original) {
   catalog::State present = co_await session.state();
   std::vector<catalog::DropTable> drops;
   for (const auto& [name, table] : auto(present.tables)) {
-    if (!table->is_restoring || table->rollup || !original.tables.contains(name)) continue;
+    if (!table->is_restoring || table->rollup || !present.tables.contains(name) ||
+        !original.tables.contains(name))
+      continue;
     drops.push_back({.name = name, .cascade = true, .id = table->id});
     present = or_throw(catalog::changed(std::move(present), drops.back()));
   }
@@ -313,7 +333,7 @@ Task<> fill_tables(const Session& session, std::list<TableRestorer>& tables) {
 
 }  // namespace
 
-Contents narrowed(Contents contents, const RestoreOptions& options) {
+Contents narrowed(Contents contents, const RestoreOptions& options, const Report& report) {
   contents.catalog = upgrade::converted(std::move(contents.catalog));
   if (!options.with_subscriptions) contents.catalog.sources.clear();
   if (options.table.empty()) return contents;
@@ -329,10 +349,23 @@ Contents narrowed(Contents contents, const RestoreOptions& options) {
   }
   const partition::TablePtr table = all.stream_table(options.table);
   if (!table) throw Error(sqlstate::kUndefinedTable, "the backup has no table \"{}\"", options.table);
+  if (table->colocate_with != 0) {
+    throw Error(sqlstate::kInvalidParameter, "\"{}\" is stored with \"{}\", and can only be restored with it",
+                table->name, all.name_of(table->colocate_with).value());
+  }
   catalog::put(contents.catalog.tables, renamed(*table));
   if (!contents.catalog.tables.contains(table->name)) return contents;  // Its views' queries name it.
+  for (const auto& [name, dimension] : all.tables) {
+    if (dimension->colocate_with == table->id) contents.catalog.tables[name] = dimension;
+  }
   for (const auto& [name, view] : all.views) {
     if (view->table != table->id) continue;
+    const auto other = std::ranges::find_if(
+        view->dimensions, [&](uint32_t id) { return !catalog::find(contents.catalog.tables, id); });
+    if (other != view->dimensions.end()) {
+      report(fmt::format("View {} is left out, since it joins {}", name, all.name_of(*other).value()));
+      continue;
+    }
     contents.catalog.views.put(name, view);
     if (const partition::TablePtr saved = catalog::saved_windows_of(all, view->id))
       contents.catalog.tables[saved->name] = saved;
@@ -348,7 +381,9 @@ Task<> restore_contents(const Session& session, Contents contents, Loader& loade
 
   std::list<TableRestorer> tables;
   for (const auto& [name, table] : original.tables) {
-    if (!table->rollup) tables.emplace_back(session, contents, loader, *table);
+    if (table->rollup || table->colocate_with != 0) continue;
+    // Dimensions go before the views that join them.
+    tables.emplace(table->valid_from ? tables.begin() : tables.end(), session, contents, loader, *table);
   }
   co_await fill_tables(session, tables);
   for (TableRestorer& table : tables) co_await table.open();
@@ -359,9 +394,11 @@ Task<> restore_contents(const Session& session, Contents contents, Loader& loade
   for (TableRestorer& table : tables) co_await table.restore_idle_advance();
   if (!original.users.empty()) co_await restore_users(session, original);
   report_held_retentions(original, session.report);
-  session.report(fmt::format("Restored {} tables and {} views",
-                             tables.size() + original.reference_tables.size(),
-                             original.views.size() + original.plain_views.size()));
+  session.report(fmt::format(
+      "Restored {} tables and {} views",
+      std::ranges::count_if(original.tables, [](const auto& named) { return !named.second->rollup; }) +
+          original.reference_tables.size(),
+      original.views.size() + original.plain_views.size()));
 }
 
 }  // namespace millrace::backup

@@ -111,12 +111,23 @@ class TableSaver {
     next_check_at_ = now + kDropCheckPeriod;
     const auto present =
         co_await catalog::fetch_state(router_.rpc(), saving_.session.seeds, kDropCheckPeriod);
-    if (present && is_dropped(*table_, *present)) throw dropped(*table_);
+    for (const partition::TablePtr& table : with_colocated()) {
+      if (present && is_dropped(*table, *present)) throw dropped(*table);
+    }
+  }
+
+  std::vector<partition::TablePtr> with_colocated() const {
+    std::vector tables{table_};
+    for (const auto& [name, table] : catalog_.tables) {
+      if (table->colocate_with == table_->id) tables.push_back(table);
+    }
+    return tables;
   }
 
   Task<Result<Redirects>> copy_from(Address node, PartitionId partition) {
-    SavePartition request{catalog_.cluster, table_->id, partition,
-                          static_cast<uint32_t>(table_->schema.size())};
+    SavePartition request{catalog_.cluster, table_->id, partition};
+    for (const partition::TablePtr& table : with_colocated())
+      request.columns[table->id] = table->schema.size();
     const auto previous = saving_.previous.find(table_->id);
     if (previous != saving_.previous.end() && previous->second.losses == saved_.losses &&
         partition < previous->second.partitions.size())
@@ -161,7 +172,7 @@ Task<SavedTable> save_table(Saving& saving, partition::TablePtr table) {
 // What an unfinished restore has made must not come back as if it were whole.
 catalog::State without_unfinished(catalog::State state, const Report& report) {
   for (const auto& [name, table] : auto(state.tables)) {
-    if (!table->is_restoring || table->rollup) continue;
+    if (!table->is_restoring || table->rollup || !state.tables.contains(name)) continue;
     state = or_throw(catalog::changed(std::move(state), catalog::DropTable{name, true}));
     report(fmt::format("Table {} is left out, since it is being restored", name));
   }
@@ -242,6 +253,12 @@ class Backup {
     std::ranges::sort(tables, {},
                       [](const auto& table) { return std::pair(table->rollup.has_value(), table->name); });
     for (const partition::TablePtr& table : tables) {
+      if (table->colocate_with != 0) {
+        saving.contents.tables[table->id] = {};
+        session_.report(fmt::format("Table {}: saved with {}", table->name,
+                                    *saving.contents.catalog.name_of(table->colocate_with)));
+        continue;
+      }
       const SavedTable& saved = saving.contents.tables[table->id] = co_await save_table(saving, table);
       session_.report(fmt::format("Table {}: {} records, and {} set aside", table->name,
                                   saved.total(&SavedPartition::records),

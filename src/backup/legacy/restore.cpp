@@ -131,7 +131,7 @@ Task<> restore(Session session, RestoreOptions options) {
       read_document(session.runtime().disk(), kManifestPath, kFormatVersion);
   if (!document) throw Error(sqlstate::kInvalidParameter, "the directory holds no finished backup");
   const auto manifest = from_stored<Manifest>(*document);
-  Contents contents = narrowed(contents_of(manifest), options);
+  Contents contents = narrowed(contents_of(manifest), options, session.report);
   if (stored_reader(*document).layout() < 3) add_unknown_feeds(contents, session.report);
   RowLoader loader(session.runtime(), manifest);
   co_await restore_contents(session, std::move(contents), loader);

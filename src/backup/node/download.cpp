@@ -34,7 +34,7 @@ class Download {
     for (const StoredFile& file : image.components) stored.paths.push_back(path_of(file));
     co_await whole->install(std::move(stored));
     whole->widen(*table_);
-    co_await replay(*whole, image);
+    co_await replay(*whole, image, request.saved.header);
     if (!request.only) co_return co_await finish(*whole);
 
     const std::unique_ptr<partition::Store> part = make_store("part");
@@ -90,7 +90,7 @@ class Download {
 
   // The rows are left in the files until they are decoded, since this node may have less memory than theirs
   // had.
-  Task<> replay(partition::Store& store, const SavedImage& image) {
+  Task<> replay(partition::Store& store, const SavedImage& image, const partition::PartitionState& header) {
     store.records().set_log(std::bind_front(&Download::reread_records, this));
     store.records().expect_to_lead(false);
     for (const StoredFile& file : image.log) {
@@ -100,7 +100,8 @@ class Download {
       if (!entries.empty()) log_[entries.back().first] = file;
       store.change_log().clear();
     }
-    store.follow(image.position, {}, runtime_.now());
+    // The log lacks the entries that only attached or dropped a dimension.
+    store.follow(image.position + 1, {.header = to_stored(header)}, runtime_.now());
     co_await store.catch_up();
   }
 

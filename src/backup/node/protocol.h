@@ -35,7 +35,8 @@ struct SavePartition {
   uint64_t cluster = 0;
   partition::TableId table = 0;
   partition::PartitionId partition = 0;
-  uint32_t columns = 0;                    // It fails with kChangedMeanwhile if the table has more.
+  // Of the table and of its colocated dimensions. It fails with kChangedMeanwhile if one has more.
+  std::map<partition::TableId, uint32_t> columns;
   std::optional<SavedPartition> previous;  // From the same log.
   Access access;
 
@@ -67,6 +68,8 @@ struct RestorePartition {
   partition::PartitionId partition = 0;
   SavedPartition saved;
   std::optional<TimeRange> only;  // Then it takes just the records of this time.
+  // The new ids of its colocated dimensions. The partition soon drops any others.
+  std::map<partition::TableId, partition::TableId> dimensions;
   Access access;
 
   Permission permission() const { return {Right::kAdmin}; }

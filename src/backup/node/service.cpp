@@ -5,6 +5,7 @@
 #include "catalog/model/change.h"
 #include "consensus/snapshots.h"
 #include "partition/host/hosted_table.h"
+#include "partition/replica/colocated_store.h"
 
 namespace millrace::backup {
 namespace {
@@ -67,8 +68,15 @@ class Service::Impl {
     std::optional<partition::Image> image;
     if (held.replica) image = co_await held.replica->take_image();
     if (!image) co_return SavePartition::Reply{{held.table->redirect(request.partition)}};
-    if (held.replica->store().records().shape().types.size() > request.columns)
-      throw Error(sqlstate::kChangedMeanwhile, "table {} has been altered", held.table->table()->name);
+    for (const auto& [id, columns] : request.columns) {
+      const partition::Store& own = held.replica->store();
+      const partition::ColocatedStore* dimension = own.colocated(id);
+      const std::string& name = held.table->table(id)->name;
+      if (id != request.table && dimension == nullptr)
+        throw Error(sqlstate::kUnavailable, "table {} has not reached every partition yet", name);
+      if ((dimension != nullptr ? dimension->rows : own).records().shape().types.size() > columns)
+        throw Error(sqlstate::kChangedMeanwhile, "table {} has been altered", name);
+    }
     const CopyContext context{{runtime_, *store}, scheduler_, throttle_};
     co_return co_await upload(context, *held.replica, std::move(*image), request);
   }
@@ -94,6 +102,10 @@ class Service::Impl {
         on_release([storage = scheduler_.storage(), directory] { storage->discard(directory); });
     const CopyContext context{{runtime_, *store}, scheduler_, throttle_};
     consensus::ReceivedSnapshot files = co_await download(context, table, request, directory);
+    for (partition::TableId unused = UINT32_MAX;
+         partition::AttachedDimension& dimension : request.saved.header.colocated)
+      dimension.id =
+          request.dimensions.contains(dimension.id) ? request.dimensions.at(dimension.id) : unused--;
     co_await held.replica->restore(std::move(files), request.saved.header);
     co_return {};
   }

@@ -11,6 +11,8 @@ constexpr size_t kReadBytes = 1 << 20;
 Task<bool> can_reuse(const Archive& archive, const Folder& folder, const SavedPartition& previous,
                      const partition::Image& image) {
   if (!image.last_change || image.last_change != previous.last_change) co_return false;
+  constexpr auto kId = &partition::AttachedDimension::id;
+  if (!std::ranges::equal(image.header.colocated, previous.header.colocated, {}, kId, kId)) co_return false;
   try {
     const SavedImage saved = co_await archive.read<SavedImage>(previous.image);
     co_return std::ranges::all_of(saved.files(), [&](const StoredFile& file) { return folder.has(file); });

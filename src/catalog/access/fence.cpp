@@ -131,6 +131,10 @@ std::set<uint32_t> tables_of_changed_views(const State& before, const State& aft
 void raise_epochs(const State& before, const Change& change, uint32_t layout, State& after) {
   std::set<uint32_t> rights = rights_to_fence(before, change, after);
   if (layout >= 3) rights.merge(tables_of_changed_views(before, after));
+  // Its partitions outlive it, and go by their own table's epoch.
+  for (const auto& [name, old] : before.tables) {
+    if (old->colocate_with != 0 && !find(after.tables, old->id)) rights.insert(old->colocate_with);
+  }
   for (auto& [name, table] : after.tables) {
     // Only saved windows are ever renamed.
     const partition::TablePtr old =

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/model/colocation.h"
 #include "catalog/model/shards.h"
 
 namespace millrace::catalog {
@@ -18,7 +19,7 @@ constexpr Duration kWeighEvery = 1min;
 std::map<partition::TableId, Placements> moving_groups(const State& state) {
   std::map<partition::TableId, Placements> moving;
   if (!state.keeper_history.leaving.empty()) moving[kKeepers][0] = state.keepers;
-  for (const auto& [name, table] : state.tables) {
+  for (const partition::TablePtr& table : tables_with_groups(state)) {
     for (const auto& [partition, history] : table->relocations) {
       if (!history.leaving.empty()) moving[table->id][partition] = table->replicas(partition);
     }
@@ -32,7 +33,7 @@ Transfers running_transfers(const State& state, const std::vector<NodeDef>& node
     return std::ranges::find(nodes, node, &NodeDef::address)->state == NodeState::kLost;
   };
   Transfers transfers;
-  for (const auto& [name, table] : state.tables) {
+  for (const partition::TablePtr& table : tables_with_groups(state)) {
     for (const auto& [partition, history] : table->relocations) {
       if (history.leaving.empty() || partition >= table->partitions.size()) continue;
       const Replicas& replicas = table->replicas(partition);
@@ -72,7 +73,7 @@ bool Rebalancer::has_moves_ahead() const {
 }
 
 bool Rebalancer::knows_all_sizes(const State& state) const {
-  return std::ranges::all_of(std::views::values(state.tables), [&](const partition::TablePtr& table) {
+  return std::ranges::all_of(tables_with_groups(state), [&](const partition::TablePtr& table) {
     return std::ranges::all_of(table->partition_ids(), [&](partition::PartitionId partition) {
       return bytes_.contains({table->id, partition});
     });
@@ -213,7 +214,7 @@ std::vector<Relocate> Rebalancer::next_moves(const State& state, bool may_move_l
   Transfers none;
   Transfers transfers = running_transfers(state, nodes, stalled_);
   std::vector<Relocate> plans = {plan(kKeepers, {state.keepers}, none)};
-  for (const auto& [name, table] : state.tables) {
+  for (const partition::TablePtr& table : tables_with_groups(state)) {
     plans.push_back(plan(table->id, table->partitions, transfers));
     plans.back().placements.merge(plan_shard_moves(state.nodes, *table, moving[table->id]));
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "catalog/model/colocation.h"
+
 namespace millrace::catalog {
 namespace {
 
@@ -24,7 +26,7 @@ struct Burden {
 // Of the active nodes, by zone.
 std::map<std::string, std::vector<Burden>> weigh(const State& state, const GroupBytes& bytes) {
   std::map<Address, Burden> burdens;
-  for (const auto& [name, table] : state.tables) {
+  for (const partition::TablePtr& table : tables_with_groups(state)) {
     for (const partition::PartitionId partition : table->partition_ids()) {
       const auto known = bytes.find({table->id, partition});
       const Holding holding{table.get(), partition, known == bytes.end() ? 0 : known->second};

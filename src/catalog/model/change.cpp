@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "catalog/model/colocation.h"
 #include "catalog/model/given_up.h"
 #include "catalog/model/logins.h"
 #include "catalog/model/placement.h"
@@ -88,11 +89,13 @@ bool depends_on(const ViewDef& view, uint32_t relation) {
   return view.table == relation || view.source == relation ||
          std::ranges::count(view.dimensions, relation) > 0;
 }
+bool depends_on(const TableDef& table, uint32_t relation) { return table.colocate_with == relation; }
 bool depends_on(const PlainView& view, uint32_t relation) {
   return std::ranges::count(view.sources, relation, &PlainView::Source::id) > 0;
 }
 
 void apply_change(State& state, CreateTable create) {
+  if (create.table.colocate_with != 0) colocate(state, create.table);
   invariant(!create.table.partitions.empty(), "a table is placed before it is logged");
   // A node may have been removed in between.
   for (const Replicas& replicas : create.table.partitions) {
@@ -164,6 +167,7 @@ void drop_dependents(State& state, uint32_t relation, std::string_view dropped, 
     for (const auto& view : auto(state.views)) {
       if (goes_too(view)) state.views.erase(view.first);
     }
+    std::erase_if(state.tables, goes_too);
     std::erase_if(state.sources, goes_too);
     std::erase_if(state.plain_views, goes_too);
   }
@@ -422,12 +426,16 @@ void apply_change(State& state, const RemoveNode& remove) {
 void edit_groups(State& state, partition::TableId id, const Placements& placements, auto edit) {
   if (id == kKeepers) return edit(0, state.keepers, state.keeper_history, placements.at(0));
   TableDef table = existing_table(state.tables, id);
+  if (table.colocate_with != 0)
+    throw Error(sqlstate::kInvalidParameter, "\"{}\" moves only with the table that it is colocated with",
+                table.name);
   for (const auto& [partition, placement] : placements) {
     Replicas& replicas = replicas_of(table, partition);
     edit(partition, replicas, table.relocations.try_emplace(partition, replicas).first->second, placement);
   }
   ++table.version;
   put(state.tables, std::move(table));
+  move_colocated(state, id);
 }
 
 void apply_change(State& state, const AddShards& add) {
@@ -577,6 +585,8 @@ Grant Grant::decode(Reader& in) {
 void for_each_id(Step& step, const std::function<void(uint32_t&)>& visit) {
   if (auto* create = std::get_if<CreateTable>(&step); create && create->table.rollup)
     visit(create->table.rollup->view);
+  if (auto* create = std::get_if<CreateTable>(&step); create && create->table.colocate_with != 0)
+    visit(create->table.colocate_with);
   if (auto* alter = std::get_if<AlterTable>(&step)) visit(alter->table.id);
   if (auto* replace = std::get_if<ReplaceReferenceTable>(&step)) visit(replace->table.id);
   if (auto* drop = std::get_if<DropTable>(&step)) visit(drop->id);

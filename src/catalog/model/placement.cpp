@@ -237,7 +237,7 @@ std::vector<Replicas> place_groups(const std::vector<NodeDef>& nodes, size_t gro
 }
 
 Result<> place_table(const std::vector<NodeDef>& nodes, size_t rotation, CreateTable& create) {
-  if (!create.table.partitions.empty()) return {};
+  if (!create.table.partitions.empty() || create.table.colocate_with != 0) return {};
   if (create.partitions > kPartitionsMax) {
     return fail(sqlstate::kLimitExceeded, "a table may have at most {} partitions", kPartitionsMax);
   }

@@ -26,7 +26,7 @@ Task<> RemoteTable::follow() {
 
 Task<bool> RemoteTable::refresh() {
   std::vector<Address> nodes = seeds_;
-  nodes.insert(nodes.end(), table_->clock.begin(), table_->clock.end());
+  std::ranges::copy(table_->replicas(0), std::back_inserter(nodes));
   // The first that answers may be cut off from the catalog, so they take turns.
   std::ranges::rotate(nodes, nodes.begin() + ++refreshes_ % nodes.size());
   const Result<State> state = co_await fetch_state(rpc_, std::move(nodes));

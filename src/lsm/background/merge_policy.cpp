@@ -91,6 +91,13 @@ std::vector<Components> plan_merges(const Components& components, MergeMarks mar
   return merges;
 }
 
+std::vector<Components> plan_merges_by_size(const Components& components, const Tuning& tuning) {
+  constexpr size_t kCountMin = 4;
+  Components picked = pick(components, std::min(kCountMin, tuning.merge_inputs_max), tuning.merge_inputs_max);
+  if (picked.empty()) return {};
+  return {std::move(picked)};
+}
+
 void plan_for_tombstones(const Components& records, const Components& tombstones, MergeMarks marks,
                          const Tuning& tuning, std::vector<Components>& merges) {
   constexpr size_t kCountMin = 4;

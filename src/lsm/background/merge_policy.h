@@ -24,6 +24,8 @@ struct MergeMarks {
 // result is large enough to be left alone. So a busy table's rows are merged once, and no table's work per
 // row grows with its retention.
 std::vector<Components> plan_merges(const Components& components, MergeMarks marks, const Tuning& tuning);
+// The same for a tree that ignores time. Every search reads all of its components, so they are kept few.
+std::vector<Components> plan_merges_by_size(const Components& components, const Tuning& tuning);
 // Adds to those the work that tombstones cause. Their components are merged by size, and dropped by a merge
 // of their own when none is needed. A component of records that has many is merged alone.
 void plan_for_tombstones(const Components& records, const Components& tombstones, MergeMarks marks,

@@ -386,7 +386,8 @@ const std::vector<Components>& Upkeep::due_merges() {
   if (planned_components_.lock() != components || planned_marks_ != marks) {
     Tuning tuning = tuning_;
     tuning.merge_inputs_max = scheduler_.merge_inputs_max(contents_.memory().shape());
-    due_merges_ = plan_merges(*components, marks, tuning);
+    due_merges_ = contents_.memory().shape().ignores_time ? plan_merges_by_size(*components, tuning)
+                                                          : plan_merges(*components, marks, tuning);
     plan_for_tombstones(*components, *store.tombstones(), marks, tuning, due_merges_);
     std::ranges::sort(due_merges_, {}, bytes_of);
     planned_components_ = components;

@@ -128,6 +128,7 @@ bool MemoryTable::open_ripe_slices() {
 
 std::vector<Route> MemoryTable::route(Position position, std::span<const int64_t> times, RowSpan rows,
                                       std::span<const Verdict> verdicts) {
+  if (shape_.ignores_time) return {{&strays_, {rows.begin(), rows.end()}}};
   std::vector<Route> routes = split(times, rows);
   count_strays(times, routes.front().rows, verdicts);
   // A slice must get all of its period's rows at its first position, so none of them may be a stray already.

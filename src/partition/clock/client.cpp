@@ -13,7 +13,16 @@ namespace {
 
 constexpr Duration kPatience = 6s;
 
+// A dimension has no watermark, and so no feeds. A colocated one has no clock at all.
+bool concerns_no_clock(const TableDef& table, const ClockCommand::Action& action) {
+  return table.colocate_with != 0 ||
+         (table.valid_from && (std::holds_alternative<ClockCommand::OpenFeed>(action) ||
+                               std::holds_alternative<ClockCommand::CloseFeed>(action) ||
+                               std::holds_alternative<ClockCommand::RetireFeeds>(action)));
+}
+
 Task<ClockCommand::Answer> command(Router& router, TableId table, ClockCommand::Action action) {
+  if (concerns_no_clock(*router.table(table), action)) co_return {};
   auto answer = co_await ask_clock(router, table, kPatience, [&] { return ClockCommand{table, action}; });
   if (!answer) throw unreachable(*router.table(table), std::array{kClock});
   co_return std::move(*answer);
@@ -49,7 +58,7 @@ Task<> keep_lease(Router& router, TableId table, std::string feed) {
   constexpr Duration kRenewal = 3s;
   const ReportFeed nothing_new{table, {.feed = std::move(feed), .sender = router.runtime().random()}};
   try {
-    while (true) {
+    while (!router.table(table)->valid_from) {
       co_await sleep(router.runtime(), kRenewal);
       std::ignore = co_await ask_clock(router, table, kPatience, [&] { return ReportFeed(nothing_new); });
     }

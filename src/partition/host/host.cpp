@@ -4,6 +4,7 @@
 
 #include "base/handle.h"
 #include "partition/host/hosted_table.h"
+#include "partition/replica/colocated_store.h"
 #include "partition/table/placement.h"
 
 namespace millrace::partition {
@@ -39,16 +40,17 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
       dimension_copies_(std::make_unique<DimensionCopies>(router)),
       poll_(router.rpc()),
       totals_(router.runtime().metrics()),
-      orphan_cleaner_(groups) {
+      orphan_cleaner_(groups),
+      dimension_pool_(std::make_shared<DimensionPool>(router.runtime())) {
   Rpc& rpc = router.rpc();
   handlers_.push_back(rpc.serve<WriteRows>(std::bind_front(&Host::write, this)));
   handlers_.push_back(
       rpc.serve<CheckLeading>([this](Caller /*caller*/, CheckLeading request) -> Task<Redirects> {
-        co_return find(request.table)->not_led(std::move(request.partitions));
+        co_return find(request.table)->not_led(request.table, std::move(request.partitions));
       }));
   handlers_.push_back(rpc.serve<AwaitLevel>([this](Caller /*caller*/, AwaitLevel request) -> Task<Redirects> {
     const std::shared_ptr<HostedTable> table = find(request.table);
-    co_return (co_await table->read(std::move(request.partitions), request.level)).redirected;
+    co_return (co_await table->read(request.table, std::move(request.partitions), request.level)).redirected;
   }));
   handlers_.push_back(
       rpc.serve<FollowHead>([this](Caller /*caller*/, FollowHead request) -> Task<FollowHead::Reply> {
@@ -107,12 +109,17 @@ void Host::serve_clock() {
 }
 
 std::shared_ptr<HostedTable> Host::find(TableId table) const {
-  const auto found = tables_.find(table);
+  const auto dimension = colocated_.find(table);
+  const auto found = tables_.find(dimension == colocated_.end() ? table : dimension->second->colocate_with);
   if (found == tables_.end()) throw Error(sqlstate::kUnavailable, "this node does not know table {}", table);
   return found->second;
 }
 
 void Host::update(TablePtr table) {
+  if (table->colocate_with != 0) {
+    colocated_[table->id] = table;
+    return;
+  }
   std::shared_ptr<HostedTable>& hosted = tables_[table->id];
   if (hosted && hosted->table() == table) return;
   if (!hosted)
@@ -124,6 +131,7 @@ void Host::update(TablePtr table) {
 }
 
 void Host::follow_views(TableId table, ViewDemands views) {
+  if (colocated_.contains(table)) return;
   const bool joins_others = views.small_dimensions != find(table)->views().small_dimensions;
   find(table)->follow_views(std::move(views));
   if (joins_others) forget_spare_dimensions();
@@ -136,11 +144,22 @@ void Host::forget_spare_dimensions() {
   dimension_copies_->forget_unless([&](TableId dimension) { return joined.contains(dimension); });
 }
 
+void Host::follow_dimensions(TableId table, std::set<TableId> joined) {
+  if (colocated_.contains(table)) return;
+  const std::shared_ptr<HostedTable> hosted = find(table);
+  ColocatedDimensions dimensions{.epoch = hosted->table()->epoch, .joined = std::move(joined)};
+  for (const auto& [id, dimension] : colocated_) {
+    if (dimension->colocate_with == table) dimensions.tables[id] = dimension;
+  }
+  hosted->follow_dimensions(std::move(dimensions), dimension_pool_);
+}
+
 void Host::drop(const std::set<TableId>& tables) {
   if (tables.empty()) return;
   {
     lsm::TrashBatch trash(router_.runtime());
     for (const TableId table : tables) {
+      colocated_.erase(table);
       const auto hosted = tables_.extract(table);
       if (!hosted) continue;
       hosted.mapped()->destroy(trash);
@@ -163,12 +182,12 @@ void Host::drop_strays() {
 
 Task<WriteRows::Reply> Host::write(Caller caller, WriteRows request) {
   const std::shared_ptr<HostedTable> table = find(request.table);
-  if (table->table()->is_restoring && !request.is_restored)
+  if (table->table(request.table)->is_restoring && !request.is_restored)
     co_await refuse_while_restoring(router_, request.table);
   group_commit_.follow_relay(request.gathered_for);
   const bool is_trusted =
       request.is_restored || router_.runtime().network().credentials(caller.address) == nullptr;
-  if (table->table()->options.version_column)
+  if (table->table(request.table)->options.version_column)
     request.on_conflict.corrects &= router_.rpc().allows(caller, {Right::kUpdate, request.table});
   co_return co_await table->write(std::move(request), caller.address, is_trusted);
 }
@@ -178,14 +197,15 @@ Task<Views> Host::read(TableId table, std::vector<PartitionId> partitions, ReadL
   // Views are made only once their table has its records, but before their saved windows are back.
   if (hosted->table()->is_restoring && hosted->table()->rollup)
     co_await refuse_while_restoring(router_, table);
-  co_return co_await hosted->read(std::move(partitions), level);
+  co_return co_await hosted->read(table, std::move(partitions), level);
 }
 
 lsm::Snapshot Host::stored(TableId table, PartitionId partition) const {
   const std::shared_ptr<HostedTable> hosted = find(table);
   const auto replica = hosted->replicas().find(partition);
-  return replica == hosted->replicas().end() ? lsm::Snapshot()
-                                             : replica->second->store().records().disk_snapshot();
+  return replica == hosted->replicas().end() || colocated_.contains(table)
+             ? lsm::Snapshot()
+             : replica->second->store().records().disk_snapshot();
 }
 
 ReadHeaders::Reply Host::headers(const ReadHeaders& request) const {
@@ -230,9 +250,14 @@ std::vector<ReplicaStatus> Host::status() const {
   for (const auto& [table, hosted] : tables_) {
     for (const auto& [partition, replica] : hosted->replicas()) {
       const consensus::GroupStatus group = replica->group().status();
-      const lsm::Stats stats = replica->store().records().stats();
-      status.push_back({table, partition, std::string(kRoles[static_cast<size_t>(group.role)]), group.waiting,
-                        stats.records, stats.disk_bytes, stats.components, stats.merge_backlog_bytes});
+      const auto add = [&](TableId id, const Store& store) {
+        const lsm::Stats stats = store.records().stats();
+        status.push_back({id, partition, std::string(kRoles[static_cast<size_t>(group.role)]), group.waiting,
+                          stats.records, stats.disk_bytes, stats.components, stats.merge_backlog_bytes});
+      };
+      add(table, replica->store());
+      for (const AttachedDimension& dimension : replica->store().header().colocated)
+        add(dimension.id, replica->store().colocated(dimension.id)->rows);
     }
   }
   return status;

@@ -28,6 +28,7 @@ struct ReplicaStatus {
 };
 
 class DimensionCopies;
+class DimensionPool;
 class HostedTable;
 class ShardGroup;
 
@@ -41,6 +42,8 @@ class Host {
   void update(TablePtr table);
   // Call for every table after update(), with each version of the catalog.
   void follow_views(TableId table, ViewDemands views);
+  // Likewise. `joined` are the dimensions that its views join.
+  void follow_dimensions(TableId table, std::set<TableId> joined);
   // Those whose wall clocks count, in an order that is the same on every node.
   void follow_nodes(std::vector<Address> nodes) { poll_.follow_nodes(std::move(nodes)); }
   // Deletes all that this node holds of a table.
@@ -58,7 +61,7 @@ class Host {
   const lsm::Tuning& tuning() const { return scheduler_.tuning(); }
 
   // These work for any table that update() has named, whether or not it has replicas here; else they throw
-  // kUnavailable.
+  // kUnavailable. For a colocated dimension they give its table's.
   std::shared_ptr<HostedTable> find(TableId table) const;
   std::shared_ptr<ClockFollower> clock(TableId table);
 
@@ -95,6 +98,8 @@ class Host {
   ClockPoll poll_;
   OutcomeTotals totals_;
   OrphanCleaner orphan_cleaner_;
+  std::shared_ptr<DimensionPool> dimension_pool_;
+  std::map<TableId, TablePtr> colocated_;  // They are not among the next.
   std::map<TableId, std::shared_ptr<HostedTable>> tables_;
   std::vector<std::shared_ptr<void>> handlers_;
 };

@@ -52,6 +52,13 @@ const std::shared_ptr<ClockFollower>& HostedTable::clock() {
   return context_.clock;
 }
 
+const TablePtr& HostedTable::table(TableId id) const {
+  if (id == table()->id) return table();
+  const auto found = context_.colocated.tables.find(id);
+  if (found != context_.colocated.tables.end()) return found->second;
+  throw Error(sqlstate::kUnavailable, "this node does not know table {}", id);
+}
+
 LogRecorder& HostedTable::log_recorder() {
   clock();
   return *context_.log_recorder;
@@ -132,7 +139,7 @@ Task<> HostedTable::watch_small_dimensions() {
 // It is measured only when what has been written since the last time may have filled it.
 Task<> HostedTable::check_room_in_dimension(size_t bytes) {
   if (dimension_bytes_ >= SmallDimension::kBytesMax) {
-    const Views views = co_await read({0}, {});
+    const Views views = co_await read(table()->id, {0}, {});
     if (views.served.empty()) co_return;
     auto measure = [table = table(), records = views.served.front().records] {
       return read_dimension(*table, records).memory_bytes();
@@ -145,6 +152,15 @@ Task<> HostedTable::check_room_in_dimension(size_t bytes) {
                 SmallDimension::kBytesMax >> 20);
   }
   dimension_bytes_ += bytes;
+}
+
+void HostedTable::follow_dimensions(ColocatedDimensions colocated, std::shared_ptr<DimensionPool> pool) {
+  context_.dimension_pool = std::move(pool);
+  const ColocatedDimensions before = std::exchange(context_.colocated, std::move(colocated));
+  const auto& [epoch, tables, joined] = context_.colocated;
+  if (before.epoch == epoch && before.tables == tables && before.joined == joined) return;
+  note_use();
+  for (const auto& [id, replica] : replicas_) replica->follow_clock();
 }
 
 void HostedTable::destroy(lsm::TrashBatch& trash) {
@@ -277,9 +293,10 @@ bool HostedTable::has_settled(Instant heard_at, Timestamp watermark) const {
 
 Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& sender, bool is_trusted) {
   note_use();
+  const TableId id = request.table;
   size_t rows = 0;
   for (const RowFrame& frame : RowFrame::all_in(request.frames.view())) rows += frame.rows();
-  if (bytes_of(request) + rows * aside_bytes_per_row(*table()) > WriteRows::kBytesMax)
+  if (bytes_of(request) + rows * aside_bytes_per_row(*table(id)) > WriteRows::kBytesMax)
     throw Error(sqlstate::kLimitExceeded, "one write may hold {} bytes", WriteRows::kBytesMax);
   context_.group_commit.hear(sender, rows);
   const std::vector<PartitionId> partitions = request.partitions;
@@ -287,7 +304,7 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
   if (is_small_dimension(*table()) && !(is_edit && request.replacements->columns.empty()))
     co_await check_room_in_dimension(bytes_of(request) + rows * lsm::slot_bytes(types_of(table()->schema)));
   // One that has come to the wrong node is told so at once.
-  const bool leads_any = std::ranges::any_of(partitions, std::bind_front(&HostedTable::leader_of, this));
+  const bool leads_any = std::ranges::any_of(partitions, std::bind_front(&HostedTable::leader_of, this, id));
   AdmissionQueue::Place place = leads_any ? co_await await_turn(request, sender, rows) : nullptr;
   if (!place) {
     totals_.add(Outcome::kUnacknowledged, rows);
@@ -297,10 +314,10 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
   const std::shared_ptr<void> admitted = context_.group_commit.admit(rows, request.batch_rows);
   const Future<Outcomes> answer(context_.runtime);
   std::vector<RowFrame> frames = RowFrame::all_in(request.frames.view());
-  auto write = std::make_shared<Write>(*table(), std::move(request), std::move(frames), answer);
+  auto write = std::make_shared<Write>(*table(id), std::move(request), std::move(frames), answer);
   if (!is_trusted) write->check_values();
   write->place = std::move(place);
-  submit(std::exchange(write, nullptr), partitions);
+  submit(id, std::exchange(write, nullptr), partitions);
   Outcomes outcomes = co_await answer;
   if (outcomes.is_fenced) throw Error(WriteRows::kFenced, "a newer writer has taken over");
   const OutcomeCounts counts = count_outcomes(outcomes.of_rows);
@@ -314,27 +331,29 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
                              std::move(outcomes.deleted_through), std::move(outcomes.in_doubt)};
 }
 
-Redirects HostedTable::not_led(std::vector<PartitionId> partitions) const {
+Redirects HostedTable::not_led(TableId table, std::vector<PartitionId> partitions) const {
   note_use();
-  std::erase_if(partitions, std::bind_front(&HostedTable::leader_of, this));
+  std::erase_if(partitions, std::bind_front(&HostedTable::leader_of, this, table));
   return redirects(std::move(partitions));
 }
 
-Leader* HostedTable::leader_of(PartitionId partition) const {
+Leader* HostedTable::leader_of(TableId table, PartitionId partition) const {
   const auto replica = replicas_.find(partition);
-  return replica == replicas_.end() ? nullptr : replica->second->leader();
+  Leader* leader = replica == replicas_.end() ? nullptr : replica->second->leader();
+  return leader == nullptr ? nullptr : leader->of(table);
 }
 
 Task<AdmissionQueue::Place> HostedTable::await_turn(WriteRows& request, const Address& sender, size_t rows) {
-  FeedKey feed{table()->id};
+  const TableDef& written = *table(request.table);
+  FeedKey feed{written.id};
   if (request.feeds.names.size() == 1) feed.feed = request.feeds.names.front();
   check_feed_name(feed.feed);
   if (feed.feed.empty()) feed.sender = sender;
   // Before the seal there are only resends and late records.
-  const bool is_awaited =
-      request.event_time >= clock()->reading().marks.seal() && request.event_time < kEndOfTime;
+  const bool is_awaited = !written.valid_from && request.event_time >= clock()->reading().marks.seal() &&
+                          request.event_time < kEndOfTime;
   const size_t bytes = bytes_of(request);
-  const size_t width = request.aside_as ? 0 : lsm::slot_bytes(types_of(table()->schema));
+  const size_t width = request.aside_as ? 0 : lsm::slot_bytes(types_of(written.schema));
   const size_t row_bytes = kWriteBytesPerRow + width - std::min(width, kNarrowRowBytes);
   return context_.admission_queue.admit(
       {std::move(feed), is_awaited ? request.event_time : std::nullopt, bytes, bytes + rows * row_bytes,
@@ -342,10 +361,11 @@ Task<AdmissionQueue::Place> HostedTable::await_turn(WriteRows& request, const Ad
       [&request] { request = {}; });
 }
 
-void HostedTable::submit(const std::shared_ptr<Write>& write, std::span<const PartitionId> partitions) {
+void HostedTable::submit(TableId table, const std::shared_ptr<Write>& write,
+                         std::span<const PartitionId> partitions) {
   const Instant now = context_.runtime.now();
   for (uint32_t frame = 0; frame < partitions.size(); ++frame) {
-    if (Leader* leader = leader_of(partitions[frame])) leader->submit(Part::whole(write, frame, now));
+    if (Leader* leader = leader_of(table, partitions[frame])) leader->submit(Part::whole(write, frame, now));
   }
 }
 
@@ -374,7 +394,7 @@ Task<FindRecords::Reply> HostedTable::find(FindRecords request) {
     std::optional<FoundRecords> found;
     if (const auto held = replicas_.find(partition); held != replicas_.end()) {
       const std::shared_ptr<Replica> replica = held->second;
-      found = co_await replica->find(std::move(keys));
+      found = co_await replica->find(request.table, std::move(keys));
     }
     found ? reply.found.push_back(std::move(*found)) : reply.redirected.push_back(redirect(partition));
   };
@@ -385,7 +405,7 @@ Task<FindRecords::Reply> HostedTable::find(FindRecords request) {
   co_return reply;
 }
 
-Task<Views> HostedTable::read(std::vector<PartitionId> partitions, ReadLevel level) {
+Task<Views> HostedTable::read(TableId table, std::vector<PartitionId> partitions, ReadLevel level) {
   note_use();
   Views views;
   if (level.joins && !views_.small_dimensions.empty() &&
@@ -396,7 +416,7 @@ Task<Views> HostedTable::read(std::vector<PartitionId> partitions, ReadLevel lev
     std::optional<Snapshot> view;
     if (const auto found = replicas_.find(partition); found != replicas_.end()) {
       const std::shared_ptr<Replica> replica = found->second;
-      view = co_await replica->read(level, deadline);
+      view = co_await replica->read(table, level, deadline);
     }
     if (view) {
       views.served.push_back(std::move(*view));

@@ -24,6 +24,8 @@ class HostedTable {
 
   const TablePtr& table() const { return context_.table; }
   const ViewDemands& views() const { return views_; }
+  // That one, or a dimension that is colocated with it. Throws kUnavailable for any other.
+  const TablePtr& table(TableId id) const;
   const Replicas& replicas() const { return replicas_; }
   // Null unless this node has a replica of the clock.
   const std::shared_ptr<ClockReplica>& clock_replica() const { return clock_replica_; }
@@ -40,21 +42,22 @@ class HostedTable {
   // Opens and deletes replicas to match `table`.
   void update(TablePtr table);
   void follow_views(ViewDemands views);
+  void follow_dimensions(ColocatedDimensions colocated, std::shared_ptr<DimensionPool> pool);
   void keep_in_memory(Timestamp time) { kept_from_ = {context_.runtime.now(), time}; }
   void destroy(lsm::TrashBatch& trash);
 
   Task<WriteRows::Reply> write(WriteRows request, const Address& sender, bool is_trusted);
-  Task<Views> read(std::vector<PartitionId> partitions, ReadLevel level);
+  Task<Views> read(TableId table, std::vector<PartitionId> partitions, ReadLevel level);
   Task<FindRecords::Reply> find(FindRecords request);
   Task<RestatePeriod::Reply> restate(RestatePeriod request);
   Redirect redirect(PartitionId partition) const;
-  Redirects not_led(std::vector<PartitionId> partitions) const;
+  Redirects not_led(TableId table, std::vector<PartitionId> partitions) const;
 
  private:
   Redirects redirects(std::vector<PartitionId> partitions) const;
-  Leader* leader_of(PartitionId partition) const;
+  Leader* leader_of(TableId table, PartitionId partition) const;
   Task<AdmissionQueue::Place> await_turn(WriteRows& request, const Address& sender, size_t rows);
-  void submit(const std::shared_ptr<Write>& write, std::span<const PartitionId> partitions);
+  void submit(TableId table, const std::shared_ptr<Write>& write, std::span<const PartitionId> partitions);
   Task<> record_changes(Views& views);
   Timestamp expiring_before() const;
   NodeReport describe() const;

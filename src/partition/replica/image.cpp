@@ -14,7 +14,8 @@ constexpr Duration kIdleMin = 500ms;
 constexpr Duration kFlushWaitMax = 10s;
 constexpr Duration kPollInterval = 20ms;
 
-// `saved`, but with what `present` says of its own cluster's clock and catalog.
+}  // namespace
+
 PartitionState transplanted(PartitionState saved, const PartitionState& present) {
   saved.seal = present.seal;
   saved.restated = present.restated;
@@ -26,10 +27,12 @@ PartitionState transplanted(PartitionState saved, const PartitionState& present)
   saved.last_loss = present.last_loss;
   saved.led_in = present.led_in;
   for (DimensionVersion& version : saved.small_dimensions) version = {.digest = version.digest};
+  saved.rejoined = present.rejoined;
+  // Its views have read nothing yet.
+  for (AttachedDimension& dimension : saved.colocated)
+    dimension = {dimension.id, dimension.types, dimension.key};
   return saved;
 }
-
-}  // namespace
 
 void Replica::note_change(consensus::LogIndex index, const Bytes& command) {
   rows_changed_by_ = {index, command.size(), checksum(command.view().substr(0, kDigestedBytes))};

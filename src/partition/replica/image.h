@@ -29,4 +29,7 @@ struct Image {
   uint64_t set_aside = 0;
 };
 
+// `saved`, but with what `present` says of its own cluster's clock and catalog.
+PartitionState transplanted(PartitionState saved, const PartitionState& present);
+
 }  // namespace millrace::partition

@@ -49,6 +49,13 @@ std::vector<TimeRange> ranges_of(std::span<const Timestamp> times, size_t count_
   return ranges;
 }
 
+std::vector<Timestamp> times_in(const Column& times, TimeRange within) {
+  std::vector<Timestamp> some;
+  for (const uint32_t row : lsm::rows_within(times, within))
+    some.push_back(timestamp(times.as<int64_t>()[row]));
+  return some;
+}
+
 }  // namespace
 
 void LateRows::add(const Batch& added, const Batch& removed, uint32_t event_time) {
@@ -69,8 +76,48 @@ void LateRows::add(const Part& part) {
   }
 }
 
+void LateRows::add_rejoined(TableId dimension, const Batch& records, uint32_t event_time) {
+  if (records.rows == 0) return;
+  const Column& times = records.columns[event_time];
+  // Open panes are read again for these, so theirs are not joined with the others.
+  std::vector<TimeRange> ranges = ranges_of(times_in(times, {.end = seal_}), kMarkedMax);
+  std::ranges::copy(ranges_of(times_in(times, {.begin = seal_}), kMarkedMax), std::back_inserter(ranges));
+  rejoined_ = {dimension, std::move(ranges), records.take(lsm::rows_within(times, {.end = seal_})),
+               event_time};
+}
+
+void LateRows::add_rejoined(TableId dimension, TimeRange times) { rejoined_ = {dimension, {times}}; }
+
+Timestamp LateRows::earliest() const {
+  if (rejoined_) return rejoined_->times.front().begin;
+  return empty() ? kEndOfTime : std::ranges::min(rows_, {}, &Row::time).time;
+}
+
+// Each replica takes the rows for the removed ones too.
+LoggedChanges LateRows::logged_rejoin(uint64_t count, Timestamp kept_from) const {
+  const auto& [dimension, ranges, sealed, event_time] = *rejoined_;
+  LoggedChanges logged{
+      .count = count, .seal = seal_, .extent = lsm::kNoTime, .dimension = dimension, .rejoined = ranges};
+  if (sealed) {
+    const Column& times = sealed->columns[event_time];
+    const Batch kept = sealed->take(lsm::rows_within(times, {kept_from}));
+    if (kept.rows > 0) logged.rows = to_bytes(kept);
+    logged.extent = lsm::extent_of(times, {kept_from});
+    logged.removed_times = ranges_of(times_in(times, {kept_from}), kRemovedTimesMax);
+    logged.marked = ranges_of(times_in(times, {.end = kept_from}), kMarkedMax);
+    logged.changes = changes_at(times_in(times, {}), seal_);
+    coalesce(logged.changes, PartitionState::kChangeLimits.changes_per_entry);
+  } else if (ranges.front().begin < seal_) {
+    logged.marked = {lsm::intersection(ranges.front(), {.end = seal_})};
+    logged.changes = {{logged.marked.front(), seal_}};
+  }
+  for (Change& change : logged.changes) change.removes = true;
+  return logged;
+}
+
 LoggedChanges LateRows::logged(uint64_t count, std::span<const Type> types, Timestamp needed_from,
                                bool room_for_older) const {
+  if (rejoined_) return logged_rejoin(count, room_for_older ? kBeginningOfTime : needed_from);
   const auto is_older = [&](const Row& row) { return row.time < needed_from; };
   const bool keeps_older = room_for_older && size_t(std::ranges::count_if(rows_, is_older)) <= kBulkRows;
 

@@ -14,8 +14,12 @@ class LateRows {
   void add(const Part& part);
   // Both have all the table's columns, and must outlive this.
   void add(const Batch& added, const Batch& removed, uint32_t event_time);
-  bool empty() const { return rows_.empty(); }
-  Timestamp earliest() const { return empty() ? kEndOfTime : std::ranges::min(rows_, {}, &Row::time).time; }
+  // Or else, for an entry of its own, the records that a change of a dimension touches, sealed or not.
+  void add_rejoined(TableId dimension, const Batch& records, uint32_t event_time);
+  // Likewise, if it may touch any in `times`.
+  void add_rejoined(TableId dimension, TimeRange times);
+  bool empty() const { return rows_.empty() && !rejoined_; }
+  Timestamp earliest() const;
 
   // Rows before `needed_from` are in no window that has yet to close. They are only marked if they are a bulk
   // load, or if there is no `room_for_older`.
@@ -32,8 +36,18 @@ class LateRows {
     bool is_removed = false;
   };
 
+  struct Rejoined {
+    TableId dimension;
+    std::vector<TimeRange> times;
+    std::optional<Batch> sealed;
+    uint32_t event_time = 0;
+  };
+
+  LoggedChanges logged_rejoin(uint64_t count, Timestamp kept_from) const;
+
   Timestamp seal_;
   std::vector<Row> rows_;
+  std::optional<Rejoined> rejoined_;
 };
 
 }  // namespace millrace::partition

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lsm/rows/keys.h"
+#include "partition/replica/colocated_leaders.h"
 
 namespace millrace::partition {
 namespace {
@@ -16,6 +17,7 @@ constexpr Duration kSearchedWaitMax = 30s;
 constexpr size_t kEntryBytesMax = 16 << 20;
 // Panes are sealed up to a slide ahead of their windows, and mergers may be behind.
 constexpr Duration kSealingMargin = 1min;
+constexpr Duration kAsideExpiryStep = 10s;
 
 void set_aside(const Part& part, AsideWriter& aside) {
   const Write& write = *part.write;
@@ -38,18 +40,29 @@ void set_aside(const Part& part, AsideWriter& aside) {
 
 }  // namespace
 
-Leader::Leader(TableContext& context, consensus::Group& group, Store& store)
+// Any of its rows may need a search.
+TableContext TableContext::for_dimension() const {
+  return {runtime,     router,           scheduler, transport, admission_queue, group_commit,
+          change_logs, dimension_copies, nullptr,   clock,     std::nullopt,    kEndOfTime};
+}
+
+Leader::Leader(TableContext& context, consensus::Group& group, Store& store, ColocatedLeaders* through)
     : context_(context),
       group_(group),
       store_(store),
       header_(store.header()),
-      on_beat_(std::make_shared<Callback>([this] { propose(); })) {
+      on_beat_(std::make_shared<Callback>([this] { propose(); })),
+      through_(through),
+      colocated_(std::make_unique<ColocatedLeaders>(*this)) {
   header_.changes = {};
+  header_.rejoined = {};
   if (group.term() < header_.led_in + consensus::kTermsSkippedInDoubt) header_.led_in = group.term();
   follow_table();
 }
 
 Leader::~Leader() { store_.records().discard_staged(); }
+
+Leader* Leader::of(TableId table) { return table == context_.table->id ? this : colocated_->find(table); }
 
 void Leader::submit(Part part) {
   if (part.write->earliest < context_.settled_before) {
@@ -63,7 +76,19 @@ void Leader::submit(Part part) {
   request_beat();
 }
 
+// It has no time of its own, but what it has set aside expires with its table's.
+void Leader::follow_clock_as_colocated() {
+  const Timestamp expiring_before = context_.clock->reading().marks.expiring_before;
+  if (expiring_before > header_.expiring_before + kAsideExpiryStep &&
+      header_.last_aside_at > header_.aside_cutoff())
+    amend([&](PartitionState& header) { header.expiring_before = expiring_before; });
+  if (header_.retention_epoch != header_.epoch)
+    amend([](PartitionState& header) { header.retention_epoch = header.epoch; });
+}
+
 void Leader::follow_clock() {
+  if (through_ != nullptr) return follow_clock_as_colocated();
+  colocated_->follow();
   const ClockState& marks = context_.clock->reading().marks;
   follow_retention(marks);
   if (marks.restatements_issued() > header_.restated) {
@@ -72,7 +97,10 @@ void Leader::follow_clock() {
       if (!marks.restatements.losses.empty()) header.last_loss = marks.restatements.losses.back().number;
     });
   }
-  const Timestamp seal = is_in_doubt() ? header_.seal : marks.seal();
+  // A change of a dimension that was taken in open time must take effect in it.
+  const bool awaits_dimension = context_.table->options.allowed_lateness &&
+                                TimeRange{header_.seal, marks.seal()}.contains(colocated_->pending_from());
+  const Timestamp seal = is_in_doubt() || awaits_dimension ? header_.seal : marks.seal();
   // Only what was set aside goes by that mark.
   const bool may_expire = marks.expiring_before > header_.expiring_before &&
                           header_.last_aside_at > kBeginningOfTime &&
@@ -140,6 +168,12 @@ Limits Leader::limits_at(ClusterTime time) const {
   const TableOptions& options = context_.table->options;
   const bool is_limited = options.allowed_lateness && header_.seal > kBeginningOfTime;
   const Duration ahead = options.max_ahead + 1us;
+  if (context_.table->valid_from) {
+    const Limits facts =
+        through_ != nullptr ? through_->limits_at(time) : Limits{{}, kBeginningOfTime, kBeginningOfTime};
+    return {kBeginningOfTime,      facts.frozen_before, facts.late_before,
+            time.earliest + ahead, time.latest + ahead, true};
+  }
   return {expired_before(time.earliest), options.frozen_before.value_or(kBeginningOfTime),
           is_limited ? header_.seal - *options.allowed_lateness : kBeginningOfTime, time.earliest + ahead,
           time.latest + ahead};
@@ -150,7 +184,7 @@ Timestamp Leader::unchanged_before() const {
   Timestamp before = std::min(store_.header().changes.holds_from_after(known),
                               expired_before(context_.clock->time().earliest));
   for (const Proposal& proposal : proposals_) before = std::min(before, proposal.earliest_change);
-  return before;
+  return std::min(before, colocated_->pending_from());
 }
 
 std::optional<consensus::LogIndex> Leader::follow_small_dimensions() {
@@ -195,8 +229,8 @@ void Leader::propose() {
   const bool in_gap = group_.next_index() <= store_.seen_through();
   if (in_gap) amend([](PartitionState& /*unchanged*/) {});
   // What is acknowledged must be on two disks, also after a recovery.
-  const bool can_take =
-      !in_gap && context_.scheduler.has_room() && group_.has_room() && !group_.is_alone() && time.is_known();
+  const bool can_take = !in_gap && context_.scheduler.has_room() && group_.has_room() && !group_.is_alone() &&
+                        time.is_known() && (through_ == nullptr || !through_->is_pending(context_.table->id));
 
   // In an entry of their own, so that views which do not join can skip it.
   if (small_dimensions_.has_differences() && !group_.is_exhausted()) propose_rows({}, time);
@@ -262,7 +296,12 @@ void Leader::log_entry(Proposal proposal, const Bytes& records, const LateRows& 
   entry.changes = note_changes(late);
   proposal.earliest_change = late.earliest();
   if (std::exchange(header_changed_, false) || !entry.aside.empty()) entry.header = to_stored(header_);
-  group_.propose(to_bytes(Entry{entry.header, records, entry.aside, entry.changes}));
+  Entry whole = entry;
+  whole.records = records;
+  if (through_ != nullptr)
+    return through_->log(context_.table->id, whole, std::move(proposal.pending_outcome_sets));
+  group_.propose(to_bytes(whole));
+  colocated_->note_proposed(proposal.index, records);
   proposals_.push_back(std::move(proposal));
 }
 
@@ -335,6 +374,7 @@ void Leader::commit(consensus::LogIndex index) {
   store_.commit(index, proposal.entry, context_.runtime.now());
   small_dimensions_.forget_before(index);
   for (PendingOutcomes& pending_outcomes : proposal.pending_outcome_sets) pending_outcomes.keep();
+  colocated_->note_committed();
 }
 
 void Leader::queue_corrections(Part& part, const std::function<lsm::Finding(size_t)>& finding_of) {

@@ -15,8 +15,13 @@
 
 namespace millrace::partition {
 
+class ColocatedLeaders;
+
 // What the replicas of one table on one node share.
 struct TableContext {
+  // That of a dimension which is colocated with this table, but for its `table`.
+  TableContext for_dimension() const;
+
   Runtime& runtime;
   Router& router;
   lsm::Scheduler& scheduler;
@@ -34,13 +39,19 @@ struct TableContext {
   WindowEnds window_ends;
   TableId saves_windows_of = 0;
   const ViewDemands* views = nullptr;
+  ColocatedDimensions colocated;
+  std::shared_ptr<DimensionPool> dimension_pool;  // With that.
 };
 
 // Destroying it answers every waiting row as unacknowledged, and takes back the rows that it staged.
 class Leader {
  public:
-  Leader(TableContext& context, consensus::Group& group, Store& store);
+  // That of a colocated dimension logs its entries `through` its partition's.
+  Leader(TableContext& context, consensus::Group& group, Store& store, ColocatedLeaders* through = nullptr);
   ~Leader();
+
+  // This one, or that of a colocated dimension. Null if there is none yet.
+  Leader* of(TableId table);
 
   void submit(Part part);
   // Logs the clock's seal, cutoff and restatement, if they have moved.
@@ -65,6 +76,8 @@ class Leader {
   Timestamp unchanged_before() const;
 
  private:
+  friend class ColocatedLeaders;
+
   struct Proposal {
     consensus::LogIndex index;
     Entry entry;  // Without its records, which the tree has staged.
@@ -72,6 +85,7 @@ class Leader {
     Timestamp earliest_change = kEndOfTime;
   };
 
+  void follow_clock_as_colocated();
   void follow_retention(const ClockState& marks);
   void request_beat();
   Timestamp expired_before(Timestamp now) const;
@@ -109,6 +123,8 @@ class Leader {
   std::shared_ptr<Callback> on_beat_;
   bool beat_requested_ = false;
   Timer retry_;
+  ColocatedLeaders* through_;
+  std::unique_ptr<ColocatedLeaders> colocated_;
   TaskScope tasks_;
 };
 

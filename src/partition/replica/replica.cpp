@@ -4,6 +4,7 @@
 
 #include "base/spill_space.h"
 #include "partition/clock/client.h"
+#include "partition/replica/colocated_store.h"
 #include "partition/replica/restate.h"
 
 namespace millrace::partition {
@@ -53,10 +54,31 @@ void Replica::follow_clock() {
   if (!leader_ && !installing_ && !context_.scheduler.has_disk_room())
     store_.expire_before(context_.clock->reading().marks.cutoff);
   store_.change_log().trim(context_.runtime.now());
+  maintain_dimensions();
   if (!leader_) return;
   leader_->follow_clock();
   // Rows that were set aside are too few to fall due, and would keep the log after the records have left it.
   store_.persist_through(store_.records().durable_position());
+}
+
+void Replica::maintain_dimensions() {
+  if (installing_ || !context_.dimension_pool || !store_.has_colocated()) return;
+  store_.maintain_dimensions(context_.dimension_pool, group_->leading() ? Role::kLeader
+                                                      : is_heir()       ? Role::kHeir
+                                                                        : Role::kOther);
+}
+
+bool Replica::has_joined_colocated() const {
+  return std::ranges::all_of(std::views::keys(context_.colocated.tables), [this](TableId id) {
+    return !context_.colocated.joined.contains(id) ||
+           (store_.colocated(id) != nullptr && store_.colocated(id)->in_effect());
+  });
+}
+
+// Null unless this replica has a leader for that table.
+Store* Replica::led_store(TableId table) {
+  if (!leader_ || leader_->of(table) == nullptr) return nullptr;
+  return table == id_.table ? &store_ : &store_.colocated(table)->rows;
 }
 
 // Voters stand for election in their order, so the others are unlikely to need their entries' rows.
@@ -133,7 +155,7 @@ Task<> Replica::run_restating(TimeRange period, std::optional<uint64_t> token) {
   changed_.notify();
 }
 
-Task<std::optional<Snapshot>> Replica::read(ReadLevel level, Instant deadline) {
+Task<std::optional<Snapshot>> Replica::read(TableId table, ReadLevel level, Instant deadline) {
   if (level.confirmed && (!leader_ || !co_await group_->read_index())) co_return std::nullopt;
   if (leader_ && store_.header().fence < level.fence)
     leader_->amend([&](PartitionState& header) { header.fence = std::max(header.fence, level.fence); });
@@ -141,15 +163,21 @@ Task<std::optional<Snapshot>> Replica::read(ReadLevel level, Instant deadline) {
   const std::optional<consensus::LogIndex> joined_at =
       leader_ && level.joins ? leader_->follow_small_dimensions() : 0;
   while (leader_ && !store_.damaged() && joined_at && (!level.joins || leading_.term == term)) {
-    const PartitionState& header = store_.header();
-    if (header.seal >= level.sealed_through && header.restated >= level.restated &&
+    const Store* store = led_store(table);
+    const PartitionState& header = (store != nullptr ? *store : store_).header();
+    if (store != nullptr && store_.knows_dimensions() && (!level.joins || has_joined_colocated()) &&
+        header.seal >= level.sealed_through && header.restated >= level.restated &&
         header.fence >= level.fence && header.epoch >= level.epoch &&
         header.retention_epoch >= level.retention_epoch && leading_.last_command >= *joined_at) {
-      Snapshot view = store_.view(partition_);
-      leader_->small_dimensions().add_to(view);
+      Snapshot view = store->view(partition_);
+      if (store == &store_) leader_->small_dimensions().add_to(view);
       view.last_loss = leading_.last_loss;
       view.through_last_change = leading_;
       view.through_last_change.last_command = last_change_;
+      // Whoever has seen a change of a dimension must find it in the views too.
+      while (store_.colocated(table) != nullptr && store_.colocated(table)->settled_at() < view.position) {
+        if (!co_await changed_.wait_until(deadline)) co_return std::nullopt;
+      }
       co_return view;
     }
     if (!co_await changed_.wait_until(deadline)) break;
@@ -157,11 +185,13 @@ Task<std::optional<Snapshot>> Replica::read(ReadLevel level, Instant deadline) {
   co_return std::nullopt;
 }
 
-Task<std::optional<FoundRecords>> Replica::find(Batch keys) {
-  const auto leads = [this, term = leading_.term] { return leader_ && leading_.term == term; };
+Task<std::optional<FoundRecords>> Replica::find(TableId table, Batch keys) {
+  const auto leads = [this, table, term = leading_.term] {
+    return led_store(table) != nullptr && leading_.term == term;
+  };
   if (!leads() || !co_await group_->read_index() || !leads()) co_return std::nullopt;
   std::optional<FoundRecords> found =
-      co_await find_in_tree(context_.runtime, store_.records(), std::move(keys), leads);
+      co_await find_in_tree(context_.runtime, led_store(table)->records(), std::move(keys), leads);
   if (!found) co_return std::nullopt;
   for (const consensus::LogIndex staged = leader_->last_proposed(); leading_.last_command < staged;) {
     co_await changed_.wait();
@@ -226,12 +256,19 @@ Task<> Replica::resolve_doubt() {
 
 // A leader whose catalog is behind its log takes no write.
 Task<> Replica::catch_up_with_epoch() {
-  const Epoch logged = store_.header().epoch;
-  while (context_.table->epoch < logged && !co_await context_.router.refresh())
+  const auto tables_behind = [this] {
+    std::vector tables{context_.table};
+    std::ranges::copy(std::views::values(context_.colocated.tables), std::back_inserter(tables));
+    std::erase_if(tables, [this](const TablePtr& table) {
+      return led_store(table->id) == nullptr || led_store(table->id)->header().epoch <= table->epoch;
+    });
+    return tables;
+  };
+  while (!tables_behind().empty() && !co_await context_.router.refresh())
     co_await sleep(context_.runtime, 100ms);
   // Only a loss that was accepted leaves the catalog itself behind.
-  if (context_.table->epoch < logged)
-    leader_->amend([&](PartitionState& header) { header.epoch = context_.table->epoch; });
+  for (const TablePtr& table : tables_behind())
+    leader_->of(table->id)->amend([&](PartitionState& header) { header.epoch = table->epoch; });
 }
 
 Task<> Replica::install(consensus::ReceivedSnapshot snapshot) {

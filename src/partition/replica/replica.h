@@ -29,10 +29,11 @@ class Replica : private consensus::StateMachine {
   bool may_rest(Timestamp due);
   void set_resting(bool rests);
 
-  // Empty if this replica does not lead, or does not reach `level` by `deadline`.
-  Task<std::optional<Snapshot>> read(ReadLevel level, Instant deadline);
+  // `table` is its own, or a colocated dimension. Empty if this replica does not lead, or does not reach
+  // `level` by `deadline`.
+  Task<std::optional<Snapshot>> read(TableId table, ReadLevel level, Instant deadline);
   // Likewise. See FindRecords.
-  Task<std::optional<FoundRecords>> find(Batch keys);
+  Task<std::optional<FoundRecords>> find(TableId table, Batch keys);
 
   // Runs this partition's share of the CALL restate that `token` names, after any other's. Returns whether it
   // has ended by `deadline`; it goes on if not. Empty if this replica does not lead.
@@ -73,6 +74,9 @@ class Replica : private consensus::StateMachine {
   bool stop_for_image(consensus::LogIndex index, const Entry& entry);
 
   bool is_heir() const;
+  bool has_joined_colocated() const;
+  Store* led_store(TableId table);
+  void maintain_dimensions();
   Task<std::vector<std::pair<lsm::Position, Bytes>>> reread(lsm::Position first, lsm::Position last);
   Task<> take_over();
   Task<> resolve_doubt();

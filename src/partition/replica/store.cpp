@@ -3,6 +3,8 @@
 #include "format/readers/moved_fields.h"
 #include "lsm/disk/store.h"
 #include "partition/replica/aside.h"
+#include "partition/replica/colocated_store.h"
+#include "partition/replica/image.h"
 
 namespace millrace::partition {
 namespace {
@@ -17,27 +19,73 @@ lsm::SameRecord same_record_in(const TableDef& table) {
       std::make_shared<const format::MovedFields>(table.schema, *table.options.column_of_fields()));
 }
 
+PartitionState header_in(const Bytes& manifest) {
+  const Bytes note = lsm::decode_meta(manifest).checkpoint.durable.note;
+  return note.empty() ? PartitionState() : from_stored<PartitionState>(note);
+}
+
 }  // namespace
 
 // Up to layout 5, an entry ends before its changes.
 Entry Entry::decode(Reader& in) {
   using millrace::decode;
-  return {decode<Bytes>(in), decode<Bytes>(in), decode<Bytes>(in),
-          in.remaining() > 0 ? decode<Bytes>(in) : Bytes()};
+  Entry entry{decode<Bytes>(in), decode<Bytes>(in), decode<Bytes>(in)};
+  if (in.remaining() == 0) return entry;
+  entry.changes = decode<Bytes>(in);
+  entry.dimension = decode<TableId>(in);
+  entry.nested = decode<Bytes>(in);
+  return entry;
 }
 
 Store::Store(lsm::Scheduler& scheduler, const std::vector<std::string>& directories, const TableDef& table,
              std::shared_ptr<ChangeLogPool> change_logs, const lsm::OnDamage& on_damage)
-    : records_(scheduler, directories[0],
-               {types_of(table.schema), table.key, table.event_time, same_record_in(table)}, on_damage),
+    : scheduler_(scheduler),
+      directory_(directories[0]),
+      change_logs_(change_logs),
+      on_damage_(on_damage),
+      records_(scheduler, directories[0],
+               {types_of(table.schema), table.key, table.event_time, same_record_in(table),
+                table.valid_from.has_value()},
+               on_damage),
       aside_(scheduler, directories[1], aside_shape(table), on_damage),
       change_log_(std::move(change_logs)) {
   adopt(records_.note());
+  if (!table.valid_from && !records_.damaged()) discard_unattached_files();
+  refresh_dimensions();
+}
+
+Store::~Store() = default;
+
+bool Store::damaged() const {
+  return records_.damaged() || aside_.damaged() ||
+         std::ranges::any_of(colocated_, [](const auto& entry) { return entry.second->rows.damaged(); });
+}
+
+bool Store::holds(std::string_view file) const {
+  return records_.holds(file) || aside_.holds(file) ||
+         std::ranges::any_of(colocated_, [&](const auto& entry) { return entry.second->rows.holds(file); });
+}
+
+auto Store::trees(this auto& self, const PartitionState& header) {
+  std::vector trees{&self.records_, &self.aside_};
+  for (const AttachedDimension& dimension : header.colocated) {
+    Store& rows = self.colocated_.at(dimension.id)->rows;
+    trees.insert(trees.end(), {&rows.records_, &rows.aside_});
+  }
+  return trees;
+}
+
+std::vector<const lsm::Tree*> Store::durable_trees() const {
+  return trees(colocated_.empty() ? PartitionState() : header_in(records_.export_durable().meta));
 }
 
 Snapshot Store::view(PartitionId partition) const {
-  return {partition,           records_.position(), header_,
-          records_.snapshot(), aside_.snapshot(),   change_log_.through(header_.change_count)};
+  Snapshot view{partition,           records_.position(), header_,
+                records_.snapshot(), aside_.snapshot(),   change_log_.through(header_.change_count),
+                dimensions_};
+  for (const AttachedDimension& dimension : header_.colocated)
+    view.colocated = view.colocated.with(dimension.id, colocated(dimension.id)->cache.state());
+  return view;
 }
 
 void Store::widen(const TableDef& table) {
@@ -58,31 +106,54 @@ Task<> Store::catch_up() {
 }
 
 void Store::commit(lsm::Position position, const Entry& entry, Instant now) {
-  records_.commit(position, take_header(entry, now));
+  const bool is_new = position > records_.position();
+  records_.commit(position, take_header(position, entry));
   aside_.commit_encoded(position, entry.aside.view());
-  if (!entry.header.empty()) adopt(records_.note());
+  conclude(position, entry, true, is_new, now);
 }
 
 void Store::follow(lsm::Position position, const Entry& entry, Instant now) {
-  records_.defer(position, entry.records.view(), take_header(entry, now));
+  const bool is_new = position > records_.position();
+  records_.defer(position, entry.records.view(), take_header(position, entry));
   aside_.defer(position, entry.aside.view());
-  if (!entry.header.empty()) adopt(records_.note());
+  conclude(position, entry, false, is_new, now);
 }
 
-// Returns the stored state after `entry`, and keeps the rows that it has changed.
-Bytes Store::take_header(const Entry& entry, Instant now) {
+// Unless the entry `is_new`, it is being replayed for another tree than that of the records.
+void Store::conclude(lsm::Position position, const Entry& entry, bool is_staged, bool is_new, Instant now) {
+  const std::optional<Dimensions> before =
+      !entry.changes.empty() && is_new && knows_dimensions() ? std::optional(dimensions_) : std::nullopt;
+  const uint32_t previous = header_.changes.last();
+  if (!entry.header.empty()) adopt(records_.note());
+  for (const auto& [id, dimension] : colocated_) dimension->apply(position, entry, is_staged, now);
+  refresh_dimensions();
+  if (entry.changes.empty()) return;
+  if (!before || !knows_dimensions()) return change_log_.clear();
+
+  auto logged = from_bytes<LoggedChanges>(entry.changes);
+  if (logged.dimension != 0) logged.removed = logged.rows;
+  logged.removed_dimensions = logged.dimension != 0
+                                  ? dimensions_.with(logged.dimension, before->find(logged.dimension))
+                                  : dimensions_;
+  logged.dimensions = dimensions_;
+  change_log_.add(std::move(logged), now, previous);
+}
+
+// Returns the stored state after `entry`.
+Bytes Store::take_header(lsm::Position position, const Entry& entry) const {
   if (entry.header.empty()) return records_.note();
   // The header is kept, and would pin the whole message.
-  if (entry.changes.empty() && header_.changes.entries.empty()) return Bytes::copy_of(entry.header.view());
+  if (entry.changes.empty() && header_.changes.entries.empty() && header_.rejoined.entries.empty())
+    return Bytes::copy_of(entry.header.view());
 
   auto header = from_stored<PartitionState>(entry.header);
   header.changes = header_.changes;
+  header.rejoined = header_.rejoined;
   if (header.restated > header_.restated) header.changes.renumber(header_.restated, header.restated);
   if (!entry.changes.empty()) {
-    auto logged = from_bytes<LoggedChanges>(entry.changes);
-    const uint32_t previous = header.changes.last();
+    const auto logged = from_bytes<LoggedChanges>(entry.changes);
     header.changes.add(header.restated + 1, logged.changes, PartitionState::kChangeLimits);
-    change_log_.add(std::move(logged), now, previous);
+    for (const TimeRange times : logged.rejoined) header.rejoined.add(times, position);
   }
   return to_stored(header);
 }
@@ -92,6 +163,7 @@ void Store::adopt(const Bytes& header) {
   header_ = header.empty() ? PartitionState{} : from_stored<PartitionState>(header);
   header_.cutoff = std::max(header_.cutoff, records_.cutoff());
   if (cutoffs != std::pair(header_.cutoff, header_.aside_cutoff())) expire_before(header_.cutoff);
+  follow_attachments();
 }
 
 void Store::expire_before(Timestamp cutoff) {
@@ -101,18 +173,27 @@ void Store::expire_before(Timestamp cutoff) {
 }
 
 lsm::Position Store::durable_position() const {
-  return std::min(records_.durable_position(), aside_.durable_position());
+  lsm::Position durable = std::min(records_.durable_position(), aside_.durable_position());
+  for (const auto& [id, dimension] : colocated_) durable = std::min(durable, dimension->durable_position());
+  return durable;
+}
+
+lsm::Position Store::seen_through() const {
+  lsm::Position seen = std::max(records_.seen_through(), aside_.seen_through());
+  for (const auto& [id, dimension] : colocated_) seen = std::max(seen, dimension->rows.seen_through());
+  return seen;
 }
 
 void Store::persist_through(lsm::Position position) {
   records_.persist_through(position);
   aside_.persist_through(position);
+  for (const auto& [id, dimension] : colocated_) dimension->rows.persist_through(position);
 }
 
 consensus::Snapshot Store::snapshot() const {
   consensus::Snapshot snapshot{.index = durable_position(), .shares_names = true};
   SnapshotMeta meta;
-  for (const lsm::Tree* tree : trees()) {
+  for (const lsm::Tree* tree : durable_trees()) {
     const lsm::Export all = tree->export_durable();
     meta.push_back(all.meta);
     for (size_t i = 0; i < all.files.size(); ++i) snapshot.files.push_back({all.names[i], all.files[i]});
@@ -123,14 +204,18 @@ consensus::Snapshot Store::snapshot() const {
 
 consensus::ReceivedSnapshot Store::hand_over() const {
   consensus::ReceivedSnapshot received{durable_position(), snapshot().meta};
-  for (const lsm::Tree* tree : trees()) std::ranges::move(tree->paths(), std::back_inserter(received.paths));
+  for (const lsm::Tree* tree : durable_trees())
+    std::ranges::move(tree->paths(), std::back_inserter(received.paths));
   return received;
 }
 
 consensus::ReceivedSnapshot Store::moved_to(consensus::ReceivedSnapshot snapshot, const lsm::Commit& entry,
                                             uint64_t random) {
   auto meta = from_bytes<SnapshotMeta>(snapshot.meta);
-  for (Bytes& tree : meta) tree = lsm::in_new_log(tree, entry, random);
+  for (size_t tree = 0; tree < meta.size(); ++tree) {
+    const Bytes note = tree == 0 ? entry.note : to_stored(transplanted(header_in(meta[tree]), {}));
+    meta[tree] = lsm::in_new_log(meta[tree], {entry.position, note}, random);
+  }
   return {entry.position, to_bytes(meta), std::move(snapshot.paths)};
 }
 
@@ -143,17 +228,24 @@ std::vector<lsm::ComponentInfo> Store::files_of(const Bytes& meta) {
 
 Task<> Store::install(consensus::ReceivedSnapshot snapshot) {
   const auto meta = from_bytes<SnapshotMeta>(snapshot.meta);
-  if (meta.size() != trees().size() || files_of(snapshot.meta).size() != snapshot.paths.size())
+  const PartitionState header = meta.empty() ? PartitionState() : header_in(meta.front());
+  if (meta.size() != 2 * (1 + header.colocated.size()) ||
+      files_of(snapshot.meta).size() != snapshot.paths.size())
     throw Error(sqlstate::kDamaged, "a snapshot's manifests do not match its files");
-  // A crash between two leaves each tree whole at its own position, and replay starts from the lowest.
-  auto paths = snapshot.paths.begin();
-  for (size_t i = 0; i < meta.size(); ++i) {
-    const auto first = std::exchange(paths, paths + lsm::decode_meta(meta[i]).components.size());
-    co_await trees()[i]->install(meta[i], {first, paths});
+  attach(header);
+  for (const auto& [id, dimension] : colocated_) dimension->forget_states();
+  is_in_step_ = false;
+  // A crash between two leaves each tree whole at its own position, and replay starts from the lowest. The
+  // first goes last, since its header names the others.
+  auto paths = snapshot.paths.end();
+  for (size_t i = meta.size(); i-- > 0;) {
+    const auto end = std::exchange(paths, paths - lsm::decode_meta(meta[i]).components.size());
+    co_await trees(header)[i]->install(meta[i], {paths, end});
   }
   header_ = {};
   change_log_.clear();
   adopt(records_.note());
+  refresh_dimensions();
   // A report of damage is lost on a replica that is being rebuilt already.
   if (damaged()) throw Error(sqlstate::kDamaged, "more damage was found while the snapshot was installed");
 }
@@ -161,6 +253,10 @@ Task<> Store::install(consensus::ReceivedSnapshot snapshot) {
 void Store::destroy(lsm::TrashBatch& trash) {
   records_.destroy(trash);
   aside_.destroy(trash);
+  for (const auto& [id, dimension] : colocated_) {
+    dimension->forget_states();
+    dimension->rows.destroy(trash);
+  }
 }
 
 }  // namespace millrace::partition

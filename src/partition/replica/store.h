@@ -8,6 +8,11 @@
 
 namespace millrace::partition {
 
+class ColocatedStore;
+class DimensionPool;
+
+enum class Role : uint8_t { kLeader, kHeir, kOther };
+
 // A log entry. The leader has decided every row's outcome, so applying it decides nothing.
 struct Entry {
   Bytes header;  // A stored PartitionState, or nothing if it is as before.
@@ -15,9 +20,12 @@ struct Entry {
   Bytes records;
   Bytes aside;
   Bytes changes;  // LoggedChanges, or nothing.
+  // A colocated dimension and an Entry for its own Store, or zero and nothing.
+  TableId dimension = 0;
+  Bytes nested;
 
   // Otherwise a backup can do without it.
-  bool changes_rows() const { return !records.empty() || !aside.empty(); }
+  bool changes_rows() const { return !records.empty() || !aside.empty() || !nested.empty(); }
 
   static Entry decode(Reader& in);
 };
@@ -26,14 +34,23 @@ class Store {
  public:
   Store(lsm::Scheduler& scheduler, const std::vector<std::string>& directories, const TableDef& table,
         std::shared_ptr<ChangeLogPool> change_logs, const lsm::OnDamage& on_damage);
+  ~Store();
 
   lsm::Tree& records() { return records_; }
   const lsm::Tree& records() const { return records_; }
   const lsm::Tree& aside() const { return aside_; }
   const PartitionState& header() const { return header_; }
   ChangeLog& change_log() { return change_log_; }
-  bool damaged() const { return records_.damaged() || aside_.damaged(); }
+  bool damaged() const;
   Snapshot view(PartitionId partition) const;
+
+  bool has_colocated() const { return !colocated_.empty(); }
+  // Null unless the header has it.
+  ColocatedStore* colocated(TableId dimension) const;
+  // Until then a view() lacks some states, or has those of another position.
+  bool knows_dimensions() const;
+  // Keeps their indexes and files. Call it every second or so, but not during install().
+  void maintain_dimensions(const std::shared_ptr<DimensionPool>& pool, Role role);
 
   // Takes on columns that were added to the table.
   void widen(const TableDef& table);
@@ -47,10 +64,10 @@ class Store {
   void expire_before(Timestamp cutoff);
 
   lsm::Position durable_position() const;
-  lsm::Position seen_through() const { return std::max(records_.seen_through(), aside_.seen_through()); }
+  lsm::Position seen_through() const;
   void persist_through(lsm::Position position);
   consensus::Snapshot snapshot() const;
-  bool holds(std::string_view file) const { return records_.holds(file) || aside_.holds(file); }
+  bool holds(std::string_view file) const;
   Task<> install(consensus::ReceivedSnapshot snapshot);
   void destroy(lsm::TrashBatch& trash);
 
@@ -63,15 +80,33 @@ class Store {
   static std::vector<lsm::ComponentInfo> files_of(const Bytes& meta);
 
  private:
-  // In the order of their directories, and of a snapshot's manifests and files.
-  auto trees(this auto& self) { return std::array{&self.records_, &self.aside_}; }
-  Bytes take_header(const Entry& entry, Instant now);
+  friend class ColocatedStore;
+
+  // Its own two, and then two for each colocated dimension of `header`.
+  auto trees(this auto& self, const PartitionState& header);
+  // By the header that is on disk. A snapshot has their manifests and files, in this order.
+  std::vector<const lsm::Tree*> durable_trees() const;
+  Bytes take_header(lsm::Position position, const Entry& entry) const;
+  void conclude(lsm::Position position, const Entry& entry, bool is_staged, bool is_new, Instant now);
   void adopt(const Bytes& header);
 
+  void discard_unattached_files();
+  void attach(const PartitionState& header);
+  void follow_attachments();
+  void refresh_dimensions();
+  void let_go_of_states(std::optional<Instant> before);
+
+  lsm::Scheduler& scheduler_;
+  std::string directory_;
+  std::shared_ptr<ChangeLogPool> change_logs_;
+  lsm::OnDamage on_damage_;
   lsm::Tree records_;
   lsm::Tree aside_;
   PartitionState header_;
   ChangeLog change_log_;
+  std::map<TableId, std::unique_ptr<ColocatedStore>> colocated_;
+  bool is_in_step_ = true;  // Whether those are at the position of `records_`.
+  Dimensions dimensions_;   // As in Snapshot.
 };
 
 }  // namespace millrace::partition

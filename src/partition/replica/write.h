@@ -100,7 +100,7 @@ struct Limits {
   // The times whose records a write may add or change.
   TimeRange open_time(const Write& write) const {
     return {std::max({expired_before, frozen_before, write.restated ? kBeginningOfTime : late_before}),
-            saved_before};
+            is_of_dimension ? kEndOfTime : saved_before};
   }
   // Why a record may not be added or changed, if so.
   std::optional<Outcome> refusal(const Write& write, uint32_t row) const;
@@ -111,6 +111,7 @@ struct Limits {
   // Records from the one to the other may or may not be from the future, and are left for a retry.
   Timestamp saved_before;
   Timestamp future_from;
+  bool is_of_dimension = false;  // Then only a version can be from the future.
 };
 
 // Outcomes that rest on an entry. Unless keep() says that it was committed, they are taken back.

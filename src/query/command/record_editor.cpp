@@ -89,12 +89,17 @@ Task<KeptRows> RecordEditor::plan(Plan changes, PlanTraits traits) {
 }
 
 Task<RecordEditor::Limits> RecordEditor::read_limits() const {
-  const partition::TableOptions& options = table_->options;
+  // A colocated dimension is closed where its table is, but nothing of it expires.
+  const partition::TablePtr timed =
+      table_->colocate_with != 0 ? session_.engine.router().table(table_->colocate_with) : table_;
+  partition::TableOptions options = table_->options;
+  options.frozen_before = timed->options.frozen_before;
+  options.allowed_lateness = timed->options.allowed_lateness;
   Limits limits{options.frozen_before.value_or(kBeginningOfTime)};
   const bool versions_are_times =
       options.version_column && table_->schema[*options.version_column].type == expr::kTimestamp;
   if (!options.allowed_lateness && !options.retention && !versions_are_times) co_return limits;
-  const partition::ClockReading clock = co_await partition::read_clock(session_.engine.router(), table_->id);
+  const partition::ClockReading clock = co_await partition::read_clock(session_.engine.router(), timed->id);
   if (options.allowed_lateness && clock.marks.seal() > kBeginningOfTime)
     limits.closed_before = std::max(limits.closed_before, clock.marks.seal() - *options.allowed_lateness);
   if (options.retention && clock.time.is_sure())

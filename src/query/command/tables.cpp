@@ -3,6 +3,7 @@
 #include "format/parse.h"
 #include "format/readers/conventions.h"
 #include "query/command/command.h"
+#include "query/command/dimension_table.h"
 #include "query/command/open_fields.h"
 #include "query/command/reference_table.h"
 #include "query/command/retention.h"
@@ -15,6 +16,8 @@ using partition::TableDef;
 using partition::TableOptions;
 
 constexpr size_t kTableColumnsMax = 1600;
+constexpr std::array kFixedOptions = {"event_time", "partitions", "version_column", "valid_from",
+                                      "colocate_with"};
 
 template <class... Args>
 Error bad_definition(fmt::format_string<Args...> format, Args&&... args) {
@@ -123,6 +126,7 @@ void set_option(TableDef& table, const Option& option) {
     if (length == 0s) throw Error(sqlstate::kInvalidParameter, "{} must be longer than zero", option.name);
     return length;
   };
+  if (table.valid_from) check_dimension_option(option.name);
   if (option.name == "lateness") {
     options.lateness = option.value ? duration_of(option) : defaults.lateness;
   } else if (option.name == "allowed_lateness") {
@@ -143,14 +147,15 @@ void set_option(TableDef& table, const Option& option) {
     set_open_column(table, option);
   } else if (option.name == "zone") {
     options.zone = option.value.transform(table_zone);
-  } else if (option.name == "event_time" || option.name == "partitions" || option.name == "version_column") {
+  } else if (std::ranges::count(kFixedOptions, option.name) > 0) {
     unsupported(fmt::format("changing a table's {}", option.name));
   } else {
-    throw Error(sqlstate::kInvalidParameter,
-                "unrecognized table option \"{}\"; there are event_time, lateness, retention, partitions, "
-                "version_column, open_column, zone, allowed_lateness, frozen_before, max_ahead, feed_timeout "
-                "and idle_advance",
-                option.name);
+    throw Error(
+        sqlstate::kInvalidParameter,
+        "unrecognized table option \"{}\"; there are event_time, lateness, retention, partitions, "
+        "version_column, open_column, zone, allowed_lateness, frozen_before, max_ahead, feed_timeout, "
+        "idle_advance, valid_from and colocate_with",
+        option.name);
   }
 }
 
@@ -201,7 +206,8 @@ uint32_t version_column_of(const TableDef& table, const std::string& name) {
   return column;
 }
 
-catalog::CreateTable define_stream_table(TableDef table, const PgQuery__CreateStmt& create) {
+catalog::CreateTable define_stream_table(const catalog::State& state, TableDef table,
+                                         const PgQuery__CreateStmt& create) {
   std::ranges::for_each(table.schema, check_stream_column);
   // Records are hashed and told apart by how their keys are spelt, and the jsonb values 1 and 1.0 are equal.
   for (const uint32_t column : table.key)
@@ -209,8 +215,18 @@ catalog::CreateTable define_stream_table(TableDef table, const PgQuery__CreateSt
   std::optional<uint32_t> event_time;
   int64_t partitions = 0;
   table.options.allowed_lateness.reset();
-  for (const Option& option : options_with_values(MILLRACE_LIST(create, options))) {
-    if (option.name == "event_time") {
+  std::vector<Option> options = options_with_values(MILLRACE_LIST(create, options));
+  if (const auto found = std::ranges::find(options, "valid_from", &Option::name); found != options.end()) {
+    table.valid_from = column_of_type(table.schema, *found, expr::kTimestamp);
+    options.erase(found);
+  }
+  partition::TablePtr facts;
+  for (const Option& option : options) {
+    if (table.valid_from) check_dimension_option(option.name);
+    if (option.name == "colocate_with") {
+      if (!table.valid_from) throw bad_definition("colocate_with is for a dimension, which needs valid_from");
+      facts = stream_table(state, *option.value);
+    } else if (option.name == "event_time") {
       event_time = column_of_type(table.schema, option, expr::kTimestamp);
     } else if (option.name == "version_column") {
       table.options.version_column = version_column_of(table, *option.value);
@@ -221,7 +237,13 @@ catalog::CreateTable define_stream_table(TableDef table, const PgQuery__CreateSt
       set_option(table, option);
     }
   }
-  if (!event_time) throw bad_definition("a table with options or partitions needs the option event_time");
+  if (table.valid_from) {
+    if (create.partspec)
+      throw bad_definition("a dimension takes no PARTITION BY; colocate_with divides it as that table is");
+    return define_dimension(std::move(table), facts.get());
+  }
+  if (!event_time)
+    throw bad_definition("a table with options or partitions needs the option event_time or valid_from");
   if (std::ranges::count(table.key, *event_time) == 0) {
     throw bad_definition("a stream table needs a primary key that includes its event time, \"{}\"",
                          table.schema[*event_time].name);
@@ -312,7 +334,8 @@ Task<std::string> create_table(SessionState& session, Binder& binder, const PgQu
                   "a stream table's name can have {} bytes, so that its records set aside get another",
                   catalog::kSqlNameBytesMax - 1);
     }
-    step = define_stream_table({.name = name, .schema = columns.schema, .key = key}, create);
+    step = define_stream_table(*binder.environment.catalog,
+                               {.name = name, .schema = columns.schema, .key = key}, create);
   } else {
     const Batch none = BatchBuilder(types_of(columns.schema)).view();
     step = catalog::CreateReferenceTable{{.name = name, .columns = columns.schema, .key = key, .rows = none}};

@@ -324,8 +324,12 @@ Task<partition::TablePtr> TransactionState::save_new_table(partition::TablePtr t
 
   Part first{TransactionState(*engine_)};
   Edits others;
+  // A colocated dimension cannot be without its table.
+  const partition::TablePtr root = is_draft_id(table->colocate_with)
+                                       ? catalog::find((co_await catalog())->tables, table->colocate_with)
+                                       : table;
   for (const auto& edit : edits_) {
-    if (edit->created == table->id || new_ids.contains(subject_of(edit->step))) {
+    if (edit->created == root->id || edit->created == table->id || new_ids.contains(subject_of(edit->step))) {
       move_to(first, *edit);
     } else {
       others.push_back(edit);
@@ -345,8 +349,8 @@ Task<partition::TablePtr> TransactionState::save_new_table(partition::TablePtr t
   const CatalogPtr committed = engine_->catalog.state();
   const partition::TablePtr saved = catalog::find(committed->tables, table->name);
   if (!saved) throw dropped_meanwhile(table->name);
-  // One change draws its ids in a row, and this one began with the table's.
-  for (auto& [draft_id, id] : new_ids) id = id - kFirstDraftId + saved->id;
+  // One change draws its ids in a row.
+  for (const uint32_t own = new_ids.at(table->id); auto& [draft_id, id] : new_ids) id = id - own + saved->id;
   Part rest{TransactionState(*engine_)};
   for (const auto& edit : others) move_to(rest, *edit);
   rest.draft.authority_ = authority_;

@@ -313,6 +313,9 @@ Command call_command(Binder& binder, const PgQuery__CallStmt& call) {
   if (!args.front().is_null()) {
     table = stream_table(*binder.environment.catalog, *args.front().value);
     binder.environment.require(procedure.right, table->id, table->name);
+    if (table->valid_from)
+      throw Error(code::kWrongObjectType, "{} is not for dimensions, and \"{}\" is one", procedure.name,
+                  table->name);
     take_zone_of(*table, binder.environment);
   }
   place_local_parameters(binder.environment);

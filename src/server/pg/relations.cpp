@@ -14,16 +14,19 @@ constexpr int64_t kFirstUserOid = 16'384;
 // Leaves room for a table's key and its aside table.
 int64_t oid_of(uint32_t id) { return kFirstUserOid + 4 * int64_t{id}; }
 
-std::string options_of(const partition::TableDef& table) {
-  std::string text = fmt::format("event_time={}, partitions={}", table.schema[table.event_time].name,
-                                 table.partitions.size());
+std::string options_of(const catalog::State& state, const partition::TableDef& table) {
+  const std::string& time_column = table.schema[table.event_time].name;
+  std::string text = table.valid_from
+                         ? "valid_from=" + time_column
+                         : fmt::format("event_time={}, partitions={}", time_column, table.partitions.size());
+  if (table.colocate_with != 0) text += ", colocate_with=" + state.name_of(table.colocate_with).value_or("");
   const auto add = [&](std::string_view name, std::optional<Duration> value) {
     if (!value) return;
     Buffer interval;
     format::print_interval(interval, {.micros = value->count()});
     text += fmt::format(", {}={}", name, interval.view());
   };
-  add("lateness", table.options.lateness);
+  if (!table.valid_from) add("lateness", table.options.lateness);
   add("allowed_lateness", table.options.allowed_lateness);
   if (const std::optional<Timestamp> frozen = table.options.frozen_before) {
     Buffer time;
@@ -96,7 +99,7 @@ std::vector<Relation> relations_of(const catalog::State& state, std::span<const 
   };
   for (const auto& [name, table] : state.tables) {
     if (table->rollup) continue;
-    add({oid_of(table->id), "public", name, kTable, table->schema, table->key, options_of(*table)},
+    add({oid_of(table->id), "public", name, kTable, table->schema, table->key, options_of(state, *table)},
         table->id);
     add({oid_of(table->id) + 2, "public", name + std::string(catalog::kAsideSuffix), kTable,
          partition::aside_schema(*table)},

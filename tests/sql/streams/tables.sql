@@ -6,9 +6,9 @@ CREATE TABLE t (id int PRIMARY KEY, ts timestamptz) WITH (event_time = 'ts');
 CREATE TABLE t (id int, ts date, PRIMARY KEY (id, ts)) WITH (event_time = 'ts');
 > ERROR 42P16: the column in event_time must have type timestamp with time zone
 CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (lateness = '1 s');
-> ERROR 42P16: a table with options or partitions needs the option event_time
+> ERROR 42P16: a table with options or partitions needs the option event_time or valid_from
 CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = 'ts', latenes = '1 s');
-> ERROR 22023: unrecognized table option "latenes"; there are event_time, lateness, retention, partitions, version_column, open_column, zone, allowed_lateness, frozen_before, max_ahead, feed_timeout and idle_advance
+> ERROR 22023: unrecognized table option "latenes"; there are event_time, lateness, retention, partitions, version_column, open_column, zone, allowed_lateness, frozen_before, max_ahead, feed_timeout, idle_advance, valid_from and colocate_with
 CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = 'ts', lateness = '1 month');
 > ERROR 0A000: giving lateness in months or years is not supported
 CREATE TABLE t (id int, ts timestamptz, n int, PRIMARY KEY (id, ts)) PARTITION BY HASH (n) WITH (event_time = 'ts');

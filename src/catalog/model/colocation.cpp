@@ -1,0 +1,27 @@
+#include "catalog/model/colocation.h"
+
+#include "catalog/model/change.h"
+
+namespace millrace::catalog {
+
+void colocate(const State& state, partition::TableDef& dimension) {
+  const partition::TablePtr table = find(state.tables, dimension.colocate_with);
+  if (!table) throw Error(sqlstate::kUndefinedTable, "the table in colocate_with has been dropped");
+  dimension.partitions = table->partitions;
+  dimension.relocations = table->relocations;
+  std::erase_if(dimension.relocations,
+                [&](const auto& moved) { return moved.first >= table->partitions.size(); });
+}
+
+void move_colocated(State& state, partition::TableId table) {
+  for (auto& [name, dimension] : state.tables) {
+    if (dimension->colocate_with != table) continue;
+    const auto moved = std::make_shared<partition::TableDef>(*dimension);
+    colocate(state, *moved);
+    ++moved->version;
+    ++moved->moves;
+    dimension = moved;
+  }
+}
+
+}  // namespace millrace::catalog

@@ -1,0 +1,21 @@
+// Dimensions that live in another table's partitions.
+#pragma once
+
+#include <ranges>
+
+#include "catalog/model/state.h"
+
+namespace millrace::catalog {
+
+// All but the colocated dimensions.
+inline auto tables_with_groups(const State& state) {
+  return std::views::values(state.tables) |
+         std::views::filter([](const partition::TablePtr& table) { return table->colocate_with == 0; });
+}
+
+// Gives a dimension the placement of its table. Throws if that is gone.
+void colocate(const State& state, partition::TableDef& dimension);
+// The same for all the dimensions of a table whose groups have moved.
+void move_colocated(State& state, partition::TableId table);
+
+}  // namespace millrace::catalog

@@ -1,0 +1,159 @@
+#include "partition/replica/dimension_cache.h"
+
+#include "lsm/rows/keys.h"
+#include "partition/replica/stored_dimension.h"
+
+namespace millrace::partition {
+namespace {
+
+constexpr size_t kLayersMax = 12;
+// A record whose bucket has a change costs some ten times as much.
+constexpr size_t kBaseRowsPerChange = 32;
+constexpr size_t kBaseRowsPerOldChange = 256;
+constexpr Duration kOldAfter = 10s;
+constexpr Duration kBuildPause = 1s;
+constexpr Duration kRetryPause = 5s;
+constexpr size_t kStepRows = 256 << 10;
+
+// Reads all of a tree, in steps.
+struct Reading {
+  // Returns whether there is more.
+  bool step() {
+    for (const size_t end = rows.size() + kStepRows; !cursors.empty() && rows.size() < end;) {
+      const std::optional<Batch> batch = cursors.back()->next();
+      batch ? rows.append(*batch) : cursors.pop_back();
+      if (rows.memory_bytes() > bytes_max) return false;
+    }
+    return !cursors.empty();
+  }
+
+  std::vector<std::unique_ptr<lsm::Cursor>> cursors;
+  BatchBuilder rows;
+  size_t bytes_max;
+};
+
+}  // namespace
+
+DimensionPool::DimensionPool(Runtime& runtime)
+    : runtime(runtime),
+      builds(runtime, 1),
+      bytes_max_(runtime.memory().limit_bytes() / 5),
+      used_bytes_(std::make_shared<std::atomic<size_t>>()) {}
+
+DimensionIndex::Account DimensionPool::account() const {
+  return [used = used_bytes_, &budget = runtime.memory()](size_t bytes) {
+    const auto charge = std::make_shared<MemoryCharge>(budget);
+    charge->set(bytes);
+    *used += bytes;
+    return on_release([used, charge] { *used -= charge->bytes(); });
+  };
+}
+
+DimensionPtr DimensionCache::state() const {
+  if (!state_) {
+    state_ = base_ ? std::make_shared<DimensionIndex>(base_, layers_)
+                   : stored_dimension(tree_.snapshot(), tree_.shape());
+  }
+  return state_;
+}
+
+void DimensionCache::add_change(const Batch& deleted, const Batch& added) {
+  state_ = nullptr;
+  if (!base_ && !layers_in_build_) return;
+  if (pool_->free_bytes() == 0) return clear();
+  DimensionIndex::add_change(layers_, layers_in_build_.value_or(0), tree_.shape().key, deleted, added,
+                             pool_->account());
+}
+
+void DimensionCache::clear() {
+  tasks_.cancel();
+  is_building_ = false;
+  layers_in_build_.reset();
+  base_ = nullptr;
+  layers_.clear();
+  state_ = nullptr;
+}
+
+void DimensionCache::maintain(const std::shared_ptr<DimensionPool>& pool, Role role) {
+  pool_ = pool;
+  const Instant now = pool->runtime.now();
+  if (std::exchange(role_, role) > role) next_build_at_ = now;
+  const bool is_wanted =
+      role == Role::kLeader || (role == Role::kHeir && pool->leader_lacked_room_at + 2 * kRetryPause < now);
+  if (!is_wanted && (base_ || is_building_)) {
+    clear();
+    replace_state(now);
+  } else if (!base_ && now - replaced_at_ > kOldAfter) {
+    // A state without an index pins files, which may have been merged since.
+    state_ = nullptr;
+    replaced_at_ = now;
+    on_replaced_(std::nullopt);
+  }
+  pool->runtime.metrics()["dimension_index_bytes"] = static_cast<int64_t>(pool->used_bytes());
+  if (is_wanted && is_build_due(now) && !std::exchange(is_building_, true)) tasks_.spawn(build());
+}
+
+bool DimensionCache::is_build_due(Instant now) const {
+  const size_t changes = DimensionIndex::rows_of(layers_);
+  return now >= next_build_at_ &&
+         (!base_ || layers_.size() > kLayersMax ||
+          changes * (now - replaced_at_ > kOldAfter ? kBaseRowsPerOldChange : kBaseRowsPerChange) >
+              base_rows_);
+}
+
+Task<> DimensionCache::build() {
+  const Semaphore::Permit turn = co_await pool_->builds.acquire();
+  layers_in_build_ = layers_.size();
+  DimensionIndex::BasePtr base;
+  try {
+    base = co_await read_base();
+  } catch (const Error&) {
+    base = nullptr;  // If the tree is damaged, it has told its owner.
+  }
+  const Instant now = pool_->runtime.now();
+  ++pool_->runtime.metrics()[base ? "dimension_indexes_built_total" : "dimension_indexes_refused_total"];
+  if (!base && role_ == Role::kLeader) pool_->leader_lacked_room_at = now;
+  // There may be room once the old one has gone.
+  next_build_at_ = now + (base || base_ ? kBuildPause : kRetryPause);
+  layers_.erase(layers_.begin(), base ? layers_.begin() + *layers_in_build_ : layers_.end());
+  layers_in_build_.reset();
+  is_building_ = false;
+  if (std::exchange(base_, base) != base) replace_state(now);
+}
+
+// Null if there is no room. The rows are held twice meanwhile, beside their slots and hashes.
+Task<DimensionIndex::BasePtr> DimensionCache::read_base() {
+  const size_t count = tree_.stats().records;
+  const size_t slot_bytes = 2 * count * DimensionIndex::kRowBytesMin;
+  row_bytes_ = std::max(row_bytes_, lsm::slot_bytes(tree_.shape().types));
+  if (slot_bytes + 2 * count * row_bytes_ >= pool_->free_bytes() || count >= INT32_MAX / 2) co_return nullptr;
+
+  const std::vector<Type> types = tree_.shape().types;
+  const auto reading = std::make_shared<Reading>(
+      Reading{.rows = BatchBuilder(types), .bytes_max = (pool_->free_bytes() - slot_bytes) / 2});
+  const std::shared_ptr<void> charge = pool_->account()(count * row_bytes_);
+  Runtime& runtime = pool_->runtime;
+  // A leader's views wait for its first.
+  const Priority priority = role_ == Role::kLeader && !base_ ? Priority::kPane : Priority::kScan;
+  co_await offload(runtime, priority, [reading, rows = tree_.snapshot(), count, width = types.size()] {
+    reading->cursors = rows.scan({.columns = lsm::consecutive(width)});
+    reading->rows.reserve(count);
+  });
+  while (co_await offload(runtime, priority, [reading] { return reading->step(); })) {
+  }
+  base_rows_ = reading->rows.size();
+  row_bytes_ = base_rows_ == 0 ? 0 : reading->rows.borrow().memory_bytes() / base_rows_;
+  if (!reading->cursors.empty()) co_return nullptr;
+  co_return co_await offload(
+      runtime, priority, [reading, key = tree_.shape().key, account = pool_->account()] {
+        return DimensionIndex::build(key, std::exchange(reading->rows, BatchBuilder({})).view(), account);
+      });
+}
+
+void DimensionCache::replace_state(Instant now) {
+  state_ = nullptr;
+  const Instant before = std::exchange(replaced_at_, now);
+  on_replaced_(pool_->is_half_full() ? std::optional(before) : std::nullopt);
+}
+
+}  // namespace millrace::partition

@@ -1,0 +1,83 @@
+// The part of Store that holds colocated dimensions.
+#include <filesystem>
+
+#include "partition/replica/colocated_store.h"
+
+namespace millrace::partition {
+
+ColocatedStore* Store::colocated(TableId dimension) const {
+  const auto found = colocated_.find(dimension);
+  return found == colocated_.end() || found->second->detached_at ? nullptr : found->second.get();
+}
+
+bool Store::knows_dimensions() const {
+  return std::ranges::all_of(header_.colocated, [&](const AttachedDimension& dimension) {
+    return is_in_step_ && (!dimension.is_joined || dimensions_.find(dimension.id));
+  });
+}
+
+void Store::maintain_dimensions(const std::shared_ptr<DimensionPool>& pool, Role role) {
+  const lsm::Position durable = records_.durable_position();
+  std::erase_if(colocated_, [&](const auto& entry) {
+    ColocatedStore& dimension = *entry.second;
+    if (dimension.detached_at && dimension.detached_at <= durable) {
+      lsm::TrashBatch trash(pool->runtime);
+      dimension.rows.destroy(trash);
+      return true;
+    }
+    // Its rows are too few to fall due, and would keep the log after the records have left it.
+    dimension.rows.persist_through(durable);
+    if (dimension.detached_at) records_.persist_through(*dimension.detached_at);
+    dimension.cache.maintain(pool, dimension.detached_at ? Role::kOther : role);
+    return false;
+  });
+}
+
+// The log after the stored header has all that any other dimension holds.
+void Store::discard_unattached_files() {
+  const std::string tables = std::filesystem::path(directory_).parent_path();
+  for (const std::string& name : scheduler_.storage()->runtime.disk().list(tables)) {
+    const std::string path = fmt::format("{}/{}", tables, name);
+    const auto has_it = [&](const AttachedDimension& dimension) {
+      return std::ranges::count(ColocatedStore::directories_of(directory_, dimension.id), path) > 0;
+    };
+    if (path.starts_with(directory_ + ".") && std::ranges::none_of(header_.colocated, has_it))
+      scheduler_.storage()->runtime.disk().remove(path);
+  }
+}
+
+void Store::attach(const PartitionState& header) {
+  for (const AttachedDimension& dimension : header.colocated) {
+    std::unique_ptr<ColocatedStore>& held = colocated_[dimension.id];
+    if (!held) held = std::make_unique<ColocatedStore>(scheduler_, directory_, dimension, on_damage_, *this);
+    held->attached = dimension;
+    held->detached_at.reset();
+  }
+}
+
+void Store::follow_attachments() {
+  attach(header_);
+  for (const auto& [id, dimension] : colocated_) {
+    if (!dimension->detached_at && std::ranges::count(header_.colocated, id, &AttachedDimension::id) == 0)
+      dimension->detached_at = records_.position();
+  }
+}
+
+// After a restart each tree is where it was last saved, until the log has passed them all.
+void Store::refresh_dimensions() {
+  is_in_step_ = std::ranges::all_of(std::views::values(colocated_), [&](const auto& dimension) {
+    return dimension->detached_at || dimension->position() == records_.position();
+  });
+  for (const auto& [id, dimension] : colocated_) {
+    dimension->follow_header(is_in_step_);
+    dimensions_ = dimensions_.with(id, dimension->in_effect());
+  }
+}
+
+// A load may have indexes built every second, and the change log would keep them all.
+void Store::let_go_of_states(std::optional<Instant> before) {
+  if (before) change_log_.trim(*before + ChangeLog::kKeptFor);
+  refresh_dimensions();
+}
+
+}  // namespace millrace::partition

@@ -1,0 +1,71 @@
+#include "partition/replica/stored_dimension.h"
+
+#include "lsm/rows/keys.h"
+#include "partition/table/dimension_index.h"
+
+namespace millrace::partition {
+namespace {
+
+class StoredDimension final : public Dimension {
+ public:
+  StoredDimension(lsm::Snapshot rows, const lsm::Shape& shape)
+      : rows_(std::move(rows)), types_(shape.types), key_(shape.key) {}
+
+  Batch as_of(const Batch& keys, const Column& times,
+              std::span<const DimensionColumn> columns) const override {
+    const SeriesFilter filter(keys, lsm::consecutive(key_.size() - 1));
+    lsm::ScanSpec spec{.columns = key_, .bounds = filter.bounds()};
+    std::vector<DimensionColumn> as_read(columns.begin(), columns.end());
+    for (DimensionColumn& column : as_read) {
+      const uint32_t stored = std::exchange(column.number, UINT32_MAX);
+      if (stored >= types_.size()) continue;
+      column.number = std::ranges::find(spec.columns, stored) - spec.columns.begin();
+      if (column.number == spec.columns.size()) spec.columns.push_back(stored);
+    }
+
+    BatchBuilder found({});
+    for (const uint32_t column : spec.columns) found.add_column(types_[column]);
+    for (const std::unique_ptr<lsm::Cursor>& cursor : rows_.scan(spec)) {
+      while (const std::optional<Batch> batch = keys.rows > 0 ? cursor->next() : std::nullopt)
+        found.append(*batch, filter.pick(*batch));
+    }
+    return DimensionIndex(DimensionIndex::build(lsm::consecutive(key_.size()), found.view()))
+        .as_of(keys, times, as_read);
+  }
+
+ private:
+  lsm::Snapshot rows_;
+  std::vector<Type> types_;
+  std::vector<uint32_t> key_;
+};
+
+}  // namespace
+
+SeriesFilter::SeriesFilter(const Batch& series, std::vector<uint32_t> columns)
+    : columns_(std::move(columns)) {
+  const std::vector<uint64_t> hashes = hash_rows(series, lsm::consecutive(columns_.size()));
+  hashes_.insert(hashes.begin(), hashes.end());
+  const Column& first = series.columns.front();
+  Rows order = lsm::sorted_by(series, std::array{0U});
+  std::erase_if(order, [&](uint32_t row) { return first.is_null(row); });
+  if (order.empty()) return;
+  const Column among = first.take(order);
+  bounds_.push_back(
+      {columns_.front(), among.slice(0, 1), among.slice(order.size() - 1, order.size()), among});
+}
+
+Rows SeriesFilter::pick(const Batch& rows) const {
+  Rows picked;
+  if (rows.rows == 0) return picked;
+  for (uint32_t row = 0; const uint64_t hash : hash_rows(rows, columns_)) {
+    if (hashes_.contains(hash)) picked.push_back(row);
+    ++row;
+  }
+  return picked;
+}
+
+DimensionPtr stored_dimension(lsm::Snapshot rows, const lsm::Shape& shape) {
+  return std::make_shared<StoredDimension>(std::move(rows), shape);
+}
+
+}  // namespace millrace::partition
