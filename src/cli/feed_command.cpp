@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "catalog/replication/client.h"
 #include "catalog/replication/remote_table.h"
 #include "cli/client.h"
 #include "cli/command.h"
@@ -14,6 +15,7 @@
 #include "partition/clock/client.h"
 #include "server/record_stream.h"
 #include "server/upload.h"
+#include "window/export/frozen_windows.h"
 
 namespace millrace::cli {
 namespace {
@@ -281,8 +283,22 @@ class Feeder {
   }
 
   Task<> end_request() {
-    if (upload_) co_await upload_->finish({});
+    if (!upload_) co_return;
+    co_await upload_->finish({});
+    const Timestamp earliest = upload_->earliest_change();
     upload_.reset();
+    if (earliest < earliest_change_) co_await warn_of_frozen_windows(earliest_change_ = earliest);
+  }
+
+  Task<> warn_of_frozen_windows(Timestamp since) {
+    Result<catalog::State> fetched = co_await catalog::fetch_state(client_.rpc, client_.seeds);
+    if (!fetched) co_return;
+    const auto state = std::make_shared<const catalog::State>(std::move(*fetched));
+    partition::Router router(client_.rpc,
+                             [state](partition::TableId id) { return catalog::find(state->tables, id); });
+    const std::string warning =
+        co_await window::warning_of_frozen_windows(router, state, read_under_->id, since);
+    if (!warning.empty()) tell(stderr, "{}warning: {}\n", erase_line(), warning);
   }
 
   uint64_t handled() const { return tally_.accepted() + tally_.set_aside(); }
@@ -335,6 +351,7 @@ class Feeder {
   uint64_t read_bytes_ = 0;
   uint64_t causes_ = 0;
   feed::Tally tally_;
+  Timestamp earliest_change_ = kEndOfTime;
   TaskScope background_;
   TaskScope interruption_;
 };

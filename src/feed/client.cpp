@@ -109,6 +109,10 @@ Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> asid
                                                         deadline, origin);
   --writes_unfinished_;
   tally_.add(outcomes);
+  for (size_t row = 0; table_->valid_from && row < times.size(); ++row) {
+    if (outcomes[row] == Outcome::kSaved || outcomes[row] == Outcome::kCorrected)
+      earliest_change_ = std::min(earliest_change_, timestamp(times[row]));
+  }
   if (!number_ || aside_as) co_return outcomes;
   reporter->note_outcomes(*number_, times, outcomes);
   // Where late records are saved, stragglers in every request would only keep finals back.

@@ -97,6 +97,8 @@ class Request {
 
   // Of all writes so far.
   const Tally& tally() const { return tally_; }
+  // For a dimension: the least valid_from among the rows that have changed it. Otherwise kEndOfTime.
+  Timestamp earliest_change() const { return earliest_change_; }
 
   // Call after the last write has returned. It moves the feed's progress unless a row is unacknowledged; a
   // request that is destroyed without it moves nothing. Throws if stated progress is ahead of the cluster's
@@ -121,6 +123,7 @@ class Request {
   std::optional<uint64_t> number_;  // In the reporter, which is not told of a resend.
   Tally tally_;
   Timestamp earliest_saved_ = kEndOfTime;
+  Timestamp earliest_change_ = kEndOfTime;
   std::optional<Timestamp> typical_;  // Of its latest write.
   bool is_stream_ = false;
   size_t writes_unfinished_ = 0;  // Those that threw or were cancelled stay counted.

@@ -27,6 +27,7 @@ class Upload {
   [[nodiscard]] std::shared_ptr<void> note_wait() { return request_.note_wait(); }
 
   const feed::Tally& tally() const { return tally_; }
+  Timestamp earliest_change() const { return request_.earliest_change(); }
 
  private:
   static constexpr size_t kInFlightMax = 8;

@@ -243,6 +243,15 @@ Kernel prepare_cast(const Expr& call) {
   return is_time(from) ? between_times(call) : between_numbers(call);
 }
 
+// For the key of a dimension, which no value beyond its type can equal.
+template <class T>
+void define_narrowing(Registry& registry, const std::string& name) {
+  const auto narrow = [](int64_t value) {
+    return std::in_range<T>(value) ? std::optional<T>(value) : std::nullopt;
+  };
+  define(registry, name, narrow).can_fail = [](const Expr&) { return false; };
+}
+
 }  // namespace
 
 void add_conversions(Registry& registry) {
@@ -251,6 +260,8 @@ void add_conversions(Registry& registry) {
     if (name.starts_with("pg_")) return std::nullopt;
     throw Error(sqlstate::kUndefinedTable, "relation \"{}\" does not exist", name);
   });
+  define_narrowing<int16_t>(registry, "if smallint");
+  define_narrowing<int32_t>(registry, "if integer");
   registry.add_generic("fail with", [](const Expr& call) -> Kernel {
     return [code = *call.args[0].value, message = *call.args[1].value](Operands, size_t) -> Column {
       throw Error(code, "{}", message);

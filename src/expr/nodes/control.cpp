@@ -229,6 +229,16 @@ class UnlessFailingNode final : public Node {
   NodePtr term_;
 };
 
+// A merger compiles its states' inputs too, but never gives them a record.
+class AsOfNode final : public Node {
+ public:
+  explicit AsOfNode(const Expr& expr) : Node(expr) {}
+
+  Column evaluate(const Batch& /*batch*/) const override {
+    throw Error(sqlstate::kInternal, "a dimension's column was used before it was looked up");
+  }
+};
+
 }  // namespace
 
 NodePtr compile_control(const Expr& call) {
@@ -236,6 +246,7 @@ NodePtr compile_control(const Expr& call) {
   if (call.is_call("case")) return std::make_unique<CaseNode>(call);
   if (call.is_call("coalesce")) return std::make_unique<CoalesceNode>(call);
   if (call.is_call(kUnlessFailing)) return std::make_unique<UnlessFailingNode>(call);
+  if (call.is_call(kAsOf)) return std::make_unique<AsOfNode>(call);
   return nullptr;
 }
 

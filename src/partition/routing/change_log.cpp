@@ -23,7 +23,8 @@ Batch LoggedChanges::decode_removed(std::span<const Type> types) const {
   return decode_padded(removed, types);
 }
 
-std::optional<ChangedRows> ChangeLog::Reader::after(uint64_t count, TimeRange wanted) const {
+std::optional<ChangedRows> ChangeLog::Reader::after(uint64_t count, TimeRange wanted,
+                                                    const std::set<TableId>* only) const {
   if (count == through_) return ChangedRows();
   if (count > through_ || !shared_) return std::nullopt;
   const std::scoped_lock lock(shared_->mutex);
@@ -45,6 +46,7 @@ std::optional<ChangedRows> ChangeLog::Reader::after(uint64_t count, TimeRange wa
   ChangedRows found;
   for (uint64_t next = count + 1; next <= through_; ++next) {
     const LoggedChanges& changes = entries[next - entries.front().changes.count].changes;
+    if (only != nullptr && changes.dimension != 0 && !only->contains(changes.dimension)) continue;
     if (!changes.rows.empty() && changes.extent.overlaps(wanted)) found.logged.push_back(joined(changes));
     if (std::ranges::any_of(changes.removed_times, [&](TimeRange times) { return times.overlaps(wanted); }))
       found.removing.push_back(joined(changes));

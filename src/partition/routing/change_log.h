@@ -67,8 +67,9 @@ class ChangeLog {
   class Reader {
    public:
     // The changes to `wanted` by the entries after that PartitionState::change_count. Nothing if the log does
-    // not reach back that far.
-    std::optional<ChangedRows> after(uint64_t count, TimeRange wanted = {}) const;
+    // not reach back that far. With `only`, the changes of other dimensions are left out.
+    std::optional<ChangedRows> after(uint64_t count, TimeRange wanted = {},
+                                     const std::set<TableId>* only = nullptr) const;
     // The count when that restatement was logged, given that a change has come since. Nothing likewise.
     std::optional<uint64_t> count_at(uint32_t restatement) const;
     // Has all rows join this state of a small dimension. Wherever an earlier one differed, the time is

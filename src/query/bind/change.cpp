@@ -12,7 +12,7 @@ Plan bind_target(Level& level, const ChangeSyntax& change) {
   std::string schema = "public";
   PgQuery__RangeVar own = change.table;
   own.schemaname = schema.data();
-  auto [plan, scope] = join_items(level, bind_table(level, own), change.joined);
+  auto [plan, scope, lookup] = join_items(level, bind_table(level, own), change.joined);
   level.scope = std::move(scope);
   return std::move(plan);
 }

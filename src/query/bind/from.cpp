@@ -1,6 +1,7 @@
 // FROM clauses: scopes and joins.
 #include "expr/rewrite.h"
-#include "query/bind/level.h"
+#include "query/bind/as_of.h"
+#include "query/bind/view_joins.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -18,9 +19,10 @@ bool is_large(const Plan& plan) {
            std::ranges::any_of(append->inputs, [](const Subplan& input) { return is_large(*input); });
   }
   if (const auto* shared = std::get_if<Shared>(&plan.source)) return !reduced && is_large(*shared->plan);
+  if (const auto* scan = std::get_if<TableScan>(&plan.source))
+    return !reduced && (!scan->table->valid_from || scan->table->colocate_with != 0);
   const auto* opaque = std::get_if<Opaque>(&plan.source);
-  return !reduced && (std::holds_alternative<TableScan>(plan.source) ||
-                      std::holds_alternative<ViewScan>(plan.source) || (opaque && opaque->endless));
+  return !reduced && (std::holds_alternative<ViewScan>(plan.source) || (opaque && opaque->endless));
 }
 
 void shift(Scope& scope, uint32_t distance) {
@@ -110,8 +112,10 @@ class FromBinder {
       throw Error(code::kInvalidColumnReference, "a LATERAL reference needs an INNER or LEFT join");
     }
 
-    // The side that streams past the other should be the large one.
-    const bool swapped = join.correlations.empty() && is_large(right.plan) && !is_large(left.plan);
+    // The condition can be bound only once, so a lookup's sides stay as they are even if it turns out not to
+    // be one. Otherwise the side that streams past the other should be the large one.
+    const bool swapped =
+        !right.lookup && join.correlations.empty() && is_large(right.plan) && !is_large(left.plan);
     Relation& streamed = swapped ? right : left;
     Relation& held = swapped ? left : right;
     shift(held.scope, streamed.plan.width());
@@ -124,7 +128,11 @@ class FromBinder {
     } else if (swapped && join.kind == Kind::kRight) {
       join.kind = Kind::kLeft;
     }
-    if (std::optional<Unnest> unnest = as_unnest(join, held.plan)) {
+    const bool looks_up = right.lookup && look_up(left.plan, right, join, afterwards != expr::boolean(true));
+    if (!looks_up && level_.binder.defines_materialized_view) advise_on_join(left, right, kind_of(how));
+    if (looks_up) {
+      std::ranges::move(right.plan.scalars, std::back_inserter(left.plan.scalars));
+    } else if (std::optional<Unnest> unnest = as_unnest(join, held.plan)) {
       streamed.plan.add(std::move(*unnest));
       if (join.condition != expr::boolean(true)) streamed.plan.add(Filter{join.condition});
     } else {
@@ -137,6 +145,14 @@ class FromBinder {
   }
 
  private:
+  bool look_up(Plan& left, const Relation& right, const Join& join, bool has_subqueries) {
+    if (!join.correlations.empty() && !right.plan.scalars.empty()) return false;
+    Lookup lookup = *right.lookup;
+    for (const auto& [parameter, value] : join.correlations)
+      lookup.time = substitute(lookup.time, parameter, value);
+    return join_by_lookup(level_, left, std::move(lookup), join.kind, join.condition, has_subqueries);
+  }
+
   // The left side's columns are parameters there, however deep in joins of its own they are named.
   Relation right_side(const Node& node, Scope left, const Scope& before,
                       std::vector<Join::Correlation>& used) {

@@ -33,6 +33,8 @@ struct Scope {
 struct Relation {
   Plan plan;
   Scope scope;
+  // If it is just AS_OF(): what finds the same rows by key. Its keys are still the dimension's own columns.
+  std::optional<Lookup> lookup;
 };
 
 // A query that still lacks its last projection, so that its literals can take their types from its user.

@@ -2,6 +2,7 @@
 
 #include "query/bind/level.h"
 #include "query/bind/stacked_windows.h"
+#include "query/bind/view_joins.h"
 #include "query/exec/core/stage.h"
 #include "query/parse/errors.h"
 
@@ -152,8 +153,9 @@ Plan bind_materialized_view(Binder& binder, const catalog::Views::Ptr& def) {
   if (!catalog::is_draft_id(view.plan_id()) || binder.defines_materialized_view)
     return {ViewScan{def}, std::move(columns)};
 
-  const ViewPlan plan = window::parse_plan(view.plan);
+  ViewPlan plan = window::parse_plan(view.plan);
   Plan rows = windowed_input(binder, view, plan);
+  attributes_to_lookups(*binder.environment.whole_catalog(), view.dimensions, plan, rows);
   if (plan.filter) rows.add(Filter{*plan.filter});
   Aggregate groups{plan.keys, plan.states};
   groups.keys.insert(groups.keys.begin(),

@@ -1,7 +1,9 @@
 // What a FROM clause can name: tables, views, and functions that give rows.
 #include <fmt/ranges.h>
 
+#include "expr/types.h"
 #include "format/zone.h"
+#include "query/bind/as_of.h"
 #include "query/bind/level.h"
 #include "query/bind/stacked_windows.h"
 #include "query/bind/stored_query.h"
@@ -216,6 +218,24 @@ Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, co
   return windowed;
 }
 
+Relation bind_as_of(Level& level, const PgQuery__FuncCall& call, const PgQuery__Alias* alias) {
+  const std::vector<const Node*> args = arrange(call, "AS_OF", {"dimension", "time"}, 2);
+  std::vector<std::string> table = name_argument(level.binder, *args[0]);
+  if (table.size() == 3 && is_in_stored_view(level)) table.erase(table.begin());
+  Relation dimension = find_relation(level, schema_in(table), table.back(), alias);
+  // At a level of its own, columns to its left are outer values.
+  Level inner{.binder = level.binder, .outer = &level};
+  Expr time = bind_expr(inner, *args[1], {"functions in FROM"});
+  refuse_if(!inner.subqueries.empty(), "EXISTS or IN with a subquery in the time of AS_OF");
+  if (!time.untyped && !expr::is_time(time.type))
+    throw Error(code::kTypeMismatch, "the time of AS_OF must be a timestamp, not {}", time.type.name());
+  time = expr::assign(std::move(time), expr::kTimestamp, level.context());
+  level.binder.infer_parameters(time);
+  Relation rows = rows_in_force(std::move(dimension), table.back(), time);
+  add_scalars(inner, rows.plan);
+  return rows;
+}
+
 Relation bind_subscription(Binder& binder, const PgQuery__FuncCall& call, const PgQuery__Alias* alias) {
   const std::vector<const Node*> args = arrange(call, "subscribe", {"view", "emit", "after", "since"}, 1);
   const std::vector<std::string> parts = name_argument(binder, *args[0]);
@@ -323,6 +343,7 @@ Relation bind_table_function(Level& level, const PgQuery__RangeFunction& functio
     return bind_unnest(level, function, call, name);
   refuse_if(function.ordinality, "WITH ORDINALITY");
   if (name == "hop" || name == "tumble") return bind_windows(level, call, name == "hop", function.alias);
+  if (name == "as_of") return bind_as_of(level, call, function.alias);
   if (name == "subscribe") return bind_subscription(level.binder, call, function.alias);
   if (name != "generate_series") unsupported(fmt::format("function {} in FROM", name));
   return name_relation(bind_series(level, MILLRACE_LIST(call, args)), name,

@@ -4,6 +4,7 @@
 #include "expr/rewrite.h"
 #include "query/bind/level.h"
 #include "query/bind/stacked_windows.h"
+#include "query/bind/view_joins.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -15,7 +16,8 @@ using window::ViewPlan;
 void refuse_other_clauses(const Plan& plan) {
   refuse_if(!plan.scalars.empty(), "a subquery in a materialized view");
   for (const Op& op : plan.ops) {
-    refuse_if(std::holds_alternative<Join>(op), "a join or subquery in a materialized view");
+    refuse_if(std::holds_alternative<Join>(op),
+              "a subquery, or a join without AS_OF, in a materialized view");
     const auto* sort = std::get_if<Sort>(&op);
     refuse_if(std::holds_alternative<Distinct>(op) || (sort && sort->distinct_keys > 0),
               "SELECT DISTINCT in a materialized view");
@@ -208,6 +210,7 @@ catalog::ViewDef bind_view(Binder& binder, const Node& select, Nodes column_name
     if (!names.insert(name).second)
       throw Error(code::kDuplicateColumn, "column \"{}\" specified more than once", name);
   }
+  const std::vector<uint32_t> dimensions = lookups_to_attributes(binder, query.plan);
   ViewPlan plan = as_view(binder, query.plan);
   plan.revise_every = options.revise_every;
   plan.restate_within = options.restate_within;
@@ -219,6 +222,7 @@ catalog::ViewDef bind_view(Binder& binder, const Node& select, Nodes column_name
     view.source = scan->view->id;
   } else {
     view.table = std::get<TableScan>(query.plan.source).table->id;
+    view.dimensions = dimensions;
   }
   const partition::TableDef& table = *catalog::find(binder.environment.whole_catalog()->tables, view.table);
   return *window::compile(std::make_shared<catalog::ViewDef>(view), table)->def;

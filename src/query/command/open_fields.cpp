@@ -7,6 +7,7 @@
 #include "format/array.h"
 #include "format/readers/field_names.h"
 #include "query/bind/stored_query.h"
+#include "window/definition/attribute.h"
 
 namespace millrace::query {
 namespace {
@@ -31,14 +32,21 @@ class Loss {
         open_column_(*table.options.column_of_fields()),
         new_columns_(std::move(new_columns)) {}
 
-  bool is_read_by(const window::ViewPlan& view) const {
-    const auto reads = [&](const Expr& value) { return is_read_by(value, {open_column_}); };
-    const auto state_reads = [&](const expr::State& state) {
-      return std::ranges::any_of(state.inputs, reads) || (state.filter && reads(*state.filter));
+  // The table is the view's own, or one of its dimensions.
+  bool is_read_by(const catalog::ViewDef& def, window::ViewPlan view) const {
+    constexpr uint32_t kJoined = UINT32_MAX;
+    Places places{kJoined};
+    if (def.table == table_ && open_column_ < view.table_columns) places.insert(open_column_);
+    const auto as_column = [&](const Expr& node) -> std::optional<Expr> {
+      if (!window::is_attribute(node)) return {};
+      const auto [join, column, type] = window::Attribute::of(node);
+      if (def.dimensions.at(join.dimension) != table_ || column != open_column_) return {};
+      return expr::column(kJoined, type);
     };
-    return open_column_ < view.table_columns &&
-           ((view.filter && reads(*view.filter)) || std::ranges::any_of(view.keys, reads) ||
-            std::ranges::any_of(view.states, state_reads));
+    bool reads = false;
+    window::for_each_input(
+        view, [&](const Expr& input) { reads |= is_read_by(expr::rewrite(input, as_column), places); });
+    return reads;
   }
 
   bool is_read_by(Plan plan) const {
@@ -129,10 +137,10 @@ std::set<std::string> check_views(const Environment& environment, const partitio
   std::vector<std::string_view> readers;
   std::vector<std::string_view> rollups;
   for (const auto& [name, view] : state.views) {
-    if (view->table != table.id) continue;
+    if (view->table != table.id && std::ranges::count(view->dimensions, table.id) == 0) continue;
     checked.insert(catalog::fingerprint(*view));
     if (const auto plan = window::try_parse_plan(view->plan);
-        plan && view->source == 0 && loss.is_read_by(*plan))
+        plan && view->source == 0 && loss.is_read_by(*view, *plan))
       (catalog::saved_windows_of(state, view->id) ? rollups : readers).push_back(name);
   }
   // A view on another can read no more than that one shows.
@@ -193,10 +201,14 @@ Task<std::optional<std::set<std::string>>> check_open_fields(Engine& engine, Cat
 
 void expect_open_fields(const catalog::State& state, const catalog::ViewDef& view,
                         std::vector<catalog::Step>& steps) {
-  const partition::TablePtr table = catalog::find(state.tables, view.table);
-  if (view.source == 0 && can_lose_fields(table) &&
-      Loss(*table, std::nullopt).is_read_by(window::parse_plan(view.plan)))
-    steps.emplace_back(catalog::ExpectOpenFields::of(*table));
+  if (view.source != 0) return;
+  std::vector<uint32_t> tables = view.dimensions;
+  tables.push_back(view.table);
+  for (const uint32_t id : tables) {
+    const partition::TablePtr table = catalog::find(state.tables, id);
+    if (can_lose_fields(table) && Loss(*table, std::nullopt).is_read_by(view, window::parse_plan(view.plan)))
+      steps.emplace_back(catalog::ExpectOpenFields::of(*table));
+  }
 }
 
 void expect_open_fields(const catalog::State& state, const catalog::PlainView& view,

@@ -168,6 +168,7 @@ Task<KeptRows> RecordEditor::apply(KeptRows changes) {
       co_await stale.add(co_await send(std::move(*batch)));
   };
   co_await for_each_index(session_.engine.runtime(), kBatchesInFlight, kBatchesInFlight, send_all);
+  co_await warn_of_frozen_windows(session_, table_->id, std::exchange(earliest_change_, kEndOfTime));
   co_return stale;
 }
 
@@ -185,6 +186,9 @@ Task<Batch> RecordEditor::send(Batch changes) {
     };
     const size_t applied = with(EditOutcome::kApplied).size();
     count_ += applied;
+    for (const uint32_t row : table_->valid_from ? with(EditOutcome::kApplied) : Rows())
+      earliest_change_ =
+          std::min(earliest_change_, timestamp(changes.columns[*table_->valid_from].as<int64_t>()[row]));
     sent_ -= changes.rows - applied - with(EditOutcome::kUnknown).size();
     for (const EditOutcome outcome : edited.outcomes) {
       const bool awaits_epoch = outcome == EditOutcome::kNotApplied && edited.epoch_needed;

@@ -69,7 +69,8 @@ class RecordEditor {
   partition::TablePtr table_;
   Kind kind_;
   uint64_t count_ = 0;
-  uint64_t sent_ = 0;  // Without those that are known to have had no effect.
+  Timestamp earliest_change_ = kEndOfTime;  // As in feed::Request.
+  uint64_t sent_ = 0;                       // Without those that are known to have had no effect.
 };
 
 }  // namespace millrace::query

@@ -127,7 +127,8 @@ bool repeats_fixed_view(const catalog::State& state, const catalog::ViewDef& vie
   const auto old = catalog::find(state.views, view.id);
   const uint32_t table_columns = window::parse_plan(view.plan).table_columns;
   return (catalog::saved_windows_of(state, view.id) || !catalog::views_above(state, view.id).empty()) &&
-         old->table == view.table && old->source == view.source && old->columns == view.columns &&
+         old->table == view.table && old->source == view.source && old->dimensions == view.dimensions &&
+         old->columns == view.columns &&
          widened_plan(*old, table_columns) == widened_plan(view, table_columns);
 }
 

@@ -5,6 +5,7 @@
 #include "feed/key_order.h"
 #include "query/command/reference_table.h"
 #include "query/parse/errors.h"
+#include "window/export/frozen_windows.h"
 
 namespace millrace::query {
 namespace {
@@ -62,6 +63,7 @@ class StreamWriter : public Writer {
     const feed::Tally& tally = request_.tally();
     if (feed::Transaction* whole = transaction()) whole->take_progress(request_);
     co_await request_.finish();
+    co_await warn_of_frozen_windows(session_, request_.table()->id, request_.earliest_change());
     const uint64_t saved = take_conflicts_ ? tally.stored() : tally.accepted();
     if (tally.set_aside() == 0) co_return saved;
     const std::string report = fmt::format("{}; {} saved. See {}_aside{}", tally.describe_aside(), saved,
@@ -203,6 +205,15 @@ void check_right(const SessionState& session, Right right, const partition::Tabl
   session.check_login();
   if (!has_right(session, right, table))
     throw Error(sqlstate::kNotAllowed, "permission denied for table {}", table.name);
+}
+
+Task<> warn_of_frozen_windows(SessionState& session, partition::TableId table, Timestamp earliest_change) {
+  Engine& engine = session.engine;
+  const std::string warning = co_await window::warning_of_frozen_windows(
+      engine.router(), engine.catalog.state(), table, earliest_change);
+  const auto repeats = [&](const Error& earlier) { return earlier.message() == warning; };
+  if (!warning.empty() && std::ranges::none_of(session.warnings, repeats))
+    session.warn(Error(code::kWarning, "{}", warning));
 }
 
 Task<partition::TablePtr> ready_for_records(SessionState& session, partition::TablePtr table) {

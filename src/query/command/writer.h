@@ -48,4 +48,7 @@ void check_right(const SessionState& session, Right right, const partition::Tabl
 // definition.
 Task<partition::TablePtr> ready_for_records(SessionState& session, partition::TablePtr table);
 
+// After a write. See window/export/frozen_windows.h.
+Task<> warn_of_frozen_windows(SessionState& session, partition::TableId table, Timestamp earliest_change);
+
 }  // namespace millrace::query

@@ -105,7 +105,9 @@ class Explainer {
     ++depth_;
     line("Scan {}{} ({}){}", scan.table->name, scan.aside ? "_aside" : "", listed(names_),
          describe(fragment.scan.time, "event time"));
+    is_in_partitions_ = true;
     steps(fragment.ops);
+    is_in_partitions_ = false;
     --depth_;
     if (fragment.shuffle) line("Shuffle among the nodes, if large");
   }
@@ -144,6 +146,18 @@ class Explainer {
     line("Unnest: {}", unnest.of_object ? "the members of an object" : "the elements of an array");
     if (unnest.of_object) names_.emplace_back("key");
     names_.insert(names_.end(), {"value", "ordinality"});
+  }
+
+  void step(const Lookup& lookup) {
+    const partition::TableDef& table = *std::get<TableScan>(lookup.table->source).table;
+    Names columns;
+    for (const uint32_t column : lookup.columns) columns.push_back(table.schema[column].name);
+    line("Look up {} ({}) by ({}) as of {}, {}", table.name, listed(columns), sql(lookup.keys),
+         sql({lookup.time}),
+         reads_dimension_first(lookup) ? "in a copy of its rows"
+         : is_in_partitions_           ? "inside each partition"
+                                       : "by seeking its rows");
+    for (const std::string& column : columns) names_.push_back(table.name + "." + column);
   }
 
   void step(const Hop& hop) {
@@ -188,6 +202,7 @@ class Explainer {
   std::set<uint32_t>& explained_;  // The shared queries, by number.
   size_t depth_;
   Names names_;
+  bool is_in_partitions_ = false;
 };
 
 }  // namespace

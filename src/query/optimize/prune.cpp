@@ -17,7 +17,7 @@ bool copies_rows(const Op& op) {
 struct Needs {
   uint32_t input_width = 0;
   Needed input;
-  Needed right;  // Of a join's right side, numbered after its input.
+  Needed right;  // Of a join's right side, or a lookup's dimension, numbered after its input.
   Needed output;
 };
 
@@ -73,6 +73,8 @@ class Rebuilder {
     } else if (std::holds_alternative<Aggregate>(op)) {
       places_.clear();
       for (uint32_t i = 0; i < output_width; ++i) places_[i] = i;
+    } else if (auto* lookup = std::get_if<Lookup>(&op)) {
+      narrow_lookup(*lookup, needs);
     } else if (!join || join->adds_mark()) {
       places_.erase(places_.lower_bound(needs.input_width), places_.end());
       for (uint32_t i = needs.input_width; i < output_width; ++i) places_[i] = width + i - needs.input_width;
@@ -100,6 +102,22 @@ class Rebuilder {
     for (const uint32_t index : needed) kept.push_back(plan_.source_columns[index]);
     plan_.source_columns = std::move(kept);
     return true;
+  }
+
+  void narrow_lookup(Lookup& lookup, const Needs& needs) {
+    places_.erase(places_.lower_bound(needs.input_width), places_.end());
+    const std::vector<Expr> given = lookup.table->columns();
+    const size_t key_size = given.size() - lookup.columns.size();
+    Project kept{{given.begin(), given.begin() + static_cast<ptrdiff_t>(key_size)}};
+    const std::vector<uint32_t> columns = std::exchange(lookup.columns, {});
+    for (uint32_t i = 0; i < columns.size(); ++i) {
+      if (!needs.right.contains(needs.input_width + i)) continue;
+      places_[needs.input_width + i] = plan_.width() + lookup.columns.size();
+      lookup.columns.push_back(columns[i]);
+      kept.values.push_back(given[key_size + i]);
+    }
+    lookup.types = types_of_values(std::span(kept.values).subspan(key_size));
+    lookup.table->add(std::move(kept));
   }
 
   void narrow(const Needed& needed) {

@@ -98,6 +98,7 @@ std::optional<Expr> before(const Op& op, uint32_t width, const Expr& term) {
           },
           [&](const Distinct&) { return expr::tells_equals_apart(term) ? Moved() : Moved(term); },
           [&](const Unnest&) { return Moved(on_input); },
+          [&](const Lookup&) { return Moved(on_input); },
           [&](const Hop&) { return Moved(on_input); },
           [&](const Window& window) { return if_determined_by(term, window.partition); },
           [&](const Join& join) { return join.keeps_unmatched_right() ? Moved() : Moved(on_input); },

@@ -27,7 +27,7 @@ std::optional<Column> values_if_able(const Expr& value, const Batch& rows) {
 }  // namespace
 
 Lineage::Lineage(const TableScan& scan)
-    : partition_count_(scan.table->partitions.size()), origins_(scan.columns) {
+    : table_(scan.table->id), partition_count_(scan.table->partitions.size()), origins_(scan.columns) {
   if (scan.aside) {
     std::ranges::fill(origins_, kComputed);
   } else {
@@ -55,6 +55,11 @@ bool Lineage::pairs_partitions(std::span<const Expr> keys, const Lineage& other,
          std::ranges::equal(hash_key_, other.hash_key_, is_paired);
 }
 
+bool Lineage::finds_in_partition(const Lookup& lookup) const {
+  return !hash_key_.empty() && colocated_with(lookup) == table_ &&
+         std::ranges::equal(lookup.keys, hash_key_, {}, std::bind_front(&Lineage::origin, this));
+}
+
 std::optional<Fragment::Race> Lineage::race_on(const Order& key) const {
   const uint32_t column = origin(key.value);
   if (gathered_ || column == kComputed || (key.nulls_first && !never_null_.contains(column)))
@@ -70,6 +75,7 @@ void Lineage::follow(const Op& op) {
           },
           [&](const Project& project) { redefine(project.values); },
           [&](const Unnest&) { origins_.insert(origins_.end(), types_after(op, {}).size(), kComputed); },
+          [&](const Lookup&) { origins_.insert(origins_.end(), types_after(op, {}).size(), kComputed); },
           [&](const Hop&) { origins_.insert(origins_.end(), 2, kComputed); },
           [&](const Join& join) { follow_join(join); },
           [&](const Aggregate& aggregate) {

@@ -21,6 +21,8 @@ class Lineage {
   // Whether rows whose `keys` equal the other's are always in partitions with the same number.
   bool pairs_partitions(std::span<const Expr> keys, const Lineage& other,
                         std::span<const Expr> other_keys) const;
+  // Whether the row that the lookup finds for a record is always in that record's partition.
+  bool finds_in_partition(const Lookup& lookup) const;
 
   // Whether rows that are worse in `key` than some others may be left unread.
   std::optional<Fragment::Race> race_on(const Order& key) const;
@@ -38,6 +40,7 @@ class Lineage {
   KeyList keys_of_alternatives(std::span<const Expr> alternatives) const;
   void note_keys(KeyList keys);
 
+  partition::TableId table_;
   size_t partition_count_;
   std::vector<uint32_t> hash_key_;
   std::vector<uint32_t> key_;  // In the order by which components are sorted.

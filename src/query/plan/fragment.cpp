@@ -26,6 +26,7 @@ bool works_row_by_row(const Op& op) {
     return join->timing != Join::Timing::kOnDemand && !join->keeps_unmatched_right() &&
            join->right_pages.pages.empty();
   }
+  if (const auto* lookup = std::get_if<Lookup>(&op)) return reads_dimension_first(*lookup);
   return std::holds_alternative<Filter>(op) || std::holds_alternative<Project>(op) ||
          std::holds_alternative<Hop>(op) || std::holds_alternative<Unnest>(op);
 }
@@ -36,6 +37,8 @@ bool has_partner(const Op& op) {
 }
 
 bool stays_in_partition(const Op& op, const Lineage& lineage) {
+  if (const auto* lookup = std::get_if<Lookup>(&op); lookup && lineage.finds_in_partition(*lookup))
+    return true;
   const std::optional<std::vector<Expr>> keys = gathering_keys(op);
   return keys ? lineage.colocates(*keys) : works_row_by_row(op);
 }
@@ -104,6 +107,13 @@ std::vector<Type> Fragment::output_types() const {
 }
 
 bool Fragment::has_partners() const { return std::ranges::any_of(ops, has_partner); }
+
+bool Fragment::joins_colocated() const {
+  return std::ranges::any_of(ops, [](const Op& op) {
+    const auto* lookup = std::get_if<Lookup>(&op);
+    return lookup && !lookup->held;
+  });
+}
 
 Fragment split_off_fragment(Plan& plan) {
   const auto& scan = std::get<TableScan>(plan.source);

@@ -24,6 +24,8 @@ struct Fragment {
 
   std::vector<Type> output_types() const;
   bool has_partners() const;  // See Join::partner.
+  // Whether a lookup needs the partitions' own dimensions.
+  bool joins_colocated() const;
 
   partition::TableId table = 0;
   uint32_t table_width = 0;

@@ -51,6 +51,10 @@ void for_each_expr(Op& op, const ExprVisitor& visit) {
                  [&](Distinct& distinct) { each(distinct.keys); },
                  [&](Unnest& unnest) { visit(unnest.container); },
                  [&](Hop& hop) { visit(hop.time); },
+                 [&](Lookup& lookup) {
+                   each(lookup.keys);
+                   visit(lookup.time);
+                 },
                  [&](Window& window) {
                    each(window.partition);
                    std::ranges::for_each(window.order, visit, &Order::value);
@@ -81,28 +85,30 @@ std::vector<Type> types_of_values(std::span<const Expr> values) {
 
 std::vector<Type> types_after(const Op& op, std::vector<Type> input) {
   std::vector<Type>& types = input;
-  std::visit(Overloaded{
-                 [&](const Project& project) { types = types_of_values(project.values); },
-                 [&](const Aggregate& aggregate) {
-                   types = types_of_values(aggregate.keys);
-                   for (const expr::State& state : aggregate.states) types.push_back(state.type());
-                   if (aggregate.phase == Aggregate::Phase::kPartial) types = {expr::kBytes};
-                 },
-                 [&](const Unnest& unnest) {
-                   if (unnest.of_object) types.push_back(expr::kText);
-                   types.insert(types.end(), {unnest.as_text ? expr::kText : expr::kJsonb, expr::kBigint});
-                 },
-                 [&](const Hop&) { types.insert(types.end(), 2, expr::kTimestamp); },
-                 [&](const Window& window) {
-                   for (const WindowCall& call : window.calls) types.push_back(call.type);
-                 },
-                 [&](const Join& join) {
-                   if (join.adds_mark()) return types.push_back(expr::kBoolean);
-                   types.insert(types.end(), join.right_types.begin(), join.right_types.end());
-                 },
-                 [](const auto&) {},
-             },
-             op);
+  std::visit(
+      Overloaded{
+          [&](const Project& project) { types = types_of_values(project.values); },
+          [&](const Aggregate& aggregate) {
+            types = types_of_values(aggregate.keys);
+            for (const expr::State& state : aggregate.states) types.push_back(state.type());
+            if (aggregate.phase == Aggregate::Phase::kPartial) types = {expr::kBytes};
+          },
+          [&](const Unnest& unnest) {
+            if (unnest.of_object) types.push_back(expr::kText);
+            types.insert(types.end(), {unnest.as_text ? expr::kText : expr::kJsonb, expr::kBigint});
+          },
+          [&](const Hop&) { types.insert(types.end(), 2, expr::kTimestamp); },
+          [&](const Lookup& lookup) { types.insert(types.end(), lookup.types.begin(), lookup.types.end()); },
+          [&](const Window& window) {
+            for (const WindowCall& call : window.calls) types.push_back(call.type);
+          },
+          [&](const Join& join) {
+            if (join.adds_mark()) return types.push_back(expr::kBoolean);
+            types.insert(types.end(), join.right_types.begin(), join.right_types.end());
+          },
+          [](const auto&) {},
+      },
+      op);
   return input;
 }
 

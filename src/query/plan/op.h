@@ -5,10 +5,15 @@
 #pragma once
 
 #include <functional>
+#include <mutex>
 #include <variant>
 
 #include "expr/aggregate.h"
 #include "window/definition/spec.h"
+
+namespace millrace::partition {
+class Dimension;
+}
 
 namespace millrace::query {
 
@@ -217,7 +222,39 @@ struct Join {
   bool keeps_unmatched_right() const { return kind == Kind::kRight || kind == Kind::kFull; }
 };
 
-using Op = std::variant<Filter, Project, Aggregate, Sort, Limit, Distinct, Hop, Window, Join, Unnest>;
+// Finds the row of a dimension that is in force for `keys` at `time`. Adds its
+// `columns`, which are NULL if there is none. It neither drops nor repeats a row.
+struct Lookup {
+  // The first stage that needs it builds it, for all the stages on its node.
+  struct Index {
+    struct State {
+      std::mutex mutex;
+      std::shared_ptr<const partition::Dimension> dimension;
+    };
+
+    void encode(Buffer& /*out*/) const {}
+    static Index decode(Reader& /*in*/) { return {}; }
+
+    std::shared_ptr<State> state = std::make_shared<State>();
+  };
+
+  struct Held {
+    Batch rows;  // Of `table`.
+    Index index;
+  };
+
+  uint32_t dimension = 0;  // The table's id.
+  Subplan table;           // It scans the dimension, and gives its key, valid_from last, and then `columns`.
+  std::vector<Expr> keys;  // Of exactly the key's types.
+  Expr time;
+  std::vector<uint32_t> columns;
+  std::vector<Type> types;  // Of those.
+  bool is_live = false;  // Its input is a subscription, so each batch needs the dimension as it is by then.
+  // Without these, it runs in a partition of the table that the dimension is colocated with.
+  std::optional<Held> held;
+};
+
+using Op = std::variant<Filter, Project, Aggregate, Sort, Limit, Distinct, Hop, Window, Join, Unnest, Lookup>;
 
 using ExprVisitor = std::function<void(Expr&)>;
 

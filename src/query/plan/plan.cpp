@@ -41,6 +41,7 @@ void for_each_subplan(Plan& plan, const std::function<void(Plan&)>& visit) {
   }
   for (const Op& op : plan.ops) {
     if (const auto* join = std::get_if<Join>(&op)) visit(*join->right);
+    if (const auto* lookup = std::get_if<Lookup>(&op)) visit(*lookup->table);
   }
 }
 
@@ -57,6 +58,17 @@ void for_each_expr(Plan& plan, const ExprVisitor& visit) {
   }
   for (Op& op : plan.ops) for_each_expr(op, visit);
   for_each_subplan(plan, [&](Plan& inner) { for_each_expr(inner, visit); });
+}
+
+partition::TableId colocated_with(const Lookup& lookup) {
+  // There is another source if the session's transaction has created or altered the dimension.
+  const auto* scan = std::get_if<TableScan>(&lookup.table->source);
+  return scan ? scan->table->colocate_with : 0;
+}
+
+bool reads_dimension_first(const Lookup& lookup) {
+  return !lookup.is_live && std::holds_alternative<TableScan>(lookup.table->source) &&
+         colocated_with(lookup) == 0;
 }
 
 Expr substitute(const Expr& value, uint32_t parameter, const Expr& replacement) {

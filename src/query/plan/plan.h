@@ -88,6 +88,11 @@ void for_each_source(Plan& plan, const std::function<void(Plan&)>& visit);
 // Visits every expression of `plan` and of the plans inside it.
 void for_each_expr(Plan& plan, const ExprVisitor& visit);
 
+// The table that a lookup's dimension is colocated with, or zero. Only for the coordinator, as is the next.
+partition::TableId colocated_with(const Lookup& lookup);
+// Whether all of the dimension is read before the input, and goes wherever the lookup runs.
+bool reads_dimension_first(const Lookup& lookup);
+
 Expr substitute(const Expr& value, uint32_t parameter, const Expr& replacement);
 void substitute(Plan& plan, uint32_t parameter, const Expr& replacement);
 

@@ -11,6 +11,7 @@
 #include "server/http/call.h"
 #include "server/record_stream.h"
 #include "server/upload.h"
+#include "window/export/frozen_windows.h"
 
 namespace millrace::server::http {
 namespace {
@@ -259,6 +260,8 @@ class RecordsCall {
   }
 
   Task<> reply(Response response, std::optional<Error> error) {
+    const std::string warning = co_await window::warning_of_frozen_windows(
+        call_.services.feeds.router(), call_.services.catalog.state(), table_->id, upload_.earliest_change());
     BodyWriter body(call_.connection, std::move(response));
     Buffer& out = body.out();
     const feed::Tally tally = all_unacknowledged_ ? feed::Tally() : upload_.tally();
@@ -280,6 +283,7 @@ class RecordsCall {
       out.append("]");
     }
     if (!causes_.empty() && !all_unacknowledged_) write_causes(out);
+    if (!warning.empty()) out.append(",\"warning\":" + format::to_json_string(warning));
     if (error) out.append(",\"error\":" + to_json(*error));
     out.append("}\n");
     co_await body.finish();

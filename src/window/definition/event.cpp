@@ -47,6 +47,11 @@ bool may_quote_a_record(const Error& error) {
                               [&](std::string_view start) { return error.code().starts_with(start); });
 }
 
+bool may_see_records(const catalog::ReadRights& rights, const catalog::ViewDef& view) {
+  const auto may_read = [&](uint32_t table) { return rights.may_read(table); };
+  return may_read(view.table) && std::ranges::all_of(view.dimensions, may_read);
+}
+
 Error without_records(const Error& error, const catalog::ViewDef& view) {
   if (!may_quote_a_record(error)) return error;
   return {error.code(), "a window of view \"{}\" has failed; a user who may read its table is told why",
@@ -55,7 +60,7 @@ Error without_records(const Error& error, const catalog::ViewDef& view) {
 
 void hide_records(std::span<EventPtr> events, const catalog::ReadRights& rights) {
   for (EventPtr& event : events) {
-    if (!event->error || rights.may_read(event->view->table)) continue;
+    if (!event->error || may_see_records(rights, *event->view)) continue;
     const auto own = std::make_shared<Event>(*event);
     own->error = without_records(*event->error, *event->view);
     if (!event->json.empty()) {

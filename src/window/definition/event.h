@@ -83,6 +83,8 @@ std::string json_of(const Error& error);
 
 // The error of a view's computation can quote a record. So only a user who may read the table gets its text.
 bool may_quote_a_record(const Error& error);
+// Whether the user may read the view's table and its dimensions.
+bool may_see_records(const catalog::ReadRights& rights, const catalog::ViewDef& view);
 Error without_records(const Error& error, const catalog::ViewDef& view);
 
 // Changes the events that need it. Call it after `rights` were checked.

@@ -8,6 +8,7 @@
 #include "expr/key_words.h"
 #include "expr/rewrite.h"
 #include "format/zone.h"
+#include "window/definition/attribute.h"
 
 namespace millrace::window {
 namespace {
@@ -56,7 +57,9 @@ bool can_fail(const ViewPlan& plan) {
 bool is_elaborate(const ViewPlan& plan) {
   size_t calls = 0;
   for_each_input(plan, [&](const Expr& input) {
-    expr::for_each_node(input, [&](const Expr& node) { calls += node.kind == Expr::Kind::kCall ? 1 : 0; });
+    for_each_outer_node(input, [&](const Expr& node) {
+      if (node.kind == Expr::Kind::kCall && !is_attribute(node)) ++calls;
+    });
   });
   return calls > kSharedCallsMax;
 }
@@ -64,7 +67,11 @@ bool is_elaborate(const ViewPlan& plan) {
 // A group for each of the table's entities: there are probably very many.
 bool groups_by_identity(const ViewPlan& plan, const partition::TableDef& table) {
   std::set<uint32_t> columns;
-  for (const Expr& key : plan.keys) expr::add_columns_used(key, columns);
+  for (const Expr& key : plan.keys) {
+    for_each_outer_node(key, [&](const Expr& node) {
+      if (node.is_column()) columns.insert(node.index);
+    });
+  }
   return std::ranges::all_of(table.key, [&](uint32_t column) {
     return column == table.event_time ? table.key.size() > 1 || columns.contains(column)
                                       : columns.contains(column);
@@ -170,6 +177,7 @@ Duration View::revise_every() const {
 SharedView compile(std::shared_ptr<const catalog::ViewDef> def, const partition::TableDef& table) {
   ViewPlan plan = parse_plan(def->plan);
   check(plan);
+  for_each_input(plan, [&](Expr& input) { name_dimensions(input, def->dimensions); });
   // Leaders and mergers compile these for their pane sets, where a failure would not be this view's alone.
   for_each_input(plan, [](const Expr& input) { std::ignore = expr::Evaluator(input); });
   for (const expr::State& state : plan.states) std::ignore = expr::Accumulator(state);

@@ -13,13 +13,11 @@ constexpr size_t kBatchRows = 4096;
 
 class ChangeCursor final : public lsm::Cursor {
  public:
-  ChangeCursor(std::shared_ptr<const LoggedRows> rows, const lsm::ScanSpec& spec, uint32_t event_time)
-      : rows_(std::move(rows)), time_(spec.time), columns_(spec.columns), event_time_(event_time) {
-    for (const uint32_t column : columns_) {
-      if (column >= rows_->types.size())
-        throw Error(sqlstate::kUnavailable, "this node has yet to hear of a new column");
-      types_.push_back(rows_->types[column]);
-    }
+  ChangeCursor(std::shared_ptr<const LoggedRows> rows, TimeRange time, uint32_t event_time, Widener& widener)
+      : rows_(std::move(rows)), time_(time), event_time_(event_time), widener_(widener) {
+    if (!widener.columns().empty() && widener.columns().back() >= rows_->types.size())
+      throw Error(sqlstate::kUnavailable, "this node has yet to hear of a new column");
+    types_ = widener.input_types(rows_->types);
     for (const partition::LoggedChanges& entry : rows_->entries) {
       if (!entry.extent.overlaps(time_)) continue;
       extent_ = {std::min(extent_.begin, entry.extent.begin), std::max(extent_.end, entry.extent.end)};
@@ -36,11 +34,11 @@ class ChangeCursor final : public lsm::Cursor {
       if (!entry.extent.overlaps(time_)) continue;
       const Batch all = entry.decode_rows(rows_->types);
       decoded += all.rows;
-      Batch wanted{.rows = all.rows};
-      for (const uint32_t column : columns_) wanted.columns.push_back(all.columns[column]);
       const std::span<const int64_t> times = all.columns[event_time_].as<int64_t>();
-      found.append(wanted,
-                   rows_where(all.rows, [&](size_t row) { return time_.contains(timestamp(times[row])); }));
+      const Rows wanted =
+          rows_where(all.rows, [&](size_t row) { return time_.contains(timestamp(times[row])); });
+      if (wanted.empty()) continue;
+      found.append(widener_.widen(lsm::project(all, widener_.columns()).take(wanted), entry.dimensions));
     }
     return found.view();
   }
@@ -48,8 +46,8 @@ class ChangeCursor final : public lsm::Cursor {
  private:
   std::shared_ptr<const LoggedRows> rows_;
   TimeRange time_;
-  std::vector<uint32_t> columns_;
   uint32_t event_time_;
+  Widener& widener_;
   std::vector<Type> types_;
   TimeRange extent_{kEndOfTime, kBeginningOfTime};
   size_t next_ = 0;
@@ -60,28 +58,54 @@ struct Side {
   Side(const LoggedRows& logged, bool removes, std::span<const uint32_t> key, expr::GroupTable& known)
       : rows(logged.types) {
     for (const partition::LoggedChanges& entry : logged.entries) {
-      rows.append(removes ? entry.decode_removed(logged.types) : entry.decode_rows(logged.types));
+      const partition::Dimensions dimensions =
+          logged.dimensions.empty() ? partition::Dimensions() : entry.dimensions;
+      if (runs.empty() || runs.back().dimensions != dimensions) runs.push_back({dimensions});
+      rows.append(entry.decode_rows(logged.types));
       moments.resize(rows.size(), 2 * entry.count + (removes ? 0 : 1));
-      for (const TimeRange times : removes ? entry.removed_times : std::vector{entry.extent})
-        extent = lsm::hull(extent, times);
+      runs.back().end = rows.size();
+      runs.back().extent = lsm::hull(runs.back().extent, entry.extent);
     }
     if (rows.size() > 0) known.assign(lsm::project(rows.view(), key), keys);
   }
 
   // Those whose moment is that of their key.
-  partition::LoggedChanges at(std::span<const uint64_t> moment_of_key) const {
-    const Rows kept =
-        rows_where(keys.size(), [&](size_t row) { return moments[row] == moment_of_key[keys[row]]; });
-    return {.extent = extent, .rows = to_bytes(rows.view().take(kept))};
+  std::vector<partition::LoggedChanges> at(std::span<const uint64_t> moment_of_key) const {
+    std::vector<partition::LoggedChanges> entries;
+    const Batch all = rows.view();
+    for (uint32_t row = 0; const Run& run : runs) {
+      Rows kept;
+      for (; row < run.end; ++row) {
+        if (moments[row] == moment_of_key[keys[row]]) kept.push_back(row);
+      }
+      if (!kept.empty())
+        entries.push_back(
+            {.extent = run.extent, .rows = to_bytes(all.take(kept)), .dimensions = run.dimensions});
+    }
+    return entries;
   }
+
+  // Neighbouring rows that join the same state.
+  struct Run {
+    partition::Dimensions dimensions;
+    size_t end = 0;
+    TimeRange extent = lsm::kNoTime;
+  };
 
   BatchBuilder rows;
   Rows keys;
   std::vector<uint64_t> moments;  // They order what befell one key, which is all in one partition.
-  TimeRange extent = lsm::kNoTime;
+  std::vector<Run> runs;
 };
 
 }  // namespace
+
+partition::LoggedChanges removals_of(const partition::LoggedChanges& entry) {
+  TimeRange extent = entry.removed_times.front();
+  for (const TimeRange times : entry.removed_times) extent = lsm::hull(extent, times);
+  return {
+      .count = entry.count, .extent = extent, .rows = entry.removed, .dimensions = entry.removed_dimensions};
+}
 
 void cancel_out(LoggedRows& added, LoggedRows& removed, std::span<const uint32_t> key) {
   expr::GroupTable known(types_of(lsm::project(BatchBuilder(added.types).view(), key)));
@@ -95,13 +119,13 @@ void cancel_out(LoggedRows& added, LoggedRows& removed, std::span<const uint32_t
       last[one] = std::max(last[one], side->moments[row++]);
     }
   }
-  added.entries = {came.at(last)};
-  removed.entries = {went.at(first)};
+  added.entries = came.at(last);
+  removed.entries = went.at(first);
 }
 
-std::unique_ptr<lsm::Cursor> scan(std::shared_ptr<const LoggedRows> rows, const lsm::ScanSpec& spec,
-                                  uint32_t event_time) {
-  return std::make_unique<ChangeCursor>(std::move(rows), spec, event_time);
+std::unique_ptr<lsm::Cursor> scan(std::shared_ptr<const LoggedRows> rows, TimeRange time, uint32_t event_time,
+                                  Widener& widener) {
+  return std::make_unique<ChangeCursor>(std::move(rows), time, event_time, widener);
 }
 
 }  // namespace millrace::window

@@ -3,20 +3,26 @@
 
 #include "lsm/snapshot.h"
 #include "partition/routing/change_log.h"
+#include "window/scan/widener.h"
 
 namespace millrace::window {
 
 struct LoggedRows {
   std::vector<partition::LoggedChanges> entries;
-  std::vector<Type> types;  // Of the table's columns.
+  std::vector<Type> types;                  // Of the table's columns.
+  std::set<partition::TableId> dimensions;  // Those that its readers join. Others' changes are left out.
 };
 
-// Given the entries that add rows and those that remove some, leaves the `rows` of each with the difference
-// between the first state and the last. A row that came and went in between is in neither.
+// An entry whose `rows` are those that this one removed.
+partition::LoggedChanges removals_of(const partition::LoggedChanges& entry);
+
+// Given the entries that add rows and the removals_of() those that remove some, leaves the `rows` of each
+// with the difference between the first state and the last. A row that came and went in between is in
+// neither.
 void cancel_out(LoggedRows& added, LoggedRows& removed, std::span<const uint32_t> key);
 
-// Of `spec` it follows the time and the columns.
-std::unique_ptr<lsm::Cursor> scan(std::shared_ptr<const LoggedRows> rows, const lsm::ScanSpec& spec,
-                                  uint32_t event_time);
+// Gives the inputs of the rows within `time`. The widener must outlive it.
+std::unique_ptr<lsm::Cursor> scan(std::shared_ptr<const LoggedRows> rows, TimeRange time, uint32_t event_time,
+                                  Widener& widener);
 
 }  // namespace millrace::window

@@ -54,7 +54,7 @@ std::vector<Branch> branches_of(std::span<const State> states) {
 }  // namespace
 
 CompiledPaneSet::CompiledPaneSet(PaneSetDef def_in, Shard only_in)
-    : def(std::move(def_in)),
+    : def(over_inputs(std::move(def_in), attributes)),
       only(only_in),
       filter(expr::predicates_of(def.filter)),
       keys(def.keys.begin(), def.keys.end()),

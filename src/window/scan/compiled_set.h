@@ -6,6 +6,7 @@
 
 #include "expr/tally.h"
 #include "window/definition/shard.h"
+#include "window/scan/inputs.h"
 #include "window/sharing/class_rules.h"
 #include "window/sharing/classifier.h"
 #include "window/sharing/pane_set.h"
@@ -44,8 +45,9 @@ class CompiledPaneSet {
   // As ClassRules::of(), but it remembers the last.
   std::shared_ptr<const Rules> class_rules(const std::vector<bool>& is_known) const;
 
-  const PaneSetDef def;
-  const Shard only;  // The groups of any other are left out.
+  NumberedAttributes attributes;
+  const PaneSetDef def;  // It, and all below, are over a scan's inputs.
+  const Shard only;      // The groups of any other are left out.
   std::vector<uint32_t> columns;
   std::vector<expr::Predicate> filter;
   std::vector<expr::Formula> operands;  // Of the classes' dimensions.

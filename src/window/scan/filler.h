@@ -10,7 +10,7 @@ namespace millrace::window {
 // It takes records, or cells that tasks have made of them. Use it on one thread at a time.
 class Filler {
  public:
-  // One page of a scan's records, with each column at its place in the table.
+  // One page of a scan's records, with each input at its number.
   struct Page {
     expr::Worksheet& sheet;
     TimeRange extent;     // Covers their times, which are needed only if it reaches beyond one pane.
@@ -50,6 +50,7 @@ class Filler {
   uint64_t work() const { return work_ + units_; }
   // It then lacks records.
   bool is_slow() const { return is_slow_; }
+  void mark_slow() { is_slow_ = true; }
   // Whether it lacks records, for an error that not all of its views would have met.
   bool has_failed() const { return has_failed_; }
   size_t pane_count() const { return pane_count_; }

@@ -21,6 +21,28 @@ std::vector<Member> as_members(std::vector<std::shared_ptr<Filler>> fillers) {
   return members;
 }
 
+Widener widener_for(std::span<const Member> members, TimeRange time, uint32_t event_time, bool is_limited) {
+  std::set<uint32_t> inputs;
+  NumberedAttributes attributes;
+  for (const Member& member : members) {
+    const CompiledPaneSet& set = member.filler->compiled_set();
+    inputs.insert(set.columns.begin(), set.columns.end());
+    attributes.insert(set.attributes.begin(), set.attributes.end());
+  }
+  if (members.size() > 1 || members[0].filler->cuts()(time.begin).end < time.end)
+    inputs.insert(input_of_column(event_time));
+  return {{inputs.begin(), inputs.end()}, attributes, is_limited};
+}
+
+std::vector<lsm::Bound> bounds_for(const CompiledPaneSet& set) {
+  Terms terms = set.def.filter;
+  if (set.classifier) std::ranges::copy(set.classifier->screen(), std::back_inserter(terms));
+  std::vector<lsm::Bound> bounds = storage_bounds(terms);
+  std::erase_if(bounds, [](const lsm::Bound& bound) { return !is_stored_input(bound.column); });
+  for (lsm::Bound& bound : bounds) bound.column = column_of_input(bound.column);
+  return bounds;
+}
+
 // Without the strings that it shares with the batch before.
 size_t own_bytes(const Batch& batch, const Batch* before) {
   size_t bytes = 0;
@@ -39,27 +61,16 @@ Scan::Scan(std::vector<std::shared_ptr<Filler>> fillers, TimeRange time, uint32_
            size_t bytes)
     : members_(as_members(std::move(fillers))),
       event_time_(event_time),
-      spec_{time},
+      widener_(widener_for(members_, time, event_time, is_limited)),
+      spec_{time, widener_.columns()},
       waiting_bytes_max_(bytes / 2),
-      schedule_(members_, event_time, is_limited, bytes / 2) {
-  std::vector<uint32_t>& columns = spec_.columns;
-  const auto add = [&columns](uint32_t column) {
-    const auto place = std::ranges::lower_bound(columns, column);
-    if (place == columns.end() || *place != column) columns.insert(place, column);
-  };
-  for (const Member& member : members_) std::ranges::for_each(member.filler->compiled_set().columns, add);
-  const Filler& first = *members_[0].filler;
-  if (members_.size() > 1 || first.cuts()(time.begin).end < time.end) add(event_time);
-  if (members_.size() > 1) return;
-  Terms terms = first.compiled_set().def.filter;
-  if (const auto& classifier = first.compiled_set().classifier)
-    std::ranges::copy(classifier->screen(), std::back_inserter(terms));
-  spec_.bounds = storage_bounds(terms);
+      schedule_(members_, input_of_column(event_time), is_limited, bytes / 2) {
+  if (members_.size() == 1) spec_.bounds = bounds_for(members_[0].filler->compiled_set());
 }
 
-void Scan::read(const lsm::Snapshot& records, uint64_t position) {
+void Scan::read(const lsm::Snapshot& records, const partition::Dimensions& dimensions, uint64_t position) {
   spec_.after = position > 0 ? std::optional(position) : std::nullopt;
-  std::ranges::move(records.scan(spec_), std::back_inserter(cursors_));
+  for (std::unique_ptr<lsm::Cursor>& cursor : records.scan(spec_)) read(std::move(cursor), dimensions);
 }
 
 bool Scan::step(size_t bytes) {
@@ -74,7 +85,7 @@ bool Scan::step(size_t bytes) {
 }
 
 bool Scan::take_step(size_t bytes) {
-  const auto work = [this] { return records_read_ * spec_.columns.size() + schedule_.work(); };
+  const auto work = [this] { return records_read_ * widener_.inputs().size() + schedule_.work(); };
   const auto used_bytes = [this] {
     size_t used = memory_bytes();
     for (const Member& member : members_) used += member.filler ? member.filler->memory_bytes() : 0;
@@ -104,9 +115,13 @@ void Scan::read_batch() {
   if (!batch) return cursors_.pop_back();
   if (batch->rows == 0) return;
   records_read_ += batch->rows;
+  for (const Member& member : widener_.has_given_up_any() ? std::span(members_) : std::span<Member>()) {
+    if (member.filler && widener_.has_given_up(member.filler->compiled_set().attributes))
+      member.filler->mark_slow();
+  }
   const TimeRange extent = intersection(cursors_.back()->extent(), spec_.time);
   if (members_.size() < kSortingSetsMin)
-    return schedule_.begin(Buckets::unsorted(std::move(*batch), spec_.columns, extent));
+    return schedule_.begin(Buckets::unsorted(std::move(*batch), widener_.inputs(), extent));
   waiting_extent_ = waiting_.empty() ? extent : hull(waiting_extent_, extent);
   waiting_bytes_ +=
       own_bytes(*batch, waiting_.empty() ? nullptr : &waiting_.back()) + batch->rows * kSortBytesPerRecord;
@@ -119,8 +134,8 @@ void Scan::sort_waiting() {
     if (member.filler) fillers.push_back(member.filler.get());
   }
   waiting_bytes_ = 0;
-  schedule_.begin(
-      Buckets::sorted(std::exchange(waiting_, {}), spec_.columns, waiting_extent_, event_time_, fillers));
+  schedule_.begin(Buckets::sorted(std::exchange(waiting_, {}), widener_.inputs(), waiting_extent_,
+                                  input_of_column(event_time_), fillers));
 }
 
 // Asking for a thread's processor time takes longer than many tasks do. So they are timed by the clock, and

@@ -27,11 +27,14 @@ class Scan {
        size_t bytes);
 
   // Adds a partition's records that were logged after `position`. Zero is before every record.
-  void read(const lsm::Snapshot& records, uint64_t position);
+  void read(const lsm::Snapshot& records, const partition::Dimensions& dimensions, uint64_t position);
   const lsm::ScanSpec& spec() const { return spec_; }
-  void read(std::unique_ptr<lsm::Cursor> cursor) { cursors_.push_back(std::move(cursor)); }
+  // The cursor follows spec().
+  void read(std::unique_ptr<lsm::Cursor> cursor, const partition::Dimensions& dimensions = {}) {
+    cursors_.push_back(widener_.widen(std::move(cursor), dimensions));
+  }
   void read(std::shared_ptr<const LoggedRows> rows) {
-    cursors_.push_back(scan(std::move(rows), spec_, event_time_));
+    cursors_.push_back(scan(std::move(rows), spec_.time, event_time_, widener_));
   }
 
   // Works for a few milliseconds, or until it and the fillers have grown by `bytes`. False once it is done.
@@ -53,6 +56,7 @@ class Scan {
 
   std::vector<Member> members_;
   uint32_t event_time_;
+  Widener widener_;
   lsm::ScanSpec spec_;
   std::vector<std::unique_ptr<lsm::Cursor>> cursors_;
   uint64_t records_read_ = 0;

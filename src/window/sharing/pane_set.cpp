@@ -4,6 +4,7 @@
 
 #include <xxhash.h>
 #include "format/zone_rules.h"
+#include "window/definition/attribute.h"
 
 namespace millrace::window {
 namespace {
@@ -39,6 +40,11 @@ PaneSet::PaneSet(PaneSetDef def_in)
     sample.grow(kCells);
     cell_bytes += sample.memory_bytes() / kCells;
   }
+  def.for_each_input([this](const expr::Expr& input) {
+    expr::for_each_node(input, [this](const expr::Expr& node) {
+      if (is_attribute(node)) dimensions.insert(Attribute::of(node).join.dimension);
+    });
+  });
 }
 
 uint64_t zone_rules_of(std::span<const SharedView> views) {
@@ -63,6 +69,16 @@ std::vector<Type> PaneSetDef::key_types() const {
   for (const expr::Expr& key : keys) types.push_back(key.type);
   if (has_class_key()) types.push_back(expr::kInteger);
   return types;
+}
+
+void PaneSetDef::for_each_input(const std::function<void(expr::Expr&)>& visit) {
+  std::ranges::for_each(filter, visit);
+  std::ranges::for_each(classes.dimensions, visit, &Dimension::operand);
+  std::ranges::for_each(keys, visit);
+  for (expr::State& state : states) {
+    if (state.filter) visit(*state.filter);
+    std::ranges::for_each(state.inputs, visit);
+  }
 }
 
 bool PaneSet::can_be_thinned() const {

@@ -17,6 +17,9 @@ inline constexpr uint32_t kPaneFormat = 6;
 struct PaneSetDef {
   std::vector<Type> key_types() const;
   bool has_class_key() const { return classes.count > 1; }
+  // Visits the expressions that are evaluated on records.
+  void for_each_input(const std::function<void(expr::Expr&)>& visit);
+
   partition::TableId table = 0;
   std::vector<WindowSpec> windows;
   Terms filter;  // What all its views require. The rest of their filters is in `classes`.
@@ -49,7 +52,8 @@ struct PaneSet {
   Bytes encoded;
   PaneSetId id;
   std::vector<Windows> windows;
-  size_t cell_bytes = sizeof(uint32_t);  // At least, on a merger.
+  std::set<partition::TableId> dimensions;  // Those that it joins.
+  size_t cell_bytes = sizeof(uint32_t);     // At least, on a merger.
 };
 
 using SharedPaneSet = std::shared_ptr<const PaneSet>;

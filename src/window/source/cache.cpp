@@ -153,8 +153,8 @@ Task<> PaneCache::answer_once(const PullPanes& request, std::span<const Known> s
                                        terms.shard.count));
     PanesFound& found = reply.sets.emplace_back();
     if (const std::optional<ChangesWanted> changes = request.sets[i].changes)
-      found.changes =
-          read_from_change_logs(passes.back(), *changes, *context_.router.table(terms.table), reading.views);
+      found.changes = read_from_change_logs(passes.back(), *sets[i].set, *changes,
+                                            *context_.router.table(terms.table), reading.views);
   }
   if ((terms.is_apart ? long_scans_apart_ : long_scans_).waiting() >= kLongScansWaitingMax)
     throw Error(sqlstate::kBusy, "too many scans are waiting");

@@ -30,37 +30,42 @@ bool is_ahead_of(const ChangePositions& positions, std::span<const partition::Sn
 void note_corrections(const PaneSet& set, std::span<const partition::Snapshot> views,
                       std::span<SplitPane> panes) {
   for (const partition::Snapshot& view : views) {
-    if (view.records.last_tombstone({}) == 0) continue;
+    const auto last_change = [&](TimeRange times) {
+      return std::pair(view.records.last_tombstone(times),
+                       set.dimensions.empty() ? 0 : view.last_dimension_change(times));
+    };
+    constexpr std::pair<uint64_t, uint64_t> kNone;
+    if (last_change({}) == kNone) continue;
     for (SplitPane& pane : panes) {
       const TimeRange stretch = set.between_edges(pane[0].range.begin);
       TimeRange windows{set.needed_from(stretch.begin), stretch.end};
       for (const Windows& kind : set.windows)
         windows.end = std::max(windows.end, kind.last_starting_by(stretch.begin).end);
-      const uint64_t last = view.records.last_tombstone(windows);
-      const uint64_t each = last == 0 ? 0 : checksum(to_bytes(last).view(), view.partition);
+      const auto last = last_change(windows);
+      const uint64_t each = last == kNone ? 0 : checksum(to_bytes(last).view(), view.partition);
       for (PackedPane& shard : pane) shard.changes += each * shard.records;
     }
   }
 }
 
-const Deltas::Logged& Deltas::logged_after(const ChangePositions& positions) {
-  const auto [place, is_new] = logged_.try_emplace(positions);
+const Deltas::Logged& Deltas::logged_after(const ChangePositions& positions, const Joined& joined) {
+  const auto [place, is_new] = logged_.try_emplace({positions, joined});
   Logged& logged = place->second;
   if (!is_new) return logged;
-  logged.rows = std::make_shared<LoggedRows>(LoggedRows{.types = types_});
+  logged.rows = std::make_shared<LoggedRows>(LoggedRows{.types = types_, .dimensions = joined});
   logged.removed = std::make_shared<LoggedRows>(*logged.rows);
   for (const auto& [partition, position] : positions) {
     const partition::Snapshot& view = view_of(views_, partition);
-    std::optional<partition::ChangedRows> changed = view.change_log.after(position.count);
+    std::optional<partition::ChangedRows> changed = view.change_log.after(position.count, {}, &joined);
     if (!changed) {
       for (const partition::Change& change : view.header.changes.after(position.restated))
         logged.marked.add(change.times);
       continue;
     }
     for (const TimeRange times : changed->marked) logged.marked.add(times);
-    for (partition::LoggedChanges& entry : changed->removing) {
+    for (const partition::LoggedChanges& entry : changed->removing) {
       for (const TimeRange times : entry.removed_times) logged.removed_times.add(times);
-      logged.removed->entries.push_back(std::move(entry));
+      logged.removed->entries.push_back(removals_of(entry));
     }
     for (partition::LoggedChanges& entry : changed->logged)
       logged.times.add(logged.rows->entries.emplace_back(std::move(entry)).extent);
@@ -79,7 +84,7 @@ void Deltas::add(const PaneSet& set, const SharedCompiledPaneSet& compiled_set, 
   const auto bring_up = [&](const TimeRanges& ranges, const ChangePositions& positions,
                             std::vector<PackedPane>& panes) {
     for (const TimeRange range : ranges.list) {
-      const Logged& logged = logged_after(positions);
+      const Logged& logged = logged_after(positions, set.dimensions);
       mark(set, logged.marked.within(range), found.changes);
       for (const auto& [rows, times, into] :
            {std::tuple(logged.rows, &logged.times, &panes),

@@ -39,6 +39,8 @@ class Deltas {
   void finish();
 
  private:
+  using Joined = std::set<partition::TableId>;
+
   // What the partitions have logged after some positions.
   struct Logged {
     std::shared_ptr<LoggedRows> rows;
@@ -56,13 +58,13 @@ class Deltas {
     const TimeRanges* logged;        // The times of its rows. Null if the pass reads stored records.
   };
 
-  const Logged& logged_after(const ChangePositions& positions);
+  const Logged& logged_after(const ChangePositions& positions, const Joined& joined);
 
   std::vector<Type> types_;
   std::vector<uint32_t> key_;
   Shard shard_;
   std::span<const partition::Snapshot> views_;
-  std::map<ChangePositions, Logged> logged_;  // Sets mostly agree, and then share a scan.
+  std::map<std::pair<ChangePositions, Joined>, Logged> logged_;  // Sets mostly agree, and then share a scan.
   std::vector<Job> jobs_;
 };
 

@@ -80,13 +80,16 @@ bool LocalPanes::has_parts_of(std::span<const partition::Snapshot> views) const 
          });
 }
 
-// Where new records cannot be told from old ones any more, widened to times that no pane crosses.
+// Where new records cannot be told from old ones any more, or old ones join other rows, widened to times that
+// no pane crosses.
 TimeRange LocalPanes::flushed_within(TimeRange range, std::span<const partition::Snapshot> views) const {
   const auto is_in_memory = [&](TimeRange time) {
     return std::ranges::all_of(positions_, [&](const auto& reached) {
       const auto [id, position] = reached;
       const partition::Snapshot& view = view_of(views, id);
-      return position == 0 || position >= view.position || view.records.can_scan_after(position, time);
+      if (position == 0 || position >= view.position) return true;
+      return view.records.can_scan_after(position, time) &&
+             (set_->dimensions.empty() || view.last_dimension_change(time) <= position);
     });
   };
   if (is_empty(range) || is_in_memory(range)) return {range.end, range.end};

@@ -8,25 +8,20 @@ std::optional<uint64_t> count_at(const partition::Snapshot& view, uint32_t resta
   return view.change_log.count_at(restatement);
 }
 
-// As if it had added them.
-partition::LoggedChanges removals_of(const partition::LoggedChanges& entry) {
-  TimeRange extent = entry.removed_times.front();
-  for (const TimeRange times : entry.removed_times) extent = hull(extent, times);
-  return {.count = entry.count, .extent = extent, .rows = entry.removed};
-}
-
 }  // namespace
 
-ChangesFound read_from_change_logs(Pass& pass, ChangesWanted wanted, const partition::TableDef& table,
+ChangesFound read_from_change_logs(Pass& pass, const PaneSet& set, ChangesWanted wanted,
+                                   const partition::TableDef& table,
                                    std::span<const partition::Snapshot> views) {
   ChangesFound found;
-  auto rows = std::make_shared<LoggedRows>(LoggedRows{.types = types_of(table.schema)});
+  auto rows =
+      std::make_shared<LoggedRows>(LoggedRows{.types = types_of(table.schema), .dimensions = set.dimensions});
   for (const partition::Snapshot& view : views) {
     found.last = std::max(found.last, view.header.changes.last());
     const std::optional<uint64_t> after = count_at(view, wanted.after);
     const std::optional<uint64_t> through = count_at(view, wanted.through);
     std::optional<partition::ChangedRows> changed;
-    if (after && through) changed = view.change_log.after(*after, pass.range);
+    if (after && through) changed = view.change_log.after(*after, pass.range, &set.dimensions);
     if (!changed) {
       for (const partition::Change& change : view.header.changes.after(wanted.after, wanted.through))
         found.marked.add(change.times);

@@ -7,7 +7,8 @@
 namespace millrace::window {
 
 // Returns the times of `pass.range` whose changes the logs lack, and the last restatement that has any.
-ChangesFound read_from_change_logs(Pass& pass, ChangesWanted wanted, const partition::TableDef& table,
+ChangesFound read_from_change_logs(Pass& pass, const PaneSet& set, ChangesWanted wanted,
+                                   const partition::TableDef& table,
                                    std::span<const partition::Snapshot> views);
 
 }  // namespace millrace::window

@@ -32,6 +32,7 @@ constexpr size_t kTakenAtOnceBytes = size_t{4} << 20;
 
 struct Source {
   lsm::Snapshot records;
+  partition::Dimensions dimensions;
   uint64_t after;
   std::shared_ptr<const LoggedRows> logged;  // In their stead.
 };
@@ -76,8 +77,8 @@ class Job {
         context_.runtime, priority_,
         [fillers = std::move(fillers), sources, time, event_time, bytes, is_limited = is_limited_] {
           auto opened = std::make_shared<Scan>(fillers, time, event_time, is_limited, bytes);
-          for (const auto& [records, after, logged] : sources)
-            logged ? opened->read(logged) : opened->read(records, after);
+          for (const auto& [records, dimensions, after, logged] : sources)
+            logged ? opened->read(logged) : opened->read(records, dimensions, after);
           return opened;
         });
     const size_t step_bytes = std::min(kStepBytes, memory.limit_bytes / 16) / (is_limited_ ? 1 : 32);
@@ -241,7 +242,7 @@ Task<> scan_for(const Context& context, std::vector<Pass*> passes, TimeRange tim
   for (const auto& [partition, after] : passes[0]->after) {
     const partition::Snapshot& view = view_of(views, partition);
     if (!passes[0]->logged && after < view.position && view.records.extent(time))
-      sources.push_back({view.records, after});
+      sources.push_back({view.records, view.dimensions, after});
   }
   if (passes[0]->logged) sources.push_back({.logged = passes[0]->logged});
   if (sources.empty()) co_return;
@@ -304,7 +305,10 @@ const partition::Snapshot& view_of(std::span<const partition::Snapshot> views,
 Task<> run_passes(const Context& context, partition::TableId table, std::vector<Pass*> passes,
                   std::span<const partition::Snapshot> views, Pace pace) {
   const uint32_t event_time = context.router.table(table)->event_time;
-  std::ranges::sort(passes, {}, [](const Pass* pass) { return std::tie(pass->after, pass->range); });
+  const std::set<partition::TableId> none;
+  std::ranges::sort(passes, {}, [&](const Pass* pass) {
+    return std::tie(pass->after, pass->logged ? pass->logged->dimensions : none, pass->range);
+  });
   std::vector<Task<>> scans;
   for (auto first = passes.begin(); first != passes.end();) {
     TimeRange time = (*first)->range;

@@ -82,7 +82,7 @@ Task<PullPanes::Reply> PaneServer::answer_with(PullPanes request, Find find) {
       request.terms.purpose == PullTerms::Purpose::kOnce && slice.count > 1) {
     runnable = co_await offload(context_.runtime, request.terms.priority, [runnable, slice]() mutable {
       for (PaneCache::Known& known : runnable)
-        known.compiled_set = std::make_shared<CompiledPaneSet>(known.compiled_set->def, slice);
+        known.compiled_set = std::make_shared<CompiledPaneSet>(known.set->def, slice);
       return runnable;
     });
   }

@@ -59,7 +59,7 @@ CREATE MATERIALIZED VIEW v AS SELECT site FROM TUMBLE(r, ts, '1 s') GROUP BY sit
 CREATE MATERIALIZED VIEW v AS SELECT window_end FROM TUMBLE(r, ts, '1 s') WHERE ts < now() GROUP BY 1;
 > ERROR 0A000: now() and its kin are not supported here: no recomputation could repeat them
 CREATE MATERIALIZED VIEW v AS SELECT window_end FROM TUMBLE(r, ts, '1 s') JOIN sites USING (site) GROUP BY 1;
-> ERROR 0A000: a join or subquery in a materialized view is not supported
+> ERROR 0A000: a materialized view cannot join "sites", because it keeps no history and so a window could not be computed again; create it WITH (valid_from = ...) and join it with AS_OF, or join it when you read the view
 CREATE MATERIALIZED VIEW v AS SELECT window_end FROM TUMBLE(r, ts, '1 s') GROUP BY 1 ORDER BY 1;
 > ERROR 0A000: ORDER BY without LIMIT in a materialized view is not supported
 CREATE MATERIALIZED VIEW v AS SELECT window_end, sum(kw), sum(id) FROM TUMBLE(r, ts, '1 s') GROUP BY 1;

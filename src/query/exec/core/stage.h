@@ -5,6 +5,10 @@
 #include "query/exec/core/page.h"
 #include "query/plan/op.h"
 
+namespace millrace::partition {
+class Dimensions;
+}
+
 namespace millrace::query {
 
 // The most rows that a stage makes in one step.
@@ -49,6 +53,9 @@ std::unique_ptr<Stage> make_stage(const Project& project);
 std::unique_ptr<Stage> make_stage(const Limit& limit);
 std::unique_ptr<Stage> make_stage(const Hop& hop);
 std::unique_ptr<Stage> make_stage(const Unnest& unnest);
+// Unless the lookup holds its rows, `partition` must have the dimensions of whichever partition is being
+// read.
+std::unique_ptr<Stage> make_stage(const Lookup& lookup, const partition::Dimensions* partition);
 std::unique_ptr<Stage> make_stage(const Distinct& distinct, std::span<const Type> input, const Room& room);
 std::unique_ptr<Stage> make_stage(const Aggregate& aggregate, const Room& room);
 std::unique_ptr<Stage> make_stage(const Sort& sort, std::span<const Type> input, const Room& room);

@@ -42,6 +42,7 @@ std::vector<Expr> computed_values(const Op& op) {
                  [&](const Project& project) { add(project.values); },
                  [&](const Distinct& distinct) { add(distinct.keys); },
                  [&](const Join& join) { add(join.left_keys); },
+                 [&](const Lookup& lookup) { add(lookup.keys); },
                  [&](const Sort& sort) {
                    for (const Order& key : sort.keys) add({&key.value, 1});
                  },

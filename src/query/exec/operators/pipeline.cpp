@@ -30,7 +30,8 @@ Sort sort_for(const Window& window) {
 
 }  // namespace
 
-Pipeline::Pipeline(std::span<const Op> ops, std::vector<Type> input, const MemoryPtr& memory)
+Pipeline::Pipeline(std::span<const Op> ops, std::vector<Type> input, const MemoryPtr& memory,
+                   const partition::Dimensions* partition)
     : only_moves_values_(std::ranges::all_of(ops, only_moves_values)), holding_(memory) {
   const Room room{memory};
   const Overloaded stage_for{
@@ -43,6 +44,7 @@ Pipeline::Pipeline(std::span<const Op> ops, std::vector<Type> input, const Memor
             join.cursors);
       },
       [&](const Window& window) { return make_stage(window, input); },
+      [&](const Lookup& lookup) { return make_stage(lookup, partition); },
       [](const auto& simple) { return make_stage(simple); },
   };
   const bool may_cut = std::ranges::none_of(ops, needs_whole_batches);

@@ -73,8 +73,10 @@ class Jobs {
 // Use it on one thread at a time.
 class Pipeline {
  public:
-  // The joins among `ops` have their rows, and no correlations.
-  Pipeline(std::span<const Op> ops, std::vector<Type> input, const MemoryPtr& memory);
+  // The joins among `ops` have their rows, and no correlations. `partition` is for the lookups, and may
+  // change whenever the pipeline needs input.
+  Pipeline(std::span<const Op> ops, std::vector<Type> input, const MemoryPtr& memory,
+           const partition::Dimensions* partition = nullptr);
 
   bool needs_input() const { return needs_input_; }
   bool ended() const { return ended_; }

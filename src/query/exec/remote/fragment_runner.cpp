@@ -135,6 +135,11 @@ Task<RunFragment::Reply> run_fragment(Engine& engine, Address coordinator, RunFr
   for (const auto& [partition, before] : request.partitions) asked.push_back(partition);
   partition::Views views =
       co_await engine.partitions.read(request.table, std::move(asked), {.confirmed = true});
+  if (work->fragment.joins_colocated()) {
+    request.helpers.clear();  // Only a leader has them ready.
+    for (const partition::Snapshot& snapshot : views.served)
+      work->dimensions[snapshot.partition] = snapshot.colocated;
+  }
 
   const FragmentStarted started{request.inbox, views.redirected};
   const Timer announcing = engine.runtime().after(views.redirected.empty() ? kPromptTime : 0ms,

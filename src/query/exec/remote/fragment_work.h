@@ -37,6 +37,8 @@ class FragmentWork {
   const partition::TablePtr table;
   const MemoryPtr memory;
   const size_t lanes;  // The most that may run on this node.
+  // Of each partition that is read here, if the fragment needs any. They are set before any lane starts.
+  std::map<partition::PartitionId, partition::Dimensions> dimensions;
   std::atomic<uint64_t> rows_scanned = 0;
   std::atomic<uint64_t> rows_scanned_elsewhere = 0;  // By helpers, and for the partners of joins.
 

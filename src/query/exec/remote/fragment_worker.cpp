@@ -71,7 +71,8 @@ class FragmentWorker {
       ended_ = !open_next_portion();
       return;
     }
-    pipeline_.emplace(joined_ops_ ? *joined_ops_ : fragment_.ops, fragment_.scan_types, work_->memory);
+    pipeline_.emplace(joined_ops_ ? *joined_ops_ : fragment_.ops, fragment_.scan_types, work_->memory,
+                      &dimensions_);
     joined_ops_.reset();
   }
 
@@ -98,6 +99,7 @@ class FragmentWorker {
     std::optional<Portion> portion = fetched_ ? std::exchange(fetched_, std::nullopt) : work_->take();
     if (!portion) return false;
     partition_ = portion->partition;
+    if (!work_->dimensions.empty()) dimensions_ = work_->dimensions.at(partition_);
     reader_.emplace(fragment_, *work_->table, std::move(*portion), work_->memory, lanes_);
     return true;
   }
@@ -114,6 +116,7 @@ class FragmentWorker {
   bool fetches_;
   std::optional<Portion> fetched_;
   partition::PartitionId partition_ = 0;
+  partition::Dimensions dimensions_;  // That partition's.
   std::optional<PortionReader> reader_;
   std::optional<std::vector<Op>> joined_ops_;
   std::optional<Pipeline> pipeline_;

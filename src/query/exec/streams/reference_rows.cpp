@@ -143,7 +143,10 @@ Plan continuing(const Plan& input, std::vector<Plan::Scalar> scalars) {
 }
 
 Plan followed(Plan input, Plan steps, std::shared_ptr<const Moment> moment) {
-  refuse_if(has_source(steps, has_records), "joining subscribe() with a stream table or a materialized view");
+  Plan others = steps;
+  std::erase_if(others.ops, [](const Op& op) { return std::holds_alternative<Lookup>(op); });
+  refuse_if(has_source(std::move(others), has_records),
+            "joining subscribe() with a stream table or a materialized view");
   Plan output = continuing(steps, steps.scalars);
   output.source =
       Opaque{"", [input = std::move(input), steps = std::move(steps), moment = std::move(moment)](Run& run) {
@@ -219,6 +222,9 @@ Opaque reference_rows(std::shared_ptr<const catalog::ReferenceTable> table, size
 void follow_reference_tables(Plan& plan) {
   const auto* source = std::get_if<Opaque>(&plan.source);
   if (!source || !source->endless) return;
+  for (Op& op : plan.ops) {
+    if (auto* lookup = std::get_if<Lookup>(&op)) lookup->is_live = true;
+  }
   const auto joins = [](const Op& op) { return std::holds_alternative<Join>(op); };
   if (std::ranges::none_of(plan.ops, joins) && !has_source(plan, is_reference_table)) return;
   trace_cursor(plan);

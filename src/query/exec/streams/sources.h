@@ -34,6 +34,10 @@ constexpr size_t cursor_place(size_t columns) { return columns - kChangeColumns 
 Schema subscription_columns(const catalog::ViewDef& view);
 std::unique_ptr<Stream> open_subscription(Run& run, window::SubscribeRequest request);
 
+// Runs a lookup that holds no rows. It seeks those that it needs, for some of its input at a time.
+std::unique_ptr<Stream> open_seeking_lookup(Run& run, std::unique_ptr<Stream> input, std::vector<Type> types,
+                                            Lookup lookup);
+
 // Runs a join's right side once for each distinct value of its correlations.
 std::unique_ptr<Stream> open_correlated_join(Run& run, std::unique_ptr<Stream> input, std::vector<Type> types,
                                              Join join);

@@ -124,7 +124,17 @@ class PlanStream : public Stream {
     follow_reference_tables(plan_);
     co_await resolve_scalars();
     optimize(plan_);
+    co_await collect_dimensions();
     co_await collect_right_sides();
+  }
+
+  Task<> collect_dimensions() {
+    for (Op& op : plan_.ops) {
+      auto* lookup = std::get_if<Lookup>(&op);
+      if (!lookup || !reads_dimension_first(*lookup)) continue;
+      const Batch rows = co_await collect(run_, *lookup->table, holding_);
+      lookup->held = Lookup::Held{rows};
+    }
   }
 
   Task<> resolve_scalars() {
@@ -186,12 +196,15 @@ class PlanStream : public Stream {
     };
     for (Op& op : plan_.ops) {
       const auto* join = std::get_if<Join>(&op);
-      if (!join || join->timing != Join::Timing::kOnDemand) {
+      const auto* lookup = std::get_if<Lookup>(&op);
+      const bool runs_plans = (join && join->timing == Join::Timing::kOnDemand) || (lookup && !lookup->held);
+      if (!runs_plans) {
         line.push_back(std::move(op));
         continue;
       }
       end_line();
-      rows = open_correlated_join(run_, std::move(rows), types, *join);
+      rows = join ? open_correlated_join(run_, std::move(rows), types, *join)
+                  : open_seeking_lookup(run_, std::move(rows), types, *lookup);
       types = types_after(op, std::move(types));
     }
     end_line();

@@ -55,7 +55,8 @@ class ViewStream : public Stream {
       failure = error;
     }
     co_await run_.rights->check();
-    throw run_.rights->may_read(view_->table) ? *failure : window::without_records(*failure, *view_);
+    throw window::may_see_records(*run_.rights, *view_) ? *failure
+                                                        : window::without_records(*failure, *view_);
   }
 
   Task<std::optional<Batch>> next_window() {

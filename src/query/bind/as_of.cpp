@@ -1,0 +1,149 @@
+#include "query/bind/as_of.h"
+
+#include "expr/key_words.h"
+#include "expr/rewrite.h"
+#include "expr/types.h"
+#include "query/exec/core/stage.h"
+#include "query/parse/errors.h"
+
+namespace millrace::query {
+namespace {
+
+// The value that `term` requires of `key`, in the key's type, if it uses only the first `width` columns.
+std::optional<Expr> required_value(const Expr& term, const Expr& key, uint32_t width) {
+  if (!term.is_call("=")) return std::nullopt;
+  for (const size_t side : {0, 1}) {
+    const Expr& compared = term.args[side];
+    const Expr& value = term.args[1 - side];
+    if (!uses_only(value, 0, width)) continue;
+    if (compared == key && value.type == key.type) return value;
+    if (compared.is_call("cast") && compared.args[0] == key && expr::is_integer(key.type) &&
+        expr::is_integer(value.type) && key.type.id < value.type.id)
+      return expr::call("if " + key.type.name(), {value});
+  }
+  return std::nullopt;
+}
+
+// Takes the first term that requires a value of `key` out of `terms`.
+std::optional<Expr> take_key(std::vector<Expr>& terms, const Expr& key, uint32_t width) {
+  std::vector<Expr> guards;
+  for (auto term = terms.begin(); term != terms.end(); ++term) {
+    if (std::optional<Expr> value = required_value(*term, key, width)) {
+      terms.erase(term);
+      return guarded(expr::conjunction(std::move(guards)), std::move(*value));
+    }
+    if (uses_only(*term, 0, width)) guards.push_back(*term);
+  }
+  return std::nullopt;
+}
+
+// Makes the columns from `first` on NULL where the condition does not hold.
+void keep_only_where(Plan& plan, uint32_t first, const Expr& condition) {
+  Project kept{plan.columns()};
+  Project tested = kept;
+  tested.values.push_back(condition);
+  plan.add(std::move(tested));
+  for (Expr& value : std::span(kept.values).subspan(first))
+    value = expr::assign(expr::call("case", {plan.column(plan.width() - 1), value}), value.type);
+  plan.add(std::move(kept));
+}
+
+// Takes off the last operator if it makes windows that none of `values` uses. A record is then looked up
+// once, and not for each of its windows.
+std::optional<Hop> take_unused_windows(Plan& plan, std::span<const Expr> values) {
+  if (plan.ops.empty() || !std::holds_alternative<Hop>(plan.ops.back())) return std::nullopt;
+  const uint32_t width = plan.width() - 2;
+  const auto uses_windows = [&](const Expr& value) {
+    const std::set<uint32_t> used = expr::columns_used(value);
+    return used.contains(width) || used.contains(width + 1);
+  };
+  if (std::ranges::any_of(values, uses_windows)) return std::nullopt;
+  Hop hop = std::get<Hop>(std::move(plan.ops.back()));
+  plan.ops.pop_back();
+  plan.types.resize(width);
+  return hop;
+}
+
+}  // namespace
+
+Lookup lookup_in(const partition::TablePtr& dimension, Expr time) {
+  const Rows columns = row_range(0, dimension->schema.size());
+  Plan table(TableScan{dimension, columns}, dimension->schema);
+  Lookup lookup{
+      .dimension = dimension->id, .time = std::move(time), .columns = columns, .types = table.types};
+  Project keyed;
+  for (const uint32_t column : dimension->key) keyed.values.push_back(table.column(column));
+  lookup.keys.assign(keyed.values.begin(), keyed.values.end() - 1);
+  std::ranges::copy(table.columns(), std::back_inserter(keyed.values));
+  table.add(std::move(keyed));
+  lookup.table = std::move(table);
+  return lookup;
+}
+
+Relation rows_in_force(Relation dimension, std::string_view name, const Expr& time) {
+  Plan& plan = dimension.plan;
+  const auto* scan = std::get_if<TableScan>(&plan.source);
+  if (!scan || scan->aside || !plan.ops.empty() || !scan->table->valid_from) {
+    throw Error(
+        code::kWrongObjectType,
+        "AS_OF needs a dimension, and \"{}\" is not one; a dimension is a table WITH (valid_from = ...)",
+        name);
+  }
+  dimension.lookup = lookup_in(scan->table, time);
+  const Expr valid_from = plan.column(scan->table->key.back());
+  plan.add(Filter{expr::call("<=", {valid_from, time})});
+  Sort latest{.distinct_keys = static_cast<uint32_t>(dimension.lookup->keys.size())};
+  for (const Expr& key : dimension.lookup->keys) latest.keys.push_back({key});
+  latest.keys.push_back({valid_from, true});
+  plan.add(std::move(latest));
+  if (dimension.lookup->keys.empty()) plan.add(Limit{.count = expr::constant(expr::kBigint, int64_t{1})});
+  dimension.scope.record_order.clear();
+  return dimension;
+}
+
+bool join_by_lookup(Level& level, Plan& plan, Lookup lookup, Join::Kind kind, const Expr& condition,
+                    bool keeps_numbers) {
+  if (kind != Join::Kind::kInner && kind != Join::Kind::kLeft) return false;
+  const uint32_t width = plan.width();
+  std::vector<Expr> terms = expr::conjuncts(condition);
+  // The dimension's columns that are just the left side's, which can narrow its scan and keep groups in a
+  // partition.
+  std::map<uint32_t, uint32_t> same_as;
+  for (Expr& key : lookup.keys) {
+    const Expr own = shift_columns(key, width);
+    std::optional<Expr> value = take_key(terms, own, width);
+    if (!value) return false;
+    key = std::move(*value);
+    level.binder.note_copy(node_count(key));
+    if (kind == Join::Kind::kInner && key.is_column() && !expr::tells_equals_apart(key))
+      same_as[own.index] = key.index;
+  }
+
+  std::vector<Expr> used = terms;
+  used.insert(used.end(), lookup.keys.begin(), lookup.keys.end());
+  used.push_back(lookup.time);
+  std::optional<Hop> windows = keeps_numbers ? std::nullopt : take_unused_windows(plan, used);
+  const uint32_t first = plan.width();
+  const uint32_t never_null = first + std::get<TableScan>(lookup.table->source).table->key.front();
+  plan.add(std::move(lookup));
+  const auto renumber = [&](Expr& value) {
+    value = expr::remap_columns(value, [&](uint32_t column) {
+      if (same_as.contains(column)) return same_as.at(column);
+      if (column >= width) return first + column - width;
+      return column < first ? column : plan.width() + column - first;
+    });
+  };
+  std::ranges::for_each(terms, renumber);
+  std::ranges::for_each(level.scope.names, renumber, &Scope::Name::value);
+
+  terms.insert(terms.begin(), expr::call("is not null", {plan.column(never_null)}));
+  if (kind == Join::Kind::kInner) {
+    plan.add(Filter{expr::conjunction(std::move(terms))});
+  } else if (terms.size() > 1) {
+    keep_only_where(plan, first, expr::conjunction(std::move(terms)));
+  }
+  if (windows) plan.add(std::move(*windows));
+  return true;
+}
+
+}  // namespace millrace::query

@@ -1,0 +1,44 @@
+// How a view's plan names the columns of the dimensions that it joins.
+//
+// A record matches at most one row of a dimension, so each column of that row is a function of the record.
+// A plan has it as an expression, called an attribute, and has no joins: an inner join is a term of the
+// filter. Views that join alike so have equal expressions, and share their work as others do.
+#pragma once
+
+#include <span>
+
+#include "expr/rewrite.h"
+
+namespace millrace::window {
+
+// Finds the row of a dimension that is in force for a record.
+struct DimensionJoin {
+  // In a stored plan, a place in catalog::ViewDef::dimensions. In a View or a pane set, the table's id.
+  uint32_t dimension = 0;
+  expr::Expr time;
+  std::vector<expr::Expr> keys;  // Of exactly the key's types. They may use other joins' attributes.
+
+  bool operator==(const DimensionJoin&) const = default;
+};
+
+// A column of that row, or NULL if there is none.
+struct Attribute {
+  // `call` passes is_attribute().
+  static Attribute of(const expr::Expr& call);
+  expr::Expr expr() const;
+
+  DimensionJoin join;
+  uint32_t column = 0;
+  Type type;
+};
+
+inline bool is_attribute(const expr::Expr& value) { return value.is_call(expr::kAsOf); }
+bool has_attributes(const expr::Expr& value);
+
+// As expr::for_each_node(), but for what is inside attributes.
+void for_each_outer_node(const expr::Expr& value, const std::function<void(const expr::Expr&)>& visit);
+
+// Gives the attributes of a stored plan their dimensions' ids.
+void name_dimensions(expr::Expr& value, std::span<const uint32_t> ids);
+
+}  // namespace millrace::window
