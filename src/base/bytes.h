@@ -52,6 +52,7 @@ class Buffer {
     storage_ = std::move(other.storage_);
     size_ = std::exchange(other.size_, 0);
     capacity_ = std::exchange(other.capacity_, 0);
+    layout_ = other.layout_;
     return *this;
   }
 
@@ -88,6 +89,10 @@ class Buffer {
   // Later appends overwrite the dropped bytes, so nobody may still be reading them.
   void truncate(size_t size) { size_ = size; }
 
+  // The layout that its bytes name (see codec.h), or zero.
+  uint32_t layout() const { return layout_; }
+  void set_layout(uint32_t layout) { layout_ = layout; }
+
  private:
   struct alignas(16) Block {
     char bytes[16];
@@ -96,6 +101,7 @@ class Buffer {
   std::shared_ptr<Block[]> storage_;
   size_t size_ = 0;
   size_t capacity_ = 0;
+  uint32_t layout_ = 0;
 };
 
 // CRC-32C. Pass an earlier result as `before` to continue it.

@@ -3,7 +3,8 @@
 // Numbers are little-endian at their own width; strings and containers have a 32-bit count first; a plain
 // struct is its fields in order. Any other class takes part by defining
 //   void encode(Buffer&) const;  and  static T decode(Reader&);
-// Nothing is tagged. A struct that is stored goes through to_stored(), and gains fields only after a Since.
+// Nothing is tagged. So a struct gains fields only after a Since, and only if its bytes name their layout, as
+// those of to_stored() and of messages do.
 #pragma once
 
 #include <boost/pfr/core.hpp>
@@ -14,14 +15,12 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/layout.h"
 
 namespace millrace {
 
-// Numbers the sets of fields that stored structs have had. It rises with each release that adds one.
-inline constexpr uint32_t kLayout = 6;
-
-// A field that takes no bytes. Those after it came with layout `kFirst`, and keep their defaults when an
-// older layout is read.
+// A field that takes no bytes. Those after it came with layout `kFirst`. An older layout leaves them out, and
+// they keep their defaults when it is read.
 template <uint32_t kFirst>
 struct Since {
   static constexpr uint32_t kFirstLayout = kFirst;
@@ -60,6 +59,12 @@ class Reader {
   uint32_t layout_;
   size_t offset_ = 0;
 };
+
+inline bool has_reached(const Buffer& out, uint32_t layout) {
+  if (layout <= kLayout) return true;
+  invariant(out.layout() != 0, "a struct that has changed goes only into bytes that name their layout");
+  return out.layout() >= layout;
+}
 
 namespace codec_detail {
 
@@ -115,7 +120,11 @@ void encode(Buffer& out, const T& value) {
     out.put(static_cast<uint32_t>(value.size()));
     for (const auto& element : value) encode(out, element);
   } else if constexpr (!std::is_empty_v<T>) {
-    boost::pfr::for_each_field(value, [&](const auto& field) { encode(out, field); });
+    bool present = true;
+    boost::pfr::for_each_field(value, [&]<class Field>(const Field& field) {
+      if constexpr (requires { Field::kFirstLayout; }) present = has_reached(out, Field::kFirstLayout);
+      if (present) encode(out, field);
+    });
   }
 }
 
@@ -192,8 +201,8 @@ Bytes to_bytes(const T& value) {
 }
 
 template <class T>
-T from_bytes(Bytes bytes) {
-  Reader in(std::move(bytes));
+T from_bytes(Bytes bytes, uint32_t layout = kLayout) {
+  Reader in(std::move(bytes), layout);
   return decode<T>(in);
 }
 
@@ -205,21 +214,20 @@ template <class T>
 Bytes to_stored(const T& value) {
   Buffer out;
   out.append(kLayoutMark);
-  out.put(kLayout);
+  out.set_layout(active_layout());
+  out.put(out.layout());
   encode(out, value);
   return out.share();
 }
 
-// Throws kUnsupported if a later release stored it.
+// Activates its layout, or storing it again would lose fields. Throws kUnsupported if a later release stored
+// it.
 inline Reader stored_reader(Bytes bytes) {
   if (!bytes.view().starts_with(kLayoutMark)) return Reader(std::move(bytes), 1);
   Reader in(std::move(bytes));
   in.view(kLayoutMark.size());
   const auto layout = in.get<uint32_t>();
-  if (layout > kLayout) {
-    throw Error(sqlstate::kUnsupported, "stored data has layout {}, but this release reads only up to {}",
-                layout, kLayout);
-  }
+  activate_layout(layout);
   return Reader(in.bytes(in.remaining()), layout);
 }
 

@@ -5,10 +5,14 @@
 
 namespace millrace {
 
-// Skips a `T` in layouts before `kFirstWithout`, and takes no bytes in the others.
+// Stands for a default `T` in layouts before `kFirstWithout`, and takes no bytes in the others.
 template <class T, uint32_t kFirstWithout>
 struct Retired {
-  void encode(Buffer& /*out*/) const {}
+  void encode(Buffer& out) const {
+    if constexpr (kFirstWithout > kLayout) {
+      if (!has_reached(out, kFirstWithout)) millrace::encode(out, T());
+    }
+  }
   static Retired decode(Reader& in) {
     if (in.layout() < kFirstWithout) millrace::decode<T>(in);
     return {};

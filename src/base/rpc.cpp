@@ -626,7 +626,29 @@ void Rpc::set_withdrawn(bool withdrawn) { impl_->set_withdrawn(withdrawn); }
 Task<Rpc::ClusterTag> Rpc::cluster_of(Address peer) {
   Task<Result<Bytes>> call = impl_->call_directly(std::move(peer), Kind::kIdentify,
                                                   {0, with_header_room(std::monostate{})}, 2 * kSilenceMax);
-  co_return (co_await decoded<ClusterTag>(std::move(call))).value_or(0);
+  const Result<Bytes> tag = co_await call;
+  co_return tag ? from_bytes<ClusterTag>(*tag) : 0;
+}
+
+Buffer Rpc::start_body(uint32_t layout_max) {
+  const uint32_t layout = std::min(active_layout(), layout_max);
+  Buffer bytes = with_header_room(std::pair<uint8_t, uint8_t>(layout, newest_layout()));
+  bytes.set_layout(layout);
+  return bytes;
+}
+
+Rpc::Body Rpc::open(const Address& from, Bytes bytes, bool is_tagged) {
+  Reader in(std::move(bytes));
+  const uint32_t layout = in.get<uint8_t>();
+  const uint32_t reply_layout = in.get<uint8_t>();
+  if (std::min(layout, reply_layout) < kLayout)
+    throw Error(sqlstate::kProtocolViolation, "a message has no layout");
+  if (layout > active_layout()) {
+    const bool is_between_nodes =
+        is_tagged && cluster() != 0 && !self().empty() && runtime_.network().credentials(from) == nullptr;
+    is_between_nodes ? activate_layout(layout) : check_layout(layout);
+  }
+  return {in.bytes(in.remaining()), layout, reply_layout};
 }
 
 void Rpc::set_gate(Gate gate, Confirm confirm) {

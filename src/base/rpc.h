@@ -10,6 +10,8 @@
 //
 // A request with `static constexpr bool kBetweenClusters` is answered whatever cluster either side belongs
 // to.
+//
+// Each body names its layout. A node answers in the active one, or in the newest that the caller reads.
 #pragma once
 
 #include "base/async.h"
@@ -45,7 +47,8 @@ class Rpc {
   // messages move on the link is no silence, and does not count towards the timeout unless the call is apart.
   template <class Request>
   Task<Result<typename Request::Reply>> call(Address to, const Request& request, Duration timeout) {
-    return decoded<typename Request::Reply>(call_encoded(std::move(to), frame(request), timeout));
+    return decoded<typename Request::Reply>(call_encoded(std::move(to), frame(request), timeout),
+                                            is_tagged<Request>());
   }
 
   // `handler` is Task<Reply>(Caller, Request), and throws Error to fail the call. Destroying the returned
@@ -53,13 +56,15 @@ class Rpc {
   template <class Request, class Handler>
   [[nodiscard]] std::shared_ptr<void> serve(Handler handler) {
     return serve_encoded(method_id(Request::kName), lane_of<Request>(),
-                         [this, handler = std::move(handler)](Address from, Bytes body) -> Task<Encoded> {
+                         [this, handler = std::move(handler)](Address from, Bytes bytes) -> Task<Encoded> {
+                           Body body = open(from, std::move(bytes), is_tagged<Request>());
+                           const uint32_t reply_layout = body.reply_layout;
                            auto [caller, request] = admit<Request>(std::move(from), std::move(body));
                            if (const auto permission = to_confirm(caller, request))
                              co_await confirm(caller, *permission);
                            const typename Request::Reply reply =
                                co_await handler(std::move(caller), std::move(request));
-                           co_return encoded(reply);
+                           co_return encoded(reply, reply_layout);
                          });
   }
 
@@ -73,8 +78,9 @@ class Rpc {
   template <class Message, class Handler>
   [[nodiscard]] std::shared_ptr<void> listen(Handler handler) {
     return listen_encoded(method_id(Message::kName),
-                          [handler = std::move(handler)](const Address& from, Bytes body) mutable {
-                            handler(from, from_bytes<Message>(std::move(body)));
+                          [this, handler = std::move(handler)](const Address& from, Bytes bytes) mutable {
+                            Body body = open(from, std::move(bytes), true);
+                            handler(from, from_bytes<Message>(std::move(body.bytes), body.layout));
                           });
   }
 
@@ -135,6 +141,12 @@ class Rpc {
     bool is_tagged = true;
   };
 
+  struct Body {
+    Bytes bytes;
+    uint32_t layout;
+    uint32_t reply_layout;  // The newest that its sender reads.
+  };
+
   // A reply. The link takes the tail from where it lies.
   struct Encoded {
     Buffer bytes;
@@ -161,27 +173,43 @@ class Rpc {
     return bytes;
   }
 
-  template <class Reply>
-  static Encoded encoded(const Reply& reply) {
-    return {with_header_room(reply)};
+  template <class Message>
+  static constexpr bool is_tagged() {
+    return !requires { Message::kBetweenClusters; };
   }
 
-  static Encoded encoded(const Bytes& reply) {
-    return {with_header_room(static_cast<uint32_t>(reply.size())), reply};
+  // With room for the header. What follows is in the active layout, or in `layout_max` if that is older.
+  static Buffer start_body(uint32_t layout_max);
+  // A layout that a node of this cluster writes is activated, since what it sends may be passed on or stored.
+  Body open(const Address& from, Bytes bytes, bool is_tagged);
+
+  template <class T>
+  static Buffer body_of(const T& value, uint32_t layout_max = UINT32_MAX) {
+    Buffer bytes = start_body(layout_max);
+    encode(bytes, value);
+    return bytes;
+  }
+
+  template <class Reply>
+  static Encoded encoded(const Reply& reply, uint32_t layout_max) {
+    return {body_of(reply, layout_max)};
+  }
+
+  static Encoded encoded(const Bytes& reply, uint32_t layout_max) {
+    return {body_of(static_cast<uint32_t>(reply.size()), layout_max), reply};
   }
 
   template <class Message>
   static Frame frame(const Message& message) {
-    return {method_id(Message::kName), with_header_room(message), lane_of<Message>(),
-            !requires { Message::kBetweenClusters; }};
+    return {method_id(Message::kName), body_of(message), lane_of<Message>(), is_tagged<Message>()};
   }
 
   // Nothing that a stranger sent is decoded.
   template <class Request>
-  std::pair<Caller, Request> admit(Address from, Bytes body) {
+  std::pair<Caller, Request> admit(Address from, Body body) {
     constexpr bool kForClients = requires(const Request& request) { request.permission(); };
     std::string user = or_throw(pass_gate(from, kForClients ? std::optional(Permission{}) : std::nullopt));
-    auto request = from_bytes<Request>(std::move(body));
+    auto request = from_bytes<Request>(std::move(body.bytes), body.layout);
     if constexpr (kForClients) or_throw(pass_gate(from, request.permission()));
     return {Caller{std::move(from), std::move(user)}, std::move(request)};
   }
@@ -195,10 +223,11 @@ class Rpc {
   }
 
   template <class Reply>
-  static Task<Result<Reply>> decoded(Task<Result<Bytes>> call) {
+  Task<Result<Reply>> decoded(Task<Result<Bytes>> call, bool is_tagged) {
     Result<Bytes> reply = co_await call;
     if (!reply) co_return std::unexpected(reply.error());
-    co_return from_bytes<Reply>(std::move(*reply));
+    Body body = open(self(), std::move(*reply), is_tagged);
+    co_return from_bytes<Reply>(std::move(body.bytes), body.layout);
   }
 
   Result<std::string> pass_gate(const Address& from, std::optional<Permission> permission);

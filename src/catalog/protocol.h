@@ -118,7 +118,7 @@ struct Administer {
   using Reply = std::monostate;
 
   std::variant<SetNodeState, RemoveNode, CreateTable, AlterTable, CreateReferenceTable, CreateView, AddUsers,
-               CreateSource, PutPlainView, SetLocked, DropTable, DropView>
+               CreateSource, PutPlainView, SetLocked, DropTable, DropView, FinalizeUpgrade>
       change;
 
   Permission permission() const { return {Right::kAdmin}; }

@@ -1,7 +1,6 @@
 # Commands register themselves, so they are linked as objects: a library's unused members would be dropped.
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(millrace ${sources})
-target_compile_definitions(millrace PRIVATE MILLRACE_VERSION="${PROJECT_VERSION}")
 foreach(layer IN LISTS layers)
   if(TARGET millrace_${layer} AND NOT layer MATCHES "^sim_runtime")
     target_link_libraries(millrace PRIVATE millrace_${layer})

@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "base/layout.h"
 #include "cli/allocator.h"
 #include "cli/command.h"
 #include "cli/tell.h"
@@ -39,7 +40,7 @@ int main(int argc, char** argv) {
       "Millrace stores streams of records on a replicated cluster, and keeps windowed queries over them.\n"
       "Try `millrace demo`, or `millrace up` for an empty local cluster.",
       "millrace");
-  app.set_version_flag("--version", "millrace " MILLRACE_VERSION);
+  app.set_version_flag("--version", fmt::format("millrace {}", millrace::release()));
   app.require_subcommand(0, 1);
   std::map<std::string, Command::Action> actions;
   for (const auto& [name, command] : Command::all()) {

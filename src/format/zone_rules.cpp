@@ -3,6 +3,7 @@
 #include <absl/time/internal/cctz/include/cctz/zone_info_source.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <map>
 
 namespace millrace::format {
@@ -73,6 +74,10 @@ const std::vector<uint32_t>& zone_digests() {
 uint64_t zone_rules_id() {
   static const uint64_t kId = XXH3_64bits(zone_digests().data(), zone_digests().size() * sizeof(uint32_t));
   return kId | 1;
+}
+
+bool has_zone_digest(uint32_t digest) {
+  return digest == digest_of_all_zones() || std::ranges::count(zone_digests(), digest) > 0;
 }
 
 }  // namespace millrace::format

@@ -22,5 +22,8 @@ const std::vector<uint32_t>& zone_digests();
 
 // Differs between two programs that were built with different rules. Never zero.
 uint64_t zone_rules_id();
+// As zone_digest(), for whoever may use any zone.
+inline uint32_t digest_of_all_zones() { return static_cast<uint32_t>(zone_rules_id()); }
+bool has_zone_digest(uint32_t digest);
 
 }  // namespace millrace::format

@@ -91,7 +91,7 @@ Task<Table> nodes(Engine& engine, std::string /*user*/) {
     const bool draining = node.state == catalog::NodeState::kDraining;
     const std::string_view state = !census.contains(node.address) ? "down" : draining ? "draining" : "up";
     rows.push_back({expr::text(node.address), expr::text(node.zone), expr::text(state),
-                    text_or_null(node.sql), text_or_null(node.http)});
+                    text_or_null(node.sql), text_or_null(node.http), text_or_null(node.program.release)});
   }
   co_return rows;
 }
@@ -266,7 +266,12 @@ void add_system_views(Engine& engine) {
   engine.handlers.push_back(engine.rpc.serve<ListReplicas>(
       [&engine](Caller /*caller*/, ListReplicas request) { return list_replicas(engine, request); }));
   add(engine, "nodes", nodes,
-      {{"node", kText}, {"zone", kText}, {"state", kText}, {"sql_address", kText}, {"http_address", kText}});
+      {{"node", kText},
+       {"zone", kText},
+       {"state", kText},
+       {"sql_address", kText},
+       {"http_address", kText},
+       {"release", kText}});
   add(engine, "replicas", replicas,
       {{"table_name", kText},
        {"partition_id", kInteger},

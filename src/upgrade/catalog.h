@@ -5,7 +5,7 @@
 
 namespace millrace::upgrade {
 
-// `state` as this release would have made it. It is then of this program, and its ids are unchanged.
+// `state` as this release would have made it. Its ids are unchanged.
 //
 // The catalog's leader calls this once, before it confirms or changes anything, and logs the result whole. So
 // it need not be deterministic. A restore calls it for the catalog in a backup.

@@ -130,14 +130,10 @@ void add_columns_of_saved_rows(catalog::State& state) {
 void follow_zone_rules(catalog::State& state) {
   const catalog::ZoneRules old = std::exchange(state.zone_rules, catalog::ZoneRules::of_this_program());
   if (old.id == 0 || old.id == state.zone_rules.id) return;
-  const auto has_changed = [&](std::string_view name) {
-    if (!format::is_listed_zone(name)) return false;
-    const std::optional<std::string> listed = format::loaded_name(format::find_zone(name));
-    return !listed || std::ranges::count(*old.digests, format::zone_digest(*listed)) == 0;
-  };
+  const auto is_new = [&](uint32_t digest) { return std::ranges::count(*old.digests, digest) == 0; };
   for (const auto& [name, view] : state.views) {
     const std::optional<ViewPlan> plan = window::try_parse_plan(view->plan);
-    if (plan && window::may_use_zone(*plan, has_changed)) note_new_meaning(state, *view);
+    if (plan && std::ranges::any_of(window::zone_digests_of(*plan), is_new)) note_new_meaning(state, *view);
   }
 }
 

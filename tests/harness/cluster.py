@@ -118,6 +118,7 @@ class Node:
         self.arguments = ["--data", self.data, "--listen", self.address, "--sql", self.sql_address,
                           "--http", self.http_address, *arguments]
         self.launcher = ["setpriv", "--pdeathsig", "KILL"]
+        self.program: Path | None = None  # In place of PROGRAM.
         self.environment: dict[str, str] = {}
         self.process: subprocess.Popen[bytes] | None = None
         self.forget_witness()
@@ -127,7 +128,7 @@ class Node:
         assert self.process is None
         with self.log.open("ab") as log:
             self.process = subprocess.Popen(
-                [*self.launcher, PROGRAM, "node", *map(str, self.arguments)],
+                [*self.launcher, self.program or PROGRAM, "node", *map(str, self.arguments)],
                 stdout=log, stderr=log, env=os.environ | self.environment)
         eventually(self._listens)
 

@@ -403,6 +403,14 @@ void apply_change(State& state, PutNode put) {
   node = std::move(put.node);
 }
 
+void apply_change(State& state, const FinalizeUpgrade& finalize) {
+  for (const NodeDef& node : state.nodes) {
+    if (node.program.newest_layout < finalize.layout)
+      throw Error(sqlstate::kInvalidParameter, "node {} has not been upgraded", node.address);
+  }
+  state.layout = std::max(state.layout, finalize.layout);
+}
+
 void apply_change(State& state, const SetNodeState& set) {
   NodeDef& node = *existing_node(state, set.node);
   if (set.state > NodeState::kLost) throw Error(sqlstate::kInvalidParameter, "unknown state for a node");

@@ -210,6 +210,11 @@ struct OpenTable {
   uint64_t incarnation = 0;
 };
 
+// Has the cluster write `layout`. Every node must have announced that it reads it.
+struct FinalizeUpgrade {
+  uint32_t layout = 0;
+};
+
 // It must hold no replica.
 struct RemoveNode {
   Address node;
@@ -291,7 +296,7 @@ using Change = std::variant<CreateTable, AlterTable, CreateReferenceTable, Repla
                             CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
                             Grant, PutNode, SetNodeState, RemoveNode, Relocate, Release, AddUsers, Together,
                             AddShards, PutPlainView, NoteReading, GiveUpNodes, ClearTombstones, SetLocked,
-                            IssueToken, RevokeToken, BeginIncarnation, OpenTable>;
+                            IssueToken, RevokeToken, BeginIncarnation, OpenTable, FinalizeUpgrade>;
 
 // The change itself, or those of its steps, if of this kind.
 template <class Kind>

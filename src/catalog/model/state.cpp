@@ -152,8 +152,21 @@ ZoneRules ZoneRules::of_this_program() {
   return {format::zone_rules_id(), std::make_shared<const std::vector<uint32_t>>(format::zone_digests())};
 }
 
-bool State::is_of_this_program() const {
-  return layout == kLayout && zone_rules.id == format::zone_rules_id();
+Program Program::of_this_process() {
+  return {std::string(millrace::release()), millrace::newest_layout(), format::zone_rules_id()};
+}
+
+bool State::needs_conversion() const {
+  const auto agrees = [](const NodeDef& node) {
+    return node.state == NodeState::kLost || node.program.zone_rules == format::zone_rules_id();
+  };
+  return layout < kLayout || (zone_rules.id != format::zone_rules_id() && std::ranges::all_of(nodes, agrees));
+}
+
+uint32_t State::common_layout() const {
+  uint32_t common = UINT32_MAX;
+  for (const NodeDef& node : nodes) common = std::min(common, node.program.newest_layout);
+  return common;
 }
 
 const NodeDef* State::find_node(const Address& address) const {

@@ -24,6 +24,16 @@ enum class NodeState : uint8_t {
 
 std::string_view name_of(NodeState state);
 
+struct Program {
+  static Program of_this_process();
+
+  std::string release;
+  uint32_t newest_layout = 0;
+  uint64_t zone_rules = 0;  // Its format::zone_rules_id().
+
+  bool operator==(const Program&) const = default;
+};
+
 struct NodeDef {
   Address address;
   std::string zone;
@@ -35,6 +45,7 @@ struct NodeDef {
   Since<6> since_6;
   bool is_given_up = false;   // By `recover`. It is lost, until an empty node joins under its name.
   uint64_t memory_bytes = 0;  // The last --memory that it announced, or zero.
+  Program program;            // Likewise, or empty.
 
   bool operator==(const NodeDef&) const = default;
 };
@@ -278,7 +289,7 @@ struct State {
   Since<3> since_3;
   std::vector<Loss> losses;  // In order.
   Since<6> since_6;
-  uint32_t layout = 0;  // That it was founded in, or has been converted to. Zero for any before 6.
+  uint32_t layout = 0;                       // That the cluster writes. Zero for any before 6.
   std::map<uint64_t, Tombstone> tombstones;  // By the version of their change.
   std::string authority_salt;  // See runtime/tls.h. Empty in a cluster that was formed before 0.5.0.
   Incarnations incarnations;
@@ -286,8 +297,10 @@ struct State {
   std::map<partition::TableId, LostPartitions> closed;
   ZoneRules zone_rules;
 
-  // Otherwise it needs upgrade::converted().
-  bool is_of_this_program() const;
+  // Whether it needs upgrade::converted(). New rules for time zones wait until all nodes have them.
+  bool needs_conversion() const;
+  // The newest that all nodes read.
+  uint32_t common_layout() const;
 
   const NodeDef* find_node(const Address& address) const;
   // Of the nodes that have announced one.

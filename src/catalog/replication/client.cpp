@@ -93,7 +93,7 @@ Task<Result<State>> ask_in_turn(Rpc& rpc, const std::vector<Address>& seeds, Dur
 }
 
 State first_state(const std::vector<Inquire::Reply>& founders, const Founding& founding, uint64_t id) {
-  State state{.cluster = id | 1, .version = 1, .layout = kLayout, .zone_rules = ZoneRules::of_this_program()};
+  State state{.cluster = id | 1, .version = 1, .zone_rules = ZoneRules::of_this_program()};
   for (const Inquire::Reply& founder : founders) {
     if (state.find_node(founder.node.address)) {
       throw Error(sqlstate::kInvalidParameter, "node {} is named twice", founder.node.address);
@@ -101,6 +101,7 @@ State first_state(const std::vector<Inquire::Reply>& founders, const Founding& f
     state.nodes.push_back(founder.node);
   }
   state.keeper_history.founders = state.keepers = place_groups(state.nodes, 1, 0).front();
+  state.layout = state.common_layout();
   state.first_lineages = state.lineages();
   state.authority_salt = founding.authority_salt;
   return founding.admin ? or_throw(changed(state, CreateUser{*founding.admin})) : state;

@@ -34,6 +34,7 @@ Copy::Copy(Runtime& runtime, Duration file_age_max, std::function<void(StatePtr)
     : runtime_(runtime), file_age_max_(file_age_max), publish_(std::move(publish)), advanced_(runtime) {
   if (std::optional<State> stored = read(runtime.disk())) {
     newest_ = std::make_shared<State>(std::move(*stored));
+    activate_layout(newest_->layout);
   } else if (runtime.disk().exists(kPath)) {
     ++runtime.metrics()["catalog_copies_damaged_total"];
   }
@@ -44,6 +45,12 @@ void Copy::advance(StatePtr state, Bytes change) {
   if (state->version <= newest_->version || (newest_->cluster != 0 && state->cluster != newest_->cluster))
     return;
   if (const consensus::Term term = left_behind_in(*newest_, *state); term != 0) return on_left_behind_(term);
+  if (state->layout > newest_layout()) {
+    return runtime_.halt(
+        fmt::format("the cluster has been upgraded to layout {}, but this release reads only up to {}",
+                    state->layout, newest_layout()));
+  }
+  activate_layout(state->layout);
   if (change.empty() || state->version != newest_->version + 1) {
     recent_.clear();
     recent_bytes_ = 0;

@@ -260,7 +260,7 @@ Task<> CatalogReplica::catch_up() {
   if (was_behind) hear_of_loss(group().term());
 }
 
-// Nothing else is logged meanwhile, since this replica does not count as leading yet.
+// This replica does not count as leading meanwhile. If an earlier proposal takes the version, it tries again.
 Task<> CatalogReplica::upgrade() {
   spdlog::info("converting the catalog, which another release or build has left");
   State next = upgrade_(*stored_.state);

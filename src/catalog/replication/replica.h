@@ -81,7 +81,7 @@ class CatalogReplica : private consensus::SmallMachine {
   void on_leading(bool leading) override;
 
   bool is_current() const { return stored_.state && stored_.state->version >= copy_.newest()->version; }
-  bool is_upgraded() const { return stored_.state->is_of_this_program(); }
+  bool is_upgraded() const { return !stored_.state->needs_conversion(); }
   // The term of a loss that the state does not allow for yet.
   std::optional<consensus::Term> pending_loss() const;
   bool has_resumed() const { return !pending_loss() && !Precaution::is_due(*stored_.state, group().term()); }

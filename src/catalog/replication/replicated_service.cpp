@@ -61,6 +61,7 @@ ReplicatedService::ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceO
   options_.self.address = rpc.self();
   options_.self.lineage = groups.lineage();
   options_.self.memory_bytes = runtime_.memory().limit_bytes();
+  options_.self.program = Program::of_this_process();
   groups.note_voters_current_at(Instant::min());
   first_version_ = copy_.newest()->version;
   state_ = std::make_shared<State>(State{.secured = options_.secured});

@@ -5,7 +5,6 @@
 namespace millrace::consensus {
 namespace {
 
-constexpr uint32_t kFormatVersion = kLayout;
 // A buffer that one large frame has grown past this is not kept.
 constexpr size_t kKeptBufferBytesMax = 16 << 20;
 
@@ -22,10 +21,11 @@ std::optional<Frame> parse_frame(const Bytes& bytes, uint64_t salt) {
   if (bytes.size() < sizeof(FrameHeader)) return std::nullopt;
   const auto header = Reader(bytes).get<FrameHeader>();
   if (header.salt != salt || header.checksum != checksum_of(header)) return std::nullopt;
-  if (header.version > kFormatVersion) {
+  if (header.version > newest_layout()) {
     throw Error(sqlstate::kUnsupported, "the log has format {}, and this release reads up to {}",
-                header.version, kFormatVersion);
+                header.version, newest_layout());
   }
+  activate_layout(header.version);
   Bytes body = bytes.slice(sizeof header, header.body_bytes);
   if (body.size() != header.body_bytes || checksum(body.view()) != header.body_checksum) return std::nullopt;
   return Frame{header, std::move(body), aligned_for_direct(sizeof header + header.body_bytes)};
@@ -65,7 +65,7 @@ Bytes FrameBuilder::finish(uint64_t salt, uint64_t sequence, uint64_t oldest_seq
   if (aligned_start() != start_) std::memmove(frame, buffer_.data() + start_, used);  // The buffer grew.
   std::memset(frame + used, 0, padded - used);
 
-  FrameHeader header{.version = kFormatVersion,
+  FrameHeader header{.version = active_layout(),
                      .salt = salt,
                      .sequence = sequence,
                      .oldest_sequence = oldest_sequence,

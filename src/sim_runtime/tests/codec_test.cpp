@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/retired.h"
+
 namespace millrace {
 namespace {
 
@@ -26,6 +28,30 @@ TEST(StoredLayouts, TheCurrentLayoutKeepsEveryField) {
   const New value{.name = "a", .added = 9};
   EXPECT_EQ(from_stored<New>(to_stored(value)), value);
   EXPECT_EQ(from_bytes<New>(to_bytes(value)), value);
+}
+
+struct Next {
+  Retired<uint16_t, kLayout + 1> dropped;
+  std::string name;
+  Since<kLayout + 1> since_next;
+  uint32_t added = 7;
+
+  bool operator==(const Next&) const = default;
+};
+
+TEST(StoredLayouts, TheNextReleaseCanWriteThisOnes) {
+  const std::vector<Next> values{{.name = "a", .added = 1}, {.name = "b", .added = 2}};
+  const auto in_layout = [&](uint32_t layout) {
+    Buffer out;
+    out.set_layout(layout);
+    encode(out, values);
+    return out.share();
+  };
+  const std::vector<std::pair<uint16_t, std::string>> present{{0, "a"}, {0, "b"}};
+  EXPECT_EQ(in_layout(kLayout).view(), to_bytes(present).view());
+  EXPECT_EQ(from_bytes<std::vector<Next>>(in_layout(kLayout)),
+            (std::vector<Next>{{.name = "a"}, {.name = "b"}}));
+  EXPECT_EQ(from_bytes<std::vector<Next>>(in_layout(kLayout + 1), kLayout + 1), values);
 }
 
 TEST(StoredLayouts, ALaterLayoutIsRefused) {

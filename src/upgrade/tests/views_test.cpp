@@ -127,7 +127,7 @@ TEST_F(ViewsTest, NewRulesForAZoneRestateTheViewsThatMayUseIt) {
     std::erase(digests, format::zone_digest("europe/moscow"));
     state.zone_rules = {state.zone_rules.id + 2, std::make_shared<const std::vector<uint32_t>>(digests)};
     state = converted(state);
-    EXPECT_TRUE(state.is_of_this_program());
+    EXPECT_FALSE(state.needs_conversion());
     return is_restated(state);
   };
   EXPECT_TRUE(restates(selecting("sum(id)", "Europe/Moscow")));

@@ -3,6 +3,8 @@
 #include <ranges>
 
 #include "expr/rewrite.h"
+#include "format/zone.h"
+#include "format/zone_rules.h"
 #include "window/definition/old_plans.h"
 
 namespace millrace::window {
@@ -49,6 +51,18 @@ bool shows_groups(const ViewPlan& plan) {
       return output.is_column() && output.index == ViewPlan::kFirstKey + key;
     });
   });
+}
+
+std::set<uint32_t> zone_digests_of(const ViewPlan& plan) {
+  std::set<uint32_t> digests;
+  const auto note = [&](std::string_view name) {
+    if (!format::is_listed_zone(name)) return false;
+    const std::optional<std::string> listed = format::loaded_name(format::find_zone(name));
+    if (listed) digests.insert(format::zone_digest(*listed));
+    return !listed;
+  };
+  if (may_use_zone(plan, note)) digests.insert(format::digest_of_all_zones());
+  return digests;
 }
 
 bool may_use_zone(const ViewPlan& plan, const std::function<bool(std::string_view)>& test) {

@@ -104,6 +104,8 @@ bool shows_groups(const ViewPlan& plan);
 
 // Whether it names a zone that passes the test, or computes a zone's name.
 bool may_use_zone(const ViewPlan& plan, const std::function<bool(std::string_view)>& test);
+// The format::zone_digest() of each that it may use.
+std::set<uint32_t> zone_digests_of(const ViewPlan& plan);
 
 // Throws if a view cannot have this plan.
 void check(const ViewPlan& plan);

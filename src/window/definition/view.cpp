@@ -157,7 +157,7 @@ View::View(std::shared_ptr<const catalog::ViewDef> def_in, ViewPlan plan_in, con
   }
   if (plan.top) ranking.emplace(plan);
   family = family_of(*this, table);
-  uses_zones = may_use_zone(plan, format::is_listed_zone);
+  zone_digests = zone_digests_of(plan);
   for (uint32_t key = 0; key < plan.keys.size(); ++key) {
     const auto state = std::ranges::find(plan.states, spelling_of(plan.keys[key]));
     if (expr::is_spelled(plan.keys[key].type) && state != plan.states.end())

@@ -52,7 +52,7 @@ struct View {
   std::vector<expr::Expr> narrowed_by;  // What narrowed() has added to the filter.
   FamilyId family{};
   // Whether its results may depend on the rules of a place's time zone.
-  bool uses_zones = false;
+  std::set<uint32_t> zone_digests;
   bool shows_states = false;  // It was made by showing_states().
   // By key whose equal values can be spelt differently: the state that has a group's spelling in one window.
   std::map<uint32_t, uint32_t> spellings;

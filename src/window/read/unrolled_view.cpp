@@ -79,7 +79,7 @@ UnrolledView::UnrolledView(const View& view, const partition::TableDef& table) :
                                                          .filter = layer->terms,
                                                          .keys = plan.keys,
                                                          .states = plan.states,
-                                                         .zone_rules = zone_rules_of({&layer, 1})}));
+                                                         .zone_digests = layer->zone_digests}));
     if (back == 0)
       binding_ = std::make_shared<Binding>(layer, first_numbers(plan.keys.size()),
                                            first_numbers(plan.states.size()), ClassMask{1});

@@ -28,10 +28,15 @@ void drop_largest_definitions(std::map<PaneSetId, Layout::Set>& sets, uint64_t v
 }  // namespace
 
 Layout Layout::parse(const Bytes& bytes) {
-  const Layout empty;
-  return bytes.view().starts_with(to_bytes(std::pair(empty.format, empty.zone_rules)).view())
-             ? from_bytes<Layout>(bytes)
-             : empty;
+  if (!bytes.view().starts_with(to_bytes(Layout().format).view())) return {};
+  auto layout = from_bytes<Layout>(bytes);
+  const auto has_own_rules = [](const Set& set) {
+    return set.def.empty() ||
+           std::ranges::all_of(from_bytes<PaneSetDef>(set.def).zone_digests, format::has_zone_digest);
+  };
+  const bool is_own = std::exchange(layout.zone_rules, format::zone_rules_id()) == format::zone_rules_id() ||
+                      std::ranges::all_of(std::views::values(layout.sets), has_own_rules);
+  return is_own ? std::move(layout) : Layout();
 }
 
 Layout Layout::changes_after(uint64_t known_version) const {

@@ -18,7 +18,7 @@ struct Layout {
     uint64_t version = 0;  // Of the layout in which it last changed.
   };
 
-  // An empty one unless `bytes` has one of this program's format and time zones.
+  // An empty one unless `bytes` has one of this program's format, whose sets go by its rules for time zones.
   static Layout parse(const Bytes& bytes);
 
   Layout changes_after(uint64_t known_version) const;

@@ -32,7 +32,7 @@ PaneSet::PaneSet(PaneSetDef def_in)
       encoded(to_bytes(def)),
       id(PaneSetId{XXH3_64bits(encoded.data(), encoded.size())}),
       windows(def.windows.begin(), def.windows.end()) {
-  if (def.zone_rules != 0 && def.zone_rules != format::zone_rules_id())
+  if (!std::ranges::all_of(def.zone_digests, format::has_zone_digest))
     throw Error(sqlstate::kUnavailable, "the nodes' programs were built with different rules for time zones");
   for (const expr::State& state : def.states) {
     constexpr size_t kCells = 64;
@@ -47,8 +47,10 @@ PaneSet::PaneSet(PaneSetDef def_in)
   });
 }
 
-uint64_t zone_rules_of(std::span<const SharedView> views) {
-  return std::ranges::any_of(views, &View::uses_zones) ? format::zone_rules_id() : 0;
+std::set<uint32_t> zone_digests_of(std::span<const SharedView> views) {
+  std::set<uint32_t> digests;
+  for (const SharedView& view : views) digests.insert(view->zone_digests.begin(), view->zone_digests.end());
+  return digests;
 }
 
 TimeRange between_edges(std::span<const Windows> windows, Timestamp time) {
@@ -96,7 +98,7 @@ bool rolls_up(const PaneSet& set, const Binding& binding) {
 SharedBinding bind(SharedView view, const PaneSet& set) {
   const PaneSetDef& def = set.def;
   Binding binding;
-  if ((view->uses_zones && def.zone_rules == 0) || !has(def.windows, view->plan.window) ||
+  if (!std::ranges::includes(def.zone_digests, view->zone_digests) || !has(def.windows, view->plan.window) ||
       !locate(view->plan.keys, def.keys, binding.keys) ||
       !locate(view->plan.states, def.states, binding.states) ||
       !std::ranges::all_of(def.filter, [&](const expr::Expr& term) { return has(view->terms, term); })) {

@@ -26,11 +26,11 @@ struct PaneSetDef {
   Classes classes;
   std::vector<expr::Expr> keys;  // If there are several classes, the class follows as one more key.
   std::vector<expr::State> states;
-  uint64_t zone_rules = 0;  // The format::zone_rules_id() that its views go by, if they use any.
+  std::set<uint32_t> zone_digests;  // Of the rules that its views go by. A node that has others refuses it.
 };
 
-// For PaneSetDef::zone_rules.
-uint64_t zone_rules_of(std::span<const SharedView> views);
+// For PaneSetDef::zone_digests.
+std::set<uint32_t> zone_digests_of(std::span<const SharedView> views);
 
 // The longest stretch around `time` that no window's edge cuts.
 TimeRange between_edges(std::span<const Windows> windows, Timestamp time);

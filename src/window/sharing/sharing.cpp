@@ -146,7 +146,7 @@ SharedPaneSet set_for(std::span<const SharedView> views) {
                                               .classes = classes_for(other_terms(views, common)),
                                               .keys = {keys.begin(), keys.end()},
                                               .states = {states.begin(), states.end()},
-                                              .zone_rules = zone_rules_of(views)});
+                                              .zone_digests = zone_digests_of(views)});
 }
 
 std::set<Expr> operands_of(const View& view) {

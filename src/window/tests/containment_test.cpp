@@ -87,9 +87,9 @@ TEST_F(Containment, ALeaderRefusesJustTheSetThatGoesByOtherRulesForZones) {
   const TestView& view = create({.window = {24h, 24h, "Europe/Berlin"}});
   write(std::vector<Record>{{1, kStart - 15s}}, {});
   const SharedPaneSet own = unshared(compile(view.def, *table));
-  ASSERT_EQ(own->def.zone_rules, format::zone_rules_id());
+  ASSERT_EQ(own->def.zone_digests, std::set{format::zone_digest("europe/berlin")});
   PaneSetDef foreign = own->def;
-  foreign.zone_rules += 2;
+  foreign.zone_digests = {format::zone_digest("europe/berlin") + 1};
   const PullPanes request{{table->id, PullTerms::Purpose::kOnce},
                           table->partition_ids(),
                           {{PaneSetId{1}, to_bytes(foreign)}, {own->id, own->encoded}}};
@@ -102,11 +102,14 @@ TEST_F(Containment, ALeaderRefusesJustTheSetThatGoesByOtherRulesForZones) {
   EXPECT_EQ(reply.sets[1].panes.size(), 1);
 }
 
-TEST(Layouts, OneThatWasPlannedWithOtherRulesForZonesIsPlannedAgain) {
-  Layout layout{.version = 7};
-  EXPECT_EQ(Layout::parse(to_bytes(layout)).version, 7);
-  layout.zone_rules += 2;
-  EXPECT_EQ(Layout::parse(to_bytes(layout)).version, 0);
+TEST(Layouts, OneIsPlannedAgainOnlyIfASetGoesByOtherRulesForAZone) {
+  const auto is_kept = [](uint32_t digest) {
+    Layout layout{.zone_rules = format::zone_rules_id() + 2, .version = 7};
+    layout.sets[PaneSetId{1}].def = to_bytes(PaneSetDef{.zone_digests = {digest}});
+    return Layout::parse(to_bytes(layout)).version == 7;
+  };
+  EXPECT_TRUE(is_kept(format::zone_digest("europe/berlin")));
+  EXPECT_FALSE(is_kept(format::zone_digest("europe/berlin") + 1));
 }
 
 }  // namespace
