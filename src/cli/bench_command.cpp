@@ -14,11 +14,14 @@ namespace {
 
 using namespace grid;
 
+constexpr const char* kHubGroup = "Only for hub";
+
 struct Options {
   std::string queries_kind = "grid";
   int seconds = 120;
   int queries = 600;
   bool meter_view = false;
+  HubOptions hub;
   std::optional<int> subscribers;
   std::optional<int64_t> sample_every;
   std::optional<int> retention_seconds;
@@ -83,9 +86,9 @@ void complete(Options& options) {
 }
 
 std::vector<View> views_of(const Options& options, const Workload& workload) {
-  std::vector<Query> queries = options.queries_kind == "grid"    ? grid_queries(options.queries)
+  std::vector<Query> queries = options.queries_kind == "hard"    ? hard_queries(options.queries, workload)
                                : options.queries_kind == "mixed" ? mixed_queries(options.queries, workload)
-                                                                 : hard_queries(options.queries, workload);
+                                                                 : grid_queries(options.queries);
   if (options.meter_view)
     queries.push_back(
         {.keys = {{kMeter}}, .aggregates = {{Aggregate::kSum, kLoad}}, .slide = kMinute, .size = kMinute});
@@ -207,6 +210,39 @@ void add_load_options(CLI::App& app, Options& options) {
       ->needs("--cluster");
 }
 
+void add_hub_options(CLI::App& app, HubOptions& hub) {
+  const auto add = [&](const char* name, auto& value, const char* help) {
+    return app.add_option(name, value, help)->capture_default_str()->group(kHubGroup);
+  };
+  add("--history-seconds", hub.history_seconds, "Loaded first; late and backdated changes fall within it")
+      ->check(CLI::Range(60, 172'800));
+  add("--corrected-percent", hub.corrected_percent, "Readings that get a second version")
+      ->check(CLI::Range(0.0, 20.0));
+  add("--moves-per-second", hub.moves_per_second, "Meters that move")->check(CLI::Range(0.0, 1000.0));
+  add("--feeder-moves-per-second", hub.feeder_moves_per_second, "Feeders that move")
+      ->check(CLI::Range(0.0, 10.0));
+  add("--erasures-per-second", hub.erasures_per_second, "Meters that are erased")
+      ->check(CLI::Range(0.0, 10.0));
+}
+
+void choose_hub(const CLI::App& app, Options& options) {
+  const bool is_hub = options.queries_kind == "hub";
+  const std::set<std::string> not_for_hub = {"--text-key", "--long-key",  "--extra-columns", "--hot-keys",
+                                             "--via",      "--retention", "--share"};
+  for (const CLI::Option* given : app.parse_order()) {
+    if (is_hub ? not_for_hub.contains(given->get_name()) : given->get_group() == kHubGroup)
+      throw Error(sqlstate::kInvalidParameter, "{} does not take {}", options.queries_kind,
+                  given->get_name());
+  }
+  if (!is_hub) return;
+  WorkloadOptions& workload = options.run.workload;
+  workload.hub = options.hub;
+  workload.shape.joined = true;
+  if (app.count("--late-percent") == 0) workload.late_percent = 2;
+  if (app.count("--late-seconds") == 0)
+    workload.late_seconds = options.hub.history_seconds - workload.lateness / kSecond;
+}
+
 void add_site_options(CLI::App& app, Options& options) {
   SiteOptions& site = options.site;
   Fault& fault = options.run.fault;
@@ -247,8 +283,9 @@ const Command kCommand(
           "The defaults send 1.5 million records a second. For a small machine: millrace bench grid --meters "
           "1000000 --nodes 3");
       app.add_option("queries_kind", options->queries_kind,
-                     "grid: a utility's queries; mixed: many people's; hard: random ones")
-          ->check(CLI::IsMember({"grid", "mixed", "hard"}));
+                     "grid: a utility's queries; mixed: many people's; hard: random ones; hub: grid's, with "
+                     "joins, late readings, corrections and erasures")
+          ->check(CLI::IsMember({"grid", "mixed", "hard", "hub"}));
       app.add_flag("--json", options->json, "End with one line of JSON");
       app.add_option("--csv", options->csv_file, "Write each second's figures to this file");
       app.add_option("--metrics", options->metrics_file, "Write the nodes' metrics, summed, to this file");
@@ -259,8 +296,12 @@ const Command kCommand(
       add_workload_options(app, options->run.workload);
       options->client.add_to(app);
       add_load_options(app, *options);
+      add_hub_options(app, options->hub);
       add_site_options(app, *options);
-      return [options] { return bench(*options); };
+      return [options, &app] {
+        choose_hub(app, *options);
+        return bench(*options);
+      };
     });
 
 }  // namespace

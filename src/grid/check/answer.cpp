@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cmath>
+#include <utility>
 
 #include "base/error.h"
 
@@ -63,14 +64,30 @@ bool is_between(Aggregate::Function function, double first, double value, double
 
 }  // namespace
 
+GroupKey key_of(const Query& query, std::span<const simdjson::dom::element> cells) {
+  if (cells.size() < query.keys.size()) throw Error(sqlstate::kInternal, "a row lacks a key");
+  GroupKey key = 0;
+  for (size_t i = 0; i < query.keys.size(); ++i)
+    key = extend_key(key, key_value(query.keys[i].column, cells[i]));
+  return key;
+}
+
+void Answer::patch(const Answer& changed, std::span<const GroupKey> removed, size_t values_per_row) {
+  RowsByKey gone = rows_of(changed, values_per_row);
+  for (const GroupKey key : removed) gone[key] = {};
+  const Answer old = std::exchange(*this, changed);
+  for (size_t i = 0; i < old.keys.size(); ++i) {
+    if (gone.contains(old.keys[i])) continue;
+    keys.push_back(old.keys[i]);
+    std::ranges::copy(row_of(old, i, values_per_row), std::back_inserter(values));
+  }
+}
+
 void Answer::add_row(const Query& query, std::span<const simdjson::dom::element> cells) {
   if (cells.size() != query.keys.size() + query.aggregates.size()) {
     throw Error(sqlstate::kInternal, "a row has {} columns after its window", cells.size());
   }
-  GroupKey key = 0;
-  for (size_t i = 0; i < query.keys.size(); ++i)
-    key = extend_key(key, key_value(query.keys[i].column, cells[i]));
-  keys.push_back(key);
+  keys.push_back(key_of(query, cells));
   for (const simdjson::dom::element cell : cells.subspan(query.keys.size())) {
     values.push_back(cell.is_null() ? std::nan("") : cell.get_double().value());
   }

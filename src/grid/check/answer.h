@@ -23,7 +23,12 @@ struct Answer {
 
   // `cells` are a row's keys and then its aggregates. Throws if they are not.
   void add_row(const Query& query, std::span<const simdjson::dom::element> cells);
+  // Takes the rows of `changed` in place of those with their keys.
+  void patch(const Answer& changed, std::span<const GroupKey> removed, size_t values_per_row);
 };
+
+// `cells` begin with a row's keys.
+GroupKey key_of(const Query& query, std::span<const simdjson::dom::element> cells);
 
 // Empty if the answers have the same rows in any order, and otherwise the first difference. Values may differ
 // by 1 part in 10^14, as averages do when they are rounded in two ways.

@@ -35,9 +35,10 @@ class Checker {
     constexpr int64_t kRecordsPerStep = 1'500'000;
     const WorkloadOptions& options = workload_.options();
     const int64_t step = std::min(kRecordsPerStep * kReportPeriod / options.meters, kMinute);
-    for (int64_t from = options.begin; from < options.end; from += step) {
+    for (int64_t from = options.first_due(); from < options.end; from += step) {
       in_parallel(chunks_.size(), [&](size_t i) { generate(i, from, from + step); });
-      in_parallel(all_totals_.size(), [&](size_t i) { add_chunks(*all_totals_[i], from - kJitterMax); });
+      in_parallel(all_totals_.size(),
+                  [&](size_t i) { add_chunks(*all_totals_[i], std::max(from, options.begin) - kJitterMax); });
       const int64_t complete = from + step < options.end ? from + step - kJitterMax : options.end;
       in_parallel(views_.size(), [&](size_t i) { check_through(views_[i], complete); });
     }
@@ -62,16 +63,25 @@ class Checker {
     for (Columns& district : chunks_[chunk]) {
       for (auto& column : district) column.clear();
     }
-    for (auto feed = static_cast<int>(chunk); feed < workload_.options().feeds; feed += std::ssize(chunks_)) {
+    const auto add = [&](const Record& record, int64_t first_sent) {
+      Columns& columns = chunks_[chunk][record[kDistrict]];
+      for (size_t i = 0; i < record.size(); ++i) columns[i].push_back(record[i]);
+      columns[kFirstSent].push_back(first_sent);
+    };
+    const WorkloadOptions& options = workload_.options();
+    for (auto feed = static_cast<int>(chunk); feed < options.feeds; feed += std::ssize(chunks_)) {
       std::vector<Delivery> saved;
       for (const ReadingId id : workload_.due_between(feed, from, to)) {
-        if (ledger_.saved(id)) saved.push_back({id, false});
+        if (ledger_.saved(id)) saved.push_back({id, false, options.hub && ledger_.is_corrected(id)});
       }
-      for (auto delivery = saved.begin(); const Record& record : workload_.records(saved)) {
-        Columns& columns = chunks_[chunk][record[kDistrict]];
-        for (size_t i = 0; i < record.size(); ++i) columns[i].push_back(record[i]);
-        columns[kFirstSent].push_back(workload_.sendings(delivery++->id).first);
+      for (auto delivery = saved.begin(); Record& record : workload_.records(saved)) {
+        if (options.hub) workload_.topology().place(record);
+        add(record, workload_.sendings(delivery++->id).first);
       }
+    }
+    if (chunk != 0 || from != options.first_due()) return;
+    for (int64_t round = 0; round < workload_.probe_rounds(); ++round) {
+      for (const Record& record : workload_.probes(round)) add(record, workload_.probed_at(round));
     }
   }
 

@@ -15,10 +15,13 @@ Outcome Ledger::expected(ReadingId id) const {
 void Ledger::report(std::span<const Delivery> deliveries, std::span<const Outcome> outcomes) {
   int64_t saved = 0;
   for (size_t i = 0; i < deliveries.size(); ++i) {
-    const auto [id, resent] = deliveries[i];
+    const auto [id, resent, corrects] = deliveries[i];
     // A retry makes a duplicate of a first sending, and retention makes a late record an expired one.
     Outcome outcome = outcomes[i];
     if (outcome == Outcome::kDuplicate) outcome = Outcome::kSaved;
+    if (corrects && outcome == Outcome::kCorrected) outcome = Outcome::kSaved;
+    if (!corrects && outcome == Outcome::kSuperseded && is_corrected(id)) outcome = Outcome::kSaved;
+    if (outcome == Outcome::kErased && workload_.topology().is_erased(id.meter)) continue;
     if (outcome == Outcome::kExpired) outcome = Outcome::kLate;
     if (outcome == Outcome::kSaved && !resent) ++saved;
     const Outcome right = expected(id);
@@ -35,7 +38,12 @@ void Ledger::report(std::span<const Delivery> deliveries, std::span<const Outcom
   saved_ += saved;
 }
 
+bool Ledger::is_corrected(ReadingId id) const {
+  return workload_.sendings(id).corrected < workload_.options().end;
+}
+
 bool Ledger::saved(ReadingId id) const {
+  if (workload_.topology().is_erased(id.meter)) return false;
   if (workload_.sendings(id).first >= workload_.options().end) return false;
   return (expected(id) == Outcome::kSaved) != opposite_.contains(id);
 }

@@ -22,10 +22,13 @@ class Ledger {
 
   // Whether a reading is in the table. Call it once all reports are in.
   bool saved(ReadingId id) const;
+  // Whether its second version is sent before the end.
+  bool is_corrected(ReadingId id) const;
 
   int64_t sent_count() const { return sent_; }
-  // Distinct records: a resend does not count.
+  // Distinct records: neither a resend nor a correction counts.
   int64_t saved_count() const { return saved_; }
+  void reset_counts() { sent_ = saved_ = 0; }
 
   partition::Outcome expected(ReadingId id) const;
 

@@ -3,17 +3,21 @@
 #include "column/builder.h"
 #include "feed/client.h"
 #include "grid/load/senders.h"
+#include "grid/workload/hub.h"
 #include "partition/clock/client.h"
 #include "runtime/system_runtime.h"
 
 namespace millrace::grid {
 namespace {
 
+constexpr int64_t kBulkRequestRows = 100'000;
+
 // An event loop with a route to the table.
 class NativeClient {
  public:
-  explicit NativeClient(const Target& target)
-      : runtime({.network = target.cluster.network}), target_(target) {}
+  explicit NativeClient(const Target& target) : NativeClient(target, target.table) {}
+  NativeClient(const Target& target, std::string table_name)
+      : runtime({.network = target.cluster.network}), target_(target), table_name_(std::move(table_name)) {}
 
   template <class MakeTask>
   void run(const std::stop_token& stop, MakeTask make_task) {
@@ -37,8 +41,8 @@ class NativeClient {
   Task<Result<>> fetch_table() {
     const Result<catalog::State> state = co_await catalog::fetch_state(rpc, target_.cluster.listen);
     if (!state) co_return std::unexpected(state.error());
-    table = catalog::find(state->tables, target_.table);
-    if (!table) co_return fail(sqlstate::kUndefinedTable, "there is no table {}", target_.table);
+    table = catalog::find(state->tables, table_name_);
+    if (!table) co_return fail(sqlstate::kUndefinedTable, "there is no table {}", table_name_);
     co_return Result<>();
   }
 
@@ -50,6 +54,7 @@ class NativeClient {
   }
 
   const Target& target_;
+  std::string table_name_;
 };
 
 Strings dictionary_of(std::span<const std::string_view> words) {
@@ -76,33 +81,86 @@ void append_column(std::span<const Record> records, int column, Buffer& values, 
   }
 }
 
-Batch make_batch(const Workload& workload, const Schema& schema, std::span<const Delivery> deliveries) {
-  constexpr size_t kRecordsInCache = 256;
-  const bool text_key = workload.options().shape.text_key;
-  ColumnBuilder text_ids({TypeId::kText});
-  std::vector<Buffer> values(schema.size());
-  std::vector<Buffer> nulls(schema.size());
-  for (size_t i = 0; i < schema.size(); ++i) {
-    values[i].reserve(deliveries.size() * schema[i].type.width());
-    nulls[i].reserve(deliveries.size());
-  }
-  for (auto rest = deliveries; !rest.empty(); rest = rest.subspan(std::min(rest.size(), kRecordsInCache))) {
-    const std::vector<Record> records = workload.records(rest.first(std::min(rest.size(), kRecordsInCache)));
-    for (size_t i = 0; text_key && i < records.size(); ++i)
-      text_ids.add_string(fmt::format("{}{}", kMeterPrefix, records[i][kMeter]));
-    for (int i = text_key ? 1 : 0; i < std::ssize(schema); ++i) {
-      with_slot_type(schema[i].type.layout(),
-                     [&]<class Slot>(Slot) { append_column<Slot>(records, i, values[i], nulls[i]); });
+// Turns records into a table's first columns.
+class BatchMaker {
+ public:
+  // `sources` has the record's column for each of those, or the number of an extra one after them.
+  BatchMaker(const Schema& schema, const auto& sources, size_t rows)
+      : schema_(schema),
+        sources_(sources.begin(), sources.end()),
+        values_(sources_.size()),
+        nulls_(sources_.size()) {
+    for (size_t i = 0; i < sources_.size(); ++i) {
+      values_[i].reserve(rows * schema[i].type.width());
+      nulls_[i].reserve(rows);
     }
   }
-  Batch batch{.rows = deliveries.size()};
-  for (size_t i = 0; i < schema.size(); ++i)
-    batch.columns.push_back(
-        {schema[i].type, values[i].share(), nulls[i].view().contains('\1') ? nulls[i].share() : Bytes()});
-  if (text_key) batch.columns[kMeter] = text_ids.view();
-  batch.columns[kTariff].strings = dictionary_of(kTariffs);
-  batch.columns[kStatus].strings = dictionary_of(kStatuses);
+
+  void add(std::span<const Record> records) {
+    rows_ += records.size();
+    for (size_t i = 0; i < sources_.size(); ++i) {
+      if (is_text_id(i)) {
+        for (const Record& record : records)
+          text_ids_.add_string(fmt::format("{}{}", kMeterPrefix, record[kMeter]));
+        continue;
+      }
+      with_slot_type(schema_[i].type.layout(), [&]<class Slot>(Slot) {
+        append_column<Slot>(records, sources_[i], values_[i], nulls_[i]);
+      });
+    }
+  }
+
+  Batch finish() {
+    Batch batch{.rows = rows_};
+    for (size_t i = 0; i < sources_.size(); ++i) {
+      Column column{schema_[i].type, values_[i].share(),
+                    nulls_[i].view().contains('\1') ? nulls_[i].share() : Bytes()};
+      if (sources_[i] == kTariff) column.strings = dictionary_of(kTariffs);
+      if (sources_[i] == kStatus) column.strings = dictionary_of(kStatuses);
+      batch.columns.push_back(is_text_id(i) ? text_ids_.view() : std::move(column));
+    }
+    return batch;
+  }
+
+ private:
+  bool is_text_id(size_t i) const { return sources_[i] == kMeter && schema_[i].type.id == TypeId::kText; }
+
+  const Schema& schema_;
+  std::vector<int> sources_;
+  std::vector<Buffer> values_;
+  std::vector<Buffer> nulls_;
+  ColumnBuilder text_ids_{{TypeId::kText}};
+  size_t rows_ = 0;
+};
+
+Batch make_batch(const Workload& workload, const Schema& schema, std::span<const Delivery> deliveries) {
+  constexpr size_t kRecordsInCache = 256;
+  const bool joined = workload.options().shape.joined;
+  BatchMaker maker =
+      joined ? BatchMaker(schema, kHubColumns, deliveries.size())
+             : BatchMaker(schema, std::views::iota(0, static_cast<int>(schema.size())), deliveries.size());
+  for (auto rest = deliveries; !rest.empty(); rest = rest.subspan(std::min(rest.size(), kRecordsInCache)))
+    maker.add(workload.records(rest.first(std::min(rest.size(), kRecordsInCache))));
+  Batch batch = maker.finish();
+  if (!joined) return batch;
+  Buffer versions;
+  for (const Delivery& delivery : deliveries) versions.put(int32_t{delivery.corrects ? 2 : 1});
+  batch.columns.push_back({schema.back().type, versions.share()});
   return batch;
+}
+
+// The first rows of a dimension.
+Batch installed(const Schema& schema, std::span<const Col> columns, std::vector<Record> rows) {
+  for (Record& row : rows) row[kTs] = kInstalledAt;
+  BatchMaker maker(schema, columns, rows.size());
+  maker.add(rows);
+  return maker.finish();
+}
+
+void require_accepted(std::span<const partition::Outcome> outcomes) {
+  if (const auto refused = std::ranges::find_if_not(outcomes, partition::is_accepted);
+      refused != outcomes.end())
+    throw Error(sqlstate::kInternal, "a dimension's row is {}", name_of(*refused));
 }
 
 // One feed's requests, several at a time.
@@ -160,11 +218,12 @@ Task<std::optional<Timestamp>> read_watermark(NativeClient& native) {
 
 }  // namespace
 
-void send_native(const Target& target, int feed, const std::stop_token& stop) {
+void send_native(const Target& target, int feed, std::span<const Scheduled> owed,
+                 const std::stop_token& stop) {
   NativeClient native(target);
   native.run(stop, [&]() -> Task<> {
     NativeFeed sender(native, feed_name(feed), feed::Purpose::kDeliver);
-    RequestPlan plan(target.workload, target.pace, feed);
+    RequestPlan plan(target.workload, target.pace, feed, owed);
     while (std::optional<RequestPlan::Request> request = plan.next()) {
       Batch batch = make_batch(target.workload, native.table->schema, request->deliveries);
       co_await sleep(native.runtime, request->send_at - now());
@@ -176,11 +235,77 @@ void send_native(const Target& target, int feed, const std::stop_token& stop) {
   });
 }
 
+void load_feeders(const Target& target, const std::stop_token& stop) {
+  const Fleet& fleet = target.workload.fleet();
+  std::vector<Record> rows = target.workload.probes(0);
+  for (int32_t feeder = 0; feeder < fleet.feeders(); ++feeder)
+    Fleet::place(rows.emplace_back(),
+                 {.feeder = feeder, .district = static_cast<int32_t>(fleet.district_of(feeder))});
+  NativeClient native(target, feeders_of(target.table));
+  native.run(stop, [&]() -> Task<> {
+    NativeFeed sender(native, "", feed::Purpose::kDeliver);
+    co_await sender.start(installed(native.table->schema, kFeederColumns, std::move(rows)), require_accepted);
+    co_await sender.drain();
+  });
+}
+
+void load_topology(const Target& target, Backfill& backfill, const std::stop_token& stop) {
+  const Fleet& fleet = target.workload.fleet();
+  NativeClient native(target, topology_of(target.table));
+  native.run(stop, [&]() -> Task<> {
+    NativeFeed sender(native, "", feed::Purpose::kDeliver);
+    const auto take = [&] { return backfill.next_meter.fetch_add(kBulkRequestRows); };
+    for (int64_t first = take(); first < fleet.meters(); first = take()) {
+      std::vector<Record> rows = first == 0 ? target.workload.probes(0) : std::vector<Record>();
+      for (int64_t meter = first; meter < std::min(first + kBulkRequestRows, fleet.meters()); ++meter)
+        Fleet::place(rows.emplace_back(Record{fleet.meter_id(meter)}), fleet.traits(meter));
+      Batch batch = installed(native.table->schema, kTopologyColumns, std::move(rows));
+      co_await sender.drain();
+      co_await sender.start(std::move(batch), require_accepted);
+    }
+    co_await sender.drain();
+  });
+}
+
+void load_history(const Target& target, int sender, Backfill& backfill, const std::stop_token& stop) {
+  const WorkloadOptions& workload = target.workload.options();
+  const int64_t step = kReportPeriod * kBulkRequestRows / workload.meters + 1;
+  const auto sent_before_run = [&](int64_t from) {
+    std::vector<Delivery> sent;
+    for (int feed = 0; feed < workload.feeds; ++feed) {
+      std::vector<Scheduled> owed;
+      for (const ReadingId id :
+           target.workload.due_between(feed, from, std::min(from + step, workload.begin))) {
+        for (const Scheduled& sending : target.workload.schedule(id)) {
+          if (sending.at >= workload.end) continue;
+          sending.at < workload.begin ? sent.push_back(sending.delivery) : owed.push_back(sending);
+        }
+      }
+      const std::scoped_lock lock(backfill.mutex);
+      std::ranges::copy(owed, std::back_inserter(backfill.owed[feed]));
+    }
+    return sent;
+  };
+  NativeClient native(target);
+  native.run(stop, [&]() -> Task<> {
+    NativeFeed feed(native, feed_name(sender), feed::Purpose::kDeliver);
+    const auto take = [&] { return workload.first_due() + backfill.next_step++ * step; };
+    for (int64_t from = take(); from < workload.begin; from = take()) {
+      std::vector<Delivery> deliveries = sent_before_run(from);
+      Batch batch = make_batch(target.workload, native.table->schema, deliveries);
+      co_await feed.drain();
+      co_await feed.start(std::move(batch), [&, deliveries = std::move(deliveries)](auto outcomes) {
+        target.ledger.report(deliveries, outcomes);
+      });
+    }
+    co_await feed.drain();
+  });
+}
+
 void resend_native(const Target& target, int64_t event_time, Delays& acknowledgements,
                    const std::stop_token& stop) {
-  constexpr int64_t kRequestRows = 100'000;
   const WorkloadOptions& workload = target.workload.options();
-  const int64_t step = kReportPeriod * kRequestRows / workload.meters + 1;
+  const int64_t step = kReportPeriod * kBulkRequestRows / workload.meters + 1;
   NativeClient native(target);
   native.run(stop, [&]() -> Task<> {
     NativeFeed sender(native, "archive", feed::Purpose::kResend);

@@ -4,9 +4,11 @@
 
 namespace millrace::grid {
 
-RequestPlan::RequestPlan(const Workload& workload, const Pace& pace, int feed)
+RequestPlan::RequestPlan(const Workload& workload, const Pace& pace, int feed,
+                         std::span<const Scheduled> owed)
     : pace_(pace),
-      queue_(workload, feed, static_cast<int64_t>(pace.options.speed * pace.options.tick_ms * kMillisecond)),
+      queue_(workload, feed, static_cast<int64_t>(pace.options.speed * pace.options.tick_ms * kMillisecond),
+             owed),
       stagger_(pace.options.tick_ms * kMillisecond * feed / workload.options().feeds),
       taken_{.feed = feed} {}
 

@@ -61,7 +61,7 @@ class RequestPlan {
     Instant send_at;  // When it is due, or after its feed's outage.
   };
 
-  RequestPlan(const Workload& workload, const Pace& pace, int feed);
+  RequestPlan(const Workload& workload, const Pace& pace, int feed, std::span<const Scheduled> owed = {});
 
   // Empty at the end. A feed that has fallen behind gets several ticks in one request, due with the first.
   std::optional<Request> next();

@@ -7,8 +7,22 @@
 
 namespace millrace::grid {
 
-// Keeps many requests of the feed in flight.
-void send_native(const Target& target, int feed, const std::stop_token& stop);
+// Keeps many requests of the feed in flight. `owed` is what is left to send of the history.
+void send_native(const Target& target, int feed, std::span<const Scheduled> owed,
+                 const std::stop_token& stop);
+
+// What the threads that load the hub's past share. They take its pieces in turn.
+struct Backfill {
+  std::atomic<int64_t> next_meter = 0;
+  std::atomic<int64_t> next_step = 0;
+  std::mutex mutex;
+  std::map<int, std::vector<Scheduled>> owed;  // By feed: what is sent of the history during the run.
+};
+
+void load_feeders(const Target& target, const std::stop_token& stop);
+void load_topology(const Target& target, Backfill& backfill, const std::stop_token& stop);
+// Sends all feeds' readings, under one's name.
+void load_history(const Target& target, int sender, Backfill& backfill, const std::stop_token& stop);
 
 // Sends all feeds' readings that are due before `event_time` once more, in time order and as fast as they are
 // taken, and says that it only resends.

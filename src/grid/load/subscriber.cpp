@@ -6,6 +6,13 @@ namespace {
 // A node sends progress at least every 2 s.
 constexpr Duration kSilenceMax = 2500ms;
 
+// The place of the aggregate in which a view shows how many probes it has counted, if any does.
+std::optional<size_t> probe_counter(const Query& query) {
+  const auto count = std::ranges::find(query.aggregates, Aggregate{Aggregate::kRows});
+  if (query.keys != std::vector<Term>{{kFeeder}} || count == query.aggregates.end()) return std::nullopt;
+  return count - query.aggregates.begin();
+}
+
 }  // namespace
 
 void Subscriber::add_view(Finals finals) {
@@ -20,7 +27,8 @@ void Subscriber::collect(std::vector<const Finals*>& out) const {
 }
 
 std::string Subscriber::url() const {
-  std::string url = "/v1/subscribe?emit=all&from=" + time_text(target_.workload.options().begin - kSecond);
+  std::string url = fmt::format("/v1/subscribe?emit={}&from={}", follows_changes_ ? "changes" : "all",
+                                time_text(target_.workload.options().begin - kSecond));
   for (const auto& [view, stream] : streams_) {
     url += "&view=" + view;
     if (!stream.cursor.empty()) url += "&after=" + url_encode(stream.cursor);
@@ -44,7 +52,10 @@ void Subscriber::run(const std::stop_token& stop) {
   retry([&] { http.follow(url(), on_line); },
         [&] {
           ++listener_.resumptions;
-          for (auto& [view, stream] : streams_) stream.partial = {};
+          for (auto& [view, stream] : streams_) {
+            stream.partial = {};
+            stream.removed.clear();
+          }
           return !stop.stop_requested();
         });
 }
@@ -60,7 +71,7 @@ void Subscriber::on_message(simdjson::dom::element message) {
   const WorkloadOptions& workload = target_.workload.options();
   // Clocks that are days behind change windows from before the run. The checker does not follow those.
   if (workload.takes_stale && time_of(message["window_end"]) < workload.begin - kJitterMax) return;
-  const bool has_late = workload.late_percent > 0;
+  const bool has_late = workload.changes_past();
   if (message["type"].get_string().value() == "changed") {
     if (!has_late) listener_.wrong.add(simdjson::minify(message));
     return on_changed(stream, message);
@@ -85,7 +96,9 @@ void Subscriber::on_final(Stream& stream, simdjson::dom::element message) {
   const auto complain = [&](std::string_view what) {
     listener_.wrong.add(fmt::format("{}, window ending {}: {}", stream.finals.view, time_text(end), what));
   };
-  if (listener_.keeps_finals && stream.finals.sampled(end)) read_rows(stream, message);
+  const bool is_probed = target_.workload.probe_rounds() > 0 && end == target_.workload.options().begin &&
+                         probe_counter(stream.finals.query);
+  if (listener_.keeps_finals && (stream.finals.sampled(end) || is_probed)) read_rows(stream, message);
   if (message["more"].get_bool().value()) return;
 
   if (end - time_of(message["window_start"]) != stream.finals.query.size) complain("it has the wrong start");
@@ -96,8 +109,14 @@ void Subscriber::on_final(Stream& stream, simdjson::dom::element message) {
     if (end <= stream.final_through)
       complain("its final came after all through " + time_text(stream.final_through));
   }
-  Answer whole = std::exchange(stream.partial, {});
-  if (listener_.keeps_finals) stream.finals.by_end[end] = std::move(whole);
+  Answer rows = std::exchange(stream.partial, {});
+  const std::vector<GroupKey> removed = std::exchange(stream.removed, {});
+  if (is_probed) time_probes(stream, rows);
+  if (follows_changes_ && !message["whole"].get_bool().value()) {
+    stream.finals.by_end[end].patch(rows, removed, stream.finals.query.aggregates.size());
+  } else if (listener_.keeps_finals) {
+    stream.finals.by_end[end] = std::move(rows);
+  }
   stream.finals.changed.erase(end);
   advance(stream, end);
 }
@@ -117,7 +136,7 @@ void Subscriber::read_rows(Stream& stream, simdjson::dom::element message) {
   const std::string_view start = message["window_start"];
   const std::string_view end = message["window_end"];
   std::vector<simdjson::dom::element> cells;
-  for (const simdjson::dom::element row : message["rows"].get_array()) {
+  const auto cells_of = [&](simdjson::dom::element row) {
     cells.clear();
     for (const auto [name, cell] : row.get_object()) {
       if (!name.starts_with("window_")) {
@@ -128,8 +147,24 @@ void Subscriber::read_rows(Stream& stream, simdjson::dom::element message) {
             fmt::format("{}, window ending {}: a row has another {}", stream.finals.view, end, name));
       }
     }
-    stream.partial.add_row(stream.finals.query, cells);
-  }
+    return std::span(cells);
+  };
+  const Query& query = stream.finals.query;
+  for (const simdjson::dom::element row : message["rows"].get_array())
+    stream.partial.add_row(query, cells_of(row));
+  for (const simdjson::dom::element row : message["removed"].get_array())
+    stream.removed.push_back(key_of(query, cells_of(row)));
+}
+
+void Subscriber::time_probes(Stream& stream, const Answer& rows) {
+  const Query& query = stream.finals.query;
+  const auto probe = std::ranges::max_element(rows.keys);
+  if (probe == rows.keys.end() || *probe < extend_key(0, target_.workload.fleet().feeders())) return;
+  const auto counted = static_cast<int64_t>(
+      rows.values[(probe - rows.keys.begin()) * query.aggregates.size() + *probe_counter(query)]);
+  Delays& delays = follows_changes_ ? listener_.restated : listener_.restated_whole;
+  for (; stream.probes_counted < counted; ++stream.probes_counted)
+    delays.add(target_.pace.due(target_.workload.probed_at(stream.probes_counted)), now());
 }
 
 void Subscriber::advance(Stream& stream, int64_t final_through) {

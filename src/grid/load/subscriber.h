@@ -12,6 +12,9 @@ struct Listener {
   std::function<void(simdjson::dom::element)> on_window;
   std::function<void(int64_t window_end)> on_final;
   Findings& wrong;
+  // From when a probe was due to be sent until it was counted: under emit=changes, and otherwise.
+  Delays& restated;
+  Delays& restated_whole;
   bool keeps_finals = true;
   std::atomic<int64_t> final_rows = 0;
   std::atomic<int64_t> provisional_rows = 0;
@@ -21,8 +24,8 @@ struct Listener {
 
 class Subscriber {
  public:
-  Subscriber(const Target& target, Listener& listener, size_t number)
-      : target_(target), listener_(listener), number_(number) {}
+  Subscriber(const Target& target, Listener& listener, size_t number, bool follows_changes)
+      : target_(target), listener_(listener), number_(number), follows_changes_(follows_changes) {}
 
   void add_view(Finals finals);
   // Follows the views until stopped. When a node fails, it goes on from its cursors on the next.
@@ -41,7 +44,9 @@ class Subscriber {
     Finals finals;
     std::string cursor;
     int64_t final_through = INT64_MIN;
-    Answer partial;  // Of a final that comes in several messages.
+    Answer partial;                 // Of a final that comes in several messages.
+    std::vector<GroupKey> removed;  // Likewise.
+    int64_t probes_counted = 0;
   };
 
   std::string url() const;
@@ -49,11 +54,13 @@ class Subscriber {
   void on_final(Stream& stream, simdjson::dom::element message);
   void on_changed(Stream& stream, simdjson::dom::element message);
   void read_rows(Stream& stream, simdjson::dom::element message);
+  void time_probes(Stream& stream, const Answer& rows);
   void advance(Stream& stream, int64_t final_through);
 
   const Target& target_;
   Listener& listener_;
   size_t number_;
+  bool follows_changes_;
   std::map<std::string, Stream, std::less<>> streams_;
   std::atomic<bool> connected_ = false;
   std::atomic<size_t> incomplete_views_ = 0;

@@ -198,6 +198,14 @@ Figures figures_of(const Results& results, const RunOptions& options) {
   list.add_delays("final", results.finals_from_watermark);
   list.add_delays("final_from_due", results.finals_from_due);
   list.add("finals_timed", results.finals_from_due.summarize().weight);
+  if (options.workload.hub) {
+    list.add_delays("restated", results.restated);
+    list.add_delays("restated_whole", results.restated_whole);
+    list.add_delays("statement", results.statements);
+    list.add("load_topology_seconds", results.load_topology_seconds, 1);
+    list.add("load_history_seconds", results.load_history_seconds, 1);
+    list.add("history_records", results.history_records);
+  }
   list.add("final_rows", results.final_rows);
   list.add("provisional_rows", results.provisional_rows);
   list.add("subscriber_resumptions", results.resumptions);

@@ -36,11 +36,14 @@ struct Results {
   Delays finals_from_watermark;
   Delays finals_from_due;  // From the window's end plus the lateness.
   Delays analysts;
+  Delays statements;  // The hub's moves, erasures and probes.
+  Delays restated;    // As in Listener.
+  Delays restated_whole;
 
   std::vector<double>
       feed_shares;  // Of what each was to send, the part acknowledged when the load was due to end.
   int64_t sent = 0;
-  int64_t table_records = 0;  // Of all shares.
+  int64_t table_records = 0;  // Of all shares, without the history.
   int64_t final_rows = 0;
   int64_t provisional_rows = 0;
   int64_t resumptions = 0;
@@ -48,6 +51,9 @@ struct Results {
   MetricsReader::Values metrics;  // Counters have only the run's increase.
   double load_cpu_seconds = 0;    // The generator's and the subscribers'.
   double create_views_seconds = 0;
+  double load_topology_seconds = 0;
+  double load_history_seconds = 0;
+  int64_t history_records = 0;
   double check_seconds = 0;
 
   Verdict verdict;

@@ -4,7 +4,6 @@
 #include <ctime>
 
 #include "base/error.h"
-#include "grid/load/senders.h"
 
 namespace millrace::grid {
 namespace {
@@ -30,6 +29,12 @@ Consultation consult(HttpClient& http, Question question) {
   return {std::move(question), std::move(answer)};
 }
 
+bool is_at_rest(const Sample& from, const Sample& to, size_t nodes) {
+  constexpr double kIdleCoresPerNode = 0.05;
+  const double cores = (to.usage.cpu_seconds - from.usage.cpu_seconds) / in_seconds(to.at - from.at);
+  return to.storage.merge_backlog_bytes == 0 && cores < kIdleCoresPerNode * static_cast<double>(nodes);
+}
+
 }  // namespace
 
 Run::Run(Site& site, const RunOptions& options, const Workload& workload, std::vector<View> views,
@@ -44,6 +49,8 @@ Run::Run(Site& site, const RunOptions& options, const Workload& workload, std::v
                      static_cast<int64_t>(options.pace.speed * 2 * kSecond)),
       listener_{.on_window = display_.on_window,
                 .wrong = results_.wrong_windows,
+                .restated = results_.restated,
+                .restated_whole = results_.restated_whole,
                 .keeps_finals = !options.endless} {
   listener_.on_final = [this](int64_t end) {
     if (end > timed_through_ || end <= workload_.options().begin) return;
@@ -57,6 +64,7 @@ const Results& Run::perform() {
   catch_interrupts();
   leads() ? create_schema() : await_schema();
   subscribe();
+  if (workload_.options().hub) await_rest();
 
   const MetricsReader::Values metrics_before = leads() ? site_.metrics() : MetricsReader::Values();
   const Sample first = monitor_.fresh();
@@ -86,6 +94,7 @@ const Results& Run::perform() {
   std::vector<Consultation> consultations = sample_of_analysts();
   results_.table_records = ledger_.saved_count();
   if (leads() && !expires()) consultations.push_back(read_table());
+  if (workload_.options().hub) read_rollups(consultations);
   site_.shut_down();
   check(consultations);
   return results_;
@@ -105,6 +114,7 @@ void Run::create_schema() {
   stage(fmt::format("Creating the table {} and {} views", options_.table, views_.size()));
   const WorkloadOptions& workload = workload_.options();
   http_.sql(create_table_sql(options_.table, workload, options_.table_options));
+  if (workload.hub) load_past();
   // So that readings from clocks that are days behind are late from the first moment, as on a running system.
   http_.sql(
       fmt::format("CALL seal('{}', timestamptz '{}')", options_.table, time_text(workload.begin - kMinute)));
@@ -118,6 +128,44 @@ void Run::create_schema() {
                           select_sql(view.query, options_.table, workload.shape)));
   }
   results_.create_views_seconds = in_seconds(now() - began);
+  if (!workload.hub) return;
+  for (const Rollup& rollup : stacked_rollups(options_.table, workload.shape)) http_.sql(rollup.create_sql);
+}
+
+void Run::load_past() {
+  constexpr int kThreads = 16;
+  const auto seconds_for = [&](int threads, const std::function<void(int, const std::stop_token&)>& work) {
+    const Instant began = now();
+    for (int thread = 0; thread < threads; ++thread) senders_.start(std::bind_front(work, thread));
+    wait_until([&] {
+      site_.require_disk_space();
+      return senders_.done();
+    });
+    return in_seconds(now() - began);
+  };
+  stage("Loading the topology");
+  for (const std::string& statement : create_dimensions_sql(options_.table)) http_.sql(statement);
+  load_feeders(target_, {});
+  results_.load_topology_seconds = seconds_for(kThreads, [this](int /*thread*/, const std::stop_token& stop) {
+    load_topology(target_, backfill_, stop);
+  });
+  stage("Loading the history");
+  results_.load_history_seconds = seconds_for(
+      std::min(kThreads, workload_.options().feeds),
+      [this](int feed, const std::stop_token& stop) { load_history(target_, feed, backfill_, stop); });
+  results_.history_records = ledger_.saved_count();
+  ledger_.reset_counts();
+}
+
+void Run::await_rest() {
+  constexpr Duration kLook = 3s;
+  stage("Waiting until the history is merged and in the views");
+  for (const Instant deadline = now() + 4min; now() < deadline;) {
+    const Sample from = monitor_.fresh();
+    wait_until([] { return false; }, kLook);
+    if (is_at_rest(from, monitor_.fresh(), site_.cluster().listen.size())) return;
+  }
+  stage("*** the nodes are still busy, and the run will pay for that");
 }
 
 void Run::await_schema() {
@@ -133,9 +181,11 @@ void Run::await_schema() {
 }
 
 void Run::subscribe() {
+  constexpr int kSubscribersPerFollowerOfChanges = 7;
   const auto views = static_cast<int>(views_.size());
   for (const int number : own_share_of(options_.subscribers)) {
-    Subscriber& subscriber = subscribers_.emplace_back(target_, listener_, number);
+    const bool follows_changes = workload_.options().hub && number % kSubscribersPerFollowerOfChanges == 0;
+    Subscriber& subscriber = subscribers_.emplace_back(target_, listener_, number, follows_changes);
     for (int view = number % views; view < views; view += options_.subscribers) {
       subscriber.add_view({views_[view].name, views_[view].query, options_.sample_every});
     }
@@ -148,10 +198,10 @@ void Run::subscribe() {
 
 void Run::start_senders() {
   for (const int feed : own_share_of(workload_.options().feeds)) {
-    senders_.start([feed, this](const std::stop_token& stop) {
+    senders_.start([feed, this, owed = std::span(backfill_.owed[feed])](const std::stop_token& stop) {
       switch (options_.via) {
         case Via::kNative:
-          return send_native(target_, feed, stop);
+          return send_native(target_, feed, owed, stop);
         case Via::kHttp:
           return send_http(target_, feed, TextFormat::kNdjson, stop);
         case Via::kCsv:
@@ -164,6 +214,18 @@ void Run::start_senders() {
   if (leads() && options_.hold_at)
     senders_.start([this](const std::stop_token& stop) { hold_watermark(stop); });
   if (leads() && options_.resend_at) senders_.start([this](const std::stop_token& stop) { resend(stop); });
+  if (!workload_.options().hub) return;
+  for (std::vector<Statement>& script : hub_scripts(options_.table, workload_))
+    senders_.start([this, script = std::move(script)](const std::stop_token& stop) { play(script, stop); });
+}
+
+void Run::play(std::span<const Statement> script, const std::stop_token& stop) {
+  HttpClient http(site_.cluster().http, options_.fault.node, 60s);
+  for (const auto& [at, sql] : script) {
+    if (!sleep_until(pace_.due(at), stop)) return;
+    http.sql(sql, 120s);
+    results_.statements.add(pace_.due(at), now());
+  }
 }
 
 void Run::start_observers() {
@@ -245,7 +307,7 @@ void Run::drain() {
   // Whatever has not come by then is reported as missing.
   wait_until([&] { return std::ranges::all_of(subscribers_, &Subscriber::complete); }, 120s);
   observers_.stop();
-  if (workload_.options().late_percent > 0) {
+  if (workload.changes_past()) {
     // A changed window is sent whole at most every 30 s, and nothing says which was the last.
     constexpr Duration kQuiet = 40s;
     stage("Waiting for the last restatements");
@@ -257,14 +319,10 @@ void Run::drain() {
 
 void Run::settle() {
   constexpr Duration kFlushesStartWithin = 5s;
-  constexpr double kIdleCoresPerNode = 0.05;
   stage("Waiting for flushes and merges, whose CPU counts too");
   wait_until([] { return false; }, kFlushesStartWithin);
   const auto quiet = [&] {
-    const Sample& to = results_.samples.back();
-    const Sample& from = results_.samples[results_.samples.size() - 2];
-    const double cores = (to.usage.cpu_seconds - from.usage.cpu_seconds) / in_seconds(to.at - from.at);
-    return to.storage.merge_backlog_bytes == 0 && cores < kIdleCoresPerNode * site_.cluster().listen.size();
+    return is_at_rest(results_.samples.end()[-2], results_.samples.back(), site_.cluster().listen.size());
   };
   wait_until(quiet, 30s);
   monitor_.stop();
@@ -276,18 +334,26 @@ Consultation Run::read_table() {
   const Query query = table_digest_query();
   HttpClient http(site_.cluster().http, options_.fault.node, 10min);
   Consultation table = consult(http, {select_sql(query, options_.table, workload_.options().shape), query});
-  results_.table_records = 0;
+  results_.table_records = -results_.history_records;
   for (size_t count = 0; count < table.answer.values.size(); count += query.aggregates.size())
     results_.table_records += static_cast<int64_t>(table.answer.values[count]);
   return table;
+}
+
+void Run::read_rollups(std::vector<Consultation>& out) {
+  HttpClient http(site_.cluster().http, options_.fault.node, 10min);
+  for (const Rollup& rollup : stacked_rollups(options_.table, workload_.options().shape))
+    out.push_back(consult(http, rollup.totals));
 }
 
 // Each takes the checker two more passes over the records. An odd stride gets every kind of question.
 std::vector<Consultation> Run::sample_of_analysts() {
   constexpr size_t kCheckedMax = 12;
   const Duration tick(options_.pace.tick_ms * kMillisecond);
+  // The bounds of an answer hold only while records are added and none changes.
+  if (expires() || workload_.options().hub) return {};
   std::vector<Consultation> sample;
-  for (size_t i = 0; i < analysts_told_.size() && !expires(); i += analysts_told_.size() / kCheckedMax | 1) {
+  for (size_t i = 0; i < analysts_told_.size(); i += analysts_told_.size() / kCheckedMax | 1) {
     auto& [asked, consultation] = analysts_told_[i];
     // A request is due up to two ticks after its first record. Other shares' acknowledgements are unknown.
     const Instant answered_through = results_.acknowledgements.oldest_pending_at(asked) - 2 * tick;

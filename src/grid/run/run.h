@@ -1,9 +1,11 @@
 // One run: sets up the table and its views, loads them, and checks the answers.
 #pragma once
 
+#include "grid/load/senders.h"
 #include "grid/load/subscriber.h"
 #include "grid/run/monitor.h"
 #include "grid/run/saboteur.h"
+#include "grid/workload/hub.h"
 
 namespace millrace::grid {
 
@@ -30,6 +32,8 @@ class Run {
   std::vector<int> own_share_of(int count) const;
 
   void create_schema();
+  void load_past();
+  void await_rest();
   void await_schema();
   void subscribe();
   void start_senders();
@@ -37,10 +41,12 @@ class Run {
   void pause_merges(const std::stop_token& stop);
   void hold_watermark(const std::stop_token& stop);
   void resend(const std::stop_token& stop);
+  void play(std::span<const Statement> script, const std::stop_token& stop);
   void ask_as_analyst(int analyst, const std::stop_token& stop);
   void drain();
   void settle();
   Consultation read_table();
+  void read_rollups(std::vector<Consultation>& out);
   std::vector<Consultation> sample_of_analysts();
   void time_finals();
   void check(std::span<const Consultation> consultations);
@@ -77,6 +83,7 @@ class Run {
   std::vector<std::pair<int64_t, Instant>> arrivals_;            // Of finals, with their windows' ends.
   std::vector<std::pair<Instant, Consultation>> analysts_told_;  // With when they asked.
   std::map<int64_t, Instant> watermark_reached_;
+  Backfill backfill_;
   Listener listener_;
   std::deque<Subscriber> subscribers_;
 

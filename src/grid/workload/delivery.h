@@ -2,9 +2,10 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <span>
 
-#include "grid/workload/fleet.h"
+#include "grid/workload/topology.h"
 
 namespace millrace::grid {
 
@@ -28,6 +29,12 @@ struct WorkloadOptions {
   // Readings are due in [begin, end) of event time. What would be sent later is never sent.
   int64_t begin = 0;
   int64_t end = 0;
+  std::optional<HubOptions> hub;
+
+  // Readings that are due from then until `begin` are history.
+  int64_t first_due() const { return begin - (hub ? hub->history_seconds * kSecond : 0); }
+  // Whether finals may be restated.
+  bool changes_past() const { return late_percent > 0 || hub; }
 };
 
 // One reading of one meter.
@@ -41,6 +48,12 @@ struct ReadingId {
 struct Delivery {
   ReadingId id;
   bool resent;
+  bool corrects = false;  // It is the reading's second version.
+};
+
+struct Scheduled {
+  Delivery delivery;
+  int64_t at;
 };
 
 // Immutable, so any thread may use it.
@@ -50,6 +63,7 @@ class Workload {
 
   const WorkloadOptions& options() const { return options_; }
   const Fleet& fleet() const { return fleet_; }
+  const Topology& topology() const { return topology_; }
   Record record(ReadingId id) const { return record(id, fleet_.traits(id.meter)); }
   // Quicker than one at a time.
   std::vector<Record> records(std::span<const Delivery> deliveries) const;
@@ -60,15 +74,24 @@ class Workload {
 
   struct Sendings {
     int64_t first;
-    int64_t again;  // Beyond any end, if it is sent once.
+    int64_t again;      // Beyond any end, if it is sent once.
+    int64_t corrected;  // Likewise.
   };
   Sendings sendings(ReadingId id) const;
+  std::array<Scheduled, 3> schedule(ReadingId id) const;
+
+  // To time restatements, the hub has one more meter in each district, on a feeder of its own. In each round
+  // they all send a late reading for the window that ends as the run begins.
+  int64_t probe_rounds() const;
+  int64_t probed_at(int64_t round) const;
+  std::vector<Record> probes(int64_t round) const;
 
  private:
   Record record(ReadingId id, Fleet::Traits traits) const;
 
   WorkloadOptions options_;
   Fleet fleet_;
+  Topology topology_;
   std::vector<int64_t> first_meter_of_feed_;
   std::vector<int64_t> hot_meters_;  // Of feeds 0, 8, 16...
 };
@@ -76,7 +99,8 @@ class Workload {
 // One feed's deliveries, in ticks of event time.
 class FeedQueue {
  public:
-  FeedQueue(const Workload& workload, int feed, int64_t tick);
+  // `owed` is what is left to send of the history.
+  FeedQueue(const Workload& workload, int feed, int64_t tick, std::span<const Scheduled> owed = {});
 
   // All that is sent before this event time has been taken.
   int64_t position() const { return position_; }
@@ -84,6 +108,8 @@ class FeedQueue {
   void take_tick(std::vector<Delivery>& out);
 
  private:
+  void hold(const Scheduled& later);
+
   const Workload* workload_;
   int feed_;
   int64_t tick_;

@@ -55,6 +55,16 @@ Fleet::Fleet(uint64_t seed, int64_t meters, bool hot_group)
   }
 }
 
+int64_t Fleet::substation_of(int64_t feeder) { return feeder / kFeedersPerSubstation; }
+
+void Fleet::place(Record& record, Traits traits) {
+  record[kTransformer] = traits.transformer;
+  record[kFeeder] = traits.feeder;
+  record[kSubstation] = substation_of(traits.feeder);
+  record[kDistrict] = traits.district;
+  record[kTariff] = traits.tariff < 0 ? kNull : traits.tariff;
+}
+
 Fleet::Traits Fleet::traits(int64_t meter) const {
   static constexpr int8_t kTariffMix[] = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1,
                                           1, 1, 1, 1, 1, 1, 2, 2, 2, 3, 3, 3, 4, 4, 5, -1};
@@ -111,13 +121,9 @@ Record Fleet::reading(int64_t meter, Traits traits, int64_t due) const {
   record[kMeter] = meter_id(meter);
   record[kTs] =
       (due / kMillisecond - noise.below(kJitterMax / kMillisecond)) * kMillisecond + clock_error(meter);
-  const int64_t feeder = traits.feeder;
-  record[kTransformer] = traits.transformer;
-  record[kFeeder] = feeder;
-  record[kSubstation] = feeder / kFeedersPerSubstation;
-  record[kDistrict] = traits.district;
-  record[kTariff] = traits.tariff < 0 ? kNull : traits.tariff;
+  place(record, traits);
 
+  const int64_t feeder = traits.feeder;
   const int64_t spell = (due + feeder * kSecond) / kOutageLength;
   if (Dice(seed_for(seed_, kOutages) + feeder, spell).below(200) == 0) {
     record[kLoad] = 0;

@@ -35,6 +35,10 @@ class Fleet {
   int64_t meters() const { return meters_; }
   int64_t transformers() const { return transformers_; }
   int64_t feeders() const { return std::ssize(district_of_feeder_); }
+  static int64_t substation_of(int64_t feeder);
+  int64_t district_of(int64_t feeder) const { return district_of_feeder_[feeder]; }
+  // Sets the columns that follow from the traits.
+  static void place(Record& record, Traits traits);
 
   // Meters are numbered from 0.
   int64_t meter_id(int64_t meter) const;

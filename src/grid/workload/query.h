@@ -69,6 +69,7 @@ struct Query {
   int64_t size = 0;
 };
 
+std::string literal(Col column, int64_t value);
 std::string create_table_sql(std::string_view table, const WorkloadOptions& workload,
                              std::string_view more_options);
 // The columns are window_start and window_end if it has windows, then the keys, then the aggregates.

@@ -48,6 +48,7 @@ struct Shape {
   bool text_key = false;  // meter_id is text, such as "M-123456789012".
   bool long_key = false;  // The key is (feeder_id, transformer_id, meter_id, ts).
   int extra_columns = 0;  // That many more bigint columns, extra_1 and so on.
+  bool joined = false;    // The meter's place and tariff are in dimensions, and readings have versions.
 };
 
 inline constexpr std::string_view kMeterPrefix = "M-";

@@ -4,18 +4,12 @@
 
 #include <utility>
 
-#include "grid/workload/query.h"
+#include "grid/workload/hub.h"
 
 namespace millrace::grid {
 namespace {
 
 bool is_text(Col column) { return column == kTariff || column == kStatus; }
-
-std::string literal(Col column, int64_t value) {
-  std::string text;
-  append_value(text, column, value);
-  return is_text(column) || column == kTs ? fmt::format("'{}'", text) : text;
-}
 
 std::string term_sql(Term term) {
   const std::string_view name = kColumnNames[term.column];
@@ -70,16 +64,26 @@ std::string source_sql(const Query& query, std::string_view table) {
 
 }  // namespace
 
+std::string literal(Col column, int64_t value) {
+  if (value == kNull) return "NULL";
+  std::string text;
+  append_value(text, column, value);
+  return is_text(column) || column == kTs ? fmt::format("'{}'", text) : text;
+}
+
 std::string create_table_sql(std::string_view table, const WorkloadOptions& workload,
                              std::string_view more_options) {
   std::string extras;
   for (int n = 1; n <= workload.shape.extra_columns; ++n) extras += fmt::format("extra_{} bigint, ", n);
+  const bool joined = workload.shape.joined;
   return fmt::format(
-      "CREATE TABLE {} (meter_id {}, ts timestamptz, transformer_id int, feeder_id int, substation_id int, "
-      "district_id int, tariff text, load_kw numeric(9,3), voltage double precision, status text, {}"
-      "PRIMARY KEY ({}meter_id, ts)) WITH (event_time = 'ts', lateness = '{} seconds'{}{})",
-      table, workload.shape.text_key ? "text" : "bigint", extras,
-      workload.shape.long_key ? "feeder_id, transformer_id, " : "", workload.lateness / kSecond,
+      "CREATE TABLE {} (meter_id {}, ts timestamptz, {}load_kw numeric(9,3), voltage double precision, "
+      "status text, {}PRIMARY KEY ({}meter_id, ts)) WITH (event_time = 'ts', {}lateness = '{} seconds'{}{})",
+      table, workload.shape.text_key ? "text" : "bigint",
+      joined ? "" : "transformer_id int, feeder_id int, substation_id int, district_id int, tariff text, ",
+      joined ? "version int NOT NULL, " : extras,
+      workload.shape.long_key ? "feeder_id, transformer_id, " : "",
+      joined ? "version_column = 'version', " : "", workload.lateness / kSecond,
       more_options.empty() ? "" : ", ", more_options);
 }
 
@@ -97,6 +101,7 @@ std::string select_sql(const Query& query, std::string_view table, const Shape& 
     columns.push_back(fmt::format("{} AS {}", aggregate_sql(query.aggregates[n], shape), name));
   }
   std::string sql = fmt::format("SELECT {} FROM {}", fmt::join(columns, ", "), source_sql(query, table));
+  if (shape.joined) sql += joins_sql(table);
   for (std::string_view word = " WHERE "; const Filter& filter : query.filters) {
     sql.append(std::exchange(word, " AND ")).append(filter_sql(filter));
   }
