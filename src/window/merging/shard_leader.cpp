@@ -115,7 +115,7 @@ void ShardLeader::remove(PaneSetId id) {
   merger_.remove(id);
 }
 
-void ShardLeader::assign(const std::map<ViewId, Member>& members) {
+void ShardLeader::assign(const std::map<ViewId, ViewInSet>& members) {
   std::set<PaneSetId> touched;
   for (const auto& [id, member] : members) {
     const auto old = members_.extract(id);

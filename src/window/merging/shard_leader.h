@@ -10,7 +10,7 @@
 namespace millrace::window {
 
 // A view, and where it finds its panes. If it has no set, it is computed where it is read.
-struct Member {
+struct ViewInSet {
   SharedView view;
   std::optional<PaneSetId> set;
   SharedBinding binding;
@@ -34,7 +34,7 @@ class ShardLeader {
   void add(const SharedPaneSet& set);
   void remove(PaneSetId id);
   // The members that have changed, with a null view for one that has gone.
-  void assign(const std::map<ViewId, Member>& members);
+  void assign(const std::map<ViewId, ViewInSet>& members);
   bool is_restoring(PaneSetId id) const {
     return merger_.has(id) && merger_.phase(id) == PullPlanner::Phase::kRestoring;
   }
@@ -113,7 +113,7 @@ class ShardLeader {
   void follow_suspensions();
   std::string names_of_views(std::span<const PaneSetId> sets) const;
   Duration finals_behind(const View& view, const Set& set) const;
-  DescribeShard::Standing standing_of(const Member& member) const;
+  DescribeShard::Standing standing_of(const ViewInSet& member) const;
 
   void note_former_merger(const Seen& seen);
   SharedSet set_of(ViewId view) const;
@@ -129,7 +129,7 @@ class ShardLeader {
   ResultLogSet log_set_;
   Restater::Shared restating_;
   std::map<PaneSetId, SharedSet> sets_;
-  std::map<ViewId, Member> members_;
+  std::map<ViewId, ViewInSet> members_;
   std::set<ViewId> without_set_;
   KeptPages pages_;
   Suspensions suspensions_;

@@ -56,7 +56,7 @@ bool ShardLeader::finals_are_late() const {
   });
 }
 
-DescribeShard::Standing ShardLeader::standing_of(const Member& member) const {
+DescribeShard::Standing ShardLeader::standing_of(const ViewInSet& member) const {
   using enum PullPlanner::Phase;
   const auto closed_by = [&](Timestamp time) {
     return closed_through(member.view->windows, std::min(time, marks().seal()));

@@ -184,10 +184,10 @@ Task<> ShardReplica::follow_layout() {
 // Brings these views to what the catalog and the layout say.
 Task<> ShardReplica::adopt(std::set<ViewId> views) {
   if (views.empty()) co_return;
-  std::map<ViewId, Member> members;
+  std::map<ViewId, ViewInSet> members;
   std::map<PaneSetId, std::pair<SharedPaneSet, Bytes>> sets;
   for (const ViewId id : views) {
-    Member& member = members[id] = {context_.views.find(id)};
+    ViewInSet& member = members[id] = {context_.views.find(id)};
     if (!context_.views.exists(id) && std::to_underlying(id) < context_.catalog.state()->next_id)
       laid_out_.erase(id);
     const auto place = laid_out_.find(id);
@@ -226,7 +226,7 @@ void ShardReplica::add_set(SharedPaneSet set) {
 }
 
 // Adds to `left` the set that the view had there.
-void ShardReplica::record(std::map<ViewId, Member>& members, ViewId id, const Member& member,
+void ShardReplica::record(std::map<ViewId, ViewInSet>& members, ViewId id, const ViewInSet& member,
                           std::set<PaneSetId>& left) {
   if (member.set) ++sets_.at(*member.set)->uses;
   if (const auto old = members.extract(id); old && old.mapped().set)
@@ -235,15 +235,15 @@ void ShardReplica::record(std::map<ViewId, Member>& members, ViewId id, const Me
 }
 
 // `planned` has the changes, with a null view for one that has gone.
-void ShardReplica::assign(const std::map<ViewId, Member>& planned) {
-  const auto through = [&](const Member& member) {
+void ShardReplica::assign(const std::map<ViewId, ViewInSet>& planned) {
+  const auto through = [&](const ViewInSet& member) {
     return sets_.at(*member.set)->sealed_set.reach().through;
   };
   std::set<PaneSetId> left;
   for (const auto& [id, member] : planned) record(planned_, *moving_.insert(id).first, member, left);
-  std::map<ViewId, Member> moved;
+  std::map<ViewId, ViewInSet> moved;
   std::erase_if(moving_, [&](ViewId id) {
-    const Member member = planned_.contains(id) ? planned_.at(id) : Member();
+    const ViewInSet member = planned_.contains(id) ? planned_.at(id) : ViewInSet();
     const auto old = serving_.find(id);
     if (old != serving_.end() && old->second.set && member.set &&
         through(member) < floor_to(through(old->second), kLivePaneMax))

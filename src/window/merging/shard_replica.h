@@ -66,8 +66,9 @@ class ShardReplica {
   Task<> follow_layout();
   Task<> adopt(std::set<ViewId> views);
   void add_set(SharedPaneSet set);
-  void record(std::map<ViewId, Member>& members, ViewId id, const Member& member, std::set<PaneSetId>& left);
-  void assign(const std::map<ViewId, Member>& planned);
+  void record(std::map<ViewId, ViewInSet>& members, ViewId id, const ViewInSet& member,
+              std::set<PaneSetId>& left);
+  void assign(const std::map<ViewId, ViewInSet>& planned);
 
   Task<> tend();
   Task<> watch_gatherers();
@@ -90,9 +91,9 @@ class ShardReplica {
   std::map<PaneSetId, SharedSet> sets_;
   Layout adopted_;  // Without its sets, which the next has by view.
   std::map<ViewId, std::pair<PaneSetId, Bytes>> laid_out_;
-  std::map<ViewId, Member> planned_;  // As the layout has it.
-  std::map<ViewId, Member> serving_;  // A view stays with its old set until the new one has caught up.
-  std::set<ViewId> moving_;           // Those that do.
+  std::map<ViewId, ViewInSet> planned_;  // As the layout has it.
+  std::map<ViewId, ViewInSet> serving_;  // A view stays with its old set until the new one has caught up.
+  std::set<ViewId> moving_;              // Those that do.
   std::optional<ParentPanes> parent_panes_;
 
   std::optional<consensus::Term> term_;
