@@ -160,7 +160,8 @@ void Run::load_past() {
 void Run::await_rest() {
   constexpr Duration kLook = 3s;
   stage("Waiting until the history is merged and in the views");
-  for (const Instant deadline = now() + 4min; now() < deadline;) {
+  const Duration patience = 15s + Duration(static_cast<int64_t>(3 * results_.load_history_seconds * kSecond));
+  for (const Instant deadline = now() + patience; now() < deadline;) {
     const Sample from = monitor_.fresh();
     wait_until([] { return false; }, kLook);
     if (is_at_rest(from, monitor_.fresh(), site_.cluster().listen.size())) return;
