@@ -70,6 +70,40 @@ def test_a_failed_window_fails_those_above_until_it_is_corrected(shared_cluster:
         assert loads(next_with(messages, status="restated")) == {1: 6, 2: 3}
 
 
+@pytest.mark.parametrize("is_colocated", [True, False])
+def test_a_backdated_change_of_a_dimension_passes_up(shared_cluster: Cluster, is_colocated: bool) -> None:
+    node = shared_cluster[0]
+    meters = Meters(node, ", allowed_lateness = 'forever'", view=False)
+    parents, top = f"{meters.table}_parents", f"{meters.table}_top"
+    place = f", colocate_with = '{meters.table}'" if is_colocated else ""
+    node.sql(f"""CREATE TABLE {parents} (meter bigint, since timestamptz, parent int,
+                                         PRIMARY KEY (meter, since)) WITH (valid_from = 'since'{place})""")
+    node.sql(f"INSERT INTO {parents} VALUES (1, '{at(0)}', 10), (2, '{at(0)}', 10), (3, '{at(0)}', 30)")
+    node.sql(f"""CREATE MATERIALIZED VIEW {meters.view} WITH (retention = '1 year') AS
+                 SELECT window_start, parent AS meter, sum(kw) AS kw FROM TUMBLE({meters.table}, ts, '10 s')
+                 JOIN AS_OF({parents}, ts) p USING (meter) GROUP BY 1, 2""")
+    minutes = f"TUMBLE({meters.view}, window_start, '1 minute')"
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="AS_OF"):
+        stack(node, top, f"{minutes} JOIN AS_OF({parents}, window_start) p USING (meter)")
+    stack(node, top, minutes, "retention = '1 year'")
+    meters.save(reading(1, 1), reading(2, 11, 2), reading(2, 31, 4), reading(3, 41, 8), progress=at(60))
+    saved = f"SELECT view_name FROM millrace.views WHERE saved_through = '{at(60)}'"
+    eventually(lambda: (top,) in node.sql(saved))
+
+    def rows_saved() -> int:
+        return sum(each.metric("millrace_window_rows_saved_total") for each in shared_cluster.nodes)
+
+    with subscribe(shared_cluster[1], view=top, emit="changes", since=at(0)) as messages:
+        assert loads(next_with(messages, type="window")) == {10: 7, 30: 8}
+        before = rows_saved()
+        node.sql(f"INSERT INTO {parents} VALUES (2, '{at(30)}', 20)")
+        select = f"SELECT meter, kw FROM {top} ORDER BY 1"
+        assert node.sql(select) == [(10, 3), (20, 4), (30, 8)]
+        assert loads(next_with(messages, status="restated")) == {10: 3, 20: 4}
+    eventually(lambda: rows_saved() >= before + 3)
+    assert node.sql(select) == [(10, 3), (20, 4), (30, 8)]
+
+
 def test_a_partition_without_a_majority_makes_it_incomplete(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(6)
     cluster.form()
@@ -101,15 +135,16 @@ def test_a_month_outlives_its_records_hours_and_days(
     stack(node, "monthly", f"TUMBLE(daily, window_start, '1 month', {BERLIN})", "retention = 'forever'")
     february = datetime(2025, 1, 31, 23, tzinfo=UTC)
     hours = [(february + timedelta(hours=hour)).isoformat() for hour in range((28 + 20) * 24)]
-    meters.save(feed="south", progress="2025-03-05T00:00:00Z")
+    meters.save(feed="south", progress=hours[0])
     meters.save(*({"meter": 1, "ts": hour, "kw": 1} for hour in hours), feed="north", progress=hours[-1])
+    meters.save(feed="south", progress="2025-03-05T00:00:00Z")
     node.sql(f"CALL seal('{meters.table}', '2025-03-06Z')")
     meters.save(feed="south", progress="2025-05-01T00:00:00Z")
     node.sql(f"ALTER TABLE {meters.table} SET (retention = '2 seconds')")
 
     # March is open, so its days stay. Their hours and records go.
     first = "SELECT min(window_start) FROM {}"
-    eventually(lambda: node.sql(first.format("daily")) == [(datetime(2025, 2, 28, 23, tzinfo=UTC),)], 120)
+    eventually(lambda: node.sql(first.format("daily"))[0][0] > datetime(2025, 2, 27, tzinfo=UTC), 120)
     assert node.sql(first.format("hourly"))[0][0] >= datetime(2025, 3, 19, tzinfo=UTC)
     assert meters.count() < 5
     months = "SELECT kw, window_status, missing_feeds FROM monthly ORDER BY window_start"

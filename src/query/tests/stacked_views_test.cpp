@@ -135,6 +135,49 @@ TEST_F(StackedViews, ARightOnTheSourceSufficesAndDeletesNoSavedWindows) {
   EXPECT_EQ(code_of(bob, "TABLE daily"), "42501");
 }
 
+class StackedCosts : public StatementTest {
+ protected:
+  // 24 hours of 100 meters, and the watermark at the start of the last.
+  StackedCosts() {
+    run({fmt::format("CREATE TABLE t {})", kColumns),
+         create("hourly WITH (retention = 'forever')", "TUMBLE(t, ts, '1 hour')"),
+         create("daily WITH (retention = 'forever')", "TUMBLE(hourly, window_start, '1 day')"),
+         "INSERT INTO t SELECT n % 100, '2020-01-01 00:30Z'::timestamptz + n / 100 * interval '1 hour', 1 "
+         "FROM generate_series(0, 2399) n",
+         "CALL seal('t', '2020-01-01 23:00Z')"});
+    cluster.world.run_for(30s);
+  }
+
+  int64_t metric(std::string_view name) {
+    int64_t total = 0;
+    for (size_t node = 0; node < 3; ++node) total += cluster.machine(node).runtime().metrics()[name];
+    return total;
+  }
+
+  // How many of the source's rows are aggregated for it, and how many rows are saved.
+  std::pair<int64_t, int64_t> cost_of(const std::function<void()>& work) {
+    const std::pair before(metric("window_source_rows_total"), metric("window_rows_saved_total"));
+    work();
+    cluster.world.run_for(30s);
+    return {metric("window_source_rows_total") - before.first,
+            metric("window_rows_saved_total") - before.second};
+  }
+};
+
+TEST_F(StackedCosts, AFinalReadsOnlyTheLastWindowOfItsSource) {
+  EXPECT_THAT(cost_of([&] { run({"CALL seal('t', '2020-01-02Z')"}); }), testing::Pair(100, 200));
+  EXPECT_THAT(cluster.sql("SELECT count(*), min(kw), max(kw) FROM daily"), ElementsAre("100 | 24 | 24"));
+}
+
+TEST_F(StackedCosts, ALateRecordCostsAReaderAndTheSaverItsGroup) {
+  cost_of([&] { run({"CALL seal('t', '2020-01-02Z')"}); });
+  const auto change_and_read = [&] {
+    run({"INSERT INTO t VALUES (7, '2020-01-01 03:00Z', 5)"});
+    EXPECT_THAT(cluster.sql("SELECT sum(kw), max(window_status) FROM daily"), ElementsAre("2405 | restated"));
+  };
+  EXPECT_THAT(cost_of(change_and_read), testing::Pair(2 * 24, 2));
+}
+
 // Table `t` has the views. Table `kept` gets the same changes, and has neither views nor a retention.
 class RandomStacks : public testing::TestWithParam<int> {
  protected:
@@ -147,6 +190,7 @@ class RandomStacks : public testing::TestWithParam<int> {
     int overlap;
     bool outlives_records;
     std::map<Timestamp, std::map<std::string, std::string>> told;  // By end and meter.
+    Timestamp changed_through = kBeginningOfTime;  // It was told that these changed, without their rows.
   };
 
   Lines sql(const std::string& text) {
@@ -214,6 +258,8 @@ class RandomStacks : public testing::TestWithParam<int> {
                                       .from = kBeginningOfTime});
     while (true) {
       for (const window::EventPtr& event : co_await subscription->next()) {
+        if (event->type == window::Event::Type::kChanged)
+          view.changed_through = std::max(view.changed_through, event->window.end);
         if (event->type != window::Event::Type::kWindow) continue;
         auto& rows = view.told[event->window.end];
         if (event->whole) rows.clear();
@@ -300,6 +346,13 @@ TEST_P(RandomStacks, ReadersAndSubscribersGetWhatTheRecordsGive) {
       std::ranges::copy(std::views::values(rows), std::back_inserter(told));
     // It may lack the open window, or have later ones.
     Lines expected = recomputed(view);
+    if (expires && !view.outlives_records && view.changed_through > kBeginningOfTime) {
+      const Timestamp start = view.changed_through - 1s * view.slide * (view.overlap - 1);
+      const std::string first =
+          sql(fmt::format("SELECT '{}'::timestamptz", format::to_rfc3339(micros(start)))).front();
+      for (Lines* lines : {&told, &expected})
+        std::erase_if(*lines, [&](const std::string& line) { return line < first; });
+    }
     EXPECT_LE(expected.size(), told.size() + kMeters);
     if (view.overlap > 1) told.resize(std::min(told.size(), expected.size()));
     expected.resize(told.size());

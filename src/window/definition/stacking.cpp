@@ -3,6 +3,7 @@
 #include "catalog/model/stacked_views.h"
 #include "expr/key_words.h"
 #include "expr/rewrite.h"
+#include "window/definition/attribute.h"
 
 namespace millrace::window {
 namespace {
@@ -100,6 +101,9 @@ std::vector<std::optional<Expr>> keys_on_records(const catalog::State& state, co
     for (std::optional<Expr>& key : keys) {
       if (key) key = unless_it_uses_bounds(on_input(*key, plan), plan);
     }
+  }
+  for (std::optional<Expr>& key : keys) {
+    if (key) name_dimensions(*key, view.dimensions);
   }
   return keys;
 }

@@ -8,9 +8,11 @@
 #include "window/definition/marks.h"
 #include "window/definition/stacking.h"
 #include "window/export/conversion.h"
-#include "window/export/patcher.h"
+#include "window/export/patch_writer.h"
 #include "window/export/source_hold.h"
+#include "window/read/patcher.h"
 #include "window/read/reader.h"
+#include "window/read/subtotals.h"
 
 namespace millrace::window {
 namespace {
@@ -67,7 +69,8 @@ class Savers::Saver {
         plain_view_(view),
         view_(showing_states(view, *context.router.table(view->table()))),
         saved_in_(saved_in),
-        hold_(*context.catalog.state(), view->def->id) {
+        hold_(*context.catalog.state(), view->def->id),
+        subtotals_(Subtotals::keep(context, view)) {
     if (context.router.table(saved_in)->rollup->had_pages) unconverted_ = kUsableTime;
     tasks_.spawn(run());
   }
@@ -174,6 +177,7 @@ class Savers::Saver {
     auto reader = std::make_unique<WindowReader>(context_, view_, ReadRequest{view_->def, ends});
     reader->require({marks.seal(), marks.restatements.done});
     reader->pass_over_saved();
+    reader->use(subtotals_);
     return reader;
   }
 
@@ -259,22 +263,31 @@ class Savers::Saver {
     collecting.spawn(keep_collecting(*next_changes));
 
     WindowWriter writer(context_, feeds_, view_, saved_in_, marks.restatements.done);
-    Patcher patcher(context_, view_, saved_in_, writer, *changes_, marks);
+    Patcher patcher(context_, view_, saved_in_, *changes_, marks, {Required{marks.seal(), restated}},
+                    restated);
+    PatchWriter patches(context_, view_, saved_in_, writer, marks);
+    EndSet unwritten;
     const EndSet known = changed.without(changes_->unknown());
     for (TimeRange ends : known.ranges()) {
       while (!is_empty(ends)) {
-        ends = co_await patcher.patch_some(ends);
+        Patcher::Stretch stretch = co_await patcher.patch_some(ends);
+        for (Patch& patch : stretch.patches) {
+          const Timestamp end = patch.window.record.window_end;
+          if (!co_await patches.write(std::move(patch)))
+            unwritten.add_windows({end, end + 1us}, view_->windows);
+        }
+        ends = stretch.rest;
         co_await rest();
       }
     }
     co_await writer.finish(saved_.through);
-    const EndSet to_compute = changed.without(known.without(patcher.to_compute()));
+    const EndSet to_compute = changed.without(known.without(patcher.to_compute()).without(unwritten));
     const bool computes = std::ranges::any_of(to_compute.ranges(),
                                               [&](TimeRange ends) { return !is_empty(whole(ends, marks)); });
     if (computes) co_await save_again(to_compute, marks, saved_.through, rest);
     co_await report({restated, saved_.through});
     changes_ = std::move(next_changes);
-    co_return computes || patcher.has_wasted_room();
+    co_return computes || patches.has_wasted_room();
   }
 
   // Reads trust no saved window until this is done, so it does not rest.
@@ -351,6 +364,7 @@ class Savers::Saver {
   SharedView view_;  // The same, showing its states.
   partition::TableId saved_in_;
   SourceHold hold_;
+  std::shared_ptr<const Subtotals> subtotals_;
   SavedWindows saved_;
   std::unique_ptr<CollectedChanges> changes_;      // Since those were saved. It may be null.
   TimeRange unconverted_{kEndOfTime, kEndOfTime};  // Windows that end here may be of an earlier release.

@@ -1,6 +1,7 @@
 // What a reader asks of the windows that it is given, and so of those of the views under them.
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "base/time.h"
@@ -17,9 +18,12 @@ struct Required {
   bool counts_pending = false;
 };
 
+class Subtotals;
+
 struct ReadDemands {
   std::optional<Required> required;
-  bool prefers_records = false;  // To the mergers' panes and to saved windows.
+  bool prefers_records = false;                // To the mergers' panes and to saved windows.
+  std::shared_ptr<const Subtotals> subtotals;  // Of the view, if it has any here.
 };
 
 }  // namespace millrace::window

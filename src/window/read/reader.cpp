@@ -11,6 +11,7 @@ namespace millrace::window {
 namespace {
 
 constexpr uint32_t kWindowsWantedMax = 1024;
+constexpr int kPatchedWindowsMax = 64;
 constexpr size_t kSoughtKeysMax = 64;
 // A reader that will take what there is must not spend all its time waiting for the clock.
 constexpr Duration kIncompleteClockPatience = 1500ms;
@@ -122,20 +123,21 @@ WindowReader::WindowReader(const Context& context, SharedView view, ReadRequest 
       narrowed_(groups_.empty() ? view_ : narrowed(view_, groups_, *context.router.table(view_->table()))),
       recomputation_(context, narrowed_,
                      {.descending = request_.descending, .allow_incomplete = request_.allow_incomplete}),
-      saved_reader_(context, view_, request_.descending) {
+      saved_reader_(context, view_, request_.descending),
+      unsaved_(context, view_) {
   request_.ends = intersection(request_.ends, kUsableTime);
   // The mergers would assemble and send every group.
   sources_.prefers_saved = !groups_.empty();
-  if (!view_->has_panes() ||
-      (narrowed_ != view_ && names_few_keys(*view_, groups_, *context.router.table(view_->table()))))
-    sources_.unheld = {};
+  seeks_records_ = narrowed_ != view_ && !view_->is_stacked() &&
+                   names_few_keys(*view_, groups_, *context.router.table(view_->table()));
+  if (!view_->has_panes() || seeks_records_) sources_.unheld = {};
 }
 
 void WindowReader::serve_as_source(ReadDemands demands) {
-  demands_ = demands;
+  demands_ = std::move(demands);
   if (demands_.required) demands_.required->is_for_subscriber = false;
   is_source_ = sources_.prefers_saved = true;
-  if (!demands.prefers_records) return;
+  if (!demands_.prefers_records) return;
   sources_.unheld = {};
   pass_over_saved();
 }
@@ -161,6 +163,7 @@ Task<> WindowReader::begin() {
 Task<> WindowReader::read_marks() {
   Heard heard = co_await hear_clock(context_, view_->table(), clock_patience());
   clock_is_fresh_ = heard.is_fresh;
+  unsaved_.forget();  // There may have been a loss.
   if (heard.is_fresh || heard.reading.version > clock_.version) clock_ = std::move(heard.reading);
   const partition::ClockState& marks = clock_.marks;
   if (demands_.required &&
@@ -216,7 +219,7 @@ void WindowReader::note_changes() {
   std::vector<partition::Change> unsaved = pending_changes_;
   if (needs_all || rollup->saved.restated < demands_.required->restated)
     std::ranges::copy(marks.restatements.changes.after(rollup->saved.restated), std::back_inserter(unsaved));
-  sources_.outdated = outdated_by(unsaved, *view_);
+  sources_.outdated = outdated_by(unsaved, *view_).without(unsaved_.patched());
   if (lacks_loss(rollup->saved, marks)) sources_.outdated.add({.begin = marks.cutoff});
 }
 
@@ -321,7 +324,16 @@ Task<ReadWindows::Answer> WindowReader::ask_mergers_while_sealing(TimeRange ends
 Task<WindowReader::Stretch> WindowReader::take() {
   const TimeRange ends = request_.ends;
   const SourceChoice choice = choose_source(sources_, ends, request_.descending);
-  const TimeRange some = view_->windows.trimmed(choice.ends);
+  TimeRange some = view_->windows.trimmed(choice.ends);
+  if (choice.source == Source::kRecords) {
+    const Timestamp first = request_.descending ? some.end - 1us : some.begin;
+    some = view_->windows.trimmed(intersection(some, unsaved_.tried().stretch_around(first)));
+    if (const TimeRange outdated = worth_patching(some); outdated.contains(first)) {
+      co_await unsaved_.find(outdated, clock_.marks, demands_);
+      note_changes();
+      co_return {.rest = ends};
+    }
+  }
   Stretch stretch = co_await (choice.source == Source::kMergers ? take_from_mergers(some)
                               : choice.source == Source::kSaved ? take_saved(some)
                                                                 : take_recomputed(some));
@@ -330,6 +342,17 @@ Task<WindowReader::Stretch> WindowReader::take() {
     if (lacks_label(window_version->result)) window_version = as_restated(*window_version);
   }
   co_return stretch;
+}
+
+// Some of the first of these windows, which would otherwise be computed from their records.
+TimeRange WindowReader::worth_patching(TimeRange ends) const {
+  const partition::RollupMark* rollup = clock_.marks.rollups.of_view(view_->def->plan_id());
+  if (rollup == nullptr || saved_state_ != SavedState::kTrusted || lacks_loss(rollup->saved, clock_.marks) ||
+      unsaved_.tried().overlaps(ends) || seeks_records_ || warning())
+    return {kEndOfTime, kEndOfTime};
+  const Duration span = std::min(kPatchedWindowsMax * view_->plan.window.slide, ends.end - ends.begin);
+  return intersection(sources_.saved, request_.descending ? TimeRange{ends.end - span, ends.end}
+                                                          : TimeRange{ends.begin, ends.begin + span});
 }
 
 bool WindowReader::lacks_label(const WindowResult& result) const {
@@ -361,7 +384,7 @@ Task<WindowReader::Stretch> WindowReader::take_saved(TimeRange ends) {
   try {
     const partition::TableId saved_in = clock_.marks.rollups.of_view(view_->def->plan_id())->saved_in;
     const auto [windows, rest] = co_await saved_reader_.list(saved_in, ends);
-    stretch.window_versions = co_await saved_reader_.load(saved_in, windows, groups_);
+    stretch.window_versions = co_await unsaved_.load(saved_reader_, saved_in, windows, groups_);
     if (stretch.window_versions.size() == windows.size()) stretch.rest = rest;
   } catch (const Error& error) {
     if (error.is(sqlstate::kUndefinedTable) && context_.views.exists(view_->id()))

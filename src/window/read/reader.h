@@ -11,6 +11,7 @@
 #include "window/read/recomputation.h"
 #include "window/read/saved.h"
 #include "window/read/sources.h"
+#include "window/read/unsaved_changes.h"
 #include "window/service.h"
 
 namespace millrace::window {
@@ -33,6 +34,7 @@ class WindowReader final : public Reading {
   Task<std::optional<WindowResult>> next_whole();
 
   void require(Required required) { demands_.required = required; }
+  void use(std::shared_ptr<const Subtotals> subtotals) { demands_.subtotals = std::move(subtotals); }
   // For a reader whose windows go into a stacked view.
   void serve_as_source(ReadDemands demands);
   // Under allow_incomplete, whether records or windows have been left out so far.
@@ -85,6 +87,7 @@ class WindowReader final : public Reading {
   void note_changes();
   void find_sources();
   Task<Stretch> take();
+  TimeRange worth_patching(TimeRange ends) const;
   Task<Stretch> take_from_mergers(TimeRange ends);
   Task<Stretch> take_saved(TimeRange ends);
   Task<Stretch> take_recomputed(TimeRange ends);
@@ -120,6 +123,8 @@ class WindowReader final : public Reading {
   Sources sources_;
   Recomputation recomputation_;
   SavedReader saved_reader_;
+  UnsavedChanges unsaved_;
+  bool seeks_records_ = false;
   SavedState saved_state_ = SavedState::kTrusted;
   consensus::Term checked_loss_ = 0;  // Of the saved windows' partition. `clock_` is known to tell of it.
   uint32_t windows_wanted_ = 8;

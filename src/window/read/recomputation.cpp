@@ -44,7 +44,7 @@ Error too_large(const View& view) {
 Recomputation::Recomputation(const Context& context, SharedView view, Options options)
     : context_(context),
       view_(std::move(view)),
-      options_(options),
+      options_(std::move(options)),
       chunk_span_(kFirstChunkSlides * view_->plan.window.slide),
       charge_(context) {
   if (view_->is_stacked()) source_.emplace(context, view_, options_.allow_incomplete);
@@ -436,7 +436,7 @@ Task<> Recomputation::load(TimeRange needed, const partition::ClockState& marks)
 // Nothing if it is too much.
 Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(SharedPaneSet set, TimeRange part,
                                                                       const partition::ClockState& marks) {
-  if (source_) co_return co_await source_->pull(std::move(set), part, slice_, options_.of_source);
+  if (source_) co_return co_await source_->pull(std::move(set), part, slice_, marks, options_.of_source);
   // A deposed leader would lack late records of any time.
   const partition::ReadLevel level{.confirmed = true,
                                    .sealed_through = std::min(part.end, marks.seal()),

@@ -30,7 +30,7 @@ class Recomputation {
 
   Recomputation(const Context& context, SharedView view, Options options);
 
-  void demand_of_source(ReadDemands demands) { options_.of_source = demands; }
+  void demand_of_source(ReadDemands demands) { options_.of_source = std::move(demands); }
 
   // Some windows from one end of `ends`: perhaps none, but it always leaves less. Those that `marks` closes
   // are final. Throws kClockMoved.

@@ -3,6 +3,7 @@
 #include "base/stoppable.h"
 #include "window/definition/stacking.h"
 #include "window/read/reader.h"
+#include "window/read/subtotals.h"
 #include "window/scan/scan.h"
 #include "window/source/survey.h"
 
@@ -11,6 +12,8 @@ namespace {
 
 constexpr Duration kPatience = 4s;
 constexpr size_t kBatchRows = 8192;
+// Fetching a page takes several times as long as aggregating it.
+constexpr size_t kPagedWindowsAtOnce = 6;
 constexpr size_t kStepBytes = 4 << 20;
 
 // Gives rows of one window as records. Any column after the window's own is their time.
@@ -52,6 +55,7 @@ class Aggregation {
         filler_(std::make_shared<Filler>(
             std::make_shared<CompiledPaneSet>(set->def, slice), part,
             [set, part](Timestamp time) { return intersection(set->between_edges(time), part); })),
+        filling_(context.runtime, 1),
         charge_(context) {}
 
   void add(WindowResult rows) {
@@ -65,6 +69,8 @@ class Aggregation {
 
   // Aggregates the rows that were added. False if the panes have outgrown the memory.
   Task<bool> catch_up() {
+    const Turns::Turn turn = co_await filling_.take();
+    if (is_too_much_) co_return false;
     if (waiting_.empty()) co_return true;
     const auto scan = std::make_shared<Scan>(std::vector{filler_}, part_, time_column_, false, kStepBytes);
     for (const WindowResult& rows : std::exchange(waiting_, {}))
@@ -74,10 +80,20 @@ class Aggregation {
                                             [scan] { return scan->step(kStepBytes); });
       // Growing or packing takes about as much again.
       charge_.set(2 * filler_->memory_bytes());
-      if (charge_.is_excessive()) co_return false;
+      is_too_much_ = charge_.is_excessive();
+      if (is_too_much_) co_return false;
     }
     context_.runtime.metrics()["window_source_rows_total"] += static_cast<int64_t>(scan->records_read());
     co_return true;
+  }
+
+  // Adds all their pages, and catches up.
+  Task<bool> add_paged(SharedView source, std::vector<SharedWindowVersion> windows) {
+    co_await for_each_index(context_.runtime, windows.size(), kPagedWindowsAtOnce, [&](size_t i) -> Task<> {
+      for (PageReader pages(context_, source, windows[i]); pages.has_more() && co_await catch_up();)
+        add(co_await pages.next());
+    });
+    co_return co_await catch_up();
   }
 
   Task<std::vector<PackedPane>> finish() {
@@ -97,6 +113,8 @@ class Aggregation {
   std::shared_ptr<Filler> filler_;
   std::vector<WindowResult> waiting_;
   std::map<Timestamp, PackedPane> failed_;  // By start.
+  Turns filling_;
+  bool is_too_much_ = false;
   Charge charge_;
 };
 
@@ -128,7 +146,30 @@ Task<std::optional<TimeRange>> SourceRows::find_saved(TimeRange range, const par
 }
 
 Task<std::optional<std::vector<PackedPane>>> SourceRows::pull(SharedPaneSet set, TimeRange part, Shard slice,
+                                                              const partition::ClockState& marks,
                                                               ReadDemands demands) {
+  std::vector<Subtotals::Subtotal> known;
+  if (const std::shared_ptr<const Subtotals> subtotals = demands.subtotals) {
+    known = co_await subtotals->within(
+        part, set->id, demands.required ? demands.required->watermark : kBeginningOfTime, marks);
+    demands.subtotals = subtotals->of_source();
+  }
+  known.push_back({{part.end, part.end}});
+  std::vector<PackedPane> panes;
+  for (Timestamp begin = part.begin; Subtotals::Subtotal& subtotal : known) {
+    std::optional<std::vector<PackedPane>> before =
+        co_await aggregate(set, {begin, subtotal.range.begin}, slice, demands);
+    if (!before) co_return std::nullopt;
+    std::ranges::move(*before, std::back_inserter(panes));
+    std::ranges::move(subtotal.panes, std::back_inserter(panes));
+    for (const std::string& feed : subtotal.missing_feeds) absences_[feed].insert(subtotal.range.begin);
+    begin = subtotal.range.end;
+  }
+  co_return panes;
+}
+
+Task<std::optional<std::vector<PackedPane>>> SourceRows::aggregate(SharedPaneSet set, TimeRange part,
+                                                                   Shard slice, ReadDemands demands) {
   const SharedView source = source_of(context_, *view_);
   const TimeRange ends{source->windows.first_starting_from(part.begin).end,
                        source->windows.last_starting_by(part.end - 1us).end + 1us};
@@ -140,7 +181,7 @@ Task<std::optional<std::vector<PackedPane>>> SourceRows::pull(SharedPaneSet set,
                        .terms = view_->narrowed_by});
   reader.serve_as_source(demands);
   Aggregation aggregation(context_, *view_, set, part, slice);
-  while (true) {
+  for (std::vector<SharedWindowVersion> paged;;) {
     const SharedWindowVersion window_version = co_await reader.next_of_any_size();
     if (reader.last_retired() && !reader.is_incomplete())
       throw Error(kClockMoved, "retention has passed part of view \"{}\"", source->def->name);
@@ -154,12 +195,9 @@ Task<std::optional<std::vector<PackedPane>>> SourceRows::pull(SharedPaneSet set,
                 view_->def->name, source->def->name);
     }
     aggregation.add(std::move(result));
-    for (PageReader pages(context_, source, window_version);
-         window_version->is_paged() && pages.has_more();) {
-      aggregation.add(co_await pages.next());
-      if (!co_await aggregation.catch_up()) co_return std::nullopt;
-    }
-    if (!reader.has_window_version() && !co_await aggregation.catch_up()) co_return std::nullopt;
+    if (window_version->is_paged()) paged.push_back(window_version);
+    if (!reader.has_window_version() && !co_await aggregation.add_paged(source, std::exchange(paged, {})))
+      co_return std::nullopt;
   }
   if (!warning_) warning_ = reader.warning();
   is_incomplete_ |= reader.is_incomplete();

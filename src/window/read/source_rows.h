@@ -19,7 +19,7 @@ class SourceRows {
   // One slice of the groups in `part`. Nothing if they do not fit in memory. A window that has failed gives
   // its pane its error. Throws kClockMoved if retention has taken one.
   Task<std::optional<std::vector<PackedPane>>> pull(SharedPaneSet set, TimeRange part, Shard slice,
-                                                    ReadDemands demands);
+                                                    const partition::ClockState& marks, ReadDemands demands);
 
   // Adds the missing feeds of the windows that have been pulled for it.
   void annotate(WindowResult& result) const;
@@ -28,6 +28,10 @@ class SourceRows {
   bool is_incomplete() const { return is_incomplete_; }
 
  private:
+  // `demands` are on the source.
+  Task<std::optional<std::vector<PackedPane>>> aggregate(SharedPaneSet set, TimeRange part, Shard slice,
+                                                         ReadDemands demands);
+
   const Context& context_;
   SharedView view_;
   bool allow_incomplete_;

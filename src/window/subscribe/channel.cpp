@@ -2,12 +2,15 @@
 
 #include "base/handle.h"
 #include "window/definition/marks.h"
+#include "window/read/subtotals.h"
 #include "window/source/survey.h"
 
 namespace millrace::window {
 namespace {
 
 constexpr Duration kHeartbeat = 1500ms;
+// Revisions that this node computes by itself leave most of its time to other work.
+constexpr int kRestPerRevision = 2;
 // Subscribers that have lost one node come back to another at about the same time.
 constexpr Duration kHistoryKeptFor = 5s;
 // Mergers keep the finals of the last seconds, which span this much event time while a backlog drains.
@@ -34,7 +37,8 @@ Channel::Channel(const Context& context, SharedView view, std::shared_ptr<ShardC
       view_(std::move(view)),
       combiner_(std::move(combiner)),
       clock_(context.partitions.clock(view_->table())),
-      restated_(context.runtime) {
+      restated_(context.runtime),
+      subtotals_(Subtotals::keep(context, view_)) {
   const Timestamp closed = closed_through(view_->windows, marks.seal());
   Timestamp before = closed_through(view_->windows, std::max(closed - 1us, kBeginningOfTime));
   if (cursor && marks.restatements.losses_after(cursor->restated).empty() &&
@@ -93,7 +97,8 @@ std::shared_ptr<History> Channel::history(Timestamp after, Timestamp through, co
   // Each holds a reader's panes, so only one waits for a subscriber that may never come.
   std::erase_if(histories_, [](const auto& history) { return history.first.use_count() == 1; });
   return histories_
-      .emplace_back(std::make_shared<History>(context_, view_, after, through, terms), context_.runtime.now())
+      .emplace_back(std::make_shared<History>(context_, view_, after, through, terms, subtotals_),
+                    context_.runtime.now())
       .first;
 }
 
@@ -113,17 +118,26 @@ Task<> Channel::revise_here() {
     const SharedView current = context_.views.find(view_->id());
     return (current ? current : view_)->revise_every();
   };
+  Instant began = context_.runtime.now();
   for (bool is_first = true;; is_first = false) {
     const Instant since = context_.runtime.now();
-    while (co_await context_.catalog.changes().wait_until(since + (is_first ? 100ms : period()))) continue;
+    const Duration rest = kRestPerRevision * (since - began);
+    while (
+        co_await context_.catalog.changes().wait_until(since + (is_first ? 100ms : std::max(period(), rest))))
+      continue;
+    began = context_.runtime.now();
     if (subscribers_[Emit::kAll] == 0) continue;
     WindowReader reader(context_, view_,
                         {view_->def, {.begin = result_log.through() + 1us}, true, false, true});
+    reader.use(subtotals_);
     std::vector<SharedWindowVersion> newest;
     try {
       while (newest.size() < kRevisedWindowsMax) {
         const SharedWindowVersion window_version = co_await reader.next_window_version();
         if (!window_version || is_closed(window_version->result.status)) break;
+        // One that is too large has no revisions.
+        const std::optional<Error>& error = window_version->result.error;
+        if (error && error->is(sqlstate::kOutOfMemory)) throw Error(*error);
         newest.push_back(std::make_shared<WindowVersion>(
             window_version->result, Basis{.is_whole = window_version->result.status != Status::kIncomplete}));
       }

@@ -47,6 +47,7 @@ class Channel {
   std::shared_ptr<partition::ClockFollower> clock_;
   SharedOutlet outlet_;
   Signal restated_;
+  std::shared_ptr<const Subtotals> subtotals_;
   std::map<Emit, int> subscribers_;
   std::vector<std::pair<std::shared_ptr<History>, Instant>> histories_;  // With when each was last in use.
   std::map<std::pair<std::string, std::optional<expr::Expr>>, std::weak_ptr<Renderer>> renderers_;

@@ -9,7 +9,7 @@ constexpr size_t kKeptBytesMax = size_t{16} << 20;
 }  // namespace
 
 History::History(const Context& context, const SharedView& view, Timestamp after, Timestamp through,
-                 Terms terms)
+                 Terms terms, std::shared_ptr<const Subtotals> subtotals)
     : context_(context),
       through_(through),
       terms_(terms),
@@ -21,6 +21,7 @@ History::History(const Context& context, const SharedView& view, Timestamp after
   ++context.runtime.metrics()["window_history_reads_total"];
   // A record can be late for a stacked view's source, and in time for its own first final.
   reader_->require({through, terms.restated, terms.takes_rows, view->is_stacked()});
+  reader_->use(std::move(subtotals));
   reader_->include_empty(terms.including_empty);
 }
 

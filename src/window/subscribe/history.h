@@ -18,7 +18,8 @@ class History {
   };
 
   // The windows that end after `after` and by `through`.
-  History(const Context& context, const SharedView& view, Timestamp after, Timestamp through, Terms terms);
+  History(const Context& context, const SharedView& view, Timestamp after, Timestamp through, Terms terms,
+          std::shared_ptr<const Subtotals> subtotals);
 
   // What has been read, and is still kept.
   const ResultLog& windows() const { return windows_; }

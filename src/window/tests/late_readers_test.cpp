@@ -127,10 +127,12 @@ TEST_F(LateReaders, ALateRecordOfAnOpenWindowLeavesItsFinalAFinal) {
 
 TEST_F(LateReaders, OnlyChangedWindowsOfARollupAreRecomputedAndOnlyUntilTheyAreSavedAgain) {
   form_with_history();
-  const TestView& view = create_rollup({.window = {10s, 10s}});
+  const TestView& top = create_rollup({.window = {10s, 10s}, .top = {{1, Top::Ties::kByKeys}}});
+  const TestView& sums = create_rollup({.window = {10s, 10s}});  // Its readers patch it, and scan nothing.
   const auto scanned_by_read = [&] {
     const int64_t before = metric("window_records_scanned_total");
-    expect_right(0, view);
+    expect_right(0, sums);
+    expect_right(0, top);
     return metric("window_records_scanned_total") - before;
   };
   EXPECT_EQ(scanned_by_read(), 0);
@@ -138,7 +140,7 @@ TEST_F(LateReaders, OnlyChangedWindowsOfARollupAreRecomputedAndOnlyUntilTheyAreS
   write(std::vector<Record>{{2, kHour + 15s}}, {});
   EXPECT_EQ(scanned_by_read(), 2);
   world->run_for(20s);
-  EXPECT_EQ(metric("window_finals_saved_total"), saved + 1);
+  EXPECT_EQ(metric("window_finals_saved_total"), saved + 2);
   EXPECT_EQ(scanned_by_read(), 0);
 }
 

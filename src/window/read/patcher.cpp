@@ -1,7 +1,6 @@
-#include "window/export/patcher.h"
+#include "window/read/patcher.h"
 
 #include "base/stoppable.h"
-#include "window/definition/marks.h"
 #include "window/read/recomputation.h"
 #include "window/sharing/sharing.h"
 
@@ -9,12 +8,6 @@ namespace millrace::window {
 namespace {
 
 constexpr size_t kWindowsAtOnce = 256;
-// Every reader of a whole window holds its patches, so beyond these it is written anew.
-constexpr size_t kPatchRowsMax = 1 << 16;
-constexpr size_t kPatchBytesMax = 4 << 20;
-// A head takes about the room of so many rows.
-constexpr uint64_t kRowsPerHead = 8;
-constexpr uint64_t kSpareRows = 32;
 
 // Those of a paged window that are of the groups in `keys`.
 Task<WindowResult> rows_of(const Context& context, SharedView view, SharedWindowVersion window_version,
@@ -94,14 +87,16 @@ void Patcher::Touched::make_patch(const View& view) {
   patch = layout.newest(std::array{layout.removals_of(before.keys), layout.rows_of(result)});
 }
 
-Patcher::Patcher(const Context& context, SharedView view, partition::TableId saved_in, WindowWriter& writer,
-                 const CollectedChanges& changes, const partition::ClockState& marks)
+Patcher::Patcher(const Context& context, SharedView view, partition::TableId saved_in,
+                 const CollectedChanges& changes, const partition::ClockState& marks, ReadDemands of_source,
+                 uint32_t fence)
     : context_(context),
       view_(std::move(view)),
       saved_in_(saved_in),
-      writer_(writer),
       changes_(changes),
       marks_(marks),
+      of_source_(std::move(of_source)),
+      fence_(fence),
       reader_(context, view_, false) {}
 
 Task<> Patcher::for_each(Work work, std::function<void(Touched&)> step) const {
@@ -117,21 +112,25 @@ Task<> Patcher::for_each(Work work, std::function<void(Touched&)> step) const {
   });
 }
 
-Task<TimeRange> Patcher::patch_some(TimeRange ends) {
+Task<Patcher::Stretch> Patcher::patch_some(TimeRange ends) {
   const Work work = co_await find_touched(ends);
-  if (work->empty()) co_return {ends.end, ends.end};
+  if (work->empty()) co_return {.rest = {ends.end, ends.end}};
   co_await load_saved(work);
   co_await for_each(work, [view = view_, after = changes_.after()](Touched& touched) {
     touched.apply_changes(*view, after);
   });
   co_await (view_->is_stacked() ? read_source_again(work) : read_again(work));
   co_await for_each(work, [view = view_](Touched& touched) { touched.make_patch(*view); });
+  Stretch stretch{.rest = {work->back().window.end + 1us, ends.end}};
   for (Touched& touched : *work) {
-    if (touched.saved && !touched.needs_computing) co_await write(touched);
-    if (touched.needs_computing)
+    if (touched.needs_computing) {
       to_compute_.add_windows({touched.window.end, touched.window.end + 1us}, view_->windows);
+    } else if (touched.saved) {
+      stretch.patches.push_back(
+          {std::move(*touched.saved), std::move(touched.patch), touched.counted_through});
+    }
   }
-  co_return {work->back().window.end + 1us, ends.end};
+  co_return stretch;
 }
 
 Task<Patcher::Work> Patcher::find_touched(TimeRange ends) {
@@ -148,7 +147,7 @@ Task<Patcher::Work> Patcher::find_touched(TimeRange ends) {
   }
   co_return co_await offload(context_.runtime, Priority::kScan, [sweepers = sweepers_, ends]() mutable {
     const auto work = std::make_shared<std::vector<Touched>>();
-    for (size_t groups = 0; work->size() < kWindowsAtOnce && groups < kPatchRowsMax / 4;) {
+    for (size_t groups = 0; work->size() < kWindowsAtOnce && groups < Patch::kRowsMax / 4;) {
       TimeRange window{kEndOfTime, kEndOfTime};
       for (const StateSweeper& sweeper : *sweepers)
         window = std::min(window, sweeper.first_in(ends).value_or(window));
@@ -159,7 +158,7 @@ Task<Patcher::Work> Patcher::find_touched(TimeRange ends) {
         touched.added = sweepers->front().states_in(window);
         touched.removed = sweepers->back().states_in(window);
         touched.keys = distinct_keys(std::array{touched.added.keys, touched.removed.keys});
-        touched.needs_computing = touched.keys.rows > kPatchRowsMax;
+        touched.needs_computing = touched.keys.rows > Patch::kRowsMax;
       } catch (const Error&) {
         touched.needs_computing = true;
       }
@@ -183,7 +182,7 @@ Task<> Patcher::load_saved(Work work) {
   });
   const uint32_t restated = changes_.through();
   for (TimeRange ends{wanted.begin()->first, wanted.rbegin()->first + 1us}; !is_empty(ends);) {
-    SavedReader::Stretch stretch = co_await reader_.list(saved_in_, ends, marks_.restatements.done);
+    SavedReader::Stretch stretch = co_await reader_.list(saved_in_, ends, fence_);
     std::vector<SavedWindow> windows;
     std::vector<Touched*> theirs;
     for (SavedWindow& window : stretch.windows) {
@@ -261,7 +260,7 @@ Task<> Patcher::read_source_again(Work work) {
           return only_states(*narrowed(view, terms_passing(keys), *table), *table);
         });
     const TimeRange window = touched.window;
-    Recomputation recomputation(context_, narrow, {.of_source = {Required{window.end, changes_.through()}}});
+    Recomputation recomputation(context_, narrow, {.of_source = of_source_});
     const Chunk chunk = co_await recomputation.take({window.end, window.end + 1us}, marks_);
     if (chunk.results.empty()) {
       touched.needs_computing = !is_empty(chunk.rest);
@@ -274,49 +273,6 @@ Task<> Patcher::read_source_again(Work work) {
       return GroupStates{found.keys, found.rows}.take(rows_among(found.keys, keys));
     });
   }
-}
-
-// A patch takes in those before it that are not much larger, so a window has few and a row is copied seldom.
-Task<> Patcher::write(Touched& touched) {
-  Head& head = touched.saved->head;
-  if (touched.patch.rows == 0 &&
-      touched.counted_through <= std::max(head.counted_through, changes_.through()))
-    co_return;
-  RowRun all{.count = touched.patch.rows, .bytes = touched.patch.memory_bytes()};
-  size_t kept = head.patches.size();
-  for (size_t run = kept; run-- > 0;) {
-    if (kept == run + 1 && head.patches[run].count <= 2 * all.count) kept = run;
-    all.count += head.patches[run].count;
-    all.bytes += head.patches[run].bytes;
-  }
-  const bool writes_anew =
-      all.count > std::min<size_t>(head.rows.count / 2, kPatchRowsMax) || all.bytes > kPatchBytesMax;
-  if (writes_anew) kept = 0;
-
-  SavedWindow joined = *touched.saved;
-  joined.head.patches.erase(joined.head.patches.begin(),
-                            joined.head.patches.begin() + static_cast<std::ptrdiff_t>(kept));
-  SavedPages pages = std::move((co_await reader_.open(saved_in_, {std::move(joined)}, {})).front());
-  touched.needs_computing = !pages.patch;
-  if (touched.needs_computing) co_return;
-  pages.patch = co_await offload(context_.runtime, Priority::kScan,
-                                 [view = view_, both = std::array{*pages.patch, touched.patch}] {
-                                   return SavedLayout(view->plan).newest(both);
-                                 });
-
-  const uint64_t rewritten =
-      head.rows_rewritten + kRowsPerHead + (writes_anew ? head.rows.count : pages.patch->rows);
-  head.patches.resize(kept);
-  if (writes_anew) {
-    head = co_await writer_.add_rows(as_window_version(std::move(pages)));
-  } else if (pages.patch->rows > 0) {
-    head.patches.push_back(co_await writer_.add_patch(touched.window.end, std::move(*pages.patch)));
-  }
-  if (!view_->is_stacked() || is_restated(touched.window, marks_)) head.status = Status::kRestated;
-  head.counted_through = touched.counted_through;
-  head.rows_rewritten = rewritten;
-  has_wasted_room_ |= rewritten > head.rows.count + kSpareRows;
-  co_await writer_.add_head(head_number(changes_.through()), touched.window.end, std::move(head));
 }
 
 }  // namespace millrace::window

@@ -21,6 +21,8 @@ class CollectedChanges {
 
   // Adds the restatements that `marks` has done. It may be cancelled.
   Task<> collect(partition::ClockState marks);
+  // Instead, and only once: all that has changed in the windows that end in `ends`, pending or not.
+  Task<> collect_all(TimeRange ends, partition::ClockState marks);
 
   uint32_t after() const { return after_; }
   uint32_t through() const { return through_; }
@@ -34,6 +36,8 @@ class CollectedChanges {
   const std::vector<PackedPane>& removed() const { return panes_[1]; }
 
  private:
+  Task<> add(EndSet altered, uint32_t through, const partition::ClockState& marks);
+
   const Context& context_;
   SharedView view_;
   SharedView states_view_;  // Null if the view's groups cannot be computed one by one.

@@ -1,8 +1,9 @@
-#include "window/export/collected_changes.h"
+#include "window/read/collected_changes.h"
 
 #include "window/definition/marks.h"
 #include "window/definition/stacking.h"
 #include "window/definition/variants.h"
+#include "window/read/records.h"
 #include "window/sharing/sharing.h"
 
 namespace millrace::window {
@@ -32,12 +33,21 @@ CollectedChanges::CollectedChanges(const Context& context, SharedView view, uint
 
 Task<> CollectedChanges::collect(partition::ClockState marks) {
   const uint32_t done = marks.restatements_done();
-  if (done <= through_) co_return;
+  if (done > through_)
+    co_await add(outdated_by(marks.restatements.changes.after(through_), *view_), done, marks);
+}
+
+Task<> CollectedChanges::collect_all(TimeRange ends, partition::ClockState marks) {
+  EndSet altered;
+  altered.add(ends);
+  co_await add(std::move(altered), Head::kNoStates - 1, marks);
+}
+
+Task<> CollectedChanges::add(EndSet altered, uint32_t through, const partition::ClockState& marks) {
   const Windows& windows = view_->windows;
   std::vector<partition::Change> changes = marks.restatements.changes.after(through_);
   const Timestamp first_whole = first_whole_end(windows, input_cutoff(context_, *view_, marks));
-  const EndSet altered =
-      outdated_by(changes, *view_).within({.begin = std::max(first_whole, marks.cutoff + 1us)});
+  altered = altered.within({.begin = std::max(first_whole, marks.cutoff + 1us)});
   if (view_->is_stacked()) {  // Its windows outlast their records.
     std::erase_if(changes,
                   [&](const partition::Change& change) { return change.times.begin >= marks.cutoff; });
@@ -55,7 +65,7 @@ Task<> CollectedChanges::collect(partition::ClockState marks) {
   if (is_known && !altered.empty()) {
     std::vector<PanesFound> found = co_await pull_changes(
         context_, set_, intersection(windows.covered_by(altered.hull()), {.begin = marks.cutoff}),
-        {ChangesWanted{through_, done}, ChangesWanted{through_, done, true}}, marks);
+        {ChangesWanted{through_, through}, ChangesWanted{through_, through, true}}, marks);
     size_t cells = 0;
     size_t bytes = 0;
     for (size_t kind = 0; kind < panes_.size(); ++kind) {
@@ -83,10 +93,11 @@ Task<> CollectedChanges::collect(partition::ClockState marks) {
   }
   if (!is_known) {
     unknown_ = outdated_by(marks.restatements.changes.after(after_), *view_);
+    for (const TimeRange ends : altered.ranges()) unknown_.add(ends);
     panes_ = {};
     charge_.set(0);
   }
-  through_ = done;
+  through_ = through;
 }
 
 }  // namespace millrace::window

@@ -1,4 +1,4 @@
-#include "window/export/group_states.h"
+#include "window/read/group_states.h"
 
 #include "column/builder.h"
 #include "column/flags.h"

@@ -1,0 +1,52 @@
+# A view on a view is recomputed from its source's rows
+
+**Problem.** A monthly roll-up kept a month of records, since every view read the table. Nor could a view aggregate what another had found, such as the peak of a feeder's hourly sums.
+
+## Where the outer view is computed
+
+Only the last option was built.
+
+| option | |
+|---|---|
+| Flatten it into a view of the table | It works for sums of sums, but not for a maximum of sums, nor after `HAVING`. It also needs the month's records, or a second path for saved windows |
+| Write the source's finals into a derived table, and put an ordinary view on that | It spreads over all nodes. But each level adds a watermark, a round of restatements and three replicas. A read must count every acknowledged change, so it would wait for all those in turn. Open and failed windows have no records to stand for them |
+| Give the mergers a pane set that is fed by the source | Its sealed panes stand at one count of changes for each partition, which a source's rows do not have. Those panes would be state that no table can give again |
+| **Recompute it from the source's rows, wherever it is wanted** | Chosen. Views that use their window's bounds were already computed so. Only the step that pulls panes differs, and the stack shares one clock, so cursors and restatements need nothing new |
+
+The stored state is the source's id and one flag for each roll-up. The price is that one node computes a window, and each subscriber's node does so again.
+
+## Holding the source's windows
+
+At first the table's clock was to decide, for each roll-up, from when its windows are kept. Readers would have found that in one reading. But that time moves with the wall clock, also when nothing is deleted.
+A yearly view on ten days of a roll-up with a retention of 40 would then have had no first year. A saved table's own cutoff moves only past what was deleted, so readers follow that.
+The hold is a limit on a report that savers already made, which can now go back.
+
+## Finals of long windows
+
+A month of daily rows for a million meters has 30M rows. Reading them when the month ends took most of the 5 s, for a result of a thousand rows.
+So followers and savers keep subtotals of the open window. They are a cache, checked against the partitions' changes whenever they are used.
+Subtotals with very many groups are not kept: adding up 32 of them costs about as much as 30 days' rows do.
+
+## Reading just after a late record
+
+A read must count a change that no saver has written yet, and did so by computing that saved window from its records. Under a stack, 30 late records in 30 days made a read scan the month.
+Waiting for the savers was rejected, since they may pause for an hour. The reader now makes the saver's patch by itself. That serves every roll-up.
+
+## Figures
+
+Three nodes of 1 GiB shared four cores of a very busy machine. The source is a roll-up with 30 windows of a million meters. These are single runs, so trust the counts more than the times.
+
+| | at first | now | by |
+|---|--:|--:|---|
+| A subscriber's final of 1,000 groups | 4.4 s, 30M rows | 0.18 s, 1M rows | Subtotals |
+| Reading the open window, by meter | 4.1 s | 1.9 s | Fetching six windows' pages at once |
+| Reading the saved window by meter, just after 30 late records | 4.6 s, 40M records and 30M rows | LATE | The reader's patch |
+| Saving those 30 records' changes | 60 rows written | The same | |
+| One meter's open window | 0.03 s | 0.02 s | |
+
+## Wrong guesses
+
+- Only a deletion was thought to empty a window. A new record can too, by making the source's `HAVING` drop its only row. The test with random stacks found subscribers that kept such rows.
+  It also showed that a window which was revised, and then lost all its records, never took those revisions back. That held for any view.
+- A change that comes while a window is open alters no final, so savers ignored it. A stacked view's saver reads its source as of a restatement, which may lack that change.
+- The owner of a view was taken to have the right to read it. That right comes from the table, so now it comes from the source too.
