@@ -34,15 +34,17 @@ Waiting for the savers was rejected, since they may pause for an hour. The reade
 
 ## Figures
 
-Three nodes of 1 GiB shared four cores of a very busy machine. The source is a roll-up with 30 windows of a million meters. These are single runs, so trust the counts more than the times.
+Three nodes of 1 GiB shared four cores of a very busy machine. The source is a roll-up with 30 windows of a million meters. These are one or two runs, so trust the counts more than the times.
 
 | | at first | now | by |
 |---|--:|--:|---|
-| A subscriber's final of 1,000 groups | 4.4 s, 30M rows | 0.18 s, 1M rows | Subtotals |
-| Reading the open window, by meter | 4.1 s | 1.9 s | Fetching six windows' pages at once |
-| Reading the saved window by meter, just after 30 late records | 4.6 s, 40M records and 30M rows | LATE | The reader's patch |
+| A subscriber's final of 1,000 groups | 4.4 s, 30M rows | 0.18 and 0.43 s, 1M rows | Subtotals |
+| Reading the open window, by meter | 4.1 s | 1.9 and 2.9 s | Fetching six windows' pages at once |
+| Reading the saved window by meter, just after 30 late records | 4.6 s, 40M records and 30M rows | 0.33 s, 960 records and 900 rows | The reader's patch |
 | Saving those 30 records' changes | 60 rows written | The same | |
-| One meter's open window | 0.03 s | 0.02 s | |
+| One meter's open window | 0.03 s | 0.02 and 0.06 s | |
+
+Saving that window by meter still reads all 30M rows, in 2.5 to 3.2 s. A fleet of 30M meters would take minutes, on one node.
 
 ## Wrong guesses
 

@@ -58,6 +58,22 @@ std::optional<FixedWithScale> split_scale(const Expr& mixed) {
                         call(mixed.function, std::move(scales))};
 }
 
+// What is asked of pairs (y, x).
+enum class OfPairs : uint8_t {
+  kCount,
+  kAvgX,
+  kAvgY,
+  kSxx,
+  kSyy,
+  kSxy,
+  kCovarPop,
+  kCovarSamp,
+  kSlope,
+  kIntercept,
+  kCorr,
+  kR2
+};
+
 class Planner {
  public:
   Planner(AggregateCall aggregate, std::vector<State>& states, uint32_t first_column)
@@ -112,6 +128,11 @@ class Planner {
     const Expr exact = cast(value, kNumeric);
     const Expr squares = call_.distinct ? distinct_squares(exact) : sum_of(call("*", {exact, exact}));
     return call("variance of", {count, sum_of(value), squares, boolean(kSample), boolean(kRoot)});
+  }
+
+  template <OfPairs kWanted>
+  Expr of_pairs() {
+    return regression(kWanted);
   }
 
   template <Kind kKind>
@@ -214,6 +235,76 @@ class Planner {
     return call("+", {side(">="), side("<")});
   }
 
+  Expr regression(OfPairs wanted) {
+    if (call_.args.size() != 2) refuse();
+    if (call_.distinct) throw Error(sqlstate::kUnsupported, "{}(DISTINCT) is not supported", call_.name);
+    const auto paired = [&](const Expr& value, const Expr& other) {
+      const bool is_exact = !value.untyped && is_number(value.type) && !is_float(value.type);
+      return call("case", {call("is not null", {other}), is_exact ? value : as_double(value)});
+    };
+    const Expr y = paired(call_.args[0], call_.args[1]);
+    const Expr x = paired(call_.args[1], call_.args[0]);
+    const Expr count = count_of(x);
+    const auto per = [](const Expr& value, const Expr& divisor) {
+      return call("/", {value, call("nullif", {cast(divisor, kDouble), number("0")})});
+    };
+    const auto mean = [&](const Expr& value) { return per(cast(sum_of(value), kDouble), count); };
+    const auto moment = [&](const Expr& a, const Expr& b) {
+      return per(scaled_comoment(a, b, count), count);
+    };
+    const auto slope = [&] { return per(moment(x, y), moment(x, x)); };
+    const auto correlation = [&] {
+      return per(moment(x, y), call("sqrt", {call("*", {moment(x, x), moment(y, y)})}));
+    };
+    switch (wanted) {
+      case OfPairs::kCount:
+        return count_of(x);
+      case OfPairs::kAvgX:
+        return mean(x);
+      case OfPairs::kAvgY:
+        return mean(y);
+      case OfPairs::kSxx:
+        return moment(x, x);
+      case OfPairs::kSyy:
+        return moment(y, y);
+      case OfPairs::kSxy:
+        return moment(x, y);
+      case OfPairs::kCovarPop:
+        return per(moment(x, y), count);
+      case OfPairs::kCovarSamp:
+        return per(moment(x, y), call("-", {count, number("1")}));
+      case OfPairs::kSlope:
+        return slope();
+      case OfPairs::kIntercept:
+        return call("-", {mean(y), call("*", {mean(x), slope()})});
+      case OfPairs::kCorr:
+        return correlation();
+      case OfPairs::kR2:
+        break;
+    }
+    // A horizontal line fits perfectly.
+    const Expr fit = call("coalesce", {call("*", {slope(), per(moment(x, y), moment(y, y))}), number("1")});
+    return call("case", {call("is not null", {slope()}), fit});
+  }
+
+  // `count` times the sum of the products of the deviations from the means. The difference is taken in
+  // decimal, where nothing cancels. That has no NaN or infinity, so a sum that is otherwise zero carries
+  // those.
+  Expr scaled_comoment(const Expr& a, const Expr& b, const Expr& count) {
+    Expr zero_or_nan = constant(kDouble, 0.0);
+    const auto exact = [&](const Expr& value) {
+      if (value.type != kDouble) return convert_to(value, TypeId::kNumeric);
+      const Expr zero = call("-", {value, value});
+      zero_or_nan = call("+", {zero_or_nan, sum_of(zero)});
+      return cast(call("case", {call("=", {zero, number("0")}), value}), kNumeric);
+    };
+    const Expr first = exact(a);
+    const Expr second = exact(b);
+    const Expr difference = call("-", {call("*", {count, cast(sum_of(call("*", {first, second})), kNumeric)}),
+                                       call("*", {cast(sum_of(first), kNumeric), sum_of(second)})});
+    return call("+", {cast(difference, kDouble), zero_or_nan});
+  }
+
   AggregateCall call_;
   std::vector<State>& states_;
   uint32_t first_column_;
@@ -239,6 +330,18 @@ constexpr Definition kAggregates[] = {
     {"stddev", &Planner::spread<true, true>},
     {"stddev_samp", &Planner::spread<true, true>},
     {"stddev_pop", &Planner::spread<false, true>},
+    {"corr", &Planner::of_pairs<OfPairs::kCorr>},
+    {"covar_pop", &Planner::of_pairs<OfPairs::kCovarPop>},
+    {"covar_samp", &Planner::of_pairs<OfPairs::kCovarSamp>},
+    {"regr_count", &Planner::of_pairs<OfPairs::kCount>},
+    {"regr_avgx", &Planner::of_pairs<OfPairs::kAvgX>},
+    {"regr_avgy", &Planner::of_pairs<OfPairs::kAvgY>},
+    {"regr_sxx", &Planner::of_pairs<OfPairs::kSxx>},
+    {"regr_syy", &Planner::of_pairs<OfPairs::kSyy>},
+    {"regr_sxy", &Planner::of_pairs<OfPairs::kSxy>},
+    {"regr_slope", &Planner::of_pairs<OfPairs::kSlope>},
+    {"regr_intercept", &Planner::of_pairs<OfPairs::kIntercept>},
+    {"regr_r2", &Planner::of_pairs<OfPairs::kR2>},
     {"first", &Planner::by_order<Kind::kFirst>},
     {"last", &Planner::by_order<Kind::kLast>},
     {"approx_count_distinct", &Planner::approx_count_distinct},

@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include "expr/rewrite.h"
+#include "query/bind/grouping_sets.h"
 #include "query/bind/level.h"
 #include "query/parse/errors.h"
 
@@ -127,6 +128,8 @@ class ExprBinder {
         return bind_keyword_function(level_, column_name_for(node));
       case PG_QUERY__NODE__NODE_FUNC_CALL:
         return counted(bind_function(level_, *node.func_call, clause_));
+      case PG_QUERY__NODE__NODE_GROUPING_FUNC:
+        return bind_grouping(level_, *node.grouping_func, clause_);
       case PG_QUERY__NODE__NODE_SUB_LINK:
         return bind_subquery(level_, *node.sub_link, clause_);
       case PG_QUERY__NODE__NODE_COLLATE_CLAUSE:

@@ -58,6 +58,7 @@ struct Clause {
 struct Level {
   // The stand-in columns begin at these numbers.
   static constexpr uint32_t kFirstState = 1U << 28;
+  static constexpr uint32_t kFirstGrouping = 3U << 27;
   static constexpr uint32_t kFirstWindow = 2U << 28;
   static constexpr uint32_t kFirstSubquery = 3U << 28;
 
@@ -90,6 +91,7 @@ struct Level {
   Nodes named_windows;
 
   std::vector<expr::State> states;
+  std::vector<std::vector<Expr>> groupings;  // The arguments of each GROUPING().
   std::vector<WindowUse> windows;
   std::vector<Subquery> subqueries;
   std::vector<Plan::Scalar> scalars;

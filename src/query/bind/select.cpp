@@ -2,6 +2,7 @@
 #include "base/handle.h"
 #include "expr/rewrite.h"
 #include "expr/value_hash.h"
+#include "query/bind/grouping_sets.h"
 #include "query/bind/level.h"
 #include "query/parse/errors.h"
 
@@ -276,22 +277,26 @@ class SelectBinder {
   }
 
   void group(Plan& plan, const Sort& sort, const std::optional<Expr>& having) {
-    std::vector<Expr> keys;
-    for (Node* const& node : MILLRACE_LIST(select_, group_clause)) {
-      const bool is_list = is(node, PG_QUERY__NODE__NODE_ROW_EXPR);
-      for (const Node* item : is_list ? MILLRACE_LIST(*node->row_expr, args) : Nodes(&node, 1)) {
-        refuse_if(is(item, PG_QUERY__NODE__NODE_GROUPING_SET), "GROUPING SETS, ROLLUP or CUBE");
-        Expr key = bind_key(*item, {"GROUP BY"});
-        const std::set<uint32_t> used = expr::columns_used(key);
-        if (used.lower_bound(Level::kFirstState) != used.lower_bound(Level::kFirstSubquery)) {
-          throw Error(code::kGrouping, "aggregate and window functions are not allowed in GROUP BY");
-        }
-        if (std::ranges::count(keys, key) == 0) keys.push_back(std::move(key));
+    GroupingSets sets = bind_grouping_sets(select_, [&](const Node& item) {
+      Expr key = bind_key(item, {"GROUP BY"});
+      const std::set<uint32_t> used = expr::columns_used(key);
+      if (used.lower_bound(Level::kFirstState) != used.lower_bound(Level::kFirstSubquery)) {
+        throw Error(code::kGrouping, "aggregate and window functions are not allowed in GROUP BY");
+      }
+      return key;
+    });
+    if (select_.n_group_clause == 0 && !having && level_.states.empty() && level_.groupings.empty()) return;
+    std::vector<Expr> common = sets.front();
+    for (const std::vector<Expr>& keys : std::span(sets).subspan(1))
+      std::erase_if(common, [&](const Expr& key) { return std::ranges::count(keys, key) == 0; });
+    const size_t given = common.size();
+    add_dependent_keys(common, sort, having);
+    for (std::vector<Expr>& keys : sets) {
+      for (const Expr& key : std::span(common).subspan(given)) {
+        if (std::ranges::count(keys, key) == 0) keys.push_back(key);
       }
     }
-    if (keys.empty() && !having && level_.states.empty()) return;
-    add_dependent_keys(keys, sort, having);
-    add_aggregate(level_, plan, std::move(keys));
+    add_aggregates(level_, plan, sets);
     if (having) add_filter(level_, plan, *having);
   }
 

@@ -40,6 +40,8 @@ std::string strong_name(const Node& value) {
       return last_string(MILLRACE_LIST(*value.column_ref, fields));
     case PG_QUERY__NODE__NODE_FUNC_CALL:
       return last_string(MILLRACE_LIST(*value.func_call, funcname));
+    case PG_QUERY__NODE__NODE_GROUPING_FUNC:
+      return "grouping";
     case PG_QUERY__NODE__NODE_TYPE_CAST:
       return strong_name(*value.type_cast->arg);
     case PG_QUERY__NODE__NODE_COLLATE_CLAUSE:

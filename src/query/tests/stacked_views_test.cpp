@@ -74,6 +74,15 @@ TEST_F(StackedViews, FirstAndLastGoByTheSourcesWindows) {
   EXPECT_THAT(cluster.sql("SELECT first, last FROM v"), ElementsAre("1 | 4"));
 }
 
+TEST_F(StackedViews, ATrendIsAnAggregateLikeAnyOther) {
+  run(
+      {"CREATE MATERIALIZED VIEW hours AS SELECT window_start AS hour, sum(kw) AS kw FROM TUMBLE(t, ts, '1 "
+       "hour') WHERE kw IN (2, 4) GROUP BY 1",
+       "CREATE MATERIALIZED VIEW v AS SELECT regr_slope(kw, extract(epoch FROM hour) / 3600) FROM "
+       "TUMBLE(hours, hour, '1 month') GROUP BY window_end"});
+  EXPECT_THAT(cluster.sql("SELECT regr_slope FROM v"), ElementsAre("2"));
+}
+
 TEST_F(StackedViews, ASourceStaysAsItIsWhileAViewIsOnIt) {
   run({create("daily", "TUMBLE(hourly, window_start, '1 day')"),
        create("monthly WITH (retention = 'forever')", "TUMBLE(daily, window_start, '1 month')"),

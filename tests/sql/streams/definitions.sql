@@ -200,7 +200,7 @@ SELECT * FROM hours ORDER BY 1;
 SELECT window_start, count(*) FROM TUMBLE(recent, ts, '1 day') GROUP BY 1;
 > 2025-12-31 00:00:00+00 | 4
 CREATE MATERIALIZED VIEW m AS SELECT window_end FROM TUMBLE(recent, ts, '1 day') GROUP BY 1;
-> ERROR 0A000: a materialized view that is not directly over HOP or TUMBLE of a stream table is not supported
+> ERROR 0A000: a materialized view that is not directly over HOP or TUMBLE of a stream table or materialized view is not supported
 CREATE OR REPLACE VIEW hours AS SELECT * FROM hours;
 > ERROR 42P16: view "hours" would read itself
 CREATE VIEW news AS SELECT * FROM subscribe('counts');

@@ -26,8 +26,6 @@ SELECT ROW(1) IN (ROW(1), ROW(2)), (1, 2) IS DISTINCT FROM (1, NULL), ROW(1) = 1
 > ERROR 0A000: row expression is not supported
 SELECT (1, 2) IS NULL;
 > ERROR 0A000: row expression is not supported
-SELECT count(*) FROM t GROUP BY ();
-> ERROR 0A000: GROUPING SETS, ROLLUP or CUBE is not supported
 SELECT count(*) FROM t GROUP BY (id, ts) HAVING true ORDER BY 1 LIMIT ALL OFFSET NULL;
 > 1
 > 1

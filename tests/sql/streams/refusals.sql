@@ -4,8 +4,12 @@ CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time =
 
 WITH RECURSIVE n AS (SELECT 1) TABLE n;
 > ERROR 0A000: WITH RECURSIVE is not supported
-SELECT id FROM t GROUP BY ROLLUP (id);
-> ERROR 0A000: GROUPING SETS, ROLLUP or CUBE is not supported
+CREATE MATERIALIZED VIEW v AS SELECT window_end, id FROM TUMBLE(t, ts, '1 day') GROUP BY 1, ROLLUP (id);
+> ERROR 0A000: GROUPING SETS, ROLLUP, CUBE or GROUPING in a materialized view is not supported
+SELECT 7, id FROM t GROUP BY ROLLUP (1, 2);
+> ERROR 0A000: a constant in only some grouping sets is not supported
+SELECT FROM t GROUP BY CUBE (id, id + 1, id + 2, id + 3, id + 4, id + 5, id + 6);
+> ERROR 54001: a query can have at most 64 grouping sets
 SELECT ARRAY[1];
 > ERROR 0A000: array expression is not supported
 SELECT '1'::money;

@@ -53,7 +53,7 @@ SELECT view_name, table_name FROM millrace.views;
 SELECT count(*) FROM subscribe('load');
 > ERROR 0A000: sorting or aggregating subscribe(), which never ends, is not supported
 CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM r;
-> ERROR 0A000: a materialized view that is not directly over HOP or TUMBLE of a stream table is not supported
+> ERROR 0A000: a materialized view that is not directly over HOP or TUMBLE of a stream table or materialized view is not supported
 CREATE MATERIALIZED VIEW v AS SELECT site FROM TUMBLE(r, ts, '1 s') GROUP BY site;
 > ERROR 0A000: a materialized view without GROUP BY window_start or window_end is not supported
 CREATE MATERIALIZED VIEW v AS SELECT window_end FROM TUMBLE(r, ts, '1 s') WHERE ts < now() GROUP BY 1;
