@@ -89,8 +89,10 @@ void Service::place_readers(Subscription& subscription) {
   const auto connection = [this, source = subscription.source] {
     return whole_connection(*source, offsets_owner(*catalog_.state()), vault_);
   };
+  const partition::TablePtr table = catalog::find(catalog_.state()->tables, subscription.source->table);
+  const partition::TableId holder = table->colocate_with != 0 ? table->colocate_with : table->id;
   for (uint32_t number = 0; number < subscription.settings.readers; ++number) {
-    const consensus::Group* group = groups_.find(partition::group_id(subscription.source->table, number));
+    const consensus::Group* group = groups_.find(partition::group_id(holder, number));
     if (subscription.settings.is_enabled && group != nullptr && group->leading()) {
       subscription.readers.try_emplace(number, surroundings_, *subscription.source, subscription.settings,
                                        connection, number);

@@ -30,7 +30,8 @@ void RejoinSearch::start() {
   BatchBuilder keys(types_of(change_.keys.front()));
   for (const Batch& some : std::exchange(change_.keys, {})) keys.append(some);
   filter_.emplace(keys.view(), hash_key_);
-  cursors_ = snapshot_.scan({{change_.from}, lsm::consecutive(shape_.types.size()), filter_->bounds()});
+  cursors_ = snapshot_.scan(
+      {{change_.from}, lsm::consecutive(shape_.types.size()), filter_->bounds(hash_key_.front())});
 }
 
 bool RejoinSearch::step() {

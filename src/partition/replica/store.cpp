@@ -123,7 +123,8 @@ void Store::follow(lsm::Position position, const Entry& entry, Instant now) {
 void Store::conclude(lsm::Position position, const Entry& entry, bool is_staged, bool is_new, Instant now) {
   const std::optional<Dimensions> before =
       !entry.changes.empty() && is_new && knows_dimensions() ? std::optional(dimensions_) : std::nullopt;
-  const uint32_t previous = header_.changes.last();
+  const uint32_t last = header_.changes.last();
+  const bool had_pending = header_.has_pending();
   if (!entry.header.empty()) adopt(records_.note());
   for (const auto& [id, dimension] : colocated_) dimension->apply(position, entry, is_staged, now);
   refresh_dimensions();
@@ -136,7 +137,7 @@ void Store::conclude(lsm::Position position, const Entry& entry, bool is_staged,
                                   ? dimensions_.with(logged.dimension, before->find(logged.dimension))
                                   : dimensions_;
   logged.dimensions = dimensions_;
-  change_log_.add(std::move(logged), now, previous);
+  change_log_.add(std::move(logged), now, had_pending ? std::max(last, header_.restated) : last);
 }
 
 // Returns the stored state after `entry`.

@@ -14,7 +14,7 @@ class StoredDimension final : public Dimension {
   Batch as_of(const Batch& keys, const Column& times,
               std::span<const DimensionColumn> columns) const override {
     const SeriesFilter filter(keys, lsm::consecutive(key_.size() - 1));
-    lsm::ScanSpec spec{.columns = key_, .bounds = filter.bounds()};
+    lsm::ScanSpec spec{.columns = key_, .bounds = filter.bounds(key_.front())};
     std::vector<DimensionColumn> as_read(columns.begin(), columns.end());
     for (DimensionColumn& column : as_read) {
       const uint32_t stored = std::exchange(column.number, UINT32_MAX);
@@ -48,10 +48,13 @@ SeriesFilter::SeriesFilter(const Batch& series, std::vector<uint32_t> columns)
   const Column& first = series.columns.front();
   Rows order = lsm::sorted_by(series, std::array{0U});
   std::erase_if(order, [&](uint32_t row) { return first.is_null(row); });
-  if (order.empty()) return;
-  const Column among = first.take(order);
-  bounds_.push_back(
-      {columns_.front(), among.slice(0, 1), among.slice(order.size() - 1, order.size()), among});
+  sorted_ = first.take(order);
+}
+
+std::vector<lsm::Bound> SeriesFilter::bounds(uint32_t column) const {
+  const size_t count = sorted_.size();
+  if (count == 0) return {};
+  return {{column, sorted_.slice(0, 1), sorted_.slice(count - 1, count), sorted_}};
 }
 
 Rows SeriesFilter::pick(const Batch& rows) const {

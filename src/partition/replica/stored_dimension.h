@@ -14,13 +14,14 @@ class SeriesFilter {
   // `series` has a column for each of `columns`.
   SeriesFilter(const Batch& series, std::vector<uint32_t> columns);
 
-  const std::vector<lsm::Bound>& bounds() const { return bounds_; }
+  // For a scan of a tree that stores the first of them as `column`.
+  std::vector<lsm::Bound> bounds(uint32_t column) const;
   Rows pick(const Batch& rows) const;
 
  private:
   std::vector<uint32_t> columns_;
   boost::unordered_flat_set<uint64_t> hashes_;
-  std::vector<lsm::Bound> bounds_;
+  Column sorted_;  // The first column.
 };
 
 // A state that takes no memory of its own. Each call reads the blocks that may have its series.
