@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kLayersMax = 12;
 // A record whose bucket has a change costs some ten times as much.
 constexpr size_t kBaseRowsPerChange = 32;
-constexpr size_t kBaseRowsPerOldChange = 256;
+constexpr size_t kBaseRowsPerOldChange = 512;
 constexpr Duration kOldAfter = 10s;
 constexpr Duration kBuildPause = 1s;
 constexpr Duration kRetryPause = 5s;
@@ -112,25 +112,26 @@ Task<> DimensionCache::build() {
   }
   const Instant now = pool_->runtime.now();
   ++pool_->runtime.metrics()[base ? "dimension_indexes_built_total" : "dimension_indexes_refused_total"];
-  if (!base && role_ == Role::kLeader) pool_->leader_lacked_room_at = now;
-  // There may be room once the old one has gone.
-  next_build_at_ = now + (base || base_ ? kBuildPause : kRetryPause);
-  layers_.erase(layers_.begin(), base ? layers_.begin() + *layers_in_build_ : layers_.end());
-  layers_in_build_.reset();
+  const size_t built_layers = std::exchange(layers_in_build_, std::nullopt).value();
   is_building_ = false;
+  next_build_at_ = now + (base ? kBuildPause : kRetryPause);
+  // The old one serves for as long as it beats the disk. There may be room once it has gone.
+  if (!base && base_ && layers_.size() < 4 * kLayersMax) co_return;
+  if (!base && role_ == Role::kLeader) pool_->leader_lacked_room_at = now;
+  layers_.erase(layers_.begin(), base ? layers_.begin() + built_layers : layers_.end());
   if (std::exchange(base_, base) != base) replace_state(now);
 }
 
-// Null if there is no room. The rows are held twice meanwhile, beside their slots and hashes.
+// Null if there is no room.
 Task<DimensionIndex::BasePtr> DimensionCache::read_base() {
   const size_t count = tree_.stats().records;
-  const size_t slot_bytes = 2 * count * DimensionIndex::kRowBytesMin;
+  const size_t slot_bytes = count * DimensionIndex::kRowBytesMin;
   row_bytes_ = std::max(row_bytes_, lsm::slot_bytes(tree_.shape().types));
-  if (slot_bytes + 2 * count * row_bytes_ >= pool_->free_bytes() || count >= INT32_MAX / 2) co_return nullptr;
+  if (slot_bytes + count * row_bytes_ >= pool_->free_bytes() || count >= INT32_MAX / 2) co_return nullptr;
 
   const std::vector<Type> types = tree_.shape().types;
   const auto reading = std::make_shared<Reading>(
-      Reading{.rows = BatchBuilder(types), .bytes_max = (pool_->free_bytes() - slot_bytes) / 2});
+      Reading{.rows = BatchBuilder(types), .bytes_max = pool_->free_bytes() - slot_bytes});
   const std::shared_ptr<void> charge = pool_->account()(count * row_bytes_);
   Runtime& runtime = pool_->runtime;
   // A leader's views wait for its first.
@@ -153,7 +154,7 @@ Task<DimensionIndex::BasePtr> DimensionCache::read_base() {
 void DimensionCache::replace_state(Instant now) {
   state_ = nullptr;
   const Instant before = std::exchange(replaced_at_, now);
-  on_replaced_(pool_->is_half_full() ? std::optional(before) : std::nullopt);
+  on_replaced_(pool_->is_half_full() ? std::optional(base_ ? before : now) : std::nullopt);
 }
 
 }  // namespace millrace::partition

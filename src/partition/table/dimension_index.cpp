@@ -16,7 +16,7 @@ constexpr size_t kSharedValuesMax = 1 << 20;
 constexpr size_t kSlotsPerBucket = 2;
 // Nearly every bucket has at most this many slots, which are then searched without a branch.
 constexpr uint32_t kShortBucket = 6;
-constexpr size_t kPrefetchDistance = 16;
+constexpr size_t kGroupRows = 64;
 
 struct [[gnu::packed]] Slot {
   uint64_t word;
@@ -88,13 +88,20 @@ class HashedRows {
     Rows numbers = lsm::consecutive(rows.rows);
     const Rows kept = has_exact_words_ && !keeps_rows ? share_values(rows, columns, numbers) : numbers;
     values_ = {std::vector<Column>(rows.columns.size()), kept.size()};
-    for (const uint32_t column : columns) values_.columns[column] = rows.columns[column].take(kept);
+    for (const uint32_t column : columns)
+      values_.columns[column] =
+          kept.size() == rows.rows ? rows.columns[column] : rows.columns[column].take(kept);
     fill_slots(words_of(series_of(rows, key_)), rows.columns[key_.back()].as<int64_t>(), numbers);
   }
 
   const std::vector<uint32_t>& key() const { return key_; }
   const Batch& values() const { return values_; }
   const Slot& operator[](uint32_t slot) const { return slots_[slot]; }
+  Rows values_of(RowSpan slots) const {
+    Rows rows(slots.size());
+    std::ranges::transform(slots, rows.begin(), [this](uint32_t slot) { return slots_[slot].values; });
+    return rows;
+  }
   size_t memory_bytes() const {
     return slots_.size() * sizeof(Slot) + starts_.size() * sizeof(uint32_t) + values_.memory_bytes();
   }
@@ -108,23 +115,28 @@ class HashedRows {
 
   // The same for each probe at its own time. `unsure` gets those that have none, or whose bucket is flagged.
   Rows find_all(const Probes& probes, Rows& unsure) const {
-    const size_t count = probes.words.size();
-    Rows buckets(count + 2 * kPrefetchDistance);
-    for (size_t row = 0; row < count; ++row) buckets[row] = bucket_of(probes.words[row]);
-    Rows found(count);
-    for (size_t row = 0; row < count; ++row) {
-      __builtin_prefetch(&starts_[buckets[row + 2 * kPrefetchDistance]]);
-      const uint32_t ahead = buckets[row + kPrefetchDistance];
-      __builtin_prefetch(slots_.data() + start_of(ahead));
-      __builtin_prefetch(reinterpret_cast<const char*>(slots_.data() + start_of(ahead + 1)) - 1);
-
-      const uint32_t start = starts_[buckets[row]].load(std::memory_order_relaxed);
-      found[row] = search(start & ~kFlag, start_of(buckets[row] + 1), probes.words[row], probes.times[row]);
-      if (start >= kFlag || (found[row] == 0 && has_exact_words_)) unsure.push_back(row);
-    }
-    for (size_t row = 0; row < count && !has_exact_words_; ++row) {
-      found[row] = confirm(probes, row, found[row]);
-      if (found[row] == 0) unsure.push_back(row);
+    Rows found(probes.words.size());
+    std::array<std::pair<uint32_t, uint32_t>, kGroupRows> buckets;
+    // Each loop misses the cache once a probe, and is short, so that many misses overlap.
+    for (size_t first = 0; first < found.size(); first += kGroupRows) {
+      const std::span group = std::span(found).subspan(first, std::min(kGroupRows, found.size() - first));
+      for (size_t i = 0; i < group.size(); ++i) {
+        group[i] = bucket_of(probes.words[first + i]);
+        __builtin_prefetch(&starts_[group[i]]);
+      }
+      for (size_t i = 0; i < group.size(); ++i) {
+        buckets[i] = {starts_[group[i]].load(std::memory_order_relaxed), start_of(group[i] + 1)};
+        __builtin_prefetch(slots_.data() + (buckets[i].first & ~kFlag));
+        __builtin_prefetch(reinterpret_cast<const char*>(slots_.data() + buckets[i].second) - 1);
+      }
+      for (size_t i = 0; i < group.size(); ++i)
+        group[i] = search(buckets[i].first & ~kFlag, buckets[i].second, probes.words[first + i],
+                          probes.times[first + i]);
+      if (!has_exact_words_) prefetch_series(group);
+      for (size_t i = 0; i < group.size(); ++i) {
+        if (!has_exact_words_) group[i] = confirm(probes, first + i, group[i]);
+        if (group[i] == 0 || buckets[i].first >= kFlag) unsure.push_back(first + i);
+      }
     }
     return found;
   }
@@ -175,6 +187,16 @@ class HashedRows {
       found = std::max(found, at * holds);
     }
     return found;
+  }
+
+  void prefetch_series(RowSpan slots) const {
+    if (values_.rows == 0) return;
+    const Rows rows = values_of(slots);
+    for (const uint32_t column : std::span(key_).first(key_.size() - 1)) {
+      const Column some = values_.columns[column].take(rows);
+      if (some.type.layout() != Layout::kString) continue;
+      for (size_t row = 0; row < rows.size(); ++row) __builtin_prefetch(some.string(row).data());
+    }
   }
 
   // Passes over the slots of other series with the same hash.
@@ -251,9 +273,7 @@ class Answers {
                              [&](uint32_t slot) { return source[slot].valid_from; });
       return;
     }
-    Rows rows(slots.size());
-    std::ranges::transform(slots, rows.begin(), [&](uint32_t slot) { return source[slot].values; });
-    to.append(source.values().columns[column], rows);
+    to.append(source.values().columns[column], source.values_of(slots));
   }
 
   const Probes& probes_;
