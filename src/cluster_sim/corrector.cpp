@@ -20,7 +20,7 @@ struct Version {
   int32_t load() const { return (id * 7 + number * 13) % 20; }
 };
 
-Batch batch_of(const partition::TableDef& table, std::span<const Version> versions) {
+Batch batch_of(const partition::TableDef& table, int32_t meters, std::span<const Version> versions) {
   BatchBuilder batch(types_of(table.schema));
   for (const Version version : versions) {
     batch[0].add(version.id);
@@ -28,6 +28,7 @@ Batch batch_of(const partition::TableDef& table, std::span<const Version> versio
     batch[2].add(version.number % 3);
     batch[3].add(version.load());
     batch[4].add(version.number);
+    batch[5].add(version.id % meters);
   }
   return batch.view();
 }
@@ -53,8 +54,9 @@ std::string text_of(std::span<const Batch> batches) {
 
 std::vector<std::string> Corrector::create_statements() {
   return {
-      "CREATE TABLE corrected (id int, ts timestamptz, feeder int, load int, version int NOT NULL, PRIMARY "
-      "KEY (id, ts)) WITH (event_time = 'ts', version_column = 'version', partitions = 1)",
+      fmt::format(
+          "CREATE TABLE corrected {} WITH (event_time = 'ts', version_column = 'version', partitions = 1)",
+          kColumns),
       fmt::format("CREATE MATERIALIZED VIEW corrected_load AS {}", kQuery)};
 }
 
@@ -69,15 +71,14 @@ void Corrector::tick() {
 void Corrector::note(int32_t id, State state) { keys_[id].reached = std::max(keys_[id].reached, state); }
 
 Task<> Corrector::act(size_t at) {
-  const partition::TablePtr table =
-      catalog::find(stage_.nodes.node(at)->catalog.state()->tables, "corrected");
+  const partition::TablePtr table = catalog::find(stage_.nodes.node(at)->catalog.state()->tables, table_);
   if (!table) co_return;
   try {
     if (const uint64_t choice = stage_.random.below(20); choice < 10) {
       co_await write(at, table);
     } else if (choice < 16) {
       co_await edit(at, table);
-    } else if (choice < 19) {
+    } else if (choice < 19 || table->valid_from) {
       co_await scan(at);
     } else {
       const Timestamp time = Scenario::kFirstEventTime + std::min<Duration>(stage_.world.elapsed(), 25s);
@@ -98,7 +99,7 @@ Task<> Corrector::write(size_t at, partition::TablePtr table) {
   }
   const auto before = keys_;
   feed::Request request = stage_.nodes.node(at)->feeds.begin(table, "", {}, feed::Purpose::kResend);
-  const std::vector<Outcome> outcomes = co_await request.write(batch_of(*table, versions), 4s);
+  const std::vector<Outcome> outcomes = co_await request.write(batch_of(*table, meters_, versions), 4s);
   if (!stage_.nodes.machine(at).running()) co_return;
   for (size_t row = 0; row < versions.size(); ++row) {
     const auto [id, number] = versions[row];
@@ -122,11 +123,11 @@ Task<> Corrector::edit(size_t at, partition::TablePtr table) {
   const Version expected{id, before.version - (stage_.random.chance(0.2) ? 1 : 0)};
   if (expected.number < 1) co_return;
   const State after = stage_.random.chance(0.6) ? State{expected.number, true} : State{++key.last_sent};
-  feed::Edits edits{batch_of(*table, {&expected, 1})};
+  feed::Edits edits{batch_of(*table, meters_, {&expected, 1})};
   if (after.is_deleted) {
     key.last_deleted = std::max(key.last_deleted, after.version);
   } else {
-    edits.replacements = batch_of(*table, std::array{Version{id, after.version}});
+    edits.replacements = batch_of(*table, meters_, std::array{Version{id, after.version}});
   }
   partition::Router& router = stage_.nodes.node(at)->feeds.router();
   const feed::Edited edited =
@@ -140,7 +141,7 @@ Task<> Corrector::edit(size_t at, partition::TablePtr table) {
 
 Task<bool> Corrector::scan(size_t at) {
   const auto before = keys_;
-  const auto batches = co_await attempt_sql(stage_, at, "SELECT id, version, load FROM corrected");
+  const auto batches = co_await attempt_sql(stage_, at, "SELECT id, version, load FROM " + table_);
   if (!batches) co_return false;
   stage_.check([&] {
     std::set<int32_t> seen;

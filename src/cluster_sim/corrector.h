@@ -10,17 +10,24 @@ namespace millrace::simulation {
 
 class Corrector {
  public:
+  static constexpr int32_t kKeys = 40;
+  static constexpr std::string_view kColumns =
+      "(id int, ts timestamptz, feeder int, load int, version int NOT NULL, meter int, PRIMARY KEY (meter, "
+      "ts))";
+
   static std::vector<std::string> create_statements();
 
-  explicit Corrector(Stage& stage) : stage_(stage) {}
+  // The keys lie a second apart, and go round the meters.
+  explicit Corrector(Stage& stage, std::string table = "corrected", int32_t meters = kKeys)
+      : stage_(stage), table_(std::move(table)), meters_(meters) {}
 
   void tick();
-  // Checks the table, and the view against it. False if the cluster could not answer.
+  // Checks the table. False if the cluster could not answer.
+  Task<bool> scan(size_t at);
+  // Likewise, and checks the view against it.
   Task<bool> read_back(size_t at);
 
  private:
-  static constexpr int32_t kKeys = 40;
-
   struct State {
     int32_t version = 0;  // Zero before the key's first record.
     bool is_deleted = false;
@@ -38,9 +45,10 @@ class Corrector {
   Task<> act(size_t at);
   Task<> write(size_t at, partition::TablePtr table);
   Task<> edit(size_t at, partition::TablePtr table);
-  Task<bool> scan(size_t at);
 
   Stage& stage_;
+  std::string table_;
+  int32_t meters_;
   std::array<History, kKeys> keys_;
 };
 

@@ -10,6 +10,7 @@
 #include "cluster_sim/retention_changer.h"
 #include "cluster_sim/sql_clients.h"
 #include "cluster_sim/subscriber.h"
+#include "cluster_sim/topology.h"
 
 namespace millrace::simulation {
 namespace {
@@ -27,6 +28,7 @@ class Run {
  public:
   explicit Run(uint64_t seed) : stage_(seed) {
     if (seed % 3 == 0) corrector_.emplace(stage_);
+    if (seed % 3 == 1) topology_.emplace(stage_);
   }
 
   // The processes hold tasks that refer to the clients, so they end first.
@@ -62,6 +64,7 @@ class Run {
     }
     statements.push_back(stage_.scenario.views.front().create_statement());
     if (corrector_) std::ranges::copy(Corrector::create_statements(), std::back_inserter(statements));
+    if (topology_) std::ranges::copy(Topology::create_statements(), std::back_inserter(statements));
     for (const std::string& statement : statements)
       stage_.world.run(run_sql(*stage_.nodes.node(0), statement));
 
@@ -104,6 +107,7 @@ class Run {
     for (const Subscriber& subscriber : subscribers_) await_changes(subscriber);
     read_somewhere([&](size_t at) { return column_adder_.read_back(at); });
     if (corrector_) read_somewhere([&](size_t at) { return corrector_->read_back(at); });
+    if (topology_) read_somewhere([&](size_t at) { return topology_->read_back(at); });
     for (const ViewSpec& view : stage_.scenario.views) {
       read_somewhere([&](size_t at) { return sql_.read_view(at, view, all); });
     }
@@ -169,6 +173,7 @@ class Run {
       sql_.tick();
       column_adder_.tick();
       if (corrector_) corrector_->tick();
+      if (topology_) topology_->tick();
       if (stage_.scenario.retention) retention_changer_.tick();
       for (Subscriber& subscriber : subscribers_) subscriber.tick();
       const auto watch = [&] {
@@ -189,6 +194,7 @@ class Run {
   SqlClients sql_{stage_, feeds_};
   ColumnAdder column_adder_{stage_};
   std::optional<Corrector> corrector_;
+  std::optional<Topology> topology_;
   RetentionChanger retention_changer_{stage_};
   std::list<Subscriber> subscribers_;
   std::optional<Faults> faults_;
