@@ -34,6 +34,7 @@ struct Engine {
 
   std::vector<VirtualTable> virtual_tables;
   SourceCheck check_source;  // Empty in the simulation, where no subscription runs.
+  DestinationSetter set_destination;
 
   std::shared_ptr<QueryPool> pool = std::make_shared<QueryPool>(runtime(), windows.spill_space());
   std::map<uint64_t, std::weak_ptr<QueryMemory>> memories;  // By Allowance::query.

@@ -99,6 +99,10 @@ Service::~Service() = default;
 
 void Service::add_table(VirtualTable table) { engine_->virtual_tables.push_back(std::move(table)); }
 void Service::check_sources_with(SourceCheck check) { engine_->check_source = std::move(check); }
+
+void Service::set_destinations_with(DestinationSetter setter) {
+  engine_->set_destination = std::move(setter);
+}
 const std::vector<VirtualTable>& Service::tables() const { return engine_->virtual_tables; }
 
 std::shared_ptr<QueryPool> Service::memory_pool() const { return engine_->pool; }

@@ -10,6 +10,7 @@
 
 namespace millrace::catalog {
 class Service;
+struct PublicationDef;
 struct SourceDef;
 struct State;
 }  // namespace millrace::catalog
@@ -45,6 +46,8 @@ struct VirtualTable {
 
 // Throws if a subscription cannot have these options. Gives those of a new one their stored form.
 using SourceCheck = std::function<void(catalog::SourceDef&, const catalog::State&)>;
+// Gives a publication these options of its destination, in their stored form, or throws.
+using DestinationSetter = std::function<void(catalog::PublicationDef&, std::map<std::string, std::string>)>;
 
 class Service {
  public:
@@ -55,6 +58,7 @@ class Service {
   // Before the first session.
   void add_table(VirtualTable table);
   void check_sources_with(SourceCheck check);
+  void set_destinations_with(DestinationSetter setter);
   const std::vector<VirtualTable>& tables() const;
 
   std::shared_ptr<SpillSpace> spill_space() const;

@@ -119,8 +119,8 @@ class DepthGauge {
 // The parser quotes the text at which it stopped, and clients log errors.
 std::string problem_in(std::string_view sql, const PgQueryError* error) {
   if (!error) return "statement could not be parsed";
-  static const RE2 kMayHaveSecret(R"((?i)(create|alter)\s+(user|role|subscription)\b|password|ssl\.key)",
-                                  RE2::Latin1);
+  static const RE2 kMayHaveSecret(
+      R"((?i)(create|alter)\s+(user|role|subscription|publication)\b|password|ssl\.key)", RE2::Latin1);
   const std::string_view message = error->message;
   const size_t quote = message.find(" at or near ");
   if (quote == std::string_view::npos || !RE2::PartialMatch({sql.data(), sql.size()}, kMayHaveSecret))

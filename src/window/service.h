@@ -32,6 +32,10 @@ struct SubscribeRequest {
   // By view, over its columns. A row that stops passing is removed, and a final comes even if no row passes.
   std::map<uint32_t, expr::Expr> filters;
   ReadingTest is_reading = [] { return false; };
+  // Given by a subscriber that keeps a copy of the view, and has no rows of windows that end earlier. It gets
+  // the rows of every change, whatever restate_within says and however long they take. So it is told that a
+  // period has changed only if retention has taken those windows.
+  std::optional<Timestamp> copies_from;
 };
 
 // Destroy it to unsubscribe, but not before a running next() has ended or been cancelled.

@@ -6,6 +6,7 @@ State visible_to(const std::string& user, const State& state) {
   State shown = state;
   shown.users.clear();
   shown.sources.clear();
+  shown.publications.clear();
   shown.reference_tables.clear();
   shown.tombstones.clear();
   if (user.empty()) return shown;
@@ -22,6 +23,9 @@ State visible_to(const std::string& user, const State& state) {
 
 State for_backup(State state) {
   state.authority_salt.clear();
+  for (auto& [name, publication] : state.publications)
+    publication =
+        std::make_shared<const PublicationDef>(PublicationDef{publication->id, name, publication->view});
   for (auto& [name, source] : state.sources) {
     if (source->options.contains(SourceDef::kConnection) ||
         source->options.contains(SourceDef::kPlainSecrets))

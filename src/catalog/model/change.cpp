@@ -90,6 +90,7 @@ bool depends_on(const ViewDef& view, uint32_t relation) {
          std::ranges::count(view.dimensions, relation) > 0;
 }
 bool depends_on(const TableDef& table, uint32_t relation) { return table.colocate_with == relation; }
+bool depends_on(const PublicationDef& publication, uint32_t relation) { return publication.view == relation; }
 bool depends_on(const PlainView& view, uint32_t relation) {
   return std::ranges::count(view.sources, relation, &PlainView::Source::id) > 0;
 }
@@ -169,6 +170,7 @@ void drop_dependents(State& state, uint32_t relation, std::string_view dropped, 
     }
     std::erase_if(state.tables, goes_too);
     std::erase_if(state.sources, goes_too);
+    std::erase_if(state.publications, goes_too);
     std::erase_if(state.plain_views, goes_too);
   }
   follow_rollups(state);
@@ -355,6 +357,31 @@ void apply_change(State& state, const NoteReading& note) {
 void apply_change(State& state, const DropSource& drop) {
   if (state.sources.erase(drop.name) > 0) return;
   throw Error(sqlstate::kUndefinedObject, "subscription \"{}\" does not exist", drop.name);
+}
+
+void apply_change(State& state, PutPublication given) {
+  PublicationDef& publication = given.publication;
+  if (!find(state.views, publication.view))
+    throw Error(sqlstate::kUndefinedTable, "the view has been dropped");
+  const auto old = find(state.publications, publication.name);
+  if (publication.id != 0) {
+    if (!old || old->id != publication.id || old->version != publication.version++) {
+      throw Error(sqlstate::kChangedMeanwhile, "publication \"{}\" was changed by another statement",
+                  publication.name);
+    }
+  } else if (old) {
+    throw Error(sqlstate::kDuplicateObject, "publication \"{}\" already exists", publication.name);
+  } else if (state.publications.size() >= PublicationDef::kCountMax) {
+    throw Error(sqlstate::kLimitExceeded, "a cluster can have {} publications", PublicationDef::kCountMax);
+  } else {
+    publication.id = state.next_id++;
+  }
+  put(state.publications, std::move(publication));
+}
+
+void apply_change(State& state, const DropPublication& drop) {
+  if (state.publications.erase(drop.name) > 0) return;
+  throw Error(sqlstate::kUndefinedObject, "publication \"{}\" does not exist", drop.name);
 }
 
 void check_admin_remains(const State& state) {
@@ -615,6 +642,10 @@ void for_each_id(Step& step, const std::function<void(uint32_t&)>& visit) {
   if (auto* expected = std::get_if<ExpectOpenFields>(&step)) visit(expected->table);
   if (auto* reset = std::get_if<ResetRetention>(&step)) visit(reset->view);
   if (auto* rename = std::get_if<RenameView>(&step)) visit(rename->id);
+  if (auto* given = std::get_if<PutPublication>(&step)) {
+    visit(given->publication.id);
+    visit(given->publication.view);
+  }
   if (auto* given = std::get_if<PutPlainView>(&step)) {
     visit(given->view.id);
     for (PlainView::Source& source : given->view.sources) visit(source.id);

@@ -122,6 +122,15 @@ struct AlterSource {
   bool rewinds = false;                        // To the first invalid message of each partition.
 };
 
+// Creates it; or if it has an id, it is an edited copy of the current one, with its version untouched.
+struct PutPublication {
+  PublicationDef publication;
+};
+
+struct DropPublication {
+  std::string name;
+};
+
 // Adds to what a subscription's readers have found.
 struct NoteReading {
   uint32_t source = 0;
@@ -258,10 +267,10 @@ struct ClearTombstones {
 };
 
 // What a transaction can do. Stored by position: add new kinds at the end.
-using Step =
-    std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable, CreateView,
-                 DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser, Grant, PutPlainView,
-                 RenameView, ReplaceView, ExpectOpenFields, ResetRetention, SetLocked, AlterSource>;
+using Step = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
+                          CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
+                          Grant, PutPlainView, RenameView, ReplaceView, ExpectOpenFields, ResetRetention,
+                          SetLocked, AlterSource, PutPublication, DropPublication>;
 
 // A transaction cannot know the ids that it will be given. So its steps call the first thing that they create
 // by this number, the second by the next, and so on.

@@ -9,6 +9,7 @@
 
 #include "base/network.h"
 #include "base/persistent_map.h"
+#include "catalog/model/publication.h"
 #include "catalog/model/user.h"
 #include "column/column.h"
 #include "partition/table/table.h"
@@ -296,6 +297,7 @@ struct State {
   // These stay closed until the table's clock has logged their loss.
   std::map<partition::TableId, LostPartitions> closed;
   ZoneRules zone_rules;
+  ByName<PublicationDef> publications;
 
   // Whether it needs upgrade::converted(). New rules for time zones wait until all nodes have them.
   bool needs_conversion() const;

@@ -104,6 +104,23 @@ Task<> note_outlived(Router& router, TableId saved_in, Timestamp before, uint64_
   co_await command(router, saved_in, ClockCommand::NoteOutlived{before, catalog_version});
 }
 
+Task<PublicationMark> claim_publication(Router& router, TableId table, uint32_t publication) {
+  const uint64_t sender = router.runtime().random();
+  const std::optional<PublicationMark> mark =
+      (co_await command(router, table, ClockCommand::ClaimPublication{publication, sender})).publication;
+  if (!mark || mark->claimed_by != sender)
+    throw Error(kClaimedByAnother, "another node has claimed the publication at the same time");
+  co_return *mark;
+}
+
+Task<PublicationMark> note_published(Router& router, TableId table, uint32_t publication,
+                                     PublicationProgress progress) {
+  const ClockCommand::Answer answer =
+      co_await command(router, table, ClockCommand::NotePublished{publication, std::move(progress)});
+  if (!answer.publication) throw Error(sqlstate::kUnavailable, "the publication has been dropped");
+  co_return *answer.publication;
+}
+
 Task<> await_restatement(Router& router, TableId table) {
   Runtime& runtime = router.runtime();
   // One that is under way may have been logged before the changes were.

@@ -49,6 +49,12 @@ Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows 
 // again, and no view of that catalog needs them.
 Task<> note_outlived(Router& router, TableId saved_in, Timestamp before, uint64_t catalog_version);
 
+// Makes the caller a publication's only sender, and tells where the last one had got to.
+Task<PublicationMark> claim_publication(Router& router, TableId table, uint32_t publication);
+// Throws kClaimedByAnother if there has been a later claim.
+Task<PublicationMark> note_published(Router& router, TableId table, uint32_t publication,
+                                     PublicationProgress progress);
+
 // Returns once a restatement has numbered every change that was acknowledged before the call.
 Task<> await_restatement(Router& router, TableId table);
 // Saves the period's late records that were set aside, and then awaits their restatement.

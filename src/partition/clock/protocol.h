@@ -205,12 +205,22 @@ struct ClockCommand {
   struct RestoreChanges {
     ChangeHistory changes;
   };
+  struct ClaimPublication {
+    uint32_t id;
+    uint64_t sender;
+  };
+  struct NotePublished {
+    uint32_t id;
+    PublicationProgress progress;
+  };
   using Action = std::variant<Read, OpenFeed, CloseFeed, RetireFeeds, FollowViews, Seal, Restate, Expire,
-                              Lose, NoteSaved, NoteOutlived, RestoreAbsences, RestoreChanges, Recall>;
+                              Lose, NoteSaved, NoteOutlived, RestoreAbsences, RestoreChanges, Recall,
+                              ClaimPublication, NotePublished>;
 
   struct Answer {
     ClockReading reading;
     std::vector<FeedStatus> feeds;
+    std::optional<PublicationMark> publication;  // The one that the action is about.
   };
 
   static constexpr std::string_view kName = "clock.command";
@@ -218,6 +228,13 @@ struct ClockCommand {
 
   TableId table;
   Action action;
+
+  // Zero if it is about none.
+  uint32_t publication() const {
+    if (const auto* claim = std::get_if<ClaimPublication>(&action)) return claim->id;
+    const auto* note = std::get_if<NotePublished>(&action);
+    return note != nullptr ? note->id : 0;
+  }
 
   Permission permission() const {
     if (const auto* read = std::get_if<Read>(&action))

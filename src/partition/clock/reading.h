@@ -4,6 +4,7 @@
 #include "base/codec.h"
 #include "partition/admission/slowdown.h"
 #include "partition/clock/cluster_time.h"
+#include "partition/clock/publications.h"
 #include "partition/clock/restatement_log.h"
 #include "partition/clock/rollups.h"
 #include "partition/table/table.h"
@@ -44,6 +45,7 @@ struct ViewDemands {
   std::vector<TableId> small_dimensions;  // Those that its views join.
   uint32_t ids_drawn = 0;                 // By the catalog. Unlike its version, that never goes back.
   Duration size_on_rollups{};             // The longest window of a view that is stacked on a roll-up.
+  std::vector<PublicationDemand> publications;
 };
 
 // The committed state of a table's time. Nothing in it moves back, unless a loss is accepted.

@@ -77,6 +77,7 @@ struct ClockRecord {
   std::optional<Duration> dropped_under;
   uint32_t meaning = 0;          // The highest of ViewDemands'.
   bool has_new_meaning = false;  // It has risen since a restatement was last done.
+  PublicationMarks publications;
 
   static ClockRecord from_saved(Bytes saved);
 

@@ -350,6 +350,8 @@ Task<ClockCommand::Reply> ClockReplica::serve(ClockCommand request) {
       std::holds_alternative<ClockCommand::Read>(request.action) && !group_->group().has_room();
   if (!takes_what_there_is && !co_await commit_soon(term)) co_return redirect<ClockCommand::Reply>();
   ClockCommand::Answer answer{reading(*now), committed_.feed_status()};
+  if (const auto& marks = committed_.publications.by_id; marks.contains(request.publication()))
+    answer.publication = marks.at(request.publication());
   answer.reading.slowdowns = term->node_reports.slowdowns(runtime_.now());
   for (const Slowdown& slowdown : answer.reading.slowdowns) {
     const auto feed = std::ranges::lower_bound(answer.feeds, slowdown.feed, {}, &FeedStatus::feed);

@@ -70,6 +70,7 @@ void Retention::follow_views(const ViewDemands& views) {
   ClockState& marks = record_.marks;
   if (!views.longest_view.empty()) marks.sealing = true;
   marks.rollups.follow(views.rollups, marks.cutoff);
+  record_.publications.follow(views.publications, marks.restatements);
   marks.expiring_before = std::min(marks.expiring_before, marks.rollups.needed_from(kEndOfTime));
 }
 
@@ -121,6 +122,8 @@ std::string Retention::held_by(const Moment& moment) const {
   if (time_.at(moment) < moment.cluster_time) return "a leap of the cluster's clock";
   if (record_.dropped_size > 0s) return "a view that 0.2.0 or earlier dropped, until it is changed";
   if (record_.longest_view.empty()) return {};
+  if (!holding_publication_.empty())
+    return fmt::format("publication {}, which is behind", holding_publication_);
   const Timestamp due = moment.cluster_time - *moment.options.retention;
   const std::optional<Timestamp> watermark = record_.marks.watermark;
   const RollupMarks& rollups = record_.marks.rollups;
@@ -200,6 +203,10 @@ void Retention::advance(const Moment& moment) {
   } else {
     record_.published.clear();
   }
+  PublicationMarks::Hold hold =
+      record_.publications.limit_retention(marks.expiring_before, due, *retention, marks.restatements);
+  due = hold.from;
+  holding_publication_ = std::move(hold.publication);
   if (due > marks.expiring_before) marks.expiring_before = std::max(marks.expiring_before, floor_to(due, 1s));
 }
 

@@ -30,6 +30,12 @@ class Retention {
       record_.outlived_before = command.before;
   }
   void apply(const ClockCommand::Expire& command, const Moment& moment);
+  void apply(const ClockCommand::ClaimPublication& command, const Moment& /*moment*/) {
+    record_.publications.claim(command.id, command.sender);
+  }
+  void apply(const ClockCommand::NotePublished& command, const Moment& /*moment*/) {
+    record_.publications.note(command.id, command.progress);
+  }
 
  private:
   void raise_cutoff(Timestamp cutoff, const ViewDemands& views);
@@ -44,6 +50,7 @@ class Retention {
   ConfirmedTime time_;
   uint32_t restatements_seen_;
   std::vector<std::pair<Instant, Timestamp>> lately_restated_;
+  std::string holding_publication_;
 };
 
 }  // namespace millrace::partition

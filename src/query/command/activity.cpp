@@ -176,6 +176,12 @@ void Activity::start(const Statement& statement, Timestamp now) {
     case PG_QUERY__NODE__NODE_ALTER_SUBSCRIPTION_STMT:
       query = "ALTER SUBSCRIPTION ...";
       break;
+    case PG_QUERY__NODE__NODE_CREATE_PUBLICATION_STMT:
+      query = "CREATE PUBLICATION ...";
+      break;
+    case PG_QUERY__NODE__NODE_ALTER_PUBLICATION_STMT:
+      query = "ALTER PUBLICATION ...";
+      break;
     default:
       query = format::whole_characters(statement.text(), kQueryBytesMax);
   }

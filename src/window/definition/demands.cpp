@@ -127,6 +127,11 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
          .meaning = table->rollup->meaning,
          .needs_records = !catalog::rollup_under(state, *view)});
   }
+  for (const auto& [name, publication] : state.publications) {
+    const auto view = catalog::find(state.views, publication->view);
+    demands[view->table].publications.push_back(
+        {publication->id, name, window_size_of(*view), publication->from, publication->hold_max});
+  }
   const auto lost = std::ranges::count(state.nodes, catalog::NodeState::kLost, &catalog::NodeDef::state);
   for (const auto& [name, table] : state.tables) {
     demands[table->id].options = table->options;

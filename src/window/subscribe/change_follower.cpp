@@ -94,8 +94,10 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
   for (const partition::Change& change : marks.restatements.changes.after(followed(), next.number)) {
     const TimeRange ends = ends_altered_by(change, view_->windows);
     if (is_empty(ends)) continue;
-    const Timestamp horizon = std::max(change.seal - within, wanted_after);
-    next.announced.add_windows(intersection(ends, {.end = horizon + 1us}), view_->windows);
+    const Timestamp horizon =
+        sender_.keeps_copy() ? wanted_after : std::max(change.seal - within, wanted_after);
+    if (!sender_.keeps_copy())
+      next.announced.add_windows(intersection(ends, {.end = horizon + 1us}), view_->windows);
     recent.add_windows(intersection(ends, {.begin = horizon + 1us}), view_->windows);
     if (cursor.restating == 0) next.finals_through = std::max(next.finals_through, ends.end - 1us);
   }
@@ -200,9 +202,9 @@ Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
   reduced = reduced.within(ends);
   History::Terms terms{number, sender_.sends_rows()};
   if (!reduced.empty()) {
-    terms.including_empty = sent_even_if_empty(reduced.hull(), view_->windows);
+    terms.including_empty = sender_.sent_even_if_empty(reduced.hull());
     const TimeRange older{reduced.hull().begin, terms.including_empty.begin};
-    if (!is_empty(view_->windows.trimmed(older)))
+    if (!sender_.keeps_copy() && !is_empty(view_->windows.trimmed(older)))
       co_await sender_.send_changed(view_->windows.covered_by(older), ends.begin - 1us);
   }
   HistoryWalk walk{ends.begin - 1us, ends.end - 1us, terms, Backlog::Lane::kChanges};
@@ -233,6 +235,7 @@ TimeRange ChangeFollower::period_of(const EndSet& ends) const {
 }
 
 void ChangeFollower::announce_overdue() {
+  if (sender_.keeps_copy()) return;
   const partition::RestatementLog& log = channel_.marks().restatements;
   const Instant now = context_.runtime.now();
   const uint32_t told = std::max(announced_, sender_.cursor().restated);

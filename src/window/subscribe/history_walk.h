@@ -6,13 +6,6 @@
 
 namespace millrace::window {
 
-// Nobody knows which windows had the records that a loss or a deletion took. So of those that end in `ends`,
-// these are sent even if they have none.
-inline TimeRange sent_even_if_empty(TimeRange ends, const Windows& windows) {
-  constexpr int kWindowsMax = 10'000;
-  return intersection(ends, {.begin = ends.end - kWindowsMax * windows.spec().slide});
-}
-
 struct HistoryWalk {
   // False if it gave up its turn early, because the subscriber stalled or others wait. It can then be run
   // again, and goes on from `after`.

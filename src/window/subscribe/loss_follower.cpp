@@ -16,19 +16,19 @@ Timestamp least_watermark(uint32_t restated, const partition::RestatementLog& lo
 }
 
 // Those of the windows that end in `ends` which are sent even if they are empty.
-TimeRange worth_announcing(TimeRange ends, const Windows& windows, std::optional<Timestamp> from) {
-  return intersection(sent_even_if_empty(ends, windows), {.begin = from.value_or(kBeginningOfTime) + 1us});
+TimeRange worth_announcing(TimeRange ends, const Sender& sender, std::optional<Timestamp> from) {
+  return intersection(sender.sent_even_if_empty(ends), {.begin = from.value_or(kBeginningOfTime) + 1us});
 }
 
 // The subscriber may have had these, and would otherwise keep their lost rows. Only those that end after
 // `first` are read again.
-EndSet unsent_if_empty(const EndSet& altered, Timestamp first, const Windows& windows,
+EndSet unsent_if_empty(const EndSet& altered, Timestamp first, const Windows& windows, const Sender& sender,
                        const SubscriptionStart& start) {
   const EndSet wanted =
       altered.within({(start.chose_beginning ? start.began_after : kBeginningOfTime) + 1us});
   EndSet unsent;
   for (const TimeRange ends : wanted.ranges()) {
-    const Timestamp sent_from = std::max(first + 1us, worth_announcing(ends, windows, start.from).begin);
+    const Timestamp sent_from = std::max(first + 1us, worth_announcing(ends, sender, start.from).begin);
     unsent.add_windows(intersection(ends, {.end = sent_from}), windows);
   }
   return unsent;
@@ -44,9 +44,9 @@ Task<> withdraw_after(Timestamp watermark, const Context& context, const View& v
     watermark = std::max(watermark, windows.last_starting_by(cut - 1us).end);
   const Timestamp through = sender.cursor().through;
   if (from >= through || through <= watermark) co_return;
-  const TimeRange ends = worth_announcing({watermark + 1us, through + 1us}, windows, from);
-  for (TimeRange window = windows.first_ending_after(ends.begin - 1us); window.end < ends.end;
-       window = windows.next(window)) {
+  const TimeRange ends = worth_announcing({watermark + 1us, through + 1us}, sender, from);
+  for (TimeRange window = windows.first_ending_after(std::min(ends.begin, ends.end) - 1us);
+       window.end < ends.end; window = windows.next(window)) {
     co_await outbox.wait_for_room();
     co_await sender.withdraw(window);
   }
@@ -71,16 +71,16 @@ Task<> follow_losses(const Context& context, SharedView view, Channel& channel, 
   EndSet altered;
   altered.add(log.changes.after(restated), view->windows);
   altered = altered.within({.end = std::min(sender.cursor().through, watermark) + 1us});
-  if (sender.cursor().restating_through == kBeginningOfTime) {
+  if (sender.cursor().restating_through == kBeginningOfTime && !sender.keeps_copy()) {
     // The cursor moves, so that one who resumes is not told again.
-    if (const EndSet unsent = unsent_if_empty(altered, first, view->windows, start); !unsent.empty())
+    if (const EndSet unsent = unsent_if_empty(altered, first, view->windows, sender, start); !unsent.empty())
       co_await sender.send_changed(view->windows.covered_by(unsent.hull()), kBeginningOfTime + 1us);
   }
   altered = altered.within({.begin = first + 1us});
   for (const TimeRange ends : altered.ranges()) {
     HistoryWalk walk{ends.begin - 1us,
                      ends.end - 1us,
-                     {log.done, sender.sends_rows(), worth_announcing(ends, view->windows, start.from)}};
+                     {log.done, sender.sends_rows(), worth_announcing(ends, sender, start.from)}};
     walk.send = [&](SharedWindowVersion window_version) -> Task<> {
       co_await sender.send_restated(std::move(window_version));
     };

@@ -9,6 +9,7 @@ constexpr Duration kReadingPatience = 100ms;
 // It remembers the windows of restate_within, and a few more that the watermark may pass meanwhile.
 constexpr int64_t kWindowsRememberedMax = 4096;
 constexpr int64_t kWindowsRememberedBeyond = 64;
+constexpr int kEmptyWindowsMax = 10'000;
 
 SharedWindowVersion empty_window(TimeRange window, Status status) {
   return std::make_shared<WindowVersion>(WindowResult{window, status});
@@ -41,7 +42,8 @@ void Sender::begin(SharedView view, Channel& channel, Cursor cursor, Timestamp r
 }
 
 void Sender::forget_windows() {
-  const int64_t within = view_->restate_within() / view_->plan.window.slide;
+  const int64_t within =
+      keeps_copy() ? kWindowsRememberedMax : view_->restate_within() / view_->plan.window.slide;
   sent_.begin(cursor_.through, std::min(within, kWindowsRememberedMax) + kWindowsRememberedBeyond);
 }
 
@@ -146,6 +148,11 @@ Cursor Sender::after_restated(Timestamp end) const {
 // Rows that do not show their groups can be replaced only by `replaced`, which JSON alone has.
 bool Sender::sends_rows() const {
   return options_.emit == Emit::kChanges && (options_.json || shows_groups(view_->plan));
+}
+
+TimeRange Sender::sent_even_if_empty(TimeRange ends) const {
+  return intersection(ends, {.begin = keeps_copy() ? std::min(*options_.copies_from, earliest_end_)
+                                                   : ends.end - kEmptyWindowsMax * view_->plan.window.slide});
 }
 
 Task<bool> Sender::send_restated(SharedWindowVersion window_version) {

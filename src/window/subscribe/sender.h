@@ -14,6 +14,7 @@ class Sender {
     Emit emit = Emit::kAll;
     bool json = false;
     std::optional<expr::Expr> filter;
+    std::optional<Timestamp> copies_from;  // See SubscribeRequest.
   };
 
   Sender(const Context& context, Outbox& outbox, Options options);
@@ -21,6 +22,10 @@ class Sender {
   const Options& options() const { return options_; }
   // Whether it can be sent just the rows that differ.
   bool sends_rows() const;
+  bool keeps_copy() const { return options_.copies_from.has_value(); }
+  // Nobody knows which windows had the records that a loss or a deletion took. So of those that end in
+  // `ends`, these are sent even if they have none. One that keeps a copy has no rows of the others.
+  TimeRange sent_even_if_empty(TimeRange ends) const;
   const Cursor& cursor() const { return cursor_; }
   // Notified when cursor().through has moved, or a restatement has ended.
   Signal& advanced() { return advanced_; }
