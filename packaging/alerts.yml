@@ -71,6 +71,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has found damaged data since it started. Check its disk."
 
+      - alert: MillracePublicationFailing
+        expr: millrace_publications_failing > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "A publication on {{ $labels.instance }} is failing or stopped. See millrace.publications."
+
       - alert: MillraceKafkaFailing
         expr: increase(millrace_kafka_errors_total[2m]) > 0
         for: 5m

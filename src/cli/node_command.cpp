@@ -12,9 +12,11 @@
 #include "cli/client.h"
 #include "cli/command.h"
 #include "cli/secret.h"
+#include "kafka/connectors.h"
 #include "kafka/service.h"
 #include "node/gauges.h"
 #include "node/node.h"
+#include "publication/service.h"
 #include "runtime/endpoint.h"
 #include "runtime/stack.h"
 #include "runtime/witness.h"
@@ -106,7 +108,7 @@ size_t threads_for(const Options& options) {
   allocate_as_loop();
   check(options);
   std::optional<Authority> authority;
-  std::optional<kafka::Vault> vault;
+  std::optional<Vault> vault;
   if (!options.secret_file.empty()) {
     const std::string secret = read_cluster_secret(options.secret_file);
     authority.emplace(secret, server::random_bytes(32));  // Until the catalog gives the real salt.
@@ -135,6 +137,12 @@ size_t threads_for(const Options& options) {
   node::Node node(runtime, settings, std::bind_front(&backup::SystemStores::open, &stores));
 
   kafka::Service subscriptions(node.catalog, node.groups, node.feeds, node.queries, vault);
+  // A call that was cancelled may go on beside its successor.
+  BlockingCalls deliveries(runtime, "publication", 2 * catalog::PublicationDef::kCountMax);
+  publication::Service publications(
+      {node.catalog, node.partitions, node.router, node.windows,
+       kafka::connectors(deliveries, subscriptions.handles()), vault, runtime.memory().limit_bytes() / 128},
+      node.groups, node.queries);
   const TlsContext tls = tls_for_users(options, authority, self);
   const server::Server server(runtime.io(),
                               {runtime, node.catalog, node.feeds, node.windows, node.queries,

@@ -6,6 +6,7 @@
 #include "kafka/protocol.h"
 #include "node/survey.h"
 #include "partition/clock/client.h"
+#include "publication/protocol.h"
 #include "window/definition/marks.h"
 #include "window/definition/plan.h"
 #include "window/service.h"
@@ -163,6 +164,16 @@ Task<> print_subscriptions(Rpc& rpc, const node::Survey& survey) {
     fmt::print("Subscription {} is setting most of its messages aside; see millrace.subscriptions.\n", name);
 }
 
+Task<> print_publications(Rpc& rpc, const catalog::State& state) {
+  const publication::ListSenders::Reply senders = co_await publication::list_senders(rpc, state);
+  for (const auto& [name, def] : state.publications) {
+    const publication::SenderStatus& sender = senders.at(def->id);
+    fmt::print("Publication {} is {}{}{}\n", name, sender.state,
+               sender.lag >= 1s ? fmt::format(", {} s behind", *sender.lag / 1s) : "",
+               sender.is_troubled() ? ": " + sender.error : "");
+  }
+}
+
 Task<int> status(Client& client, Duration wait) {
   const node::Survey survey = co_await (wait > 0s ? node::await_health(client.rpc, client.seeds, wait)
                                                   : node::survey(client.rpc, client.seeds, 2s));
@@ -183,6 +194,7 @@ Task<int> status(Client& client, Duration wait) {
                co_await describe_clock(router, survey, table->id));
   }
   co_await print_subscriptions(client.rpc, survey);
+  co_await print_publications(client.rpc, survey.state);
   fmt::print("\n");
   print_health(survey);
   co_return wait == 0s || survey.is_settled() ? EXIT_SUCCESS : EXIT_FAILURE;

@@ -1,3 +1,3 @@
-millrace_layer(cluster_sim TEST_PROCESSES 2 USES millrace_node millrace_sim_runtime)
+millrace_layer(cluster_sim TEST_PROCESSES 2 USES millrace_node millrace_publication millrace_sim_runtime)
 add_executable(millrace_simulate main.cpp)
 target_link_libraries(millrace_simulate PRIVATE millrace_cluster_sim)

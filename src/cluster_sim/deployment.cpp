@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cluster_sim/model.h"
+#include "publication/service.h"
 
 namespace millrace::simulation {
 namespace {
@@ -12,7 +13,8 @@ constexpr uint64_t kLogHeadroomBytes = 1 << 20;
 
 }  // namespace
 
-Deployment::Deployment(sim::World& world, const Scenario& scenario) : world_(world), scenario_(scenario) {
+Deployment::Deployment(sim::World& world, const Scenario& scenario)
+    : destinations(world), world_(world), scenario_(scenario) {
   while (size() < scenario.nodes) add_node();
 }
 
@@ -46,6 +48,13 @@ void Deployment::start(size_t index) {
   try {
     slot.node =
         &machine.emplace<node::Node>(machine.runtime(), options, index % 2 == 0 ? open_store : nullptr);
+    node::Node& node = *slot.node;
+    // Every other node can remember only a few rows of a topic.
+    machine.emplace<publication::Service>(
+        publication::Surroundings{node.catalog, node.partitions, node.router, node.windows,
+                                  destinations.connectors(machine.runtime()), std::nullopt,
+                                  index % 2 == 0 ? size_t{4} << 10 : size_t{4} << 20},
+        node.groups, node.queries);
     slot.clients = &machine.emplace<TaskScope>();
   } catch (const Error& error) {
     machine.runtime().halt(error.message());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "backup/store/memory_store.h"
+#include "cluster_sim/destinations.h"
 #include "cluster_sim/scenario.h"
 #include "node/node.h"
 
@@ -55,6 +56,7 @@ class Deployment {
 
   // Where backups go. Every other node can reach it.
   backup::MemoryStore::Objects objects{[this] { return world_.wall_time(); }};
+  Destinations destinations;
 
  private:
   struct Slot {

@@ -30,7 +30,8 @@ struct Listener {
 
 class Loss {
  public:
-  Loss(Stage& stage, Timestamp watermark) : stage_(stage), watermark_(watermark) {}
+  Loss(Stage& stage, Timestamp watermark, const std::optional<Publications>& publications)
+      : stage_(stage), watermark_(watermark), publications_(publications) {}
 
   // The processes hold tasks that refer to this.
   ~Loss() {
@@ -237,6 +238,11 @@ class Loss {
       std::ignore = is_reached([&] { return listener.windows == expected; });
       expect_same(listener.windows, expected, "the subscriber of " + view.name);
     }
+    const auto wrong = [&] {
+      return publications_ ? publications_->difference(model, watermark_, true) : "";
+    };
+    std::ignore = is_reached([&] { return wrong().empty(); });
+    require(wrong().empty(), "after the loss, {} differs from the table", wrong());
   }
 
   static void expect_same(const Windows& got, const Windows& expected, std::string_view who) {
@@ -355,6 +361,7 @@ class Loss {
 
   Stage& stage_;
   Timestamp watermark_;
+  const std::optional<Publications>& publications_;
   std::map<Key, int32_t> sent_;
   std::map<Key, int32_t> safe_;  // Those that no loss may take.
   std::list<Listener> listeners_;
@@ -362,9 +369,9 @@ class Loss {
 
 }  // namespace
 
-void suffer_loss(Stage& stage, Timestamp watermark) {
+void suffer_loss(Stage& stage, Timestamp watermark, const std::optional<Publications>& publications) {
   std::ranges::fill(stage.sound_since, Duration::zero());
-  Loss(stage, watermark).play();
+  Loss(stage, watermark, publications).play();
 }
 
 }  // namespace millrace::simulation

@@ -7,6 +7,7 @@
 #include "cluster_sim/corrector.h"
 #include "cluster_sim/faults.h"
 #include "cluster_sim/loss.h"
+#include "cluster_sim/publications.h"
 #include "cluster_sim/retention_changer.h"
 #include "cluster_sim/sql_clients.h"
 #include "cluster_sim/subscriber.h"
@@ -29,6 +30,7 @@ class Run {
   explicit Run(uint64_t seed) : stage_(seed) {
     if (seed % 3 == 0) corrector_.emplace(stage_);
     if (seed % 3 == 1) topology_.emplace(stage_);
+    if (seed % 2 == 1) publications_.emplace(stage_);
   }
 
   // The processes hold tasks that refer to the clients, so they end first.
@@ -44,7 +46,7 @@ class Run {
       finish_work();
       judge();
       if (!stage_.scenario.retention && stage_.random.chance(kLossChance))
-        suffer_loss(stage_, last_end_ + kLongestWindow);
+        suffer_loss(stage_, last_end_ + kLongestWindow, publications_);
     });
     Verdict verdict{stage_.failure, stage_.scenario.describe(), stage_.counters, stage_.random.next()};
     verdict.counters.merge(stage_.nodes.counters());
@@ -65,6 +67,7 @@ class Run {
     statements.push_back(stage_.scenario.views.front().create_statement());
     if (corrector_) std::ranges::copy(Corrector::create_statements(), std::back_inserter(statements));
     if (topology_) std::ranges::copy(Topology::create_statements(), std::back_inserter(statements));
+    if (publications_) std::ranges::copy(publications_->create_statements(), std::back_inserter(statements));
     for (const std::string& statement : statements)
       stage_.world.run(run_sql(*stage_.nodes.node(0), statement));
 
@@ -105,6 +108,7 @@ class Run {
     read_somewhere([&](size_t at) { return sql_.scan(at, all.begin); });
     stage_.model.close();
     for (const Subscriber& subscriber : subscribers_) await_changes(subscriber);
+    if (publications_) await_publications(*publications_);
     read_somewhere([&](size_t at) { return column_adder_.read_back(at); });
     if (corrector_) read_somewhere([&](size_t at) { return corrector_->read_back(at); });
     if (topology_) read_somewhere([&](size_t at) { return topology_->read_back(at); });
@@ -138,6 +142,13 @@ class Run {
               show(*end));
       run_for(1s);
     }
+  }
+
+  void await_publications(const Publications& publications) {
+    for (std::string wrong; !(wrong = publications.difference(stage_.model, last_end_)).empty(); run_for(1s))
+      require(stage_.world.elapsed() <= changed_until_ + kChangeDelayMax, "{} never had the last word",
+              wrong);
+    publications.judge_all();
   }
 
   void run_for(Duration time) {
@@ -174,6 +185,7 @@ class Run {
       column_adder_.tick();
       if (corrector_) corrector_->tick();
       if (topology_) topology_->tick();
+      if (publications_) publications_->tick();
       if (stage_.scenario.retention) retention_changer_.tick();
       for (Subscriber& subscriber : subscribers_) subscriber.tick();
       const auto watch = [&] {
@@ -195,6 +207,7 @@ class Run {
   ColumnAdder column_adder_{stage_};
   std::optional<Corrector> corrector_;
   std::optional<Topology> topology_;
+  std::optional<Publications> publications_;
   RetentionChanger retention_changer_{stage_};
   std::list<Subscriber> subscribers_;
   std::optional<Faults> faults_;

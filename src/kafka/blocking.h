@@ -25,4 +25,11 @@ Task<T> blocking(Runtime& runtime, Work work) {
   co_return or_throw(co_await result);
 }
 
+// Closing a client waits for the brokers too, whichever thread lets go last.
+template <class Client, class... Args>
+std::shared_ptr<Client> closing_aside(Args&&... args) {
+  return {std::make_unique<Client>(std::forward<Args>(args)...).release(),
+          [](Client* client) { std::thread([owned = std::unique_ptr<Client>(client)] {}).detach(); }};
+}
+
 }  // namespace millrace::kafka

@@ -18,14 +18,9 @@ namespace {
 using catalog::SourceDef;
 
 // librdkafka can also load plugins, run kinit and read key files, so its properties are allowed one by one.
-constexpr std::string_view kAllowedProperties[] = {"auto.offset.reset",
-                                                   "bootstrap.servers",
+constexpr std::string_view kAllowedProperties[] = {"bootstrap.servers",
                                                    "client.id",
-                                                   "client.rack",
                                                    "enable.ssl.certificate.verification",
-                                                   "fetch.wait.max.ms",
-                                                   "group.id",
-                                                   "isolation.level",
                                                    "sasl.mechanism",
                                                    "sasl.password",
                                                    "sasl.username",
@@ -35,6 +30,10 @@ constexpr std::string_view kAllowedProperties[] = {"auto.offset.reset",
                                                    "ssl.endpoint.identification.algorithm",
                                                    "ssl.key.password",
                                                    "ssl.key.pem"};
+constexpr std::string_view kConsumerProperties[] = {"auto.offset.reset", "client.rack", "fetch.wait.max.ms",
+                                                    "group.id", "isolation.level"};
+constexpr std::string_view kProducerProperties[] = {"compression.type", "message.max.bytes",
+                                                    "transaction.timeout.ms"};
 
 constexpr const char* kRegistryUser = "schema_registry_user";
 constexpr const char* kRegistryPassword = "schema_registry_password";
@@ -58,14 +57,20 @@ std::string take_value(std::string_view& text) {
   return value;
 }
 
-Properties parse_properties(std::string_view text) {
+std::set<std::string_view> allowed_with(std::span<const std::string_view> more) {
+  std::set<std::string_view> allowed(std::begin(kAllowedProperties), std::end(kAllowedProperties));
+  allowed.insert(more.begin(), more.end());
+  return allowed;
+}
+
+Properties parse_properties(std::string_view text, const std::set<std::string_view>& allowed) {
   Properties properties;
   for (size_t number = 1; !(text = format::trim(text)).empty(); ++number) {
     const std::string_view name = text.substr(0, text.find('='));
     // What is not a known name may be the second half of a password, so it is told by its place.
-    if (name == text || std::ranges::count(kAllowedProperties, name) == 0) {
+    if (name == text || !allowed.contains(name)) {
       refuse("item {} of CONNECTION is not name=value with one of these names: {}", number,
-             fmt::join(kAllowedProperties, ", "));
+             fmt::join(allowed, ", "));
     }
     text.remove_prefix(name.size() + 1);
     if (!properties.emplace(name, take_value(text)).second) refuse("CONNECTION has {} twice", name);
@@ -109,7 +114,21 @@ Properties completed(Properties properties) {
 
 }  // namespace
 
-Properties parse_connection(std::string_view text) { return completed(parse_properties(text)); }
+Properties parse_connection(std::string_view text) {
+  return completed(parse_properties(text, allowed_with(kConsumerProperties)));
+}
+
+Properties parse_producer_connection(std::string_view text) {
+  Properties properties = completed(parse_properties(text, allowed_with(kProducerProperties)));
+  properties.erase(SourceDef::kOffsetReset);
+  return properties;
+}
+
+Properties for_consumers(Properties properties) {
+  for (const std::string_view name : kProducerProperties) properties.erase(std::string(name));
+  properties["isolation.level"] = "read_committed";
+  return properties;
+}
 
 Properties take_registry_options(SourceDef& source) {
   Properties taken;
@@ -164,7 +183,7 @@ Properties shown_connection(const SourceDef& source, uint64_t cluster) {
   Properties properties;
   for (const auto& [name, value] : source.options) {
     if (name == SourceDef::kConnection) properties.merge(parse_connection(value));
-    if (std::ranges::count(kAllowedProperties, name) > 0 || name == kRegistryUrl || name == kRegistryUser ||
+    if (allowed_with(kConsumerProperties).contains(name) || name == kRegistryUrl || name == kRegistryUser ||
         name == kRegistryAuthorities)
       properties[name] = value;
   }

@@ -3,7 +3,7 @@
 
 #include "catalog/model/state.h"
 #include "kafka/schemas/registry.h"
-#include "kafka/vault.h"
+#include "runtime/vault.h"
 
 namespace millrace::kafka {
 
@@ -14,6 +14,11 @@ using Properties = std::map<std::string, std::string, std::less<>>;
 
 // Parses CONNECTION, and fills in the defaults.
 Properties parse_connection(std::string_view text);
+
+// The same for a publication's connection.
+Properties parse_producer_connection(std::string_view text);
+// With that, a consumer reads what the producer has committed.
+Properties for_consumers(Properties properties);
 
 // The options of WITH that say how to reach a schema registry. They are stored as properties are.
 inline constexpr const char* kRegistryUrl = "schema_registry";

@@ -65,6 +65,16 @@ void print_headers(const rd_kafka_message_t& message, Buffer& json) {
   json.put('}');
 }
 
+// Empty if it has none.
+std::string_view header_of(const rd_kafka_message_t& message, const char* name) {
+  rd_kafka_headers_t* headers = nullptr;
+  const void* value = nullptr;
+  size_t size = 0;
+  if (rd_kafka_message_headers(&message, &headers) == RD_KAFKA_RESP_ERR_NO_ERROR)
+    rd_kafka_header_get_last(headers, name, &value, &size);
+  return bytes_at(value, size);
+}
+
 void add_whole(const rd_kafka_message_t& message, MessageList& list) {
   Buffer headers;
   print_headers(message, headers);
@@ -405,6 +415,38 @@ std::map<TopicPartition, Digest> Consumer::read_again(Stretches stretches, Durat
   while (receive({})) {  // Frees what was fetched in vain.
   }
   return found;
+}
+
+publication::TopicReader::Fetched Consumer::read_back(const TopicPartition& partition,
+                                                      publication::TopicReader::Offsets offsets) {
+  constexpr size_t kBytesMax = size_t{256} << 10;
+  constexpr std::chrono::seconds kPatience = 15s;
+  if (!started_.contains(partition) || offsets.first != read_back_to_) {
+    while (!started_.empty()) stop(started_.begin()->first);
+    start({{partition, offsets.first}});
+  }
+  publication::TopicReader::Fetched fetched{.next = offsets.first};
+  for (size_t bytes = 0; fetched.next < offsets.end && bytes < kBytesMax;) {
+    const Received message = receive(Clock::now() + kPatience);
+    if (!message ||
+        (message->err != RD_KAFKA_RESP_ERR_NO_ERROR && message->err != RD_KAFKA_RESP_ERR__PARTITION_EOF)) {
+      throw Error(sqlstate::kUnavailable, "reading partition {} of topic {}: {}", partition.number,
+                  partition.topic,
+                  message ? rd_kafka_message_errstr(message.get())
+                          : "its broker does not answer, or another producer's transaction is open");
+    }
+    // That end is where the first open transaction begins, so there may be more to wait for.
+    const bool is_end = message->err == RD_KAFKA_RESP_ERR__PARTITION_EOF;
+    fetched.next = message->offset + (is_end ? 0 : 1);
+    if (is_end || message->offset >= offsets.end) continue;
+    fetched.messages.push_back({{std::string(bytes_at(message->key, message->key_len)),
+                                 std::string(bytes_at(message->payload, message->len))},
+                                std::string(header_of(*message, publication::kOriginHeader))});
+    bytes += sizeof(publication::TopicReader::Stored) + message->key_len + message->len;
+  }
+  read_back_to_ = fetched.next;
+  if (fetched.next >= offsets.end) stop(partition);
+  return fetched;
 }
 
 std::set<TopicPartition> Consumer::take_committed() {

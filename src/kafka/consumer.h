@@ -5,6 +5,7 @@
 
 #include "kafka/handle.h"
 #include "kafka/message.h"
+#include "publication/destination.h"
 
 struct rd_kafka_queue_s;
 struct rd_kafka_topic_s;
@@ -65,6 +66,10 @@ class Consumer {
   // It ends when no message has come for `patience`.
   std::map<TopicPartition, Digest> read_again(Stretches stretches, Duration patience);
 
+  // Waits. As publication::TopicReader::read(). It reads no other partition from then on.
+  publication::TopicReader::Fetched read_back(const TopicPartition& partition,
+                                              publication::TopicReader::Offsets offsets);
+
   // The last thing that librdkafka complained of since the previous call, and is retrying by itself.
   std::string take_complaint() { return handle_->complaint_after(complaints_heard_); }
 
@@ -91,6 +96,7 @@ class Consumer {
   std::shared_ptr<rd_kafka_queue_s> commits_;
   std::map<TopicPartition, std::shared_ptr<rd_kafka_topic_s>> started_;
   Landmarks beacons_;
+  int64_t read_back_to_ = 0;  // Where read_back() would go on.
   uint64_t complaints_heard_ = 0;
   std::atomic<bool> is_drained_ = false;
   // Since the fetchers were last woken.

@@ -46,14 +46,18 @@ std::unique_ptr<Descriptor> move_certificates_to_file(Properties& properties) {
 
 Properties tuned(Properties properties, const Tuning& tuning) {
   properties.insert(
-      {{"client.id", "millrace"},
-       {"enable.auto.commit", "false"},
+      {{"client.id", "millrace"}, {"reconnect.backoff.max.ms", "2000"}, {"socket.keepalive.enable", "true"}});
+  if (tuning.purpose == Purpose::kWriting) {
+    // A window is written in one transaction, however large. Keys go where Java's producers would put them.
+    properties.insert({{"transaction.timeout.ms", "300000"}, {"partitioner", "murmur2"}});
+    return properties;
+  }
+  properties.insert(
+      {{"enable.auto.commit", "false"},
        {"enable.auto.offset.store", "false"},
        {"enable.partition.eof", "true"},
        {"check.crcs", "true"},
        {"fetch.wait.max.ms", std::to_string(tuning.fetch_wait / 1ms)},
-       {"reconnect.backoff.max.ms", "2000"},
-       {"socket.keepalive.enable", "true"},
        {"queued.min.messages", std::to_string(tuning.queued_messages())},
        {"queued.max.messages.kbytes", std::to_string(tuning.queued_value_bytes() >> 10)},
        {"fetch.max.bytes", std::to_string(std::max(tuning.queue_bytes / kExpansion, kFetchBytesMin))}});
@@ -91,7 +95,8 @@ Handle::Handle(Properties properties) {
                              });
 
   ErrorText error{};
-  client_ = rd_kafka_new(RD_KAFKA_CONSUMER, config.get(), error.data(), error.size());
+  client_ = rd_kafka_new(properties.contains(kTransactionalId) ? RD_KAFKA_PRODUCER : RD_KAFKA_CONSUMER,
+                         config.get(), error.data(), error.size());
   if (client_ == nullptr) throw Error(sqlstate::kInvalidParameter, "{}", error.data());
   std::ignore = config.release();  // The client has taken it.
 }
@@ -146,7 +151,7 @@ std::shared_ptr<Handle> Handles::open(Properties connection, const Tuning& tunin
       }),
       properties);
   const std::shared_ptr<Handle> handle(counted, &counted->second);
-  open_[properties] = handle;
+  if (tuning.purpose != Purpose::kWriting) open_[properties] = handle;
   return handle;
 }
 
@@ -176,7 +181,8 @@ size_t Handles::count_threads() const {
 void Handles::check_room(size_t more_threads) const {
   if (count_threads() + more_threads <= threads_max_) return;
   throw Error(kTooManyClients,
-              "this node's Kafka clients would need over {} threads and {} open files; drop a subscription, "
+              "this node's Kafka clients would need over {} threads and {} open files; drop a subscription "
+              "or publication, "
               "add nodes, or raise the hard limit on open files",
               threads_max_, threads_max_ * kDescriptorsPerThread);
 }

@@ -14,11 +14,14 @@ struct rd_kafka_s;
 namespace millrace::kafka {
 
 inline constexpr std::string_view kTooManyClients = "53300";
+// A handle that has this property is a producer.
+inline constexpr const char* kTransactionalId = "transactional.id";
 
 enum class Purpose : uint8_t {
-  kReading,  // Shared by a subscription's readers. The other two are shared by all that connect alike.
+  kReading,  // Shared by a subscription's readers. The next two are shared by all that connect alike.
   kLooking,  // For second readings, which would lose a reader its place.
   kGauging,  // For asking what partitions there are, and where they end.
+  kWriting,  // A publication's own.
 };
 
 struct Tuning {

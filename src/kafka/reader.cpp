@@ -76,15 +76,12 @@ Task<> Reader::connect_and_read() {
   co_await both(runtime_, both(runtime_, keep_watching(), note_bookmarks()), keep_reading());
 }
 
-// Closing waits for the brokers too, whichever thread lets go last.
 Task<std::shared_ptr<Consumer>> Reader::open_consumer(Purpose purpose) {
   const Tuning tuning = purpose == Purpose::kLooking
                             ? Tuning{purpose, queue_bytes_ / 4, scout_waits_long_ ? 1000ms : 10ms}
                             : Tuning{purpose, queue_bytes_, stalled_at_ ? 1000ms : 100ms};
   return blocking(runtime_, [handles = handles_, properties = properties_, tuning] {
-    return std::shared_ptr<Consumer>(
-        std::make_unique<Consumer>(handles, properties, tuning).release(),
-        [](Consumer* consumer) { std::thread([owned = std::unique_ptr<Consumer>(consumer)] {}).detach(); });
+    return closing_aside<Consumer>(handles, properties, tuning);
   });
 }
 

@@ -18,6 +18,9 @@ class Service {
   Service(catalog::Service& catalog, consensus::Host& groups, feed::Client& feeds, query::Service& queries,
           std::optional<Vault> vault);
 
+  // Publications count against the same limits.
+  std::shared_ptr<Handles> handles() const { return surroundings_.handles; }
+
  private:
   struct Subscription {
     std::shared_ptr<const catalog::SourceDef> source;

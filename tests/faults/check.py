@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections import Counter
 
-from . import check_books, check_faults, check_records, check_retention, check_windows
+from . import check_books, check_faults, check_publications, check_records, check_retention, check_windows
 from .history import Breakdown, Fault, History, Stored
 from .ledger import Ledger
 from .verdict import Verdict
@@ -13,7 +13,8 @@ CHECKS = [check_records.check_table, check_records.check_outcomes, check_records
           check_records.check_table_reads, check_records.check_counts, check_windows.check_view_reads,
           check_windows.check_subscriptions, check_windows.check_missing_feeds, check_faults.check_outages,
           check_faults.check_isolations, check_faults.check_health, check_retention.check_retention,
-          check_records.check_added_columns, check_records.check_corrections, check_books.check_books]
+          check_records.check_added_columns, check_records.check_corrections, check_books.check_books,
+          check_publications.check_publications]
 
 
 def check(history: History, enforce_delay: bool = False) -> Verdict:

@@ -165,6 +165,26 @@ class Progress:
 
 
 @dataclass
+class Publication:
+    """Sends the windows that end after `since`."""
+    name: str
+    view: str
+    since: int
+    exactly_once: bool
+
+
+@dataclass
+class Delivery:
+    """One message of a publication. Its rows are as in Window, and `removed` has groups."""
+    at: float
+    publication: str
+    end: int
+    whole: bool
+    rows: list[list[Any]]
+    removed: list[int]
+
+
+@dataclass
 class Refusal:
     """A statement or subscription that failed. The status is 0 if no reply came."""
     start: float
@@ -309,7 +329,7 @@ class Breakdown:
 KINDS = {kind.__name__: kind for kind in (View, Write, Call, TableRead, Count, ViewRead, Subscription, Window,
                                           Progress, Refusal, Stored, RecentWrite, RecentRead, RollupRead,
                                           RecentFinal, NamedWrite, Transfer, Audit, Fault, Outage, Isolation,
-                                          Breakdown, Correction)}
+                                          Breakdown, Correction, Publication, Delivery)}
 E = TypeVar("E")
 
 

@@ -12,6 +12,7 @@ from .actor import Run
 from .history import Recorder
 from .moves import MOVES, Mover
 from .nemesis import DISK_FAULTS, KINDS, Nemesis
+from .publications import Publisher
 from .record import Clients
 from .victims import FOUNDERS, Victims
 
@@ -43,7 +44,7 @@ def fault_run(directory: Path, size: int, seed: int, seconds: float, rate: int =
         feed_command = [str(PROGRAM), "feed", "--cluster", nemesis.victims.cluster.addresses]
         run = Run(nemesis.victims.client, Recorder(directory / HISTORY), seed, rate, feed_command,
                   directory / "backups")
-        clients = Clients(run)
+        clients = Clients(run, Publisher(run, "publisher"))
         nemesis.run(seconds)
         clients.finish()
     return [directory / HISTORY, directory / FAULTS]

@@ -26,7 +26,7 @@ PATIENCE_S = 180
 class Clients:
     """The constructor makes the tables, which must be new, and starts the load."""
 
-    def __init__(self, run: Run) -> None:
+    def __init__(self, run: Run, *more_watchers: Callable[[], None]) -> None:
         self._run = run
         self._caller = Caller(run, "main")
         nodes = range(len(run.client.addresses))
@@ -43,6 +43,7 @@ class Clients:
             *([Archivist(run, "archivist")] if run.backups else []),
             *(Reader(run, f"reader_{n}", n) for n in nodes), *(Prober(run, f"prober_{n}", n) for n in nodes)])
         self._watchers = self._start([
+            *more_watchers,
             *(Subscriber(run, f"on_node_{n}", EACH_SECOND, n) for n in nodes),
             Subscriber(run, "roamer", SLIDING), Subscriber(run, "finals_only", EACH_SECOND, emit="final"),
             Subscriber(run, "wide_roamer", BY_METER, emit="final"), Sleeper(run, "sleeper", BY_METER),

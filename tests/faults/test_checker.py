@@ -7,9 +7,10 @@ import pytest
 
 from .check import check
 from .check_faults import assured_progress
-from .history import (LATENESS_MS, Audit, Breakdown, Call, Correction, Count, Fault, History, Isolation,
-                      NamedWrite, Outage, Progress, RecentFinal, RecentRead, RecentWrite, Record, Refusal,
-                      RollupRead, Stored, Subscription, TableRead, Transfer, View, ViewRead, Window, Write)
+from .history import (LATENESS_MS, Audit, Breakdown, Call, Correction, Count, Delivery, Fault, History,
+                      Isolation, NamedWrite, Outage, Progress, Publication, RecentFinal, RecentRead,
+                      RecentWrite, Record, Refusal, RollupRead, Stored, Subscription, TableRead, Transfer,
+                      View, ViewRead, Window, Write)
 from .schema import aggregate
 
 A, B, C = Record(1, 100_100, 0, 7), Record(2, 100_900, 0, 14), Record(1, 101_000, 0, 21)
@@ -56,6 +57,10 @@ class Story:
         self.transfer = Transfer(110.0, 110.1, 1, commits=True, done=True)
         self.given_up = Transfer(110.2, 110.3, 2, commits=True, done=False)
         self.audit = Audit(111.0, 111.1, 1, 0, [1, 2], [1, 2])
+        self.publication = Publication("p", "v", 99_000, exactly_once=True)
+        self.published = Delivery(102.5, "p", 101_000, False, [ROW_AB], [])
+        self.next_published = Delivery(102.6, "p", 102_000, False, [ROW_C], [])
+        self.republished = Delivery(104.2, "p", 101_000, False, [ROW_RESTATED], [])
         self.extra: object = None
 
     def violated(self) -> str:
@@ -81,6 +86,9 @@ def test_an_honest_history_passes() -> None:
 @pytest.mark.parametrize("rule, doctor", [
     ("1: an acknowledged record is stored", change("stored", records=[A, B, LATE])),
     ("1: an acknowledged record is stored", change("stored", records=[A, B, C._replace(value=0), LATE])),
+    ("3: a published row equals", change("published", rows=[ROW_A])),
+    ("3: Kafka gets each row once", add(Delivery(105.0, "p", 102_000, False, [ROW_C], []))),
+    ("3: a destination is left with every final", drop("republished")),
     ("1: a new column has the value", change("named", stored=None)),
     ("1: no correction is lost", change("correction", stored=[3])),
     ("1: no correction is lost", change("correction", stored=[300])),
@@ -165,9 +173,10 @@ def test_a_final_must_count_a_late_record_only_if_that_came_before_the_watermark
     progress = 100_600 if sent_at < 102 else 102_000
     story.late = Write(sent_at, sent_at + 0.1, 1, "f", [LATE], ["stored"], 1, progress, progress)
     drop("restate")(story)
-    story.final.rows = [final]
+    story.final.rows = story.published.rows = [final]
     if final == ROW_RESTATED:
         drop("restated")(story)
+        drop("republished")(story)
     assert (story.violated() == "") == is_right
 
 

@@ -30,7 +30,7 @@ def test_the_promises_hold_under_faults(tmp_path: Path) -> None:
                  "4: writes are refused without a majority", "5: a read sees what was acknowledged",
                  "1: retention keeps what is recent", "1: retention removes what is old",
                  "1: a new column has the value that was acknowledged", "1: a transaction is whole",
-                 "1: a backup holds what was acknowledged",
+                 "1: a backup holds what was acknowledged", "3: Kafka gets each row once",
                  "1: no correction is lost, undone or applied twice",
                  "3: a roll-up outlives its records", "3: only a late record changes a final"):
         assert verdict.checks[rule], f"nothing tested that {rule}"

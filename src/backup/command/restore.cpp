@@ -231,6 +231,9 @@ Task<> restore_sources(const Session& session, const catalog::State& original) {
     co_await session.change({catalog::CreateSource{std::move(source)}});
     session.report(fmt::format("Subscription {} reads from the beginning; see millrace.subscriptions", name));
   }
+  // A copy of a cluster must not page anybody, nor write to the original's topics.
+  for (const auto& [name, def] : original.publications)
+    session.report(fmt::format("Publication {} is not restored: create it again", name));
 }
 
 // In one change, and last, since a cluster that had no users asks for a login from then on.

@@ -4,8 +4,7 @@
 #include <stop_token>
 
 #include "backup/store/object_store.h"
-#include "base/handle.h"
-#include "runtime/worker_pool.h"
+#include "runtime/blocking_calls.h"
 
 namespace millrace::backup {
 
@@ -28,40 +27,24 @@ class SystemStores {
   // As offload(). `work` takes a token that says when the task has been cancelled.
   template <class Work, class T = std::invoke_result_t<Work&, std::stop_token>>
   Task<T> run(Work work) {
-    const Future<Result<T>> done(runtime_);
-    std::stop_source source;
-    const auto stop = on_release([&source] { source.request_stop(); });
-    threads_.submit(Priority::kScan, [&runtime = runtime_, done, work, token = source.get_token()] mutable {
-      Result<T> result = attempt<T>([&] { return work(token); });
-      runtime.post(
-          [done = std::move(done), result = std::move(result)] mutable { done.set(std::move(result)); });
+    return calls_.run([work = std::move(work)](std::stop_token stop) mutable -> T {
+      try {
+        return work(std::move(stop));
+      } catch (const std::exception& error) {
+        throw Error(sqlstate::kStoreFailed, "{}", error.what());
+      }
     });
-    co_return or_throw(co_await done);
   }
 
  private:
   static constexpr size_t kThreadsMax = 32;
   static constexpr int kNiceness = 10;
 
-  template <class T>
-  static Result<T> attempt(auto work) {
-    try {
-      if constexpr (std::is_void_v<T>) {
-        work();
-        return {};
-      } else {
-        return work();
-      }
-    } catch (const std::exception& error) {
-      return fail(sqlstate::kStoreFailed, "{}", error.what());
-    }
-  }
-
   std::unique_ptr<ObjectStore> open_store(const Directory& directory);
   std::unique_ptr<ObjectStore> open_store(const Bucket& bucket);
 
   Runtime& runtime_;
-  WorkerPool threads_{"backup", kThreadsMax, 0, kNiceness};
+  BlockingCalls calls_{runtime_, "backup", kThreadsMax, kNiceness};
 };
 
 }  // namespace millrace::backup

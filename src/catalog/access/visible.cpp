@@ -1,16 +1,27 @@
 #include "catalog/access/visible.h"
 
 namespace millrace::catalog {
+namespace {
+
+void hide_destinations(State& state) {
+  for (auto& [name, def] : state.publications) {
+    def = std::make_shared<const PublicationDef>(
+        PublicationDef{.id = def->id, .name = name, .view = def->view, .is_enabled = def->is_enabled});
+  }
+}
+
+}  // namespace
 
 State visible_to(const std::string& user, const State& state) {
   State shown = state;
   shown.users.clear();
   shown.sources.clear();
-  shown.publications.clear();
+  hide_destinations(shown);
   shown.reference_tables.clear();
   shown.tombstones.clear();
   if (user.empty()) return shown;
   shown.authority_salt.clear();
+  if (!state.allows(user, Right::kAdmin)) shown.publications.clear();
   for (const auto& [name, view] : state.views) {
     if (!state.allows(user, Right::kRead, view->id)) put(shown.views, {view->id, name, view->table});
   }
@@ -23,9 +34,7 @@ State visible_to(const std::string& user, const State& state) {
 
 State for_backup(State state) {
   state.authority_salt.clear();
-  for (auto& [name, publication] : state.publications)
-    publication =
-        std::make_shared<const PublicationDef>(PublicationDef{publication->id, name, publication->view});
+  hide_destinations(state);
   for (auto& [name, source] : state.sources) {
     if (source->options.contains(SourceDef::kConnection) ||
         source->options.contains(SourceDef::kPlainSecrets))

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "query/command/publications.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -85,7 +86,14 @@ Command bind_command(Binder& binder, const Statement& statement) {
     case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
       return definition(binder, statement, create_view);
     case PG_QUERY__NODE__NODE_DROP_STMT:
-      return definition(binder, *node.drop_stmt, drop_relations);
+      return definition(binder, *node.drop_stmt,
+                        node.drop_stmt->remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_PUBLICATION
+                            ? drop_publications
+                            : drop_relations);
+    case PG_QUERY__NODE__NODE_CREATE_PUBLICATION_STMT:
+      return definition(binder, *node.create_publication_stmt, create_publication);
+    case PG_QUERY__NODE__NODE_ALTER_PUBLICATION_STMT:
+      return definition(binder, *node.alter_publication_stmt, alter_publication);
     case PG_QUERY__NODE__NODE_CREATE_SUBSCRIPTION_STMT:
       return definition(binder, statement, create_source);
     case PG_QUERY__NODE__NODE_ALTER_SUBSCRIPTION_STMT:

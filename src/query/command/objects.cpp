@@ -56,7 +56,7 @@ Task<std::string> drop_relations(SessionState& session, Binder& binder, const Pg
   const bool tables = drop.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE;
   refuse_if(!tables && drop.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW &&
                 drop.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_VIEW,
-            "DROP of anything but a table, view, subscription or user");
+            "DROP of anything but a table, view, subscription, publication or user");
   const catalog::State& state = *binder.environment.catalog;
   // A view goes before those that it reads, which have fewer relations under them.
   std::map<std::pair<size_t, uint32_t>, std::string, std::greater<>> listed;

@@ -5,6 +5,7 @@
 #include "query/bind/stored_query.h"
 #include "query/command/command.h"
 #include "query/command/open_fields.h"
+#include "query/command/publications.h"
 #include "query/command/retention.h"
 #include "query/parse/errors.h"
 #include "window/definition/demands.h"
@@ -194,6 +195,7 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
   } else if (!repeats_fixed_view(*environment.catalog, view)) {
     view.authors = authors_of_replacement(environment, view.id);
     view.former_size = window::former_size_after(*environment.catalog->views.at(view.name));
+    check_publications_of(*environment.catalog, view);
     steps.emplace_back(catalog::ReplaceView{.view = view, .source_fingerprint = bound_to});
   } else {
     const catalog::ViewDef& old = *environment.catalog->views.at(view.name);

@@ -1,4 +1,4 @@
-#include "kafka/vault.h"
+#include "runtime/vault.h"
 
 #include <openssl/evp.h>
 #include <openssl/rand.h>
@@ -7,7 +7,7 @@
 
 #include "base/error.h"
 
-namespace millrace::kafka {
+namespace millrace {
 namespace {
 
 // What is stored is the nonce, the tag and then the ciphertext.
@@ -60,4 +60,4 @@ std::optional<std::string> Vault::decrypt(std::string_view encrypted, std::strin
   return box.substr(kHeadBytes);
 }
 
-}  // namespace millrace::kafka
+}  // namespace millrace

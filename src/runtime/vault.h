@@ -1,11 +1,12 @@
-// Keeps a subscription's passwords and keys unreadable in the catalog, and so on disks and in backups.
+// Keeps the passwords of subscriptions and publications unreadable in the catalog, and so on disks and in
+// backups.
 #pragma once
 
 #include <array>
 #include <optional>
 #include <string>
 
-namespace millrace::kafka {
+namespace millrace {
 
 // AES-256-GCM, under a key that comes from the cluster's secret. Any thread may use it.
 class Vault {
@@ -22,4 +23,4 @@ class Vault {
   std::array<unsigned char, 32> key_;
 };
 
-}  // namespace millrace::kafka
+}  // namespace millrace

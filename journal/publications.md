@@ -1,0 +1,56 @@
+# Publications
+
+## The problem
+
+Nothing could leave Millrace unless its user ran a daemon that subscribed, kept a cursor and retried. A publication does that inside the cluster. Three things made it more than a subscriber.
+
+1. A subscriber that resumes gets changed windows whole. Kafka needs a tombstone for each row that left, and a new sender does not know the old rows.
+2. A cursor passes an empty window without a message. If a sender delivers a window and dies before saving its cursor, and a late record then empties the window, the destination keeps a false alarm for ever.
+3. A sender that was replaced may only be paused, and go on later.
+
+None of the rejected options below was built. They were judged by reasoning, and by reading librdkafka's header and Kafka's transaction coordinator.
+
+## Where the cursor is kept
+
+| option | for | against |
+|---|---|---|
+| The catalog | The definition is there | Each change is a new version that every node fetches and stores. A webhook needs one for each batch |
+| Kafka, as a consumer group's offset in the same transaction | The usual way to exactly once | It does not answer problem 1, so the topic must be read anyway. Offsets expire. It needs a group's rights, and does nothing for webhooks |
+| **The table's clock** | It commits a small record several times a second already, and it decides retention. A claim there fences the old sender | An accepted loss of the clock takes the cursor back |
+
+## How Kafka's old rows are known
+
+| option | against |
+|---|---|
+| A hidden table of the keys sent | Every row is written twice, and erasure must reach that table too |
+| Tombstones only where the change log says that records were removed | A window that is read may already lack a record whose deletion has no number yet. The later restatement then finds it unchanged, and the tombstone is never sent. `HAVING` and top N lose rows without any deletion |
+| A tombstone for every old key, and then the whole window | Consumers see each alarm clear and fire again |
+| **Reading the topic back** | It needs the right to read, costs a scan from the window's first message, and cannot see what Kafka has deleted |
+
+Once whole windows are compared with the topic, the cursor need not be in the transaction. A sender starts from a cursor that is a second or so behind, everything that it repeats comes whole, and what the topic has is left out. Transactions
+then give only fencing and whole windows. That also holds on librdkafka's mock, which has no fencing. The same reading finds the windows of problem 2.
+
+The first plan found the place to read from by timestamps. Those depend on clocks and on the topic's timestamp type. Instead each message has the latest window end sent so far, which never falls along a partition, and the reader steps back by doubling.
+
+A window's keys may not fit in memory. They then go to disk with the new rows, and are compared one share of the hashes at a time.
+
+What was checked about Kafka:
+
+| assumption | source |
+|---|---|
+| When `init_transactions` returns, the last producer's transaction is wholly committed or aborted, and that producer is fenced | `rdkafka.h` 2.0.2. The coordinator's `prepareInitProducerIdTransit` answers `CONCURRENT_TRANSACTIONS` until the markers are written |
+| `init_transactions` and `commit_transaction` may be called again after a timeout | `rdkafka.h`: both are "resumable" |
+| An error may be abortable or fatal | The same. The sender does not tell them apart: it starts again with a new producer |
+| A `read_committed` reader ends at the first open transaction, which may be another producer's | So the ends are asked for as `read_uncommitted`, and the reader waits for them |
+
+No broker could be installed: conda-forge has only clients. The stand-in was written for this, and librdkafka's own consumer reads its markers and aborted transactions.
+
+## Webhooks
+
+A webhook cannot be read back, so each batch is recorded in the clock before it is posted: its number, a digest, and its windows. That costs one commit a batch. It stops a replaced sender, tells the next one which windows are in doubt, and lets it give a repeated batch the same key.
+A key made from the content alone was rejected: a row that goes from A to B and back to A would be dropped as a repeat. The number is at least the time of day in milliseconds, so that it still rises after a loss.
+
+## Retention
+
+The clock holds records for the first window not sent, and for changes not sent, up to a limit. The default is the retention itself, up to a day, so a dead destination at most doubles a table.
+Stopping at every notice of a changed window that retention has taken was rejected: one straggler at the edge of retention would stop a healthy publication. The clock notes when the limit made it let go, and only then is such a notice an error.

@@ -1,0 +1,107 @@
+#include "kafka/connectors.h"
+
+#include "kafka/blocking.h"
+#include "kafka/consumer.h"
+#include "kafka/producer.h"
+
+namespace millrace::kafka {
+namespace {
+
+constexpr size_t kQueueBytes = size_t{2} << 20;
+
+class BackReader final : public publication::TopicReader {
+ public:
+  // Waits for the brokers.
+  BackReader(BlockingCalls& calls, const std::shared_ptr<Handles>& handles,
+             const publication::TopicAddress& address)
+      : calls_(calls), topic_(address.topic) {
+    const Properties connection = for_consumers(parse_producer_connection(address.connection));
+    gauge_ = closing_aside<Consumer>(handles, connection, Tuning{Purpose::kGauging, kQueueBytes});
+    consumer_ = closing_aside<Consumer>(handles, connection, Tuning{Purpose::kLooking, kQueueBytes, 10ms});
+  }
+
+  Task<std::vector<Offsets>> offsets() override {
+    return calls_.run([gauge = gauge_, topic = topic_](const std::stop_token&) {
+      const std::vector<TopicPartition> partitions = or_throw(gauge->list_partitions(topic));
+      const kafka::Offsets firsts = gauge->first_offsets(partitions);
+      const kafka::Offsets ends = gauge->end_offsets(partitions);
+      if (firsts.size() != partitions.size() || ends.size() != partitions.size())
+        throw Error(sqlstate::kUnavailable, "topic {} does not tell where its partitions end", topic);
+      std::vector<Offsets> all;
+      all.reserve(partitions.size());
+      for (const TopicPartition& partition : partitions)
+        all.push_back({firsts.at(partition), ends.at(partition)});
+      return all;
+    });
+  }
+
+  Task<Fetched> read(int32_t partition, Offsets offsets) override {
+    return calls_.run([consumer = consumer_, partition = TopicPartition{topic_, partition},
+                       offsets](const std::stop_token&) { return consumer->read_back(partition, offsets); });
+  }
+
+ private:
+  BlockingCalls& calls_;
+  std::string topic_;
+  std::shared_ptr<Consumer> gauge_;
+  std::shared_ptr<Consumer> consumer_;
+};
+
+class Topic final : public publication::Topic {
+ public:
+  Topic(BlockingCalls& calls, std::shared_ptr<Handles> handles, publication::TopicAddress address)
+      : calls_(calls), handles_(std::move(handles)), address_(std::move(address)) {}
+
+  Task<> fence() override {
+    producer_ = co_await calls_.run([handles = handles_, address = address_](const std::stop_token& stop) {
+      auto producer =
+          closing_aside<Producer>(handles, parse_producer_connection(address.connection), address);
+      producer->fence(stop);
+      return producer;
+    });
+  }
+
+  Task<> write(std::vector<publication::MessageRun> runs) override {
+    return calls_.run([producer = producer_, runs = std::move(runs)](const std::stop_token& stop) {
+      producer->write(runs, stop);
+    });
+  }
+
+  Task<> commit() override {
+    return calls_.run([producer = producer_](const std::stop_token& stop) { producer->commit(stop); });
+  }
+
+  Task<std::unique_ptr<publication::TopicReader>> open_reader() override {
+    return calls_.run([&calls = calls_, handles = handles_, address = address_](const std::stop_token&) {
+      return std::unique_ptr<publication::TopicReader>(std::make_unique<BackReader>(calls, handles, address));
+    });
+  }
+
+ private:
+  BlockingCalls& calls_;
+  std::shared_ptr<Handles> handles_;
+  publication::TopicAddress address_;
+  std::shared_ptr<Producer> producer_;
+};
+
+std::string check_connection(std::string_view text) {
+  const Properties properties = parse_producer_connection(text);
+  Handle::check(properties);
+  return properties.at("bootstrap.servers");
+}
+
+}  // namespace
+
+publication::Connectors connectors(BlockingCalls& calls, std::shared_ptr<Handles> handles) {
+  return {check_connection,
+          [&calls, handles = std::move(handles)](publication::TopicAddress address) {
+            return std::make_unique<Topic>(calls, handles, std::move(address));
+          },
+          [&calls](HttpRequest request) {
+            return calls.run([request = std::move(request)](const std::stop_token& stop) {
+              return send_http(request, stop);
+            });
+          }};
+}
+
+}  // namespace millrace::kafka

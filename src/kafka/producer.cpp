@@ -1,0 +1,131 @@
+#include "kafka/producer.h"
+
+#include <librdkafka/rdkafka.h>
+
+#include "kafka/owned.h"
+
+namespace millrace::kafka {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using Failure = Owned<rd_kafka_error_t, rd_kafka_error_destroy>;
+
+constexpr int kBrokerTimeoutMillis = 3000;
+constexpr int kStepMillis = 500;  // Between looks at the stop token.
+constexpr std::chrono::seconds kPatience = 15s;
+constexpr size_t kQueuedBytesMax = size_t{1} << 20;
+constexpr size_t kBytesPerMessage = 256;  // Besides its text.
+
+Properties with_id(Properties connection, const std::string& id) {
+  connection[kTransactionalId] = id;
+  return connection;
+}
+
+}  // namespace
+
+Producer::Producer(std::shared_ptr<Handles> handles, Properties connection,
+                   const publication::TopicAddress& address)
+    : handles_(std::move(handles)),
+      connection_(with_id(std::move(connection), address.producer_id)),
+      handle_(handles_->open(connection_, {Purpose::kWriting})) {
+  rd_kafka_topic_t* topic = rd_kafka_topic_new(handle_->get(), address.topic.c_str(), nullptr);
+  if (topic == nullptr) fail("opening the topic", rd_kafka_err2str(rd_kafka_last_error()));
+  topic_.reset(topic, rd_kafka_topic_destroy);
+}
+
+// A transaction that is left open keeps consumers waiting, until it times out or another producer starts.
+Producer::~Producer() {
+  if (is_in_transaction_)
+    rd_kafka_error_destroy(rd_kafka_abort_transaction(handle_->get(), kBrokerTimeoutMillis));
+  rd_kafka_purge(handle_->get(), RD_KAFKA_PURGE_F_QUEUE | RD_KAFKA_PURGE_F_INFLIGHT);
+}
+
+void Producer::fail(std::string_view what, std::string_view why) {
+  uint64_t heard = 0;
+  const std::string complaint = handle_->complaint_after(heard);
+  if (complaint.empty() || complaint.contains(why)) throw Error(sqlstate::kUnavailable, "{}: {}", what, why);
+  throw Error(sqlstate::kUnavailable, "{}: {} ({})", what, why, complaint);
+}
+
+// After a timeout these calls go on in the background, and may be made again to wait for that.
+void Producer::finish(rd_kafka_error_t* (*call)(rd_kafka_t*, int), std::string_view what,
+                      const std::stop_token& stop) {
+  const Clock::time_point deadline = Clock::now() + kPatience;
+  while (const Failure failure{call(handle_->get(), kStepMillis)}) {
+    if (rd_kafka_error_is_retriable(failure.get()) == 0 || stop.stop_requested() || Clock::now() >= deadline)
+      fail(what, rd_kafka_error_string(failure.get()));
+  }
+}
+
+// Writing would tell of a missing topic only after half a minute.
+void Producer::check_topic() {
+  const std::string what = fmt::format("topic {}", rd_kafka_topic_name(topic_.get()));
+  const rd_kafka_metadata_t* answer = nullptr;
+  if (const rd_kafka_resp_err_t code =
+          rd_kafka_metadata(handle_->get(), 0, topic_.get(), &answer, kBrokerTimeoutMillis);
+      code != RD_KAFKA_RESP_ERR_NO_ERROR)
+    fail(what, rd_kafka_err2str(code));
+  const Owned<const rd_kafka_metadata_t, rd_kafka_metadata_destroy> metadata(answer);
+  handles_->note_brokers(connection_, metadata->broker_cnt);
+  for (const rd_kafka_metadata_topic_t& topic : std::span(metadata->topics, metadata->topic_cnt)) {
+    if (topic.err != RD_KAFKA_RESP_ERR_NO_ERROR) fail(what, rd_kafka_err2str(topic.err));
+  }
+}
+
+void Producer::fence(const std::stop_token& stop) {
+  check_topic();
+  if (!stop.stop_requested()) finish(rd_kafka_init_transactions, "starting transactions", stop);
+}
+
+void Producer::write(const std::vector<publication::MessageRun>& runs, const std::stop_token& stop) {
+  if (!std::exchange(is_in_transaction_, true)) {
+    if (const Failure failure{rd_kafka_begin_transaction(handle_->get())})
+      fail("beginning a transaction", rd_kafka_error_string(failure.get()));
+  }
+  size_t queued_bytes = 0;
+  for (const publication::MessageRun& run : runs) {
+    size_t header_bytes = kBytesPerMessage;
+    for (const auto& [name, value] : run.headers) header_bytes += name.size() + value.size();
+    for (const publication::TopicMessage& message : run.messages) {
+      produce(run, message);
+      queued_bytes += header_bytes + message.key.size() + message.value.size();
+      if (queued_bytes < kQueuedBytesMax) continue;
+      flush(stop);
+      queued_bytes = 0;
+    }
+  }
+  flush(stop);
+}
+
+void Producer::produce(const publication::MessageRun& run, const publication::TopicMessage& message) {
+  Owned<rd_kafka_headers_t, rd_kafka_headers_destroy> headers(rd_kafka_headers_new(run.headers.size()));
+  for (const auto& [name, value] : run.headers)
+    rd_kafka_header_add(headers.get(), name.data(), std::ssize(name), value.data(), std::ssize(value));
+  const auto memory = [](const std::string& text) {
+    return decltype(rd_kafka_vu_t::u){
+        .mem = {text.empty() ? nullptr : const_cast<char*>(text.data()), text.size()}};
+  };
+  const rd_kafka_vu_t parts[] = {{RD_KAFKA_VTYPE_RKT, {.rkt = topic_.get()}},
+                                 {RD_KAFKA_VTYPE_MSGFLAGS, {.i = RD_KAFKA_MSG_F_COPY}},
+                                 {RD_KAFKA_VTYPE_KEY, memory(message.key)},
+                                 {RD_KAFKA_VTYPE_VALUE, memory(message.value)},
+                                 {RD_KAFKA_VTYPE_HEADERS, {.headers = headers.get()}}};
+  if (const Failure failure{rd_kafka_produceva(handle_->get(), parts, std::size(parts))})
+    fail("writing", rd_kafka_error_string(failure.get()));
+  std::ignore = headers.release();  // The message has taken them.
+}
+
+// A message that fails is told of by the next call.
+void Producer::flush(const std::stop_token& stop) {
+  const Clock::time_point deadline = Clock::now() + kPatience;
+  while (rd_kafka_flush(handle_->get(), kStepMillis) != RD_KAFKA_RESP_ERR_NO_ERROR) {
+    if (stop.stop_requested() || Clock::now() >= deadline) fail("writing", "the brokers do not answer");
+  }
+}
+
+void Producer::commit(const std::stop_token& stop) {
+  finish(rd_kafka_commit_transaction, "committing", stop);
+  is_in_transaction_ = false;
+}
+
+}  // namespace millrace::kafka

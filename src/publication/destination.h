@@ -1,0 +1,81 @@
+// What publications need of the world outside the cluster. The simulation has its own of each.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "base/task.h"
+#include "runtime/http_client.h"
+
+namespace millrace::publication {
+
+struct TopicMessage {
+  std::string key;
+  std::string value;  // Empty for a tombstone.
+};
+
+// Messages that have the same headers.
+struct MessageRun {
+  std::vector<std::pair<std::string, std::string>> headers;
+  std::vector<TopicMessage> messages;
+};
+
+// By which a publication knows its own messages again.
+inline constexpr const char* kOriginHeader = "millrace.origin";
+
+// Gives only committed messages.
+class TopicReader {
+ public:
+  struct Offsets {
+    int64_t first = 0;
+    int64_t end = 0;
+  };
+
+  struct Stored {
+    TopicMessage message;
+    std::string origin;  // Empty if it lacks that header.
+  };
+
+  struct Fetched {
+    std::vector<Stored> messages;
+    int64_t next = 0;
+  };
+
+  virtual ~TopicReader() = default;
+
+  // By partition. The ends count the messages of open transactions too.
+  virtual Task<std::vector<Offsets>> offsets() = 0;
+  // The first few of these, in order. It waits for open transactions among them.
+  virtual Task<Fetched> read(int32_t partition, Offsets offsets) = 0;
+};
+
+// One transactional producer of a Kafka topic. Once a call has thrown or been cancelled, it is of no more
+// use.
+class Topic {
+ public:
+  virtual ~Topic() = default;
+
+  // Call it first. When it returns, the transactions of all earlier producers with this one's id have ended,
+  // and those can commit no more.
+  virtual Task<> fence() = 0;
+  // Begins a transaction, if none is open.
+  virtual Task<> write(std::vector<MessageRun> runs) = 0;
+  virtual Task<> commit() = 0;
+  virtual Task<std::unique_ptr<TopicReader>> open_reader() = 0;
+};
+
+struct TopicAddress {
+  std::string connection;  // As the user gave it, with its passwords.
+  std::string topic;
+  std::string producer_id;
+};
+
+struct Connectors {
+  // Gives the brokers. Throws kInvalidParameter, with a message that repeats nothing of a secret.
+  std::function<std::string(std::string_view connection)> check_connection;
+  std::function<std::unique_ptr<Topic>(TopicAddress)> open_topic;
+  // As send_http(). It may be cancelled.
+  std::function<Task<Result<HttpResponse>>(HttpRequest)> send_http;
+};
+
+}  // namespace millrace::publication

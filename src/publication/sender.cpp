@@ -1,0 +1,280 @@
+#include "publication/sender.h"
+
+#include <spdlog/spdlog.h>
+
+#include "format/print.h"
+#include "partition/host/host.h"
+#include "publication/topic_sink.h"
+#include "publication/webhook_sink.h"
+#include "window/definition/cursor.h"
+#include "window/definition/demands.h"
+#include "window/definition/end_set.h"
+
+namespace millrace::publication {
+namespace {
+
+using window::Cursor;
+using window::Event;
+
+constexpr Duration kBackoffMax = 5s;
+constexpr Duration kSavingPeriod = 1s;
+// How long the first batch waits for the windows in doubt, so that it is the same as its forerunner's last.
+constexpr Duration kRepeatPatience = 3s;
+
+}  // namespace
+
+// From one claim to the next failure.
+class Sender::Attempt {
+ public:
+  explicit Attempt(Sender& sender)
+      : sender_(sender),
+        surroundings_(sender.surroundings_),
+        runtime_(sender.runtime_),
+        def_(*sender.def_),
+        checkpoint_(surroundings_.router, sender.table_, def_.id),
+        committed_(runtime_) {}
+
+  // It ends only by throwing.
+  Task<> run() {
+    const std::shared_ptr<const catalog::State> state = surroundings_.catalog.state();
+    const window::ViewPtr view = catalog::find(state->views, def_.view);
+    if (!view) throw Error(sqlstate::kUndefinedTable, "its view has been dropped");
+    format_ = std::make_shared<ViewFormat>(view);
+    co_await window::announce_views(surroundings_.router, *state, sender_.table_);
+    co_await checkpoint_.claim();
+    sender_.status_.claim = checkpoint_.mark().progress.claim;
+    cursor_ = first_cursor(state->cluster);
+    note_delivered();
+
+    sink_ = make_sink(fmt::format("millrace-{:016x}-{}", state->cluster, def_.id));
+    in_doubt_ = co_await sink_->open(through());
+    // The cursor will pass these without computing them, so they stay as they are.
+    std::erase_if(in_doubt_,
+                  [this](Timestamp end) { return start_of(end) < format_->shown(cursor_.claims_from); });
+    last_end_ = in_doubt_.empty() ? through() : *in_doubt_.rbegin();
+    // An accepted loss may have taken the position back.
+    if (Timestamp& first_end = checkpoint_.position().first_end; !in_doubt_.empty())
+      first_end = std::min(first_end, *in_doubt_.begin());
+    // Only now, so that it has every restatement which an earlier sender has sent.
+    subscription_ = surroundings_.windows.subscribe(
+        {.views = {view},
+         .emit = window::Emit::kChanges,
+         .after = {cursor_.to_string()},
+         .is_reading = [this] { return runtime_.now() - sender_.answered_at_ < window::kStall; },
+         .copies_from = checkpoint_.position().first_end});
+    std::vector<Task<>> tasks;
+    tasks.push_back(deliver());
+    tasks.push_back(keep_saving());
+    tasks.push_back(await_eviction());
+    co_await when_all(runtime_, std::move(tasks));
+  }
+
+ private:
+  Cursor first_cursor(uint64_t cluster) {
+    const std::string& saved = checkpoint_.position().cursor;
+    Cursor cursor = saved.empty()
+                        ? Cursor{.view = def_.view, .cluster = cluster, .clock_term = Cursor::kUnknownTerm}
+                        : Cursor::parse(saved);
+    cursor.through = std::max(cursor.through, def_.from);
+    cursor.claims_from = std::max(cursor.claims_from, def_.retained_from);
+    cursor.began_after = def_.from;
+    cursor.chose_beginning = true;
+    // The destination may have later restatements than the one that was under way, and must not go back.
+    cursor.restating = 0;
+    cursor.restating_through = kBeginningOfTime;
+    return cursor;
+  }
+
+  std::unique_ptr<Sink> make_sink(const std::string& id) {
+    Sink::Observer& observer = sender_;
+    if (!goes_to_kafka(def_)) {
+      return std::make_unique<WebhookSink>(runtime_, surroundings_.connectors,
+                                           webhook_of(def_, surroundings_.vault),
+                                           WebhookSink::Names{def_.name, id}, checkpoint_, observer);
+    }
+    return std::make_unique<TopicSink>(
+        runtime_,
+        surroundings_.connectors.open_topic(
+            {connection_of(def_, surroundings_.vault), def_.options.at(kTopic), id}),
+        TopicSink::Options{
+            .id = id,
+            .has_sent = checkpoint_.position().first_end != kEndOfTime ||
+                        !sender_.clock_->reading().marks.restatements.losses.empty(),
+            .room = {surroundings_.key_bytes_max /
+                         std::max<size_t>(surroundings_.catalog.state()->publications.size(), 4),
+                     surroundings_.windows.spill_space()}},
+        observer);
+  }
+
+  Timestamp through() const { return format_->shown(cursor_.through); }
+
+  Timestamp start_of(Timestamp end) const {
+    const window::Windows& windows = format_->windows();
+    return format_->shown(windows.last_ending_by(end + windows.spec().lag()).begin);
+  }
+
+  Task<> deliver() {
+    for (std::optional<Instant> first_events_at;;) {
+      const std::vector<window::EventPtr> events = co_await subscription_->next();
+      if (!first_events_at) first_events_at = runtime_.now();
+      for (const window::EventPtr& event : events) co_await take(event);
+      const bool awaits_repeats = !in_doubt_.empty() && runtime_.now() - *first_events_at < kRepeatPatience;
+      if (!is_within_window_ && !awaits_repeats) co_await commit();
+    }
+  }
+
+  Task<> take(window::EventPtr event) {
+    if (event->view != format_->view()) format_ = std::make_shared<ViewFormat>(event->view);
+    if (event->type == Event::Type::kWindow) co_await take_window(event);
+    if (event->type == Event::Type::kChanged) co_await check_retired(event->window);
+    if (event->cursor.empty()) co_return;
+    cursor_ = Cursor::parse(event->cursor);
+    if (in_doubt_.empty()) co_return;
+    if (event->type == Event::Type::kWindow) in_doubt_.erase(event->window.end);
+    // The cursor passes an empty window without a message, but that may have had rows when it was last sent.
+    for (; !in_doubt_.empty() && *in_doubt_.begin() <= through(); in_doubt_.erase(in_doubt_.begin()))
+      co_await take_window(emptied(*in_doubt_.begin(), *event));
+    if (in_doubt_.empty()) co_await commit();
+  }
+
+  window::EventPtr emptied(Timestamp end, const Event& passed_by) const {
+    return std::make_shared<Event>(Event{.view = passed_by.view,
+                                         .restatement = passed_by.restatement,
+                                         .window = {start_of(end), end},
+                                         .status = window::Status::kRestated,
+                                         .whole = true});
+  }
+
+  Task<> take_window(window::EventPtr event) {
+    const WindowPart part{event, format_, !is_within_window_};
+    // So that the windows before it wait neither for a large one nor for one that stops the publication.
+    if (part.is_first && (event->more || event->error)) co_await commit();
+    const Timestamp end = event->window.end;
+    Timestamp& first_end = checkpoint_.position().first_end;
+    if (part.size() == 0 && !event->error && !event->more && (end < first_end || end > last_end_)) co_return;
+    if (end < first_end) {
+      first_end = end;
+      co_await checkpoint_.save();
+    }
+    last_end_ = std::max(last_end_, end);
+    is_within_window_ = event->more;
+    co_await sink_->add(part);
+  }
+
+  // A record can change in a window that has already lost others to retention. No reader could be given that.
+  Task<> check_retired(TimeRange period) {
+    co_await commit();
+    co_await checkpoint_.save();
+    if (checkpoint_.mark().overtaken_through <= cursor_.restated) co_return;
+    throw Error(kWouldSkip, "retention has removed windows through {} whose changes were not sent",
+                format::to_rfc3339(micros(period.end)));
+  }
+
+  Task<> commit() {
+    co_await sink_->commit();
+    note_delivered();
+    committed_.notify();
+    if (sender_.lag().value_or(0s) == 0s &&
+        cursor_.restated >= sender_.clock_->reading().marks.restatements.done)
+      sender_.note_recovery();
+  }
+
+  void note_delivered() {
+    Position& position = checkpoint_.position();
+    position.cursor = cursor_.to_string();
+    position.in_doubt.erase(position.in_doubt.begin(), position.in_doubt.upper_bound(through()));
+    if (cursor_.through <= window::kUsableTime.begin) return;
+    const TimeRange next = format_->windows().first_ending_after(cursor_.through);
+    checkpoint_.release(next.begin, cursor_.restated);
+    sender_.next_end_ = next.end;
+    sender_.status_.sent_through = format_->shown(format_->windows().previous(next).end);
+  }
+
+  Task<> keep_saving() {
+    while (true) {
+      while (checkpoint_.is_saved()) co_await committed_.wait();
+      co_await checkpoint_.save();
+      co_await sleep(runtime_, kSavingPeriod);
+    }
+  }
+
+  Task<> await_eviction() {
+    co_await subscription_->evicted();
+    throw Error(sqlstate::kOutOfMemory, "the destination took nothing while the node was short of memory");
+  }
+
+  Sender& sender_;
+  const Surroundings& surroundings_;
+  Runtime& runtime_;
+  const catalog::PublicationDef& def_;
+  Checkpoint checkpoint_;
+  Signal committed_;
+  std::shared_ptr<const ViewFormat> format_;
+  std::unique_ptr<Sink> sink_;
+  std::unique_ptr<window::Subscription> subscription_;
+  Cursor cursor_;                 // The sink has been given all that came before it.
+  std::set<Timestamp> in_doubt_;  // Windows after the cursor that an earlier sender may have sent.
+  Timestamp last_end_;            // No later window has been sent.
+  bool is_within_window_ = false;
+};
+
+Sender::Sender(const Surroundings& surroundings, Def def, partition::TableId table)
+    : surroundings_(surroundings),
+      runtime_(surroundings.router.runtime()),
+      def_(std::move(def)),
+      table_(table),
+      clock_(surroundings.partitions.clock(table)),
+      status_{.node = surroundings.router.rpc().self()} {
+  tasks_.spawn(keep_sending());
+}
+
+Task<> Sender::keep_sending() {
+  for (Backoff backoff(kBackoffMax);; co_await backoff.wait(runtime_)) {
+    try {
+      Attempt attempt(*this);
+      co_await attempt.run();
+    } catch (const Error& error) {
+      if (!status_.is_troubled()) backoff = Backoff(kBackoffMax);
+      note_error(error);
+    }
+  }
+}
+
+void Sender::note_answer(uint64_t rows) {
+  answered_at_ = runtime_.now();
+  status_.rows += rows;
+  runtime_.metrics()["publication_rows_total"] += static_cast<int64_t>(rows);
+  if (rows > 0) note_recovery();
+}
+
+void Sender::note_error(const Error& error) {
+  ++runtime_.metrics()["publication_errors_total"];
+  const bool is_stopped = error.is(kWouldSkip);
+  status_.error = error.message();
+  if (is_stopped)
+    status_.error += "; to go on with later windows, use ALTER PUBLICATION ... SET (from = ...)";
+  const std::string state = is_stopped ? "stopped" : "failing";
+  if (std::exchange(status_.state, state) != state)
+    spdlog::warn("publication {} is {}: {}", def_->name, state, status_.error);
+}
+
+void Sender::note_recovery() {
+  if (status_.is_troubled()) spdlog::info("publication {} is running again", def_->name);
+  status_.state = "running";
+  status_.error.clear();
+}
+
+std::optional<Duration> Sender::lag() {
+  const Timestamp watermark = clock_->reading().marks.seal();
+  if (watermark == kBeginningOfTime) return std::nullopt;
+  // One that is older than the table's watermark does not know where its first window ends.
+  if (!next_end_) next_end_ = watermark - 1us;
+  return watermark < *next_end_ ? 0us : std::max<Duration>(watermark - *next_end_, 1us);
+}
+
+SenderStatus Sender::status() {
+  status_.lag = lag();
+  return status_;
+}
+
+}  // namespace millrace::publication

@@ -1,0 +1,101 @@
+// What a topic holds of a view's windows, so that a row is sent only if it differs, and a tombstone for each
+// that has left. One thread at a time may use these, but not the event loop: they may wait for the disk.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+
+#include "base/memory.h"
+#include "publication/destination.h"
+#include "window/definition/spool.h"
+
+namespace millrace::publication {
+
+using Messages = std::vector<TopicMessage>;
+
+// What may be held in memory, and where the rest goes.
+struct Room {
+  size_t bytes;
+  std::shared_ptr<SpillSpace> disk;
+};
+
+// Pairs of strings, in the order in which they were added.
+class PairLog {
+ public:
+  using Visit = std::function<void(std::string_view, std::string_view)>;
+
+  explicit PairLog(Room room) : room_(std::move(room)) {}
+
+  void add(std::string_view first, std::string_view second);
+  size_t size() const { return size_; }
+  uint64_t bytes() const { return last_page_.size() + (spool_ ? spool_->bytes() : 0); }
+  size_t memory_bytes() const { return 2 * sizeof(*this) + last_page_.capacity(); }
+  size_t pages() const { return 1 + (spool_ ? spool_->pages() : 0); }
+  void visit_page(size_t page, const Visit& visit) const;
+  void visit_all(const Visit& visit) const;
+
+ private:
+  Room room_;
+  size_t size_ = 0;
+  std::unique_ptr<window::Spool> spool_;
+  Buffer last_page_;
+};
+
+// Turns the rows of a window that comes whole into the messages that the topic lacks. If the old keys do not
+// fit in memory, it divides them by their hashes, and deals with one share at a time.
+class Replacement {
+ public:
+  // `before` is from SentRows::take().
+  Replacement(PairLog before, const Room& room);
+
+  // Gives those of `rows` that are to be sent now.
+  Messages filter(Messages rows);
+  // After the last rows: some more to send, and nothing once there are none.
+  std::optional<Messages> next();
+
+ private:
+  void load_share();
+  bool is_in_share(std::string_view key) const;
+  // Whether it differs from the old row. Either way that has not left.
+  bool match(const TopicMessage& row);
+
+  PairLog before_;
+  PairLog deferred_;  // The rows of all shares but the first.
+  size_t shares_;
+  size_t share_ = 0;
+  size_t next_page_ = SIZE_MAX;
+  boost::unordered_flat_map<std::string, std::string> unmatched_;  // The share's old rows.
+};
+
+// Knows the messages of one range of windows, which shrinks to fit in its room.
+class SentRows {
+ public:
+  SentRows(Room room, MemoryBudget& budget) : room_(std::move(room)), charge_(budget) {}
+
+  const Room& room() const { return room_; }
+  bool knows(Timestamp end) const { return known_.contains(end); }
+
+  // Forgets all. The topic's messages of the windows from `end` on must then be given to recall(), in order
+  // for each key. It keeps the earliest windows, and at least one.
+  void begin_at(Timestamp end);
+  void recall(Timestamp end, const TopicMessage& message);
+
+  // These have been written. It keeps the latest windows.
+  void note(Timestamp end, const Messages& messages);
+  // The keys and digests of a known window's messages, which it forgets. note() must then be given all its
+  // rows.
+  PairLog take(Timestamp end);
+  // Drops those that it knows to repeat the last message with their key.
+  void drop_repeats(Timestamp end, Messages& messages) const;
+
+ private:
+  void add(Timestamp end, const TopicMessage& message);
+  void forget(std::map<Timestamp, PairLog>::iterator window);
+
+  Room room_;
+  TimeRange known_;
+  std::map<Timestamp, PairLog> windows_;
+  MemoryCharge charge_;
+};
+
+}  // namespace millrace::publication

@@ -1,0 +1,69 @@
+#include "publication/sent_rows.h"
+
+#include <gmock/gmock.h>
+
+#include "publication/view_format.h"
+#include "publication/webhook_sink.h"
+#include "sim_runtime/world.h"
+
+namespace millrace::publication {
+namespace {
+
+using RowsByKey = std::map<std::string, std::string>;
+
+// Each message must change something.
+void deliver(const Messages& messages, RowsByKey& rows, Messages& topic) {
+  for (const TopicMessage& message : messages) {
+    EXPECT_NE(std::exchange(rows[message.key], message.value), message.value) << message.key;
+    if (message.value.empty()) rows.erase(message.key);
+    topic.push_back(message);
+  }
+}
+
+TEST(Replacement, SendsJustTheDifferenceInAnyRoom) {
+  sim::World world(1);
+  sim::Machine& machine = world.add_node("n:1");
+  machine.start();
+  Runtime& runtime = machine.runtime();
+  const auto disk = std::make_shared<SpillSpace>(runtime.disk(), runtime.metrics());
+  for (const size_t bytes : {200, 5'000, 1'000'000}) {
+    SentRows sent({bytes, disk}, runtime.memory());
+    Messages topic;
+    RowsByKey delivered;
+    for (int version = 0; version < 5; ++version) {
+      sent.begin_at(timestamp(1));
+      for (const TopicMessage& message : topic) {
+        sent.recall(timestamp(2), {message.key, "of another window"});
+        sent.recall(timestamp(1), message);
+      }
+      EXPECT_LE(runtime.memory().used_bytes(), 4 * bytes);
+      Replacement replacement(sent.take(timestamp(1)), sent.room());
+      RowsByKey wanted;
+      for (int group = 0; group < 300; ++group) {
+        if (world.random().chance(0.3)) continue;
+        const TopicMessage row{std::to_string(group), std::to_string(world.random().below(2))};
+        wanted[row.key] = row.value;
+        deliver(replacement.filter({row}), delivered, topic);
+      }
+      while (const std::optional<Messages> messages = replacement.next()) deliver(*messages, delivered, topic);
+      EXPECT_EQ(delivered, wanted);
+    }
+  }
+}
+
+TEST(Keys, LoseTrailingZerosOnlyInNumbers) {
+  EXPECT_EQ(without_trailing_zeros(R"({"a\"1.0": [10.00, 100, 0.010, "2.50"]})"),
+            R"({"a\"1.0": [10, 100, 0.01, "2.50"]})");
+}
+
+// The example that the libraries of Standard Webhooks test themselves with.
+TEST(Webhooks, AreSignedAsTheStandardSays) {
+  catalog::PublicationDef def;
+  set_destination(def, {{"connector", "webhook"}, {"url", "https://receiver/"}, {"secret", "whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw"}},
+                  {}, std::nullopt);
+  EXPECT_EQ(signature_of(webhook_of(def, std::nullopt).key, "msg_p5jXN8AQM9LWM0D4loKWxJek", 1614265330, R"({"test": 2432232314})"),
+            "v1,g0hM9SsE+OTPJTGt/tmIKtSyZlE3uFJELVlNIOLJ1OE=");
+}
+
+}  // namespace
+}  // namespace millrace::publication

@@ -1,0 +1,196 @@
+#include "publication/topic_sink.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "format/print.h"
+#include "window/definition/end_set.h"
+
+namespace millrace::publication {
+namespace {
+
+// What kOriginHeader says. `last_end` never falls along a partition, so it shows how far back to read.
+struct Origin {
+  // Nothing for another's message.
+  static std::optional<Origin> parse(const std::string& text, const std::string& id) {
+    const std::vector<absl::string_view> words = absl::StrSplit(text, ' ');
+    int64_t end = 0;
+    int64_t last_end = 0;
+    if (words.size() != 3 || words[0] != id || !absl::SimpleAtoi(words[1], &end) ||
+        !absl::SimpleAtoi(words[2], &last_end) || !window::kUsableTime.contains(timestamp(end)))
+      return std::nullopt;
+    return Origin{timestamp(end), timestamp(last_end)};
+  }
+
+  std::string to_string(std::string_view id) const {
+    return fmt::format("{} {} {}", id, micros(end), micros(last_end));
+  }
+
+  Timestamp end;       // Of the message's window.
+  Timestamp last_end;  // No message before it is of a later window.
+};
+
+// About kBatchBytes of the part's rows, from `first` on.
+Messages messages_of(const WindowPart& part, size_t first) {
+  const window::Event& event = *part.event;
+  const std::string bounds = ViewFormat::bounds_of(event.window);
+  Messages messages;
+  Buffer text;
+  for (size_t next = first, bytes = 0; next < part.size() && bytes < kBatchBytes;
+       ++next, bytes += text.size()) {
+    const bool has_left = next < event.removed.rows;
+    const size_t row = has_left ? next : next - event.removed.rows;
+    text.truncate(0);
+    part.format->write_key(text, bounds, has_left ? event.removed : event.rows, row);
+    const size_t key_bytes = text.size();
+    if (!has_left) part.format->write_row(text, event.rows, row);
+    messages.push_back(
+        {std::string(text.view().substr(0, key_bytes)), std::string(text.view().substr(key_bytes))});
+  }
+  return messages;
+}
+
+}  // namespace
+
+TopicSink::TopicSink(Runtime& runtime, std::unique_ptr<Topic> topic, Options options, Observer& observer)
+    : runtime_(runtime),
+      topic_(std::move(topic)),
+      id_(std::move(options.id)),
+      has_sent_(options.has_sent),
+      observer_(observer),
+      sent_(std::make_shared<SentRows>(std::move(options.room), runtime.memory())),
+      charge_(runtime.memory()) {}
+
+Task<std::set<Timestamp>> TopicSink::open(Timestamp through) {
+  co_await topic_->fence();
+  last_end_ = through;
+  std::set<Timestamp> later;
+  if (has_sent_) co_await read_back(through + 1us, &later);
+  if (!later.empty()) last_end_ = *later.rbegin();
+  co_return later;
+}
+
+Task<> TopicSink::add(WindowPart part) {
+  const window::Event& event = *part.event;
+  const Timestamp end = event.window.end;
+  if (event.error) {
+    throw Error(kWouldSkip, "the window that ends at {} has failed: {}", format::to_rfc3339(micros(end)),
+                event.error->message());
+  }
+  if (event.whole && part.is_first && end <= last_end_) co_await begin_replacement(end);
+  last_end_ = std::max(last_end_, end);
+  for (size_t first = 0; first < part.size();) {
+    auto [count, news] = co_await offload(
+        runtime_, Priority::kRevision, [part, first, end, sent = sent_, replacement = replacement_] {
+          Messages messages = messages_of(part, first);
+          const size_t count = messages.size();
+          // The mergers may repeat a change that was in a window as it was read.
+          if (!part.event->whole) sent->drop_repeats(end, messages);
+          sent->note(end, messages);
+          return std::pair(count,
+                           replacement ? replacement->filter(std::move(messages)) : std::move(messages));
+        });
+    first += count;
+    co_await send(event, std::move(news));
+  }
+  if (replacement_ && !event.more) co_await end_replacement(event);
+}
+
+Task<> TopicSink::begin_replacement(Timestamp end) {
+  if (!sent_->knows(end)) {
+    co_await commit();
+    co_await read_back(end);
+  }
+  charge_.set(2 * sent_->room().bytes);
+  replacement_ = co_await offload(runtime_, Priority::kRevision, [sent = sent_, end] {
+    return std::make_shared<Replacement>(sent->take(end), sent->room());
+  });
+}
+
+Task<> TopicSink::end_replacement(const window::Event& event) {
+  const auto next = [sent = sent_, replacement = std::exchange(replacement_, nullptr),
+                     end = event.window.end] {
+    std::optional<Messages> messages = replacement->next();
+    if (messages) sent->note(end, *messages);
+    return messages;
+  };
+  while (std::optional<Messages> messages = co_await offload(runtime_, Priority::kRevision, next))
+    co_await send(event, std::move(*messages));
+  charge_.set(0);
+}
+
+Task<> TopicSink::send(const window::Event& event, Messages messages) {
+  if (messages.empty()) co_return;
+  MessageRun run{{{"view", event.view->name},
+                  {"status", std::string(name_of(event.status))},
+                  {"restatement", std::to_string(event.restatement.value())},
+                  {kOriginHeader, Origin{event.window.end, last_end_}.to_string(id_)}},
+                 std::move(messages)};
+  if (!event.missing_feeds.empty())
+    run.headers.emplace_back("missing_feeds", json_array_of(event.missing_feeds));
+  for (const TopicMessage& message : run.messages)
+    unwritten_bytes_ += message.key.size() + message.value.size();
+  uncommitted_ += run.messages.size();
+  unwritten_.push_back(std::move(run));
+  if (unwritten_bytes_ >= kBatchBytes) co_await flush();
+}
+
+Task<> TopicSink::flush() {
+  if (unwritten_.empty()) co_return;
+  unwritten_bytes_ = 0;
+  co_await topic_->write(std::exchange(unwritten_, {}));
+  observer_.note_answer(0);
+}
+
+Task<> TopicSink::commit() {
+  if (uncommitted_ == 0) co_return;
+  co_await flush();
+  co_await topic_->commit();
+  observer_.note_answer(std::exchange(uncommitted_, 0));
+}
+
+Task<> TopicSink::read_back(Timestamp end, std::set<Timestamp>* found) {
+  const std::unique_ptr<TopicReader> reader = co_await topic_->open_reader();
+  const std::vector<TopicReader::Offsets> partitions = co_await reader->offsets();
+  co_await offload(runtime_, Priority::kRevision, [sent = sent_, end] { sent->begin_at(end); });
+  for (int32_t partition = 0; partition < std::ssize(partitions); ++partition) {
+    TopicReader::Offsets left = partitions[partition];
+    for (left.first = co_await find_start(*reader, partition, left, end); left.first < left.end;) {
+      TopicReader::Fetched fetched = co_await reader->read(partition, left);
+      observer_.note_answer(0);
+      runtime_.metrics()["publication_read_back_messages_total"] += std::ssize(fetched.messages);
+      left.first = fetched.next;
+      std::set<Timestamp> ends =
+          co_await offload(runtime_, Priority::kRevision,
+                           [sent = sent_, id = id_, end, messages = std::move(fetched.messages)] {
+                             std::set<Timestamp> ends;
+                             for (const auto& [message, header] : messages) {
+                               const std::optional<Origin> origin = Origin::parse(header, id);
+                               if (!origin || origin->end < end) continue;
+                               sent->recall(origin->end, message);
+                               ends.insert(origin->end);
+                             }
+                             return ends;
+                           });
+      if (found != nullptr) found->merge(ends);
+    }
+  }
+}
+
+// An offset before which the partition has no message of a window from `end` on. It looks ever further back.
+Task<int64_t> TopicSink::find_start(TopicReader& reader, int32_t partition, TopicReader::Offsets offsets,
+                                    Timestamp end) {
+  const int64_t first_step = std::clamp<int64_t>(sent_->room().bytes / 256, 1, 1024);
+  for (int64_t back = first_step; offsets.end - back > offsets.first; back *= 2) {
+    const TopicReader::Fetched fetched =
+        co_await reader.read(partition, {offsets.end - back, offsets.end - back + first_step});
+    const auto is_before = [&](const TopicReader::Stored& stored) {
+      const std::optional<Origin> origin = Origin::parse(stored.origin, id_);
+      return origin && origin->last_end < end;
+    };
+    if (std::ranges::any_of(fetched.messages, is_before)) co_return offsets.end - back;
+  }
+  co_return offsets.first;
+}
+
+}  // namespace millrace::publication

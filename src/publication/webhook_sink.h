@@ -1,0 +1,49 @@
+// Posts windows to a URL in numbered, signed batches, one at a time.
+#pragma once
+
+#include "publication/checkpoint.h"
+#include "publication/options.h"
+#include "publication/sink.h"
+
+namespace millrace::publication {
+
+// Each batch is recorded in the checkpoint before it is posted. So a sender that has been replaced posts no
+// new batch, and its successor knows which windows may have arrived and which number comes next.
+class WebhookSink final : public Sink {
+ public:
+  struct Names {
+    std::string publication;
+    std::string id;  // Unique among all clusters.
+  };
+
+  WebhookSink(Runtime& runtime, const Connectors& connectors, WebhookAddress address, Names names,
+              Checkpoint& checkpoint, Observer& observer);
+
+  Task<std::set<Timestamp>> open(Timestamp through) override;
+  Task<> add(WindowPart part) override;
+  // Tries until the receiver has taken the batch.
+  Task<> commit() override;
+
+ private:
+  struct Pending {
+    Buffer messages;
+    uint64_t digest = 0;  // Of their effect, which any sender would give them.
+    uint64_t rows = 0;
+  };
+
+  Task<Result<>> post(std::string key, Bytes body);
+
+  Runtime& runtime_;
+  const Connectors& connectors_;
+  WebhookAddress address_;
+  Names names_;
+  Checkpoint& checkpoint_;
+  Observer& observer_;
+  Pending pending_;
+  MemoryCharge charge_;
+};
+
+// The value of the header webhook-signature, as in Standard Webhooks.
+std::string signature_of(std::string_view key, std::string_view id, int64_t seconds, std::string_view body);
+
+}  // namespace millrace::publication

@@ -1,0 +1,70 @@
+"""Publishes views to Kafka and to a webhook, and records every row that arrives."""
+
+from __future__ import annotations
+
+import json
+import threading
+import time
+from contextlib import closing
+from typing import Any
+
+from harness.receiver import Post, Receiver
+from harness.transactional_broker import Message, TransactionalBroker
+
+from .actor import Actor, Run
+from .client import time_of, time_text
+from .history import Delivery, Publication
+from .readers import CHANGES_S, VIEW_COLUMNS
+from .schema import SLIDING, TOP_METERS
+
+
+class Publisher(Actor):
+    def __init__(self, run: Run, name: str) -> None:
+        super().__init__(run, name)
+        self.sequence = 0
+        self.lock = threading.Lock()
+
+    def __call__(self) -> None:
+        with closing(TransactionalBroker(self.on_commit)) as broker, closing(Receiver(self.on_post)) as hook:
+            kafka = f"connector = 'kafka', connection = 'bootstrap.servers={broker.address}'"
+            for view in SLIDING, TOP_METERS:
+                broker.create_topic(view.name, 2)
+                self.create(view.name, view.name, f"{kafka}, topic = '{view.name}'", exactly_once=True)
+            self.create("hook", TOP_METERS.name, f"connector = 'webhook', url = '{hook.url}'",
+                        exactly_once=False)
+            while not self.run.given_up.wait(1) and not self.is_done():
+                pass
+
+    def create(self, name: str, view: str, options: str, exactly_once: bool) -> None:
+        since = self.run.began - 60_000
+        self.run.recorder.add(Publication(name, view, since, exactly_once))
+        # It is replaced only if the first try had no answer, and it sends nothing until then.
+        self.insist(f"""DROP PUBLICATION IF EXISTS {name}; CREATE PUBLICATION {name} FOR TABLE {view}
+                        WITH ({options}, from = '{time_text(since)}', enabled = false)""")
+        self.insist(f"ALTER PUBLICATION {name} SET (enabled = true)")
+
+    def is_done(self) -> bool:
+        busy = "SELECT count(*) FROM millrace.publications WHERE state <> 'running' OR lag > '0'"
+        return (self.run.sealed is not None and time.time() > self.run.load_ended_at + CHANGES_S
+                and self.attempt(self.any_node(), busy) == [[0]])
+
+    def record(self, publication: str, end: str, whole: bool, rows: list[Any], removed: list[Any]) -> None:
+        self.run.recorder.add(Delivery(time.time(), publication, time_of(end), whole,
+                                       [[row[column] for column in VIEW_COLUMNS] for row in rows],
+                                       [row["member"] for row in removed]))
+
+    def on_commit(self, messages: list[Message]) -> None:
+        for message in messages:
+            key = json.loads(message.key)
+            rows = [] if message.value is None else [json.loads(message.value)]
+            self.record(message.topic, key["window_end"], False, rows, [] if rows else [key])
+
+    def on_post(self, post: Post) -> int:
+        """It takes some batches and then says that it has failed."""
+        batch = post.json()
+        with self.lock:
+            for each in batch["messages"] if batch["sequence"] > self.sequence else []:
+                self.record(batch["publication"], each["window_end"], each["whole"], each["rows"],
+                            each["removed"])
+            self.sequence = max(self.sequence, batch["sequence"])
+            return 500 if self.random.random() < 0.1 else 200

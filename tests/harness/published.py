@@ -1,0 +1,41 @@
+"""A table of meters whose alarms are published."""
+
+from typing import Any
+
+from harness.cluster import Cluster, Node, eventually
+from harness.meters import START, Meters, at, reading
+
+Rows = dict[tuple[str, int], float]  # The load, by the window's end and the meter.
+
+
+class Alarms(Meters):
+    """Its view has the meters whose load is 10 or more. The publication has the table's name."""
+
+    def __init__(self, node: Node, options: str = "") -> None:
+        super().__init__(node, f", allowed_lateness = 'forever' {options}")
+
+    def select(self, window: str) -> str:
+        return super().select(window) + " HAVING sum(kw) >= 10"
+
+    def publish(self, options: str) -> None:
+        self.node.sql(f"CREATE PUBLICATION {self.table} FOR TABLE {self.view} WITH ({options})")
+
+    def alter(self, options: str) -> None:
+        self.node.sql(f"ALTER PUBLICATION {self.table} SET ({options})")
+
+    def close_window(self, end: int, loads: dict[int, int]) -> None:
+        self.save(*(reading(meter, end - 5, kw) for meter, kw in loads.items()), feed="f", progress=at(end))
+
+    def rows(self) -> Rows:
+        return {(at((end - START).total_seconds()), meter): float(kw) for end, meter, kw in self.node.sql(
+            f"SELECT window_end, meter, kw FROM {self.view} WHERE window_status IN ('final', 'restated')")}
+
+    def status(self, column: str) -> Any:
+        query = f"SELECT {column} FROM millrace.publications WHERE publication = '{self.table}'"
+        return self.node.sql(query)[0][0]
+
+    def leave_sender(self, cluster: Cluster) -> Node:
+        """Returns the node that sends the publication, and talks to another from now on."""
+        address = eventually(lambda: self.status("node"))
+        self.node = next(node for node in cluster.nodes if node.address != address)
+        return next(node for node in cluster.nodes if node.address == address)
