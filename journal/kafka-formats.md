@@ -11,8 +11,10 @@ So a binary message is printed as one line of JSON, by its writer's schema. Ther
 
 | library | used for | not used for, and why |
 |---|---|---|
-| libavro 1.11 | Checking a schema and resolving its names | Decoding. It has no logical types, and no limit on nesting or on the lengths that a message claims. This was judged from its interface, and not measured |
+| libavro 1.11 | Nothing any more. At first it checked a schema and resolved its names | Decoding, since by its interface it has no logical types, and no limit on nesting or on the lengths that a message claims. Its schema parser then refused 10 of 27 test schemas, among them a decimal with the default `"\u0000"`, a name outside ASCII, a type that is defined twice, as two references may do, and a type without a namespace that is used inside one. Resolving names takes no more lines than calling it did |
 | libprotobuf 3.21 | Parsing `.proto` text, and messages | Its JSON, which quotes large integers and knows no decimals |
+
+Reading Confluent's serializers showed three mistakes in the first version. A message's position in its file does not count the entry types of maps, so a nested message could be read as its neighbour. A schema of bare `bytes` has no length before them. And a registry knows 16 files of `google/type`, not four.
 
 A key's format is stated, never guessed: a big-endian integer starts with a zero byte, just as a framed key does.
 

@@ -1,1 +1,1 @@
-millrace_layer(kafka USES millrace_server millrace_publication rdkafka avro protobuf curl crypto)
+millrace_layer(kafka USES millrace_server millrace_publication rdkafka protobuf curl crypto)

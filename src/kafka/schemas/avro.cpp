@@ -1,16 +1,11 @@
-// libavro checks a schema and resolves its names. It forgets logical types, so those are taken from the
-// schema's JSON. And its decoder believes the lengths in a message, so messages are read here.
-#include <avro/errors.h>
-#include <avro/schema.h>
+// By the Avro 1.12 specification. journal/kafka-formats.md says why libavro is not used.
 #include <simdjson.h>
 
 #include <deque>
 #include <map>
-#include <mutex>
 
 #include "format/print.h"
 #include "format/printable.h"
-#include "kafka/owned.h"
 #include "kafka/schemas/values.h"
 
 namespace millrace::kafka {
@@ -18,13 +13,38 @@ namespace {
 
 using Json = simdjson::dom::element;
 
+enum class Kind : uint8_t {
+  kNull,
+  kBoolean,
+  kInt,
+  kLong,
+  kFloat,
+  kDouble,
+  kBytes,
+  kString,
+  kArray,
+  kMap,
+  kRecord,
+  kEnum,
+  kFixed,
+  kUnion
+};
+
+std::optional<Kind> kind_named(std::string_view name) {
+  static constexpr std::array<std::string_view, 13> kNames = {"null",   "boolean", "int",    "long",  "float",
+                                                              "double", "bytes",   "string", "array", "map",
+                                                              "record", "enum",    "fixed"};
+  const auto* found = std::ranges::find(kNames, name == "error" ? "record" : name);
+  return found == kNames.end() ? std::nullopt : std::optional(static_cast<Kind>(found - kNames.begin()));
+}
+
 struct AvroType {
   struct Part {
     std::string lead;  // As in `"name":`. For a symbol, all of its JSON.
     const AvroType* type = nullptr;
   };
 
-  avro_type_t kind = AVRO_NULL;
+  Kind kind = Kind::kNull;
   std::vector<Part> parts;  // Fields, branches or symbols; or the one type of an array's or map's items.
   size_t fixed_bytes = 0;
   // Logical types.
@@ -40,7 +60,7 @@ struct AvroType {
 void note_logical_type(Json json, AvroType& type) {
   std::string_view name;
   if (json["logicalType"].get(name) != simdjson::SUCCESS) return;
-  type.is_date = name == "date" && type.kind == AVRO_INT32;
+  type.is_date = name == "date" && type.kind == Kind::kInt;
   type.is_uuid = name == "uuid" && type.fixed_bytes == sizeof(Int128);
   type.is_duration = name == "duration" && type.fixed_bytes == 3 * sizeof(uint32_t);
   if (int64_t precision = 0; name == "decimal" && json["precision"].get(precision) == simdjson::SUCCESS) {
@@ -50,7 +70,7 @@ void note_logical_type(Json json, AvroType& type) {
         scale <= precision)
       type.scale = scale;
   }
-  if (type.kind != (name == "time-millis" ? AVRO_INT32 : AVRO_INT64)) return;
+  if (type.kind != (name == "time-millis" ? Kind::kInt : Kind::kLong)) return;
   for (const auto& [start, time] : {std::pair("timestamp", TimeKind::kInstant),
                                     {"local-timestamp", TimeKind::kLocal},
                                     {"time", TimeKind::kOfDay}}) {
@@ -76,30 +96,30 @@ class Printer {
   void print(const AvroType& declared, size_t depth) {
     check_limits(out_, start_, depth);
     switch (const AvroType& type = *chosen(&declared); type.kind) {
-      case AVRO_BOOLEAN:
+      case Kind::kBoolean:
         return print_boolean();
-      case AVRO_INT32:
-      case AVRO_INT64:
+      case Kind::kInt:
+      case Kind::kLong:
         return print_integer(type);
-      case AVRO_FLOAT:
+      case Kind::kFloat:
         return print_float(out_, take<float>());
-      case AVRO_DOUBLE:
+      case Kind::kDouble:
         return print_float(out_, take<double>());
-      case AVRO_STRING:
+      case Kind::kString:
         return print_text(out_, in_.take(in_.take_zigzag()));
-      case AVRO_BYTES:
-      case AVRO_FIXED:
+      case Kind::kBytes:
+      case Kind::kFixed:
         return print_binary(type);
-      case AVRO_ENUM:
+      case Kind::kEnum:
         return out_.append(take_part(type).lead);
-      case AVRO_RECORD:
+      case Kind::kRecord:
         return print_record(type, depth + 1);
-      case AVRO_ARRAY:
-      case AVRO_MAP:
+      case Kind::kArray:
+      case Kind::kMap:
         return print_items(type, depth + 1);
-      case AVRO_NULL:
+      case Kind::kNull:
         return out_.append("null");
-      default:
+      case Kind::kUnion:
         throw_malformed("a union holds another");
     }
   }
@@ -118,7 +138,7 @@ class Printer {
   }
 
   const AvroType* chosen(const AvroType* type) {
-    return type->kind == AVRO_UNION ? take_part(*type).type : type;
+    return type->kind == Kind::kUnion ? take_part(*type).type : type;
   }
 
   void print_boolean() {
@@ -129,7 +149,7 @@ class Printer {
 
   void print_integer(const AvroType& type) {
     const int64_t value = in_.take_zigzag();
-    if (type.kind == AVRO_INT32 && !std::in_range<int32_t>(value)) throw_malformed("a number is too long");
+    if (type.kind == Kind::kInt && !std::in_range<int32_t>(value)) throw_malformed("a number is too long");
     if (type.is_date) return print_days(out_, value);
     if (type.per_second != 0) return print_time(out_, type.time, value, type.per_second);
     format::print_integer(out_, value);
@@ -137,7 +157,8 @@ class Printer {
 
   void print_binary(const AvroType& type) {
     if (!type.is_uuid && !type.is_duration) {
-      const std::string_view bytes = in_.take(type.kind == AVRO_FIXED ? type.fixed_bytes : in_.take_zigzag());
+      const std::string_view bytes =
+          in_.take(type.kind == Kind::kFixed ? type.fixed_bytes : in_.take_zigzag());
       return type.scale ? print_decimal(out_, bytes, *type.scale) : print_bytes(out_, bytes);
     }
     out_.put('"');
@@ -158,7 +179,7 @@ class Printer {
     out_.put('{');
     for (bool is_first = true; const auto& [lead, declared] : record.parts) {
       const AvroType& type = *chosen(declared);
-      if (depth == 1 && type.kind == AVRO_NULL) continue;
+      if (depth == 1 && type.kind == Kind::kNull) continue;
       if (!std::exchange(is_first, false)) out_.put(',');
       out_.append(lead);
       print(type, depth);
@@ -167,7 +188,7 @@ class Printer {
   }
 
   void print_items(const AvroType& type, size_t depth) {
-    const bool is_map = type.kind == AVRO_MAP;
+    const bool is_map = type.kind == Kind::kMap;
     out_.put(is_map ? '{' : '[');
     bool is_first = true;
     for (int64_t count = in_.take_zigzag(); count != 0; count = in_.take_zigzag()) {
@@ -191,84 +212,88 @@ class Printer {
 
 class AvroSchema final : public MessageSchema {
  public:
-  // Of a record whose last field has the schema.
-  AvroSchema(avro_schema_t all, Json json) {
-    Named named;
-    root_ = add(all, json, named)->parts.back().type;
+  explicit AvroSchema(std::span<const SchemaText> texts) {
+    // A record, its fields, one of them and its union are four levels of JSON.
+    constexpr size_t kJsonDepthMax = 4 * (kNestingMax + 1);
+    simdjson::dom::parser parser;
+    if (parser.allocate(0, kJsonDepthMax) != simdjson::SUCCESS) throw std::bad_alloc();
+    for (const SchemaText& text : texts) root_ = add(parser.parse(text.text), "");
+    named_.clear();
   }
 
   void print_json(std::string_view body, Buffer& out) const override {
+    // Confluent's serializers write these without their length.
+    if (root_->kind == Kind::kBytes) {
+      if (body.size() > kMessageJsonBytesMax / 2) throw_past_limit(0);
+      return root_->scale ? print_decimal(out, body, *root_->scale) : print_bytes(out, body);
+    }
     Printer(body, out).print_whole(*root_);
   }
 
  private:
-  using Named = std::map<avro_schema_t, const AvroType*>;
+  // `space` is the namespace around it, with a dot at its end unless it is empty.
+  const AvroType* add(Json json, std::string space) {
+    if (json.is_array()) {
+      AvroType& type = types_.emplace_back(Kind::kUnion);
+      for (const Json branch : json.get_array()) type.parts.push_back({"", add(branch, space)});
+      return &type;
+    }
+    const std::string_view name = json.is_string() ? json.get_string() : json["type"].get_string();
+    const std::optional<Kind> kind = kind_named(name);
+    if (!kind || (json.is_string() && kind > Kind::kString)) return find(name, space);
 
-  const AvroType* add(avro_schema_t schema, Json json, Named& named) {
-    if (is_avro_link(schema)) return named.at(avro_schema_link_target(schema));
-    AvroType& type = types_.emplace_back(avro_typeof(schema));
-    if (is_avro_named_type(schema)) named[schema] = &type;
-    const auto add_part = [&](avro_schema_t part, Json of_part, std::string lead = "") {
-      const AvroType* added = add(part, of_part, named);
-      type.parts.push_back({std::move(lead), added});
-    };
-    const auto next = [&] { return static_cast<int>(type.parts.size()); };
-    if (type.kind == AVRO_RECORD) {
-      for (const Json field : counted(json["fields"], avro_schema_record_size(schema))) {
-        add_part(avro_schema_record_field_get_by_index(schema, next()), field["type"],
-                 format::to_json_string(avro_schema_record_field_name(schema, next())) + ':');
-      }
-    } else if (type.kind == AVRO_UNION) {
-      for (const Json branch : counted(json, avro_schema_union_size(schema)))
-        add_part(avro_schema_union_branch(schema, next()), branch);
-    } else if (type.kind == AVRO_ENUM) {
-      while (next() < avro_schema_enum_number_of_symbols(schema))
-        type.parts.push_back({format::to_json_string(avro_schema_enum_get(schema, next()))});
-    } else if (type.kind == AVRO_ARRAY) {
-      add_part(avro_schema_array_items(schema), json["items"]);
-    } else if (type.kind == AVRO_MAP) {
-      add_part(avro_schema_map_values(schema), json["values"]);
-    } else if (type.kind == AVRO_FIXED) {
-      type.fixed_bytes = avro_schema_fixed_size(schema);
+    AvroType& type = types_.emplace_back(*kind);
+    if (kind >= Kind::kRecord) {
+      const std::string full_name = full_name_of(json, space);
+      named_[full_name] = &type;  // Two references may each define it.
+      space = full_name.substr(0, full_name.rfind('.') + 1);
+    }
+    if (kind == Kind::kRecord) {
+      for (const Json field : json["fields"].get_array())
+        type.parts.push_back({format::to_json_string(field["name"]) + ':', add(field["type"], space)});
+    } else if (kind == Kind::kEnum) {
+      for (const Json symbol : json["symbols"].get_array())
+        type.parts.push_back({format::to_json_string(symbol)});
+    } else if (kind == Kind::kArray || kind == Kind::kMap) {
+      type.parts.push_back({"", add(json[kind == Kind::kMap ? "values" : "items"], space)});
+    } else if (kind == Kind::kFixed) {
+      type.fixed_bytes = json["size"].get_uint64();
     }
     note_logical_type(json, type);
     return &type;
   }
 
-  // Of a member that is given twice, the two parsers take different ones.
-  static simdjson::dom::array counted(Json json, size_t size) {
-    const simdjson::dom::array items = json;
-    if (items.size() != size) throw Error(sqlstate::kInvalidText, "it has a member twice");
-    return items;
+  static std::string full_name_of(Json json, const std::string& space) {
+    constexpr size_t kNameBytesMax = 1000;
+    std::string name(json["name"].get_string().value());
+    if (std::string_view own; !name.contains('.')) {
+      const bool has_own = json["namespace"].get(own) == simdjson::SUCCESS;
+      name = (has_own ? std::string(own) + (own.empty() ? "" : ".") : space) + name;
+    }
+    if (name.size() > kNameBytesMax)
+      throw Error(sqlstate::kLimitExceeded, "a name has over {} bytes", kNameBytesMax);
+    return name.substr(name.starts_with('.') ? 1 : 0);
+  }
+
+  // As in Java, a name that its namespace lacks may be one that has none.
+  const AvroType* find(std::string_view name, const std::string& space) const {
+    auto found = name.contains('.') ? named_.end() : named_.find(space + std::string(name));
+    if (found == named_.end()) found = named_.find(name.substr(name.starts_with('.') ? 1 : 0));
+    if (found == named_.end())
+      throw Error(sqlstate::kInvalidText, "it has no type \"{}\"", format::printable(name));
+    return found->second;
   }
 
   std::deque<AvroType> types_;
-  const AvroType* root_;
+  std::map<std::string, const AvroType*, std::less<>> named_;  // Only while it is parsed.
+  const AvroType* root_ = nullptr;
 };
 
 }  // namespace
 
 SchemaPtr parse_avro_schema(std::span<const SchemaText> texts) {
-  // A record, its fields, one of them and its union are four levels of JSON.
-  constexpr size_t kJsonDepthMax = 4 * (kNestingMax + 1);
   try {
-    simdjson::dom::parser parser;
-    if (parser.allocate(0, kJsonDepthMax) != simdjson::SUCCESS) throw std::bad_alloc();
-    // libavro knows only the names of the one text that it parses.
-    std::string all = R"({"type": "record", "name": "millrace_schemas", "fields": [)";
-    for (size_t i = 0; i < texts.size(); ++i) {
-      std::ignore = parser.parse(texts[i].text).value();
-      all += fmt::format(R"({}{{"name": "f{}", "type": {}}})", i == 0 ? "" : ",", i, texts[i].text);
-    }
-    all += "]}";
-    const Json json = parser.parse(all);
-    static std::mutex one_error_text;
-    const std::scoped_lock lock(one_error_text);
-    avro_schema_t parsed = nullptr;
-    if (avro_schema_from_json_length(all.data(), all.size(), &parsed) != 0)
-      throw Error(sqlstate::kInvalidText, "{}", format::printable(avro_strerror()));
-    const Owned<avro_obj_t, avro_schema_decref> owned(parsed);
-    return std::make_shared<AvroSchema>(parsed, json);
+    return std::make_shared<AvroSchema>(texts);
   } catch (const simdjson::simdjson_error& error) {
     throw Error(sqlstate::kInvalidText, "{}", error.what());
   }

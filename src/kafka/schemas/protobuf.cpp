@@ -10,6 +10,7 @@
 
 #include "format/print.h"
 #include "format/printable.h"
+#include "kafka/schemas/known_files.h"
 #include "kafka/schemas/values.h"
 
 namespace millrace::kafka {
@@ -17,32 +18,6 @@ namespace {
 
 namespace proto = google::protobuf;
 using ProtoField = proto::FieldDescriptor;
-
-// A registry takes these as known, like those of google/protobuf, so no schema lists them as references.
-constexpr std::pair<const char*, const char*> kKnownFiles[] = {
-    {"confluent/meta.proto",
-     R"(syntax = "proto3"; package confluent; import "google/protobuf/descriptor.proto";
-        message Meta { string doc = 1; map<string, string> params = 2; repeated string tags = 3; }
-        extend google.protobuf.FileOptions { Meta file_meta = 1088; }
-        extend google.protobuf.MessageOptions { Meta message_meta = 1088; }
-        extend google.protobuf.FieldOptions { Meta field_meta = 1088; }
-        extend google.protobuf.EnumOptions { Meta enum_meta = 1088; }
-        extend google.protobuf.EnumValueOptions { Meta enum_value_meta = 1088; })"},
-    {"confluent/type/decimal.proto",
-     R"(syntax = "proto3"; package confluent.type;
-        message Decimal { bytes value = 1; uint32 precision = 2; int32 scale = 3; })"},
-    {"google/type/date.proto",
-     R"(syntax = "proto3"; package google.type;
-        message Date { int32 year = 1; int32 month = 2; int32 day = 3; })"},
-    {"google/type/timeofday.proto",
-     R"(syntax = "proto3"; package google.type;
-        message TimeOfDay { int32 hours = 1; int32 minutes = 2; int32 seconds = 3; int32 nanos = 4; })"},
-    {"google/type/latlng.proto",
-     R"(syntax = "proto3"; package google.type;
-        message LatLng { double latitude = 1; double longitude = 2; })"},
-    {"google/type/money.proto",
-     R"(syntax = "proto3"; package google.type;
-        message Money { string currency_code = 1; int64 units = 2; int32 nanos = 3; })"}};
 
 // The parser recurses without a limit. What else is wrong with the text, it will say itself.
 void check_nesting(const std::string& text) {
@@ -62,6 +37,9 @@ void check_nesting(const std::string& text) {
 class Files final : public proto::compiler::SourceTree, public proto::compiler::MultiFileErrorCollector {
  public:
   explicit Files(std::span<const SchemaText> texts) : texts_(std::begin(kKnownFiles), std::end(kKnownFiles)) {
+    for (const auto& [name, text] : kGoogleTypes)
+      texts_[fmt::format("google/type/{}.proto", name)] =
+          fmt::format(R"(syntax = "proto3"; package google.type; {})", text);
     for (const auto& [name, text] : texts) {
       check_nesting(text);
       texts_[name] = text;
@@ -149,13 +127,28 @@ class Printer {
     } else if (is("confluent.type.Decimal",
                   {ProtoField::CPPTYPE_STRING, ProtoField::CPPTYPE_UINT32, ProtoField::CPPTYPE_INT32})) {
       print_decimal(out_, values.GetString(message, type.field(0)), values.GetInt32(message, type.field(2)));
-    } else if (type.field_count() == 1 && !type.field(0)->is_repeated() &&
-               type.file()->name() == "google/protobuf/wrappers.proto") {
-      print_value(message, *type.field(0), {}, depth);
+    } else if (is("google.type.Date",
+                  {ProtoField::CPPTYPE_INT32, ProtoField::CPPTYPE_INT32, ProtoField::CPPTYPE_INT32})) {
+      const auto part = [&](int place) { return values.GetInt32(message, type.field(place)); };
+      out_.append(fmt::format(R"("{:04}-{:02}-{:02}")", part(0), part(1), part(2)));
+    } else if (is("google.type.Decimal", {ProtoField::CPPTYPE_STRING}) ||
+               type.file()->name() == "google/protobuf/wrappers.proto" ||
+               type.file()->name() == "google/protobuf/struct.proto") {
+      print_wrapped(message, depth);
     } else {
       return false;
     }
     return true;
+  }
+
+  // It stands for its only field, or for the one that is set.
+  void print_wrapped(const proto::Message& message, size_t depth) {
+    const proto::Descriptor& type = *message.GetDescriptor();
+    const ProtoField* field = type.field_count() == 1 ? type.field(0) : nullptr;
+    if (type.oneof_decl_count() == 1)
+      field = message.GetReflection()->GetOneofFieldDescriptor(message, type.oneof_decl(0));
+    if (field == nullptr || field->name() == "null_value") return out_.append("null");
+    field->is_repeated() ? print_items(message, *field, depth) : print_value(message, *field, {}, depth);
   }
 
   void print_items(const proto::Message& message, const ProtoField& field, size_t depth) {
@@ -279,13 +272,22 @@ class ProtobufSchema final : public MessageSchema {
     const proto::Descriptor* type = nullptr;
     for (uint64_t step = 0; step < std::max<uint64_t>(length, 1); ++step) {
       const int64_t position = length == 0 ? 0 : in.take_zigzag();
-      if (position < 0 ||
-          position >= (type != nullptr ? type->nested_type_count() : file_->message_type_count()))
-        throw_malformed("it names a type that the schema lacks");
-      type = type != nullptr ? type->nested_type(static_cast<int>(position))
-                             : file_->message_type(static_cast<int>(position));
+      type = declared_at(position, type);
     }
     return type;
+  }
+
+  // Positions count the messages in the schema's text, and so not the entries that the parser makes for maps.
+  const proto::Descriptor* declared_at(int64_t position, const proto::Descriptor* outer) const {
+    if (outer == nullptr && position >= 0 && position < file_->message_type_count())
+      return file_->message_type(static_cast<int>(position));
+    for (int i = 0; outer != nullptr && i < outer->nested_type_count() && position >= 0; ++i) {
+      const proto::Descriptor* nested = outer->nested_type(i);
+      if (proto::SourceLocation place; nested->options().map_entry() && !nested->GetSourceLocation(&place))
+        continue;
+      if (position-- == 0) return nested;
+    }
+    throw_malformed("it names a type that the schema lacks");
   }
 
   Files files_;

@@ -58,13 +58,39 @@ TEST(Avro, HasLogicalTypes) {
 
 TEST(Avro, BelievesNoLength) {
   EXPECT_THAT(read(R"("string")", "\1"), HasSubstr("ends too soon"));
-  EXPECT_THAT(read(R"("bytes")", "\xfe\xff\xff\xff\xff\x7f"), HasSubstr("ends too soon"));
+  EXPECT_THAT(read(R"(["null", "bytes"])", "\2\xfe\xff\xff\xff\xff\x7f"), HasSubstr("ends too soon"));
   EXPECT_THAT(read(R"("int")", "\x80\x80\x80\x80\x10"), HasSubstr("too long"));
   EXPECT_THAT(read(R"({"type": "array", "items": "null"})", "\xfe\xff\xff\xff\xff\x7f"),
               HasSubstr("over 8 MiB"));
   EXPECT_THAT(read(R"({"type": "record", "name": "r", "fields": [{"name": "r", "type": "r"}]})", ""),
               HasSubstr("nested"));
 }
+
+// Debezium writes such a default for a numeric column.
+TEST(Avro, IgnoresDefaultsAndAliases) {
+  EXPECT_EQ(
+      read(
+          R"({"type": "record", "name": "r", "aliases": ["q"], "fields": [{"name": "zähler", "aliases": ["z"],
+                     "type": {"type": "bytes", "logicalType": "decimal", "precision": 4, "scale": 2},
+                     "default": "\u0000"}]})",
+          "\2\7"),
+      R"({"zähler":0.07})");
+}
+
+TEST(Avro, ResolvesNames) {
+  EXPECT_EQ(read(R"({"type": "record", "name": "r", "fields": [
+                     {"name": "a", "type": {"type": "enum", "name": "e", "symbols": ["BARE"]}},
+                     {"name": "b", "type": {"type": "record", "name": "x.r", "namespace": "ignored", "fields": [
+                       {"name": "c", "type": "e"},
+                       {"name": "d", "type": {"type": "enum", "name": "e", "symbols": ["INNER"]}},
+                       {"name": "f", "type": {"type": "e"}}, {"name": "g", "type": ".e"}]}},
+                     {"name": "h", "type": "x.e"}]})",
+                 std::string(6, '\0')),
+            R"({"a":"BARE","b":{"c":"BARE","d":"INNER","f":"INNER","g":"BARE"},"h":"INNER"})");
+  EXPECT_THAT(read(R"(["null", "record"])", ""), HasSubstr("no type"));
+}
+
+TEST(Avro, TakesBareBytesAsConfluentWritesThem) { EXPECT_EQ(read(R"("bytes")", "\2\3"), R"("\\x0203")"); }
 
 TEST(Avro, RefusesADeepSchema) {
   EXPECT_THAT(
@@ -86,6 +112,37 @@ TEST(Protobuf, KnowsTheFilesThatARegistryDoes) {
                       params: [{key: "a", value: "b"}]}]; })",
                  "\0\x0a\2\x08\3"s),
             R"({"d":"3.000000000s"})");
+}
+
+TEST(Protobuf, KnowsGooglesCommonTypes) {
+  std::string imports;
+  for (const char* name :
+       {"calendar_period", "color", "date", "datetime", "dayofweek", "decimal", "expr", "fraction",
+        "interval", "latlng", "money", "month", "phone_number", "postal_address", "quaternion", "timeofday"})
+    imports += fmt::format(R"(import "google/type/{}.proto";)", name);
+  EXPECT_EQ(
+      read(R"(syntax = "proto3";)" + imports +
+               "message R { google.type.Date a = 1; google.type.Decimal b = 2; google.type.Month c = 3; }",
+           "\0\x0a\7\x08\xeb\x0f\x10\1\x18\5\x12\5\x0a\0031.5\x18\x0c"s),
+      R"({"a":"2027-01-05","b":"1.5","c":"DECEMBER"})");
+}
+
+TEST(Protobuf, PrintsAStructAsItsJson) {
+  EXPECT_EQ(read(R"(syntax = "proto3"; import "google/protobuf/struct.proto";
+                    message R { google.protobuf.Struct s = 1; })",
+                 "\0\x0a\x11\x0a\x0f\x0a\1k\x12\x0a\x32\x08\x0a\2\x20\1\x0a\2\x08\0"s),
+            R"({"s":{"k":[true,null]}})");
+}
+
+TEST(Protobuf, CountsOnlyTheMessagesInTheText) {
+  const std::string nested = "message A { int32 a = 1; } message B { int32 b = 1; } }";
+  EXPECT_EQ(read(R"(syntax = "proto3"; message R { map<int32, int32> m = 1;)" + nested, "\4\0\2\x08\7"s),
+            R"({"b":7})");
+  EXPECT_EQ(read(R"(syntax = "proto3"; message R { repeated MEntry m = 1;
+                    message MEntry { option map_entry = true; int32 key = 1; int32 value = 2; })" +
+                     nested,
+                 "\4\0\2\x08\7"s),
+            R"({"a":7})");
 }
 
 TEST(Protobuf, RefusesWhatDoesNotFit) {

@@ -45,7 +45,8 @@ TEST(Replacement, SendsJustTheDifferenceInAnyRoom) {
         wanted[row.key] = row.value;
         deliver(replacement.filter({row}), delivered, topic);
       }
-      while (const std::optional<Messages> messages = replacement.next()) deliver(*messages, delivered, topic);
+      while (const std::optional<Messages> messages = replacement.next())
+        deliver(*messages, delivered, topic);
       EXPECT_EQ(delivered, wanted);
     }
   }
@@ -59,9 +60,13 @@ TEST(Keys, LoseTrailingZerosOnlyInNumbers) {
 // The example that the libraries of Standard Webhooks test themselves with.
 TEST(Webhooks, AreSignedAsTheStandardSays) {
   catalog::PublicationDef def;
-  set_destination(def, {{"connector", "webhook"}, {"url", "https://receiver/"}, {"secret", "whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw"}},
+  set_destination(def,
+                  {{"connector", "webhook"},
+                   {"url", "https://receiver/"},
+                   {"secret", "whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw"}},
                   {}, std::nullopt);
-  EXPECT_EQ(signature_of(webhook_of(def, std::nullopt).key, "msg_p5jXN8AQM9LWM0D4loKWxJek", 1614265330, R"({"test": 2432232314})"),
+  EXPECT_EQ(signature_of(webhook_of(def, std::nullopt).key, "msg_p5jXN8AQM9LWM0D4loKWxJek", 1614265330,
+                         R"({"test": 2432232314})"),
             "v1,g0hM9SsE+OTPJTGt/tmIKtSyZlE3uFJELVlNIOLJ1OE=");
 }
 
