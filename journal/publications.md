@@ -32,6 +32,9 @@ then give only fencing and whole windows. That also holds on librdkafka's mock, 
 
 The first plan found the place to read from by timestamps. Those depend on clocks and on the topic's timestamp type. Instead each message has the latest window end sent so far, which never falls along a partition, and the reader steps back by doubling.
 
+At first only whole windows were compared, and the mergers' changed rows were passed on if their window was no longer in memory. In the simulation, where every other node remembers only a few rows, 19 of 100 seeds then sent a row twice:
+the mergers send what differs from any version that they have given out. Now every change is compared, and the remembered keys go to disk so that the topic is seldom read.
+
 A window's keys may not fit in memory. They then go to disk with the new rows, and are compared one share of the hashes at a time.
 
 What was checked about Kafka:

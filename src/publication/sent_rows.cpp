@@ -9,6 +9,9 @@ namespace {
 
 // What a hash map takes for an entry, besides its key.
 constexpr size_t kBytesPerEntry = 160;
+// Disk is given back a file at a time.
+constexpr size_t kFilesMax = 4;
+constexpr size_t kRoomsPerFile = 16;
 
 // Empty for a tombstone.
 std::string digest_of(std::string_view value) {
@@ -19,20 +22,30 @@ std::string digest_of(std::string_view value) {
 }  // namespace
 
 void PairLog::add(std::string_view first, std::string_view second) {
-  if (last_page_.size() >= room_.bytes) {
-    if (!spool_) spool_ = std::make_unique<window::Spool>(room_.disk);
-    spool_->add(std::exchange(last_page_, {}).share());
-  }
-  for (const std::string_view text : {first, second}) {
+  const size_t shared = std::ranges::mismatch(first, last_first_).in1 - first.begin();
+  last_page_.put(static_cast<uint32_t>(shared));
+  for (const std::string_view text : {first.substr(shared), second}) {
     last_page_.put(static_cast<uint32_t>(text.size()));
     last_page_.append(text);
   }
+  last_first_ = first;
   ++size_;
+  text_bytes_ += first.size() + second.size();
+}
+
+void PairLog::spill(const std::shared_ptr<SpillFile>& file) {
+  if (last_page_.empty()) return;
+  spilled_.push_back({file, file->append(last_page_.view()), last_page_.size()});
+  last_page_ = {};
+  std::string().swap(last_first_);
 }
 
 void PairLog::visit_page(size_t page, const Visit& visit) const {
-  for (Reader in(page + 1 < pages() ? spool_->read(page) : last_page_.share()); in.remaining() > 0;) {
-    const std::string_view first = in.view(in.get<uint32_t>());
+  Reader in(page < spilled_.size() ? spilled_[page].file->read(spilled_[page].offset, spilled_[page].bytes)
+                                   : last_page_.share());
+  for (std::string first; in.remaining() > 0;) {
+    first.resize(in.get<uint32_t>());
+    first += in.view(in.get<uint32_t>());
     visit(first, in.view(in.get<uint32_t>()));
   }
 }
@@ -42,9 +55,9 @@ void PairLog::visit_all(const Visit& visit) const {
 }
 
 Replacement::Replacement(PairLog before, const Room& room)
-    : before_(std::move(before)),
-      deferred_(room),
-      shares_(1 + (before_.bytes() + before_.size() * kBytesPerEntry) / room.bytes) {
+    : room_(room),
+      before_(std::move(before)),
+      shares_(1 + (before_.text_bytes() + before_.size() * kBytesPerEntry) / room.bytes) {
   load_share();
 }
 
@@ -77,6 +90,11 @@ Messages Replacement::filter(Messages rows) {
     deferred_.add(row.key, row.value);
     return true;
   });
+  if (deferred_.text_bytes() - spilled_text_bytes_ >= room_.bytes) {
+    if (!file_) file_ = std::make_shared<SpillFile>(room_.disk);
+    deferred_.spill(file_);
+    spilled_text_bytes_ = deferred_.text_bytes();
+  }
   return rows;
 }
 
@@ -97,60 +115,86 @@ std::optional<Messages> Replacement::next() {
   return messages;
 }
 
-void SentRows::begin_at(Timestamp end) {
+void SentRows::begin_at(Timestamp end, bool may_lack_some) {
+  may_lack_some_ = may_lack_some;
   windows_.clear();
+  files_.clear();
   charge_.set(0);
   known_ = {.begin = end};
 }
 
 void SentRows::add(Timestamp end, const TopicMessage& message) {
   if (!knows(end)) return;
-  const auto [window, is_new] = windows_.try_emplace(end, room_);
+  const auto [window, is_new] = windows_.try_emplace(end);
   const size_t of_others = charge_.bytes() - (is_new ? 0 : window->second.memory_bytes());
   window->second.add(message.key, digest_of(message.value));
   charge_.set(of_others + window->second.memory_bytes());
 }
 
-void SentRows::forget(std::map<Timestamp, PairLog>::iterator window) {
-  charge_.set(charge_.bytes() - window->second.memory_bytes());
-  windows_.erase(window);
+// It first moves all that it can to disk, if it must.
+bool SentRows::is_too_large() {
+  if (charge_.bytes() > spill_above_) {
+    if (files_.empty() || files_.back()->size() >= kRoomsPerFile * room_.bytes)
+      files_.push_back(std::make_shared<SpillFile>(room_.disk));
+    size_t bytes = 0;
+    for (auto& [end, log] : windows_) {
+      log.spill(files_.back());
+      bytes += log.memory_bytes();
+    }
+    charge_.set(bytes);
+    spill_above_ = std::max(room_.bytes, bytes + room_.bytes / 2);
+  }
+  std::erase_if(files_, [](const auto& file) { return file.use_count() == 1; });
+  return charge_.bytes() > room_.bytes / 2 || files_.size() > kFilesMax;
+}
+
+void SentRows::forget_first() {
+  known_.begin = windows_.begin()->first + 1us;
+  take(windows_.begin()->first);
+}
+
+void SentRows::forget_last() {
+  known_.end = windows_.rbegin()->first;
+  take(known_.end);
 }
 
 void SentRows::recall(Timestamp end, const TopicMessage& message) {
   add(end, message);
-  while (charge_.bytes() > room_.bytes && windows_.size() > 1) {
-    known_.end = windows_.rbegin()->first;
-    forget(std::prev(windows_.end()));
+  if (charge_.bytes() <= spill_above_) return;
+  while (is_too_large() && windows_.size() > 1) {
+    forget_last();
   }
 }
 
 void SentRows::note(Timestamp end, const Messages& messages) {
   for (const TopicMessage& message : messages) {
     add(end, message);
-    while (charge_.bytes() > room_.bytes) {
-      known_.begin = windows_.begin()->first + 1us;
-      forget(windows_.begin());
+    if (charge_.bytes() <= spill_above_) continue;
+    while (is_too_large() && windows_.size() > 1) {
+      windows_.begin()->first < end ? forget_first() : forget_last();
     }
   }
 }
 
 PairLog SentRows::take(Timestamp end) {
   auto window = windows_.extract(end);
-  if (!window) return PairLog(room_);
+  if (!window) return {};
   charge_.set(charge_.bytes() - window.mapped().memory_bytes());
   return std::move(window.mapped());
 }
 
 void SentRows::drop_repeats(Timestamp end, Messages& messages) const {
-  const auto window = windows_.find(end);
-  if (window == windows_.end()) return;
   boost::unordered_flat_map<std::string_view, size_t> places;
-  for (size_t place = 0; place < messages.size(); ++place) places[messages[place].key] = place;
-  std::vector<bool> repeats(messages.size());
-  window->second.visit_all([&](std::string_view key, std::string_view digest) {
+  std::vector<bool> repeats;
+  for (const TopicMessage& message : messages) {
+    places[message.key] = repeats.size();
+    repeats.push_back(message.value.empty() && !may_lack_some_);
+  }
+  const auto compare = [&](std::string_view key, std::string_view digest) {
     if (const auto found = places.find(key); found != places.end())
       repeats[found->second] = digest == digest_of(messages[found->second].value);
-  });
+  };
+  if (windows_.contains(end)) windows_.at(end).visit_all(compare);
   Messages news;
   for (size_t place = 0; place < messages.size(); ++place) {
     if (!repeats[place]) news.push_back(std::move(messages[place]));

@@ -6,8 +6,8 @@
 #include <map>
 
 #include "base/memory.h"
+#include "base/spill_space.h"
 #include "publication/destination.h"
-#include "window/definition/spool.h"
 
 namespace millrace::publication {
 
@@ -24,21 +24,32 @@ class PairLog {
  public:
   using Visit = std::function<void(std::string_view, std::string_view)>;
 
-  explicit PairLog(Room room) : room_(std::move(room)) {}
-
   void add(std::string_view first, std::string_view second);
+  // Moves what it has in memory to the end of `file`, as one page.
+  void spill(const std::shared_ptr<SpillFile>& file);
+
   size_t size() const { return size_; }
-  uint64_t bytes() const { return last_page_.size() + (spool_ ? spool_->bytes() : 0); }
-  size_t memory_bytes() const { return 2 * sizeof(*this) + last_page_.capacity(); }
-  size_t pages() const { return 1 + (spool_ ? spool_->pages() : 0); }
+  uint64_t text_bytes() const { return text_bytes_; }
+  size_t memory_bytes() const {
+    return 2 * sizeof(*this) + last_page_.capacity() + last_first_.size() +
+           spilled_.capacity() * sizeof(Page);
+  }
+  size_t pages() const { return spilled_.size() + 1; }
   void visit_page(size_t page, const Visit& visit) const;
   void visit_all(const Visit& visit) const;
 
  private:
-  Room room_;
+  struct Page {
+    std::shared_ptr<SpillFile> file;
+    uint64_t offset;
+    size_t bytes;
+  };
+
   size_t size_ = 0;
-  std::unique_ptr<window::Spool> spool_;
+  uint64_t text_bytes_ = 0;
+  std::vector<Page> spilled_;
   Buffer last_page_;
+  std::string last_first_;  // Within a page, each first string is stored as it differs from the one before.
 };
 
 // Turns the rows of a window that comes whole into the messages that the topic lacks. If the old keys do not
@@ -59,15 +70,18 @@ class Replacement {
   // Whether it differs from the old row. Either way that has not left.
   bool match(const TopicMessage& row);
 
+  Room room_;
   PairLog before_;
   PairLog deferred_;  // The rows of all shares but the first.
+  std::shared_ptr<SpillFile> file_;
+  uint64_t spilled_text_bytes_ = 0;
   size_t shares_;
   size_t share_ = 0;
   size_t next_page_ = SIZE_MAX;
   boost::unordered_flat_map<std::string, std::string> unmatched_;  // The share's old rows.
 };
 
-// Knows the messages of one range of windows, which shrinks to fit in its room.
+// Knows the messages of one range of windows. That shrinks to fit in its room, and in 64 times as much disk.
 class SentRows {
  public:
   SentRows(Room room, MemoryBudget& budget) : room_(std::move(room)), charge_(budget) {}
@@ -76,25 +90,30 @@ class SentRows {
   bool knows(Timestamp end) const { return known_.contains(end); }
 
   // Forgets all. The topic's messages of the windows from `end` on must then be given to recall(), in order
-  // for each key. It keeps the earliest windows, and at least one.
-  void begin_at(Timestamp end);
+  // for each key. It keeps the earliest windows, and at least one. It may lack some if Kafka has deleted any.
+  void begin_at(Timestamp end, bool may_lack_some = false);
   void recall(Timestamp end, const TopicMessage& message);
 
-  // These have been written. It keeps the latest windows.
+  // These have been written. It keeps their window, and the latest.
   void note(Timestamp end, const Messages& messages);
   // The keys and digests of a known window's messages, which it forgets. note() must then be given all its
   // rows.
   PairLog take(Timestamp end);
-  // Drops those that it knows to repeat the last message with their key.
+  // Drops those that would change nothing in a known window.
   void drop_repeats(Timestamp end, Messages& messages) const;
 
  private:
   void add(Timestamp end, const TopicMessage& message);
-  void forget(std::map<Timestamp, PairLog>::iterator window);
+  bool is_too_large();
+  void forget_first();
+  void forget_last();
 
   Room room_;
+  size_t spill_above_ = room_.bytes;
   TimeRange known_;
+  bool may_lack_some_ = false;
   std::map<Timestamp, PairLog> windows_;
+  std::vector<std::shared_ptr<SpillFile>> files_;  // Oldest first.
   MemoryCharge charge_;
 };
 

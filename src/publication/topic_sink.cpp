@@ -77,14 +77,20 @@ Task<> TopicSink::add(WindowPart part) {
     throw Error(kWouldSkip, "the window that ends at {} has failed: {}", format::to_rfc3339(micros(end)),
                 event.error->message());
   }
-  if (event.whole && part.is_first && end <= last_end_) co_await begin_replacement(end);
+  if (part.is_first && end <= last_end_) {
+    if (!sent_->knows(end)) {
+      co_await commit();
+      co_await read_back(end);
+    }
+    if (event.whole) co_await begin_replacement(end);
+  }
   last_end_ = std::max(last_end_, end);
   for (size_t first = 0; first < part.size();) {
     auto [count, news] = co_await offload(
         runtime_, Priority::kRevision, [part, first, end, sent = sent_, replacement = replacement_] {
           Messages messages = messages_of(part, first);
           const size_t count = messages.size();
-          // The mergers may repeat a change that was in a window as it was read.
+          // The mergers send what differs from any version that they gave out.
           if (!part.event->whole) sent->drop_repeats(end, messages);
           sent->note(end, messages);
           return std::pair(count,
@@ -97,10 +103,6 @@ Task<> TopicSink::add(WindowPart part) {
 }
 
 Task<> TopicSink::begin_replacement(Timestamp end) {
-  if (!sent_->knows(end)) {
-    co_await commit();
-    co_await read_back(end);
-  }
   charge_.set(2 * sent_->room().bytes);
   replacement_ = co_await offload(runtime_, Priority::kRevision, [sent = sent_, end] {
     return std::make_shared<Replacement>(sent->take(end), sent->room());
@@ -152,7 +154,10 @@ Task<> TopicSink::commit() {
 Task<> TopicSink::read_back(Timestamp end, std::set<Timestamp>* found) {
   const std::unique_ptr<TopicReader> reader = co_await topic_->open_reader();
   const std::vector<TopicReader::Offsets> partitions = co_await reader->offsets();
-  co_await offload(runtime_, Priority::kRevision, [sent = sent_, end] { sent->begin_at(end); });
+  const bool is_cut =
+      std::ranges::any_of(partitions, [](TopicReader::Offsets each) { return each.first > 0; });
+  co_await offload(runtime_, Priority::kRevision,
+                   [sent = sent_, end, is_cut] { sent->begin_at(end, is_cut); });
   for (int32_t partition = 0; partition < std::ssize(partitions); ++partition) {
     TopicReader::Offsets left = partitions[partition];
     for (left.first = co_await find_start(*reader, partition, left, end); left.first < left.end;) {

@@ -6,7 +6,7 @@
 
 namespace millrace::publication {
 
-// The topic itself is the record of what has been sent. A window that comes whole is compared with it, from
+// The topic itself is the record of what has been sent. Each change of a window is compared with it, from
 // memory or by reading it back. So a sender may start from a cursor that is behind the topic.
 class TopicSink final : public Sink {
  public:

@@ -26,7 +26,7 @@ TEST(Replacement, SendsJustTheDifferenceInAnyRoom) {
   machine.start();
   Runtime& runtime = machine.runtime();
   const auto disk = std::make_shared<SpillSpace>(runtime.disk(), runtime.metrics());
-  for (const size_t bytes : {200, 5'000, 1'000'000}) {
+  for (const size_t bytes : {1'000, 10'000, 1'000'000}) {
     SentRows sent({bytes, disk}, runtime.memory());
     Messages topic;
     RowsByKey delivered;
