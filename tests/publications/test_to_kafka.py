@@ -203,3 +203,26 @@ def test_it_waits_for_a_missing_topic_and_says_so(shared_cluster: Cluster,
     eventually(lambda: alarms.status("state = 'running' AND error IS NULL"))
     alarms.node.sql(f"DROP PUBLICATION {alarms.table}")
     eventually(lambda: sum(node.metric("kafka_threads") for node in shared_cluster.nodes) == 0)
+
+
+def test_a_view_on_a_view_that_joins_a_dimension(shared_cluster: Cluster,
+                                                 broker: TransactionalBroker) -> None:
+    alarms = Published(shared_cluster[0], broker)
+    alarms.view = "peaks"
+    for statement in f"""
+            CREATE TABLE mains (meter bigint, since timestamptz, main int, PRIMARY KEY (meter, since))
+              WITH (valid_from = 'since');
+            INSERT INTO mains VALUES (1, '{at(0)}', 7), (2, '{at(0)}', 8);
+            CREATE MATERIALIZED VIEW by_main WITH (retention = '1 year') AS
+              SELECT window_start, main, sum(kw) AS kw
+              FROM TUMBLE({alarms.table}, ts, '10 seconds', closed => 'right') r
+              JOIN AS_OF(mains, r.ts) m ON m.meter = r.meter GROUP BY 1, 2;
+            CREATE MATERIALIZED VIEW peaks AS SELECT window_end, main AS meter, max(kw) AS kw
+              FROM TUMBLE(by_main, window_start, '20 seconds') GROUP BY 1, 2""".split(";"):
+        alarms.node.sql(statement)
+    alarms.start()
+    alarms.save(reading(1, 5, 1), reading(2, 5, 2), reading(1, 20, 2), feed="f", progress=at(21))
+    eventually(lambda: alarms.copy() == {(at(20), 7): 2, (at(20), 8): 2})
+    alarms.node.sql(f"INSERT INTO mains VALUES (2, '{at(1)}', 7)")
+    eventually(lambda: alarms.copy() == {(at(20), 7): 3})
+    alarms.node.sql("DROP TABLE mains CASCADE")

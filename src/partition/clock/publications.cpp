@@ -45,9 +45,10 @@ PublicationMarks::Hold PublicationMarks::limit_retention(Timestamp reached, Time
     const PublicationDemand& demand = mark.demand;
     const Timestamp for_finals = std::max(mark.progress.needed_from, demand.from - demand.window_size);
     const Timestamp for_changes =
-        std::max(log.changes.earliest_after(mark.progress.restated), demand.from) - demand.window_size;
+        std::max(log.changes.holds_from_after(mark.progress.restated), demand.from) - demand.window_size;
     const Timestamp limit = due - demand.hold_max.value_or(std::min(retention, kDefaultHoldMax));
     if (limit > std::max(for_changes, reached)) mark.overtaken_through = log.done;
+    if (demand.window_size == 0s) continue;
     if (const Timestamp from = std::max(std::min(for_finals, for_changes), limit); from < hold.from)
       hold = {from, demand.name};
   }

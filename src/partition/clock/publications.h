@@ -13,7 +13,7 @@ inline constexpr std::string_view kClaimedByAnother = "55000";
 struct PublicationDemand {
   uint32_t id = 0;
   std::string name;
-  Duration window_size{};
+  Duration window_size{};             // Zero for a view on a roll-up, whose windows need no records.
   Timestamp from = kBeginningOfTime;  // It sends no window that ends by this.
   std::optional<Duration> hold_max;   // By default the table's retention, up to a day.
 

@@ -129,8 +129,9 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
   }
   for (const auto& [name, publication] : state.publications) {
     const auto view = catalog::find(state.views, publication->view);
+    const Duration size = catalog::rollup_under(state, *view) ? 0s : window_size_of(*view);
     demands[view->table].publications.push_back(
-        {publication->id, name, window_size_of(*view), publication->from, publication->hold_max});
+        {publication->id, name, size, publication->from, publication->hold_max});
   }
   const auto lost = std::ranges::count(state.nodes, catalog::NodeState::kLost, &catalog::NodeDef::state);
   for (const auto& [name, table] : state.tables) {
