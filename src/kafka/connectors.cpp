@@ -9,6 +9,12 @@ namespace {
 
 constexpr size_t kQueueBytes = size_t{2} << 20;
 
+// librdkafka times its waits by the time of day, so they last for hours if that is set back.
+template <class Work, class T = std::invoke_result_t<Work&, std::stop_token>>
+Task<T> watched(BlockingCalls& calls, Work work) {
+  return calls.run(std::move(work), 40s);
+}
+
 class BackReader final : public publication::TopicReader {
  public:
   // Waits for the brokers.
@@ -21,7 +27,7 @@ class BackReader final : public publication::TopicReader {
   }
 
   Task<std::vector<Offsets>> offsets() override {
-    return calls_.run([gauge = gauge_, topic = topic_](const std::stop_token&) {
+    return watched(calls_, [gauge = gauge_, topic = topic_](const std::stop_token&) {
       const std::vector<TopicPartition> partitions = or_throw(gauge->list_partitions(topic));
       const kafka::Offsets firsts = gauge->first_offsets(partitions);
       const kafka::Offsets ends = gauge->end_offsets(partitions);
@@ -36,8 +42,8 @@ class BackReader final : public publication::TopicReader {
   }
 
   Task<Fetched> read(int32_t partition, Offsets offsets) override {
-    return calls_.run([consumer = consumer_, partition = TopicPartition{topic_, partition},
-                       offsets](const std::stop_token&) { return consumer->read_back(partition, offsets); });
+    return watched(calls_, [consumer = consumer_, partition = TopicPartition{topic_, partition}, offsets](
+                               const std::stop_token&) { return consumer->read_back(partition, offsets); });
   }
 
  private:
@@ -53,26 +59,27 @@ class Topic final : public publication::Topic {
       : calls_(calls), handles_(std::move(handles)), address_(std::move(address)) {}
 
   Task<> fence() override {
-    producer_ = co_await calls_.run([handles = handles_, address = address_](const std::stop_token& stop) {
-      auto producer =
-          closing_aside<Producer>(handles, parse_producer_connection(address.connection), address);
-      producer->fence(stop);
-      return producer;
-    });
+    producer_ =
+        co_await watched(calls_, [handles = handles_, address = address_](const std::stop_token& stop) {
+          auto producer =
+              closing_aside<Producer>(handles, parse_producer_connection(address.connection), address);
+          producer->fence(stop);
+          return producer;
+        });
   }
 
   Task<> write(std::vector<publication::MessageRun> runs) override {
-    return calls_.run([producer = producer_, runs = std::move(runs)](const std::stop_token& stop) {
+    return watched(calls_, [producer = producer_, runs = std::move(runs)](const std::stop_token& stop) {
       producer->write(runs, stop);
     });
   }
 
   Task<> commit() override {
-    return calls_.run([producer = producer_](const std::stop_token& stop) { producer->commit(stop); });
+    return watched(calls_, [producer = producer_](const std::stop_token& stop) { producer->commit(stop); });
   }
 
   Task<std::unique_ptr<publication::TopicReader>> open_reader() override {
-    return calls_.run([&calls = calls_, handles = handles_, address = address_](const std::stop_token&) {
+    return watched(calls_, [&calls = calls_, handles = handles_, address = address_](const std::stop_token&) {
       return std::unique_ptr<publication::TopicReader>(std::make_unique<BackReader>(calls, handles, address));
     });
   }
