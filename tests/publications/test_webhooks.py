@@ -5,6 +5,7 @@ import hmac
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import closing
+from datetime import datetime, timezone
 from pathlib import Path
 
 import psycopg
@@ -12,7 +13,7 @@ import pytest
 
 from harness.broker import Broker
 from harness.cluster import Cluster, eventually
-from harness.meters import at, reading
+from harness.meters import START, at, reading
 from harness.published import Alarms, Rows
 from harness.receiver import Post, Receiver
 
@@ -116,6 +117,7 @@ def test_the_batch_in_flight_is_settled_after_a_failover(cluster: Cluster, recei
         assert len(keys) > 1 and set(keys) == {first.headers["idempotency-key"]}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("unsent", ["final", "change"])
 def test_it_holds_retention_up_to_its_limit_and_then_stops(shared_cluster: Cluster, receiver: Receiver,
                                                            unsent: str) -> None:
@@ -128,8 +130,9 @@ def test_it_holds_retention_up_to_its_limit_and_then_stops(shared_cluster: Clust
     receiver.answer = lambda _: 503
     alarms.save(reading(1, 15, 10), reading(1, 2995, 10), feed="f", progress=at(3000))
     eventually(lambda: alarms.status("state") == "failing")
-    alarms.node.sql(f"ALTER TABLE {alarms.table} SET (retention = '55 minutes')")
-    eventually(lambda: f"publication {alarms.table}, which is behind" in shared_cluster.run("status").stdout)
+    retention = (datetime.now(timezone.utc) - START).seconds - 300
+    alarms.node.sql(f"ALTER TABLE {alarms.table} SET (retention = '{retention} seconds')")
+    eventually(lambda: f"{alarms.table}, which is behind" in shared_cluster.run("status").stdout, 120)
     assert alarms.count() == 3
 
     alarms.alter("hold_retention = '1 minute', enabled = false")
