@@ -11,6 +11,9 @@ using partition::ReportFeed;
 using partition::ReportReceipt;
 
 constexpr Duration kReportPeriod = 250ms;
+// A report costs the cluster as much as several hundred records. The clock's median goes back this far.
+constexpr Duration kSteadyAfter = 1s;
+constexpr double kSteadyRecordsMin = 64;  // In a request, so that its median means something.
 // A named feed that the clock has heard open this recently need not be announced again before a write.
 constexpr Duration kOpenLifetime = 1s;
 // A request that begins later than this after its arrival does not undo a close that came in between.
@@ -137,11 +140,12 @@ std::pair<Future<bool>, Future<Result<>>> ProgressReporter::end(uint64_t request
 }
 
 Task<> ProgressReporter::finish(uint64_t request, Progress progress) {
+  const bool is_within_step = note_step(accounts_.at(request).times);
   const auto [counts, heard] = end(request, progress);
   // A sender that states its progress may have nothing more to send, so it is told if that was not recorded.
   const bool stated = progress.is_stated();
   if (!stated && !counts.ready()) co_return;  // It is reported when those before it end.
-  if (!stated && is_streaming()) co_return;
+  if (!stated && (is_within_step || is_streaming())) co_return;
   const Timer timer =
       stated ? runtime_.after(kWaitForStatedProgress, [counts] { counts.set(false); }) : nullptr;
   if (!co_await counts && stated) {
@@ -157,6 +161,21 @@ Task<> ProgressReporter::finish(uint64_t request, Progress progress) {
 bool ProgressReporter::is_streaming() const {
   return named() && runtime_.now() < reported_at_ + kReportPeriod &&
          router_.branches(*router_.table(table_)).is_wide();
+}
+
+// Steps end at the same event times for all feeds, so the watermark does not wait for the unluckiest. A load
+// is never steady, since its last requests may be all that takes it past a window before it closes.
+bool ProgressReporter::note_step(partition::TimeSample& times) {
+  const Instant now = runtime_.now();
+  const bool is_prompt = now - std::exchange(stepped_at_, now) <= kReportPeriod;
+  const bool is_large = named() && times.records() >= kSteadyRecordsMin;
+  const Timestamp before = is_large ? std::exchange(median_, times.median()) : median_;
+  if (!is_prompt || !is_large || median_ < before || median_ - kReportPeriod > before) steady_since_ = now;
+  return is_steady() && floor_to(median_, kReportPeriod) == floor_to(before, kReportPeriod);
+}
+
+bool ProgressReporter::is_steady() const {
+  return stepped_at_ - steady_since_ >= kSteadyAfter && runtime_.now() - stepped_at_ <= kReportPeriod;
 }
 
 void ProgressReporter::abandon(uint64_t request) {
@@ -241,8 +260,10 @@ Task<> ProgressReporter::keep_reporting() {
   std::optional<FeedReport> uncommitted;
   Instant looked_at = runtime_.now();
   while (urgent_ || uncommitted || holding_ || !accounts_.empty() || next_.active) {
-    if (!urgent_) co_await wanted_.wait_for(kReportPeriod);
-    watched_ += std::min(runtime_.now() - looked_at, kReportPeriod);
+    // A steady feed's next step is about to ask for one.
+    const Duration period = is_steady() ? kReportPeriod * 3 / 2 : kReportPeriod;
+    if (!urgent_) co_await wanted_.wait_for(period);
+    watched_ += std::min(runtime_.now() - looked_at, period);
     looked_at = runtime_.now();
     urgent_ = false;
     if (!waiters_.empty()) reported_at_ = runtime_.now();

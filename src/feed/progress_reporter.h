@@ -81,6 +81,10 @@ class ProgressReporter {
   bool named() const { return !feed().empty(); }
   // Whether a request had better leave its progress to the next periodic report.
   bool is_streaming() const;
+  // The same, for a request with these records: the feed has kept pace with the clock for a while, and the
+  // request leaves it within the step of event time that was last reported.
+  bool note_step(partition::TimeSample& times);
+  bool is_steady() const;
   uint64_t begin_report(partition::TimeSample times, std::optional<Duration> timeout);
   // Returns the account's `counts` and `heard`.
   std::pair<Future<bool>, Future<Result<>>> end(uint64_t request, Progress progress);
@@ -113,6 +117,10 @@ class ProgressReporter {
   std::vector<Waiter> waiters_;
 
   Instant reported_at_ = Instant::min();  // On a request.
+  // The last request's median, when that ended, and since when each has been close to the one before.
+  Timestamp median_ = kBeginningOfTime;
+  Instant stepped_at_;
+  Instant steady_since_;
   std::optional<Instant> opened_at_;
   bool clock_reachable_ = true;
   Signal wanted_;

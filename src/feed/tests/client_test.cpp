@@ -385,6 +385,31 @@ TEST_F(FeedTest, ProgressWaitsForEarlierRequests) {
   EXPECT_EQ(clock().marks.watermark, at(200));
 }
 
+TEST_F(FeedTest, ALiveFeedReportsOnceInAQuarterSecondOfEventTimeAndALoadWithEachRequest) {
+  Timestamp time = at(0);
+  const auto count_reports = [&](int requests, Duration step) {
+    int reports = 0;
+    for (int i = 0; i < requests; ++i, world_.run_for(20ms)) {
+      Batch batch = batch_of(*table_, all_meters(0));
+      ColumnBuilder times({TypeId::kTimestamp});
+      time += step;
+      while (times.size() < batch.rows) times.add(micros(time));
+      batch.columns[1] = times.view();
+      Request request = client_->begin(table_, "north");
+      world_.run(request.write(batch, 4s));
+      const Duration written = world_.elapsed();
+      world_.run(request.finish());
+      reports += world_.elapsed() > written ? 1 : 0;
+    }
+    return reports;
+  };
+  count_reports(60, 50ms);
+  EXPECT_EQ(count_reports(54, 50ms), 10);
+  world_.run_for(2s);
+  EXPECT_GT(clock().event_time, time - 1500ms);
+  EXPECT_EQ(count_reports(80, 1s), 80);
+}
+
 TEST_F(FeedTest, RecordsFromTheFutureMoveNoProgress) {
   const Timestamp before = at(100) - table_->options.lateness;
   for (const std::string feed : {"", "north"}) {
