@@ -25,6 +25,13 @@ Components pick(Components candidates, size_t count_min, size_t count_max) {
   return candidates;
 }
 
+// The narrowest bucket has few records of each key, so its second merge gains the most: in size, and in what
+// can be summarized.
+bool is_settled(const ComponentInfo& info, const Tuning& tuning) {
+  const bool is_narrow = info.extent.end <= info.extent.begin + kBucketWidths[0];
+  return info.merged && info.rows >= (is_narrow ? 3 : 1) * tuning.settled_rows_min;
+}
+
 // Of those that fit in no narrow bucket, the ones that cover the time which most of them do.
 Components deepest_pile(const Components& components) {
   Components wide;
@@ -46,8 +53,7 @@ Components deepest_pile(const Components& components) {
 
 std::vector<Components> plan_merges(const Components& components, MergeMarks marks, const Tuning& tuning) {
   Components left = components;
-  std::erase_if(
-      left, [&](const ComponentPtr& c) { return c->info.merged && c->info.rows >= tuning.settled_rows_min; });
+  std::erase_if(left, [&](const ComponentPtr& c) { return is_settled(c->info, tuning); });
   const auto is_owed_rows = [&](const ComponentPtr& c) { return c->info.extent.begin >= marks.owed_from; };
   if (std::cmp_less_equal(std::ranges::count_if(left, is_owed_rows), 4 * tuning.merge_inputs_max))
     std::erase_if(left, is_owed_rows);

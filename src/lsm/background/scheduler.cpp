@@ -75,7 +75,7 @@ void Scheduler::note_resident(size_t bytes) {
 }
 
 size_t Scheduler::narrow_flush_rows_max() const {
-  return std::clamp<size_t>(runtime_.memory().limit_bytes() / 16 / kFlushBytesPerRow, 1 << 16, 1 << 20);
+  return std::clamp<size_t>(runtime_.memory().limit_bytes() / 16 / kFlushBytesPerRow, 1 << 16, 1 << 21);
 }
 
 size_t Scheduler::flush_bytes_max() const { return narrow_flush_rows_max() * kFlushBytesPerRow; }

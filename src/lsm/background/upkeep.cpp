@@ -139,6 +139,12 @@ bool Upkeep::is_due(const Slice& slice) const {
          (slice.size() > 0 && slice.preceding().position < persist_through_);
 }
 
+// In a large partition, fast clocks alone open the slice after the last one.
+bool Upkeep::is_streaming() const {
+  return std::ranges::any_of(contents_.memory().slices(),
+                             [&](const auto& slice) { return slice->size() >= tuning_.slice_rows_min / 16; });
+}
+
 bool Upkeep::strays_overflow() const {
   const Slice& strays = contents_.memory().strays();
   // A stream that is too thin for slices, but whose watermark moves, is flushed in smaller steps than a load.
@@ -366,7 +372,7 @@ void Upkeep::note_flush(const FlushPlan& plan, const Components& written) {
   if (plan.slices.empty()) {
     // Strays reach far back, and say nothing of how far any slices have got.
     if (contents_.memory().slices().empty()) closed_through_ = begin;
-  } else if (contents_.memory().slices().empty()) {
+  } else if (!is_streaming()) {
     closed_through_ = floor_to(begin, kBucketWidths[0]) + kBucketWidths[0];  // The stream has stopped.
   } else {
     closed_through_ = std::max(begin, end - kSliceWidth) - kRecentMax;
@@ -375,8 +381,7 @@ void Upkeep::note_flush(const FlushPlan& plan, const Components& written) {
 
 const std::vector<Components>& Upkeep::due_merges() {
   const Timestamp closed_through = runtime_.now() - last_flush_ >= kIdleMin ? kEndOfTime : closed_through_;
-  const bool may_wait =
-      closed_through != kEndOfTime && has_watermark() && !contents_.memory().slices().empty();
+  const bool may_wait = closed_through != kEndOfTime && has_watermark() && is_streaming();
   const Store& store = contents_.store();
   const MergeMarks marks{
       closed_through,
@@ -497,7 +502,7 @@ Task<> Upkeep::run_merge(Components inputs) {
           return merged;
         });
     // A tree that gets no rows has no acknowledgements to delay, and nothing to set a pace by.
-    if (contents_.memory().slices().empty()) continue;
+    if (!is_streaming()) continue;
     if (const Duration pause = scheduler_.merge_pace().pause_after(rows, runtime_.now()); pause > 0us)
       co_await sleep(runtime_, pause);
   }

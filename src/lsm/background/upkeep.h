@@ -57,6 +57,7 @@ class Upkeep final : public Scheduler::Member {
   bool can_flush() const;
   bool must_persist() const;
   bool is_quiet(const Slice& slice) const;
+  bool is_streaming() const;
   bool is_due(const Slice& slice) const;
   bool strays_overflow() const;
   bool tombstones_overflow() const;

@@ -161,7 +161,8 @@ void ComponentWriter::add(const RowSource& source) {
   for (const EncodedBlocks& column : columns)
     bytes += column.bytes.size() + (blocks.size() + 16) * kIndexEntryBytes;
   const Tuning& tuning = component_->folder->storage().tuning;
-  file_.reserve(std::min(bytes, buffered_bytes_max));
+  const bool is_buffered = bytes <= buffered_bytes_max;
+  if (is_buffered) file_.reserve(bytes);
   for (size_t block = 0; block < blocks.size(); ++block) {
     page_.rows.push_back(blocks[block].size());
     page_.first_keys.append(edges, block, block + 1);
@@ -173,7 +174,7 @@ void ComponentWriter::add(const RowSource& source) {
     }
     if (stripe_bytes_ >= kStripeBytes) end_stripe();
     if (page_.rows.size() == tuning.page_blocks) end_page();
-    if (file_.size() > buffered_bytes_max) file_.write_some();
+    if (!is_buffered || file_.size() > buffered_bytes_max) file_.write_some();
   }
   if (summary_) summary_->end_blocks();
   last_key_ = edges.slice(blocks.size(), edges.rows);

@@ -35,5 +35,22 @@ TEST(Merge, AStepOfLongTextsIsASmallPartOfTheSmallestNode) {
   EXPECT_EQ(merge.finish()->info.rows, kInputs * kRowsEach);
 }
 
+TEST(Merge, AFewRowsOfFastClocksDoNotKeepAStoppedStreamsBucketOpen) {
+  sim::World world;
+  Replica replica(world, "a:1", Tuning());
+  for (int64_t slice = 0; slice < 3; ++slice) {
+    Records records;
+    for (int sensor = 0; sensor < (slice < 2 ? 9000 : 40); ++sensor)
+      records.push_back({std::to_string(sensor), slice * 10 * kSecond});
+    replica.write(records);
+  }
+  for (const int64_t second : {10, 20}) {
+    replica.tree->flush_before(timestamp(second * kSecond));
+    world.run_for(5s);
+  }
+  EXPECT_EQ(replica.metric("lsm_flushes_total"), 2);
+  EXPECT_EQ(replica.metric("lsm_merges_total"), 1);
+}
+
 }  // namespace
 }  // namespace millrace::lsm

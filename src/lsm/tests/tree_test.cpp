@@ -29,8 +29,8 @@ class TreeTest : public testing::Test {
   static Tuning tuning() {
     Tuning tuning = Tuning::tiny();
     tuning.merge_inputs_max = 64;
-    tuning.settled_rows_min = 2000;
-    tuning.fresh_file_bytes_max = 0;  // Or damage to the disk would go unseen.
+    tuning.settled_rows_min = 2000 / 3;  // So 2,000 within ten minutes.
+    tuning.fresh_file_bytes_max = 0;     // Or damage to the disk would go unseen.
     return tuning;
   }
 
