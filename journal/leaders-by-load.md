@@ -13,7 +13,4 @@ Leaving at 60% and returning under 30% leaves room for a forecast that is off by
 **Measured** once, at 2M records a second on three nodes. One was confined to a core with three spinning processes. Its four partitions left within 8 s, and nothing moved in the next 40.
 Acknowledgements' p99 was 0.7 s during the move, and 50 to 80 ms after it. The peak was not measured. Replicas do not move for load, so a set with one node at a quarter of its speed keeps at most 75% (calculated).
 
-## One leader for each set is not the default
-
-A prototype took a record from 460 ns to about 310 on six nodes, and from 1,330 to about 700 on forty with one group and leader a set. [The patch](patches/gathered-leaders.patch) gives a new table two partitions a node and each set one leader, and lets requests of any size wait for the beat.
-With it, the loss of that leader [stopped writes for 5.0 s, against 2.2](takeover.md), on a host with no cores to spare. A table could also grow much less, until its partitions can change. The patch has not been through the simulation.
+Load also spreads the leaders of a table that starts with [one for each set](gathered-leaders.md).

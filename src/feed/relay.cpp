@@ -105,7 +105,7 @@ Task<RelayRows::Reply> Relay::answer(Caller caller, RelayRows request) {
                        partition::aside_bytes_of(request.spellings, request.reading);
   charge_.set(charge_.bytes() + bytes);
   const std::shared_ptr<void> charged = on_release([this, bytes] { charge_.set(charge_.bytes() - bytes); });
-  pacer_.hear(caller.address, request.rows.rows);
+  pacer_.hear(caller.address);
   // The more nodes a beat sets to work, the sooner it pays to wait for one.
   const std::shared_ptr<void> admitted =
       pacer_.admit(request.rows.rows, request.rows.rows * router_.branches(*table).node_count());

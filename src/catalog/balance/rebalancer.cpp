@@ -205,17 +205,18 @@ std::vector<Relocate> Rebalancer::next_moves(const State& state, bool may_move_l
     if (node.state == NodeState::kDraining && is_overdue(node, state)) node.state = NodeState::kLost;
   }
   Forecast forecast = loads_.forecast(state, rpc_.runtime().now());
-  const auto plan = [&](partition::TableId table, const std::vector<Replicas>& groups, Transfers& transfers) {
+  const auto plan = [&](partition::TableId table, const std::vector<Replicas>& groups, Transfers& transfers,
+                        Leaders leaders) {
     const auto may_lead = [&](partition::PartitionId group, const Address& node) {
       return may_move_leaders && forecast.allows({table, group}, node);
     };
-    return Relocate{table, plan_moves(nodes, groups, moving[table], transfers, may_lead)};
+    return Relocate{table, plan_moves(nodes, groups, moving[table], transfers, may_lead, leaders)};
   };
   Transfers none;
   Transfers transfers = running_transfers(state, nodes, stalled_);
-  std::vector<Relocate> plans = {plan(kKeepers, {state.keepers}, none)};
+  std::vector<Relocate> plans = {plan(kKeepers, {state.keepers}, none, Leaders::kSpread)};
   for (const partition::TablePtr& table : tables_with_groups(state)) {
-    plans.push_back(plan(table->id, table->partitions, transfers));
+    plans.push_back(plan(table->id, table->partitions, transfers, leaders_of(*table)));
     plans.back().placements.merge(plan_shard_moves(state.nodes, *table, moving[table->id]));
   }
   std::erase_if(plans, [](const Relocate& relocate) { return relocate.placements.empty(); });

@@ -13,7 +13,7 @@ class Layout {
  public:
   using Members = std::vector<size_t>;
 
-  Layout(const std::vector<NodeDef>& nodes, size_t rotation) {
+  Layout(const std::vector<NodeDef>& nodes, size_t rotation, Leaders leaders) : leaders_(leaders) {
     std::map<std::string, size_t> zones;
     for (size_t i = 0; i < nodes.size(); ++i) {
       const NodeDef& node = nodes[(i + rotation) % nodes.size()];
@@ -55,6 +55,26 @@ class Layout {
     while (groups_.size() < groups) add(*std::ranges::min_element(sets, {}, burden));
   }
 
+  // Gives each set of new groups one leader, from the `first` node on. Its followers take turns at being
+  // second.
+  void gather_new(size_t first) {
+    std::vector<bool> is_claimed(groups_.size());
+    for (size_t i = 0; i < active_.size(); ++i) {
+      const size_t leader = active_[(first + i) % active_.size()];
+      std::map<size_t, int> seconds;
+      for (size_t group = 0; group < groups_.size(); ++group) {
+        Members& members = groups_[group];
+        if (is_claimed[group] || !has(members, leader)) continue;
+        is_claimed[group] = true;
+        count(members, -1);
+        std::ranges::sort(members, {},
+                          [&](size_t node) { return std::tuple(node != leader, seconds[node], node); });
+        count(members, 1);
+        if (members.size() > 1) ++seconds[members[1]];
+      }
+    }
+  }
+
   // Makes the most important improvement that it can to each group that `is_free`, as long as `may_copy` from
   // one node to another. Returns the groups changed.
   std::vector<size_t> improve(auto is_free, auto may_copy, const MayLead& may_lead = {}) {
@@ -78,7 +98,7 @@ class Layout {
     sweep(&Layout::evacuated, true);
     sweep(&Layout::spread, false);
     sweep(&Layout::evened, false);
-    sweep(&Layout::led_by_idlest, false);
+    sweep(&Layout::better_led, false);
     return changed;
   }
 
@@ -193,17 +213,19 @@ class Layout {
     return {};
   }
 
-  std::optional<Members> led_by_idlest(const Members& members) {
+  std::optional<Members> better_led(const Members& members) {
     const auto burden = [&](size_t node) {
-      return std::pair(!is_active(node), nodes_[node].leads + (node == members.front() ? 0 : 1));
+      const int leads = nodes_[node].leads + (node == members.front() ? 0 : 1);
+      return std::pair(!is_active(node), leaders_ == Leaders::kSpread ? leads : -leads);
     };
-    const auto idlest = std::ranges::min_element(members, {}, burden);
-    if (idlest == members.begin()) return {};
+    const auto best = std::ranges::min_element(members, {}, burden);
+    if (best == members.begin()) return {};
     Members reordered = members;
-    std::swap(reordered.front(), reordered[idlest - members.begin()]);
+    std::swap(reordered.front(), reordered[best - members.begin()]);
     return reordered;
   }
 
+  Leaders leaders_;
   std::vector<Node> nodes_;
   std::map<Address, size_t> numbers_;
   std::vector<size_t> active_;
@@ -217,7 +239,8 @@ size_t count_active(const std::vector<NodeDef>& nodes) {
 
 }  // namespace
 
-std::vector<Replicas> place_groups(const std::vector<NodeDef>& nodes, size_t groups, size_t rotation) {
+std::vector<Replicas> place_groups(const std::vector<NodeDef>& nodes, size_t groups, size_t rotation,
+                                   Leaders leaders) {
   // Three replicas on any nodes are safer than fewer on good ones.
   std::vector<NodeDef> usable = nodes;
   for (const NodeState state : {NodeState::kDraining, NodeState::kLost}) {
@@ -226,8 +249,9 @@ std::vector<Replicas> place_groups(const std::vector<NodeDef>& nodes, size_t gro
     }
   }
 
-  Layout layout(usable, rotation);
+  Layout layout(usable, rotation, leaders);
   layout.add_new(groups);
+  if (leaders == Leaders::kGathered) layout.gather_new(rotation / kReplicas % kReplicas);
   const auto always = [](const auto&...) { return true; };
   while (!layout.improve(always, always).empty()) {
   }
@@ -241,16 +265,20 @@ Result<> place_table(const std::vector<NodeDef>& nodes, size_t rotation, CreateT
   if (create.partitions > kPartitionsMax) {
     return fail(sqlstate::kLimitExceeded, "a table may have at most {} partitions", kPartitionsMax);
   }
-  const size_t by_default = std::clamp<size_t>(8 * nodes.size(), 64, kPartitionsMax);
-  create.table.partitions =
-      place_groups(nodes, create.partitions > 0 ? create.partitions : by_default, rotation);
+  // Six to a set divide evenly among its three nodes, and between the two that survive their leader. A small
+  // cluster gets more, so that it can grow.
+  const size_t by_default = std::clamp<size_t>(2 * nodes.size(), 6 * kReplicas, kPartitionsMax);
+  create.table.gathers_leaders |= create.partitions == 0;
+  create.table.partitions = place_groups(nodes, create.partitions > 0 ? create.partitions : by_default,
+                                         rotation, leaders_of(create.table));
   create.table.clock = create.table.partitions.front();
   return {};
 }
 
 Placements plan_moves(const std::vector<NodeDef>& nodes, const std::vector<Replicas>& groups,
-                      const Placements& moving, Transfers& transfers, const MayLead& may_lead) {
-  Layout layout(nodes, 0);
+                      const Placements& moving, Transfers& transfers, const MayLead& may_lead,
+                      Leaders leaders) {
+  Layout layout(nodes, 0, leaders);
   for (const Replicas& replicas : groups) layout.add(replicas);
   const auto is_free = [&](size_t group) { return !moving.contains(group); };
   const auto may_copy = [&](const Address& from, const Address& to) {

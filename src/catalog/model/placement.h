@@ -1,8 +1,8 @@
 // Which nodes hold which replicas.
 //
 // In order of importance: only active nodes hold replicas; a group's replicas are in different zones; a
-// table's replicas, and then its leaders, are spread evenly; and groups share the same few sets of nodes, so
-// that a node replicates with a handful of peers however large the cluster is.
+// table's replicas are spread evenly; and groups share the same few sets of nodes, so
+// that a node replicates with a handful of peers however large the cluster is. Leaders come last.
 #pragma once
 
 #include "catalog/model/change.h"
@@ -12,9 +12,15 @@ namespace millrace::catalog {
 inline constexpr size_t kReplicas = 3;
 inline constexpr uint32_t kPartitionsMax = 16384;
 
+// A record costs less the fewer nodes lead.
+enum class Leaders : uint8_t { kSpread, kGathered };
+inline Leaders leaders_of(const partition::TableDef& table) {
+  return table.gathers_leaders ? Leaders::kGathered : Leaders::kSpread;
+}
+
 // Places new groups. Small tables with different `rotation`s start on different nodes.
 std::vector<partition::Replicas> place_groups(const std::vector<NodeDef>& nodes, size_t groups,
-                                              size_t rotation);
+                                              size_t rotation, Leaders leaders = Leaders::kSpread);
 
 // Fills in the placement of a new table, unless it has one.
 Result<> place_table(const std::vector<NodeDef>& nodes, size_t rotation, CreateTable& create);
@@ -33,6 +39,7 @@ using MayLead = std::function<bool(partition::PartitionId group, const Address& 
 // is nothing to improve, or nothing can start yet. Groups that are `moving` are changed only to leave a node
 // that is not active.
 Placements plan_moves(const std::vector<NodeDef>& nodes, const std::vector<partition::Replicas>& groups,
-                      const Placements& moving, Transfers& transfers, const MayLead& may_lead = {});
+                      const Placements& moving, Transfers& transfers, const MayLead& may_lead = {},
+                      Leaders leaders = Leaders::kSpread);
 
 }  // namespace millrace::catalog

@@ -25,7 +25,8 @@ class LoadsTest : public testing::Test {
         return forecast.allows({table.id, group}, to);
       };
       if (plans.empty())
-        plans = {{table.id, plan_moves(state.nodes, table.partitions, {}, transfers, may_lead)}};
+        plans = {{table.id,
+                  plan_moves(state.nodes, table.partitions, {}, transfers, may_lead, leaders_of(table))}};
       loads.note_move(plans.front(), now);
       for (const auto& [group, replicas] : plans.front().placements)
         table.partitions[group] = replicas, ++moves;
@@ -83,6 +84,21 @@ TEST_F(LoadsTest, LeadershipLeavesASlowNodeOnceAndReturnsWhenThereIsRoom) {
   run_for(1h);
   EXPECT_EQ(leads("b"), 2);
   EXPECT_EQ(moves, 4);
+}
+
+TEST_F(LoadsTest, GatheredLeadersSpreadUnderLoadAndGatherAfterIt) {
+  table.gathers_leaders = true;
+  table.partitions = place_groups(state.nodes, 6, 0, Leaders::kGathered);
+  offered = 0.5;
+  run_for(1h);
+  EXPECT_EQ(leads("a"), 6);
+  offered = 10;
+  run_for(30s);
+  EXPECT_TRUE(leads("a") == 2 && leads("b") == 2);
+  offered = 0.2;
+  run_for(1h);
+  EXPECT_EQ(std::max({leads("a"), leads("b"), leads("c")}), 6);
+  EXPECT_EQ(moves, 8);
 }
 
 TEST_F(LoadsTest, NoLoadMakesLeadersGoBackAndForth) {

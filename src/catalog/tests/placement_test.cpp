@@ -74,6 +74,31 @@ TEST(PlacementTest, ANewTableIsEvenWithFewPeersAndNeedsNoMove) {
   }
 }
 
+TEST(PlacementTest, ByDefaultEachSetHasOneLeaderWhoseFollowersShareItsSuccession) {
+  for (const size_t count : {3, 4, 5, 6, 7, 80, 81}) {
+    SCOPED_TRACE(count);
+    const auto nodes = make_nodes(count, 1);
+    std::set<Address> first_leaders;
+    for (size_t id = 0; id < 3; ++id) {
+      CreateTable create;
+      ASSERT_TRUE(place_table(nodes, kReplicas * id, create));
+      const std::vector<Replicas>& groups = create.table.partitions;
+      const Census census(groups);
+      EXPECT_EQ(census.holds.size(), count);
+      EXPECT_LE(census.leads.size(), count / 3 + (count % 3 == 0 ? 0 : 2));
+      std::map<Address, size_t> inherits;
+      for (const Replicas& replicas : groups)
+        EXPECT_LE(++inherits[replicas[0] + replicas[1]], count % 3 == 0
+                                                             ? (3 * groups.size() / count + 1) / 2
+                                                             : 2 * ((groups.size() + count - 1) / count));
+      Transfers transfers;
+      EXPECT_TRUE(plan_moves(nodes, groups, {}, transfers, {}, leaders_of(create.table)).empty());
+      first_leaders.insert(groups[0][0]);
+    }
+    EXPECT_GT(first_leaders.size(), count % 3 == 0 ? 2 : 0);
+  }
+}
+
 TEST(PlacementTest, EveryGroupSpansThreeZonesEvenIfTheyAreUneven) {
   for (const size_t count : {3, 4, 8, 80}) {
     EXPECT_EQ(Census(place_groups(make_nodes(count, 3), 640, 1)).zones_min, 3);

@@ -23,7 +23,8 @@ class SyncPacer {
     if (!held_ && (!sustained || now < unpaced_until_)) return Duration::zero();
     if (waiting_bytes >= kWorthSyncingBytes) return Duration::zero();
     const size_t busy = joined_at_.size();
-    if (busy >= kCrowdMin && waiting_groups >= busy - busy / kCrowdMin) return Duration::zero();
+    const size_t excused = std::max(busy / kCrowdMin, std::min<size_t>(busy / kFewGroups, 2));
+    if (busy >= kFewGroups && waiting_groups + excused >= busy) return Duration::zero();
     if (!held_) held_ = {now, waiting_bytes};
     const Duration gather_time = waiting_groups >= kCrowdMin ? kCrowdGatherTime : kGatherTime;
     return std::max(held_->since + gather_time, written_at_ + kIntervalMin) - now;
@@ -57,6 +58,8 @@ class SyncPacer {
   static constexpr Duration kBusyTime = 80ms;
   // This many groups at once look like a beat. One busy group in this many is not waited for.
   static constexpr size_t kCrowdMin = 8;
+  // Among as few as this, it is one or two that are not waited for, such as a table's clock.
+  static constexpr size_t kFewGroups = 4;
   static constexpr Duration kIntervalMin = 10ms;
   static constexpr uint64_t kWorthSyncingBytes = 1 << 20;
   static constexpr uint64_t kFruitlessHoldsMax = 3;

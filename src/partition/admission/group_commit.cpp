@@ -6,10 +6,8 @@ namespace millrace::partition {
 namespace {
 
 // With this many rows waiting, the fixed costs no longer matter.
-constexpr size_t kRowsPerBeat = 16'384;
+constexpr size_t kRowsPerBeat = 131'072;
 constexpr Duration kDelayMax = 3ms;  // Of a beat, by delay_beat().
-// A larger request is worth waking for.
-constexpr size_t kQuietRowsMax = 4096;
 // A client that has stopped writing may have queries, which should not wait for beats.
 constexpr Duration kQuietIdleMax = 2s;
 
@@ -35,8 +33,8 @@ void GroupCommit::beat_now() {
   timer_ = runtime_.after(0ms, [this] { collect(); });
 }
 
-void GroupCommit::hear(const Address& sender, size_t rows) {
-  if (is_flooded() && rows <= kQuietRowsMax) {
+void GroupCommit::hear(const Address& sender) {
+  if (is_flooded()) {
     // Making it quiet takes system calls, which pay only if it comes back.
     if (!quiet_senders_.insert_or_assign(sender, runtime_.now()).second)
       runtime_.network().set_quiet(sender, true);

@@ -14,7 +14,7 @@ namespace millrace::partition {
 // step, by their wall clocks, so that one sync takes a node's entries and its peers'. A lone sender, or a
 // trickle of rows, does not wait.
 //
-// Waking up costs as much again, since the processor's caches are cold by then. So under a flood, small
+// Waking up costs as much again, since the processor's caches are cold by then. So under a flood,
 // requests are left in their sockets until the beat, and are read, checked and logged in one go.
 class GroupCommit {
  public:
@@ -24,7 +24,7 @@ class GroupCommit {
   // of a sender's `batch_rows`.
   [[nodiscard]] std::shared_ptr<void> admit(size_t rows, size_t batch_rows);
   // Notes where a request came from.
-  void hear(const Address& sender, size_t rows);
+  void hear(const Address& sender);
   // Notes a request that a relay has gathered for `period` already. The beat then comes at once, and the next
   // ones wait for that relay.
   void follow_relay(Duration period);

@@ -298,7 +298,7 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
   for (const RowFrame& frame : RowFrame::all_in(request.frames.view())) rows += frame.rows();
   if (bytes_of(request) + rows * aside_bytes_per_row(*table(id)) > WriteRows::kBytesMax)
     throw Error(sqlstate::kLimitExceeded, "one write may hold {} bytes", WriteRows::kBytesMax);
-  context_.group_commit.hear(sender, rows);
+  context_.group_commit.hear(sender);
   const std::vector<PartitionId> partitions = request.partitions;
   const bool is_edit = request.replacements.has_value();
   if (is_small_dimension(*table()) && !(is_edit && request.replacements->columns.empty()))

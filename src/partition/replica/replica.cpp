@@ -230,11 +230,14 @@ void Replica::on_leading(bool leading) {
 Task<> Replica::take_over() {
   // The term's first entry has been applied, and is no command.
   leading_ = {partition_, group_->term(), group_->members().last_loss, group_->applied() - 1};
+  const Instant began = context_.runtime.now();
   try {
     co_await store_.catch_up();
   } catch (const Error&) {
     co_return;  // The replica is being rebuilt, and another will lead.
   }
+  if (const Duration took = context_.runtime.now() - began; took >= 100ms)
+    spdlog::info("took over partition {} of {} in {} ms", partition_, context_.table->name, took / 1ms);
   leading_.first_seal = store_.header().seal;
   leading_.last_command = last_change_ = std::min(store_.records().position(), leading_.inherited);
   leader_ = std::make_unique<Leader>(context_, *group_, store_);

@@ -13,7 +13,7 @@ class GroupCommitTest : public testing::Test {
   Duration request(size_t rows, const std::function<void()>& meanwhile = [] {}) {
     const std::shared_ptr<void> admitted = group_commit.admit(rows, rows);
     const std::shared_ptr<void> another = overlapping ? group_commit.admit(rows, rows) : nullptr;
-    group_commit.hear("sender", rows);
+    group_commit.hear("sender");
     const Duration began = world.elapsed();
     bool proposed = false;
     const auto propose = std::make_shared<Callback>([&] { proposed = true; });
@@ -28,7 +28,7 @@ class GroupCommitTest : public testing::Test {
     overlapping = true;
     for (int i = 0; i < 1000; ++i) {
       std::ignore = std::pair(group_commit.admit(600, 600), group_commit.admit(600, 600));
-      group_commit.hear("sender", 600);
+      group_commit.hear("sender");
       group_commit.at_next_beat({});
       world.run_for(1730us);
     }
@@ -48,7 +48,7 @@ TEST_F(GroupCommitTest, AFloodBeatsByTheWallClockUntilItEnds) {
   flood();
   EXPECT_GT(request(4000), 30ms);
   EXPECT_LT(world.wall_time() - floor_to(world.wall_time(), 32ms), 1ms);
-  EXPECT_LT(request(20'000), 1ms);
+  EXPECT_LT(request(100'000), 1ms);
 
   world.run_for(1s);
   overlapping = false;
