@@ -1,10 +1,11 @@
-// A table whose few records are corrected by version, replayed, edited and deleted, through any node.
+// A table whose few records are corrected by version, replayed, edited, deleted and erased, through any node.
 //
 // A record's values follow from its version, and every change moves its key forward: to a higher version, or
-// to the deletion of that version. So a change that is lost or undone shows as a step back.
+// to the deletion of that version, or to its erasure. So a change that is lost or undone shows as a step
+// back.
 #pragma once
 
-#include "cluster_sim/stage.h"
+#include "cluster_sim/change_follower.h"
 
 namespace millrace::simulation {
 
@@ -12,8 +13,8 @@ class Corrector {
  public:
   static constexpr int32_t kKeys = 40;
   static constexpr std::string_view kColumns =
-      "(id int, ts timestamptz, feeder int, load int, version int NOT NULL, meter int, PRIMARY KEY (meter, "
-      "ts))";
+      "(id int, ts timestamptz, feeder int, load int, version int NOT NULL, meter int, note text, "
+      "PRIMARY KEY (meter, ts))";
 
   static std::vector<std::string> create_statements();
 
@@ -24,8 +25,10 @@ class Corrector {
   void tick();
   // Checks the table. False if the cluster could not answer.
   Task<bool> scan(size_t at);
-  // Likewise, and checks the view against it.
+  // Likewise, and checks its views and a subscriber against it.
   Task<bool> read_back(size_t at);
+  // Runs VACUUM, and checks that no disk has a value of an erased record. Likewise.
+  Task<bool> check_purge(size_t at);
 
  private:
   struct State {
@@ -39,17 +42,22 @@ class Corrector {
     State reached;             // By what clients have been told.
     int32_t last_sent = 0;     // The highest version.
     int32_t last_deleted = 0;  // The highest that a deletion was sent for.
+    bool may_be_erased = false;
+    bool is_erased = false;
   };
 
   void note(int32_t id, State state);
   Task<> act(size_t at);
   Task<> write(size_t at, partition::TablePtr table);
   Task<> edit(size_t at, partition::TablePtr table);
+  Task<> erase(size_t at);
+  Task<> read_rollup(size_t at);
 
   Stage& stage_;
   std::string table_;
   int32_t meters_;
   std::array<History, kKeys> keys_;
+  ChangeFollower follower_{stage_, "corrected_load"};
 };
 
 }  // namespace millrace::simulation

@@ -39,6 +39,7 @@ void Deployment::start(size_t index) {
                  .log_headroom_bytes = kLogHeadroomBytes,
                  .segment_bytes = scenario_.log_bytes_max / 4};
   options.trees = lsm::Tuning::tiny();
+  options.trees.vacuum_after = 20s;
   // Otherwise a run's few records are all merged into one component, which retention never passes.
   if (scenario_.retention) options.trees.settled_rows_min = 32;
   options.scrub_every(scenario_.scrub_every);

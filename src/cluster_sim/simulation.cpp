@@ -111,6 +111,7 @@ class Run {
     if (publications_) await_publications(*publications_);
     read_somewhere([&](size_t at) { return column_adder_.read_back(at); });
     if (corrector_) read_somewhere([&](size_t at) { return corrector_->read_back(at); });
+    if (corrector_) read_somewhere([&](size_t at) { return corrector_->check_purge(at); });
     if (topology_) read_somewhere([&](size_t at) { return topology_->read_back(at); });
     for (const ViewSpec& view : stage_.scenario.views) {
       read_somewhere([&](size_t at) { return sql_.read_view(at, view, all); });

@@ -52,9 +52,20 @@ class SievingCursor : public Cursor, protected Block {
   void narrow(Bound bound) final { block_filter_.narrow(std::move(bound)); }
 
  protected:
+  virtual Column read_stored(uint32_t column, const FieldPick* pick, size_t begin, size_t end) = 0;
+
+  Column read(uint32_t column, const FieldPick* pick, size_t begin, size_t end) final {
+    Column values = read_stored(column, pick, begin, end);
+    if (blank_rows_.empty() || column < rules().shape().blanked_from) return values;
+    return with_nulls_at(std::move(values), blank_rows_, begin);
+  }
+
+  const ErasureRules& rules() const { return *scan_->tombstones.recent->rules; }
+
   std::shared_ptr<const Scan> scan_;
   TimeRange extent_;
   BlockFilter block_filter_;
+  Rows blank_rows_;  // Of those that are being read.
 };
 
 class SliceCursor final : public SievingCursor {
@@ -63,7 +74,7 @@ class SliceCursor final : public SievingCursor {
       : SievingCursor(std::move(scan), extent), slice_(std::move(slice)), end_(first) {
     const TombstoneView& tombstones = *scan_->tombstones.recent;
     may_be_hidden_ =
-        tombstones.extent.overlaps(extent) &&
+        (tombstones.extent.overlaps(extent) || rules().may_cover(extent)) &&
         tombstones.last_within(extent) > tombstones.earlier_positions + slice_.position_of(first);
   }
 
@@ -76,6 +87,8 @@ class SliceCursor final : public SievingCursor {
     if (end_ == stop_) return std::nullopt;
     begin_ = std::exchange(end_, std::min({slice_.rows.chunk_end(end_), end_ + scan_->rows_max, stop_}));
     if (end_ < stop_) prefetch_next();
+    if (rules().blanks())
+      blank_rows_ = rules().among([this](uint32_t column) { return slice_.rows.read(column, begin_, end_); });
     Batch batch = block_filter_.read(*this, slice_.time);
     had_rows_ = batch.rows > 0;
     return batch;
@@ -92,7 +105,7 @@ class SliceCursor final : public SievingCursor {
 
   size_t size() const override { return end_ - begin_; }
 
-  Column read(uint32_t column, const FieldPick* pick, size_t begin, size_t end) override {
+  Column read_stored(uint32_t column, const FieldPick* pick, size_t begin, size_t end) override {
     const Column values = slice_.rows.read(column, begin_ + begin, begin_ + end);
     return pick != nullptr ? pick->from(values) : values;
   }
@@ -175,6 +188,8 @@ class ComponentCursor final : public SievingCursor {
   Batch read_from(size_t row) {
     begin_ = row;
     end_ = std::min<size_t>(page_->rows[block_], row + scan_->rows_max);
+    if (may_be_hidden_ && rules().blanks())
+      blank_rows_ = being_read(hidden_rows().erased_in(*reader_, scan_->shape, *page_, block_));
     Batch batch = block_filter_.read(*this, page_->extent(block_, scan_->shape.time));
     hits_needed_ = batch.rows == 0 ? kHitsNeeded : std::max(hits_needed_ - 1, 0);
     return batch;
@@ -195,7 +210,7 @@ class ComponentCursor final : public SievingCursor {
 
   size_t size() const override { return end_ - begin_; }
 
-  Column read(uint32_t column, const FieldPick* pick, size_t begin, size_t end) override {
+  Column read_stored(uint32_t column, const FieldPick* pick, size_t begin, size_t end) override {
     if (column >= page_->zones.columns.size())
       return Column::all_null(pick != nullptr ? pick->type() : scan_->shape.types[column], end - begin);
     begin += begin_;
@@ -205,15 +220,21 @@ class ComponentCursor final : public SievingCursor {
     return reader_->open(*page_, block_, column, scan_->shape.types[column]).slice(begin, end);
   }
 
+  HiddenInComponent& hidden_rows() {
+    return hidden_ ? *hidden_ : hidden_.emplace(scan_->tombstones, reader_->info());
+  }
+
   Rows hidden_in(size_t page, size_t block) {
-    if (!hidden_) hidden_.emplace(scan_->tombstones, reader_->info());
     reader_->read_ahead_to(0);
-    return hidden_->in_block(*reader_, scan_->shape, page, block);
+    return hidden_rows().in_block(*reader_, scan_->shape, page, block);
   }
 
   Rows hidden() override {
     if (!may_be_hidden_) return {};
-    Rows rows = hidden_in(page_number_ - 1, block_);
+    return being_read(hidden_in(page_number_ - 1, block_));
+  }
+
+  Rows being_read(Rows rows) const {
     std::erase_if(rows, [this](uint32_t row) { return row < begin_ || row >= end_; });
     for (uint32_t& row : rows) row -= begin_;
     return rows;

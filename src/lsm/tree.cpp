@@ -68,9 +68,10 @@ class Tree::Impl {
   }
 
   Snapshot snapshot_with(std::vector<SliceView> slices) {
-    return Snapshot(std::make_shared<Snapshot::State>(Snapshot::State{
-        contents.memory().shape(), contents.latest().position, store.generation(), contents.cutoff(),
-        contents.positions_known_after(), std::move(slices), store.records(), contents.tombstones()}));
+    return Snapshot(std::make_shared<Snapshot::State>(
+        Snapshot::State{contents.memory().shape(), contents.latest().position, store.generation(),
+                        contents.cutoff(), contents.positions_known_after(), std::move(slices),
+                        store.records(), contents.tombstones(), store.receipts()}));
   }
 
   const StoredKeys& stored_keys() {
@@ -213,12 +214,36 @@ void Tree::look_up(const Probe& probe, std::span<Finding> findings) {
          impl_->stored_keys().maybe_among(std::move(rows), times, hashes.as<uint32_t>(), searched))
       findings[row].verdict = Verdict::kUnknown;
   }
+  const ErasureRules& rules = *contents.memory().tombstones().view()->rules;
+  for (const uint32_t row : rules.among([&](uint32_t column) { return probe.rows.columns[column]; }))
+    findings[row] = {};
 }
 
 Bytes Tree::correct(Position position, const Batch& added, const Batch& hidden) {
   if (added.rows + hidden.rows == 0) return {};
   impl_->caught_up().append(position, {added, consecutive(added.rows), hidden});
   return encode_corrections(added, hidden);
+}
+
+Bytes Tree::erase(Position position, Erasure erasure) {
+  Bytes logged = encode_erasure(erasure);
+  impl_->caught_up().append(position, {.erasure = std::make_shared<Erasure>(std::move(erasure))});
+  return logged;
+}
+
+bool Tree::is_sweeping() const { return impl_->contents.memory().tombstones().view()->sweeps.is_running(); }
+
+bool Tree::finish_sweep(Position position) {
+  const Checkpoint& checkpoint = impl_->store.checkpoint();
+  if (!damaged() && checkpoint.sweeps.ended >= checkpoint.earlier_positions + position) return true;
+  if (this->position() >= position) persist_through(position);
+  if (impl_->mirror) impl_->mirror->wake();
+  return false;
+}
+
+Task<> Tree::add_receipts(Batch receipts) {
+  const ComponentPtr component = co_await impl_->upkeep.write_receipts([receipts] { return receipts; });
+  if (component) co_await impl_->store.apply({.added = {component}});
 }
 
 void Tree::prefetch() const { millrace::prefetch(impl_.get(), sizeof(Impl)); }

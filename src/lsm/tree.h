@@ -17,6 +17,8 @@
 
 namespace millrace::lsm {
 
+struct Erasure;
+
 struct Stats {
   uint64_t records = 0;  // Committed, and not hidden. Expired ones count until their component is dropped.
   uint64_t memory_bytes = 0;
@@ -59,6 +61,9 @@ class Tree {
   // them as admit() does. look_up() has just found a row for each hidden key, and for no other added one. No
   // key is twice in either, and nothing else is staged under this position.
   Bytes correct(Position position, const Batch& added, const Batch& hidden);
+  // Stages an erasure, and returns it as admit() does. Nothing else is staged under this position, and no row
+  // that its rules cover under any later one.
+  Bytes erase(Position position, Erasure erasure);
   // Stages every row unchecked. In a replay, rows that are already durable are skipped. A batch with more
   // columns widens the tree.
   void append(Position position, const Batch& batch);
@@ -104,6 +109,14 @@ class Tree {
   // no such rows to admit() any more.
   void drop_before(Timestamp cutoff);
   Timestamp cutoff() const;
+
+  // Whether a sweep has begun and not ended, by the entries that are not deferred.
+  bool is_sweeping() const;
+  // Whether the manifest on disk is from after a sweep that began at `position` or later. If not, it hastens
+  // that.
+  bool finish_sweep(Position position);
+  // Keeps these as if their rules had been swept. Make no other change meanwhile.
+  Task<> add_receipts(Batch receipts);
 
   Snapshot snapshot() const;
   // Without the rows in memory. It is far cheaper, and is all that Snapshot::find needs.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "backup/node/service.h"
+#include "erasure/service.h"
 #include "node/storage.h"
 #include "partition/host/epoch.h"
 #include "query/service.h"
@@ -14,6 +15,7 @@ struct Node : Storage {
       : Storage(runtime, options), backups(rpc, groups, partitions, scheduler, std::move(open_store)) {}
 
   window::Service windows{rpc, catalog, partitions, router};
+  erasure::Service erasures{catalog, groups, partitions, router};
   query::Service queries{rpc, catalog, partitions, feeds, windows};
   backup::Service backups;
   std::shared_ptr<void> epochs = partition::serve_epochs(rpc, partitions);

@@ -4,6 +4,7 @@
 
 #include "catalog/model/rollups.h"
 #include "column/builder.h"
+#include "erasure/listing.h"
 #include "partition/clock/client.h"
 #include "query/deadline.h"
 #include "query/engine.h"
@@ -321,6 +322,10 @@ void add_system_views(Engine& engine) {
        {"memory_bytes", kBigint},
        {"suspended_for", kText},
        {"source_view", kText}});
+  engine.virtual_tables.push_back(
+      {"millrace", "erasures", erasure::listing_columns(), [&engine](const Viewer& viewer) {
+         return erasure::list_erasures({engine.catalog, engine.partitions, engine.router()}, viewer.user);
+       }});
   add(engine, "shards", shards,
       {{"table_name", kText},
        {"shard", kBigint},

@@ -3,7 +3,7 @@
 #include "catalog/model/rollups.h"
 #include "catalog/model/stacked_views.h"
 #include "window/definition/marks.h"
-#include "window/export/saver.h"
+#include "window/export/compaction.h"
 #include "window/merging/shard_host.h"
 #include "window/overload/governor.h"
 #include "window/read/verify.h"
@@ -119,6 +119,7 @@ class Service::Impl {
         partitions.yield_to_finals([this](partition::TableId table) {
           return pane_server.holds_up_finals(table) || shards.finals_are_late(table);
         })};
+    std::ranges::move(serve_compaction(context, savers), std::back_inserter(handlers));
     tasks.spawn(close_spill_files(context.runtime, context.spill));
   }
 

@@ -55,6 +55,11 @@ def check_outcomes(ledger: Ledger, verdict: Verdict) -> None:
 
 def check_corrections(ledger: Ledger, verdict: Verdict) -> None:
     for each in ledger.history.all(Correction):
+        verdict.expect("1: an erasure takes all of its key, and no other",
+                       not (each.stored or each.shown_elsewhere) if each.erased
+                       else each.shown_elsewhere or not each.deleted, each)
+        if each.erased:
+            continue
         kept = each.stored == [10 * VERSIONS] or (each.stored == [VERSIONS] and not each.updated)
         verdict.expect("1: no correction is lost, undone or applied twice",
                        not each.stored if each.deleted else kept, each)

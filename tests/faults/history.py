@@ -316,7 +316,9 @@ class Correction:
     key: int
     updated: bool   # Otherwise it may or may not have.
     deleted: bool
+    erased: bool
     stored: list[int] = field(default_factory=list)   # Its values at the end.
+    shown_elsewhere: bool = False                     # By the audit trail or a roll-up.
 
 
 @dataclass

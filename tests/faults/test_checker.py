@@ -53,7 +53,8 @@ class Story:
         self.recent_final = RecentFinal(103.5, 101_000, (102_000, 2000))
         self.outrun = RecentFinal(133.0, 102_000, None)
         self.named = NamedWrite(103.0, 0, "widening_0", 7, 200, "", stored=7)
-        self.correction = Correction(103.0, 1, updated=True, deleted=False, stored=[30])
+        self.correction = Correction(103.0, 1, updated=True, deleted=False, erased=False, stored=[30],
+                                     shown_elsewhere=True)
         self.transfer = Transfer(110.0, 110.1, 1, commits=True, done=True)
         self.given_up = Transfer(110.2, 110.3, 2, commits=True, done=False)
         self.audit = Audit(111.0, 111.1, 1, 0, [1, 2], [1, 2])
@@ -93,6 +94,8 @@ def test_an_honest_history_passes() -> None:
     ("1: no correction is lost", change("correction", stored=[3])),
     ("1: no correction is lost", change("correction", stored=[300])),
     ("1: no correction is lost", change("correction", deleted=True)),
+    ("1: an erasure takes all", change("correction", erased=True, shown_elsewhere=False)),
+    ("1: an erasure takes all", change("correction", erased=True, stored=[])),
     ("6: an error says to try again", change("named", status=400)),
     ("1: a transaction is whole", change("audit", credits=[1])),
     ("1: only COMMIT makes a change", change("transfer", commits=False)),

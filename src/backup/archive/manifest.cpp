@@ -87,6 +87,7 @@ Task<std::vector<StoredFile>> Archive::files_of(Manifest manifest) const {
       const StoredFile& file = table.partitions[partition].image;
       const SavedImage image = co_await read<SavedImage>(file);
       files.push_back(file);
+      if (const auto& receipts = table.partitions[partition].receipts) files.push_back(*receipts);
       std::ranges::move(image.files(), std::back_inserter(files));
     });
   }

@@ -32,6 +32,7 @@ struct SavedPartition {
   uint64_t records = 0;
   uint64_t set_aside = 0;
   uint64_t bytes = 0;
+  std::optional<StoredFile> receipts;  // A Batch, as in lsm/rows/receipts.h. Earlier backups need it too.
 };
 
 struct SavedTable {

@@ -1,6 +1,7 @@
 // Restores a backup's partitions by having their nodes install its files.
 #include "backup/archive/lease.h"
 #include "backup/command/dispatcher.h"
+#include "backup/command/later_backups.h"
 #include "backup/command/loader.h"
 
 namespace millrace::backup {
@@ -29,21 +30,24 @@ struct Progress {
 
 class ImageLoader final : public Loader {
  public:
-  ImageLoader(const Session& session, const Place& place, const std::string& backup, const Contents& contents)
+  ImageLoader(const Session& session, const Place& place, const std::string& backup, const Contents& contents,
+              const LaterBackups& later)
       : session_(session),
         runtime_(session.runtime()),
         contents_(contents),
+        later_(later),
         dispatcher_(session, place, Archive::key_of(backup)) {}
 
   Task<uint64_t> load_records(const TableDef& original, NewTable& table, TimeRange kept) override {
     if (kept.begin >= kept.end) co_return 0;
     const SavedTable& saved = contents_.tables.at(original.id);
     const size_t at_once = kPartitionsPerNode * (co_await session_.state()).nodes.size();
-    co_await for_each_index(
-        runtime_, saved.partitions.size(), at_once, [&](partition::PartitionId partition) {
-          return load(table, {table.def->id, partition, saved.partitions[partition],
-                              original.rollup ? std::optional(kept) : std::nullopt, table.dimensions});
-        });
+    co_await for_each_index(runtime_, saved.partitions.size(), at_once,
+                            [&](partition::PartitionId partition) {
+                              return load(table, {table.def->id, partition, saved.partitions[partition],
+                                                  original.rollup ? std::optional(kept) : std::nullopt,
+                                                  table.dimensions, later_.erasures_in(original, partition)});
+                            });
     co_return saved.total(&SavedPartition::records);
   }
 
@@ -110,6 +114,7 @@ class ImageLoader final : public Loader {
   const Session& session_;
   Runtime& runtime_;
   const Contents& contents_;
+  const LaterBackups& later_;
   Dispatcher dispatcher_;
 };
 
@@ -124,7 +129,9 @@ Task<> restore_named(const Session& session, const Place& place, Lease& lease, R
   const Archive archive(session.runtime(), place.store);
   const Contents contents = co_await archive.read_contents(co_await archive.read_manifest(options.backup));
   session.report(fmt::format("Restoring backup {}", options.backup));
-  ImageLoader loader(session, place, options.backup, contents);
+  LaterBackups later(contents);
+  co_await later.read(archive, options.backup, session.report);
+  ImageLoader loader(session, place, options.backup, contents, later);
   co_await restore_contents(session, narrowed(contents, options, session.report), loader);
 }
 

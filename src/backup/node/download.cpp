@@ -2,6 +2,9 @@
 #include <numeric>
 
 #include "backup/node/copy.h"
+#include "backup/node/later_erasures.h"
+#include "lsm/erasure.h"
+#include "partition/replica/colocated_store.h"
 
 namespace millrace::backup {
 namespace {
@@ -35,10 +38,14 @@ class Download {
     co_await whole->install(std::move(stored));
     whole->widen(*table_);
     co_await replay(*whole, image, request.saved.header);
-    if (!request.only) co_return co_await finish(*whole);
+    const Batch receipts = co_await read_receipts(context_.archive, request.erasures);
+    if (!request.only) {
+      co_await erase(*whole, receipts);
+      co_return co_await finish(*whole);
+    }
 
     const std::unique_ptr<partition::Store> part = make_store("part");
-    co_await copy_records(whole->records().snapshot(), *request.only, *part);
+    co_await copy_records(whole->records().snapshot(), request, receipts, *part);
     co_return co_await finish(*part);
   }
 
@@ -103,15 +110,55 @@ class Download {
     // The log lacks the entries that only attached or dropped a dimension.
     store.follow(image.position + 1, {.header = to_stored(header)}, runtime_.now());
     co_await store.catch_up();
+    store.records().set_log(nullptr);
   }
 
-  Task<> copy_records(lsm::Snapshot from, TimeRange time, partition::Store& to) {
-    lsm::ScanSpec spec{.time = time, .columns = std::vector<uint32_t>(table_->schema.size())};
+  Task<> erase(partition::Store& whole, Batch receipts) {
+    co_await erase_in(whole, table_, receipts);
+    for (const partition::AttachedDimension& attached : std::vector(whole.header().colocated)) {
+      const auto dimension = std::make_shared<partition::TableDef>(partition::table_of(attached));
+      dimension->colocate_with = table_->id;
+      dimension->erasure_secret = table_->erasure_secret;
+      // It may have gained columns since it was attached.
+      for (const Type type :
+           whole.of(*dimension)->records().shape().types | std::views::drop(attached.types.size()))
+        dimension->schema.push_back({.type = type});
+      co_await erase_in(whole, dimension, receipts);
+    }
+  }
+
+  // It also sweeps the image's own rules, so no erased byte reaches the table.
+  Task<> erase_in(partition::Store& whole, partition::TablePtr table, Batch receipts) {
+    partition::Store& store = *whole.of(*table);
+    if (receipts.rows == 0 && lsm::rules_of(store.records().disk_snapshot()).empty() &&
+        lsm::rules_of(store.aside().disk_snapshot()).empty())
+      co_return;
+    const ErasingEntries all = co_await offload(
+        runtime_, Priority::kScan,
+        [receipts, table, image = store.view(0)] { return entries_for(receipts, *table, image); });
+    for (const Entry& entry : all.entries) {
+      whole.follow(whole.records().position() + 1,
+                   &store == &whole ? entry : Entry{.dimension = table->id, .nested = to_bytes(entry)},
+                   runtime_.now());
+    }
+    co_await whole.catch_up();
+    while (!store.finish_sweep(whole.records().position())) co_await await_flushes(store);
+    co_await store.records().add_receipts(all.unmatched);
+  }
+
+  Task<> copy_records(lsm::Snapshot from, const RestorePartition& request, Batch receipts,
+                      partition::Store& to) {
+    const auto erased = std::make_shared<lsm::ErasedKeys>(request.erasures.secret);
+    co_await offload(runtime_, Priority::kScan, [erased, receipts] { erased->add(receipts); });
+    lsm::ScanSpec spec{.time = request.only.value(), .columns = std::vector<uint32_t>(table_->schema.size())};
     std::iota(spec.columns.begin(), spec.columns.end(), 0);
     for (std::unique_ptr<lsm::Cursor>& owned : from.scan(spec)) {
       const std::shared_ptr<lsm::Cursor> cursor = std::move(owned);
-      while (const auto batch =
-                 co_await offload(runtime_, Priority::kScan, [cursor] { return cursor->next(); })) {
+      const auto next = [cursor, erased, columns = request.erasures.columns] {
+        return cursor->next().transform(
+            [&](const Batch& records) { return blanked(records, *erased, columns); });
+      };
+      while (const auto batch = co_await offload(runtime_, Priority::kScan, next)) {
         if (batch->rows == 0) continue;
         to.follow(to.records().position() + 1, {.records = to_bytes(*batch)}, runtime_.now());
         co_await to.catch_up();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "backup/archive/manifest.h"
+#include "window/definition/spec.h"
 
 namespace millrace::backup {
 
@@ -58,6 +59,16 @@ struct CheckRestored {
   Permission permission() const { return {Right::kAdmin}; }
 };
 
+// The erasures that later backups know of.
+struct LaterErasures {
+  std::vector<StoredFile> receipts;
+  std::vector<StoredFile> applied;  // The receipts that the backup has itself.
+  Int128 secret = 0;
+  Rows columns;  // Of the key.
+  // If the table has saved windows, and the receipts are of their records.
+  std::optional<window::WindowSpec> window;
+};
+
 // Has a replica fetch an image and give it to its partition, if it can. The table must be one that is being
 // restored.
 struct RestorePartition {
@@ -70,6 +81,7 @@ struct RestorePartition {
   std::optional<TimeRange> only;  // Then it takes just the records of this time.
   // The new ids of its colocated dimensions. The partition soon drops any others.
   std::map<partition::TableId, partition::TableId> dimensions;
+  LaterErasures erasures;
   Access access;
 
   Permission permission() const { return {Right::kAdmin}; }

@@ -1,4 +1,5 @@
 #include "backup/node/copy.h"
+#include "lsm/erasure.h"
 
 namespace millrace::backup {
 namespace {
@@ -13,6 +14,7 @@ Task<bool> can_reuse(const Archive& archive, const Folder& folder, const SavedPa
   if (!image.last_change || image.last_change != previous.last_change) co_return false;
   constexpr auto kId = &partition::AttachedDimension::id;
   if (!std::ranges::equal(image.header.colocated, previous.header.colocated, {}, kId, kId)) co_return false;
+  if (image.header.erasures != previous.header.erasures) co_return false;  // It may have erased bytes.
   try {
     const SavedImage saved = co_await archive.read<SavedImage>(previous.image);
     co_return std::ranges::all_of(saved.files(), [&](const StoredFile& file) { return folder.has(file); });
@@ -67,6 +69,12 @@ Task<SavePartition::Reply> upload(const CopyContext& context, partition::Replica
   Folder folder = co_await Folder::list(archive.runtime, archive.store,
                                         partition_prefix(request.cluster, request.table, request.partition));
   SavedPartition saved{{}, image.last_change, image.header, image.records, image.set_aside};
+  const Bytes receipts =
+      co_await offload(archive.runtime, Priority::kScan, [tree = std::move(image.erasures)] {
+        const Batch all = lsm::receipts_of(tree);
+        return all.rows > 0 ? to_stored(all) : Bytes();
+      });
+  if (!receipts.empty()) saved.receipts = co_await folder.write("receipts", receipts);
   if (request.previous && co_await can_reuse(archive, folder, *request.previous, image)) {
     saved.image = request.previous->image;
     saved.bytes = request.previous->bytes;

@@ -8,6 +8,7 @@ void colocate(const State& state, partition::TableDef& dimension) {
   const partition::TablePtr table = find(state.tables, dimension.colocate_with);
   if (!table) throw Error(sqlstate::kUndefinedTable, "the table in colocate_with has been dropped");
   dimension.partitions = table->partitions;
+  dimension.erasure_secret = table->erasure_secret;
   dimension.relocations = table->relocations;
   std::erase_if(dimension.relocations,
                 [&](const auto& moved) { return moved.first >= table->partitions.size(); });

@@ -13,7 +13,7 @@ inline auto tables_with_groups(const State& state) {
          std::views::filter([](const partition::TablePtr& table) { return table->colocate_with == 0; });
 }
 
-// Gives a dimension the placement of its table. Throws if that is gone.
+// Gives a dimension the placement and the secret of its table. Throws if that is gone.
 void colocate(const State& state, partition::TableDef& dimension);
 // The same for all the dimensions of a table whose groups have moved.
 void move_colocated(State& state, partition::TableId table);

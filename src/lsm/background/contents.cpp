@@ -29,6 +29,10 @@ Rows unsaved_rows(const Checkpoint& checkpoint, Position position, std::span<con
 
 void append_unsaved(MemoryTable& memory, const Checkpoint& checkpoint, Position position, LoggedRows logged,
                     Instant now) {
+  if (logged.erasure) {
+    if (position > checkpoint.through) memory.tombstones().stage(position, std::move(logged.erasure));
+    return;
+  }
   const Batch& batch = logged.batch;
   if (position > checkpoint.through) memory.tombstones().stage(position, logged.hidden);
   if (batch.columns.size() > memory.shape().types.size()) memory.widen(types_of(batch));
@@ -54,12 +58,13 @@ uint64_t Contents::unflushed_rows() const {
 int64_t Contents::hidden_rows() const {
   uint64_t logged = memory_->tombstones().view()->logged;
   for (const Deferred& entry : deferred_)
-    logged += entry.commit.position > store_.checkpoint().through ? entry.tombstones : 0;
-  return static_cast<int64_t>(logged - store_.hidden_rows_dropped());
+    logged += entry.commit.position > store_.checkpoint().through ? entry.counts.hidden : 0;
+  return std::max<int64_t>(static_cast<int64_t>(logged - store_.hidden_rows_dropped()), 0);
 }
 
 void Contents::append(Position position, LoggedRows logged) {
-  if (position <= applied_.position || logged.batch.rows + logged.hidden.rows == 0) return;
+  if (position <= applied_.position || (logged.batch.rows + logged.hidden.rows == 0 && !logged.erasure))
+    return;
   append_unsaved(*memory_, store_.checkpoint(), position, std::move(logged),
                  scheduler_.storage()->runtime.now());
   account_memory();
@@ -73,15 +78,14 @@ void Contents::commit(Commit commit) {
 
 void Contents::defer(Commit commit, std::string_view rows) {
   if (commit.position <= latest().position) return;
-  const size_t row_count = rows.empty() ? 0 : count_logged(rows);
-  if (row_count == 0 && !deferred_.empty() && deferred_.back().row_count == 0) {
+  const LoggedCounts counts = count_logged(rows);
+  if (counts.is_empty && !deferred_.empty() && deferred_.back().counts.is_empty) {
     deferred_.back().commit = std::move(commit);
     return;
   }
-  Deferred& entry = deferred_.emplace_back(std::move(commit), Bytes(), row_count,
-                                           row_count > 0 ? count_tombstones(rows) : 0);
+  Deferred& entry = deferred_.emplace_back(std::move(commit), Bytes(), counts);
   deferred_rows_ += rows_beyond_checkpoint(entry);
-  if (row_count == 0) return;
+  if (counts.is_empty) return;
   deferred_bytes_ += kDeferredOverheadBytes;
   if (!reread_ || (expects_to_lead_ && scheduler_.has_memory_to_spare())) hold_rows(entry, rows);
   account_memory();
@@ -101,20 +105,20 @@ void Contents::leave_rows_to_log() {
 }
 
 size_t Contents::rows_beyond_checkpoint(const Deferred& entry) const {
-  return entry.commit.position > store_.checkpoint().through ? entry.row_count - entry.tombstones : 0;
+  return entry.commit.position > store_.checkpoint().through ? entry.counts.added : 0;
 }
 
 Contents::Deferred Contents::take_deferred() {
   Deferred entry = std::move(deferred_.front());
   deferred_.pop_front();
   deferred_rows_ -= rows_beyond_checkpoint(entry);
-  if (entry.row_count > 0) deferred_bytes_ -= entry.rows.size() + kDeferredOverheadBytes;
+  if (!entry.counts.is_empty) deferred_bytes_ -= entry.rows.size() + kDeferredOverheadBytes;
   if (deferred_.empty()) arena_ = {};
   return entry;
 }
 
 void Contents::replay(Deferred entry) {
-  if (entry.row_count > 0) append(entry.commit.position, decode_logged(entry.rows));
+  if (!entry.counts.is_empty) append(entry.commit.position, decode_logged(entry.rows));
   commit(std::move(entry.commit));
 }
 
@@ -163,9 +167,9 @@ Task<Contents::Entries> Contents::lend_entries(size_t first) {
   for (auto& [position, rows] : fetched) {
     for (; first < deferred_.size() && deferred_[first].commit.position <= position; ++first) {
       const Deferred& entry = deferred_[first];
-      if (entry.row_count > 0 && entry.commit.position < position) co_return lent;
+      if (!entry.counts.is_empty && entry.commit.position < position) co_return lent;
       lent.push_back(
-          {entry.commit, entry.row_count > 0 ? Bytes::copy_of(rows.view()) : Bytes(), entry.row_count});
+          {entry.commit, !entry.counts.is_empty ? Bytes::copy_of(rows.view()) : Bytes(), entry.counts});
     }
   }
   co_return lent;
@@ -199,7 +203,7 @@ Task<> Contents::replay_on_workers() {
     co_await offload(runtime, Priority::kIntake, [draft, entries = std::move(entries), now = runtime.now()] {
       for (const Deferred& entry : entries) {
         const Position position = entry.commit.position;
-        if (entry.row_count > 0)
+        if (!entry.counts.is_empty)
           append_unsaved(draft->memory, draft->checkpoint, position, decode_logged(entry.rows), now);
         draft->memory.commit(position, std::exchange(draft->applied, entry.commit));
       }

@@ -7,6 +7,7 @@
 #include "lsm/disk/store.h"
 #include "lsm/memory/memory_table.h"
 #include "lsm/read/tombstone_reader.h"
+#include "lsm/rows/logged_rows.h"
 
 namespace millrace::lsm {
 
@@ -64,10 +65,9 @@ class Contents {
   struct Deferred {
     Commit commit;
     Bytes rows;
-    size_t row_count = 0;  // As count_logged().
-    size_t tombstones = 0;
+    LoggedCounts counts;
 
-    bool is_left_to_log() const { return row_count > 0 && rows.empty(); }
+    bool is_left_to_log() const { return !counts.is_empty && rows.empty(); }
   };
 
   using Entries = std::vector<Deferred>;

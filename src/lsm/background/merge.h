@@ -11,7 +11,8 @@ namespace millrace::lsm {
 class Merge {
  public:
   // Given a block of an input, as all its columns and as its sort columns: the rows to leave out, in order.
-  using Dropped = std::function<Rows(const ComponentInfo&, std::span<const EncodedColumn>, const Batch&)>;
+  // It may replace columns that are not sort columns.
+  using Dropped = std::function<Rows(const ComponentInfo&, std::span<EncodedColumn>, const Batch&)>;
 
   // Rows before `cutoff` are left out too.
   Merge(const Components& inputs, std::shared_ptr<Component> output, Shape shape, Timestamp cutoff,

@@ -18,11 +18,20 @@ Batch copy_of(const Batch& batch, RowSpan rows) {
   return copy.view();
 }
 
+// A rule hides their rows too, and they would keep its key.
+Rows erased_among(const TombstoneRun& run, const ErasureRules& rules, const Shape& records) {
+  if (rules.blanks()) return {};
+  const std::vector<uint32_t> order = records.order();
+  return rules.among(
+      [&](uint32_t column) { return run.keys()[std::ranges::find(order, column) - order.begin()]; });
+}
+
 }  // namespace
 
 bool can_stay_unsaved(const Slice& slice, const SliceView& strays, const Components& records,
                       const std::shared_ptr<const TombstoneView>& tombstones, const Shape& shape) {
-  if (tombstones->last_within(slice.time()) < tombstones->position_of_row(slice.first_position()))
+  if (!tombstones->extent.overlaps(slice.time()) ||
+      tombstones->last_within(slice.time()) < tombstones->position_of_row(slice.first_position()))
     return true;
   const auto overlaps = [&](const ComponentPtr& c) { return c->info.extent.overlaps(slice.time()); };
   return std::ranges::none_of(records, overlaps) &&
@@ -46,11 +55,13 @@ TombstoneSplit split_tombstones(const TombstoneView& tombstones, std::span<const
   const TombstoneRun all = TombstoneRun::merged(tombstones.runs);
   const Bytes hashes = all.hashes();
   const Rows unneeded = needed.others_among(all);
+  const Rows erased = erased_among(all, *tombstones.rules, shape);
   Rows carried;
   Rows replaced;
   Rows deleted;
   size_t other_bytes = 0;
   for (uint32_t row = 0; row < all.size(); ++row) {
+    if (std::ranges::binary_search(erased, row)) continue;
     const auto has_its_time = [time = timestamp(all.times().as<int64_t>()[row])](const UnsavedSlice& slice) {
       return slice.time.contains(time);
     };
@@ -98,20 +109,28 @@ Rows NeededTombstones::others_among(const TombstoneRun& run, TimeRange extent) c
   return others;
 }
 
-Merge::Dropped unneeded_tombstones(NeededTombstones needed) {
-  return [needed = std::move(needed)](const ComponentInfo& input, std::span<const EncodedColumn> columns,
-                                      const Batch& keys) {
-    Batch rows{.rows = keys.rows};
-    for (const EncodedColumn& column : columns) rows.columns.push_back(column.slice(0, keys.rows));
-    return needed.others_among(TombstoneRun(std::move(rows)), input.extent);
-  };
+Merge::Dropped unneeded_tombstones(NeededTombstones needed, const Checkpoint& checkpoint, Shape records) {
+  return
+      [needed = std::move(needed), rules = TombstoneView::of(checkpoint).rules, records = std::move(records)](
+          const ComponentInfo& input, std::span<const EncodedColumn> columns, const Batch& keys) {
+        Batch rows{.rows = keys.rows};
+        for (const EncodedColumn& column : columns) rows.columns.push_back(column.slice(0, keys.rows));
+        const TombstoneRun run(std::move(rows));
+        return union_of(needed.others_among(run, input.extent), erased_among(run, *rules, records));
+      };
 }
 
 Merge::Dropped hidden_rows(const Checkpoint& checkpoint, std::shared_ptr<const Components> stored) {
   return [tombstones =
               Tombstones{std::make_shared<TombstoneView>(TombstoneView::of(checkpoint)), std::move(stored)}](
-             const ComponentInfo& input, std::span<const EncodedColumn> /*columns*/, const Batch& keys) {
-    return tombstones.may_hide(input) ? HiddenInComponent(tombstones, input).among(keys) : Rows();
+             const ComponentInfo& input, std::span<EncodedColumn> columns, const Batch& keys) {
+    if (!tombstones.may_hide(input)) return Rows();
+    const ErasureRules& rules = *tombstones.recent->rules;
+    const auto read = [&](uint32_t column) { return columns[column].slice(0, keys.rows); };
+    const Rows blank = rules.blanks() ? rules.among(read) : Rows();
+    for (uint32_t i = rules.shape().blanked_from.value_or(0); i < columns.size() && !blank.empty(); ++i)
+      columns[i] = EncodedColumn(with_nulls_at(read(i), blank));
+    return HiddenInComponent(tombstones, input).among(keys, read);
   };
 }
 

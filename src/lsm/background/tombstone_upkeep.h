@@ -3,6 +3,7 @@
 // A flush leaves out the rows in memory that are hidden, and saves the tombstones in components of their own.
 // A merge leaves out the hidden rows of its inputs. A tombstone goes once every component of its time has
 // applied it, unless it must remember a deleted key.
+// It goes at once if an erasure rule covers it.
 #pragma once
 
 #include "lsm/background/merge.h"
@@ -52,7 +53,7 @@ TombstoneSplit split_tombstones(const TombstoneView& tombstones, std::span<const
                                 const NeededTombstones& needed, size_t few);
 
 // For a merge of tombstones.
-Merge::Dropped unneeded_tombstones(NeededTombstones needed);
+Merge::Dropped unneeded_tombstones(NeededTombstones needed, const Checkpoint& checkpoint, Shape records);
 // For a merge of records. It applies only the tombstones that are saved, with the rows that replace them.
 Merge::Dropped hidden_rows(const Checkpoint& checkpoint, std::shared_ptr<const Components> stored);
 

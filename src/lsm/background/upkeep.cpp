@@ -6,6 +6,7 @@
 #include "lsm/background/tombstone_upkeep.h"
 #include "lsm/disk/key_filter.h"
 #include "lsm/disk/summary_writer.h"
+#include "lsm/rows/receipts.h"
 
 namespace millrace::lsm {
 namespace {
@@ -170,11 +171,13 @@ bool Upkeep::is_busy() {
 
 bool Upkeep::flush_due() {
   if (!can_flush()) return false;
+  if (can_end_sweep()) return true;
   if (following_) {
     if (!must_persist()) return false;
     if (ask_leader_ && ask_leader_()) relied_on_leader_at_ = runtime_.now();
     return runtime_.now() - relied_on_leader_at_ >= kLeaderWaitMax;
   }
+  persist_for_sweep();
   return must_persist() || strays_overflow() || tombstones_overflow() ||
          std::ranges::any_of(contents_.memory().slices(),
                              [this](const auto& slice) { return is_due(*slice); });
@@ -202,7 +205,9 @@ Upkeep::FlushPlan Upkeep::plan_flush(bool to_free_memory) const {
   };
   const bool any_is_left = std::ranges::any_of(memory.slices(), is_left);
   const auto is_due_for_tombstones = [&, &tombstones = memory.tombstones().view()](const Slice& slice) {
-    if (slice.committed() == 0 || tombstones->last_within(slice.time()) == 0) return false;
+    if (slice.committed() == 0 || !tombstones->extent.overlaps(slice.time()) ||
+        tombstones->last_within(slice.time()) == 0)
+      return false;
     return tombstones_overflow() ||
            !can_stay_unsaved(slice, plan.strays, *contents_.store().records(), tombstones, plan.shape);
   };
@@ -258,8 +263,9 @@ Task<ComponentPtr> Upkeep::write(FlushPart part, const FlushPlan& plan) {
   const bool needs_filter = part.has_only_strays() && part.rows() <= 2 * tuning_.carried_rows_max &&
                             std::exchange(expects_late_rows_, false);
   return offload(runtime_, Priority::kFlush,
-                 [writer = std::move(writer), rows = std::move(part).source(), needs_filter, shape] {
-                   writer->add(rows);
+                 [writer = std::move(writer), rows = std::move(part).source(), needs_filter, shape,
+                  rules = plan.tombstones->rules] mutable {
+                   writer->add(rules->blanks() ? rules->blanked(std::move(rows)) : std::move(rows));
                    const ComponentPtr component = writer->finish();
                    if (needs_filter) {
                      component->folder->storage().search_aids.put_shared(KeyFilter::place_of(*component),
@@ -270,7 +276,7 @@ Task<ComponentPtr> Upkeep::write(FlushPart part, const FlushPlan& plan) {
 }
 
 Task<> Upkeep::drop_hidden_rows(FlushPlan& plan, Store::Edit& edit) {
-  if (plan.tombstones->runs.empty()) co_return;
+  if (plan.tombstones->runs.empty() && plan.tombstones->rules->empty()) co_return;
   std::tie(plan, edit.hidden_rows_dropped) = co_await offload(runtime_, Priority::kFlush, [plan] mutable {
     size_t count = drop_hidden(plan.strays, plan.tombstones, plan.shape);
     for (SliceView& slice : plan.slices) count += drop_hidden(slice, plan.tombstones, plan.shape);
@@ -297,6 +303,7 @@ Task<Batch> Upkeep::save_tombstones(FlushPlan& plan, Rows carried_strays, Store:
     auto output =
         store.new_component(store.generation() + 1, std::ranges::max(TombstoneRun(rows).positions()), false);
     output->info.kind = kind;
+    output->info.tombstones_applied = plan.checkpoint.earlier_positions + plan.checkpoint.through;
     auto writer = std::make_shared<ComponentWriter>(std::move(output), tombstone_shape(plan.shape));
     edit.added.push_back(co_await offload(runtime_, Priority::kFlush, [writer, rows] {
       writer->add(RowSource::of(rows));
@@ -324,6 +331,9 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
                        : plan_flush(to_free_memory);
   plan.tombstones = contents_.memory().tombstones().view();
   plan.checkpoint.earlier_positions = plan.tombstones->earlier_positions;
+  const bool ends_sweep = can_end_sweep();
+  // Rows are blanked only on their way into a component.
+  if (sweeps().is_running() && plan.tombstones->rules->blanks()) plan.carried_rows_max = 0;
   Store::Edit edit{.cutoff = contents_.cutoff()};
   co_await drop_hidden_rows(plan, edit);
 
@@ -342,6 +352,7 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
   }
   const Components records = edit.added;
   const TombstoneRun carried_tombstones(co_await save_tombstones(plan, strays.carried, edit));
+  co_await save_rules(plan.tombstones, ends_sweep, plan.checkpoint, edit);
   plan.checkpoint.carried = strays.carried_bytes;
   plan.checkpoint.unflushed_rows += strays.carried.size();
   edit.checkpoint = plan.checkpoint;
@@ -352,6 +363,7 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
   contents_.memory().release_strays(plan.strays.size(), std::move(strays.carried));
   for (const SliceView& slice : plan.slices) contents_.memory().release(slice.time, slice.size(), plan.at);
   contents_.memory().tombstones().release(plan.checkpoint.through, carried_tombstones);
+  if (ends_sweep) contents_.memory().tombstones().end_sweep(plan.checkpoint.sweeps.ended);
   contents_.account_memory();
   note_flush(plan, records);
 }
@@ -425,6 +437,7 @@ uint64_t Upkeep::next_merge_bytes() {
   if ((!leader_merges_ || !scheduler_.has_disk_room()) && has_expired_component()) return 1;
   if (leader_merges_) return 0;
   if (!due_merges().empty()) return bytes_of(due_merges().front());
+  if (const Components unswept = next_to_sweep(); !unswept.empty()) return bytes_of(unswept);
   const ComponentPtr old = next_to_summarize();
   return old ? old->info.bytes : 0;
 }
@@ -451,9 +464,10 @@ void Upkeep::merge(Scheduler::Turn turn) {
       *contents_.store().records(), std::back_inserter(drop.removed),
       [&](const ComponentPtr& component) { return component->info.extent.end <= drop.cutoff; });
   runtime_.metrics()["lsm_expired_components_total"] += drop.removed.size();
-  Task<> work = !drop.removed.empty()  ? drop_expired(std::move(drop))
-                : due_merges().empty() ? summarize(next_to_summarize())
-                                       : run_merge(due_merges().front());
+  Task<> work = !drop.removed.empty()      ? drop_expired(std::move(drop))
+                : !due_merges().empty()    ? run_merge(due_merges().front())
+                : !next_to_sweep().empty() ? sweep(next_to_sweep())
+                                           : summarize(next_to_summarize());
   scope_.spawn(run_guarded(std::move(work), std::move(turn), merging_));
 }
 
@@ -481,11 +495,14 @@ std::shared_ptr<Merge> Upkeep::start_merge(const Components& inputs, Timestamp c
   const Shape& shape = contents_.memory().shape();
   auto output = store.new_component(generation, last_position, true);
   output->info.kind = inputs.front()->info.kind;
-  if (output->info.kind != ComponentKind::kRecords) {
-    return std::make_shared<Merge>(inputs, std::move(output), tombstone_shape(shape), kBeginningOfTime,
-                                   unneeded_tombstones({*store.records(), cutoff}));
-  }
   output->info.tombstones_applied = store.checkpoint().earlier_positions + store.checkpoint().through;
+  if (output->info.kind == ComponentKind::kReceipts)
+    return std::make_shared<Merge>(inputs, std::move(output), receipt_shape(), kBeginningOfTime);
+  if (output->info.kind != ComponentKind::kRecords) {
+    return std::make_shared<Merge>(
+        inputs, std::move(output), tombstone_shape(shape), kBeginningOfTime,
+        unneeded_tombstones({*store.records(), cutoff}, store.checkpoint(), shape));
+  }
   return std::make_shared<Merge>(inputs, std::move(output), shape, cutoff,
                                  hidden_rows(store.checkpoint(), store.tombstones()));
 }

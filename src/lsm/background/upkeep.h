@@ -1,4 +1,4 @@
-// A tree's work in the background: flushes, merges and retention.
+// A tree's work in the background: flushes, merges, sweeps and retention.
 #pragma once
 
 #include "lsm/background/contents.h"
@@ -37,6 +37,8 @@ class Upkeep final : public Scheduler::Member {
   void expect_late_rows() { expects_late_rows_ = true; }
   // Between the steps of a replay. It returns at once unless memory is full and flushes can free some.
   Task<> await_room();
+  // Null if `make`, which runs on a worker, gives none.
+  Task<ComponentPtr> write_receipts(std::function<Batch()> make);
 
   bool is_busy() override;
   size_t memory_bytes() const override { return contents_.memory_bytes(); }
@@ -78,6 +80,17 @@ class Upkeep final : public Scheduler::Member {
   ComponentPtr next_to_summarize() const;
   Task<> summarize(ComponentPtr component);
   Task<> run_guarded(Task<> work, Scheduler::Turn turn, bool& running);
+
+  // These are in sweep.cpp.
+  const Sweeps& sweeps() const;
+  void persist_for_sweep();
+  bool sweeps_components() const;
+  // The inputs of one merge, or none.
+  Components next_to_sweep() const;
+  bool can_end_sweep() const;
+  Task<> sweep(Components inputs);
+  Task<> save_rules(std::shared_ptr<const TombstoneView> view, bool ends_sweep, Checkpoint& checkpoint,
+                    Store::Edit& edit);
 
   Scheduler& scheduler_;
   Runtime& runtime_;

@@ -35,6 +35,7 @@ struct Component {
   // Those that were looked for in its blocks, since it was last weighed whether it needs a search aid.
   mutable std::atomic<uint64_t> keys_sought = 0;
   mutable std::atomic<bool> needs_bloom = false;       // KeyFilter::by_series() has been tried in vain.
+  mutable std::atomic<Position> passed_by_sweep = 0;   // The last one that found nothing to take out of it.
   mutable std::atomic<bool> gains_no_summary = false;  // So has a summary of a sample.
 };
 

@@ -59,14 +59,18 @@ void add_if_short(const Column& column, uint32_t row, ColumnBuilder& zones) {
   too_long ? zones.add_null() : zones.append(column, row, row + 1);
 }
 
-// Of the whole dictionary, which is looser than that of the rows, but free.
-void add_text_zone(const Strings& strings, ColumnBuilder& zones) {
-  if (strings.size() > kZoneEntriesMax) return zones.add_nulls(2);
-  std::string_view low = strings[0];
+// An entry that no row uses may be that of an erased row.
+void add_text_zone(const Column& values, ColumnBuilder& zones) {
+  if (values.strings.size() > kZoneEntriesMax) return zones.add_nulls(2);
+  uint64_t used = 0;
+  for (size_t row = 0; const uint32_t code : values.as<uint32_t>())
+    used |= uint64_t{!values.is_null(row++)} << code;
+  if (used == 0) return zones.add_nulls(2);
+  std::string_view low = values.strings[std::countr_zero(used)];
   std::string_view high = low;
-  for (size_t code = 1; code < strings.size(); ++code) {
-    low = std::min(low, strings[code]);
-    high = std::max(high, strings[code]);
+  for (; used != 0; used &= used - 1) {
+    low = std::min(low, values.strings[std::countr_zero(used)]);
+    high = std::max(high, values.strings[std::countr_zero(used)]);
   }
   for (const std::string_view text : {low, high})
     text.size() > kZoneCharsMax ? zones.add_null() : zones.add_string(text);
@@ -139,7 +143,7 @@ void add_zone(const Column& values, bool sorted, ColumnBuilder& zones) {
     case Layout::kDouble:
       return add_number_zone<double>(values, zones);
     default:
-      return values.type.id == TypeId::kText ? add_text_zone(values.strings, zones) : zones.add_nulls(2);
+      return values.type.id == TypeId::kText ? add_text_zone(values, zones) : zones.add_nulls(2);
   }
 }
 

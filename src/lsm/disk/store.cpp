@@ -120,8 +120,13 @@ void Store::show(Manifest head, Components components) {
   for (const ComponentPtr& component : std::exchange(maybe_named_, {})) component->in_manifest = false;
   Components records;
   Components tombstones;
+  Components receipts;
   for (const ComponentPtr& component : components) {
-    (component->info.kind == ComponentKind::kRecords ? records : tombstones).push_back(component);
+    const ComponentKind kind = component->info.kind;
+    (kind == ComponentKind::kRecords    ? records
+     : kind == ComponentKind::kReceipts ? receipts
+                                        : tombstones)
+        .push_back(component);
     component->in_manifest = true;
     generation_ = std::max(generation_, component->generation);
   }
@@ -129,6 +134,7 @@ void Store::show(Manifest head, Components components) {
   components_ = std::make_shared<Components>(std::move(components));
   records_ = std::make_shared<Components>(std::move(records));
   tombstones_ = std::make_shared<Components>(std::move(tombstones));
+  receipts_ = std::make_shared<Components>(std::move(receipts));
   if (on_change_) on_change_();
 }
 
@@ -163,8 +169,11 @@ Task<> Store::apply(Edit edit) {
   });
   components.insert(components.end(), edit.added.begin(), edit.added.end());
   // A row that expired just as it was hidden may have gone uncounted.
-  const auto has_records = [](const ComponentPtr& c) { return c->info.kind == ComponentKind::kRecords; };
-  if (head.checkpoint.carried_tombstones.empty() && std::ranges::all_of(components, has_records))
+  const auto hides_nothing = [](const ComponentPtr& c) {
+    return c->info.kind == ComponentKind::kRecords || c->info.kind == ComponentKind::kReceipts;
+  };
+  if (head.checkpoint.carried_tombstones.empty() && head.checkpoint.erasure_rules.empty() &&
+      std::ranges::all_of(components, hides_nothing))
     head.hidden_rows_dropped = std::max(head.hidden_rows_dropped, head.checkpoint.tombstones_logged);
   for (;;) {
     try {

@@ -33,10 +33,11 @@ class Store {
   const Checkpoint& checkpoint() const { return head_.checkpoint; }
   Timestamp cutoff() const { return head_.cutoff; }
   uint64_t hidden_rows_dropped() const { return head_.hidden_rows_dropped; }
-  // In the order of their beginnings: all, those of records, and the others.
+  // In the order of their beginnings: all, and those of each sort.
   const std::shared_ptr<const Components>& components() const { return components_; }
   const std::shared_ptr<const Components>& records() const { return records_; }
   const std::shared_ptr<const Components>& tombstones() const { return tombstones_; }
+  const std::shared_ptr<const Components>& receipts() const { return receipts_; }
   // The greatest of the components', or of any that there have been.
   uint64_t generation() const { return generation_; }
   // Has one listener, until the returned handle is destroyed.
@@ -70,6 +71,7 @@ class Store {
   std::shared_ptr<const Components> components_ = std::make_shared<Components>();
   std::shared_ptr<const Components> records_ = components_;
   std::shared_ptr<const Components> tombstones_ = components_;
+  std::shared_ptr<const Components> receipts_ = components_;
   Components maybe_named_;  // By writes that failed, were abandoned, or are running.
   uint64_t generation_ = 1;
   uint64_t writes_ = 0;

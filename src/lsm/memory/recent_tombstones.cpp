@@ -11,24 +11,21 @@ constexpr size_t kMergedRowsMax = 8192;
 constexpr size_t kLastTombstonesMax = 256;
 
 // The earliest times are folded together, since only open windows ask about their own.
-void note_last(const TombstoneRun& run, std::vector<LastTombstone>& last) {
+void note_last(TimeRange times, Position position, std::vector<LastTombstone>& last) {
+  times = {floor_to(times.begin, kSliceWidth), floor_to(times.end - 1us, kSliceWidth) + kSliceWidth};
+  if (last.size() == kLastTombstonesMax && times.end <= last[1].begin) {
+    last[0] = {std::min(last[0].begin, times.begin), position};
+    return;
+  }
   const auto cut_at = [&](Timestamp time) {
     const auto later = std::ranges::lower_bound(last, time, {}, &LastTombstone::begin);
     if (later != last.end() && later->begin == time) return later;
     return last.insert(later, {time, later == last.begin() ? 0 : later[-1].position});
   };
-  const Position position = run.positions().front();
-  for (const int64_t time : run.times().as<int64_t>()) {
-    const Timestamp begin = floor_to(timestamp(time), kSliceWidth);
-    if (last.size() == kLastTombstonesMax && begin < last[1].begin) {
-      last[0] = {std::min(last[0].begin, begin), position};
-      continue;
-    }
-    cut_at(begin + kSliceWidth);
-    cut_at(begin)->position = position;
-    for (; last.size() > kLastTombstonesMax; last.erase(last.begin() + 1))
-      last[0].position = std::max(last[0].position, last[1].position);
-  }
+  cut_at(times.end);
+  for (auto next = cut_at(times.begin); next->begin < times.end; ++next) next->position = position;
+  for (; last.size() > kLastTombstonesMax; last.erase(last.begin() + 1))
+    last[0].position = std::max(last[0].position, last[1].position);
 }
 
 void add_run(TombstoneRun run, TombstoneView& view) {
@@ -51,7 +48,11 @@ TombstoneView TombstoneView::of(const Checkpoint& checkpoint) {
   TombstoneView view{.logged = checkpoint.tombstones_logged,
                      .last = checkpoint.last_tombstones,
                      .earlier_positions = checkpoint.earlier_positions,
-                     .carried_through = checkpoint.through};
+                     .carried_through = checkpoint.through,
+                     .sweeps = checkpoint.sweeps};
+  const Bytes& rules = checkpoint.erasure_rules;
+  view.rules = std::make_shared<ErasureRules>(checkpoint.erasure_shape,
+                                              rules.empty() ? Batch() : from_bytes<Batch>(rules));
   if (!checkpoint.carried_tombstones.empty())
     add_run(TombstoneRun(from_bytes<Batch>(checkpoint.carried_tombstones)), view);
   return view;
@@ -92,7 +93,7 @@ void RecentTombstones::enter(const TombstoneRun& run) {
 }
 
 void RecentTombstones::weigh() {
-  memory_bytes_ = hashes_.bucket_count() * (sizeof(uint32_t) + 1);
+  memory_bytes_ = hashes_.bucket_count() * (sizeof(uint32_t) + 1) + view_->rules->memory_bytes();
   for (const auto* runs : {&view_->runs, &std::as_const(staged_)}) {
     for (const TombstoneRun& run : *runs) memory_bytes_ += run.rows().memory_bytes();
   }
@@ -104,7 +105,36 @@ void RecentTombstones::stage(Position position, const Batch& hidden) {
   weigh();
 }
 
+void RecentTombstones::stage(Position position, std::shared_ptr<const Erasure> erasure) {
+  staged_erasures_.emplace_back(position, std::move(erasure));
+}
+
+void RecentTombstones::commit_erasures(Position position) {
+  for (; !staged_erasures_.empty() && staged_erasures_.front().first <= position;
+       staged_erasures_.erase(staged_erasures_.begin())) {
+    const Erasure& erasure = *staged_erasures_.front().second;
+    const Position at = view_->earlier_positions + staged_erasures_.front().first;
+    auto view = std::make_shared<TombstoneView>(*view_);
+    view->logged += erasure.rows;
+    for (const TimeRange times : erasure.touched) note_last(times, at, view->last);
+    if (!erasure.rules.shape().key.empty())
+      view->rules = std::make_shared<ErasureRules>(view->rules->with(erasure.rules, at));
+    if (erasure.begins_sweep) view->sweeps.begun = at;
+    view_ = std::move(view);
+    weigh();
+  }
+}
+
+void RecentTombstones::end_sweep(Position position) {
+  auto view = std::make_shared<TombstoneView>(*view_);
+  view->rules = std::make_shared<ErasureRules>(view->rules->after(position));
+  view->sweeps.ended = position;
+  view_ = std::move(view);
+  weigh();
+}
+
 void RecentTombstones::commit(Position position) {
+  commit_erasures(position);
   const auto end = std::ranges::find_if(staged_, [&](const TombstoneRun& run) {
     return run.positions().front() > view_->earlier_positions + position;
   });
@@ -112,7 +142,8 @@ void RecentTombstones::commit(Position position) {
   auto view = std::make_shared<TombstoneView>(*view_);
   for (TombstoneRun& run : std::span(staged_.begin(), end)) {
     view->logged += run.size();
-    note_last(run, view->last);
+    for (const int64_t time : run.times().as<int64_t>())
+      note_last({timestamp(time), timestamp(time + 1)}, run.positions().front(), view->last);
     add_run(std::move(run), *view);
   }
   staged_.erase(staged_.begin(), end);
@@ -137,6 +168,7 @@ void RecentTombstones::release(Position position, const TombstoneRun& carried) {
 }
 
 void RecentTombstones::discard_staged() {
+  staged_erasures_.clear();
   if (!std::exchange(staged_, {}).empty()) enter_all();
 }
 
@@ -151,7 +183,9 @@ void RecentTombstones::enter_all() {
 
 HiddenInSlice::HiddenInSlice(std::shared_ptr<const TombstoneView> tombstones, const Shape& shape,
                              TimeRange time)
-    : tombstones_(std::move(tombstones)), order_(shape.order()) {
+    : tombstones_(std::move(tombstones)),
+      order_(shape.order()),
+      has_rules_(!tombstones_->rules->blanks() && tombstones_->rules->may_cover(time)) {
   for (const TombstoneRun& run : tombstones_->runs) {
     const Rows within = rows_within(run.times(), time);
     if (within.empty()) continue;
@@ -161,6 +195,16 @@ HiddenInSlice::HiddenInSlice(std::shared_ptr<const TombstoneView> tombstones, co
 }
 
 Rows HiddenInSlice::among(const SliceView& slice, size_t begin, size_t end) const {
+  Rows erased;
+  for (size_t first = begin; first < end && has_rules_; first = slice.rows.chunk_end(first)) {
+    const size_t last = std::min(end, slice.rows.chunk_end(first));
+    const auto read = [&](uint32_t column) { return slice.rows.read(column, first, last); };
+    for (const uint32_t row : tombstones_->rules->among(read)) erased.push_back(first + row);
+  }
+  return union_of(with_tombstones(slice, begin, end), erased);
+}
+
+Rows HiddenInSlice::with_tombstones(const SliceView& slice, size_t begin, size_t end) const {
   Rows hidden;
   for (; begin < end && !hashes_.empty(); begin = slice.rows.chunk_end(begin)) {
     const Batch keys = slice.rows.read(order_, begin, std::min(end, slice.rows.chunk_end(begin)));

@@ -1,5 +1,5 @@
 // The tombstones of a tree that are in memory: those since the last flush, and those that it carried. Only
-// these can hide a row in memory.
+// these can hide a row in memory. With them are all its erasure rules.
 //
 // Positions here are as tombstones have them: see Checkpoint::earlier_positions.
 #pragma once
@@ -7,6 +7,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "lsm/memory/slice.h"
+#include "lsm/rows/erasures.h"
 #include "lsm/rows/tombstones.h"
 
 namespace millrace::lsm {
@@ -16,7 +17,8 @@ struct TombstoneView {
   static TombstoneView of(const Checkpoint& checkpoint);
 
   size_t size() const;
-  // No tombstone of `time` is later, in memory or not. It is exact to a slice for recent times.
+  // No tombstone or rule that hid a row of `time` is later, in memory or not. It is exact to a slice for
+  // recent times.
   Position last_within(TimeRange time) const;
   // Of a row in memory that was logged at `position`. Only a later tombstone hides it.
   Position position_of_row(Position position) const {
@@ -25,11 +27,13 @@ struct TombstoneView {
 
   std::vector<TombstoneRun> runs;  // Oldest first.
   TimeRange extent = kNoTime;      // Of those.
-  uint64_t logged = 0;             // Ever.
+  uint64_t logged = 0;             // Ever, and the rows that rules have hidden.
   std::vector<LastTombstone> last;
   Position earlier_positions = 0;
   Position carried_through =
       0;  // Where the log was when the rows that have lost their positions were carried.
+  std::shared_ptr<const ErasureRules> rules = std::make_shared<ErasureRules>();
+  Sweeps sweeps;
 };
 
 class RecentTombstones {
@@ -47,18 +51,23 @@ class RecentTombstones {
 
   // These take positions of the log. `hidden` is as in LoggedRows.
   void stage(Position position, const Batch& hidden);
+  void stage(Position position, std::shared_ptr<const Erasure> erasure);
   void commit(Position position);
   void discard_staged();
   // After a flush: of the tombstones through `position`, only `carried` stay.
   void release(Position position, const TombstoneRun& carried);
+  // After the flush that has ended the sweep which began at `position`, as tombstones have them.
+  void end_sweep(Position position);
 
  private:
+  void commit_erasures(Position position);
   void enter(const TombstoneRun& run);
   void enter_all();
   void weigh();
 
   std::shared_ptr<const TombstoneView> view_ = std::make_shared<TombstoneView>();
   std::vector<TombstoneRun> staged_;
+  std::vector<std::pair<Position, std::shared_ptr<const Erasure>>> staged_erasures_;
   boost::unordered_flat_set<uint32_t> hashes_;
   Timestamp end_ = kBeginningOfTime;
   size_t memory_bytes_ = 0;
@@ -74,8 +83,11 @@ class HiddenInSlice {
   Rows among(const SliceView& slice, size_t begin, size_t end) const;
 
  private:
+  Rows with_tombstones(const SliceView& slice, size_t begin, size_t end) const;
+
   std::shared_ptr<const TombstoneView> tombstones_;
   std::vector<uint32_t> order_;
+  bool has_rules_;
   boost::unordered_flat_set<uint32_t> hashes_;
 };
 

@@ -14,6 +14,7 @@ struct Snapshot::State {
   std::vector<SliceView> slices;
   std::shared_ptr<const Components> components = std::make_shared<Components>();  // Of records.
   Tombstones tombstones;
+  std::shared_ptr<const Components> receipts = std::make_shared<Components>();
 };
 
 }  // namespace millrace::lsm

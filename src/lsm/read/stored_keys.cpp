@@ -8,6 +8,7 @@ namespace millrace::lsm {
 StoredKeys::StoredKeys(const Components& components) {
   entries_.reserve(components.size());
   for (const ComponentPtr& component : components) {
+    if (component->info.kind == ComponentKind::kReceipts) continue;
     // The rows that replaced those are in components of their own.
     if (component->info.kind == ComponentKind::kReplacedKeys) continue;
     entries_.push_back({component->info.extent, component->generation, component.get()});

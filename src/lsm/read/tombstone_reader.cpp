@@ -19,6 +19,7 @@ bool may_have(const Index& index, size_t entry, const KeyRange& range) {
 bool Tombstones::may_hide(const ComponentInfo& records) const {
   if (recent->last_within(records.extent) <= records.tombstones_applied) return false;
   return recent->extent.overlaps(records.extent) ||
+         recent->rules->may_cover(records.extent, records.tombstones_applied) ||
          std::ranges::any_of(*stored, [&](const ComponentPtr& file) { return file->info.may_hide(records); });
 }
 
@@ -71,9 +72,31 @@ Rows HiddenInComponent::within(const KeyRange& range, const std::function<Batch(
   return hidden;
 }
 
-Rows HiddenInComponent::among(const Batch& keys) {
-  return within({extent_of(keys.columns.back()), {&keys, 0}, KeyAt{&keys, keys.rows - 1}},
-                [&] { return keys; });
+Rows HiddenInComponent::among(const Batch& keys, const ReadColumn& read) {
+  const TimeRange extent = extent_of(keys.columns.back());
+  const ErasureRules& rules = *recent_->rules;
+  return union_of(within({extent, {&keys, 0}, KeyAt{&keys, keys.rows - 1}}, [&] { return keys; }),
+                  !rules.blanks() && rules.may_cover(extent, applied_) ? rules.among(read) : Rows());
+}
+
+Rows HiddenInComponent::erased_in(ComponentReader& reader, const Shape& shape, const Index& page,
+                                  size_t block) const {
+  const ErasureRules& rules = *recent_->rules;
+  const TimeRange extent = page.extent(block, shape.time);
+  if (!rules.may_cover(extent, applied_)) return {};
+  const uint32_t first_column = rules.shape().key.front();
+  if (first_column >= page.zones.columns.size()) return {};
+  const auto [first, end] = rules.between(page.zones.columns[first_column].slice(2 * block, 2 * block + 2));
+  auto unapplied = std::views::iota(first, end) | std::views::filter([&](size_t rule) {
+                     return RuleTerms::of(rules.rows(), rule).position > applied_;
+                   });
+  if (unapplied.empty()) return {};
+  const auto read = [&](uint32_t column) {
+    return reader.open(page, block, column, shape.types[column]).slice(0, page.rows[block]);
+  };
+  return first_column == shape.order().front()
+             ? rules.among_sorted(read, Rows(unapplied.begin(), unapplied.end()))
+             : rules.among(read);
 }
 
 Rows HiddenInComponent::in_block(ComponentReader& reader, const Shape& shape, size_t page, size_t block) {
@@ -85,11 +108,25 @@ Rows HiddenInComponent::in_block(ComponentReader& reader, const Shape& shape, si
   } else if (page + 1 < root->size()) {
     range.last = {&root->first_keys, page + 1};
   }
-  return within(range, [&] {
+  const auto read_keys = [&] {
     Batch keys{.rows = blocks->rows[block]};
     for (const uint32_t column : shape.order()) keys.columns.push_back(reader.read(*blocks, block, column));
     return keys;
-  });
+  };
+  return union_of(within(range, read_keys),
+                  recent_->rules->blanks() ? Rows() : erased_in(reader, shape, *blocks, block));
+}
+
+bool HiddenInComponent::changes_any(ComponentReader& reader, const Shape& shape) {
+  const std::shared_ptr<const Index> root = reader.root();
+  for (size_t page = 0; page < root->size(); ++page) {
+    const std::shared_ptr<const Index> blocks = reader.page(*root, page);
+    for (size_t block = 0; block < blocks->size(); ++block) {
+      if (!in_block(reader, shape, page, block).empty()) return true;
+      if (recent_->rules->blanks() && !erased_in(reader, shape, *blocks, block).empty()) return true;
+    }
+  }
+  return false;
 }
 
 uint64_t HiddenInComponent::count(ComponentReader& reader, const Shape& shape) {

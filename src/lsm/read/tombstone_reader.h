@@ -1,4 +1,4 @@
-// Applying a tree's tombstones to its components.
+// Applying a tree's tombstones and erasure rules to its components.
 #pragma once
 
 #include "lsm/disk/component.h"
@@ -6,7 +6,7 @@
 
 namespace millrace::lsm {
 
-// All of a tree's tombstones at one position. Immutable.
+// All of a tree's tombstones and rules at one position. Immutable.
 struct Tombstones {
   // False if every row of the component is visible. It reads nothing.
   bool may_hide(const ComponentInfo& records) const;
@@ -37,10 +37,14 @@ class HiddenInComponent {
   HiddenInComponent(const Tombstones& tombstones, const ComponentInfo& records);
 
   // Of a block with these sort columns, in order.
-  Rows among(const Batch& keys);
-  // Likewise, but it reads the keys only if a tombstone falls among them.
+  Rows among(const Batch& keys, const ReadColumn& read);
+  // Likewise, but it reads the keys only if a tombstone or a rule falls among them.
   Rows in_block(ComponentReader& reader, const Shape& shape, size_t page, size_t block);
+  // The rows that rules cover. They are not hidden if the rules blank.
+  Rows erased_in(ComponentReader& reader, const Shape& shape, const Index& page, size_t block) const;
   uint64_t count(ComponentReader& reader, const Shape& shape);
+  // Whether any row is hidden or blanked.
+  bool changes_any(ComponentReader& reader, const Shape& shape);
 
  private:
   Rows within(const KeyRange& range, const std::function<Batch()>& read_keys);

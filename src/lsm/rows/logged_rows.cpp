@@ -9,6 +9,7 @@ namespace {
 // Where an encoded Batch has its number of rows.
 constexpr uint32_t kFramedMark = UINT32_MAX;
 constexpr uint32_t kCorrectionsMark = UINT32_MAX - 1;
+constexpr uint32_t kErasureMark = UINT32_MAX - 2;
 
 struct Corrections {
   uint32_t mark = kCorrectionsMark;
@@ -116,7 +117,11 @@ Bytes encode_corrections(const Batch& added, const Batch& hidden) {
       Corrections{kCorrectionsMark, static_cast<uint32_t>(added.rows + hidden.rows), hidden, added});
 }
 
+Bytes encode_erasure(const Erasure& erasure) { return to_bytes(std::pair(kErasureMark, erasure)); }
+
 LoggedRows decode_logged(const Bytes& logged) {
+  if (Batch::encoded_rows(logged.view()) == kErasureMark)
+    return {.erasure = std::make_shared<Erasure>(from_bytes<std::pair<uint32_t, Erasure>>(logged).second)};
   if (has_corrections(logged.view())) {
     const auto corrections = from_bytes<Corrections>(logged);
     return {corrections.added, consecutive(corrections.added.rows), corrections.hidden};
@@ -133,13 +138,14 @@ LoggedRows decode_logged(const Bytes& logged) {
   return decoded;
 }
 
-size_t count_logged(std::string_view logged) {
-  const bool is_marked = is_framed(logged) || has_corrections(logged);
-  return Batch::encoded_rows(is_marked ? logged.substr(sizeof kFramedMark) : logged);
-}
-
-size_t count_tombstones(std::string_view logged) {
-  return has_corrections(logged) ? Batch::encoded_rows(logged.substr(2 * sizeof(uint32_t))) : 0;
+LoggedCounts count_logged(std::string_view logged) {
+  if (logged.empty()) return {};
+  Reader in(Bytes(nullptr, logged));
+  const auto first = in.get<uint32_t>();
+  if (first == kErasureMark) return {false, 0, in.get<uint64_t>()};
+  const uint32_t count = first >= kCorrectionsMark ? in.get<uint32_t>() : first;
+  const uint32_t hidden = first == kCorrectionsMark ? in.get<uint32_t>() : 0;
+  return {count == 0, count - hidden, hidden};
 }
 
 }  // namespace millrace::lsm

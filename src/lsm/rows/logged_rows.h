@@ -1,9 +1,10 @@
 // A tree's rows as a log entry holds them: an encoded Batch; or the frames that they came in, beside a
-// list of the frames' rows that the tree did not take; or a Batch beside the keys that it hides. See
-// docs/internals/formats/partition.md.
+// list of the frames' rows that the tree did not take; or a Batch beside the keys that it hides; or an
+// Erasure. See docs/internals/formats/partition.md.
 #pragma once
 
 #include "lsm/rows/arrival.h"
+#include "lsm/rows/erasures.h"
 
 namespace millrace::lsm {
 
@@ -23,14 +24,22 @@ struct LoggedRows {
   Rows rows;  // Those that count. They ascend.
   // The keys that get a tombstone: their sort columns, and a bigint that is as Tombstone::deleted_version.
   Batch hidden;
+  std::shared_ptr<const Erasure> erasure;  // If there is one, there is nothing else.
 };
 
 Bytes encode_corrections(const Batch& added, const Batch& hidden);
+Bytes encode_erasure(const Erasure& erasure);
 
 // `logged` is padded like a Buffer.
 LoggedRows decode_logged(const Bytes& logged);
-// Its rows and its tombstones.
-size_t count_logged(std::string_view logged);
-size_t count_tombstones(std::string_view logged);
+
+struct LoggedCounts {
+  bool is_empty = true;
+  uint64_t added = 0;
+  uint64_t hidden = 0;
+};
+
+// `logged` may be nothing.
+LoggedCounts count_logged(std::string_view logged);
 
 }  // namespace millrace::lsm

@@ -1,11 +1,16 @@
 // Random operations, faults and crashes, checked against a map.
 #include <random>
 
+#include "lsm/erasure.h"
+#include "lsm/read/snapshot_state.h"
 #include "lsm/rows/logged_rows.h"
+#include "lsm/rows/receipts.h"
 #include "lsm/tests/harness.h"
 
 namespace millrace::lsm {
 namespace {
+
+constexpr Int128 kSecret = 12345;
 
 class Trial {
  public:
@@ -14,6 +19,7 @@ class Trial {
         random_(seed),
         rereads_(seed % 3 != 0),
         corrects_(seed % 5 != 0),
+        erases_(seed % 7 < 4),
         options_{.memory_bytes = seed % 4 == 0 ? size_t{40} << 10 : size_t{64} << 20},
         first_(world_, "a:1", Tuning::tiny(), options_),
         second_(world_, "b:1", Tuning::tiny(), options_) {
@@ -39,6 +45,7 @@ class Trial {
     EXPECT_EQ(tree().stats().merge_backlog_bytes, 0);
     EXPECT_EQ(follower().component_files(), follower().tree->stats().components);
     EXPECT_EQ(first_.damage_reports + second_.damage_reports, 0);
+    if (erases_) check_sweep();
     check_expiry();
   }
 
@@ -55,12 +62,24 @@ class Trial {
     Position position;
     bool is_deleted = false;
   };
+  struct Rule {
+    std::string sensor;
+    TimeRange times;
+    Position position;
+  };
   using Key = std::pair<std::string, int64_t>;
+
+  bool is_erased(const Key& key, Position position = UINT64_MAX) const {
+    return std::ranges::any_of(rules_, [&](const Rule& rule) {
+      return rule.position <= position && rule.sensor == key.first &&
+             rule.times.contains(timestamp(key.second));
+    });
+  }
 
   // What the key had as of `position`. Null if nothing yet.
   const Held* held_at(const Key& key, Position position = UINT64_MAX) const {
     const auto history = model_.find(key);
-    if (history == model_.end()) return nullptr;
+    if (history == model_.end() || is_erased(key, position)) return nullptr;
     const auto later = std::ranges::upper_bound(history->second, position, {}, &Held::position);
     return later == history->second.begin() ? nullptr : &later[-1];
   }
@@ -76,11 +95,71 @@ class Trial {
     replica_->write({{"last", now_ + 100'000 * kSecond}});
     replica_->persist();
     world_.run_for(5min);
-    EXPECT_LE(tree().stats().components, 1);
+    EXPECT_LE(tree().stats().components - tree().snapshot().state().receipts->size(), 1);
     EXPECT_EQ(tree().stats().records, 1);
   }
 
+  void erase(std::optional<Rule> rule, bool begins_sweep) {
+    while (log_.size() < staged_through_) commit();
+    Erasure erasure{.begins_sweep = begins_sweep};
+    ++staged_through_;
+    if (rule) {
+      rules_.push_back({rule->sensor, rule->times, staged_through_});
+      BatchBuilder rows(RuleTerms::after({kWideTypes[1]}));
+      rows[0].add_string(rule->sensor);
+      RuleTerms{rule->times, timestamp(now_)}.add_to(rows, 1);
+      erasure.rules = {{.key = {1}, .secret = kSecret}, rows.view()};
+      for_each_covered(tree().snapshot(), erasure.rules, 2, [&](const Batch& covered) {
+        erasure.rows += covered.rows;
+        erasure.touched.push_back(extent_of(covered.columns[0]));
+      });
+      reached["rows erased"] += static_cast<int64_t>(erasure.rows);
+    }
+    corrections_[staged_through_] = tree().erase(staged_through_, std::move(erasure));
+  }
+
+  void erase_some() {
+    TimeRange times{
+        .end = timestamp(now_ + (20 - static_cast<int64_t>(below(below(2) == 0 ? 40 : 2000))) * kSecond)};
+    if (below(4) == 0) times.begin = times.end - 15s;
+    erase(Rule{random_record(3).sensor, times}, below(3) == 0);
+  }
+
+  static std::vector<std::string> files_with(const Replica& replica, std::string_view text) {
+    std::vector<std::string> paths;
+    for (const auto& [path, file] : replica.machine.volume().files()) {
+      if (!path.starts_with("incoming/") && file->bytes().contains(text)) paths.push_back(path);
+    }
+    return paths;
+  }
+
+  // No other sensor's name begins with this one's.
+  void check_sweep() {
+    reached["files with an erased key"] += std::ssize(files_with(first_, "sensor-7"));
+    erase(Rule{"sensor-7"}, true);
+    commit();
+    feed_follower();
+    EXPECT_TRUE(world_.run_until([this] { return !tree().is_sweeping(); }));
+    for (int tries = 0; tries < 100 && !follower().tree->finish_sweep(log_.size()); ++tries)
+      world_.run_for(1s);
+    world_.run_for(5s);
+    check_scan();
+    for (const Replica* replica : {&first_, &second_}) {
+      EXPECT_EQ(files_with(*replica, "sensor-7"), std::vector<std::string>());
+      const Snapshot snapshot = replica->tree->disk_snapshot();
+      EXPECT_TRUE(rules_of(snapshot).empty());
+      EXPECT_EQ(receipts_of(snapshot).rows, rules_.size());
+      ErasedKeys keys(kSecret);
+      keys.add(receipts_of(snapshot));
+      const Batch offered = batch_of(offered_);
+      Rows expected = all_rows(offered.rows);
+      std::erase_if(expected, [this](uint32_t row) { return !is_erased(offered_[row].key()); });
+      EXPECT_EQ(keys.among(project(offered, Rows{1}), offered.columns[0]), expected);
+    }
+  }
+
   void act() {
+    if (erases_ && below(20) == 0) return erase_some();
     const uint64_t choice = below(corrects_ ? 118 : 104);
     if (choice >= 104) return correct();
     if (choice == 100) return fail_over();
@@ -128,7 +207,8 @@ class Trial {
     const size_t columns = below(4) == 0 ? 3 : tree().shape().types.size();
     Records records;
     for (size_t left = below(40); left > 0; --left) {
-      if (Record record = random_record(columns); record.time >= micros(next_cutoff_))
+      if (Record record = random_record(columns);
+          record.time >= micros(next_cutoff_) && !is_erased(record.key()))
         records.push_back(std::move(record));
     }
     const Batch batch = batch_of(records, columns);
@@ -147,7 +227,7 @@ class Trial {
       }
       if (const Bytes staged = tree().admit(staged_through_, offers); !staged.empty()) {
         const LoggedRows logged = decode_logged(staged);
-        EXPECT_EQ(count_logged(staged.view()), logged.rows.size());
+        EXPECT_EQ(count_logged(staged.view()).added, logged.rows.size());
         staged_.emplace(staged_through_, logged.batch.take(logged.rows));
       }
       std::erase_if(rows, [&](uint32_t row) {
@@ -228,7 +308,9 @@ class Trial {
       if (findings[i].verdict == Verdict::kUnknown) continue;
       const Record& record = records[i];
       const Held* held = held_at(record.key());
-      check(record, findings[i], held);
+      // A rule counts only once it is committed.
+      if (is_erased(record.key()) == is_erased(record.key(), log_.size())) check(record, findings[i], held);
+      if (is_erased(record.key())) continue;
       const bool has_row = held != nullptr && !held->is_deleted;
       const bool deletes = has_row && below(3) == 0;
       if (!deletes) added.push_back(record);
@@ -272,6 +354,7 @@ class Trial {
     for (auto& [key, history] : model_)
       std::erase_if(history, [this](const Held& held) { return held.position > log_.size(); });
     corrections_.clear();
+    std::erase_if(rules_, [this](const Rule& rule) { return rule.position > log_.size(); });
     staged_through_ = log_.size();
     staged_.clear();
   }
@@ -384,6 +467,9 @@ class Trial {
       const Held* held = held_at(key, log_.size());
       const Timestamp time = timestamp(key.second);
       visible += held != nullptr && !held->is_deleted ? 1 : 0;
+      if (const Held* had =
+              held == nullptr && spec.time.contains(time) ? held_at(key, spec.after.value_or(0)) : nullptr)
+        EXPECT_TRUE(had->is_deleted || time < cutoff) << "a scan after a position would miss an erasure";
       if (held == nullptr || held->position <= spec.after.value_or(0) || !spec.time.contains(time)) continue;
       const Held* earlier = held_at(key, spec.after.value_or(0));
       EXPECT_TRUE(earlier == nullptr || earlier->is_deleted)
@@ -404,6 +490,7 @@ class Trial {
   std::mt19937_64 random_;
   bool rereads_;
   bool corrects_;
+  bool erases_;
   sim::MachineOptions options_;
   Replica first_;
   Replica second_;
@@ -411,6 +498,7 @@ class Trial {
   std::vector<Entry> log_;
   std::map<Key, std::vector<Held>> model_;  // Oldest first.
   Records offered_;
+  std::vector<Rule> rules_;
   std::multimap<Position, Batch> staged_;
   std::map<Position, Bytes> corrections_;  // Staged.
   Position staged_through_ = 0;
@@ -432,7 +520,8 @@ TEST(Tree, AgreesWithAMapThroughCrashes) {
        {"absent from disk", "found on disk", "scan after a position", "lsm_merges_total",
         "lsm_adoptions_total", "lsm_copied_bytes_total", "lsm_installs_total", "lsm_pressure_flushes_total",
         "lsm_failed_writes_total", "lsm_entries_reread_total", "lsm_expired_components_total", "looked up",
-        "searched again", "lsm_tombstones_flushed_total", "lsm_hidden_rows_merged_total"}) {
+        "searched again", "lsm_tombstones_flushed_total", "lsm_hidden_rows_merged_total", "rows erased",
+        "lsm_swept_components_total", "files with an erased key"}) {
     EXPECT_GT(reached[path], 0) << path;
   }
 }

@@ -82,6 +82,11 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
         if (views.served.empty()) co_return FetchDimension::Reply{std::move(views.redirected)};
         co_return co_await dimension_copies_->serve(request, std::move(views.served.front()));
       }));
+  handlers_.push_back(rpc.serve<ErasureCommand>(
+      [this](Caller /*caller*/, ErasureCommand command) -> Task<ErasureCommand::Reply> {
+        const std::shared_ptr<HostedTable> table = find(command.table);
+        co_return co_await table->answer(std::move(command));
+      }));
   handlers_.push_back(rpc.listen<WakeFollower>([this](const Address& /*from*/, WakeFollower notice) {
     if (const auto found = tables_.find(notice.table); found != tables_.end()) found->second->clock()->wake();
   }));

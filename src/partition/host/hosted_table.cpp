@@ -388,6 +388,17 @@ Task<RestatePeriod::Reply> HostedTable::restate(RestatePeriod request) {
   co_return reply;
 }
 
+Task<ErasureCommand::Reply> HostedTable::answer(ErasureCommand command) {
+  const PartitionId partition = command.partition;
+  std::optional<ErasureCommand::Answer> answer;
+  const bool leads = !(co_await read(command.table, {partition}, {.confirmed = true})).served.empty();
+  if (Leader* leader = leader_of(command.table, partition); leads && leader != nullptr)
+    answer = or_throw(co_await leader->eraser().start(std::move(command.action)));
+  if (answer) co_return {std::move(answer)};
+  Redirect elsewhere = redirect(partition);
+  co_return {std::nullopt, std::move(elsewhere.leader), std::move(elsewhere.whereabouts)};
+}
+
 Task<FindRecords::Reply> HostedTable::find(FindRecords request) {
   FindRecords::Reply reply;
   const auto find_in = [&](PartitionId partition, Batch keys) -> Task<> {

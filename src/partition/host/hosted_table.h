@@ -50,6 +50,7 @@ class HostedTable {
   Task<Views> read(TableId table, std::vector<PartitionId> partitions, ReadLevel level);
   Task<FindRecords::Reply> find(FindRecords request);
   Task<RestatePeriod::Reply> restate(RestatePeriod request);
+  Task<ErasureCommand::Reply> answer(ErasureCommand command);
   Redirect redirect(PartitionId partition) const;
   Redirects not_led(TableId table, std::vector<PartitionId> partitions) const;
 

@@ -20,6 +20,7 @@ struct ColocatedLeaders::Led {
   TableContext context;
   std::optional<Leader> leader;           // Once this node's catalog has the dimension.
   std::vector<PendingOutcomes> outcomes;  // They are answered when their change takes effect.
+  std::optional<Future<>> committed;      // Likewise.
   bool is_rejoining = false;
   std::vector<std::pair<consensus::LogIndex, Bytes>> unsearched;  // The records proposed meanwhile.
   TaskScope tasks;
@@ -107,20 +108,25 @@ void ColocatedLeaders::note_committed() {
 
 bool ColocatedLeaders::is_pending(TableId id) const { return attached(id)->is_pending(); }
 
-void ColocatedLeaders::log(TableId id, const Entry& entry, std::vector<PendingOutcomes> outcomes) {
+void ColocatedLeaders::log(TableId id, const Entry& entry, std::vector<PendingOutcomes> outcomes,
+                           std::optional<Future<>> committed) {
   AttachedDimension& dimension = *attached(id);
   if (dimension.is_joined && !entry.records.empty()) {
-    const Column times = DimensionChange(entry.records, dimension.key).keys.columns.back();
-    dimension.pending_from = std::min(dimension.pending_from, lsm::extent_of(times).begin);
+    if (const Batch keys = DimensionChange(entry.records, dimension.key).keys; keys.rows > 0)
+      dimension.pending_from = std::min(dimension.pending_from, lsm::extent_of(keys.columns.back()).begin);
   }
   Led& led = *led_.at(id);
-  if (dimension.is_pending())
+  if (dimension.is_pending()) {
     std::ranges::move(std::exchange(outcomes, {}), std::back_inserter(led.outcomes));
+    if (committed) led.committed = std::exchange(committed, std::nullopt);
+  }
   // A backup leaves out the entries without rows, so this one must itself say what it has rows of.
   partition_.header_changed_ = true;
-  partition_.log_entry(
-      {partition_.group_.next_index(), {.dimension = id, .nested = to_bytes(entry)}, std::move(outcomes)}, {},
-      LateRows(kBeginningOfTime));
+  partition_.log_entry({partition_.group_.next_index(),
+                        {.dimension = id, .nested = to_bytes(entry)},
+                        std::move(outcomes),
+                        std::move(committed)},
+                       {}, LateRows(kBeginningOfTime));
   if (dimension.is_pending()) start_rejoin(led);
 }
 
@@ -175,7 +181,11 @@ void ColocatedLeaders::log_rejoin(Led& led, const RejoinSearch& search) {
     partition_.log_entry({partition_.group_.next_index()}, {}, LateRows(partition_.header_.seal));
   attached(led.id)->pending_from = kEndOfTime;
   partition_.header_changed_ = true;
-  partition_.log_entry({partition_.group_.next_index(), {}, std::exchange(led.outcomes, {})}, {}, late);
+  partition_.log_entry({partition_.group_.next_index(),
+                        {},
+                        std::exchange(led.outcomes, {}),
+                        std::exchange(led.committed, std::nullopt)},
+                       {}, late);
 }
 
 }  // namespace millrace::partition

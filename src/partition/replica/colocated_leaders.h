@@ -29,7 +29,8 @@ class ColocatedLeaders {
   // These are for the dimensions' leaders.
   Limits limits_at(ClusterTime time) const { return partition_.limits_at(time); }
   bool is_pending(TableId id) const;
-  void log(TableId id, const Entry& entry, std::vector<PendingOutcomes> outcomes);
+  void log(TableId id, const Entry& entry, std::vector<PendingOutcomes> outcomes,
+           std::optional<Future<>> committed);
 
  private:
   struct Led;

@@ -4,16 +4,14 @@
 #include "lsm/rows/logged_rows.h"
 
 namespace millrace::partition {
-namespace {
 
 TableDef table_of(const AttachedDimension& dimension) {
   TableDef table{.id = dimension.id, .key = dimension.key, .event_time = dimension.key.back()};
   table.valid_from = table.event_time;
+  table.hash_key.assign(table.key.begin(), table.key.end() - 1);
   for (const Type type : dimension.types) table.schema.push_back({.type = type});
   return table;
 }
-
-}  // namespace
 
 std::vector<std::string> ColocatedStore::directories_of(const std::string& partition, TableId dimension) {
   const std::string records = fmt::format("{}.{}", partition, dimension);
@@ -22,6 +20,12 @@ std::vector<std::string> ColocatedStore::directories_of(const std::string& parti
 
 DimensionChange::DimensionChange(const Bytes& logged, std::span<const uint32_t> key) {
   const lsm::LoggedRows decoded = lsm::decode_logged(Bytes::copy_of(logged.view()));
+  if (decoded.erasure) {
+    const Batch& erased = decoded.erasure->hidden;
+    added = erased.take(Rows());
+    if (erased.rows > 0) keys = deleted = lsm::project(erased, key);
+    return;
+  }
   added = decoded.rows.size() == decoded.batch.rows ? decoded.batch : decoded.batch.take(decoded.rows);
   keys = lsm::project(added, key);
   if (decoded.hidden.rows == 0) return;
@@ -50,6 +54,7 @@ void ColocatedStore::apply(lsm::Position position, const Entry& entry, bool is_s
   rows.commit(position, is_staged ? nested : Entry(), now);
   if (!has_new_rows) return;
   const DimensionChange change(nested.records, attached.key);
+  if (change.keys.rows == 0) return;
   cache.add_change(change.deleted, change.added);
   if (in_effect_) pending_keys_.push_back(change.keys);
 }

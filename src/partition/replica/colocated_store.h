@@ -10,6 +10,9 @@
 
 namespace millrace::partition {
 
+// As far as its Store needs it.
+TableDef table_of(const AttachedDimension& dimension);
+
 // What an entry does to a dimension with this key.
 struct DimensionChange {
   // `logged` is an Entry::records.

@@ -186,8 +186,8 @@ void CorrectionQueue::add(Part part, std::vector<lsm::Finding> findings) {
   }
 }
 
-void CorrectionQueue::drop_older_than(Instant arrival) {
-  std::erase_if(waiting_, [&](const Waiting& waiting) { return waiting.part.arrived_at < arrival; });
+void CorrectionQueue::drop_if(const std::function<bool(const Part&)>& test) {
+  std::erase_if(waiting_, [&](const Waiting& waiting) { return test(waiting.part); });
 }
 
 Corrections CorrectionQueue::decide(const TableDef& table, lsm::Tree& records, const Limits& limits,

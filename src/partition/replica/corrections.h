@@ -28,7 +28,7 @@ class CorrectionQueue {
   // `findings` are for its rows, as Tree::look_up takes them.
   void add(Part part, std::vector<lsm::Finding> findings);
   // Their rows are unacknowledged.
-  void drop_older_than(Instant arrival);
+  void drop_if(const std::function<bool(const Part&)>& test);
 
   // Takes the oldest rows, as many as the event loop can decide in a few milliseconds. The values that they
   // replace or delete go to `aside`. Stage the result before anything else.

@@ -26,6 +26,7 @@ PartitionState transplanted(PartitionState saved, const PartitionState& present)
   saved.change_count = present.change_count;
   saved.last_loss = present.last_loss;
   saved.led_in = present.led_in;
+  saved.erasures = present.erasures;
   for (DimensionVersion& version : saved.small_dimensions) version = {.digest = version.digest};
   saved.rejoined = present.rejoined;
   // Its views have read nothing yet.
@@ -62,7 +63,8 @@ Task<std::optional<Image>> Replica::take_image() {
                   store_.header(),
                   rows_changed_by_,
                   store_.records().stats().records,
-                  store_.aside().stats().records};
+                  store_.aside().stats().records,
+                  store_.records().disk_snapshot()};
 }
 
 Task<LogEntries> Replica::read_log(lsm::Position first, lsm::Position last) {

@@ -27,6 +27,7 @@ struct Image {
   // Those that have expired or are repeats count while they are stored.
   uint64_t records = 0;
   uint64_t set_aside = 0;
+  lsm::Snapshot erasures;  // Only for lsm::receipts_of().
 };
 
 // `saved`, but with what `present` says of its own cluster's clock and catalog.

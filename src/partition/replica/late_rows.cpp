@@ -88,11 +88,6 @@ void LateRows::add_rejoined(TableId dimension, const Batch& records, uint32_t ev
 
 void LateRows::add_rejoined(TableId dimension, TimeRange times) { rejoined_ = {dimension, {times}}; }
 
-Timestamp LateRows::earliest() const {
-  if (rejoined_) return rejoined_->times.front().begin;
-  return empty() ? kEndOfTime : std::ranges::min(rows_, {}, &Row::time).time;
-}
-
 // Each replica takes the rows for the removed ones too.
 LoggedChanges LateRows::logged_rejoin(uint64_t count, Timestamp kept_from) const {
   const auto& [dimension, ranges, sealed, event_time] = *rejoined_;
@@ -115,11 +110,34 @@ LoggedChanges LateRows::logged_rejoin(uint64_t count, Timestamp kept_from) const
   return logged;
 }
 
+void LateRows::add_erased(Batch removed, uint32_t event_time, std::span<const TimeRange> marked,
+                          Timestamp cutoff, Timestamp expired_before) {
+  expired_before_ = expired_before;
+  const TimeRange sealed{cutoff, seal_};
+  for (const TimeRange times : marked) {
+    if (const TimeRange some = lsm::intersection(times, sealed); !lsm::is_empty(some))
+      marked_.push_back(some);
+  }
+  if (removed.rows == 0) return;
+  erased_ = std::make_shared<Batch>(std::move(removed));
+  const auto times = erased_->columns[event_time].as<int64_t>();
+  for (const uint32_t row : lsm::rows_within(times, sealed))
+    rows_.push_back({nullptr, 0, row, timestamp(times[row]), erased_.get(), true});
+}
+
+Timestamp LateRows::earliest() const {
+  if (rejoined_) return rejoined_->times.front().begin;
+  Timestamp time = marked_.empty() ? kEndOfTime : marked_.front().begin;
+  for (const Row& row : rows_) time = std::min(time, row.time);
+  return std::max(time, expired_before_);
+}
+
 LoggedChanges LateRows::logged(uint64_t count, std::span<const Type> types, Timestamp needed_from,
                                bool room_for_older) const {
   if (rejoined_) return logged_rejoin(count, room_for_older ? kBeginningOfTime : needed_from);
   const auto is_older = [&](const Row& row) { return row.time < needed_from; };
-  const bool keeps_older = room_for_older && size_t(std::ranges::count_if(rows_, is_older)) <= kBulkRows;
+  const bool keeps_older =
+      room_for_older && (erased_ || size_t(std::ranges::count_if(rows_, is_older)) <= kBulkRows);
 
   LoggedChanges logged{count, seal_, lsm::kNoTime};
   std::vector<Timestamp> times;
@@ -150,11 +168,14 @@ LoggedChanges LateRows::logged(uint64_t count, std::span<const Type> types, Time
   }
   if (kept.size() > 0) logged.rows = to_bytes(kept.view());
   logged.changes = changes_at(times, seal_);
+  for (const TimeRange some : marked_) logged.changes.push_back({some, seal_});
+  for (Change& change : logged.changes) change.expired_before = expired_before_;
   coalesce(logged.changes, PartitionState::kChangeLimits.changes_per_entry);
-  if (std::ranges::any_of(rows_, &Row::is_removed)) {
+  if (!marked_.empty() || std::ranges::any_of(rows_, &Row::is_removed)) {
     for (Change& change : logged.changes) change.removes = true;
   }
   logged.marked = ranges_of(left_out, kMarkedMax);
+  logged.marked.insert(logged.marked.end(), marked_.begin(), marked_.end());
   if (removed.size() > 0) logged.removed = to_bytes(removed.view());
   logged.removed_times = ranges_of(removed_times, kRemovedTimesMax);
   return logged;

@@ -18,7 +18,12 @@ class LateRows {
   void add_rejoined(TableId dimension, const Batch& records, uint32_t event_time);
   // Likewise, if it may touch any in `times`.
   void add_rejoined(TableId dimension, TimeRange times);
-  bool empty() const { return rows_.empty() && !rejoined_; }
+  // Once at most. Of other erased rows it has only the times. None before `cutoff` counts, and
+  // `expired_before` is as in Change.
+  void add_erased(Batch removed, uint32_t event_time, std::span<const TimeRange> marked, Timestamp cutoff,
+                  Timestamp expired_before);
+  bool empty() const { return rows_.empty() && marked_.empty() && !rejoined_; }
+  // As Change::holds_from().
   Timestamp earliest() const;
 
   // Rows before `needed_from` are in no window that has yet to close. They are only marked if they are a bulk
@@ -48,6 +53,9 @@ class LateRows {
   Timestamp seal_;
   std::vector<Row> rows_;
   std::optional<Rejoined> rejoined_;
+  std::shared_ptr<const Batch> erased_;
+  std::vector<TimeRange> marked_;
+  Timestamp expired_before_ = kBeginningOfTime;
 };
 
 }  // namespace millrace::partition

@@ -65,6 +65,7 @@ Leader::~Leader() { store_.records().discard_staged(); }
 Leader* Leader::of(TableId table) { return table == context_.table->id ? this : colocated_->find(table); }
 
 void Leader::submit(Part part) {
+  eraser_.screen(part);
   if (part.write->earliest < context_.settled_before) {
     // Searching now, rather than when the beat finds the need, saves these rows a second wait.
     Write& write = *part.write;
@@ -201,12 +202,16 @@ LateRows Leader::start_late_rows() const {
   return LateRows(is_small_dimension(*context_.table) ? kEndOfTime : header_.seal);
 }
 
+Timestamp Leader::needed_by_views_from() const {
+  return context_.window_size > 0s ? header_.seal - context_.window_size - kSealingMargin : kEndOfTime;
+}
+
 // Returns Entry::changes.
 Bytes Leader::note_changes(const LateRows& late) {
   if (late.empty() && !doubted_ && !small_dimensions_.has_differences()) return {};
   header_changed_ = true;
   const bool has_views = context_.window_size > 0s;
-  const Timestamp needed_from = has_views ? header_.seal - context_.window_size - kSealingMargin : kEndOfTime;
+  const Timestamp needed_from = needed_by_views_from();
   LoggedChanges logged = late.logged(++header_.change_count, store_.records().shape().types, needed_from,
                                      has_views && !store_.change_log().is_half_full());
   if (const std::optional<TimeRange> doubted = std::exchange(doubted_, std::nullopt)) {
@@ -235,16 +240,18 @@ void Leader::propose() {
   // In an entry of their own, so that views which do not join can skip it.
   if (small_dimensions_.has_differences() && !group_.is_exhausted()) propose_rows({}, time);
   if (!group_.is_exhausted()) propose_rows(can_take ? take_waiting() : std::vector<Part>(), time);
+  corrections_.drop_if([this](const Part& part) { return eraser_.has_overtaken(part); });
   if (can_take && !corrections_.empty() && !group_.is_exhausted()) propose_corrections(time);
+  if (can_take && to_draft_ && !group_.is_exhausted()) propose_draft(time);
 
   if (!can_take) {
     const Instant now = context_.runtime.now();
     std::erase_if(waiting_, [&](const Part& part) {
       return now - part.arrived_at > (part.searched ? kSearchedWaitMax : kWaitMax);
     });
-    corrections_.drop_older_than(now - kSearchedWaitMax);
+    corrections_.drop_if([&](const Part& part) { return now - part.arrived_at > kSearchedWaitMax; });
   }
-  if (waiting_.empty() && corrections_.empty() && !header_changed_) return;
+  if (waiting_.empty() && corrections_.empty() && !to_draft_ && !header_changed_) return;
   retry_ = context_.runtime.after(header_changed_ ? 100ms : can_take ? 0ms : 5ms, [this] { request_beat(); });
 }
 
@@ -285,6 +292,20 @@ void Leader::propose_corrections(ClusterTime time) {
   log_entry(std::move(proposal), records, late);
 }
 
+Future<> Leader::propose_alone(std::function<void(DraftEntry&)> fill) {
+  request_beat();
+  return to_draft_.emplace(std::move(fill), Future<>(context_.runtime)).second;
+}
+
+void Leader::propose_draft(ClusterTime time) {
+  const auto [fill, committed] = std::exchange(to_draft_, std::nullopt).value();
+  DraftEntry draft{group_.next_index(), limits_at(time), header_, start_late_rows()};
+  fill(draft);
+  header_changed_ = true;
+  const Bytes records = std::exchange(draft.entry.records, {});
+  log_entry({.index = draft.position, .entry = draft.entry, .committed = committed}, records, draft.late);
+}
+
 AsideWriter Leader::start_aside(ClusterTime time) {
   return {*context_.table, std::max(time.earliest, header_.aside_cutoff()), header_.last_aside_at};
 }
@@ -299,7 +320,8 @@ void Leader::log_entry(Proposal proposal, const Bytes& records, const LateRows& 
   Entry whole = entry;
   whole.records = records;
   if (through_ != nullptr)
-    return through_->log(context_.table->id, whole, std::move(proposal.pending_outcome_sets));
+    return through_->log(context_.table->id, whole, std::move(proposal.pending_outcome_sets),
+                         proposal.committed);
   group_.propose(to_bytes(whole));
   colocated_->note_proposed(proposal.index, records);
   proposals_.push_back(std::move(proposal));
@@ -312,6 +334,7 @@ std::vector<Part> Leader::take_waiting() {
   std::vector<Part> taken(std::make_move_iterator(waiting_.begin()), std::make_move_iterator(end));
   waiting_.erase(waiting_.begin(), end);
   std::erase_if(taken, [&](const Part& part) {
+    if (eraser_.has_overtaken(part)) return true;
     if (part.write->fencing_token.value_or(UINT32_MAX) < header_.fence) {
       part.write->outcomes.is_fenced = true;
       return true;
@@ -374,6 +397,7 @@ void Leader::commit(consensus::LogIndex index) {
   store_.commit(index, proposal.entry, context_.runtime.now());
   small_dimensions_.forget_before(index);
   for (PendingOutcomes& pending_outcomes : proposal.pending_outcome_sets) pending_outcomes.keep();
+  if (proposal.committed) proposal.committed->set();
   colocated_->note_committed();
 }
 

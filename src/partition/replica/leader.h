@@ -9,6 +9,7 @@
 #include "partition/clock/log_recorder.h"
 #include "partition/replica/corrections.h"
 #include "partition/replica/dimension_versions.h"
+#include "partition/replica/eraser.h"
 #include "partition/replica/late_rows.h"
 #include "partition/replica/store.h"
 #include "partition/replica/write.h"
@@ -43,6 +44,15 @@ struct TableContext {
   std::shared_ptr<DimensionPool> dimension_pool;  // With that.
 };
 
+// A log entry that is being put together. Its records must be staged.
+struct DraftEntry {
+  lsm::Position position;
+  Limits limits;
+  PartitionState& header;
+  LateRows late;
+  Entry entry;
+};
+
 // Destroying it answers every waiting row as unacknowledged, and takes back the rows that it staged.
 class Leader {
  public:
@@ -68,6 +78,12 @@ class Leader {
   void end_doubt(Timestamp seal_of_clock);
   // Logs a change to the header with the next entry.
   void amend(const std::function<void(PartitionState&)>& change);
+  // Has `fill` make an entry of its own, once there is room. The result is set when that is committed. One at
+  // a time.
+  Future<> propose_alone(std::function<void(DraftEntry&)> fill);
+  Eraser& eraser() { return eraser_; }
+  // Earlier records are in no window that has yet to close.
+  Timestamp needed_by_views_from() const;
   // Applies the oldest entry that this leader proposed, and answers the rows that rest on it.
   void commit(consensus::LogIndex index);
   // Zero if all are committed.
@@ -82,6 +98,7 @@ class Leader {
     consensus::LogIndex index;
     Entry entry;  // Without its records, which the tree has staged.
     std::vector<PendingOutcomes> pending_outcome_sets;
+    std::optional<Future<>> committed;
     Timestamp earliest_change = kEndOfTime;
   };
 
@@ -93,6 +110,7 @@ class Leader {
   void propose();
   void propose_rows(std::vector<Part> parts, ClusterTime time);
   void propose_corrections(ClusterTime time);
+  void propose_draft(ClusterTime time);
   AsideWriter start_aside(ClusterTime time);
   void log_entry(Proposal proposal, const Bytes& records, const LateRows& late);
   LateRows start_late_rows() const;
@@ -118,6 +136,7 @@ class Leader {
   std::vector<Part> unsearched_;
   CorrectionQueue corrections_;
   bool searching_ = false;
+  std::optional<std::pair<std::function<void(DraftEntry&)>, Future<>>> to_draft_;
   std::deque<Proposal> proposals_;
 
   std::shared_ptr<Callback> on_beat_;
@@ -126,6 +145,7 @@ class Leader {
   ColocatedLeaders* through_;
   std::unique_ptr<ColocatedLeaders> colocated_;
   TaskScope tasks_;
+  Eraser eraser_{context_, *this, store_};
 };
 
 }  // namespace millrace::partition

@@ -39,6 +39,9 @@ class Replica : private consensus::StateMachine {
   // has ended by `deadline`; it goes on if not. Empty if this replica does not lead.
   Task<std::optional<bool>> restate(TimeRange period, uint64_t token, Instant deadline);
 
+  // As in Store::of(), and null while a snapshot is installed.
+  Store* store_of(const TableDef& table) { return installing_ ? nullptr : store_.of(table); }
+
   // With every change that was acknowledged before the call. Empty if this replica does not lead.
   Task<std::optional<Image>> take_image();
   // As consensus::Group::reread(), but it throws, and is safe beside destroy().

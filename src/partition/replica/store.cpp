@@ -191,6 +191,17 @@ void Store::persist_through(lsm::Position position) {
   for (const auto& [id, dimension] : colocated_) dimension->rows.persist_through(position);
 }
 
+bool Store::finish_sweep(lsm::Position position) {
+  const bool has_swept_records = records_.finish_sweep(position);
+  return aside_.finish_sweep(position) && has_swept_records;
+}
+
+std::vector<std::string> Store::paths() const {
+  std::vector<std::string> all;
+  for (const lsm::Tree* tree : trees(header_)) std::ranges::move(tree->paths(), std::back_inserter(all));
+  return all;
+}
+
 consensus::Snapshot Store::snapshot() const {
   consensus::Snapshot snapshot{.index = durable_position(), .shares_names = true};
   SnapshotMeta meta;

@@ -47,6 +47,8 @@ class Store {
   bool has_colocated() const { return !colocated_.empty(); }
   // Null unless the header has it.
   ColocatedStore* colocated(TableId dimension) const;
+  // Itself, or that of a colocated dimension. Null as above.
+  Store* of(const TableDef& table);
   // Until then a view() lacks some states, or has those of another position.
   bool knows_dimensions() const;
   // Keeps their indexes and files. Call it every second or so, but not during install().
@@ -66,6 +68,9 @@ class Store {
   lsm::Position durable_position() const;
   lsm::Position seen_through() const;
   void persist_through(lsm::Position position);
+  bool finish_sweep(lsm::Position position);
+  // Of its components.
+  std::vector<std::string> paths() const;
   consensus::Snapshot snapshot() const;
   bool holds(std::string_view file) const;
   Task<> install(consensus::ReceivedSnapshot snapshot);

@@ -10,6 +10,12 @@ ColocatedStore* Store::colocated(TableId dimension) const {
   return found == colocated_.end() || found->second->detached_at ? nullptr : found->second.get();
 }
 
+Store* Store::of(const TableDef& table) {
+  if (table.colocate_with == 0) return this;
+  ColocatedStore* const dimension = colocated(table.id);
+  return dimension == nullptr ? nullptr : &dimension->rows;
+}
+
 bool Store::knows_dimensions() const {
   return std::ranges::all_of(header_.colocated, [&](const AttachedDimension& dimension) {
     return is_in_step_ && (!dimension.is_joined || dimensions_.find(dimension.id));

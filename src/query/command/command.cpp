@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "query/command/erase.h"
 #include "query/command/publications.h"
 #include "query/parse/errors.h"
 
@@ -79,6 +80,8 @@ Command bind_command(Binder& binder, const Statement& statement) {
       return truncate_command(binder, *node.truncate_stmt);
     case PG_QUERY__NODE__NODE_CALL_STMT:
       return call_command(binder, *node.call_stmt);
+    case PG_QUERY__NODE__NODE_VACUUM_STMT:
+      return vacuum_command(binder, *node.vacuum_stmt);
     case PG_QUERY__NODE__NODE_CREATE_STMT:
       return definition(binder, *node.create_stmt, create_table);
     case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:

@@ -4,6 +4,7 @@
 #include "lsm/background/scheduler.h"
 #include "partition/clock/client.h"
 #include "query/bind/change.h"
+#include "query/command/erase.h"
 #include "query/command/update.h"
 #include "query/exec/core/page.h"
 #include "query/parse/errors.h"
@@ -210,6 +211,34 @@ Command pause_merges_command(Binder& binder, Nodes args) {
               SessionState& session) { return pause_merges(session, binder.environment, interval); }};
 }
 
+// The table that a CALL names, if it is not null. The other arguments are then bound in its zone.
+partition::TablePtr bind_called_table(Binder& binder, const Expr& name, Right right) {
+  // No seal, restatement or erasure can be undone.
+  binder.environment.context.refuses_unclear_times = true;
+  partition::TablePtr table;
+  if (!name.is_null()) {
+    table = stream_table(*binder.environment.catalog, *name.value);
+    binder.environment.require(right, table->id, table->name);
+    take_zone_of(*table, binder.environment);
+  }
+  place_local_parameters(binder.environment);
+  return table;
+}
+
+Command erase_command(Binder& binder, Nodes given) {
+  const auto value_of = [&](const Node* node, Type type) {
+    return binder.constant(*node, type, "CALL").value_or(expr::null());
+  };
+  const auto [name, keys, before] = arguments_of_erase(given);
+  binder.needs_confirmed_catalog = true;  // Or it could miss a roll-up.
+  const partition::TablePtr table = bind_called_table(binder, value_of(name, expr::kText), Right::kAdmin);
+  return {
+      .run = [table, keys = value_of(keys, expr::kJsonb),
+              before = before != nullptr ? std::optional(value_of(before, expr::kTimestamp)) : std::nullopt](
+                 SessionState& session) { return call_erase(session, table, keys, before); },
+      .takes_table_zone = true};
+}
+
 }  // namespace
 
 Task<uint64_t> insert_rows(SessionState& session, Target target, Plan plan, PlanTraits traits,
@@ -301,24 +330,17 @@ Command call_command(Binder& binder, const PgQuery__CallStmt& call) {
   const std::string name(strings_of(MILLRACE_LIST(*call.funccall, funcname)).back());
   const Nodes nodes = MILLRACE_LIST(*call.funccall, args);
   if (name == "pause_merges") return pause_merges_command(binder, nodes);
+  if (name == "erase") return erase_command(binder, nodes);
   const Procedure& procedure = find_procedure(name);
   if (nodes.size() != procedure.types.size() + 1) {
     throw Error(code::kUndefinedFunction, "the arguments of {} are ({})", procedure.name,
                 procedure.signature);
   }
-  // Neither a seal nor a restatement can be undone.
-  binder.environment.context.refuses_unclear_times = true;
   std::vector<Expr> args{binder.constant(*nodes[0], expr::kText, "CALL").value_or(expr::null())};
-  partition::TablePtr table;
-  if (!args.front().is_null()) {
-    table = stream_table(*binder.environment.catalog, *args.front().value);
-    binder.environment.require(procedure.right, table->id, table->name);
-    if (table->valid_from)
-      throw Error(code::kWrongObjectType, "{} is not for dimensions, and \"{}\" is one", procedure.name,
-                  table->name);
-    take_zone_of(*table, binder.environment);
-  }
-  place_local_parameters(binder.environment);
+  const partition::TablePtr table = bind_called_table(binder, args.front(), procedure.right);
+  if (table && table->valid_from)
+    throw Error(code::kWrongObjectType, "{} is not for dimensions, and \"{}\" is one", procedure.name,
+                table->name);
   for (const Type type : procedure.types)
     args.push_back(binder.constant(*nodes[args.size()], type, "CALL").value_or(expr::null()));
   return {.run = [table, &procedure,

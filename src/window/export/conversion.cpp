@@ -8,13 +8,16 @@
 namespace millrace::window {
 
 Task<TimeRange> convert_some(const Context& context, feed::Client& feeds, SharedView view,
-                             partition::TableId saved_in, TimeRange ends, Timestamp saved_through) {
+                             partition::TableId saved_in, TimeRange ends, Timestamp saved_through,
+                             std::optional<uint32_t> token) {
   const Instant until = context.runtime.now() + 1s;
   SavedReader reader(context, view, false);
   std::optional<WindowWriter> writer;
   while (!is_empty(ends) && context.runtime.now() < until) {
-    auto [windows, rest] = co_await reader.list(saved_in, ends);
-    std::erase_if(windows, [](const SavedWindow& window) { return !window.record.is_old(); });
+    auto [windows, rest] = co_await reader.list(saved_in, ends, token.value_or(0));
+    std::erase_if(windows, [&](const SavedWindow& window) {
+      return !window.record.is_old() && (!token || window.head.patches.empty());
+    });
     const std::vector<SharedWindowVersion> loaded = co_await reader.load(saved_in, windows, {});
     if (loaded.size() < windows.size()) rest = ends;
     for (size_t i = 0; i < loaded.size(); ++i) {
@@ -23,10 +26,13 @@ Task<TimeRange> convert_some(const Context& context, feed::Client& feeds, Shared
         rest = {old.window_end, ends.end};
         break;
       }
-      if (!writer) writer.emplace(context, feeds, view, saved_in, std::nullopt);
+      if (!writer) writer.emplace(context, feeds, view, saved_in, token);
       try {
         Head head = co_await writer->add_rows(loaded[i]);
-        co_await writer->add_head(kFirstHeadNumber + old.number, old.window_end, std::move(head));
+        head.counted_through = windows[i].head.counted_through;
+        const int64_t number =
+            old.is_old() ? head_number(old.restated()) - 1 + old.number % 2 : old.number + 1;
+        co_await writer->add_head(number, old.window_end, std::move(head));
       } catch (const Error& error) {
         if (!error.is(sqlstate::kDamaged)) throw;
         spdlog::warn("a saved window stays as it is: {}", error.message());

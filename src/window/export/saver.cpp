@@ -75,6 +75,11 @@ class Savers::Saver {
     tasks_.spawn(run());
   }
 
+  bool rewrite(Rewriting wanted) {
+    wanted_ = {std::max(wanted_.saved, wanted.saved), std::max(wanted_.folded, wanted.folded)};
+    return is_empty(unconverted_) && saved_.restated >= wanted.saved && folded_ >= wanted.folded;
+  }
+
  private:
   Task<> run() {
     Instant next_at = context_.runtime.now() + jittered(context_.runtime, kReviewEvery);
@@ -105,7 +110,7 @@ class Savers::Saver {
               input.restated > std::max(saved_.restated, changes_ ? changes_->through() : 0) ||
               hold_.catalog_version() != context_.catalog.state()->version);
     };
-    while (!has_work(clock->reading().marks) && context_.runtime.now() < until)
+    while (!has_work(clock->reading().marks) && folded_ >= wanted_.folded && context_.runtime.now() < until)
       co_await clock->changed().wait_until(until);
   }
 
@@ -148,8 +153,16 @@ class Savers::Saver {
     while (saved_.through < marks.seal()) co_await save_newer(marks, saved_.restated);
     co_await report_outlived(marks);
     if (!is_empty(unconverted_))
-      unconverted_ =
-          co_await convert_some(context_, feeds_, plain_view_, saved_in_, unconverted_, saved_.through);
+      unconverted_ = co_await convert_some(context_, feeds_, plain_view_, saved_in_, unconverted_,
+                                           saved_.through, std::nullopt);
+    if (folded_ < wanted_.folded && wanted_.folded <= saved_.restated) co_await fold_some(marks);
+  }
+
+  Task<> fold_some(const ClockState& marks) {
+    if (is_empty(unfolded_)) std::tie(unfolded_, folding_) = std::pair(kUsableTime, saved_.restated);
+    unfolded_ = co_await convert_some(context_, feeds_, view_, saved_in_, unfolded_, saved_.through,
+                                      marks.restatements.done);
+    if (is_empty(unfolded_)) folded_ = folding_;
   }
 
   // It is repeated now and then, since that clock too may lose it.
@@ -214,7 +227,7 @@ class Savers::Saver {
     if (!changes_) changes_ = std::make_unique<CollectedChanges>(context_, view_, saved_.restated);
     co_await changes_->collect(marks);
     const Instant now = context_.runtime.now();
-    if (batch_due_at_ && now < *batch_due_at_) co_return;
+    if (batch_due_at_ && now < *batch_due_at_ && wanted_.saved <= saved_.restated) co_return;
     awaits_turn_ = resaving_.is_taken || now < resaving_.rested_at;
     if (awaits_turn_) co_return;
     if (!batch_due_at_ || now - *batch_due_at_ > kChangesEndAfter) changing_since_ = now;
@@ -368,6 +381,12 @@ class Savers::Saver {
   SavedWindows saved_;
   std::unique_ptr<CollectedChanges> changes_;      // Since those were saved. It may be null.
   TimeRange unconverted_{kEndOfTime, kEndOfTime};  // Windows that end here may be of an earlier release.
+  Rewriting wanted_;
+  // The restatements through which patches are being folded into the windows `unfolded_`, and have been into
+  // all.
+  uint32_t folding_ = 0;
+  uint32_t folded_ = 0;
+  TimeRange unfolded_{kEndOfTime, kEndOfTime};
   bool awaits_turn_ = false;
   Instant changing_since_;
   std::optional<Instant> batch_due_at_;       // Nothing before the first.
@@ -379,6 +398,11 @@ class Savers::Saver {
 Savers::Savers(const Context& context) : context_(context), feeds_(context.router) { tasks_.spawn(run()); }
 
 Savers::~Savers() = default;
+
+bool Savers::rewrite(partition::TableId saved_in, Rewriting wanted) {
+  const auto found = savers_.find(saved_in);
+  return found != savers_.end() && found->second->rewrite(wanted);
+}
 
 Task<> Savers::run() {
   while (true) co_await context_.catalog.changes().wait_for(follow_catalog() ? kReviewEvery : Duration(1h));

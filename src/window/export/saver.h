@@ -6,12 +6,22 @@
 
 namespace millrace::window {
 
+// What a VACUUM waits for. Each is a restatement.
+struct Rewriting {
+  uint32_t saved = 0;
+  // The patches through this are folded in, and the windows that it knew as closed are saved.
+  uint32_t folded = 0;
+};
+
 // It only ever follows the table's clock, which holds how far each has come. So a new merger goes on from
 // there, and repeats what its predecessor had not reported.
 class Savers {
  public:
   explicit Savers(const Context& context);
   ~Savers();
+
+  // False unless this node saves that roll-up, and is done.
+  bool rewrite(partition::TableId saved_in, Rewriting wanted);
 
  private:
   class Saver;

@@ -47,6 +47,7 @@ WindowWriter::WindowWriter(const Context& context, feed::Client& feeds, SharedVi
                            partition::TableId saved_in, std::optional<uint32_t> restated)
     : context_(context),
       view_(std::move(view)),
+      fencing_token_(restated.value_or(0)),
       layout_(view_->plan),
       request_(feeds.begin(context.router.table(saved_in), "", {.fencing_token = restated})),
       next_number_(INT64_MIN + static_cast<int64_t>(context.runtime.random() >> 2)),
@@ -98,7 +99,8 @@ Task<> WindowWriter::add_part(const WindowResult& part, Head& head) {
     const size_t bytes = piece.memory_bytes() + kBytesPerRecord * piece.rows;
     const int64_t first = std::exchange(next_number_, next_number_ + static_cast<int64_t>(piece.rows));
     rows_.push_back({part.window.end, first,
-                     static_cast<int32_t>((first - head.rows.first) / Head::kPageRows), std::move(piece)});
+                     static_cast<int32_t>((first - head.rows.first) / Head::kPageRows), std::move(piece),
+                     fencing_token_});
     co_await add_waiting(bytes);
   }
 }
@@ -106,7 +108,7 @@ Task<> WindowWriter::add_part(const WindowResult& part, Head& head) {
 Task<RowRun> WindowWriter::add_patch(Timestamp end, Batch rows) {
   const RowRun run{next_number_, rows.rows, rows.memory_bytes()};
   next_number_ += static_cast<int64_t>(run.count);
-  rows_.push_back({end, run.first, 0, std::move(rows)});
+  rows_.push_back({end, run.first, 0, std::move(rows), fencing_token_});
   co_await add_waiting(run.bytes + kBytesPerRecord * run.count);
   co_return run;
 }
@@ -145,6 +147,7 @@ Task<> WindowWriter::flush() {
   co_await write(std::exchange(rows_, {}));
   metrics["window_rows_saved_total"] += static_cast<int64_t>(rows);
   co_await find_later_changes();
+  for (WaitingHead& waiting : heads_) waiting.head.fencing_token = fencing_token_;
   const auto count = std::ssize(heads_);
   co_await write(std::exchange(heads_, {}));
   metrics["window_finals_saved_total"] += count;
@@ -158,17 +161,17 @@ Task<> WindowWriter::finish(Timestamp through) {
 
 Batch WindowWriter::as_records(const Schema& schema, std::span<const WaitingRows> all) {
   const std::vector<Type> types = types_of(schema);
-  BatchBuilder keys(std::span(types).first(SavedColumn::kWeight));
+  BatchBuilder keys(std::span(types).first(SavedColumn::kHead));
   BatchBuilder values(std::span(types).subspan(SavedColumn::kFirstOfRow));
-  for (const auto& [end, first, page, rows] : all) {
+  for (const auto& [end, first, page, rows, fencing_token] : all) {
     std::fill_n(keys[SavedColumn::kPage].extend<int32_t>(rows.rows), rows.rows, page);
     auto* const numbers = keys[SavedColumn::kNumber].extend<int64_t>(rows.rows);
     std::iota(numbers, numbers + rows.rows, first);
     std::fill_n(keys[SavedColumn::kWindowEnd].extend<int64_t>(rows.rows), rows.rows, micros(end));
+    std::fill_n(keys[SavedColumn::kWeight].extend<int64_t>(rows.rows), rows.rows, fencing_token);
     values.append(rows);
   }
   Batch records = keys.view();
-  records.columns.push_back(expr::repeat(expr::constant(expr::kBigint, int64_t{0}), records.rows));
   records.columns.push_back(expr::repeat({.type = expr::kBytes, .value = ""}, records.rows));
   std::ranges::move(values.view().columns, std::back_inserter(records.columns));
   return records;
@@ -192,17 +195,30 @@ Batch WindowWriter::as_records(const Schema& schema, std::span<const WaitingHead
 
 template <class Waiting>
 Task<> WindowWriter::write(std::vector<Waiting> all) {
-  using enum partition::Outcome;
   if (all.empty()) co_return;
   Batch records = co_await offload(
       context_.runtime, Priority::kScan,
       [table = request_.table(), all = std::move(all)] { return as_records(table->schema, all); });
-  for (const partition::Outcome outcome : co_await request_.write(std::move(records), kWritePatience)) {
+  co_await send(std::move(records), std::is_same_v<Waiting, WaitingHead>);
+}
+
+Task<> WindowWriter::send(Batch records, bool may_conflict) {
+  using enum partition::Outcome;
+  const std::vector<partition::Outcome> outcomes = co_await request_.write(records, kWritePatience);
+  Rows erased;
+  for (uint32_t row = 0; row < records.rows; ++row) {
+    const partition::Outcome outcome = outcomes[row];
+    if (outcome == kErased) erased.push_back(row);
     // Only the cutoff makes one expired, and retention alone moves that.
-    if (outcome == kSaved || outcome == kDuplicate || outcome == kExpired) continue;
-    if (outcome != kConflict || std::is_same_v<Waiting, WaitingRows>)
+    if (!is_accepted(outcome) && outcome != kExpired && (outcome != kConflict || !may_conflict))
       throw Error(sqlstate::kUnavailable, "a window came back {}", name_of(outcome));
   }
+  if (erased.empty()) co_return;
+  // Their head counts on them.
+  records = records.take(erased);
+  for (Column& column : std::span(records.columns).subspan(SavedColumn::kFirstOfRow))
+    column = Column::all_null(column.type, records.rows);
+  co_await send(std::move(records), true);
 }
 
 }  // namespace millrace::window

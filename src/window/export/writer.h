@@ -34,6 +34,7 @@ class WindowWriter {
     int64_t first;
     int32_t page;
     Batch rows;
+    uint32_t fencing_token;
   };
 
   struct WaitingHead {
@@ -52,9 +53,11 @@ class WindowWriter {
   Task<> flush();
   template <class Waiting>
   Task<> write(std::vector<Waiting> all);
+  Task<> send(Batch records, bool may_conflict);
 
   const Context& context_;
   SharedView view_;
+  uint32_t fencing_token_;
   SavedLayout layout_;
   feed::Request request_;
   int64_t next_number_;

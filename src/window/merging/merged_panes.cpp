@@ -104,6 +104,7 @@ MergedPanes::Applied MergedPanes::apply(Edit edit, size_t spare_bytes, bool may_
   store_.add(edit.added);
   store_.remove(edit.removals);
   join_patches(edit, before.end);
+  if (edit.purges) store_.compact({.end = before.end}, {});
   for (const TimeRange range : edit.read_again.list) store_.compact(range, {});
   const bool is_replaced = edit.kind == kStart || !edit.read_again.empty();
   if (is_replaced) {

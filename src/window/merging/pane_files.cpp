@@ -125,6 +125,12 @@ void PaneFiles::save(const SealedPanes& sealed_set) const {
   }
 }
 
+void PaneFiles::remove() const {
+  if (!disk_->exists(directory_)) return;
+  disk_->remove(directory_);
+  disk_->sync_directory(std::string(kRoot));
+}
+
 std::optional<PaneCopy> PaneFiles::load() const {
   const std::optional<Manifest> manifest = read<Manifest>(*disk_, path_of(kManifest));
   if (!manifest) return {};

@@ -28,6 +28,7 @@ class PaneFiles {
   void save(const SealedPanes& sealed_set) const;
   // Nothing unless it has all the panes of the last save.
   std::optional<PaneCopy> load() const;
+  void remove() const;
 
  private:
   std::string path_of(std::string_view name) const;

@@ -323,7 +323,7 @@ void PullPlanner::add_to_seal(Progress& progress, const partition::ClockState& m
   const Timestamp target = std::max(from, progress.sealable_under(marks.seal()));
   const ChangesHeld& changes = progress.changes;
   if (target == from && changes.restated == marks.restatements_done() && changes.stale.empty() &&
-      !progress.confirmations.is_wanted)
+      !progress.confirmations.is_wanted && (changes.purged >= to_purge_ || changes.restated < to_purge_))
     return;
   progress.sealing_by = next_round();
   progress.seal_target = target;
@@ -463,11 +463,14 @@ Edit PullPlanner::absorb_seal(Progress& progress, const Round& round, const Pull
 }
 
 void PullPlanner::absorb_changes(Progress& progress, const Round& round, const Pull::Set& asked,
-                                 ChangesFound found, Edit& edit) {
+                                 ChangesFound found, Edit& edit) const {
   ChangesHeld& changes = progress.changes;
   progress.sealable = found.seal == kEndOfTime ? asked.range.end : sealable(*progress.set, found.seal);
   const bool goes_forward = asked.held.stale.empty();
   if (goes_forward) {
+    // What was stale after the last such round has been read again.
+    edit.purges = changes.purged < to_purge_ && changes.restated >= to_purge_;
+    if (edit.purges) changes.purged = changes.restated;
     changes.restated = round.pull.terms.level.restated;
     progress.confirmations.absorb(round.id);
     progress.needed_from = std::max(progress.needed_from, progress.set->needed_from(asked.range.begin));

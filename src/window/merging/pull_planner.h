@@ -83,6 +83,7 @@ struct Edit {
   TimeRanges read_again;           // `added` replace those of these stretches.
   bool may_thin = false;
   std::vector<Removal> removals;
+  bool purges = false;  // See purge.h.
 };
 
 class PullPlanner {
@@ -130,6 +131,7 @@ class PullPlanner {
   void set_held_from(PaneSetId id, Timestamp time) { sets_.at(id).held_from = time; }
   // Has every live set's open panes pulled out of turn.
   void refresh_now();
+  void purge_through(uint32_t restated) { to_purge_ = std::max(to_purge_, restated); }
   void pause_until(PaneSetId id, Instant until) { sets_.at(id).paused_until = until; }
   void drop_revisions_until(Instant until) { revises_from_ = until; }
   bool drops_revisions(Instant now) const { return now < revises_from_; }
@@ -243,8 +245,8 @@ class PullPlanner {
   void start_round(Lane lane, Pull pull, const Moment& moment, Effects& effects);
   Edit absorb_seal(Progress& progress, const Round& round, const Pull::Set& asked, PanesFound found,
                    const Pulled& pulled, const Moment& moment);
-  static void absorb_changes(Progress& progress, const Round& round, const Pull::Set& asked,
-                             ChangesFound found, Edit& edit);
+  void absorb_changes(Progress& progress, const Round& round, const Pull::Set& asked, ChangesFound found,
+                      Edit& edit) const;
   std::optional<Edit> absorb_refresh(Progress& progress, const Round& round, const Pull::Set& asked,
                                      PanesFound found, const Moment& moment);
   LaneState& lane_of(const Round& round);
@@ -261,6 +263,7 @@ class PullPlanner {
   RoundId last_round_{};
   bool is_asked_ = false;
   Instant revises_from_;
+  uint32_t to_purge_ = 0;
   std::vector<partition::PartitionId> missing_;
   std::optional<Instant> unavailable_since_;  // While the clock says that some partition has no leader.
 };

@@ -15,7 +15,8 @@ struct ChangesHeld {
   uint32_t restated = 0;   // They have all the changes through this restatement,
   uint32_t last = 0;       // and none of any after this.
   ChangePositions positions;
-  TimeRanges stale;  // Panes here lack some of those changes, and are to be read again.
+  TimeRanges stale;     // Panes here lack some of those changes, and are to be read again.
+  uint32_t purged = 0;  // They have no trace of the records that were removed through this restatement.
 };
 
 // How far some sealed panes go. Of two, the greater is the more use.
@@ -23,13 +24,14 @@ struct Reach {
   uint32_t restated = 0;
   Timestamp through = kBeginningOfTime;
   Timestamp thinned_before = kBeginningOfTime;
+  uint32_t purged = 0;
 
   auto operator<=>(const Reach&) const = default;
 };
 
 // What is true of all the panes together.
 struct SealedState {
-  Reach reach() const { return {changes.restated, range.end, thinned_before}; }
+  Reach reach() const { return {changes.restated, range.end, thinned_before, changes.purged}; }
 
   TimeRange range{kBeginningOfTime, kBeginningOfTime};  // They are all that lie here.
   ChangesHeld changes;

@@ -17,12 +17,15 @@ ShardHost::ShardHost(const Context& context) : context_(context) {
   const auto to_merger = [this](const Caller& caller, auto request) {
     return answer(caller.address, std::move(request));
   };
-  handlers_ = {context.rpc.serve<ReadPage>(to_merger), context.rpc.serve<DescribeShard>(to_merger),
-               context.rpc.serve<ShedLoad>(to_merger),
-               context.rpc.serve<GetLayout>(
-                   [this](const Caller&, GetLayout request) { return answer_layout(request); }),
-               context.rpc.serve<CopyPanes>(
-                   [this](const Caller&, CopyPanes request) { return answer_copy(std::move(request)); })};
+  handlers_ = {
+      context.rpc.serve<ReadPage>(to_merger),
+      context.rpc.serve<DescribeShard>(to_merger),
+      context.rpc.serve<ShedLoad>(to_merger),
+      context.rpc.serve<PurgePanes>([this](const Caller&, PurgePanes request) { return purge(request); }),
+      context.rpc.serve<GetLayout>(
+          [this](const Caller&, GetLayout request) { return answer_layout(request); }),
+      context.rpc.serve<CopyPanes>(
+          [this](const Caller&, CopyPanes request) { return answer_copy(std::move(request)); })};
   tasks_.spawn(run());
   tasks_.spawn(clear_shelves());
   tasks_.spawn(report_progress());
@@ -82,21 +85,31 @@ bool ShardHost::finals_are_late(partition::TableId table) const {
   return false;
 }
 
+Task<bool> ShardHost::remove_unused_files() {
+  // A replica that has yet to learn its sets may need any of them.
+  if (!std::ranges::all_of(std::views::values(replicas_), &ShardReplica::knows_its_sets)) co_return false;
+  std::set<std::string> in_use;
+  for (const auto& [key, replica] : replicas_) replica->add_pane_files_directories(in_use);
+  co_await offload(context_.runtime, Priority::kMerge,
+                   [disk = &context_.runtime.disk(), in_use] { PaneFiles::remove_all_but(*disk, in_use); });
+  co_return true;
+}
+
+Task<bool> ShardHost::purge(PurgePanes request) {
+  bool is_done = true;
+  for (const auto& [key, replica] : replicas_) {
+    if (key.first == request.table) is_done &= replica->purge_through(request.restated);
+  }
+  co_return is_done&& co_await remove_unused_files();
+}
+
 Task<> ShardHost::clear_shelves() {
   for (uint64_t round = 1;; ++round) {
     co_await sleep(context_.runtime, kRoomCheckedEvery);
     try {
       co_await offload(context_.runtime, Priority::kMerge,
                        [disk = &context_.runtime.disk()] { PaneFiles::remove_all_if_short_of_room(*disk); });
-      // A replica that has yet to learn its sets may need any of them.
-      if (round % (kShelvesClearedEvery / kRoomCheckedEvery) != 0 ||
-          !std::ranges::all_of(std::views::values(replicas_), &ShardReplica::knows_its_sets))
-        continue;
-      std::set<std::string> in_use;
-      for (const auto& [key, replica] : replicas_) replica->add_pane_files_directories(in_use);
-      co_await offload(context_.runtime, Priority::kMerge, [disk = &context_.runtime.disk(), in_use] {
-        PaneFiles::remove_all_but(*disk, in_use);
-      });
+      if (round % (kShelvesClearedEvery / kRoomCheckedEvery) == 0) co_await remove_unused_files();
     } catch (const Error& error) {
       spdlog::warn("could not remove cached panes: {}", error.message());
     }

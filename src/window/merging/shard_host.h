@@ -1,6 +1,7 @@
 // This node's replicas of shards, for all tables, and the requests that reach them.
 #pragma once
 
+#include "window/merging/purge.h"
 #include "window/merging/shard_replica.h"
 
 namespace millrace::window {
@@ -30,6 +31,9 @@ class ShardHost {
   Task<> run();
   void follow_catalog();
   Task<> clear_shelves();
+  // False if it cannot tell yet which those are.
+  Task<bool> remove_unused_files();
+  Task<bool> purge(PurgePanes request);
   Task<> report_progress();
   std::shared_ptr<ShardReplica> find(partition::TableId table, uint32_t index) const;
   Address leader_of(partition::TableId table, uint32_t index) const;

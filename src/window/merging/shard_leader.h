@@ -40,6 +40,10 @@ class ShardLeader {
   }
   void restore(const SealedPanes& sealed_set);
   void refresh_now();
+  void purge_through(uint32_t restated) {
+    merger_.purge_through(restated);
+    wake();
+  }
 
   // These give nothing if it has stopped.
   Task<std::optional<FollowReply>> answer(Address node, Follow request);

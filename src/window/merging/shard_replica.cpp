@@ -323,6 +323,7 @@ Task<> ShardReplica::load(SharedSet set) {
 Task<> ShardReplica::shelve(SharedSet set) {
   const SealedPanes sealed_set = set->sealed_set;
   set->state = Set::State::kSaving;
+  set->files_purged = std::min(set->files_purged, sealed_set.reach().purged);
   Duration pause =
       sealed_set.reach().restated == set->shelved.restated ? kShelvingPause : kRestatedShelvingPause;
   try {
@@ -335,6 +336,31 @@ Task<> ShardReplica::shelve(SharedSet set) {
   }
   set->state = Set::State::kReady;
   set->shelve_from = context_.runtime.now() + std::max(pause, kShelvingPausePerSet * std::ssize(sets_));
+}
+
+Task<> ShardReplica::remove_files(SharedSet set) {
+  set->state = Set::State::kSaving;
+  try {
+    co_await offload(context_.runtime, Priority::kScan,
+                     [pane_files = set->pane_files] { pane_files.remove(); });
+    set->files_purged = UINT32_MAX;
+  } catch (const Error& error) {
+    spdlog::warn("could not remove cached panes: {}", error.message());
+  }
+  set->shelved = {};
+  set->state = Set::State::kReady;
+}
+
+bool ShardReplica::purge_through(uint32_t restated) {
+  if (shard_leader_) shard_leader_->purge_through(restated);
+  bool is_done = true;
+  for (const auto& [id, set] : sets_) {
+    const bool is_purged = set->sealed_set.panes().empty() || set->sealed_set.reach().purged >= restated;
+    if (is_purged && set->files_purged < restated && set->state == Set::State::kReady)
+      tasks_.spawn(remove_files(set));
+    is_done &= is_purged && set->files_purged >= restated;
+  }
+  return is_done;
 }
 
 void ShardReplica::add_pane_files_directories(std::set<std::string>& directories) const {

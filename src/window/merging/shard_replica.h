@@ -33,6 +33,8 @@ class ShardReplica {
   Task<std::optional<GetLayout::Answer>> answer(GetLayout request);
   CopyPanes::Reply answer(const CopyPanes& request) const;
   void add_pane_files_directories(std::set<std::string>& directories) const;
+  // See purge.h. Returns whether that is done.
+  bool purge_through(uint32_t restated);
 
  private:
   struct Set {
@@ -44,6 +46,7 @@ class ShardReplica {
     PaneFiles pane_files;
     State state = State::kLoading;
     Reach shelved;
+    uint32_t files_purged = 0;  // The least ChangesHeld::purged of the panes that its files may have.
     Instant shelve_from;
     int uses = 0;  // In planned_ and serving_.
     Charge charge;
@@ -74,6 +77,7 @@ class ShardReplica {
   Task<> watch_gatherers();
   Task<> load(SharedSet set);
   Task<> shelve(SharedSet set);
+  Task<> remove_files(SharedSet set);
   static void absorb(Set& set, PaneCopy copy);
   Task<bool> copy_from(Address node, std::vector<SharedSet> sets);
   Task<> restore_sets();

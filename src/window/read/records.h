@@ -37,22 +37,24 @@ struct Head {
   // The states count no change of a later restatement. They count all of those that have been patched in.
   uint32_t counted_through = kNoStates;
   uint64_t rows_rewritten = 0;  // By all the patching since it was computed.
+  uint32_t fencing_token = 0;   // Its writer's. That one's rows have it as their weight.
 };
 
 // Of a window's heads, the one with the highest number counts. Those below this are of earlier releases.
 inline constexpr int64_t kFirstHeadNumber = int64_t{1} << 40;
 // That of a head that includes `restated` restatements. The one before it is for a head that only voids those
-// before, and yields to a result.
-constexpr int64_t head_number(uint32_t restated) { return kFirstHeadNumber + 2 * int64_t{restated} + 1; }
+// before, and yields to a result. The one after it is for the same result, with its patches folded in.
+constexpr int64_t head_number(uint32_t restated) { return kFirstHeadNumber + 4 * int64_t{restated} + 1; }
 
 struct HeadRecord {
-  uint32_t restated() const { return static_cast<uint32_t>(number % kFirstHeadNumber / 2); }
+  uint32_t restated() const { return static_cast<uint32_t>(number % kFirstHeadNumber / (is_old() ? 2 : 4)); }
   bool is_old() const { return number < kFirstHeadNumber; }
 
   int64_t number = 0;
   Timestamp window_end;
   int64_t weight = 0;  // The bytes that are fetched along with it.
   Bytes head;
+  uint32_t fence = 0;  // Its partition's, when it was the head that counts.
 };
 
 struct SavedWindow {

@@ -5,6 +5,7 @@
 #include "expr/rewrite.h"
 #include "lsm/rows/keys.h"
 #include "partition/routing/protocol.h"
+#include "window/merging/protocol.h"
 #include "window/read/old_pages.h"
 
 namespace millrace::window {
@@ -18,16 +19,6 @@ constexpr Duration kSpanMax = 100 * WindowSpec::kSizeMax;
 Task<partition::TablePtr> find_table(const Context& context, partition::TableId id) {
   if (id >= context.catalog.state()->next_id) or_throw(co_await context.catalog.sync());
   co_return context.router.table(id);
-}
-
-std::vector<partition::PartitionId> partitions_of_pages(const partition::TableDef& table, int32_t first,
-                                                        int32_t last) {
-  ColumnBuilder pages(expr::kInteger);
-  for (int32_t page = first; page <= last; ++page) pages.add(page);
-  std::set<partition::PartitionId> found;
-  for (const uint64_t hash : hash_rows({{pages.view()}, pages.size()}, table.hash_key))
-    found.insert(table.partition_of(hash));
-  return {found.begin(), found.end()};
 }
 
 template <class Request>
@@ -63,7 +54,10 @@ RunRows by_run(const ReadSavedRows& request, std::span<const ReadSavedRows::Answ
     if (!request.terms.empty() || end - begin == request.runs[run].count) {
       // A window may be kept alone, and must then not hold the others' memory.
       BatchBuilder own(types_of(records));
-      own.append(records, begin, end);
+      // An erased row still counts, but has no values.
+      Rows kept = lsm::consecutive(end - begin, begin);
+      std::erase_if(kept, [&](uint32_t row) { return records.columns.front().is_null(row); });
+      kept.size() == end - begin ? own.append(records, begin, end) : own.append(records, kept);
       runs[run] = own.view();
     }
     begin = end;
@@ -83,15 +77,23 @@ Task<RunRows> fetch(const Context& context, ReadSavedRows request, Timestamp& cu
     own.bytes_max /= partitions.size();
     answers[i] = co_await ask(context, table, std::move(own));
   });
-  // Only a count of all the rows shows whether a loss has taken some.
-  if (!request.terms.empty() && std::ranges::any_of(answers, &ReadSavedRows::Answer::last_loss)) {
+  const bool may_be_dropped =
+      std::ranges::min(request.runs, {}, &ReadSavedRows::Run::fence).fence <
+      std::ranges::max(std::views::transform(answers, &ReadSavedRows::Answer::dropped_below));
+  // Only a count of all the rows shows whether a loss or a VACUUM has taken some.
+  if (!request.terms.empty() &&
+      (may_be_dropped || std::ranges::any_of(answers, &ReadSavedRows::Answer::last_loss))) {
     request.terms.clear();
     co_return co_await fetch(context, std::move(request), cutoff);
   }
   for (const ReadSavedRows::Answer& answer : answers) cutoff = std::max(cutoff, answer.cutoff);
-  co_return co_await offload(
+  RunRows runs = co_await offload(
       context.runtime, Priority::kScan,
       [request = std::move(request), answers = std::move(answers)] { return by_run(request, answers); });
+  if (may_be_dropped && !std::ranges::all_of(runs, [](const auto& run) { return run.has_value(); }))
+    throw Error(kClockMoved,
+                "VACUUM has removed the rows of a saved window, which changed while it was read");
+  co_return runs;
 }
 
 ReadSavedRows request_for(const View& view, partition::TableId saved_in, const GroupTerms& groups) {
@@ -113,7 +115,13 @@ Error partly_lost(const View& view) {
 Task<Batch> fetch_part(const Context& context, const View& view, ReadSavedRows request) {
   const Timestamp end = request.runs.front().window_end;
   Timestamp cutoff = kBeginningOfTime;
-  RunRows found = co_await fetch(context, std::move(request), cutoff);
+  RunRows found;
+  try {
+    found = co_await fetch(context, std::move(request), cutoff);
+  } catch (const Error& error) {
+    // The parts that were given cannot be taken back.
+    throw error.is(kClockMoved) ? Error(sqlstate::kUnavailable, "{}", error.message()) : error;
+  }
   const std::string& name = view.def->name;
   if (cutoff > end)
     throw Error(sqlstate::kUnavailable, "a window of view \"{}\" passed its retention while it was read",
@@ -178,7 +186,8 @@ Task<std::vector<SavedPages>> SavedReader::open(partition::TableId saved_in, std
                                                 GroupTerms groups) {
   ReadSavedRows request = request_for(*view_, saved_in, groups);
   for (const auto& [record, head] : windows) {
-    for (const RowRun& run : head.patches) request.runs.push_back({record.window_end, run.first, run.count});
+    for (const RowRun& run : head.patches)
+      request.runs.push_back({record.window_end, run.first, run.count, record.fence});
   }
   RunRows runs = co_await fetch(context_, std::move(request), cutoff_);
   const auto join = [view = view_, saved_in, windows = std::move(windows),
@@ -211,7 +220,7 @@ Task<std::vector<SharedWindowVersion>> SavedReader::load(partition::TableId save
   for (const auto& [record, head] : windows) {
     earliest = std::min(earliest, record.window_end);
     if (!is_fetched(head)) continue;
-    request.runs.push_back({record.window_end, head.rows.first, head.rows.count});
+    request.runs.push_back({record.window_end, head.rows.first, head.rows.count, record.fence});
     request.last_page =
         std::max(request.last_page, static_cast<int32_t>((head.rows.count - 1) / Head::kPageRows));
     if (!head.is_small()) request.bytes_max = kStretchBytesMax;
@@ -248,7 +257,8 @@ Task<WindowResult> SavedPageReader::next() {
   request.first_page = request.last_page = static_cast<int32_t>(records_read_ / Head::kPageRows);
   const uint64_t count = std::min<uint64_t>(
       {head.part_rows, head.rows.count - records_read_, Head::kPageRows - records_read_ % Head::kPageRows});
-  request.runs = {{record.window_end, head.rows.first + static_cast<int64_t>(records_read_), count}};
+  request.runs = {
+      {record.window_end, head.rows.first + static_cast<int64_t>(records_read_), count, record.fence}};
   Batch rows;
   if (count > 0) rows = co_await fetch_part(context_, *view_, std::move(request));
   has_more_ = (records_read_ += count) < head.rows.count;
@@ -284,7 +294,7 @@ Task<WindowResult> SavedPageReader::next_old() {
                                     {.table = window_version_->saved->table,
                                      .first_page = page,
                                      .last_page = page,
-                                     .runs = {{record.window_end, old.pages_number, 1}},
+                                     .runs = {{record.window_end, old.pages_number, 1, record.fence}},
                                      .columns = {SavedColumn::kHead}});
   co_return co_await offload(context_.runtime, Priority::kScan,
                              [view = view_, window = window_version_->result, found = std::move(found)] {

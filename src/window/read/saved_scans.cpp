@@ -86,7 +86,7 @@ ReadHeads::Answer select(const partition::Snapshot& view, const ReadHeads& reque
 class RunIndex {
  public:
   explicit RunIndex(std::span<const ReadSavedRows::Run> runs) {
-    for (int64_t place = 0; const auto& [end, first, count] : runs) {
+    for (int64_t place = 0; const auto& [end, first, count, fence] : runs) {
       by_last_[{micros(end), first + static_cast<int64_t>(count) - 1}] = {first, place};
       place += static_cast<int64_t>(count);
     }
@@ -113,7 +113,7 @@ lsm::ScanSpec scan_for(const ReadSavedRows& request) {
                       {SavedColumn::kPage, SavedColumn::kNumber, SavedColumn::kWindowEnd});
   int64_t low = INT64_MAX;
   int64_t high = INT64_MIN;
-  for (const auto& [end, first, count] : request.runs) {
+  for (const auto& [end, first, count, fence] : request.runs) {
     spec.time = hull(spec.time, {end, end + 1us});
     low = std::min(low, first);
     high = std::max(high, first + (static_cast<int64_t>(count) - 1));
@@ -155,6 +155,14 @@ ReadSavedRows::Answer select(const partition::Snapshot& view, const ReadSavedRow
   return {view.header.cutoff, records.rows > 0 ? std::move(records) : Batch()};
 }
 
+void note_fences(const partition::PartitionState& header, ReadHeads::Answer& answer) {
+  for (HeadRecord& record : answer.records) record.fence = header.fence;
+}
+
+void note_fences(const partition::PartitionState& header, ReadSavedRows::Answer& answer) {
+  answer.dropped_below = header.dropped_below;
+}
+
 template <class Request>
 Task<typename Request::Reply> answer_as_leader(const Context& context, Request request, uint32_t fence = 0) {
   const partition::TablePtr table = catalog::find(context.catalog.state()->tables, request.table);
@@ -167,6 +175,7 @@ Task<typename Request::Reply> answer_as_leader(const Context& context, Request r
                                 [view = std::move(views.served.front()), request = std::move(request)] {
                                   typename Request::Answer answer = select(view, request);
                                   answer.last_loss = view.last_loss;
+                                  note_fences(view.header, answer);
                                   return answer;
                                 })};
   } catch (const Error& error) {
@@ -175,6 +184,16 @@ Task<typename Request::Reply> answer_as_leader(const Context& context, Request r
 }
 
 }  // namespace
+
+std::vector<partition::PartitionId> partitions_of_pages(const partition::TableDef& table, int32_t first,
+                                                        int32_t last) {
+  ColumnBuilder pages(expr::kInteger);
+  for (int32_t page = first; page <= last; ++page) pages.add(page);
+  std::set<partition::PartitionId> found;
+  for (const uint64_t hash : hash_rows({{pages.view()}, pages.size()}, table.hash_key))
+    found.insert(table.partition_of(hash));
+  return {found.begin(), found.end()};
+}
 
 int64_t weight_of(const HeadRecord& record) { return record.weight + kBytesPerWindow; }
 

@@ -36,6 +36,7 @@ struct ReadSavedRows {
     Timestamp window_end;
     int64_t first;
     uint64_t count;
+    uint32_t fence = 0;  // Of the head that names it.
   };
 
   struct Answer {
@@ -43,6 +44,7 @@ struct ReadSavedRows {
     // Each record's place among those of all the runs, and then its `columns`. Nothing if they are too many.
     std::optional<Batch> records;
     consensus::Term last_loss = 0;
+    uint32_t dropped_below = 0;  // As in partition::PartitionState.
   };
 
   static constexpr std::string_view kName = "window.read_saved_rows";
@@ -57,6 +59,9 @@ struct ReadSavedRows {
   std::vector<expr::Expr> terms;  // Over the table's columns. They use only those that are asked for.
   uint64_t bytes_max = UINT64_MAX;
 };
+
+std::vector<partition::PartitionId> partitions_of_pages(const partition::TableDef& table, int32_t first,
+                                                        int32_t last);
 
 Task<ReadHeads::Reply> answer_saved(const Context& context, ReadHeads request);
 Task<ReadSavedRows::Reply> answer_saved(const Context& context, ReadSavedRows request);

@@ -1,0 +1,26 @@
+# An erasure is a rule first, and a receipt later
+
+**Problem.** A utility must forget a customer: at once for readers, soon for the disks, and for ever for replays. `DELETE` does none of that. It writes a tombstone and an audit row for each record, and both have the key.
+
+Only the last option was built.
+
+| option | why not, or why |
+|---|---|
+| `DELETE` without the audit trail | A tombstone for each record keeps the key, and stops only the replays of records that were stored |
+| A cipher key for each customer | Columns are encoded across thousands of keys |
+| Rules in the catalog | A meter a second would go through one log to every node, and that log would have to be purged too |
+| **Rules in the key's partition** | They are ordered with the rows, and are copied and backed up with them. Chosen |
+
+- A rule is a key and a range of event time, and does not ask when a row was logged. Rows in files have lost their positions, so it could not. Stored rows that lie ahead of an erasure get narrow rules of their own instead.
+- A rule has the plain key until it is swept, because a scan can then skip blocks by their minima and maxima. With only a hash, every scan would hash every key.
+- A roll-up's row is blanked, not removed. Its window's head counts the rows, which is how a loss is noticed, and rewriting ten years of heads for each meter would cost far more.
+- `VACUUM` waits for a node that is down. The other choice was to return while a disk still has the bytes.
+
+## What failed
+
+Most leaks were of values that no row uses any more. Searching the files for known texts found them.
+
+- Blocks and frames carried their batch's whole dictionary, and a log entry kept the rows of a frame that it left out.
+- A block's least and greatest text came from that dictionary too. Only the simulation found that one.
+- Replaced rows of saved windows, and a removed record beside its negative in a pane, still had the values.
+- Every erasure changes the oldest time that is kept, and retention waits for changes. So a steady stream of them stopped it. A change now says how much had expired when it was made.

@@ -1,0 +1,52 @@
+#include "backup/command/later_backups.h"
+
+#include "window/export/compaction.h"
+
+namespace millrace::backup {
+
+Task<> LaterBackups::read(const Archive& archive, std::string backup, Report report) {
+  const std::vector<std::string> names = co_await archive.names();
+  for (auto name = names.rbegin(); name != names.rend() && *name != backup; ++name) {
+    try {
+      const Contents later = co_await archive.read_contents(co_await archive.read_manifest(*name));
+      for (const partition::TablePtr& table : std::views::values(later.catalog.tables)) {
+        const partition::TablePtr same = catalog::find(contents_.catalog.tables, table->name);
+        const auto saved = later.tables.find(table->id);
+        if (same && same->erasure_secret == table->erasure_secret && saved != later.tables.end())
+          tables_[same->id].try_emplace({later.catalog.cluster, table->id}, saved->second);
+      }
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kBadObject)) throw;
+      report(fmt::format("Erasures that only backup {} knows of must be repeated, since {}", *name,
+                         error.message()));
+    }
+  }
+}
+
+LaterErasures LaterBackups::erasures_in(const partition::TableDef& table,
+                                        partition::PartitionId partition) const {
+  const catalog::State& state = contents_.catalog;
+  LaterErasures erasures{.columns = table.hash_key};
+  partition::TableId source = table.id;
+  if (table.rollup) {
+    const catalog::ViewDef& view = *catalog::find(state.views, table.rollup->view);
+    const std::optional<Rows> columns = window::saved_columns_of_hash_key(state, view);
+    if (!columns) return {};
+    erasures = {.columns = *columns, .window = window::window_of(view.plan)};
+    source = view.table;
+  }
+  erasures.secret = catalog::find(state.tables, source)->erasure_secret;
+  const auto add = [&](const SavedTable& saved, std::vector<StoredFile>& files) {
+    for (partition::PartitionId id = 0; id < saved.partitions.size(); ++id) {
+      const std::optional<StoredFile>& file = saved.partitions[id].receipts;
+      if (file && (table.rollup || id == partition)) files.push_back(*file);
+    }
+  };
+  add(contents_.tables.at(source), erasures.applied);
+  if (const auto later = tables_.find(source); later != tables_.end()) {
+    for (const SavedTable& saved : std::views::values(later->second)) add(saved, erasures.receipts);
+  }
+  return erasures;
+}
+
+}  // namespace millrace::backup

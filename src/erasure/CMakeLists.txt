@@ -1,0 +1,1 @@
+millrace_layer(erasure USES millrace_window millrace_catalog millrace_partition)

@@ -1,0 +1,33 @@
+#include "erasure/context.h"
+
+#include "partition/clock/client.h"
+
+namespace millrace::erasure {
+
+std::vector<Rollup> rollups_of(const catalog::State& state, partition::TableId table) {
+  std::vector<Rollup> rollups;
+  for (const auto& [name, saved_in] : state.tables) {
+    const auto view = saved_in->rollup ? catalog::find(state.views, saved_in->rollup->view) : nullptr;
+    if (view && view->table == table) rollups.push_back({view, saved_in});
+  }
+  return rollups;
+}
+
+std::vector<partition::TablePtr> colocated_with(const catalog::State& state, partition::TableId table) {
+  std::vector<partition::TablePtr> dimensions;
+  for (const auto& [name, other] : state.tables) {
+    if (other->colocate_with == table) dimensions.push_back(other);
+  }
+  return dimensions;
+}
+
+Task<Timestamp> present_time(Context context, partition::TableId table) {
+  const Instant asked_at = context.runtime().now();
+  const partition::ClusterTime time = (co_await partition::read_clock(context.router, table)).time;
+  if (!time.is_sure()) throw Error(sqlstate::kUnavailable, "too few nodes are up to tell the time");
+  const Duration slack = context.runtime().now() - asked_at + partition::ClusterTime::kAgreement;
+  const Timestamp own = context.runtime().wall_time();
+  co_return time.earliest - slack <= own&& own <= time.latest + slack ? own : time.earliest;
+}
+
+}  // namespace millrace::erasure

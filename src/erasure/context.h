@@ -1,0 +1,32 @@
+// What this layer needs of a node. See docs/internals/erasure.md.
+#pragma once
+
+#include "catalog/service.h"
+#include "partition/host/host.h"
+#include "partition/routing/erasure.h"
+
+namespace millrace::erasure {
+
+struct Context {
+  Runtime& runtime() const { return router.runtime(); }
+
+  catalog::Service& catalog;
+  partition::Host& partitions;
+  partition::Router& router;
+};
+
+inline constexpr size_t kPartitionsAtOnce = 64;
+
+struct Rollup {
+  std::shared_ptr<const catalog::ViewDef> view;
+  partition::TablePtr saved_in;
+};
+
+std::vector<Rollup> rollups_of(const catalog::State& state, partition::TableId table);
+
+std::vector<partition::TablePtr> colocated_with(const catalog::State& state, partition::TableId table);
+
+// This node's own, as far as the cluster's allows. Throws kUnavailable if that is not known.
+Task<Timestamp> present_time(Context context, partition::TableId table);
+
+}  // namespace millrace::erasure

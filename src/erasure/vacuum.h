@@ -1,0 +1,15 @@
+// VACUUM, and what is known of its progress.
+#pragma once
+
+#include "erasure/context.h"
+
+namespace millrace::erasure {
+
+// Returns once no node's files have any byte that was erased from the table before the call. It waits for
+// nodes that are down, and throws kUnavailable if a partition has no majority.
+Task<> vacuum(Context context, partition::TableId table);
+
+// The nodes that a VACUUM of the table is waiting for, or would be.
+Task<std::vector<Address>> awaited_nodes(Context context, partition::TableId table);
+
+}  // namespace millrace::erasure

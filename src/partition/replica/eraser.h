@@ -1,0 +1,69 @@
+// The part of a partition's leader that logs erasures, and keeps out the rows that they cover.
+//
+// An erasure first reads its keys' records, so that views can subtract them. Until it is committed, rows that
+// it may cover are left unacknowledged. So no such row is logged after that reading, and none is called
+// erased by a rule that could yet be lost.
+#pragma once
+
+#include "base/semaphore.h"
+#include "lsm/rows/receipts.h"
+#include "partition/replica/erasure_plan.h"
+#include "partition/replica/write.h"
+
+namespace millrace::partition {
+
+class Leader;
+class Store;
+struct DraftEntry;
+struct TableContext;
+
+class Eraser {
+ public:
+  // Nothing if the leader's term has ended first.
+  using Outcome = Result<std::optional<ErasureCommand::Answer>>;
+
+  Eraser(TableContext& context, Leader& leader, Store& store);
+
+  // Answers the rows of a new part that are erased, or are being, and takes them out of it. While the
+  // receipts are being read it takes all, and submits them again later.
+  void screen(Part& part);
+  // Whether an erasure that has begun since the part was screened may cover one of its rows.
+  bool has_overtaken(const Part& part) const {
+    return part.arrived_at <= began_at_ &&
+           !(covered(erased_, part).empty() && covered(erasing_, part).empty());
+  }
+
+  // The action goes on even if nobody waits for it.
+  Future<Outcome> start(ErasureCommand::Action action);
+
+ private:
+  Task<> read_receipts();
+  // Of the part's whole frame, in order.
+  Rows covered(const lsm::ErasedKeys& keys, const Part& part) const;
+
+  Task<> run(ErasureCommand::Action action, Future<Outcome> outcome);
+  Task<> carry_out(ErasureCommand::Erase erase);
+  Task<> carry_out(ErasureCommand::Sweep sweep);
+  Task<> carry_out(ErasureCommand::NotePurged purged);
+  Task<> carry_out(ErasureCommand::Drop drop);
+  bool is_sweeping() const;
+  // Their keys are absent.
+  Task<> add_rows(Batch rows);
+  void add_to(DraftEntry& draft, const ErasureCommand::Erase& erase, ErasurePlan plan);
+  // Returns once the entry is committed.
+  Task<> log(std::function<void(DraftEntry&)> fill);
+
+  TableContext& context_;
+  Leader& leader_;
+  Store& store_;
+  std::vector<uint32_t> columns_;  // Of the keys.
+  lsm::ErasedKeys erased_;
+  lsm::ErasedKeys erasing_;
+  Instant began_at_ = Instant::min();         // The last erasure.
+  std::optional<std::vector<Part>> waiting_;  // While the receipts are being read.
+  MemoryCharge charge_;
+  Semaphore turn_;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::partition

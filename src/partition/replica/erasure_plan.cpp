@@ -1,0 +1,206 @@
+#include "partition/replica/erasure_plan.h"
+
+#include "lsm/erasure.h"
+#include "partition/replica/aside.h"
+
+namespace millrace::partition {
+namespace {
+
+// The event loop goes through them, and every replica keeps them for a minute.
+constexpr size_t kRemovedRowsMax = 64 << 10;
+constexpr size_t kRemovedBytesMax = 8 << 20;
+constexpr size_t kTouchedMax = 64;
+constexpr size_t kMarkedMax = 8;
+constexpr size_t kLaterRulesMax = 16;  // For one key.
+
+// Covers any number of times with a few ranges.
+class TimeCover {
+ public:
+  void add(int64_t time) {
+    constexpr size_t kHeldMax = 1024;
+    ranges_.push_back({{timestamp(time), timestamp(time + 1)}});
+    if (ranges_.size() == kHeldMax) coalesce(ranges_, kTouchedMax);
+  }
+  void add(const Column& times) {
+    for (const int64_t time : times.as<int64_t>()) add(time);
+  }
+
+  std::vector<TimeRange> ranges(size_t count_max) {
+    coalesce(ranges_, count_max);
+    const auto times = std::views::transform(ranges_, &Change::times);
+    return {times.begin(), times.end()};
+  }
+
+ private:
+  std::vector<Change> ranges_;
+};
+
+// Keeps rows until they are too many, and from then on only their times.
+class RemovedRows {
+ public:
+  RemovedRows(std::span<const Type> types, uint32_t event_time, TimeCover& marked)
+      : rows_(types), event_time_(event_time), marked_(marked) {}
+
+  void add(const Batch& rows, TimeRange within) {
+    const Rows some = lsm::rows_within(rows.columns[event_time_], within);
+    if (is_full_) return marked_.add(rows.columns[event_time_].take(some));
+    rows_.append(rows, some);
+    if (rows_.size() > kRemovedRowsMax || rows_.memory_bytes() > kRemovedBytesMax) give_up();
+  }
+
+  void give_up() {
+    is_full_ = true;
+    marked_.add(rows_[event_time_].borrow());
+    rows_.truncate(0);
+  }
+
+  BatchBuilder& rows() { return rows_; }
+
+ private:
+  BatchBuilder rows_;
+  uint32_t event_time_;
+  TimeCover& marked_;
+  bool is_full_ = false;
+};
+
+Batch rule_rows(const Batch& keys, lsm::RuleTerms terms) {
+  BatchBuilder rules(lsm::RuleTerms::after(types_of(keys)));
+  for (size_t row = 0; row < keys.rows; ++row) terms.add_with_key(rules, keys, row);
+  return rules.view();
+}
+
+// The same keys, in the same order, for all time.
+lsm::ErasureRules timeless(const lsm::ErasureRules& rules) {
+  return {rules.shape(), rule_rows(rules.keys(), {})};
+}
+
+// What is known of one key of a dimension.
+struct DimensionKey {
+  Timestamp before = kBeginningOfTime;
+  std::optional<Timestamp> wholly_erased_at;
+  std::optional<uint32_t> row_in_force;
+  TimeCover later;
+};
+
+}  // namespace
+
+lsm::ErasureShape erasure_shape(const TableDef& table, Rows key, std::optional<uint32_t> blanked_from) {
+  return {std::move(key), table.event_time, std::nullopt, blanked_from, table.erasure_secret};
+}
+
+lsm::ErasureRules rules_for(const TableDef& table, const ErasureCommand::Erase& erase, TimeRange times) {
+  return {erasure_shape(table, erase.columns, erase.blanked_from),
+          rule_rows(erase.keys, {times, erase.made_at})};
+}
+
+ErasurePlan plan_erasure(const TableDef& table, const lsm::Snapshot& records,
+                         const ErasureCommand::Erase& erase, Timestamp needed_from) {
+  const TimeRange earlier{.end = erase.before};
+  if (table.valid_from) return plan_for_dimension(table, records, rules_for(table, erase, earlier));
+  if (erase.blanked_from) return {{.touched = {earlier}, .rules = rules_for(table, erase, earlier)}};
+
+  const std::vector<Type> types = types_of(table.schema);
+  const lsm::ErasureRules sought = rules_for(table, erase, erase.is_whole() ? TimeRange() : earlier);
+  ErasurePlan plan;
+  TimeCover touched;
+  TimeCover marked;
+  RemovedRows needed(types, table.event_time, marked);
+  RemovedRows older(types, table.event_time, marked);
+  const bool needs_rows = needed_from < kEndOfTime;
+  if (!needs_rows) older.give_up();
+  std::map<size_t, TimeCover> later;  // By key.
+  const size_t columns = needs_rows ? types.size() : std::ranges::max(table.key) + 1;
+  lsm::for_each_covered(records, sought, columns, [&](const Batch& rows) {
+    const Column& times = rows.columns[table.event_time];
+    plan.records.rows += rows.rows;
+    touched.add(times);
+    needed.add(rows, {.begin = needed_from});
+    older.add(rows, {.end = needed_from});
+    const Batch keys = lsm::project(rows, erase.columns);
+    for (const uint32_t row : lsm::rows_within(times, {.begin = erase.before}))
+      later[sought.first_of(keys, row)].add(times.as<int64_t>()[row]);
+  });
+
+  BatchBuilder rules(types_of(sought.rows()));
+  rules.append(rule_rows(erase.keys, {earlier, erase.made_at}));
+  for (auto& [key, times] : later) {
+    for (const TimeRange range : times.ranges(kLaterRulesMax))
+      lsm::RuleTerms{range, erase.made_at}.add_with_key(rules, sought.keys(), key);
+  }
+  plan.records.rules = {sought.shape(), rules.view()};
+  plan.records.touched = touched.ranges(kTouchedMax);
+  older.rows().append(needed.rows().view());
+  plan.removed = older.rows().view();
+  plan.marked = marked.ranges(kMarkedMax);
+  return plan;
+}
+
+ErasurePlan plan_for_dimension(const TableDef& table, const lsm::Snapshot& rows,
+                               const lsm::ErasureRules& asked) {
+  std::map<size_t, DimensionKey> by_rule;
+  for (size_t rule = 0; rule < asked.rows().rows; ++rule) {
+    const lsm::RuleTerms terms = lsm::RuleTerms::of(asked.rows(), rule);
+    DimensionKey& key = by_rule[asked.first_of(asked.keys(), rule)];
+    key.before = std::max(key.before, terms.times.end);
+    if (terms.times.end == terms.made_at) key.wholly_erased_at = terms.made_at;
+  }
+  BatchBuilder gathered(types_of(table.schema));
+  lsm::for_each_covered(rows, timeless(asked), table.schema.size(),
+                        [&](const Batch& some) { gathered.append(some); });
+  const Batch stored = gathered.view();
+  const Batch keys = lsm::project(stored, table.hash_key);
+  const auto starts = stored.columns[table.event_time].as<int64_t>();
+  Rows erased;
+  for (uint32_t row = 0; row < stored.rows; ++row) {
+    auto& [before, wholly_erased_at, in_force, later] = by_rule.at(asked.first_of(keys, row));
+    const Timestamp start = timestamp(starts[row]);
+    if (wholly_erased_at || start < before) erased.push_back(row);
+    if (wholly_erased_at && start >= before) later.add(starts[row]);
+    if (!wholly_erased_at && start <= before && (!in_force || starts[*in_force] < starts[row]))
+      in_force = row;
+  }
+
+  BatchBuilder rules(types_of(asked.rows()));
+  rules.append(asked.rows());
+  Rows restarted;
+  ColumnBuilder new_starts({TypeId::kTimestamp});
+  for (auto& [rule, key] : by_rule) {
+    for (const TimeRange range : key.later.ranges(kLaterRulesMax))
+      lsm::RuleTerms{range, key.wholly_erased_at.value()}.add_with_key(rules, asked.keys(), rule);
+    if (!key.row_in_force || starts[*key.row_in_force] == micros(key.before)) continue;
+    restarted.push_back(*key.row_in_force);
+    new_starts.add(micros(key.before));
+  }
+  ErasurePlan plan{.records = {.rows = erased.size(),
+                               .rules = {asked.shape(), rules.view()},
+                               .hidden = stored.take(erased)},
+                   .restarted = stored.take(restarted)};
+  if (!erased.empty()) plan.records.touched = {TimeRange()};
+  plan.restarted.columns[table.event_time] = new_starts.view();
+  return plan;
+}
+
+lsm::ErasureShape in_aside(const TableDef& table, const lsm::ErasureShape& of_records) {
+  const lsm::Shape tree = aside_shape(table);
+  const auto first_of_table = static_cast<uint32_t>(tree.types.size() - table.schema.size());
+  lsm::ErasureShape shape{of_records.key, first_of_table + table.event_time, tree.time};
+  for (uint32_t& column : shape.key) column += first_of_table;
+  return shape;
+}
+
+lsm::Erasure in_aside(const TableDef& table, const lsm::Erasure& of_records, Timestamp set_aside_before) {
+  const lsm::ErasureRules& rules = of_records.rules;
+  if (rules.empty() || set_aside_before <= kBeginningOfTime + 1us)
+    return {.begins_sweep = of_records.begins_sweep};
+  BatchBuilder rows(types_of(rules.rows()));
+  for (size_t row = 0; row < rules.rows().rows; ++row) {
+    const auto [times, made_at, position] = lsm::RuleTerms::of(rules.rows(), row);
+    if (times.begin > kBeginningOfTime) continue;
+    const bool is_whole = times.end == made_at;
+    lsm::RuleTerms{is_whole ? TimeRange() : times, set_aside_before}.add_with_key(rows, rules.keys(), row);
+  }
+  return {
+      0, {{.end = set_aside_before}}, {in_aside(table, rules.shape()), rows.view()}, of_records.begins_sweep};
+}
+
+}  // namespace millrace::partition

@@ -1,0 +1,34 @@
+// Works out what an erasure does to one partition.
+#pragma once
+
+#include "lsm/rows/erasures.h"
+#include "partition/routing/erasure.h"
+
+namespace millrace::partition {
+
+struct ErasurePlan {
+  lsm::Erasure records;
+  // The records that views lose. Of those that are too many, only the times.
+  Batch removed;
+  std::vector<TimeRange> marked;
+  Batch restarted;  // A dimension's rows in force, from where the erasure ends. They are to be added first.
+};
+
+lsm::ErasureShape erasure_shape(const TableDef& table, Rows key, std::optional<uint32_t> blanked_from = {});
+// One for each key.
+lsm::ErasureRules rules_for(const TableDef& table, const ErasureCommand::Erase& erase, TimeRange times);
+
+// Reads the keys' records, so it is for a worker. No other may be saved until the plan is logged. Those from
+// `needed_from` on are the last to be only marked, and with kEndOfTime all are.
+ErasurePlan plan_erasure(const TableDef& table, const lsm::Snapshot& records,
+                         const ErasureCommand::Erase& erase, Timestamp needed_from);
+
+// The same for a dimension. `asked` are as from rules_for(), but a key may have several.
+ErasurePlan plan_for_dimension(const TableDef& table, const lsm::Snapshot& rows,
+                               const lsm::ErasureRules& asked);
+
+// The same for the tree of the rows that are set aside. These read nothing.
+lsm::ErasureShape in_aside(const TableDef& table, const lsm::ErasureShape& of_records);
+lsm::Erasure in_aside(const TableDef& table, const lsm::Erasure& of_records, Timestamp set_aside_before);
+
+}  // namespace millrace::partition

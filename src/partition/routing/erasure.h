@@ -1,0 +1,61 @@
+// What a partition's leader is asked about erasures. See docs/internals/erasure.md.
+#pragma once
+
+#include "partition/routing/agents.h"
+#include "partition/routing/snapshot.h"
+
+namespace millrace::partition {
+
+// Each action may be repeated, or arrive late.
+struct ErasureCommand {
+  struct Erase {
+    static constexpr size_t kKeysMax = 1024;
+
+    // Then the keys' later rows go too, as far as they are stored.
+    bool is_whole() const { return before == made_at; }
+
+    Batch keys;  // Distinct, and never NULL.
+    Timestamp before;
+    Timestamp made_at;
+    std::vector<uint32_t> columns;         // Of the keys. The same in all of a table's erasures.
+    std::optional<uint32_t> blanked_from;  // As in lsm::ErasureShape. Only for saved windows.
+  };
+
+  // Begins a sweep of the partition's trees. Fails with kBusy while another runs.
+  struct Sweep {};
+
+  // Of a sweep that began no earlier than `at`.
+  struct NotePurged {
+    lsm::Position sweep;
+    Timestamp at;
+  };
+
+  // Deletes rows that nobody will write again, and leaves no audit trail.
+  struct Drop {
+    Batch keys;      // Their sort columns.
+    uint32_t below;  // For PartitionState::dropped_below.
+  };
+
+  struct Read {
+    uint32_t receipts_max = 0;  // The latest, of the rules that have no beginning.
+  };
+
+  using Action = std::variant<Erase, Sweep, NotePurged, Drop, Read>;
+
+  struct Answer {
+    ErasureProgress progress;
+    Batch receipts;
+  };
+
+  static constexpr std::string_view kName = "partition.erasure";
+  using Reply = FromRole<Answer>;
+
+  TableId table;
+  PartitionId partition;
+  Action action;
+};
+
+// Throws kUnavailable if the partition has no majority.
+Task<ErasureCommand::Answer> send(Router& router, ErasureCommand command, Duration patience = 6s);
+
+}  // namespace millrace::partition

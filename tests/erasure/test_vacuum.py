@@ -1,0 +1,167 @@
+"""VACUUM takes the bytes of erased records out of every file, and no restore brings them back."""
+
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness.cluster import Cluster, eventually
+from harness.erasure import Customers, at, files_with, meter, record
+
+
+def traces(number: int, cluster: Cluster) -> set[Path]:
+    return files_with(number, (node.data for node in cluster.nodes))
+
+
+def test_no_byte_is_left_even_on_a_node_that_was_down(cluster: Cluster, tmp_path: Path) -> None:
+    customers = Customers(cluster[0])
+    customers.view("live", "count(*) AS n, sum(kw) AS kw", "meter, owner", size="1 day")
+    customers.view("each", "count(*) AS n", "meter", "retention = '10 years'")
+    customers.view("owners", "max(meter) AS meter, count(*) AS n", "owner", "retention = '10 years'")
+    history = [record(number, seconds) for number in range(4) for seconds in range(0, 600, 10)]
+    customers.send(history)
+    customers.send(record(number, seconds / 100 + 0.005) for number in range(4) for seconds in range(10_000))
+    customers.seal(480)
+    customers.await_saved("owners", 480)
+    customers.send([record(1, 0, version=2), record(1, 10, kw=5)])
+    customers.sql(f"DELETE FROM $t WHERE ts > '{at(20)}' AND ts < '{at(70)}'")
+    cluster.run("backup", tmp_path)   # That flushes.
+    places = {"log", "panes", "tables"}
+    down = cluster[2]
+    eventually(
+        lambda: {path.relative_to(down.data).parts[0] for path in files_with(1, [down.data])} == places)
+    assert any(path.suffix == ".component" for path in traces(1, cluster))
+    left = {number: count for number, count in customers.counts().items() if number != 1}
+
+    down.kill()
+    eventually(lambda: customers.counts("$t_each"))
+    customers.erase(1)
+    assert customers.states() == [("hidden", down.address)]
+    with ThreadPoolExecutor(1) as pool:
+        vacuum = pool.submit(customers.sql, "VACUUM $t")
+        try:
+            eventually(lambda: customers.states() == [("purging", down.address)] and not files_with(
+                1, [cluster[0].data, cluster[1].data]))
+            assert not vacuum.done()
+        finally:
+            down.start()
+        vacuum.result()
+    assert traces(1, cluster) == set()
+    assert traces(2, cluster)
+    assert customers.states() == [("purged", None)]
+
+    cluster.restart()
+    assert customers.send([*history, record(1, 1), *(record(number, 599) for number in range(4))]) == {
+        "erased": 62, "duplicate": 168, "aside": 12, "saved": 3}
+    assert customers.send([record(1, 598), *(record(2, 590.1 + n) for n in range(9))]) == {
+        "erased": 1, "saved": 9}
+    left = {number: count + (10 if number == 2 else 1) for number, count in left.items()}
+    assert customers.counts() == left
+    for view in "live", "each", "owners":
+        assert customers.counts(f"$t_{view}", "sum(n)") == left
+    assert traces(1, cluster) == set()
+    cluster.run("backup", tmp_path, "--keep", 1)
+    assert files_with(1, [tmp_path]) == set()
+
+
+def test_it_waits_for_a_cursor_that_reads_the_old_files(shared_cluster: Cluster, tmp_path: Path) -> None:
+    customers = Customers(shared_cluster[0], "partitions = 1")
+    customers.sql(f"""INSERT INTO $t
+                      SELECT '{meter(7)}', timestamptz '{at(0)}' + g * interval '1 ms', g::text, g, 1
+                      FROM generate_series(1, 1500000) g""")
+    shared_cluster.run("backup", tmp_path)
+    with customers.node.connect() as reader:
+        reader.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT * FROM {customers.table}; FETCH 1 FROM c")
+        customers.erase(7)
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            customers.sql("SET statement_timeout = '4s'; VACUUM $t")
+        with pytest.raises(psycopg.errors.ActiveSqlTransaction):
+            reader.execute("VACUUM")
+    customers.sql("VACUUM")
+    assert traces(7, shared_cluster) == set()
+
+
+def test_many_keys_cost_each_file_one_rewrite(cluster: Cluster, tmp_path: Path) -> None:
+    node = cluster[0]
+    node.sql("CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) "
+             "WITH (event_time = 'ts', partitions = 1)")
+    for day, first in enumerate([0, 0, 0, 50_000], 1):
+        node.sql(f"INSERT INTO t SELECT g + {first}, '2024-01-0{day}Z' FROM generate_series(0, 29999) g")
+        cluster.run("backup", tmp_path)
+    assert node.sql("SELECT components FROM millrace.tables") == [(4,)]
+    for call in range(10):
+        keys = ", ".join(f'{{"id": {key}}}' for key in range(call, 30_000, 300))
+        node.sql(f"CALL erase('t', '[{keys}]')")
+    for _ in range(2):
+        node.sql("VACUUM t")
+        assert max(each.metric("millrace_lsm_swept_components_total") for each in cluster.nodes) == 3
+        assert node.sql("SELECT count(*), max(records) FROM t, millrace.tables") == [(117_000, 117_000)]
+
+
+def test_a_restore_applies_the_erasures_of_later_backups(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    customers = Customers(cluster[0])
+    customers.view("each", "count(*) AS n", "meter", "retention = '10 years'")
+    history = [record(number, seconds) for number in range(4) for seconds in range(0, 300, 30)]
+    customers.send([*history, record(1, 0, kw=2)])
+    customers.seal(240)
+    customers.erase(0)
+    cluster.run("backup", tmp_path)
+    first = min(tmp_path.glob("backups/*")).name
+    customers.erase(1, 9)
+    customers.erase(2, before=90)
+    customers.sql("VACUUM $t")
+    cluster.run("backup", tmp_path, "--keep", 2)
+
+    target = make_cluster()
+    target.form()
+    target.run("restore", tmp_path, "--backup", first)
+    customers.node = target[0]
+    assert customers.counts() == customers.counts("$t_each", "sum(n)") == {2: 7, 3: 10}
+    assert customers.counts("$t_aside") == {}
+    assert customers.send([*history, record(9, 0)]) == {"erased": 24, "duplicate": 17}
+    assert customers.states() == [("purged", None)] * 4
+    eventually(lambda: not traces(0, target) and not traces(1, target))
+
+    # The table is the same one in its new cluster.
+    customers.erase(3)
+    target.run("backup", tmp_path)
+    target.run("restore", tmp_path, "--backup", first, "--table", customers.table, "--as", "again")
+    assert customers.counts("again") == {2: 7}
+
+
+def test_a_colocated_dimension_forgets_the_key_too(shared_cluster: Cluster, tmp_path: Path) -> None:
+    customers = Customers(shared_cluster[0])
+    customers.sql("""CREATE TABLE $t_owners (name text, id text, since timestamptz, PRIMARY KEY (id, since))
+                     WITH (valid_from = 'since', colocate_with = '$t')""")
+    starts = {"first": "1970-01-01Z", "second": at(100), "next": "2200-01-01Z"}
+    load = "INSERT INTO $t_owners VALUES " + ", ".join(
+        f"('{name}', '{meter(number)}', '{since}')"
+        for number in range(11, 15) for name, since in starts.items())
+    customers.sql(load)
+    customers.sql("DELETE FROM $t_owners WHERE name = 'first'")
+    customers.sql(load)
+    shared_cluster.run("backup", tmp_path)
+    customers.erase(11)
+    customers.erase(12, before=100)
+    customers.erase(13, before=200)
+
+    def check() -> None:
+        for _ in range(2):
+            assert customers.counts("$t_owners o (name, meter)") == {12: 2, 13: 2, 14: 3}
+            assert customers.sql(f"SELECT name, id FROM $t_owners WHERE since = '{at(200)}'") == [
+                ("second", meter(13))]
+            assert customers.sql("SELECT id FROM $t_owners_aside") == [(meter(14),)]
+            customers.sql(load)
+
+    check()
+    customers.sql("VACUUM $t")
+    check()
+    assert traces(11, shared_cluster) == set()
+    shared_cluster.run("backup", tmp_path)
+    customers.sql("DROP TABLE $t CASCADE")
+    first = min(tmp_path.glob("backups/*")).name
+    shared_cluster.run("restore", tmp_path, "--backup", first, "--table", customers.table)
+    check()
