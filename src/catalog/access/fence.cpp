@@ -48,6 +48,10 @@ std::set<uint32_t> rights_to_fence(const State& before, const Change& change, co
   for (const uint32_t id : auto(relations)) {
     if (const auto view = find(after.views, id)) relations.insert(view->table);
   }
+  for (const auto& [name, table] : after.tables) {
+    const auto is_taken = [&](uint32_t dimension) { return relations.contains(dimension); };
+    if (std::ranges::any_of(after.views.dimensions_of(table->id), is_taken)) relations.insert(table->id);
+  }
   return relations;
 }
 
