@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "cli/command.h"
+#include "cli/demo_restatement.h"
 #include "cli/workload_options.h"
 #include "grid/run/run.h"
 
@@ -100,6 +101,7 @@ void introduce(Site& site, const WorkloadOptions& workload) {
 int demo(Options options) {
   RunOptions& run = options.run;
   Site site(options.site);
+  show_restatements(site.cluster().http);
   run.endless = !options.seconds;
   run.workload.seed = std::random_device()();
   run.workload.begin = wall_micros() / kSecond * kSecond;
