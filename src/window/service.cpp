@@ -233,7 +233,7 @@ std::vector<std::string> Service::explain(const catalog::ViewDef& def) {
   std::vector<SharedView> family = impl_->views.of_table(def.table);
   std::erase_if(family, [&](const SharedView& other) { return other->family != view->family; });
   if (std::ranges::count(family, view) == 0) family.push_back(view);
-  return explain_sharing(view, family, impl_->context.router.table(def.table)->schema);
+  return explain_sharing(view, family, *impl_->context.catalog.state());
 }
 
 Task<Verification> Service::verify(ViewPtr view, TimeRange ends, int64_t windows_max) {

@@ -41,6 +41,7 @@ def test_gen_writes_the_same_records_in_both_formats() -> None:
 def test_demo_shows_revisions_and_checks_its_finals(tmp_path: Path) -> None:
     output = run_with_own_nodes("demo", "--seconds", "6", "--meters", "20000", "--data", tmp_path)
     assert "provisional #" in output and "they match" in output
+    assert "restated  feeder B: 35 kWh" in output and "restated  feeder A: 10 kWh, feeder B: 55 kWh" in output
     assert list(tmp_path.iterdir()) == []
 
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "expr/rewrite.h"
+#include "window/definition/attribute.h"
 #include "window/sharing/sharing.h"
 
 namespace millrace::window {
@@ -33,17 +33,27 @@ std::string describe_sharers(const SharedView& view, std::span<const SharedView>
 }  // namespace
 
 std::vector<std::string> explain_sharing(const SharedView& view, std::span<const SharedView> family,
-                                         const Schema& table) {
+                                         const catalog::State& state) {
   if (view->depends_on_window)
     return {"Pane set: none; each window is scanned anew, since records are tested against its bounds"};
   const std::vector<Sharers> groups = share({family.begin(), family.end()}, Lengths::kTogether);
   const SharedPaneSet planned = set_for(*std::ranges::find_if(
       groups, [&](const Sharers& sharers) { return std::ranges::count(sharers, view) > 0; }));
   const PaneSet& set = *planned;
-  const PaneSetDef& def = set.def;
+  PaneSetDef def = set.def;
 
   std::vector<std::string> names;
-  for (const Field& field : table) names.push_back(field.name);
+  for (const Field& field : catalog::find(state.tables, def.table)->schema) names.push_back(field.name);
+  const auto as_column = [&](const expr::Expr& node) -> std::optional<expr::Expr> {
+    if (!is_attribute(node)) return {};
+    const auto [join, column, type] = Attribute::of(node);
+    const partition::TablePtr dimension = catalog::find(state.tables, join.dimension);
+    // The session's transaction may have made it.
+    if (!dimension || column >= dimension->schema.size()) return {};
+    names.push_back(dimension->name + "." + dimension->schema[column].name);
+    return expr::column(names.size() - 1, type);
+  };
+  def.for_each_input([&](expr::Expr& input) { input = expr::rewrite(input, as_column); });
   const auto sql = [&](const auto& expr) { return expr::to_sql(expr, names); };
 
   std::vector<std::string> lines = {describe_sharers(view, family, set)};

@@ -7,6 +7,6 @@ namespace millrace::window {
 
 // `family` includes `view`.
 std::vector<std::string> explain_sharing(const SharedView& view, std::span<const SharedView> family,
-                                         const Schema& table);
+                                         const catalog::State& state);
 
 }  // namespace millrace::window
