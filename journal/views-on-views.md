@@ -26,6 +26,7 @@ The hold is a limit on a report that savers already made, which can now go back.
 A month of daily rows for a million meters has 30M rows. Reading them when the month ends took most of the 5 s, for a result of a thousand rows.
 So followers and savers keep subtotals of the open window. They are a cache, checked against the partitions' changes whenever they are used.
 Subtotals with very many groups are not kept: adding up 32 of them costs about as much as 30 days' rows do.
+Nor does a view by meter keep any for expired records, since no change would tell it that a meter was erased from the saved rows.
 
 ## Reading just after a late record
 

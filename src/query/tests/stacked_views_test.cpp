@@ -187,6 +187,17 @@ TEST_F(StackedCosts, ALateRecordCostsAReaderAndTheSaverItsGroup) {
   EXPECT_THAT(cost_of(change_and_read), testing::Pair(2 * 24, 2));
 }
 
+TEST_F(StackedCosts, NoSubtotalBringsBackAnErasedKey) {
+  run({"ALTER TABLE t SET (retention = '1 minute')"});
+  cluster.world.run_for(3min);
+  EXPECT_THAT(cluster.sql("SELECT count(*) < 500 FROM t"), ElementsAre("t"));
+  cost_of([&] {
+    run({R"(CALL erase('t', '{"meter": 7}', before => '2020-01-01 10:00Z'))",
+         "CALL seal('t', '2020-01-02Z')"});
+  });
+  EXPECT_THAT(cluster.sql("SELECT kw FROM daily WHERE meter IN (7, 8)"), ElementsAre("14", "24"));
+}
+
 // Table `t` has the views. Table `kept` gets the same changes, and has neither views nor a retention.
 class RandomStacks : public testing::TestWithParam<int> {
  protected:

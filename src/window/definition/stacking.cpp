@@ -108,6 +108,14 @@ std::vector<std::optional<Expr>> keys_on_records(const catalog::State& state, co
   return keys;
 }
 
+bool is_grouped_by_hash_key(const catalog::State& state, const catalog::ViewDef& view) {
+  const partition::TablePtr table = catalog::find(state.tables, view.table);
+  const std::vector<std::optional<Expr>> keys = keys_on_records(state, view);
+  return table && std::ranges::all_of(table->hash_key, [&](uint32_t column) {
+           return std::ranges::count(keys, expr::column(column, table->schema[column].type)) > 0;
+         });
+}
+
 SharedView groups_of_records(const Context& context, const View& view) {
   // The groups of a top compete.
   SharedView lowest = source_of(context, view);

@@ -26,6 +26,10 @@ EndSet outdated_by(std::span<const partition::Change> changes, const View& view)
 std::vector<std::optional<expr::Expr>> keys_on_records(const catalog::State& state,
                                                        const catalog::ViewDef& view);
 
+// Whether its keys have all the columns of the table's hash key, so that erasure takes rows from its saved
+// windows. Where their records have expired, no restatement tells of that.
+bool is_grouped_by_hash_key(const catalog::State& state, const catalog::ViewDef& view);
+
 // A view of the table's records with the stacked view's windows and keys. A record can affect only the group
 // that it has there. Null if there is no such view.
 SharedView groups_of_records(const Context& context, const View& view);

@@ -23,11 +23,6 @@ bool any_alters(std::span<const partition::Change> changes, TimeRange range) {
                              [&](const partition::Change& change) { return change.times.overlaps(range); });
 }
 
-bool is_outdated(const Subtotals::Subtotal& subtotal, const partition::RestatementLog& log) {
-  return !log.losses_after(subtotal.restated).empty() ||
-         any_alters(log.changes.after(subtotal.restated), subtotal.range);
-}
-
 }  // namespace
 
 std::shared_ptr<const Subtotals> Subtotals::keep(const Context& context, const SharedView& view) {
@@ -61,8 +56,7 @@ Task<> Subtotals::run() {
 void Subtotals::drop_outdated(const partition::ClockState& marks) {
   const Timestamp needed_from = view_->windows.last_ending_by(marks.seal()).begin;
   std::erase_if(by_start_, [&](const auto& entry) {
-    return entry.first < needed_from || context_.memory->is_short() ||
-           is_outdated(entry.second, marks.restatements);
+    return entry.first < needed_from || context_.memory->is_short() || is_outdated(entry.second, marks);
   });
   // Or the changes of other times would come to cover it, as the history of them is folded.
   for (auto& [start, subtotal] : by_start_) subtotal.restated = marks.restatements.done;
@@ -77,7 +71,11 @@ Task<> Subtotals::add_closed(partition::ClockState marks) {
   const partition::RollupMark* rollup = marks.rollups.of_view(source->def->plan_id());
   const Timestamp closed = rollup != nullptr ? std::min(rollup->saved.through, marks.seal()) : marks.seal();
   const TimeRange window = view_->windows.first_ending_after(marks.seal());
-  const Timestamp cutoff = input_cutoff(context_, *view_, marks);
+  if (!set_) {
+    needs_records_ = is_grouped_by_hash_key(*context_.catalog.state(), *view_->def);
+    set_ = unshared(view_);
+  }
+  const Timestamp cutoff = needs_records_ ? marks.cutoff : input_cutoff(context_, *view_, marks);
   for (Timestamp begin = window.begin; begin < closed;) {
     const Timestamp end =
         std::min(source->windows.first_starting_from(begin + spec.size / kStretchesPerWindow).begin,
@@ -94,7 +92,6 @@ Task<> Subtotals::add_closed(partition::ClockState marks) {
 }
 
 Task<> Subtotals::add(TimeRange range, const partition::ClockState& marks) {
-  if (!set_) set_ = unshared(view_);
   SourceRows source(context_, view_, false);
   const uint32_t restated = marks.restatements.done;
   std::optional<std::vector<PackedPane>> panes =
@@ -107,6 +104,13 @@ Task<> Subtotals::add(TimeRange range, const partition::ClockState& marks) {
   source.annotate(labels);
   by_start_[range.begin] = {range, restated, std::move(*panes), std::move(labels.missing_feeds)};
   charge_.set(memory_bytes());
+}
+
+bool Subtotals::is_outdated(const Subtotal& subtotal, const partition::ClockState& marks) const {
+  const partition::RestatementLog& log = marks.restatements;
+  return (needs_records_ && subtotal.range.begin < marks.cutoff) ||
+         !log.losses_after(subtotal.restated).empty() ||
+         any_alters(log.changes.after(subtotal.restated), subtotal.range);
 }
 
 size_t Subtotals::memory_bytes() const {
@@ -130,7 +134,7 @@ Task<std::vector<Subtotals::Subtotal>> Subtotals::within(TimeRange part, PaneSet
   const Survey later = co_await survey_changes(
       context_, view_->table(), std::min(restated, marks.restatements.done), kSurveyPatience, seal);
   std::erase_if(found, [&](const Subtotal& subtotal) {
-    return !later.missing.empty() || is_outdated(subtotal, marks.restatements) ||
+    return !later.missing.empty() || is_outdated(subtotal, marks) ||
            any_alters(later.changes, subtotal.range);
   });
   co_return found;

@@ -32,11 +32,13 @@ class Subtotals {
   void drop_outdated(const partition::ClockState& marks);
   Task<> add_closed(partition::ClockState marks);
   Task<> add(TimeRange range, const partition::ClockState& marks);
+  bool is_outdated(const Subtotal& subtotal, const partition::ClockState& marks) const;
   size_t memory_bytes() const;
 
   const Context& context_;
   SharedView view_;
-  SharedPaneSet set_;  // Null until it is needed.
+  bool needs_records_ = true;  // Since only those would tell that one of its groups was erased.
+  SharedPaneSet set_;          // Null until it is needed.
   std::shared_ptr<const Subtotals> of_source_;
   std::map<Timestamp, Subtotal> by_start_;
   // By start, the watermark from which a stretch may be read again.

@@ -1,5 +1,6 @@
 #include "window/read/verify.h"
 
+#include "catalog/model/stacked_views.h"
 #include "expr/columns.h"
 #include "expr/value_hash.h"
 #include "window/definition/marks.h"
@@ -116,13 +117,25 @@ Task<Verdict> look_again(const Context& context, SharedView view, TimeRange wind
   co_return Verdict::kChanging;
 }
 
+// Saved totals stay as they are when a key whose records have expired is erased from a roll-up under them.
+Timestamp comparable_from(const Context& context, const View& view, const partition::ClockState& marks) {
+  const std::shared_ptr<const catalog::State> state = context.catalog.state();
+  std::vector<catalog::Views::Ptr> rollups = catalog::views_under(*state, *view.def);
+  rollups.insert(rollups.begin(), view.def);
+  std::erase_if(rollups, [&](const auto& def) { return marks.rollups.of_view(def->plan_id()) == nullptr; });
+  const auto by_key =
+      std::ranges::count_if(rollups, [&](const auto& def) { return is_grouped_by_hash_key(*state, *def); });
+  return by_key > 0 && by_key < std::ssize(rollups) ? marks.cutoff : input_cutoff(context, view, marks);
+}
+
 // Takes each window that it has compared off the end of `ends`. Throws kClockMoved if it must be called
 // again.
 Task<> compare(const Context& context, SharedView view, TimeRange& ends, int64_t windows_max,
                Verification& verification) {
   const partition::ClockState marks = (co_await latest_clock_reading(context, view->table())).marks;
   const Timestamp retained =
-      view->windows.first_starting_from(std::max(input_cutoff(context, *view, marks), kUsableTime.begin)).end;
+      view->windows.first_starting_from(std::max(comparable_from(context, *view, marks), kUsableTime.begin))
+          .end;
   ends = intersection(ends, {retained, marks.seal() + 1us});
 
   Recomputation recomputation(context, view, checking(*view));
