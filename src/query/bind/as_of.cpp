@@ -37,6 +37,10 @@ std::optional<Expr> take_key(std::vector<Expr>& terms, const Expr& key, uint32_t
   return std::nullopt;
 }
 
+Expr only_where(const Expr& condition, const Expr& value) {
+  return expr::assign(expr::call("case", {condition, value}), value.type);
+}
+
 // Makes the columns from `first` on NULL where the condition does not hold.
 void keep_only_where(Plan& plan, uint32_t first, const Expr& condition) {
   Project kept{plan.columns()};
@@ -44,7 +48,7 @@ void keep_only_where(Plan& plan, uint32_t first, const Expr& condition) {
   tested.values.push_back(condition);
   plan.add(std::move(tested));
   for (Expr& value : std::span(kept.values).subspan(first))
-    value = expr::assign(expr::call("case", {plan.column(plan.width() - 1), value}), value.type);
+    value = only_where(plan.column(plan.width() - 1), value);
   plan.add(std::move(kept));
 }
 
@@ -115,8 +119,7 @@ bool join_by_lookup(Level& level, Plan& plan, Lookup lookup, Join::Kind kind, co
     if (!value) return false;
     key = std::move(*value);
     level.binder.note_copy(node_count(key));
-    if (kind == Join::Kind::kInner && key.is_column() && !expr::tells_equals_apart(key))
-      same_as[own.index] = key.index;
+    if (key.is_column() && !expr::tells_equals_apart(key)) same_as[own.index] = key.index;
   }
 
   std::vector<Expr> used = terms;
@@ -126,17 +129,20 @@ bool join_by_lookup(Level& level, Plan& plan, Lookup lookup, Join::Kind kind, co
   const uint32_t first = plan.width();
   const uint32_t never_null = first + std::get<TableScan>(lookup.table->source).table->key.front();
   plan.add(std::move(lookup));
+  const Expr found = expr::call("is not null", {plan.column(never_null)});
   const auto renumber = [&](Expr& value) {
-    value = expr::remap_columns(value, [&](uint32_t column) {
-      if (same_as.contains(column)) return same_as.at(column);
-      if (column >= width) return first + column - width;
-      return column < first ? column : plan.width() + column - first;
+    value = expr::rewrite(value, [&](const Expr& node) -> std::optional<Expr> {
+      if (!node.is_column() || node.index < first) return {};
+      if (node.index < width) return expr::column(plan.width() + node.index - first, node.type);
+      if (!same_as.contains(node.index)) return plan.column(first + node.index - width);
+      const Expr own = plan.column(same_as.at(node.index));
+      return kind == Join::Kind::kInner ? own : only_where(found, own);
     });
   };
   std::ranges::for_each(terms, renumber);
   std::ranges::for_each(level.scope.names, renumber, &Scope::Name::value);
 
-  terms.insert(terms.begin(), expr::call("is not null", {plan.column(never_null)}));
+  terms.insert(terms.begin(), found);
   if (kind == Join::Kind::kInner) {
     plan.add(Filter{expr::conjunction(std::move(terms))});
   } else if (terms.size() > 1) {

@@ -311,6 +311,22 @@ TEST_F(AsOfTest, ABackdatedChangeCostsOnlyItsRecordsAndGroups) {
   EXPECT_EQ(metric("window_records_scanned_total"), scanned);
 }
 
+TEST_F(AsOfTest, ErasureReachesARollupThatIsGroupedByTheDimensionsKey) {
+  for (const std::string_view join : {"inner", "left"}) {
+    run({fmt::format(
+        "CREATE MATERIALIZED VIEW by_{0} WITH (retention = 'forever') AS SELECT window_end, o.meter, sum(kw) "
+        "FROM TUMBLE(r, ts, '10 s') {0} JOIN AS_OF(owners, ts) o ON o.meter = r.meter AND name <> 'owner 3' "
+        "GROUP BY 1, 2",
+        join)});
+  }
+  run({fmt::format("CALL seal('r', {})", at(3600)), "ALTER TABLE r SET (retention = '1 hour')"});
+  cluster.world.run_for(2min);
+  ASSERT_EQ(cluster.sql("SELECT count(*) FROM r"), Lines{"0"});
+  run({R"(CALL erase('r', '{"meter": 2}'))"});
+  for (const std::string view : {"by_inner", "by_left"})
+    EXPECT_EQ(cluster.sql("SELECT meter FROM " + view + " WHERE meter < 5"), (Lines{"1", "4"})) << view;
+}
+
 TEST_F(AsOfTest, ManyRowsFromElsewhereAreSoughtInBatches) {
   EXPECT_EQ(cluster.sql("SELECT count(*), count(name), count(*) FILTER (WHERE name = 'owner ' || i % 100) "
                         "FROM generate_series(1, 100000) i "

@@ -181,7 +181,12 @@ std::optional<Rows> saved_columns_of_hash_key(const catalog::State& state, const
   const SavedLayout layout(parse_plan(view.plan));
   Rows columns;
   for (const uint32_t column : source.hash_key) {
-    const auto key = std::ranges::find(keys, expr::column(column, source.schema[column].type));
+    const expr::Expr own = expr::column(column, source.schema[column].type);
+    // After a left join, a dimension's key is the record's or NULL.
+    const auto key = std::ranges::find_if(keys, [&](const std::optional<expr::Expr>& value) {
+      return value == own || (value && value->is_call("case") && value->args.size() == 3 &&
+                              value->args[1] == own && value->args[2].is_null());
+    });
     if (key == keys.end()) return std::nullopt;
     columns.push_back(SavedColumn::kFirstOfRow + layout.column_of_key(key - keys.begin()));
   }
