@@ -40,3 +40,23 @@ A join on the whole key becomes one operator that only adds columns. An inner jo
 
 For rows that are not in the dimension's partitions, a lookup message to the leaders was considered. Seeking a list of keys already has retries, limits on memory and partial results, so the lookup runs that for each batch instead.
 It decodes a block for each scattered key, so it is the slow path for millions of them.
+
+## Changes
+
+A change of a dimension is in the partition's change log as records removed and added. Passed to every pane set, it would make a view that joins nothing lose its maxima and read them again.
+So each entry names its dimension, and a set that does not join that one skips it.
+
+Erasure finds a roll-up's rows by a key that is the table's own column. `GROUP BY t.meter_id` was an attribute, and after a left join it escaped that. The binder now writes the record's own key there.
+
+## Cost
+
+Three nodes on four cores of a machine with a load of 90. There were 3M meters in scattered order, 3,000 feeders and one tumbling view. Each view was compared with one on a table that stores the same key.
+The figures are processor time in ns a record, over six rounds each with consecutive and with sparse ids. Four samples of 48 were below 2 ns, since the view's counter lagged, and are left out.
+
+| | stored key | colocated join | and a small one |
+|---|--:|--:|--:|
+| View, median and range | 5.6 (4.1 to 8.5) | 38 (28 to 56) | 44 (42 to 53) |
+| Query, median and range | 4.4 (3.3 to 7.2) | 28 (26 to 33) | 32 (30 to 37) |
+
+Nearly all of the difference is the dimension's index, and half of its search waits for memory. 30M meters were not measured here.
+Seeking a million scattered keys from the client's node took 2.7 s.

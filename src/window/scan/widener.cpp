@@ -107,6 +107,7 @@ std::optional<Batch> Widener::compute_keys(const Step& step, const Batch& record
   const auto compute = [&] {
     if (!step.can_fail) return step.keys_and_time.evaluate(records);
     std::vector<Type> types;
+    types.reserve(step.join.keys.size() + 1);
     for (const Expr& key : step.join.keys) types.push_back(key.type);
     types.push_back(expr::kTimestamp);
     // The columns of later steps cannot be sliced yet.
