@@ -237,9 +237,13 @@ void Filler::weigh() {
   for (const expr::Tally& states : cells_->branches) cell_bytes_ += states.memory_bytes();
 }
 
+void Filler::pass_over_through(Timestamp time) {
+  if (time > range_.begin) range_.begin = time < range_.end ? cuts()(time).begin : time;
+}
+
 std::vector<SplitPane> Filler::take_panes(uint32_t shard_count, Timestamp through) {
   const CompiledPaneSet& set = *compiled_set_;
-  range_.begin = std::max(range_.begin, through < range_.end ? stretch_at(through).begin : through);
+  timeline_.renumber_through(through);
   Rows due;
   for (uint32_t pane = 0; pane < panes_.size(); ++pane) {
     if (panes_[pane].records > 0 && timeline_[pane].end <= through) due.push_back(pane);
@@ -263,11 +267,14 @@ std::vector<SplitPane> Filler::take_panes(uint32_t shard_count, Timestamp throug
     Batch keys = cells_->keys.keys();
     const Column panes = std::move(keys.columns.back());
     keys.columns.pop_back();
-    const Rows shards = shard_count > 1 ? shards_of(set.def, keys, shard_count) : Rows(keys.rows);
-    for (uint32_t cell = 0; cell < keys.rows; ++cell) {
-      const uint32_t first = first_part[panes.as<uint32_t>()[cell]];
-      if (first != kNoPane) parts[first + shards[cell]].cells.push_back(cell);
-    }
+    const auto first_of = [firsts = first_part.data(), panes = panes.as<uint32_t>()](size_t cell) {
+      return firsts[panes[cell]];
+    };
+    const Rows cells = rows_where(keys.rows, [first_of](size_t cell) { return first_of(cell) != kNoPane; });
+    const Rows shards =
+        shard_count > 1 ? shards_of(set.def, cells.size() < keys.rows ? keys.take(cells) : keys, shard_count)
+                        : Rows(cells.size());
+    for (size_t i = 0; i < cells.size(); ++i) parts[first_of(cells[i]) + shards[i]].cells.push_back(cells[i]);
     std::erase_if(parts, [](const Part& part) { return part.cells.empty(); });
     std::ranges::sort(parts, std::greater(), [](const Part& part) { return part.cells.size(); });
     std::vector<const Accumulator*> states(set.def.states.size());
@@ -287,8 +294,9 @@ std::vector<SplitPane> Filler::take_panes(uint32_t shard_count, Timestamp throug
 // Once they are the majority.
 void Filler::drop_taken_cells() {
   const Batch keys = cells_->keys.keys();
-  const Rows kept = rows_where(
-      keys.rows, [this, panes = keys.columns.back().as<uint32_t>()](size_t i) { return wants(panes[i]); });
+  const Rows kept = rows_where(keys.rows, [this, panes = keys.columns.back().as<uint32_t>()](size_t i) {
+    return panes[i] < panes_.size() && panes_[panes[i]].records > 0;
+  });
   if (2 * kept.size() > keys.rows) return;
   Cells old = *std::exchange(cells_, {});
   Rows found;

@@ -43,8 +43,10 @@ class Filler {
   // Call it after changing states.
   void weigh();
 
-  // Takes out the panes that end by `through`, and passes over their records from now on. `shard_count` is a
-  // power of two.
+  // From now on it passes over the records of the panes that end by `time`.
+  void pass_over_through(Timestamp time);
+  // Takes out the panes that end by `through`. Further records of their time make new ones. `shard_count` is
+  // a power of two.
   std::vector<SplitPane> take_panes(uint32_t shard_count, Timestamp through = kEndOfTime);
   // How many values add() has tested or aggregated so far, and the units that its expressions took.
   uint64_t work() const { return work_ + units_; }

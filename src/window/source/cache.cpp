@@ -10,9 +10,9 @@ namespace {
 using partition::PartitionId;
 using Purpose = PullTerms::Purpose;
 
-// The more records a scan has, the less each costs. But a seal may have to wait for one, so they are spaced
+// The more records a scan has, the less each costs. But a reader may have to wait for one, so they are spaced
 // to take about this long, within the next two limits.
-constexpr Duration kFillTime = 300ms;
+constexpr Duration kFillTime = 1s;
 constexpr Duration kFillGapMin = 500ms;
 // The records are then still in memory, and refreshes every 5 s need no fills between them.
 constexpr Duration kFillGapMax = 5500ms;
@@ -254,7 +254,12 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
         if (lacks(*entry, terms, range, reading)) lacking.emplace_back(set, entry);
       }
     }
-    must_wait = std::ranges::any_of(lacking, [](const auto& one) { return one.second->is_updating; });
+    must_wait = std::ranges::any_of(lacking, [&](const auto& one) {
+      const Entry& entry = *one.second;
+      return entry.is_updating && !(terms.purpose == Purpose::kSeal && terms.priority == Priority::kPane &&
+                                    entry.only_adds && !entry.is_overtaken && !entry.is_slow &&
+                                    entry.panes.can_overtake(request.sets[one.first].range));
+    });
     if (must_wait) co_await updated_.wait_for(kSealWaitMax);
   }
   if (std::ranges::any_of(lacking,
@@ -331,7 +336,7 @@ Task<> PaneCache::update(const PullPanes& request, std::span<const std::pair<siz
     // A refresh may overtake the seal of the panes before it, which would then have to be read again.
     const bool awaits_seal = terms.purpose == Purpose::kRefresh && panes.can_keep_open_before(range.begin);
     if (range.begin > panes.sealed_through() && !awaits_seal) panes.forget_before(range.begin);
-    entry->is_updating = true;
+    entry->is_overtaken = std::exchange(entry->is_updating, true);
     if (terms.purpose == Purpose::kSeal) {
       quick.push_back({entry, panes.plan_seal(range, reading.views, terms.priority)});
     } else {
@@ -414,6 +419,7 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
   std::vector<SharedSetCost> live;
   const Instant began_at = context_.runtime.now();
   for (Job& job : jobs) {
+    job.entry->only_adds |= job.update.only_adds;
     for (Pass& pass : job.update.passes) {
       pass.is_unprivileged = job.entry->is_unprivileged;
       pass.cost = job.entry->cost;
@@ -426,9 +432,11 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
     const Instant now = runtime.now();
     for (const SharedSetCost& cost : live) cost->end_job(now);
   });
+  Result<> outcome;
+  Instant scanned_at;
   try {
     co_await scan(table, std::move(passes), views, priority, !jobs.empty() && jobs[0].entry->is_slow);
-    const Instant scanned_at = context_.runtime.now();
+    scanned_at = context_.runtime.now();
     std::vector<Taking> takings;
     for (auto& [entry, update, as_of] : jobs) {
       if (update.filler)
@@ -436,28 +444,30 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
                            entry->cost});
     }
     co_await take_panes(context_.runtime, growth_, priority, std::move(takings));
-    for (Job& job : jobs) {
-      note_corrections(job.entry->panes.set(), views, job.update.emptied);
-      for (Pass& pass : job.update.passes) note_corrections(job.entry->panes.set(), views, pass.panes);
-      finish(std::move(job), began_at, scanned_at);
-    }
-    done.set({});
   } catch (const Error& error) {
-    for (const Job& job : jobs) {
-      job.entry->panes.forget_open();
-      job.entry->end_update();
-    }
-    done.set(std::unexpected(for_caller(error)));
+    outcome = std::unexpected(for_caller(error));
   }
+  const auto is_overtaken = [](const Job& job) { return !job.update.is_seal && job.entry->is_overtaken; };
+  while (std::ranges::any_of(jobs, is_overtaken)) co_await updated_.wait();
+  for (Job& job : jobs) {
+    job.entry->end_update(job.update);
+    if (!outcome) {
+      job.entry->panes.forget_open();
+      continue;
+    }
+    note_corrections(job.entry->panes.set(), views, job.update.emptied);
+    for (Pass& pass : job.update.passes) note_corrections(job.entry->panes.set(), views, pass.panes);
+    finish(std::move(job), began_at, scanned_at);
+  }
+  done.set(outcome);
   updated_.notify();
 }
 
 void PaneCache::finish(Job job, Instant began_at, Instant scanned_at) {
   const Instant now = context_.runtime.now();
   Entry& entry = *job.entry;
-  const bool is_seal = job.update.sealed_through > entry.panes.sealed_through();
+  const bool is_seal = job.update.is_seal;
   if (!is_empty(job.update.read_again)) ++context_.runtime.metrics()["window_panes_read_again_total"];
-  entry.end_update();
   const bool was_slow = std::ranges::any_of(job.update.passes, &Pass::is_slow);
   entry.is_slow |= was_slow;
   if (!entry.panes.finish(std::move(job.update))) {

@@ -49,8 +49,9 @@ class PaneCache {
       state_since = now;
     }
     bool is_reading_all() const { return reading_all_since.has_value(); }
-    void end_update() {
-      is_updating = false;
+    void end_update(const LocalPanes::Update& update) {
+      if (update.is_seal && std::exchange(is_overtaken, false)) return;
+      is_updating = only_adds = false;
       reading_all_since.reset();
     }
 
@@ -59,6 +60,8 @@ class PaneCache {
     State state = State::kResting;
     Instant state_since;
     bool is_updating = false;
+    bool only_adds = false;                    // As that update says.
+    bool is_overtaken = false;                 // A seal runs beside it.
     bool is_slow = false;                      // It is updated alone, for pulls that are apart.
     bool is_unprivileged = false;              // As in PanesWanted.
     size_t waiters = 0;                        // Such pulls, while it is.

@@ -18,6 +18,13 @@ size_t bytes_of(const SplitPane& pane) {
   return bytes;
 }
 
+// How far the seal may have come by the end of the next scan, going by where it was at the last two.
+Timestamp sealed_soon(Timestamp before, Timestamp now) {
+  if (now == kBeginningOfTime) return now;
+  const Duration gained = before == kBeginningOfTime ? 0us : std::min(now - before, kFineSpan);
+  return now + std::max(2 * gained, kLivePaneMax);
+}
+
 // The first time in `range`, or its end, that passes a test which all later times pass too.
 template <class Test>
 Timestamp first_passing(TimeRange range, Test test) {
@@ -122,12 +129,17 @@ void LocalPanes::plan_known(Update& update, TimeRange range, std::span<const par
   plan_pass(update, {update.read_again.end, range.end}, false, fine);
 }
 
+bool LocalPanes::can_overtake(TimeRange range) const {
+  return range.begin <= sealed_through_ && range.end <= emptied_through_ && is_cut_at(range.end);
+}
+
 // The positions stay, so that sets which are sealed at different times can still share their next scan.
 LocalPanes::Update LocalPanes::plan_seal(TimeRange range, std::span<const partition::Snapshot> views,
                                          Priority priority) {
   invariant(range.begin <= sealed_through_ && sealed_through_ < range.end, "a seal goes on from the last");
   if (!is_cut_at(range.end)) forget_open();
-  Update update{.filler = filler_,
+  Update update{.is_seal = true,
+                .filler = range.end > emptied_through_ ? filler_ : nullptr,
                 .emptied_through = range.end,
                 .sealed_through = range.end,
                 .known_until = std::max(known_until_, range.end),
@@ -151,13 +163,20 @@ LocalPanes::Update LocalPanes::plan_refresh(Refresh kind, std::span<const partit
   plan_known(update, {sealed_through_, known_until_}, views, fine);
   plan_pass(update, {known_until_, update.known_until}, true, fine);
 
-  const bool only_adds = knows_all() && is_empty(update.read_again);
-  if (only_adds) {
+  const Timestamp seal = view_of(views, partitions_.front()).header.seal;
+  const Timestamp seal_before = std::exchange(seal_at_last_scan_, seal);
+  update.only_adds = knows_all() && is_empty(update.read_again);
+  if (update.only_adds) {
     Pass& pass = update.passes.at(0);
-    if (!filler_) filler_ = std::make_shared<Filler>(compiled_set_, pass.range, pass.cuts);
+    if (!filler_) {
+      filler_ = std::make_shared<Filler>(compiled_set_, pass.range, pass.cuts);
+      emptied_through_ = kEndOfTime;
+    }
+    filler_->pass_over_through(sealed_through_);
     pass.filler = filler_;
+    if (kind == Refresh::kFill) update.emptied_through = sealed_soon(seal_before, seal);
   }
-  if (!only_adds || kind == Refresh::kAnswer) update.filler = filler_;
+  update.filler = filler_;
   return update;
 }
 
@@ -166,6 +185,7 @@ bool LocalPanes::finish(Update update) {
     forget_open();
     return false;
   }
+  if (update.only_adds && !knows_all()) return true;  // A seal that overtook it has failed.
   std::erase_if(update.emptied, [&](const SplitPane& pane) { return pane[0].range.begin < sealed_through_; });
   const uint64_t parts_before = parts_made_;
   add_parts(std::move(update.emptied));
@@ -183,14 +203,17 @@ bool LocalPanes::finish(Update update) {
     }
     is_large_ = cells > kLargeCells;
   }
-  filler_bytes_ = filler_ ? filler_->memory_bytes() : 0;
+  if (update.filler) {
+    filler_bytes_ = filler_ ? filler_->memory_bytes() : 0;
+    emptied_through_ = update.emptied_through;
+  }
   if (update.sealed_through > sealed_through_) {
     if (seals_.empty() || seals_.back().positions != update.sealed_at ||
         seals_.back().range.end != sealed_through_)
       seals_.push_back({{.begin = sealed_through_}, std::move(update.sealed_at)});
     seals_.back().range.end = update.sealed_through;
   }
-  sealed_through_ = update.sealed_through;
+  sealed_through_ = std::max(sealed_through_, update.sealed_through);
   known_until_ = update.known_until;
   positions_ = std::move(update.positions);
   return true;

@@ -7,6 +7,9 @@
 // change, so asking twice costs no scan, and a merger that shows a Receipt gets only the parts that it lacks.
 // Whenever a part is withdrawn a new *series* begins, and older receipts are void.
 //
+// Each scan also empties the panes that are soon to be sealed. So a seal seldom needs the filler, and can
+// *overtake* the scan that has it: it reads its own time's new records, and the scan's are thrown away.
+//
 // Sealed parts stay as they were sealed. Deltas brings an answer up to date with the changes since.
 #pragma once
 
@@ -20,6 +23,8 @@ class LocalPanes {
  public:
   // A change in two steps: plan_...() says what is to be read, and finish() takes it in.
   struct Update {
+    bool is_seal = false;
+    bool only_adds = false;  // Its one pass goes into the filler.
     std::vector<Pass> passes;
     // If there is one, it is to be emptied through `emptied_through` into `emptied`, after the passes.
     std::shared_ptr<Filler> filler;
@@ -56,11 +61,13 @@ class LocalPanes {
   // Whether its parts have every record of these views.
   bool has_parts_of(std::span<const partition::Snapshot> views) const;
 
+  // Whether a seal may run beside an update that only adds. It must then finish first.
+  bool can_overtake(TimeRange range) const;
   // `views` have logged a seal of the range's end.
   Update plan_seal(TimeRange range, std::span<const partition::Snapshot> views, Priority priority);
   // `event_time` is where the feeds are.
   Update plan_refresh(Refresh kind, std::span<const partition::Snapshot> views, Timestamp event_time);
-  // False if a pass was too much. The open panes are then forgotten.
+  // False if one of its passes was too much. The open panes are then forgotten.
   bool finish(Update update);
 
   PanesFound answer(const PanesWanted& wanted, uint32_t shard) const;
@@ -111,6 +118,8 @@ class LocalPanes {
   std::vector<SealedAt> seals_;  // From begin_ to sealed_through_, for each partition.
   // Only while knows_all(). What it has before sealed_through_ is counted already.
   std::shared_ptr<Filler> filler_;
+  Timestamp emptied_through_;  // It has no pane that ends by this, apart from what a running scan has added.
+  Timestamp seal_at_last_scan_ = kBeginningOfTime;
   std::deque<Part> parts_;
   uint64_t series_;
   uint64_t parts_made_ = 0;
