@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 
+#include "column/flags.h"
 #include "expr/rewrite.h"
 
 namespace millrace::window {
@@ -99,12 +100,15 @@ uint32_t refine(std::vector<uint32_t>& parts, uint32_t part_count, const Flags& 
 template <class Part>
 std::optional<Flags> flags_by_part(const std::vector<Part>& parts, uint32_t part_count, const Flags& flags) {
   Flags by_part(part_count);
-  for (size_t i = 0; i < parts.size(); ++i) {
-    if (std::cmp_greater_equal(parts[i], 0)) by_part[parts[i]] |= flags[i];
+  const Rows flagged = rows_where(flags.size(), [all = flags.data()](size_t i) { return all[i] != 0; });
+  for (const uint32_t i : flagged) {
+    if (std::cmp_less(parts[i], 0)) return {};
+    by_part[parts[i]] = 1;
   }
-  for (size_t i = 0; i < parts.size(); ++i) {
-    if (flags[i] != (std::cmp_greater_equal(parts[i], 0) && by_part[parts[i]])) return {};
-  }
+  const auto is_flagged = [all = by_part.data()](Part part) {
+    return std::cmp_greater_equal(part, 0) && all[part] != 0;
+  };
+  if (std::ranges::count_if(parts, is_flagged) != std::ssize(flagged)) return {};
   return by_part;
 }
 
@@ -119,9 +123,9 @@ std::optional<Flags> passing_combinations(std::span<const Dimension> dimensions,
     std::optional<Flags> passing = passing_places(dimension, tests);
     if (passing) passing = flags_by_part(dimension.codes, dimension.code_count, *passing);
     if (!passing) return {};
-    Flags longer;
-    for (const uint8_t before : combinations) {
-      for (const uint8_t here : *passing) longer.push_back(before & here);
+    Flags longer(combinations.size() * passing->size());
+    for (size_t i = 0; i < combinations.size(); ++i) {
+      if (combinations[i] != 0) std::ranges::copy(*passing, &longer[i * passing->size()]);
     }
     combinations = std::move(longer);
   }
