@@ -170,7 +170,8 @@ void Tally::add_blocks(size_t first_input, size_t stride, std::array<const Block
   for (size_t input = first_input; Block& block : blocks) {
     carries_[input].blocks.push_back(std::exchange(block, {}));
     carries_[input].groups.push_back(group);
-    if (carries_[input].groups.size() == kCarriesMax) drain_carries(input);
+    // The first drain gives every group its room in the accumulators.
+    if (carries_[input].groups.size() >= std::max(kCarriesMax, groups_ / 4)) drain_carries(input);
     ++input;
   }
 }

@@ -17,7 +17,7 @@ using expr::Formula;
 constexpr size_t kSortedRowsMin = 2048;
 // Each task pays for each bucket. Columns are chosen for the first of these sizes, and one is given up if the
 // sample misled so much that combinations, or steps, are smaller than the second.
-constexpr size_t kRowsPerBucket = 128;
+constexpr size_t kRowsPerBucket = 256;
 constexpr size_t kRowsPerBucketMin = 16;
 // A computed key settles only itself, so it is worth fewer buckets.
 constexpr size_t kRowsPerBucketOfKey = 512;
@@ -91,6 +91,28 @@ Batch concatenated(std::span<const Batch> batches) {
   return all.view();
 }
 
+size_t slot_bytes(const Batch& batch) {
+  size_t bytes = 0;
+  for (const Column& column : batch.columns) bytes += column.values.size() + column.nulls.size();
+  return bytes;
+}
+
+// Some rows of one column.
+Column taken_from(std::span<const Batch> chunks, size_t place, RowSpan rows) {
+  Column taken = chunks[0].columns[place];
+  const size_t width = taken.type.width();
+  Buffer values;
+  Buffer nulls;
+  for (const uint32_t row : rows) {
+    const Column& column = chunks[row / chunks[0].rows].columns[place];
+    values.append(column.values.view().substr(row % chunks[0].rows * width, width));
+    nulls.put(column.is_null(row % chunks[0].rows));
+  }
+  taken.values = values.share();
+  taken.nulls = nulls.view().contains('\1') ? nulls.share() : Bytes();
+  return taken;
+}
+
 class Sorter {
  public:
   Sorter(std::vector<Batch> batches, Buckets& buckets) : batches_(std::move(batches)), buckets_(buckets) {
@@ -109,22 +131,32 @@ class Sorter {
       buckets_ = Buckets::unsorted(concatenated(batches_), buckets_.columns, buckets_.extent);
       return;
     }
+    if (!are_times_used) {
+      for (Batch& batch : batches_) batch.columns.erase(batch.columns.begin() + place_of(event_time));
+      std::erase(buckets_.columns, event_time);
+    }
     for (size_t place = 0; place < buckets_.columns.size(); ++place) unite_strings(place);
     std::vector<Candidate> chosen = choose(candidates_for(sharers));
     while (!find_combinations(chosen)) chosen.pop_back();
     buckets_.sorted_by.erase(buckets_.sorted_by.begin() + std::ssize(chosen), buckets_.sorted_by.end());
-    const Rows targets = lay_out();
-    for (size_t place = 0; place < batches_[0].columns.size(); ++place) {
-      const size_t key = std::ranges::find(key_places_, place) - key_places_.begin();
-      if (const Column& first = batches_[0].columns[place]; key < key_places_.size()) {
-        buckets_.values.push_back(
-            {first.type, keys_.columns[key].values, keys_.columns[key].nulls, first.strings});
-      } else if (are_times_used || place != place_of(event_time)) {
-        buckets_.values.push_back(scattered(place, targets));
+    lay_out();
+    for (size_t row = 0; row < rows_; row += Buckets::kChunkRows)
+      buckets_.chunks.push_back(
+          {std::vector<Column>(batches_[0].columns.size()), std::min(Buckets::kChunkRows, rows_ - row)});
+    for (size_t place = 0; const Column& first : auto(batches_[0].columns)) {
+      Column& own = buckets_.values.emplace_back(Column{.type = first.type, .strings = first.strings});
+      if (const size_t key = std::ranges::find(key_places_, place) - key_places_.begin();
+          key < key_places_.size()) {
+        own.values = keys_.columns[key].values;
+        own.nulls = keys_.columns[key].nulls;
+        for (Batch& batch : batches_) batch.columns[place] = {};
       }
-      for (Batch& batch : batches_) batch.columns[place] = {};
+      ++place;
     }
-    if (!are_times_used) std::erase(buckets_.columns, event_time);
+    for (size_t place = 0; place < buckets_.values.size(); ++place) {
+      if (const Column& own = buckets_.values[place]; own.values.empty())
+        with_slot_type(own.type.layout(), [&]<class Slot>(Slot) { scatter<Slot>(place); });
+    }
   }
 
  private:
@@ -171,8 +203,8 @@ class Sorter {
       for (Filler* filler : fillers) step = intersection(step, filler->stretch_at(time));
       return step;
     });
-    steps_.resize(rows_);
-    for (uint32_t* steps = steps_.data(); const Batch& batch : batches_) {
+    for (const Batch& batch : batches_) {
+      uint32_t* steps = steps_.emplace_back(batch.rows).data();
       // Each new step costs every filler a look at its windows.
       for (auto times = batch.columns[place_of(event_time)].as<int64_t>(); !times.empty();) {
         const size_t count = std::min(times.size(), Buckets::kStepsMax / 2);
@@ -193,21 +225,25 @@ class Sorter {
   void unite_strings(size_t place) {
     if (batches_[0].columns[place].type.layout() != Layout::kString) return;
     ColumnBuilder builder(batches_[0].columns[place].type);
-    builder.reserve(rows_);
-    for (Batch& batch : batches_) builder.append(std::exchange(batch.columns[place], {}), 0, batch.rows);
-    const Column all = builder.view();
-    for (size_t first = 0; Batch& batch : batches_) {
-      batch.columns[place] = all.slice(first, first + batch.rows);
-      first += batch.rows;
+    for (Batch& batch : batches_) {
+      builder.append(batch.columns[place], 0, batch.rows);
+      if (const Bytes codes = builder.borrow().values; codes.view() != batch.columns[place].values.view())
+        batch.columns[place].values = Bytes::copy_of(codes.view());
+      batch.columns[place].strings = {};
+      builder.truncate(0);
     }
+    for (const Strings all = builder.view().strings; Batch& batch : batches_)
+      batch.columns[place].strings = all;
   }
 
-  Batch records_at(RowSpan sample) const {
+  // Their steps are added to `steps`.
+  Batch records_at(RowSpan sample, Rows& steps) const {
     std::vector<Batch> parts;
     for (size_t first = 0; const Batch& batch : batches_) {
       Rows rows;
       for (; !sample.empty() && sample[0] < first + batch.rows; sample = sample.subspan(1))
         rows.push_back(sample[0] - first);
+      for (const uint32_t row : rows) steps.push_back(steps_[parts.size()][row]);
       parts.push_back(batch.take(rows));
       first += batch.rows;
     }
@@ -217,7 +253,8 @@ class Sorter {
   // Those that serve the most sets for how finely they cut the records, the best first.
   std::vector<Candidate> choose(std::vector<Candidate> candidates) {
     const Rows sample = sample_of(rows_, std::max(rows_ / kRowsPerBucket, kSortedRowsMin / 8));
-    buckets_.turn_to(records_at(sample), sheet_);
+    Rows buckets;
+    buckets_.turn_to(records_at(sample, buckets), sheet_);
     for (Candidate& candidate : candidates) {
       const std::optional<Column> values = try_computing(candidate.formula);
       if (!values) continue;
@@ -229,7 +266,6 @@ class Sorter {
     }
     std::ranges::sort(candidates, std::greater(), &Candidate::merit);
     std::vector<Candidate> chosen;
-    Rows buckets = expr::gather(steps_, sample);
     Rows finer(sample.size());
     PairNumbers pairs;
     for (Candidate& candidate : candidates) {
@@ -266,11 +302,10 @@ class Sorter {
         std::min({Buckets::kCombinationsMax, rows_ / kRowsPerBucketMin, 2 * rows_ / steps_in_order_.size()});
     expr::GroupTable table(types_of(keys_of(batches_[0])));
     combinations_.clear();
-    combinations_.reserve(rows_ + kPrefetchDistance);
-    for (Rows some; const Batch& batch : batches_) {
-      table.assign(keys_of(batch), some);
+    for (const Batch& batch : batches_) {
+      combinations_.emplace_back().reserve(batch.rows + kPrefetchDistance);
+      table.assign(keys_of(batch), combinations_.back());
       if (table.size() > limit) return false;
-      combinations_.insert(combinations_.end(), some.begin(), some.end());
     }
     std::vector<SortKey> order(chosen.size());
     for (uint32_t i = 0; i < chosen.size(); ++i) order[i] = {i};
@@ -279,14 +314,17 @@ class Sorter {
     return true;
   }
 
-  // A counting sort. Returns where each record goes.
-  Rows lay_out() {
+  // A counting sort.
+  void lay_out() {
     const uint32_t step_count = steps_in_order_.size();
-    Rows targets = std::move(combinations_);
-    Rows next(combinations_in_order_.size() * step_count);
-    for (size_t row = 0; row < rows_; ++row)
-      ++next[targets[row] += steps_[row] * combinations_in_order_.size()];
-    steps_ = Rows();
+    const uint32_t combination_count = combinations_in_order_.size();
+    targets_ = std::move(combinations_);
+    Rows next(size_t{combination_count} * step_count);
+    for (size_t batch = 0; const Rows& steps : std::exchange(steps_, {})) {
+      uint32_t* target = targets_[batch++].data();
+      for (uint32_t* const counts = next.data(); const uint32_t step : steps)
+        ++counts[*target++ += step * combination_count];
+    }
     buckets_.combinations.resize(combinations_in_order_.size());
     uint32_t row = 0;
     for (uint32_t step = 0; step < step_count; ++step) {
@@ -299,42 +337,57 @@ class Sorter {
         buckets_.list.push_back({row, static_cast<uint16_t>(step), static_cast<uint16_t>(i)});
       }
     }
-    for (uint32_t& target : targets) target = next[target]++;
-    targets.resize(rows_ + kPrefetchDistance);
-    return targets;
+    for (Rows& targets : targets_) {
+      for (uint32_t& target : targets) target = next[target]++;
+      targets.resize(targets.size() + kPrefetchDistance);
+    }
   }
 
-  Column scattered(size_t place, RowSpan targets) {
-    const Column first = batches_[0].columns[place];
-    Buffer values;
-    Buffer nulls;
-    values.extend(rows_ * first.type.width());
-    for (const uint32_t* to = targets.data(); Batch& batch : batches_) {
-      const Column& column = batch.columns[place];
-      with_slot_type(column.type.layout(), [&]<class T>(T) {
-        T* __restrict const slots = reinterpret_cast<T*>(values.data());
-        const std::span<const T> from = column.as<T>();
-#pragma unroll 4
-        for (size_t row = 0; row < from.size(); ++row) {
-          __builtin_prefetch(slots + to[row + kPrefetchDistance], 1);
-          slots[to[row]] = from[row];
-        }
-      });
-      for (const uint32_t row : flagged_rows(column.nulls)) {
-        if (nulls.empty()) std::memset(nulls.extend(rows_), 0, rows_);
-        nulls.data()[to[row]] = 1;
-      }
-      to += batch.rows;
+  // Moves one column from the batches to the chunks.
+  template <class Slot>
+  void scatter(size_t place) {
+    constexpr size_t kRows = Buckets::kChunkRows;
+    std::vector<Batch>& chunks = buckets_.chunks;
+    std::vector<Slot*> slots;
+    std::vector<char*> nulls(chunks.size());
+    for (Batch& chunk : chunks) {
+      Buffer values;
+      slots.push_back(values.extend<Slot>(chunk.rows));
+      chunk.columns[place] = buckets_.values[place];
+      chunk.columns[place].values = values.share();
     }
-    return {first.type, values.share(), nulls.share(), first.strings};
+    for (size_t batch = 0; batch < batches_.size(); ++batch) {
+      const Column column = std::exchange(batches_[batch].columns[place], {});
+      const std::span<const Slot> from = column.as<Slot>();
+      const uint32_t* const to = targets_[batch].data();
+      const auto slot_at = [firsts = slots.data()](uint32_t row) {
+        return firsts[row / kRows] + row % kRows;
+      };
+#pragma unroll 4
+      for (size_t row = 0; row < from.size(); ++row) {
+        __builtin_prefetch(slot_at(to[row + kPrefetchDistance]), 1);
+        *slot_at(to[row]) = from[row];
+      }
+      for (const uint32_t row : flagged_rows(column.nulls)) {
+        const size_t chunk = to[row] / kRows;
+        if (nulls[chunk] == nullptr) {
+          Buffer flags;
+          nulls[chunk] = flags.extend(chunks[chunk].rows);
+          std::fill_n(nulls[chunk], flags.size(), 0);
+          chunks[chunk].columns[place].nulls = flags.share();
+        }
+        nulls[chunk][to[row] % kRows] = 1;
+      }
+    }
   }
 
   std::vector<Batch> batches_;
   Buckets& buckets_;
   size_t rows_ = 0;
-  // By record, numbered as they first appear.
-  Rows steps_;
-  Rows combinations_;
+  // By batch and record, numbered as they first appear.
+  std::vector<Rows> steps_;
+  std::vector<Rows> combinations_;
+  std::vector<Rows> targets_;  // Likewise, the row that each goes to.
   Rows steps_in_order_;
   Rows combinations_in_order_;
   Batch keys_;  // Of those, as slots.
@@ -346,8 +399,13 @@ class Sorter {
 
 Buckets Buckets::unsorted(Batch records, std::vector<uint32_t> columns, TimeRange extent) {
   const auto rows = static_cast<uint32_t>(records.rows);
+  std::vector<Column> values;
+  values.reserve(records.columns.size());
+  for (const Column& column : records.columns)
+    values.push_back({.type = column.type, .strings = column.strings});
   return {.columns = std::move(columns),
-          .values = std::move(records.columns),
+          .values = std::move(values),
+          .chunks = {std::move(records)},
           .extent = extent,
           .combinations = {{rows}},
           .list = {{rows}}};
@@ -375,22 +433,30 @@ const Column* Buckets::column_of(const Formula& formula) const {
 
 Batch Buckets::records_at(RowSpan rows, RowSpan their_combinations) const {
   Batch records{.rows = rows.size()};
-  for (const Column& all : values)
-    records.columns.push_back(all.take(all.size() < size() ? their_combinations : rows));
+  for (size_t place = 0; const Column& own : values) {
+    records.columns.push_back(own.values.empty() ? taken_from(chunks, place, rows)
+                                                 : own.take(their_combinations));
+    ++place;
+  }
   return records;
 }
 
 Batch Buckets::records_from(uint32_t first_row, RowSpan their_combinations) const {
   Batch records{.rows = their_combinations.size()};
   records.columns.reserve(values.size());
-  for (const Column& all : values)
-    records.columns.push_back(all.size() < size() ? all.take(their_combinations)
-                                                  : all.slice(first_row, first_row + records.rows));
+  const Batch& chunk = chunks[first_row / chunks[0].rows];
+  const size_t first = first_row % chunks[0].rows;
+  for (size_t place = 0; const Column& own : values) {
+    records.columns.push_back(own.values.empty() ? chunk.columns[place].slice(first, first + records.rows)
+                                                 : own.take(their_combinations));
+    ++place;
+  }
   return records;
 }
 
-void Buckets::turn_to(Batch records, expr::Worksheet& sheet) const {
-  Batch placed{std::vector<Column>(columns.empty() ? 0 : columns.back() + 1), records.rows};
+void Buckets::turn_to(Batch records, expr::Worksheet& sheet, Batch placed) const {
+  if (!columns.empty() && placed.columns.size() <= columns.back()) placed.columns.resize(columns.back() + 1);
+  placed.rows = records.rows;
   for (size_t i = 0; i < columns.size(); ++i) placed.columns[columns[i]] = std::move(records.columns[i]);
   sheet.turn_to(std::move(placed));
   for (size_t i = 0; i < computed.size(); ++i)
@@ -400,7 +466,7 @@ void Buckets::turn_to(Batch records, expr::Worksheet& sheet) const {
 size_t Buckets::memory_bytes() const {
   size_t bytes = list.size() * sizeof(Bucket);
   for (const Column& column : values) bytes += column.memory_bytes();
-  return bytes;
+  return bytes + (chunks.size() - 1) * slot_bytes(chunks[0]) + slot_bytes(chunks.back());
 }
 
 // Even gaps would show fewer repeats in sorted records than chance does.

@@ -16,6 +16,8 @@ constexpr size_t shared_units_for(size_t rows) { return (size_t{1} << 20) + (row
 struct Buckets {
   static constexpr size_t kStepsMax = 2048;
   static constexpr size_t kCombinationsMax = 16'384;
+  // Larger arrays would not fit the gaps that a node's records leave in its memory, and so take fresh pages.
+  static constexpr size_t kChunkRows = 16'384;
 
   struct Bucket {
     uint32_t end_row;
@@ -40,18 +42,23 @@ struct Buckets {
   bool settles(const expr::Formula& formula) const;
   // Null unless it is one of those that they have.
   const Column* column_of(const expr::Formula& formula) const;
-  // These two take each record's combination.
+  // How many lie together from this one on.
+  size_t rows_in_chunk_from(uint32_t row) const {
+    return chunks[row / chunks[0].rows].rows - row % chunks[0].rows;
+  }
+  // These two take each record's combination. The second stays within a chunk.
   Batch records_at(RowSpan rows, RowSpan their_combinations) const;
   Batch records_from(uint32_t first_row, RowSpan their_combinations) const;
-  // Gives it such records, with each of the table's columns at its place there.
-  void turn_to(Batch records, expr::Worksheet& sheet) const;
+  // Gives it such records, with each of the table's columns at its place there. `placed` may have others.
+  void turn_to(Batch records, expr::Worksheet& sheet, Batch placed = {}) const;
   size_t memory_bytes() const;
 
   std::vector<uint32_t> columns;
   std::vector<expr::Formula> computed;
-  // Of the table's `columns`, and then of `computed`. Those in `sorted_by` are by combination, and the others
-  // by row.
+  // Of the table's `columns`, and then of `computed`. Those in `sorted_by` are by combination. The others
+  // have only their strings here, and their rows in the chunks, which are equally long but for the last.
   std::vector<Column> values;
+  std::vector<Batch> chunks;
   TimeRange extent;
 
   std::vector<expr::Formula> sorted_by;

@@ -23,27 +23,28 @@ struct Coverage {
   Rows numbers;  // From that combination on.
 };
 
-// It lies within one step.
+// It lies within one step, unless that and the next are small.
 class Page {
  public:
-  // Neighbouring rows for which a coverage has one number.
+  // Neighbouring rows of one step for which a coverage has one number.
   struct Run {
     uint32_t begin;
     uint32_t end;
     uint32_t number;
+    uint32_t step;
   };
 
-  // It takes fewer than `rows` if the step ends.
-  void turn_to(const Buckets& buckets, uint32_t first_row, size_t rows);
+  // It takes fewer than `rows` if a step begins that would not fit.
+  void turn_to(const Buckets& buckets, uint32_t first_row, size_t rows, uint32_t event_time);
 
   uint64_t number() const { return number_; }
   uint32_t first_row() const { return first_row_; }
   size_t size() const { return sheet.batch().rows; }
-  uint32_t step() const { return step_; }
+  TimeRange extent() const { return extent_; }
 
   // Sets `rows` and runs() to those of the covered combinations. False if there is none.
   bool select(const Coverage& coverage) {
-    return coverage.reaches(buckets_.front().number, buckets_.back().number) && select_runs(coverage);
+    return coverage.reaches(reach_.min, reach_.max) && select_runs(coverage);
   }
   std::span<const Run> runs() const { return {runs_.data(), run_count_}; }
 
@@ -60,8 +61,11 @@ class Page {
 
   uint64_t number_ = 0;
   uint32_t first_row_ = 0;
-  uint32_t step_ = 0;
-  std::vector<Run> buckets_;  // With their combinations.
+  TimeRange extent_;
+  std::vector<Run> buckets_;            // With their combinations.
+  std::vector<uint16_t> combinations_;  // The same alone.
+  std::ranges::min_max_result<uint16_t> reach_{};
+  Bitmap reached_;
   std::vector<Run> runs_;
   size_t run_count_ = 0;
 };
@@ -117,8 +121,9 @@ class Grouping {
   static constexpr uint32_t kNull = uint32_t{1} << 31;
 
   explicit Grouping(std::vector<expr::Formula> keys);
-  // Spares it hashing these buckets' records, if its keys allow that. Call it first.
-  void use_slots(const Buckets& buckets);
+  // Spares it hashing these buckets' records, if its keys allow that. Call it first, with the keys of some of
+  // them, or of none.
+  void use_slots(const Buckets& buckets, const Batch& sample);
 
   std::span<const expr::Formula> formulas() const { return formulas_; }
   // For all the rows of a sheet. Not after use_slots().
@@ -132,9 +137,13 @@ class Grouping {
  private:
   // The result is valid until the next call.
   const uint32_t* encode(Batch keys, Rows& storage);
+  template <class Slot>
+  void encode_wide(const Column& key, Rows& codes);
+  template <class Slot>
+  Bytes decode_wide(RowSpan codes) const;
 
   std::vector<expr::Formula> formulas_;
-  bool uses_slots_ = false;  // Of its only key, as codes. Otherwise the table gives them.
+  bool uses_slots_ = false;  // Of its only key, as codes. The table gives those of any other values.
   Strings strings_;
   Bytes slots_;
   expr::GroupTable table_;

@@ -73,7 +73,7 @@ void Schedule::advance(uint64_t work_max, size_t bytes_max) {
 
 void Schedule::turn_page() {
   Lot& lot = *lot_;
-  const size_t left = lot.buckets.size() - lot.next_row;
+  const size_t left = lot.buckets.rows_in_chunk_from(lot.next_row);
   const Duration now = processor_time();
   const Duration time = std::exchange(page_time_, -now) + now;
   const uint64_t work = work_ - std::exchange(work_before_page_, work_);
@@ -88,9 +88,9 @@ void Schedule::turn_page() {
                                       4 * kPageRowsMin);
   size_t rows = std::min(page_rows_, rows_that_fit_);
   if (left < rows + 2 * kPageRowsMin) rows = left;
-  page_.turn_to(lot.buckets, lot.next_row, rows);
+  page_.turn_to(lot.buckets, lot.next_row, rows, event_time_);
   if (const size_t fit = cutter_.rows_that_fit(page_.sheet.batch()); fit < page_.size())
-    page_.turn_to(lot.buckets, lot.next_row, fit);
+    page_.turn_to(lot.buckets, lot.next_row, fit, event_time_);
   lot.next_row += page_.size();
   lot.tasks_left = lot.plan.shared.size() + lot.plan.own.size();
   order_ = records_[1] < records_[0] ? 1 : 0;
@@ -151,10 +151,7 @@ void Schedule::run(OwnTask& task) {
   if (task.first_row > page_.first_row()) page_.rows.remove(0, task.first_row - page_.first_row());
   const size_t bytes_before = filler->memory_bytes();
   const uint64_t work_before = filler->work();
-  const Buckets& buckets = lot_->buckets;
-  filler->add({page_.sheet, buckets.steps.empty() ? buckets.extent : buckets.steps[page_.step()], event_time_,
-               is_limited_},
-              page_.rows, task.branches);
+  filler->add({page_.sheet, page_.extent(), event_time_, is_limited_}, page_.rows, task.branches);
   growth_ += filler->memory_bytes() - bytes_before;
   const uint64_t work = page_.size() + filler->work() - work_before;
   work_ += work;

@@ -15,6 +15,7 @@ constexpr uint32_t kNone = Coverage::kNone;
 constexpr size_t kRowsPerSingleRow = 16;
 constexpr size_t kRowsPerStretch = 128;
 constexpr int64_t kCellsPerStray = 2;
+constexpr size_t kLongRunRows = 16;
 
 // One number for a node or a label, and a step.
 uint32_t with_step(uint32_t node, uint32_t step) { return node * Buckets::kStepsMax + step; }
@@ -89,6 +90,7 @@ void SharedTask::prepare() {
   for (size_t step = 0; step < first_steps_.size(); ++step) {
     if (is_wanted[step] == 0) first_steps_[step] = kNone;
   }
+  wants_every_step_ = std::ranges::count(is_wanted, 0) == 0;
 
   // Copying a tally spares compiling its inputs.
   const Output& first = outputs_[0];
@@ -104,19 +106,24 @@ void SharedTask::prepare() {
 }
 
 uint64_t SharedTask::run(Page& page) {
-  const uint32_t step = first_steps_[page.step()];
   const uint64_t vector_work = page.size() * (shape_.tests.size() + 1) / (2 * kRowsPerSingleRow);
-  if (step == kNone || !std::ranges::all_of(shape_.tests, [&](RowTest* test) { return test->narrow(page); }))
+  if (!wants_every_step_) {
+    for (const Page::Run& run : page.runs()) {
+      if (first_steps_[run.step] == kNone) page.rows.remove(run.begin, run.end);
+    }
+    if (page.rows.empty()) return vector_work;
+  }
+  if (!std::ranges::all_of(shape_.tests, [&](RowTest* test) { return test->narrow(page); }))
     return vector_work;
   if (!tally_) {
     tally_ = empty_states_;
     arrays_.resize(node_count_);
   }
   const size_t capacity_before = cells_.capacity();
-  if (shape_.grouping == nullptr) add_long_runs(page, step);
+  if (shape_.grouping == nullptr) add_long_runs(page);
   const RowSpan rows = page.rows.rows(page.listed_rows);
   if (!rows.empty()) {
-    find_cells(page, step, rows);
+    find_cells(page, rows);
     tally_->grow(cells_.size());
     tally_->update(page.sheet, {page.cells.data(), rows.size()},
                    rows.size() == page.size() ? expr::Selection() : rows);
@@ -138,7 +145,9 @@ SharedTask::CellArray& SharedTask::array_of(uint32_t node, uint32_t step) {
 
 void SharedTask::allocate(CellArray& array, uint32_t node, uint32_t first_code, uint32_t size) {
   array = {array.step, first_code, size, static_cast<uint32_t>(cells_.size())};
-  for (uint32_t i = 0; i < size; ++i) cells_.push_back({with_step(node, array.step), first_code + i});
+  cells_.resize(cells_.size() + size);
+  const uint32_t timed_node = with_step(node, array.step);
+  for (Pair& cell : std::span(cells_).last(size)) cell = {timed_node, first_code++};
 }
 
 uint32_t SharedTask::only_cell_of(uint32_t node, uint32_t step) {
@@ -148,21 +157,45 @@ uint32_t SharedTask::only_cell_of(uint32_t node, uint32_t step) {
 }
 
 // And takes their rows out of the selection.
-void SharedTask::add_long_runs(Page& page, uint32_t step) {
+void SharedTask::add_long_runs(Page& page) {
   page.stretches.clear();
-  if (page.rows.count() * kRowsPerSingleRow <= kRowsPerStretch) return;
-  for (const auto [begin, end, node] : page.runs()) {
+  const size_t selected = page.rows.count();
+  if (selected * kRowsPerSingleRow <= kRowsPerStretch || selected < 2 * page.runs().size()) return;
+  for (const auto [begin, end, node, step] : page.runs()) {
     const size_t enough = (end - begin + kRowsPerStretch) / kRowsPerSingleRow;
     const uint32_t count = end - begin < enough ? 0 : page.rows.count(begin, end);
-    if (count >= enough) page.stretches.push_back({begin, end, count, only_cell_of(node, step)});
+    if (count >= enough)
+      page.stretches.push_back({begin, end, count, only_cell_of(node, first_steps_[step])});
   }
   tally_->grow(cells_.size());
   if (page.stretches.empty() || !tally_->update_stretches(page.sheet, page.stretches, page.rows)) return;
   for (const expr::Tally::Stretch stretch : page.stretches) page.rows.remove(stretch.begin, stretch.end);
 }
 
+// With vectors. Returns how many of the first rows it has found in the array.
+size_t SharedTask::find_until_stray(CellArray array, RowSpan rows, const uint32_t* codes, uint32_t* cells) {
+  return vectorized([=] {
+    using Lanes = uint32_t __attribute__((ext_vector_type(kLongRunRows)));
+    size_t i = 0;
+    for (; i + kLongRunRows <= rows.size(); i += kLongRunRows) {
+      Lanes places;
+      if (rows[i + kLongRunRows - 1] - rows[i] == kLongRunRows - 1) {
+        std::memcpy(&places, codes + rows[i], sizeof places);
+      } else {
+#pragma unroll
+        for (size_t lane = 0; lane < kLongRunRows; ++lane) places[lane] = codes[rows[i + lane]];
+      }
+      places -= array.first_code;
+      if (__builtin_reduce_max(places) >= array.size) break;
+      places += array.first_cell;
+      std::memcpy(cells + i, &places, sizeof places);
+    }
+    return i;
+  });
+}
+
 // Into `page.cells`.
-void SharedTask::find_cells(Page& page, uint32_t step, RowSpan rows) {
+void SharedTask::find_cells(Page& page, RowSpan rows) {
   const uint32_t* const codes = shape_.grouping != nullptr ? shape_.grouping->codes_on(page, rows) : nullptr;
   if (page.strays.size() < rows.size()) page.strays.resize(rows.size());
   uint32_t* __restrict const cells = page.cells.data();
@@ -174,6 +207,7 @@ void SharedTask::find_cells(Page& page, uint32_t step, RowSpan rows) {
   for (size_t i = 0; i < rows.size(); ++run) {
     while (run->end <= listed[i]) ++run;
     const uint32_t end = run->end;
+    const uint32_t step = first_steps_[run->step];
     if (codes == nullptr) {
       for (const uint32_t cell = only_cell_of(run->number, step); listed[i] < end; ++i) cells[i] = cell;
       continue;
@@ -181,6 +215,12 @@ void SharedTask::find_cells(Page& page, uint32_t step, RowSpan rows) {
     const CellArray array = array_of(run->number, step);
     const size_t first = i;
     size_t stray_count = 0;
+    if (array.size > 0 && i + kLongRunRows < rows.size() && listed[i + kLongRunRows] < end)
+      i += find_until_stray(
+          array,
+          {listed + i,
+           std::lower_bound(listed + i, listed + std::min<size_t>(rows.size(), i + end - listed[i]), end)},
+          codes, cells + i);
     for (; listed[i] < end; ++i) {
       const uint32_t place = codes[listed[i]] - array.first_code;
       cells[i] = array.first_cell + place;

@@ -107,8 +107,9 @@ class SharedTask {
   CellArray& array_of(uint32_t node, uint32_t step);
   void allocate(CellArray& array, uint32_t node, uint32_t first_code, uint32_t size);
   uint32_t only_cell_of(uint32_t node, uint32_t step);
-  void add_long_runs(Page& page, uint32_t step);
-  void find_cells(Page& page, uint32_t step, RowSpan rows);
+  void add_long_runs(Page& page);
+  static size_t find_until_stray(CellArray array, RowSpan rows, const uint32_t* codes, uint32_t* cells);
+  void find_cells(Page& page, RowSpan rows);
   void place_strays(Page& page, uint32_t node, RowSpan strays, size_t run_rows, const uint32_t* codes);
 
   const Buckets& buckets_;
@@ -119,6 +120,7 @@ class SharedTask {
   size_t rows_ = 0;  // That it covers.
   // By step: the first that is in the same pane for all outputs, or Coverage::kNone if none wants it.
   Rows first_steps_;
+  bool wants_every_step_ = true;
   std::vector<const expr::State*> states_;  // Only while planning.
   std::vector<expr::Formula> inputs_;
   size_t row_count_ = 0;  // The state count(*).

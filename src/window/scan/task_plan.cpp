@@ -10,7 +10,7 @@ using expr::Formula, expr::Predicate;
 // Cells for each record. With more than the first, a set does better by itself. With more than the second in
 // the finest nodes, sets share a task only if they would not split each other's nodes.
 constexpr double kSharedCellsMax = 0.4;
-constexpr double kFreelySharedCellsMax = 0.25;
+constexpr double kFreelySharedCellsMax = 0.05;
 constexpr size_t kBytesPerOutput = 1024;
 
 class Planner {
@@ -201,13 +201,15 @@ class Planner {
     if (keys.empty()) return groupings_[keys];
     Grouping grouping(keys);
     Rows groups(sample_buckets_.size());
+    Batch sampled;
     try {
       // The sample must not spoil the order of the codes.
       groups = is_settled ? grouping.codes_in(combinations_) : Grouping(keys).codes_in(sample_);
+      if (!is_settled) sampled = sample_.evaluate(keys);
     } catch (const Error&) {
       if (is_settled) throw;
     }
-    if (!is_settled) grouping.use_slots(buckets_);
+    if (!is_settled) grouping.use_slots(buckets_, sampled);
     return groupings_[keys] = {&plan_.groupings.emplace_back(std::move(grouping)), std::move(groups)};
   }
 

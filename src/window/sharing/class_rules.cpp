@@ -86,10 +86,33 @@ class RuleMaker {
     return made_.tests.size() <= kTestsMax;
   }
 
+  // One test for the numbers whose codes have this flag, if those are neighbours.
+  static std::optional<expr::Predicate> as_range(const Dimension& dimension, const Flags& codes, bool flag) {
+    const RowSpan places = RowSpan(dimension.codes).first(dimension.codes.size() - 1);
+    const auto is_within = [&](uint32_t code) { return codes[code] == flag; };
+    const size_t begin = std::ranges::find_if(places, is_within) - places.begin();
+    const size_t end = std::ranges::find_if_not(places.subspan(begin), is_within) - places.begin();
+    if (dimension.operand.type == expr::kBoolean || begin == end ||
+        std::ranges::any_of(places.subspan(end), is_within))
+      return {};
+    // A constant's own place is odd.
+    Terms bounds;
+    if (begin > 0)
+      bounds.push_back(
+          expr::call(begin % 2 == 1 ? ">=" : ">", {dimension.operand, dimension.constants[(begin - 1) / 2]}));
+    if (end < places.size())
+      bounds.push_back(
+          expr::call(end % 2 == 1 ? "<" : "<=", {dimension.operand, dimension.constants[(end - 1) / 2]}));
+    const std::vector<expr::Predicate> predicates = expr::predicates_of(bounds);
+    return predicates.size() == 1 && predicates[0].range ? std::optional(predicates[0]) : std::nullopt;
+  }
+
   // A NULL passes no predicate but its own, and so at first goes with the least values.
   std::optional<Parity> parity_for(const Dimension& dimension, const Flags& codes) {
     const auto has = [&](size_t place) -> bool { return codes[dimension.codes[place]]; };
     const expr::Expr& operand = dimension.operand;
+    const bool has_null = has(dimension.codes.size() - 1);
+    if (const auto range = as_range(dimension, codes, !has_null)) return Parity{{*range}, !has_null};
     Parity parity{.is_odd = !has(0)};
     const auto add = [&](const expr::Expr& term) {
       auto found = predicates_.find(term);
