@@ -17,19 +17,7 @@ constexpr size_t kFileBytes = size_t{16} << 20;
 constexpr uint64_t kFreeBytesToSave = 1 << 30;
 constexpr uint64_t kFreeBytesToKeep = 512 << 20;
 
-struct Manifest {
-  struct File {
-    uint64_t number = 0;
-    uint64_t bytes = 0;       // Of all its panes.
-    std::vector<PaneId> ids;  // Of those that are still in use, in order.
-  };
-
-  SealedState state;
-  std::vector<File> files;
-  uint64_t last_number = 0;
-};
-
-std::string name_of(const Manifest::File& file) { return fmt::format("{:016x}.panes", file.number); }
+std::string name_of(uint64_t file) { return fmt::format("{:016x}.panes", file); }
 
 std::vector<std::string> paths_in(Disk& disk, const std::string& directory) {
   std::vector<std::string> paths = disk.list(directory);
@@ -37,42 +25,55 @@ std::vector<std::string> paths_in(Disk& disk, const std::string& directory) {
   return paths;
 }
 
-template <class T>
-std::optional<T> read(Disk& disk, const std::string& path) {
+}  // namespace
+
+// Adds sections to new files.
+class PaneFiles::Writer {
+ public:
+  explicit Writer(PaneFiles& files) : files_(files) {}
+
+  Section add(const PaneCopy& copy) {
+    if (bytes_.size() >= kFileBytes) flush();
+    Manifest& manifest = files_.manifest_;
+    if (bytes_.empty()) ++manifest.last_file;
+    manifest.pane_bytes[manifest.last_file] += copy.bytes();
+    const Bytes encoded = to_bytes(copy.panes);
+    Section section{manifest.last_file, bytes_.size(), encoded.size(), checksum(encoded.view())};
+    for (const PackedPane& pane : copy.panes) section.ids.push_back(pane.id);
+    bytes_.append(encoded.view());
+    return section;
+  }
+
+  // The file's name becomes durable with the manifest's.
+  void flush() {
+    if (bytes_.empty()) return;
+    Disk& disk = *files_.disk_;
+    require_room(disk, bytes_.size(), kFreeBytesToSave);
+    const std::string path = files_.path_of(name_of(files_.manifest_.last_file));
+    disk.remove(path);
+    const std::shared_ptr<File> file = disk.open(path, OpenMode::kWrite);
+    file->write(0, std::exchange(bytes_, {}).view());
+    file->sync();
+  }
+
+ private:
+  PaneFiles& files_;
+  Buffer bytes_;
+};
+
+// The format is part of the name, so that other versions are never read, and are removed.
+std::string PaneFiles::directory_of(partition::TableId table, Shard shard) {
+  return fmt::format("{}/{}-{}-{}-of-{}", kRoot, kPaneFormat, table, shard.index, shard.count);
+}
+
+PaneFiles::PaneFiles(Disk& disk, std::string directory) : disk_(&disk), directory_(std::move(directory)) {
   try {
-    if (const std::optional<Bytes> bytes = read_document(disk, path, kPaneFormat))
-      return from_bytes<T>(*bytes);
+    if (const std::optional<Bytes> bytes = read_document(disk, path_of(kManifest), kPaneFormat))
+      manifest_ = from_bytes<Manifest>(*bytes);
   } catch (const Error& error) {
     spdlog::warn("cached panes will be computed again: {}", error.message());
   }
-  return {};
 }
-
-void write(Disk& disk, const std::string& path, const Bytes& bytes) {
-  require_room(disk, bytes.size(), kFreeBytesToSave);
-  write_document(disk, path, kPaneFormat, bytes.view());
-}
-
-// Leaves it the ids that are among `panes`. False if those are less than half of the file.
-bool is_worth_keeping(Manifest::File& file, std::span<const PackedPane> panes) {
-  size_t bytes = 0;
-  std::erase_if(file.ids, [&](PaneId id) {
-    const auto pane = std::ranges::lower_bound(panes, id, {}, &PackedPane::id);
-    if (pane == panes.end() || pane->id != id) return true;
-    bytes += pane->memory_bytes();
-    return false;
-  });
-  return 2 * bytes >= file.bytes;
-}
-
-}  // namespace
-
-// The format is part of the name, so that other versions are never read, and are removed.
-PaneFiles::PaneFiles(Disk& disk, Shard shard, SharedPaneSet set)
-    : disk_(&disk),
-      set_(std::move(set)),
-      directory_(fmt::format("{}/{}-{:016x}-{}-of-{}", kRoot, kPaneFormat, std::to_underlying(set_->id),
-                             shard.index, shard.count)) {}
 
 void PaneFiles::remove_all_but(Disk& disk, const std::set<std::string>& directories) {
   for (const std::string& directory : paths_in(disk, std::string(kRoot))) {
@@ -86,68 +87,115 @@ void PaneFiles::remove_all_if_short_of_room(Disk& disk) {
 
 std::string PaneFiles::path_of(std::string_view name) const { return fmt::format("{}/{}", directory_, name); }
 
-bool PaneFiles::is_due(const SealedPanes& sealed_set, Reach saved) const {
+bool PaneFiles::suits(const SealedPanes& sealed_set) {
+  const auto is_long = [](const WindowSpec& spec) { return spec.size > kShortWindowMax; };
+  return std::ranges::any_of(sealed_set.set()->def.windows, is_long) &&
+         sealed_set.reach().through != kBeginningOfTime;
+}
+
+bool PaneFiles::is_due(const SealedPanes& sealed_set, Reach saved) {
   const Reach reach = sealed_set.reach();
-  const auto is_short = [](const WindowSpec& spec) { return spec.size <= kShortWindowMax; };
-  if (std::ranges::all_of(set_->def.windows, is_short) || reach.through == kBeginningOfTime) return false;
   if (reach.restated != saved.restated) return true;
   return reach.through >= saved.through + kUnsavedSpanMax &&
          std::ranges::any_of(sealed_set.panes(),
                              [&](const PackedPane& pane) { return pane.range.end > saved.through; });
 }
 
+std::optional<Reach> PaneFiles::reach_of(PaneSetId set) const {
+  const auto found = manifest_.sets.find(set);
+  return found == manifest_.sets.end() ? std::nullopt : std::optional(found->second.state.reach());
+}
+
+// The sections that `sets` still use, in those of the files `names` that are at least half in use.
+PaneFiles::Manifest PaneFiles::worth_keeping(std::span<const SealedPanes> sets,
+                                             const std::set<PaneSetId>& damaged,
+                                             std::span<const std::string> names) const {
+  Manifest kept{.last_file = manifest_.last_file};
+  std::map<uint64_t, uint64_t> used_bytes;
+  for (const SealedPanes& sealed_set : sets) {
+    const PaneSetId id = sealed_set.set()->id;
+    Set& set = kept.sets[id] = {sealed_set.state()};
+    if (manifest_.sets.contains(id) && !damaged.contains(id)) set.sections = manifest_.sets.at(id).sections;
+    for (Section& section : set.sections) {
+      std::erase_if(section.ids, [&, panes = sealed_set.panes()](PaneId pane_id) {
+        const auto pane = std::ranges::lower_bound(panes, pane_id, {}, &PackedPane::id);
+        if (pane == panes.end() || pane->id != pane_id) return true;
+        used_bytes[section.file] += pane->memory_bytes();
+        return false;
+      });
+    }
+  }
+  for (const auto& [file, bytes] : manifest_.pane_bytes) {
+    if (2 * used_bytes[file] >= bytes && std::ranges::binary_search(names, name_of(file)))
+      kept.pane_bytes[file] = bytes;
+  }
+  for (auto& [id, set] : kept.sets) {
+    std::erase_if(set.sections, [&](const Section& section) {
+      return section.ids.empty() || !kept.pane_bytes.contains(section.file);
+    });
+  }
+  return kept;
+}
+
 // The old manifest stays true until the new one replaces it.
-void PaneFiles::save(const SealedPanes& sealed_set) const {
+PaneFiles PaneFiles::save(std::span<const SealedPanes> sets, const std::set<PaneSetId>& damaged) const {
   disk_->make_directory(directory_);
   const std::vector<std::string> names = disk_->list(directory_);
-  Manifest manifest = read<Manifest>(*disk_, path_of(kManifest)).value_or(Manifest());
-  manifest.state = sealed_set.state();
-  std::vector<PaneId> saved;
-  for (Manifest::File& file : std::exchange(manifest.files, {})) {
-    if (!std::ranges::binary_search(names, name_of(file)) || !is_worth_keeping(file, sealed_set.panes()))
-      continue;
-    saved.insert(saved.end(), file.ids.begin(), file.ids.end());
-    manifest.files.push_back(std::move(file));
+  PaneFiles next = *this;
+  next.manifest_ = worth_keeping(sets, damaged, names);
+  Writer writer(next);
+  for (const SealedPanes& sealed_set : sets) {
+    std::vector<Section>& sections = next.manifest_.sets.at(sealed_set.set()->id).sections;
+    std::vector<PaneId> saved;
+    for (const Section& section : sections) std::ranges::copy(section.ids, std::back_inserter(saved));
+    while (saved.size() < sealed_set.panes().size()) {
+      std::ranges::sort(saved);
+      sections.push_back(writer.add(sealed_set.copy_without(saved, kFileBytes / 4)));
+      std::ranges::copy(sections.back().ids, std::back_inserter(saved));
+    }
   }
-  while (saved.size() < sealed_set.panes().size()) {
-    std::ranges::sort(saved);
-    const PaneCopy copy = sealed_set.copy_without(saved, kFileBytes);
-    Manifest::File& file = manifest.files.emplace_back(++manifest.last_number, copy.bytes());
-    for (const PackedPane& pane : copy.panes) saved.push_back(file.ids.emplace_back(pane.id));
-    write(*disk_, path_of(name_of(file)), to_bytes(copy.panes));
-  }
-  write(*disk_, path_of(kManifest), to_bytes(manifest));
+  writer.flush();
+  const Bytes manifest = to_bytes(next.manifest_);
+  require_room(*disk_, manifest.size(), kFreeBytesToSave);
+  write_document(*disk_, path_of(kManifest), kPaneFormat, manifest.view());
 
   std::set<std::string> used{std::string(kManifest)};
-  for (const Manifest::File& file : manifest.files) used.insert(name_of(file));
+  for (const auto& [file, bytes] : next.manifest_.pane_bytes) used.insert(name_of(file));
   for (const std::string& name : names) {
     if (!used.contains(name)) disk_->remove(path_of(name));
   }
+  return next;
 }
 
-void PaneFiles::remove() const {
-  if (!disk_->exists(directory_)) return;
-  disk_->remove(directory_);
-  disk_->sync_directory(std::string(kRoot));
+PaneFiles PaneFiles::remove() const {
+  if (disk_->exists(directory_)) {
+    disk_->remove(directory_);
+    disk_->sync_directory(std::string(kRoot));
+  }
+  return {*disk_, directory_};
 }
 
-std::optional<PaneCopy> PaneFiles::load() const {
-  const std::optional<Manifest> manifest = read<Manifest>(*disk_, path_of(kManifest));
-  if (!manifest) return {};
-  PaneCopy copy{manifest->state};
-  for (const Manifest::File& file : manifest->files) {
-    copy.ids.insert(copy.ids.end(), file.ids.begin(), file.ids.end());
-    for (PackedPane& pane :
-         read<std::vector<PackedPane>>(*disk_, path_of(name_of(file))).value_or(std::vector<PackedPane>())) {
-      if (!std::ranges::binary_search(file.ids, pane.id)) continue;
+std::optional<PaneCopy> PaneFiles::load(PaneSetId set) const {
+  const auto found = manifest_.sets.find(set);
+  if (found == manifest_.sets.end()) return {};
+  PaneCopy copy{found->second.state};
+  for (const Section& section : found->second.sections) {
+    const std::string path = path_of(name_of(section.file));
+    if (!disk_->exists(path)) return {};
+    const Bytes bytes = disk_->open(path, OpenMode::kRead)->read(section.offset, section.size);
+    if (bytes.size() != section.size || checksum(bytes.view()) != section.checksum) {
+      spdlog::warn("cached panes will be computed again: file {} fails its checksum", path);
+      return {};
+    }
+    copy.ids.insert(copy.ids.end(), section.ids.begin(), section.ids.end());
+    for (PackedPane& pane : from_bytes<std::vector<PackedPane>>(bytes)) {
+      if (!std::ranges::binary_search(section.ids, pane.id)) continue;
       pane.cells = Bytes::copy_of(pane.cells.view());  // Or it would pin the panes that are out of use.
       copy.panes.push_back(std::move(pane));
     }
   }
   std::ranges::sort(copy.ids);
-  if (copy.panes.size() == copy.ids.size()) return copy;
-  disk_->remove(directory_);  // Or the next save would count on the file that is damaged.
-  return {};
+  return copy.panes.size() == copy.ids.size() ? std::optional(std::move(copy)) : std::nullopt;
 }
 
 }  // namespace millrace::window

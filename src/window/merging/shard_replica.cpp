@@ -14,12 +14,9 @@ constexpr Duration kLayoutAskedEvery = 5s;
 constexpr Duration kCopyEvery = 2s;
 constexpr size_t kCopyBytesMax = size_t{16} << 20;
 // Event time may run far faster than the clock.
-constexpr Duration kShelvingPause = 5s;
+constexpr Duration kSavingPause = 5s;
 // Restatements may never cease.
-constexpr Duration kRestatedShelvingPause = 30s;
-// Each save takes several syncs however small it is, so the pause is at least this for each of the table's
-// sets.
-constexpr Duration kShelvingPausePerSet = 100ms;
+constexpr Duration kRestatedSavingPause = 30s;
 constexpr Duration kProbeEvery = 400ms;
 constexpr Duration kIdleProbeEvery = 5s;
 constexpr Duration kParentPanesKeptFor = 2min;
@@ -54,9 +51,6 @@ PaneCopy narrowed(const SharedPaneSet& set, PaneCopy copy, Shard shard) {
 
 }  // namespace
 
-ShardReplica::Set::Set(const Context& context, Shard shard, SharedPaneSet set)
-    : sealed_set(set), pane_files(context.runtime.disk(), shard, std::move(set)), charge(context) {}
-
 ShardReplica::ShardReplica(const Context& context, partition::TableId table, Shard shard,
                            std::shared_ptr<partition::ShardGroup> group)
     : context_(context),
@@ -65,7 +59,10 @@ ShardReplica::ShardReplica(const Context& context, partition::TableId table, Sha
       group_(std::move(group)),
       clock_(context.partitions.clock(table)),
       catalog_changed_(context.runtime),
-      sets_changed_(context.runtime) {
+      sets_changed_(context.runtime),
+      files_opened_(context.runtime),
+      purge_asked_(context.runtime) {
+  files_task_.spawn(keep_files());
   tasks_.spawn(follow_group());
   tasks_.spawn(follow_layout());
   tasks_.spawn(tend());
@@ -74,6 +71,7 @@ ShardReplica::ShardReplica(const Context& context, partition::TableId table, Sha
 
 void ShardReplica::stop() {
   tasks_.cancel();
+  files_task_.cancel();
   end_shard_leader();
 }
 
@@ -83,6 +81,10 @@ void ShardReplica::follow_catalog(uint32_t shard_count) {
   end_shard_leader();
   parent_panes_ = {shard_, std::exchange(sets_, {}), context_.runtime.now() + kParentPanesKeptFor};
   shard_.count = shard_count;
+  files_task_.cancel();
+  files_ = nullptr;
+  files_purged_ = 0;
+  files_task_.spawn(keep_files());
   for (const auto& [id, set] : parent_panes_->sets) {
     add_set(set->sealed_set.set());
     sets_.at(id)->uses = set->uses;
@@ -222,7 +224,7 @@ Task<> ShardReplica::adopt(std::set<ViewId> views) {
 void ShardReplica::add_set(SharedPaneSet set) {
   const PaneSetId id = set->id;
   if (shard_leader_) shard_leader_->add(set);
-  tasks_.spawn(load(sets_[id] = std::make_shared<Set>(context_, shard_, std::move(set))));
+  tasks_.spawn(load(sets_[id] = std::make_shared<Set>(context_, std::move(set))));
 }
 
 // Adds to `left` the set that the view had there.
@@ -269,13 +271,7 @@ Task<> ShardReplica::tend() {
         continue;
     }
     if (!moving_.empty()) assign({});
-    const Instant now = context_.runtime.now();
-    for (const auto& [id, set] : sets_) {
-      if (set->state == Set::State::kReady && set->shelve_from <= now &&
-          set->pane_files.is_due(set->sealed_set, set->shelved))
-        tasks_.spawn(shelve(set));
-    }
-    if (parent_panes_ && now >= parent_panes_->until) parent_panes_.reset();
+    if (parent_panes_ && context_.runtime.now() >= parent_panes_->until) parent_panes_.reset();
   }
 }
 
@@ -304,67 +300,106 @@ Task<> ShardReplica::watch_gatherers() {
 }
 
 Task<> ShardReplica::load(SharedSet set) {
-  try {
-    std::optional<PaneCopy> copy = co_await offload(
-        context_.runtime, Priority::kPane, [pane_files = set->pane_files] { return pane_files.load(); });
+  const PaneSetId id = set->sealed_set.set()->id;
+  const Shard shard = shard_;
+  while (!files_) co_await files_opened_.wait();
+  if (shard == shard_ && files_->reach_of(id)) {
+    std::optional<PaneCopy> copy;
+    try {
+      copy = co_await offload(context_.runtime, Priority::kPane,
+                              [files = files_, id] { return files->load(id); });
+    } catch (const Error& error) {
+      spdlog::warn("could not read the cached panes of set {}: {}", set->sealed_set.set()->name(),
+                   error.message());
+    }
     if (copy) {
       ++context_.runtime.metrics()["window_pane_sets_loaded_total"];
-      set->shelved = copy->state.reach();
       absorb(*set, std::move(*copy));
+    } else {
+      damaged_.insert(id);
     }
-  } catch (const Error& error) {
-    spdlog::warn("could not read the cached panes of set {}: {}", set->sealed_set.set()->name(),
-                 error.message());
   }
-  set->state = Set::State::kReady;
+  set->is_loading = false;
   sets_changed_.notify();
 }
 
-Task<> ShardReplica::shelve(SharedSet set) {
-  const SealedPanes sealed_set = set->sealed_set;
-  set->state = Set::State::kSaving;
-  set->files_purged = std::min(set->files_purged, sealed_set.reach().purged);
-  Duration pause =
-      sealed_set.reach().restated == set->shelved.restated ? kShelvingPause : kRestatedShelvingPause;
-  try {
-    co_await offload(context_.runtime, Priority::kMerge,
-                     [pane_files = set->pane_files, sealed_set] { pane_files.save(sealed_set); });
-    set->shelved = sealed_set.reach();
-  } catch (const Error& error) {
-    spdlog::warn("could not cache the panes of set {}: {}", sealed_set.set()->name(), error.message());
-    pause = 1min;
+Task<> ShardReplica::keep_files() {
+  Runtime& runtime = context_.runtime;
+  files_ = co_await offload(runtime, Priority::kPane,
+                            [disk = &runtime.disk(), directory = PaneFiles::directory_of(table_, shard_)] {
+                              return std::make_shared<PaneFiles>(*disk, directory);
+                            });
+  files_opened_.notify();
+  for (Duration pause{};; pause = co_await save_if_due()) {
+    co_await purge_asked_.wait_for(pause + jittered(runtime, kCopyEvery));
+    if (files_purged_ < std::exchange(purge_wanted_, 0)) co_await remove_files();
   }
-  set->state = Set::State::kReady;
-  set->shelve_from = context_.runtime.now() + std::max(pause, kShelvingPausePerSet * std::ssize(sets_));
 }
 
-Task<> ShardReplica::remove_files(SharedSet set) {
-  set->state = Set::State::kSaving;
+// Returns the least pause before the next.
+Task<Duration> ShardReplica::save_if_due() {
+  Duration pause{};
+  for (const auto& [id, set] : sets_) {
+    if (set->is_loading) co_return Duration();
+    const Reach saved = files_->reach_of(id).value_or(Reach());
+    if (PaneFiles::suits(set->sealed_set) &&
+        (damaged_.contains(id) || PaneFiles::is_due(set->sealed_set, saved)))
+      pause = std::max(
+          pause, set->sealed_set.reach().restated == saved.restated ? kSavingPause : kRestatedSavingPause);
+  }
+  const auto is_saved = [&](const auto& set) { return files_->reach_of(set.first).has_value(); };
+  // Until the layout has come, every set would seem to have been dropped.
+  if (!sets_.empty() && std::cmp_less(std::ranges::count_if(sets_, is_saved), files_->set_count()))
+    pause = std::max(pause, kSavingPause);
+  if (pause == Duration()) co_return pause;
+  std::vector<SealedPanes> sets;
+  for (const auto& [id, set] : sets_) {
+    if (PaneFiles::suits(set->sealed_set)) sets.push_back(set->sealed_set);
+  }
+  for (const SealedPanes& set : sets)
+    files_purged_ = std::min(files_purged_, set.panes().empty() ? UINT32_MAX : set.reach().purged);
   try {
-    co_await offload(context_.runtime, Priority::kScan,
-                     [pane_files = set->pane_files] { pane_files.remove(); });
-    set->files_purged = UINT32_MAX;
+    const std::set<PaneSetId> damaged = damaged_;
+    files_ = co_await offload(context_.runtime, Priority::kMerge,
+                              [files = files_, sets = std::move(sets), damaged] {
+                                return std::make_shared<PaneFiles>(files->save(sets, damaged));
+                              });
+    for (const PaneSetId id : damaged) damaged_.erase(id);
+  } catch (const Error& error) {
+    spdlog::warn("could not cache sealed panes: {}", error.message());
+    pause = 1min;
+  }
+  co_return pause;
+}
+
+Task<> ShardReplica::remove_files() {
+  try {
+    files_ = co_await offload(context_.runtime, Priority::kScan,
+                              [files = files_] { return std::make_shared<PaneFiles>(files->remove()); });
+    files_purged_ = UINT32_MAX;
   } catch (const Error& error) {
     spdlog::warn("could not remove cached panes: {}", error.message());
   }
-  set->shelved = {};
-  set->state = Set::State::kReady;
 }
 
 bool ShardReplica::purge_through(uint32_t restated) {
   if (shard_leader_) shard_leader_->purge_through(restated);
-  bool is_done = true;
-  for (const auto& [id, set] : sets_) {
-    const bool is_purged = set->sealed_set.panes().empty() || set->sealed_set.reach().purged >= restated;
-    if (is_purged && set->files_purged < restated && set->state == Set::State::kReady)
-      tasks_.spawn(remove_files(set));
-    is_done &= is_purged && set->files_purged >= restated;
-  }
-  return is_done;
+  const auto is_purged = [&](const SharedSet& set) {
+    return !set->is_loading &&
+           (set->sealed_set.panes().empty() || set->sealed_set.reach().purged >= restated);
+  };
+  if (!std::ranges::all_of(std::views::values(sets_), is_purged)) return false;
+  if (files_purged_ >= restated) return true;
+  purge_wanted_ = std::max(purge_wanted_, restated);
+  purge_asked_.notify();
+  return false;
 }
 
 void ShardReplica::add_pane_files_directories(std::set<std::string>& directories) const {
-  for (const auto& [id, set] : sets_) directories.insert(set->pane_files.directory());
+  const auto is_cached = [&](const auto& set) {
+    return !files_ || files_->reach_of(set.first) || PaneFiles::suits(set.second->sealed_set);
+  };
+  if (std::ranges::any_of(sets_, is_cached)) directories.insert(PaneFiles::directory_of(table_, shard_));
 }
 
 void ShardReplica::absorb(Set& set, PaneCopy copy) {
@@ -397,7 +432,7 @@ CopyPanes::Reply ShardReplica::answer(const CopyPanes& request) const {
 
 // False if that node has nothing more.
 Task<bool> ShardReplica::copy_from(Address node, std::vector<SharedSet> sets) {
-  std::erase_if(sets, [](const SharedSet& set) { return set->state == Set::State::kLoading; });
+  std::erase_if(sets, [](const SharedSet& set) { return set->is_loading; });
   if (sets.empty()) co_return false;
   CopyPanes request{table_, shard_};
   for (const SharedSet& set : sets) request.sets[set->sealed_set.set()->id] = set->sealed_set.had();
@@ -425,7 +460,7 @@ Task<> ShardReplica::restore_sets() {
   while (true) {
     std::vector<SharedSet> sets;
     for (const auto& [id, set] : sets_) {
-      if (set->state != Set::State::kLoading && shard_leader_->is_restoring(id)) sets.push_back(set);
+      if (!set->is_loading && shard_leader_->is_restoring(id)) sets.push_back(set);
     }
     if (sets.empty()) {
       co_await sets_changed_.wait();

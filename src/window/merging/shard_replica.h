@@ -38,16 +38,10 @@ class ShardReplica {
 
  private:
   struct Set {
-    enum class State : uint8_t { kLoading, kReady, kSaving };
-
-    Set(const Context& context, Shard shard, SharedPaneSet set);
+    Set(const Context& context, SharedPaneSet set) : sealed_set(std::move(set)), charge(context) {}
 
     SealedPanes sealed_set;
-    PaneFiles pane_files;
-    State state = State::kLoading;
-    Reach shelved;
-    uint32_t files_purged = 0;  // The least ChangesHeld::purged of the panes that its files may have.
-    Instant shelve_from;
+    bool is_loading = true;
     int uses = 0;  // In planned_ and serving_.
     Charge charge;
   };
@@ -76,8 +70,9 @@ class ShardReplica {
   Task<> tend();
   Task<> watch_gatherers();
   Task<> load(SharedSet set);
-  Task<> shelve(SharedSet set);
-  Task<> remove_files(SharedSet set);
+  Task<> keep_files();
+  Task<Duration> save_if_due();
+  Task<> remove_files();
   static void absorb(Set& set, PaneCopy copy);
   Task<bool> copy_from(Address node, std::vector<SharedSet> sets);
   Task<> restore_sets();
@@ -99,13 +94,20 @@ class ShardReplica {
   std::map<ViewId, ViewInSet> serving_;  // A view stays with its old set until the new one has caught up.
   std::set<ViewId> moving_;              // Those that do.
   std::optional<ParentPanes> parent_panes_;
+  std::shared_ptr<const PaneFiles> files_;  // Null until they have been opened.
+  std::set<PaneSetId> damaged_;             // There.
+  uint32_t files_purged_ = 0;               // The least ChangesHeld::purged of the panes that they may have.
+  uint32_t purge_wanted_ = 0;               // They are to be removed if that is less.
 
   std::optional<consensus::Term> term_;
   std::shared_ptr<ShardLeader> shard_leader_;
   std::shared_ptr<LayoutKeeper> layout_keeper_;  // With that of the first shard.
   Signal catalog_changed_;
   Signal sets_changed_;
+  Signal files_opened_;
+  Signal purge_asked_;
   TaskScope shard_leader_tasks_;
+  TaskScope files_task_;
   TaskScope tasks_;
 };
 
