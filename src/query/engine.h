@@ -45,6 +45,8 @@ struct Engine {
   std::map<uint64_t, std::shared_ptr<Delegation>> delegations;  // By HelpScan::ticket.
   std::map<int32_t, Session::State*> sessions;                  // By pid.
   Instant catalog_down_until;
+  // For each table, the last new view that this node has told its clock of.
+  std::map<partition::TableId, catalog::Views::Ptr> announced_views;
   std::vector<std::shared_ptr<void>> handlers;
   TaskScope tasks;
 };

@@ -9,6 +9,7 @@
 #include "query/parse/errors.h"
 #include "query/parse/overloaded.h"
 #include "window/definition/demands.h"
+#include "window/definition/plan.h"
 
 namespace millrace::query {
 namespace {
@@ -71,6 +72,17 @@ uint32_t subject_of(const catalog::Step& step) {
 const catalog::ReferenceTable* replacement_in(const catalog::Step& step) {
   const auto* replace = std::get_if<ReplaceReferenceTable>(&step);
   return replace ? &replace->table : nullptr;
+}
+
+// Whether the clock keeps all that `view` needs for the sake of an earlier one. Telling it would then only
+// cost a second round of consensus.
+bool is_covered(const Engine& engine, const catalog::State& state, const catalog::ViewDef& view) {
+  const auto announced = engine.announced_views.find(view.table);
+  if (announced == engine.announced_views.end()) return false;
+  const catalog::ViewDef& earlier = *announced->second;
+  const auto present = catalog::find(state.views, earlier.id);
+  return present && present->plan_id() == earlier.plan_id() && earlier.source == 0 && view.source == 0 &&
+         window::window_of(view.plan).longest() <= window::window_of(earlier.plan).longest();
 }
 
 }  // namespace
@@ -181,9 +193,12 @@ Task<> TransactionState::announce_views() const {
   const CatalogPtr saved = engine_->catalog.state();
   std::set<partition::TableId> tables;
   std::set<partition::TableId> must_hear;  // A table that is new has its views from the beginning.
+  std::map<partition::TableId, catalog::Views::Ptr> announced;
   result_->views.for_each_change_since(saved->views, [&](const auto&, const catalog::Views::Ptr& view) {
     const auto created = view && is_draft_id(view->plan_id()) ? saved->views.find(view->name) : nullptr;
-    if (created) (is_draft_id(view->table) ? tables : must_hear).insert(created->table);
+    if (!created || is_covered(*engine_, *saved, *created)) return;
+    (is_draft_id(view->table) ? tables : must_hear).insert(created->table);
+    announced[created->table] = created;
   });
   // A retention that is given again has to wait as its first try did.
   for (const auto& [name, table] : result_->tables) {
@@ -206,12 +221,15 @@ Task<> TransactionState::announce_views() const {
       const auto announce = with_new_options.contains(table) ? window::announce_options
                             : must_hear.contains(table)      ? window::announce_views_or_fail
                                                              : window::announce_views;
-      co_await announce(engine_->router(), *saved, table);
+      if (co_await announce(engine_->router(), *saved, table) && announced.contains(table))
+        engine_->announced_views[table] = announced[table];
     } catch (const Error& error) {
       // The views are committed, and the table may be gone. Its clock also reads the catalog by itself.
       if (error.is(sqlstate::kUnavailable)) unheard = error;
     }
   }
+  std::erase_if(engine_->announced_views,
+                [&](const auto& last) { return !catalog::find(saved->views, last.second->id); });
   if (unheard) throw Error(*unheard);
 }
 

@@ -154,6 +154,22 @@ TEST(RollupCreation, ItFailsUntilTheTablesClockHasHeardOfIt) {
   cluster.world.run_for(10s);
   EXPECT_EQ(cluster.sql(create).front(), "CREATE MATERIALIZED VIEW");
   EXPECT_EQ(cluster.sql(alter).front(), "ALTER MATERIALIZED VIEW");
+
+  // A view needs no word with the clock while one that is as long stands.
+  const auto tumbling = [&](std::string_view name, std::string_view size) {
+    return cluster
+        .sql(fmt::format(
+            "CREATE MATERIALIZED VIEW {} AS SELECT window_end, count(*) FROM TUMBLE(t, ts, '{}') GROUP BY 1",
+            name, size))
+        .front();
+  };
+  EXPECT_EQ(tumbling("told", "5 s"), "CREATE MATERIALIZED VIEW");
+  for (const Address& node : far) cluster.world.isolate(node);
+  cluster.world.run_for(10s);
+  EXPECT_EQ(tumbling("shorter", "2 s"), "CREATE MATERIALIZED VIEW");
+  EXPECT_THAT(tumbling("longer", "6 s"), HasSubstr("the change is made"));
+  cluster.sql("DROP MATERIALIZED VIEW told");
+  EXPECT_THAT(tumbling("uncovered", "2 s"), HasSubstr("the change is made"));
 }
 
 TEST_F(DefinitionTest, TransactionsTogetherStayWithinTheLimitOfReferenceTables) {

@@ -151,22 +151,23 @@ Duration former_size_after(const catalog::ViewDef& old) {
   return std::max(old.former_size, window_size_of(old));
 }
 
-Task<> announce_views(partition::Router& router, const catalog::State& state, partition::TableId table) {
-  std::ignore = co_await tell_clock(router, state, table);
+Task<bool> announce_views(partition::Router& router, const catalog::State& state, partition::TableId table) {
+  co_return (co_await tell_clock(router, state, table)).has_value();
 }
 
-Task<> announce_views_or_fail(partition::Router& router, const catalog::State& state,
-                              partition::TableId table) {
+Task<bool> announce_views_or_fail(partition::Router& router, const catalog::State& state,
+                                  partition::TableId table) {
   const Result<> told = co_await tell_clock(router, state, table);
-  if (told || !router.table(table)->options.retention) co_return;
+  if (told || !router.table(table)->options.retention) co_return told.has_value();
   throw Error(sqlstate::kUnavailable,
               "the change is made, but records may expire that the view needs, for as long as {}",
               told.error().message());
 }
 
-Task<> announce_options(partition::Router& router, const catalog::State& state, partition::TableId table) {
+Task<bool> announce_options(partition::Router& router, const catalog::State& state,
+                            partition::TableId table) {
   const Result<> told = co_await tell_clock(router, state, table);
-  if (told) co_return;
+  if (told) co_return true;
   throw Error(sqlstate::kUnavailable,
               "the change is made, but the watermark may move by the old options for as long as {}",
               told.error().message());

@@ -14,12 +14,12 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
 Duration former_size_after(const catalog::ViewDef& old);
 
 // Call after creating a view, with a catalog that has it. On return the table has late records, and retention
-// keeps out of the view's unfinished windows. A clock that cannot be reached hears later.
-Task<> announce_views(partition::Router& router, const catalog::State& state, partition::TableId table);
+// keeps out of the view's unfinished windows. False if the clock cannot be reached, which then hears later.
+Task<bool> announce_views(partition::Router& router, const catalog::State& state, partition::TableId table);
 // The same, but it throws if the clock has not heard, and may be deleting records behind a split.
-Task<> announce_views_or_fail(partition::Router& router, const catalog::State& state,
-                              partition::TableId table);
+Task<bool> announce_views_or_fail(partition::Router& router, const catalog::State& state,
+                                  partition::TableId table);
 // The same after a change of how the watermark moves. It throws unless the clock goes by the new options.
-Task<> announce_options(partition::Router& router, const catalog::State& state, partition::TableId table);
+Task<bool> announce_options(partition::Router& router, const catalog::State& state, partition::TableId table);
 
 }  // namespace millrace::window
