@@ -237,8 +237,8 @@ void expect_equal(const PaneSetDef& def, const SplitPane& pane, const PlainPane&
   ASSERT_EQ(seen.size(), plain.groups.size());
 }
 
-void expect_plain_panes(const Filler& filler, TimeRange range, std::span<const SplitPane> panes,
-                        const Batch& records) {
+void expect_plain_panes(const PaneSetDef& def, const Filler& filler, TimeRange range,
+                        std::span<const SplitPane> panes, const Batch& records) {
   std::map<TimeRange, Rows> by_pane;
   std::map<int64_t, Rows*> by_time;
   for (uint32_t row = 0; row < records.rows; ++row) {
@@ -249,10 +249,10 @@ void expect_plain_panes(const Filler& filler, TimeRange range, std::span<const S
     rows->push_back(row);
   }
   for (const auto& [stretch, rows] : by_pane) {
-    const PlainPane plain(filler.compiled_set().def, records, rows);
+    const PlainPane plain(def, records, rows);
     if (plain.records == 0 && !plain.has_failed) continue;
     ASSERT_TRUE(!panes.empty() && panes[0][0].range == stretch);
-    ASSERT_NO_FATAL_FAILURE(expect_equal(filler.compiled_set().def, panes[0], plain));
+    ASSERT_NO_FATAL_FAILURE(expect_equal(def, panes[0], plain));
     panes = panes.subspan(1);
   }
   EXPECT_TRUE(panes.empty());
@@ -265,8 +265,9 @@ size_t check_seed(uint64_t seed) {
   const Batch& records = table.records();
   std::vector<std::shared_ptr<Filler>> fillers(1 + random.below(random.chance(0.15) ? 3 : 40));
   std::vector<TimeRange> ranges;
+  std::vector<PaneSetDef> defs;
   for (std::shared_ptr<Filler>& filler : fillers) {
-    const PaneSet set(table.draw_set());
+    const PaneSet set(defs.emplace_back(table.draw_set()));
     const TimeRange range =
         ranges.emplace_back(random.chance(0.8) ? TimeRange() : TimeRange{kStart + 1s, kStart + 17s});
     filler =
@@ -290,7 +291,7 @@ size_t check_seed(uint64_t seed) {
   }
   for (size_t i = 0; i < fillers.size(); ++i) {
     SCOPED_TRACE(fmt::format("seed {}, set {}", seed, i));
-    expect_plain_panes(*fillers[i], ranges[i], panes[i], records);
+    expect_plain_panes(defs[i], *fillers[i], ranges[i], panes[i], records);
   }
   return std::ranges::count(fillers, 0, &Filler::work);
 }
