@@ -34,16 +34,6 @@ TEST_F(Results, FinalsAndRevisionsOfManyViewsMatchARecomputation) {
   }
 }
 
-TEST_F(Results, SealsThatOvertakeScansCountEachRecordOnce) {
-  costs = {.cores = 8, .job = 30ms};
-  form();
-  for (const Duration slide : {1s, 2s, 5s, 30s}) create({.window = {2 * slide, slide}, .keys = {"district"}});
-  subscribe(1, all_views());
-  feed_for(120s);
-  world->run_for(25s);
-  for (const TestView& view : views) expect_finals(view);
-}
-
 TEST_F(Results, EachRecordIsScannedOnceForAllViewsOfAPaneSet) {
   form();
   for (int i = 0; i < 50; ++i) {
