@@ -17,7 +17,7 @@ using expr::Formula;
 constexpr size_t kSortedRowsMin = 2048;
 // Each task pays for each bucket. Columns are chosen for the first of these sizes, and one is given up if the
 // sample misled so much that combinations, or steps, are smaller than the second.
-constexpr size_t kRowsPerBucket = 256;
+constexpr size_t kRowsPerBucket = 128;
 constexpr size_t kRowsPerBucketMin = 16;
 // A computed key settles only itself, so it is worth fewer buckets.
 constexpr size_t kRowsPerBucketOfKey = 512;
