@@ -36,7 +36,7 @@ Task<> unlock(Client& client, Options options) {
       or_throw(co_await catalog::fetch_state(client.rpc, client.seeds, 10s, {.whole = true}));
   std::vector<std::string> locked;
   for (const auto& [name, user] : state.users) {
-    if (user->is_locked) locked.push_back(name);
+    if (user->is_locked && user->has_password()) locked.push_back(name);
   }
   const std::vector<std::string> chosen = options.all ? locked : options.users;
   if (!chosen.empty()) {

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "base/stoppable.h"
+#include "catalog/model/roles.h"
 #include "expr/evaluator.h"
 #include "format/readers/local_times.h"
 #include "query/command/contention.h"
@@ -287,6 +288,16 @@ Session::~Session() { state_->engine.sessions.erase(pid()); }
 int32_t Session::pid() const { return state_->activity.pid; }
 
 void Session::set_cancel_key(uint32_t key) { state_->activity.cancel_key = key; }
+
+Task<> Session::admit() {
+  const CatalogPtr catalog = state_->engine.catalog.state();
+  const std::string user = state_->login.user;
+  const catalog::RoleOptions options = catalog::options_of_user(*catalog, user);
+  for (const auto& [name, value] : options.settings) set(name, value, true);
+  if (!options.connection_limit || catalog->allows(user, Right::kAdmin)) co_return;
+  if (std::cmp_greater(co_await count_sessions(state_->engine, user), *options.connection_limit))
+    throw Error(code::kTooManyConnections, "too many connections for role \"{}\"", user);
+}
 
 std::optional<std::pair<Duration, Error>> Session::idle_limit() const {
   const bool in_block = transaction() != Transaction::kIdle;

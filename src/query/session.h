@@ -124,6 +124,8 @@ class Session {
   int32_t pid() const;
   // Whoever knows the pid and this key may cancel the session's statements without logging in.
   void set_cancel_key(uint32_t key);
+  // Call it first. Gives the session its role's settings, and throws if the user has too many in the cluster.
+  Task<> admit();
   // How long the client may now stay silent, and the error that ends the session after that.
   std::optional<std::pair<Duration, Error>> idle_limit() const;
   // A request has been answered, so no later error spoils the cursors that it has read from.

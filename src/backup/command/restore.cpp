@@ -242,11 +242,11 @@ Task<> restore_users(const Session& session, const catalog::State& original) {
   std::map<uint32_t, uint32_t> new_ids = {{kEveryRelation, kEveryRelation}};
   for (const auto& [name, id] : ids_in(original)) new_ids[id] = ids_now.at(name);
 
-  catalog::AddUsers add;
+  catalog::AddUsers add{.all_create_views = original.all_create_views};
   for (const auto& [name, user] : original.users) {
     catalog::User& restored = add.users.emplace_back(*user);
-    restored.rights.clear();
-    for (const auto& [relation, rights] : user->rights) {
+    restored.drop_inherited();
+    for (const auto& [relation, rights] : std::exchange(restored.rights, {})) {
       if (new_ids.contains(relation)) restored.rights[new_ids[relation]] = rights;
     }
   }

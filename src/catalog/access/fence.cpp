@@ -45,6 +45,10 @@ std::set<uint32_t> rights_to_fence(const State& before, const Change& change, co
   for (const Grant* grant : steps_of_kind<Grant>(change)) {
     if (grant->revoke) relations.insert(grant->relations.begin(), grant->relations.end());
   }
+  for (const AlterRole* alter : steps_of_kind<AlterRole>(change)) {
+    if (std::ranges::count(std::views::values(alter->memberships), false) > 0)
+      relations.insert(kEveryRelation);
+  }
   for (const uint32_t id : auto(relations)) {
     if (const auto view = find(after.views, id)) relations.insert(view->table);
   }

@@ -10,6 +10,7 @@
 #include "catalog/model/given_up.h"
 #include "catalog/model/logins.h"
 #include "catalog/model/placement.h"
+#include "catalog/model/roles.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/room.h"
 #include "catalog/model/shards.h"
@@ -385,7 +386,9 @@ void apply_change(State& state, const DropPublication& drop) {
 }
 
 void check_admin_remains(const State& state) {
-  const auto is_admin = [&](const auto& user) { return state.allows(user.first, Right::kAdmin); };
+  const auto is_admin = [&](const auto& user) {
+    return user.second->has_password() && state.allows(user.first, Right::kAdmin);
+  };
   if (!state.requires_login() || std::ranges::any_of(state.users, is_admin)) return;
   throw Error(sqlstate::kHasDependents, "that would leave the cluster without an administrator");
 }
@@ -394,11 +397,15 @@ void apply_change(State& state, CreateUser create) {
   if (state.users.contains(create.user.name)) {
     throw Error(sqlstate::kDuplicateObject, "role \"{}\" already exists", create.user.name);
   }
+  if (state.users.empty() && (create.user.is_locked || !create.user.has_password()))
+    throw Error(sqlstate::kInvalidParameter,
+                "the first role is the administrator, so it needs LOGIN and a PASSWORD");
   if (state.users.empty()) create.user.rights[kEveryRelation] |= bit(Right::kAdmin);
   put(state.users, std::move(create.user));
 }
 
 void apply_change(State& state, AddUsers add) {
+  state.all_create_views &= add.all_create_views;
   for (User& user : add.users) {
     user.tokens.clear();  // They may have been revoked since the backup.
     if (!state.users.contains(user.name)) put(state.users, std::move(user));
@@ -408,11 +415,13 @@ void apply_change(State& state, AddUsers add) {
 
 void apply_change(State& state, const DropUser& drop) {
   state.users.erase(existing_user(state, drop.name).name);
+  inherit_rights(state);  // The next step may give its name to another.
   check_admin_remains(state);
 }
 
 void apply_change(State& state, const Grant& grant) {
   User user = existing_user(state, grant.user);
+  user.drop_inherited();
   for (const uint32_t relation : grant.relations) {
     uint8_t& rights = user.rights[relation];
     rights = grant.revoke ? rights & ~grant.rights : rights | grant.rights;
@@ -676,6 +685,7 @@ Result<State> changed(State state, const Change& change, uint32_t layout) {
     std::visit([&](const auto& held) { apply_change(state, held); }, change);
     if (!steps_of_kind<DropTable>(change).empty() || !steps_of_kind<DropView>(change).empty())
       forget_grants_on_dropped(state);
+    if (state.users != before.users) inherit_rights(state);
     if (layout < 3) return state;
     remember_lost_owners(before, change, state);
     if (const auto* together = std::get_if<Together>(&change)) check_room(before, *together, state);

@@ -11,6 +11,7 @@ namespace millrace::sqlstate {
 inline constexpr std::string_view kDuplicateTable = "42P07";
 inline constexpr std::string_view kDuplicateObject = "42710";
 inline constexpr std::string_view kUndefinedObject = "42704";
+inline constexpr std::string_view kInvalidGrant = "0LP01";
 inline constexpr std::string_view kInvalidView = "42P16";
 inline constexpr std::string_view kHasDependents = "2BP01";
 inline constexpr std::string_view kChangedMeanwhile = "40001";  // Read the state again, and repeat.
@@ -159,6 +160,16 @@ struct SetLocked {
   bool is_locked = false;
 };
 
+// Changes what is given. An empty name stands for PUBLIC, which has only `creates_views`.
+struct AlterRole {
+  std::string name;
+  std::map<std::string, bool> memberships;  // The roles that it joins, or leaves.
+  std::optional<bool> creates_views;
+  std::optional<int32_t> connection_limit;  // Negative for none.
+  bool resets_settings = false;
+  std::map<std::string, std::optional<std::string>> settings;
+};
+
 // Also forgets those of the user's tokens that have expired by `now`.
 struct IssueToken {
   static constexpr size_t kTokensMax = 1000;  // For one user.
@@ -259,6 +270,8 @@ struct AddShards {
 // Users that exist already stay as they are.
 struct AddUsers {
   std::vector<User> users;
+  Since<6> since_6;
+  bool all_create_views = true;  // As in State. It can only take that away.
 };
 
 // By their versions. Those that are gone already are passed over.
@@ -270,7 +283,7 @@ struct ClearTombstones {
 using Step = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
                           CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
                           Grant, PutPlainView, RenameView, ReplaceView, ExpectOpenFields, ResetRetention,
-                          SetLocked, AlterSource, PutPublication, DropPublication>;
+                          SetLocked, AlterSource, PutPublication, DropPublication, AlterRole>;
 
 // A transaction cannot know the ids that it will be given. So its steps call the first thing that they create
 // by this number, the second by the next, and so on.
@@ -305,7 +318,7 @@ using Change = std::variant<CreateTable, AlterTable, CreateReferenceTable, Repla
                             CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
                             Grant, PutNode, SetNodeState, RemoveNode, Relocate, Release, AddUsers, Together,
                             AddShards, PutPlainView, NoteReading, GiveUpNodes, ClearTombstones, SetLocked,
-                            IssueToken, RevokeToken, BeginIncarnation, OpenTable, FinalizeUpgrade>;
+                            IssueToken, RevokeToken, BeginIncarnation, OpenTable, FinalizeUpgrade, AlterRole>;
 
 // The change itself, or those of its steps, if of this kind.
 template <class Kind>

@@ -34,7 +34,8 @@ void apply_change(State& state, const SetLocked& set) {
     put(state.users, set.is_locked ? locked(std::move(user)) : std::move(user));
   }
   const auto can_unlock = [](const auto& named) {
-    return !named.second->is_locked && named.second->has(Right::kAdmin, kEveryRelation);
+    return !named.second->is_locked && named.second->has_password() &&
+           named.second->has(Right::kAdmin, kEveryRelation);
   };
   if (set.is_locked && std::ranges::none_of(state.users, can_unlock))
     throw Error(sqlstate::kHasDependents,

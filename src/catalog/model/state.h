@@ -298,6 +298,7 @@ struct State {
   std::map<partition::TableId, LostPartitions> closed;
   ZoneRules zone_rules;
   ByName<PublicationDef> publications;
+  bool all_create_views = true;  // PUBLIC has CREATE on the schema.
 
   // Whether it needs upgrade::converted(). New rules for time zones wait until all nodes have them.
   bool needs_conversion() const;

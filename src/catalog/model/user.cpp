@@ -94,7 +94,22 @@ User User::decode(Reader& in) {
   user.is_locked = millrace::decode<bool>(in);
   user.revocations = in.get<uint64_t>();
   user.sparing_streams = in.get<uint8_t>();
+  user.member_of = millrace::decode<std::set<std::string>>(in);
+  user.inherited = millrace::decode<std::map<uint32_t, uint8_t>>(in);
+  user.creates_views = millrace::decode<bool>(in);
+  user.options = millrace::decode<RoleOptions>(in);
   return user;
+}
+
+uint8_t User::own(uint32_t relation) const {
+  const auto found = inherited.find(relation);
+  return granted(relation) & ~(found == inherited.end() ? 0 : found->second);
+}
+
+void User::drop_inherited() {
+  for (const auto& [relation, some] : std::exchange(inherited, {})) {
+    if ((rights[relation] &= ~some) == 0) rights.erase(relation);
+  }
 }
 
 uint8_t User::granted(uint32_t relation) const {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -51,6 +52,11 @@ inline constexpr uint8_t kAllWrites =
 // Reads a set of rights. In layout 1, kWrite stood for all kinds of write.
 uint8_t decode_rights(Reader& in);
 
+struct RoleOptions {
+  std::optional<int32_t> connection_limit;
+  std::map<std::string, std::string> settings;  // With which sessions begin.
+};
+
 struct User {
   std::string name;
   Verifier verifier;
@@ -66,11 +72,19 @@ struct User {
   // Those of the rights on kEveryRelation that were granted before stream tables could be changed, and so do
   // not cover them.
   uint8_t sparing_streams = 0;
+  std::set<std::string> member_of;        // See roles.h.
+  std::map<uint32_t, uint8_t> inherited;  // Those of `rights` that come only from roles.
+  bool creates_views = false;             // Also when not all may.
+  RoleOptions options;
 
   static User decode(Reader& in);
 
   // On that very relation.
   uint8_t granted(uint32_t relation) const;
+  // Likewise, without those from roles.
+  uint8_t own(uint32_t relation) const;
+  void drop_inherited();
+  bool has_password() const { return verifier.iterations != 0; }
   bool owns(uint32_t view) const { return (granted(view) & bit(Right::kOwn)) != 0; }
   // For a view, pass its `table` too.
   bool has(Right right, uint32_t relation, uint32_t table = kEveryRelation) const;

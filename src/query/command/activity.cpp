@@ -198,6 +198,13 @@ void serve_activity(Engine& engine) {
        }});
 }
 
+Task<size_t> count_sessions(Engine& engine, std::string user) {
+  size_t count = 0;
+  for (const auto& [node, reply] : co_await ask_all(engine, ListSessions{std::move(user)}))
+    count += reply ? reply->size() : 0;
+  co_return count;
+}
+
 Task<> cancel_by_key(Engine& engine, int32_t pid, uint32_t key) {
   const CancelByKey request{pid, key};
   if (!co_await answer(engine, request)) co_await ask_all(engine, request);

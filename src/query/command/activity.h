@@ -26,6 +26,9 @@ struct Activity {
 
 void serve_activity(Engine& engine);
 
+// On the nodes that answer.
+Task<size_t> count_sessions(Engine& engine, std::string user);
+
 // As Service::cancel().
 Task<> cancel_by_key(Engine& engine, int32_t pid, uint32_t key);
 

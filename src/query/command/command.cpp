@@ -108,7 +108,7 @@ Command bind_command(Binder& binder, const Statement& statement) {
     case PG_QUERY__NODE__NODE_ALTER_ROLE_STMT:
       return definition(binder, *node.alter_role_stmt, alter_user);
     case PG_QUERY__NODE__NODE_ALTER_ROLE_SET_STMT:
-      unsupported("a user's own default for a setting, as in ALTER USER ... SET,");
+      return definition(binder, *node.alter_role_set_stmt, alter_role_settings);
     case PG_QUERY__NODE__NODE_DROP_ROLE_STMT:
       return definition(binder, *node.drop_role_stmt, drop_users);
     case PG_QUERY__NODE__NODE_GRANT_STMT:

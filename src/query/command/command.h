@@ -172,6 +172,8 @@ Task<std::string> drop_source(SessionState& session, Binder& binder,
                               const PgQuery__DropSubscriptionStmt& drop);
 Task<std::string> create_user(SessionState& session, Binder& binder, const PgQuery__CreateRoleStmt& create);
 Task<std::string> alter_user(SessionState& session, Binder& binder, const PgQuery__AlterRoleStmt& alter);
+Task<std::string> alter_role_settings(SessionState& session, Binder& binder,
+                                      const PgQuery__AlterRoleSetStmt& alter);
 Task<std::string> drop_users(SessionState& session, Binder& binder, const PgQuery__DropRoleStmt& drop);
 Task<std::string> grant(SessionState& session, Binder& binder, const PgQuery__GrantStmt& grant);
 Task<std::string> grant_everywhere(SessionState& session, Binder& binder,
@@ -189,6 +191,9 @@ Command changing(const Environment& environment, std::vector<catalog::Step> step
 catalog::ViewDef define_view(Binder& binder, const PgQuery__CreateTableAsStmt& create);
 
 std::string user_name(const SessionState& session, const PgQuery__RoleSpec& role);
+// In `GRANT name TO`, these never stand for a role.
+bool is_name_of_right(std::string_view name);
+std::string setting_value(const PgQuery__VariableSetStmt& set);
 Duration duration_of(const Option& option);
 // ISOLATION LEVEL, READ ONLY and DEFERRABLE. `prefix` is "default_" where they outlast the transaction.
 void set_characteristics(Settings& settings, Nodes definitions, std::string_view prefix);

@@ -8,20 +8,26 @@ namespace {
 using catalog::bit;
 using catalog::Grant;
 
-// No privileges stands for ALL, which gives no more than in PostgreSQL, and takes everything.
-uint8_t rights_of(Nodes privileges, bool grants) {
+// Zero for any other word.
+uint8_t rights_named(std::string_view name) {
   static const std::map<std::string_view, uint8_t> kRights{
       {"select", bit(Right::kRead)},   {"insert", bit(Right::kWrite)},      {"update", bit(Right::kUpdate)},
       {"delete", bit(Right::kDelete)}, {"truncate", bit(Right::kTruncate)}, {"read", bit(Right::kRead)},
       {"write", catalog::kAllWrites},  {"admin", bit(Right::kAdmin)},
   };
+  const auto found = kRights.find(name);
+  return found == kRights.end() ? 0 : found->second;
+}
+
+// No privileges stands for ALL, which gives no more than in PostgreSQL, and takes everything.
+uint8_t rights_of(Nodes privileges, bool grants) {
   if (privileges.empty()) return bit(Right::kRead) | catalog::kAllWrites | (grants ? 0 : bit(Right::kAdmin));
   uint8_t rights = 0;
   for (const Node* node : privileges) {
     refuse_if(node->access_priv->n_cols > 0, "a privilege on columns");
-    const auto found = kRights.find(node->access_priv->priv_name);
-    if (found == kRights.end()) unsupported(fmt::format("privilege \"{}\"", node->access_priv->priv_name));
-    rights |= found->second;
+    const std::string_view name = node->access_priv->priv_name;
+    if (rights_named(name) == 0) unsupported(fmt::format("privilege \"{}\"", name));
+    rights |= rights_named(name);
   }
   return rights;
 }
@@ -54,6 +60,10 @@ void revoke_on_all_tables(const catalog::State& state, const Grant& revoke,
 
 std::string_view why_kept(const catalog::User& user, Right right, uint32_t relation) {
   if (user.has(Right::kAdmin, kEveryRelation)) return "they are an administrator";
+  if (((user.granted(relation) ^ user.own(relation)) |
+       (user.granted(kEveryRelation) ^ user.own(kEveryRelation))) &
+      (bit(right) | bit(Right::kAdmin)))
+    return "one of their roles has it";
   if (user.has(right, kEveryRelation)) return "it was granted on every table, present and future";
   return user.has(Right::kAdmin, relation) ? "they have admin on it" : "they have it on what the view reads";
 }
@@ -65,7 +75,7 @@ void check_taken_away(const catalog::State& after, const Grant& revoke, uint8_t 
     for (unsigned each = 1; each <= rights; each <<= 1) {
       const auto right = static_cast<Right>(each);
       if ((rights & each) == 0 || !after.allows(revoke.user, right, relation)) continue;
-      throw Error(code::kInvalidGrant,
+      throw Error(sqlstate::kInvalidGrant,
                   "user \"{}\" would keep that right on {}, because {}; revoke that first", revoke.user,
                   after.name_of(relation).value_or("every table"), why_kept(*user, right, relation));
     }
@@ -103,18 +113,70 @@ Task<std::string> change_rights(SessionState& session, const Environment& enviro
   co_return change.revoke ? "REVOKE" : "GRANT";
 }
 
+Task<std::string> tagged(Task<> change, bool is_grant) {
+  co_await change;
+  co_return is_grant ? "GRANT" : "REVOKE";
+}
+
+void check_is_public(const PgQuery__GrantStmt& grant) {
+  refuse_if(strings_of(MILLRACE_LIST(grant, objects)) != std::vector<std::string>{"public"},
+            "a schema other than public");
+}
+
+// CREATE is the right to create views.
+Task<std::string> grant_on_schema(SessionState& session, const Environment& environment,
+                                  const PgQuery__GrantStmt& grant) {
+  environment.require(Right::kAdmin);
+  check_is_public(grant);
+  const Nodes privileges = MILLRACE_LIST(grant, privileges);
+  refuse_if(privileges.size() != 1 || privileges[0]->access_priv->priv_name != std::string_view("create"),
+            "a privilege on a schema other than CREATE");
+  std::set<std::string> names;
+  for (const Node* user : MILLRACE_LIST(grant, grantees)) {
+    const bool is_public = user->role_spec->roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC;
+    names.insert(is_public ? "" : user_name(session, *user->role_spec));
+  }
+  if (!grant.is_grant && environment.catalog->all_create_views && !names.contains(""))
+    throw Error(sqlstate::kInvalidGrant,
+                "they would keep that right, because PUBLIC has it; revoke that first");
+  std::vector<catalog::Step> steps;
+  steps.reserve(names.size());
+  for (const std::string& name : names)
+    steps.emplace_back(catalog::AlterRole{.name = name, .creates_views = grant.is_grant});
+  return tagged(change_catalog(session, environment, std::move(steps)), grant.is_grant);
+}
+
+Task<std::string> grant_roles(SessionState& session, const Environment& environment,
+                              const PgQuery__GrantRoleStmt& grant) {
+  environment.require(Right::kAdmin);
+  catalog::AlterRole step;
+  for (const Node* role : MILLRACE_LIST(grant, granted_roles)) {
+    refuse_if(is_name_of_right(role->access_priv->priv_name), "a list of both rights and roles");
+    step.memberships[role->access_priv->priv_name] = grant.is_grant;
+  }
+  std::vector<catalog::Step> steps;
+  for (const Node* user : MILLRACE_LIST(grant, grantee_roles)) {
+    step.name = user_name(session, *user->role_spec);
+    steps.emplace_back(step);
+  }
+  return tagged(change_catalog(session, environment, std::move(steps)), grant.is_grant);
+}
+
 }  // namespace
+
+bool is_name_of_right(std::string_view name) { return rights_named(name) != 0; }
 
 Task<std::string> grant(SessionState& session, Binder& binder, const PgQuery__GrantStmt& grant) {
   refuse_if(grant.grant_option, "GRANT OPTION");
+  if (grant.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA)
+    return grant_on_schema(session, binder.environment, grant);
   refuse_if(grant.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE,
             "a privilege on anything but tables and views (GRANT read, write TO a user covers them all)");
   const catalog::State& state = *binder.environment.catalog;
   Grant change{.rights = rights_of(MILLRACE_LIST(grant, privileges), grant.is_grant),
                .revoke = !grant.is_grant};
   if (grant.targtype == PG_QUERY__GRANT_TARGET_TYPE__ACL_TARGET_ALL_IN_SCHEMA) {
-    refuse_if(strings_of(MILLRACE_LIST(grant, objects)) != std::vector<std::string>{"public"},
-              "a schema other than public");
+    check_is_public(grant);
     if (grant.is_grant) change.relations = all_tables(state);
   } else {
     for (const Node* object : MILLRACE_LIST(grant, objects)) {
@@ -130,6 +192,8 @@ Task<std::string> grant(SessionState& session, Binder& binder, const PgQuery__Gr
 Task<std::string> grant_everywhere(SessionState& session, Binder& binder,
                                    const PgQuery__GrantRoleStmt& grant) {
   refuse_if(grant.admin_opt, "ADMIN OPTION");
+  if (!is_name_of_right(grant.granted_roles[0]->access_priv->priv_name))
+    return grant_roles(session, binder.environment, grant);
   return change_rights(session, binder.environment, MILLRACE_LIST(grant, grantee_roles),
                        {"",
                         {kEveryRelation},

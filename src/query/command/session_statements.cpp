@@ -5,7 +5,6 @@
 #include "query/parse/errors.h"
 
 namespace millrace::query {
-namespace {
 
 std::string setting_value(const PgQuery__VariableSetStmt& set) {
   if (is(set.args[0], PG_QUERY__NODE__NODE_TYPE_CAST)) {  // Only SET TIME ZONE INTERVAL has one.
@@ -18,6 +17,8 @@ std::string setting_value(const PgQuery__VariableSetStmt& set) {
   for (const Node* arg : MILLRACE_LIST(set, args)) words.push_back(literal_text(*arg));
   return fmt::format("{}", fmt::join(words, ", "));
 }
+
+namespace {
 
 void apply(Settings& settings, const PgQuery__VariableSetStmt& set) {
   const std::string_view name = set.name;

@@ -15,29 +15,46 @@ struct UserOptions {
   std::optional<std::string> password;
   std::optional<bool> administrator;
   std::optional<bool> logs_in;
+  std::vector<catalog::Step> steps;  // For its limit, its roles and its members.
 };
 
 // The parser has names of its own for some options.
 std::string keyword_of(const std::string& option, bool is_on) {
   static const std::map<std::string_view, std::string_view> kKeywords = {
-      {"isreplication", "REPLICATION"}, {"connectionlimit", "CONNECTION LIMIT"},
-      {"validUntil", "VALID UNTIL"},    {"addroleto", "IN ROLE"},
-      {"rolemembers", "ROLE"},          {"adminmembers", "ADMIN"}};
+      {"isreplication", "REPLICATION"}, {"validUntil", "VALID UNTIL"}, {"adminmembers", "ADMIN"}};
   const auto found = kKeywords.find(option);
   return fmt::format("{}{}", is_on ? "" : "NO",
                      found == kKeywords.end() ? absl::AsciiStrToUpper(option) : std::string(found->second));
 }
 
-UserOptions user_options(Nodes definitions) {
+UserOptions user_options(const SessionState& session, const std::string& user, Nodes definitions,
+                         bool adds_members = true) {
   UserOptions options;
-  for (const auto& [name, value] : options_of(definitions)) {
+  std::vector<Node*> with_values;
+  for (Node* definition : definitions) {
+    const std::string_view name = definition->def_elem->defname;
+    if (name != "addroleto" && name != "rolemembers") {
+      with_values.push_back(definition);
+      continue;
+    }
+    for (const Node* role : MILLRACE_LIST(*definition->def_elem->arg->list, items)) {
+      const std::string other = user_name(session, *role->role_spec);
+      options.steps.emplace_back(name == "addroleto" ? catalog::AlterRole{user, {{other, true}}}
+                                                     : catalog::AlterRole{other, {{user, adds_members}}});
+    }
+  }
+  for (const auto& [name, value] : options_of(with_values)) {
     if (name == "password") {
       options.password = value.value_or("");
     } else if (name == "superuser") {
       options.administrator = value == "true";
     } else if (name == "canlogin") {
       options.logs_in = value == "true";
-    } else {
+    } else if (name == "connectionlimit") {
+      const int limit = std::stoi(value.value_or("-1"));
+      if (limit < -1) throw Error(sqlstate::kInvalidParameter, "invalid connection limit: {}", limit);
+      options.steps.emplace_back(catalog::AlterRole{.name = user, .connection_limit = limit});
+    } else if (name != "inherit" || value == "false") {
       unsupported(fmt::format("{} for a user", keyword_of(name, value != "false")));
     }
   }
@@ -87,13 +104,19 @@ std::string user_name(const SessionState& session, const PgQuery__RoleSpec& role
 
 Task<std::string> create_user(SessionState& session, Binder& binder, const PgQuery__CreateRoleStmt& create) {
   binder.environment.require(Right::kAdmin);
-  const UserOptions options = user_options(MILLRACE_LIST(create, options));
-  refuse_if(!options.logs_in.value_or(create.stmt_type == PG_QUERY__ROLE_STMT_TYPE__ROLESTMT_USER),
-            "a role without LOGIN");
-  catalog::User user{create.role, co_await verifier_of(session, options.password.value_or(""))};
+  UserOptions options = user_options(session, create.role, MILLRACE_LIST(create, options));
+  catalog::User user{create.role};
+  user.is_locked = !options.logs_in.value_or(create.stmt_type == PG_QUERY__ROLE_STMT_TYPE__ROLESTMT_USER);
+  if (options.password || !user.is_locked) {
+    user.verifier = co_await verifier_of(session, options.password.value_or(""));
+  } else if (is_name_of_right(user.name)) {
+    throw Error(code::kReservedName, "role name \"{}\" is reserved, since GRANT takes it for a right",
+                user.name);
+  }
   user.incarnation = session.engine.runtime().random();
   if (options.administrator.value_or(false)) user.rights[kEveryRelation] = bit(Right::kAdmin);
-  co_await change_catalog(session, binder.environment, {catalog::CreateUser{user}});
+  options.steps.emplace(options.steps.begin(), catalog::CreateUser{user});
+  co_await change_catalog(session, binder.environment, std::move(options.steps));
   if (!binder.environment.catalog->requires_login()) {
     session.login = catalog::Login::of(user);
     session.warn(Error(code::kNotice,
@@ -106,16 +129,38 @@ Task<std::string> create_user(SessionState& session, Binder& binder, const PgQue
 
 Task<std::string> alter_user(SessionState& session, Binder& binder, const PgQuery__AlterRoleStmt& alter) {
   const std::string name = user_name(session, *alter.role);
-  const UserOptions options = user_options(MILLRACE_LIST(alter, options));
-  if (name != session.login.user || options.administrator || options.logs_in)
+  const UserOptions options = user_options(session, name, MILLRACE_LIST(alter, options), alter.action >= 0);
+  if (name != session.login.user || options.administrator || options.logs_in || !options.steps.empty())
     binder.environment.require(Right::kAdmin);
-  std::vector<catalog::Step> steps;
+  std::vector<catalog::Step> steps = options.steps;
   if (options.password)
     steps.emplace_back(catalog::SetPassword{name, co_await verifier_of(session, *options.password)});
   if (options.administrator)
     steps.emplace_back(catalog::Grant{name, {kEveryRelation}, bit(Right::kAdmin), !*options.administrator});
   if (options.logs_in) steps.emplace_back(catalog::SetLocked{{name}, !*options.logs_in});
   co_await change_catalog(session, binder.environment, std::move(steps));
+  co_return "ALTER ROLE";
+}
+
+Task<std::string> alter_role_settings(SessionState& session, Binder& binder,
+                                      const PgQuery__AlterRoleSetStmt& alter) {
+  refuse_if(alter.role == nullptr, "ALTER ROLE ALL");
+  refuse_if(*alter.database != '\0', "IN DATABASE");
+  catalog::AlterRole step{user_name(session, *alter.role)};
+  if (step.name != session.login.user) binder.environment.require(Right::kAdmin);
+  const PgQuery__VariableSetStmt& set = *alter.setstmt;
+  refuse_if(set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI ||
+                std::string_view(set.name).starts_with("transaction_"),
+            "a transaction's characteristic for a role (set default_transaction_read_only)");
+  step.resets_settings = set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL;
+  if (!step.resets_settings) {
+    std::optional<std::string> value;
+    if (set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE) value = setting_value(set);
+    if (set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_CURRENT) value = session.settings.show(set.name);
+    if (value) Settings().set(set.name, *value, true);  // So that a bad one fails no login.
+    step.settings[Settings::spelling(set.name)] = value;
+  }
+  co_await change_catalog(session, binder.environment, {std::move(step)});
   co_return "ALTER ROLE";
 }
 

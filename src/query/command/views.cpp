@@ -1,4 +1,5 @@
 // Creating views. Whoever may read what a view reads may create it, and then owns it.
+#include "catalog/model/roles.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/stacked_views.h"
 #include "expr/rewrite.h"
@@ -15,6 +16,8 @@ namespace {
 
 // An administrator's views are the cluster's.
 std::vector<catalog::Step> with_owner(const Environment& environment, catalog::Step create) {
+  if (!catalog::may_create_views(*environment.catalog, environment.user))
+    throw Error(sqlstate::kNotAllowed, "permission denied for schema public");
   std::vector<catalog::Step> steps{std::move(create)};
   if (!environment.catalog->allows(environment.user, Right::kAdmin)) {
     steps.emplace_back(catalog::Grant{

@@ -8,7 +8,8 @@ namespace millrace::query {
 namespace code {
 inline constexpr std::string_view kWarning = "01000";
 inline constexpr std::string_view kNotice = "00000";
-inline constexpr std::string_view kInvalidGrant = "0LP01";
+inline constexpr std::string_view kReservedName = "42939";
+inline constexpr std::string_view kTooManyConnections = "53300";
 inline constexpr std::string_view kCardinality = "21000";
 inline constexpr std::string_view kDataException = "22000";
 inline constexpr std::string_view kNullNotAllowed = "22004";

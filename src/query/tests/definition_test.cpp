@@ -219,10 +219,9 @@ TEST_F(DefinitionTest, AnotherDatabaseAndARoleWithoutLoginAreRefused) {
 TEST_F(DefinitionTest, ErrorsNameWhatIsNotSupported) {
   run({std::string("CREATE MATERIALIZED VIEW") + kVolts, "CREATE USER ann PASSWORD 'a'"});
   const std::map<std::string, std::string> errors = {
-      {"ALTER USER ann SET statement_timeout = 5", "ALTER USER ... SET, is not supported"},
-      {"CREATE USER bob NOLOGIN", "a role without LOGIN is not supported"},
+      {"ALTER USER ALL SET statement_timeout = 5", "ALTER ROLE ALL is not supported"},
       {"CREATE USER bob NOREPLICATION", "NOREPLICATION for a user is not supported"},
-      {"CREATE USER bob CONNECTION LIMIT 3", "CONNECTION LIMIT for a user is not supported"}};
+      {"CREATE USER bob NOINHERIT", "NOINHERIT for a user is not supported"}};
   Session ann(cluster[0].queries, cluster.login("ann"));
   for (const auto& [sql, error] : errors) EXPECT_THAT(cluster.sql(ann, sql), ElementsAre(HasSubstr(error)));
 }

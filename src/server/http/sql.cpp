@@ -56,6 +56,7 @@ class SqlCall {
       (how == query::Session::Interrupt::kCancel ? wake_ : terminated_).notify();
     });
     session_.watch_client(std::bind_front(&Socket::has_sent_within, &call_.connection.socket()));
+    co_await session_.admit();
     if (!co_await unless_stopped(terminated_, respond())) throw Disconnected();
   }
 

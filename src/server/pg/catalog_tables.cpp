@@ -219,23 +219,27 @@ Definition pg_type() {
 }
 
 Definition pg_roles() {
-  return {"pg_catalog",
-          "pg_roles",
-          {{"rolname", kText}, {"rolsuper", kBool}, {"rolcreaterole", kBool}, {"rolcanlogin", kBool}},
-          {{{"rolinherit", kBool}, true},
-           {{"rolcreatedb", kBool}, false},
-           {{"rolconnlimit", kInt}, -1},
-           {{"rolvaliduntil", {TypeId::kTimestamp}}},
-           {{"rolreplication", kBool}, false},
-           {{"rolbypassrls", kBool}, false}},
-          [](const Sight& sight) {
-            Table rows;
-            for (const auto& [name, user] : sight.state.users) {
-              const bool admin = sight.state.allows(name, Right::kAdmin);
-              rows.push_back({name, admin, admin, !user->is_locked});
-            }
-            return rows;
-          }};
+  return {
+      "pg_catalog",
+      "pg_roles",
+      {{"rolname", kText},
+       {"rolsuper", kBool},
+       {"rolcreaterole", kBool},
+       {"rolcanlogin", kBool},
+       {"rolconnlimit", kInt}},
+      {{{"rolinherit", kBool}, true},
+       {{"rolcreatedb", kBool}, false},
+       {{"rolvaliduntil", {TypeId::kTimestamp}}},
+       {{"rolreplication", kBool}, false},
+       {{"rolbypassrls", kBool}, false}},
+      [](const Sight& sight) {
+        Table rows;
+        for (const auto& [name, user] : sight.state.users) {
+          const bool admin = sight.state.allows(name, Right::kAdmin);
+          rows.push_back({name, admin, admin, !user->is_locked, user->options.connection_limit.value_or(-1)});
+        }
+        return rows;
+      }};
 }
 
 Definition pg_database() {

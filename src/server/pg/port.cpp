@@ -128,6 +128,7 @@ Task<> Port::converse(Wire& wire) {
                 kDatabase);
   }
   Conversation conversation(services_, wire, std::move(login));
+  co_await conversation.session().admit();
   apply_options(conversation.session(), take("options"));
   for (const auto& [name, value] : *parameters) conversation.session().set(name, value, true);
 
@@ -165,7 +166,7 @@ Task<catalog::Login> Port::authenticate(Wire& wire, std::string user, Instant de
   // Catching up first means that a password changed through another node no longer works here.
   std::ignore = co_await services_.catalog.sync();
   const auto known = catalog::find(services_.catalog.state()->users, user);
-  ScramExchange scram(user, known ? std::optional(known->verifier) : std::nullopt,
+  ScramExchange scram(user, known && known->has_password() ? std::optional(known->verifier) : std::nullopt,
                       absl::Base64Escape(random_bytes(18)));
   wire.send('R').number(kSaslStart).text(kScram).text("");
 

@@ -135,7 +135,7 @@ GRANT ALL (a) ON u TO nobody;
 GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC;
 > ERROR 0A000: PUBLIC as a user is not supported
 CREATE USER nobody PASSWORD NULL IN ROLE a, b;
-> ERROR 0A000: option "addroleto" is not supported
+> ERROR 22023: a user needs a PASSWORD that is not empty
 CREATE SUBSCRIPTION s CONNECTION '' PUBLICATION p;
 > ERROR 22023: a subscription needs WITH (table = '...')
 ALTER TABLE IF EXISTS nothing ADD b int;
