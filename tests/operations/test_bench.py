@@ -72,3 +72,12 @@ def test_bench_is_right_when_a_node_is_hurt(tmp_path: Path, fault: str, seconds:
     figures = bench("grid", *SMALL, "--data", tmp_path, f"--{fault}-node-at", 2, "--restart-after", seconds,
                     "--pause-merges-at", 1, "--pause-merges-seconds", 2)
     assert figures["subscriber_resumptions"] > 0
+
+
+@pytest.mark.slow
+def test_the_hub_is_right_through_joins_late_readings_corrections_and_erasures(tmp_path: Path) -> None:
+    figures = bench("hub", *SMALL, "--history-seconds", 120, "--moves-per-second", 4,
+                    "--erasures-per-second", 0.1, "--data", tmp_path)
+    assert figures["history_records"] > 100_000 and figures["answers_checked"] == 4
+    assert figures["restated_max_ms"] > 0
+    assert "hub does not take --via" in millrace("bench", "hub", "--via", "csv", check=False).stderr
