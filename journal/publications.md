@@ -57,3 +57,17 @@ A key made from the content alone was rejected: a row that goes from A to B and 
 
 The clock holds records for the first window not sent, and for changes not sent, up to a limit. The default is the retention itself, up to a day, so a dead destination at most doubles a table.
 Stopping at every notice of a changed window that retention has taken was rejected: one straggler at the edge of retention would stop a healthy publication. The clock notes when the limit made it let go, and only then is such a notice an error.
+
+## Figures
+
+Three local nodes, on a machine whose load was three times its cores, so the elapsed times are rough.
+
+| | |
+|---|---|
+| From stating progress to the commit of a final of 100 rows, at the stand-in | 27 to 79 ms, over 40 windows |
+| From killing the sender to the next final's commit | 0.2 and 0.4 s |
+| One window of a million rows, to the mock | 3.9 CPU-seconds on all nodes with computing it, and 24 s. No node passed 210 MB |
+
+The sender waits for the brokers after each 256 KiB, so round trips bound the last figure. Nagle's algorithm was the first guess, but turning it off in the producer gained nothing that could be measured.
+
+One bug was planted: a webhook's sender did not record its windows in doubt. No seed in 100 caught it, so that path rests on its cluster test.

@@ -49,7 +49,8 @@ Properties tuned(Properties properties, const Tuning& tuning) {
       {{"client.id", "millrace"}, {"reconnect.backoff.max.ms", "2000"}, {"socket.keepalive.enable", "true"}});
   if (tuning.purpose == Purpose::kWriting) {
     // A window is written in one transaction, however large. Keys go where Java's producers would put them.
-    properties.insert({{"transaction.timeout.ms", "300000"}, {"partitioner", "murmur2"}});
+    properties.insert(
+        {{"transaction.timeout.ms", "300000"}, {"partitioner", "murmur2"}, {"socket.nagle.disable", "true"}});
     return properties;
   }
   properties.insert(

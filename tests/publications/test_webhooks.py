@@ -56,7 +56,7 @@ def test_signed_batches_begin_with_the_next_final(shared_cluster: Cluster, recei
     alarms.close_window(20, {1: 10, 2: 1})
     post = eventually(lambda: receiver.posts)[0]
     assert is_signed(post, b"first") and post.headers["idempotency-key"] == post.headers["webhook-id"]
-    bounds = {"window_start": at(10), "window_end": at(20)}
+    bounds: dict[str, object] = {"window_start": at(10), "window_end": at(20)}
     assert post.json()["messages"] == [{
         "type": "window", "view": alarms.view, "status": "final", "restatement": 0, "missing_feeds": [],
         **bounds, "whole": True, "rows": [{**bounds, "meter": 1, "kw": 10}], "removed": [], "more": False}]

@@ -1,6 +1,7 @@
 #include "kafka/schemas/schema.h"
 
 #include <gmock/gmock.h>
+#include <simdjson.h>
 
 namespace millrace::kafka {
 namespace {
@@ -91,6 +92,25 @@ TEST(Avro, ResolvesNames) {
 }
 
 TEST(Avro, TakesBareBytesAsConfluentWritesThem) { EXPECT_EQ(read(R"("bytes")", "\2\3"), R"("\\x0203")"); }
+
+TEST(Avro, GivesJsonOrAnErrorForAnyDamagedSchema) {
+  const std::vector<std::string> words = {
+      R"("record")", R"("enum")", R"("fixed")",  R"("array")", R"("map")", R"("r")", R"("type")", R"(".")",
+      R"("")",       "-1",        "99999999999", "null",       "[]",       "{}",     R"([["r"]])"};
+  const std::string sound = R"({"type": "record", "name": "r", "namespace": "n", "fields": [
+      {"name": "a", "type": ["r", {"type": "fixed", "name": "f", "size": 1, "logicalType": "uuid"}]},
+      {"name": "b", "type": {"type": "map", "values": {"type": "enum", "name": "e", "symbols": ["A"]}}}]})";
+  for (size_t begin = sound.find('"'); begin != std::string::npos;) {
+    const size_t end = sound.find('"', begin + 1) + 1;
+    for (const std::string& word : words) {
+      const std::string schema = sound.substr(0, begin) + word + sound.substr(end);
+      const std::string result = read(schema, "\2x\2\2k\0\0"s);
+      simdjson::dom::parser parser;
+      EXPECT_TRUE(!result.starts_with('{') || parser.parse(result).error() == simdjson::SUCCESS) << schema;
+    }
+    begin = sound.find('"', end);
+  }
+}
 
 TEST(Avro, RefusesADeepSchema) {
   EXPECT_THAT(
