@@ -59,7 +59,7 @@ def test_signed_batches_begin_with_the_next_final(shared_cluster: Cluster, recei
     bounds: dict[str, object] = {"window_start": at(10), "window_end": at(20)}
     assert post.json()["messages"] == [{
         "type": "window", "view": alarms.view, "status": "final", "restatement": 0, "missing_feeds": [],
-        **bounds, "whole": True, "rows": [{**bounds, "meter": 1, "kw": 10}], "removed": [], "more": False}]
+        **bounds, "whole": True, "rows": [bounds | {"meter": 1, "kw": 10}], "removed": [], "more": False}]
 
     alarms.alter(f"secret = 'whsec_{base64.b64encode(b'second').decode()}', enabled = false")
     eventually(lambda: alarms.status("state") == "disabled")
