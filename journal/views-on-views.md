@@ -45,7 +45,9 @@ Three nodes of 1 GiB shared four cores of a very busy machine. The source is a r
 | Saving those 30 records' changes | 60 rows written | The same | |
 | One meter's open window | 0.03 s | 0.02 and 0.06 s | |
 
-Saving that window by meter still reads all 30M rows, in 2.5 to 3.2 s. A fleet of 30M meters would take minutes, on one node.
+Saving that window by meter still reads all 30M rows, in 2.5 to 3.2 s.
+With 4M meters in five windows, on nodes of 700 MiB, no node passed 628 MiB. But each slice reads the source again: saving took 463M rows and 71 s.
+A month of 30M meters would take hours that way. Splitting the rows by group on disk in one reading would mend that, and is not built.
 
 ## Wrong guesses
 

@@ -150,10 +150,11 @@ class StackedCosts : public StatementTest {
   StackedCosts() {
     run({fmt::format("CREATE TABLE t {})", kColumns),
          create("hourly WITH (retention = 'forever')", "TUMBLE(t, ts, '1 hour')"),
-         create("daily WITH (retention = 'forever')", "TUMBLE(hourly, window_start, '1 day')"),
-         "INSERT INTO t SELECT n % 100, '2020-01-01 00:30Z'::timestamptz + n / 100 * interval '1 hour', 1 "
-         "FROM generate_series(0, 2399) n",
-         "CALL seal('t', '2020-01-01 23:00Z')"});
+         create("daily WITH (retention = 'forever')", "TUMBLE(hourly, window_start, '1 day')")});
+    run(
+        {"INSERT INTO t SELECT n % 100, '2020-01-01 00:30Z'::timestamptz + n / 100 * interval '1 hour', 1 "
+         "FROM generate_series(0, 2399) n"});
+    run({"CALL seal('t', '2020-01-01 23:00Z')"});
     cluster.world.run_for(30s);
   }
 
