@@ -1,7 +1,6 @@
 """Nodes are upgraded one at a time, to a program whose newest layout is the next, and can go back."""
 
 import json
-import struct
 import subprocess
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -10,18 +9,14 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import PROGRAM, Cluster, Node, eventually
-from upgrade.test_zone_rules import with_india_an_hour_later
-
-LABEL = b"millrace newest layout:\0"
+from harness.programs import with_india_an_hour_later, with_next_layout
 
 
 @pytest.fixture
 def next_release(tmp_path: Path) -> Iterator[Path]:
     """This program refuses all that it marks with its own layout. One zone has new rules too."""
-    before, after = with_india_an_hour_later(PROGRAM.read_bytes()).split(LABEL)
-    [layout] = struct.unpack_from("<I", after)
     path = tmp_path / "millrace"
-    path.write_bytes(before + LABEL + struct.pack("<I", layout + 1) + after[4:])
+    path.write_bytes(with_next_layout(with_india_an_hour_later(PROGRAM.read_bytes())))
     path.chmod(0o700)
     yield path
     path.unlink()

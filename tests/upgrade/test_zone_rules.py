@@ -1,7 +1,6 @@
 """A program that was built with other rules for a time zone restates the views that use it."""
 
 import json
-import struct
 import urllib.request
 from datetime import timedelta
 from pathlib import Path
@@ -10,18 +9,11 @@ import pytest
 
 import harness.cluster
 from harness.cluster import Cluster, eventually
+from harness.programs import with_india_an_hour_later
 
 VIEW = """CREATE MATERIALIZED VIEW {} AS
           SELECT window_end, to_char(max(ts) AT TIME ZONE '{}', 'HH24:MI') AS local
           FROM TUMBLE({}, ts, '1 day') GROUP BY 1"""
-
-
-def with_india_an_hour_later(program: bytes) -> bytes:
-    """A zone's file has its offsets shortly before its last line."""
-    old, new = (struct.pack(">i", minutes * 60) for minutes in (330, 390))
-    *parts, rest = program.split(b"\nIST-5:30\n")
-    assert parts
-    return b"\nIST-6:30\n".join([*(part[:-100] + part[-100:].replace(old, new) for part in parts), rest])
 
 
 @pytest.mark.slow

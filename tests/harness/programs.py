@@ -1,0 +1,18 @@
+"""Other builds of the program, made by changing its file."""
+
+import struct
+
+
+def with_india_an_hour_later(program: bytes) -> bytes:
+    """A zone's file has its offsets shortly before its last line."""
+    old, new = (struct.pack(">i", minutes * 60) for minutes in (330, 390))
+    *parts, rest = program.split(b"\nIST-5:30\n")
+    assert parts
+    return b"\nIST-6:30\n".join([*(part[:-100] + part[-100:].replace(old, new) for part in parts), rest])
+
+
+def with_next_layout(program: bytes) -> bytes:
+    label = b"millrace newest layout:\0"
+    before, after = program.split(label)
+    [layout] = struct.unpack_from("<I", after)
+    return before + label + struct.pack("<I", layout + 1) + after[4:]
