@@ -14,7 +14,7 @@ CHECKS = [check_records.check_table, check_records.check_outcomes, check_records
           check_windows.check_subscriptions, check_windows.check_missing_feeds, check_faults.check_outages,
           check_faults.check_isolations, check_faults.check_health, check_retention.check_retention,
           check_records.check_added_columns, check_records.check_corrections, check_books.check_books,
-          check_publications.check_publications]
+          check_publications.check_publications, check_windows.check_joins]
 
 
 def check(history: History, enforce_delay: bool = False) -> Verdict:

@@ -8,7 +8,7 @@ from collections import defaultdict
 from typing import Any
 
 from .check_records import is_future
-from .history import Progress, Subscription, View, ViewRead, Window
+from .history import JoinedRead, Progress, Subscription, View, ViewRead, Window
 from .ledger import Ledger, Rise, window_ends
 from .schema import AGGREGATES
 from .verdict import Verdict
@@ -139,3 +139,8 @@ def check_missing_feeds(ledger: Ledger, verdict: Verdict) -> None:
         verdict.expect("3: a final names the feeds that it did not wait for",
                        set(passed) <= set(window.missing_feeds), window.subscriber, window.end,
                        "at", window.at, "names", window.missing_feeds, "of", passed)
+
+
+def check_joins(ledger: Ledger, verdict: Verdict) -> None:
+    for read in ledger.history.all(JoinedRead):
+        verdict.expect("3: a joined final follows its dimensions", not read.missing + read.unexpected, read)

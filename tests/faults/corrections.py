@@ -58,8 +58,8 @@ class Corrector(Actor):
             if self.run.given_up.wait(0.5):
                 raise TimeoutError(f"{self.name} never got through")
 
-    def send(self, body: str) -> bool:
-        path = "/v1/tables/corrected/records?on_error=aside"
+    def send(self, body: str, table: str = "corrected") -> bool:
+        path = f"/v1/tables/{table}/records?on_error=aside"
         try:
             return self.run.client.post(self.any_node(), path, body, PATIENCE_S)[0] in (200, 207)
         except Failed:

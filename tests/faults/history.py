@@ -310,6 +310,14 @@ class Isolation:
 
 
 @dataclass
+class JoinedRead:
+    """How a view's finals differed from the join of all that had been acknowledged."""
+    at: float
+    missing: list[list[int]]
+    unexpected: list[list[int]]
+
+
+@dataclass
 class Correction:
     """All versions of a record were acknowledged, and then one UPDATE multiplied its value by ten."""
     at: float
@@ -331,7 +339,7 @@ class Breakdown:
 KINDS = {kind.__name__: kind for kind in (View, Write, Call, TableRead, Count, ViewRead, Subscription, Window,
                                           Progress, Refusal, Stored, RecentWrite, RecentRead, RollupRead,
                                           RecentFinal, NamedWrite, Transfer, Audit, Fault, Outage, Isolation,
-                                          Breakdown, Correction, Publication, Delivery)}
+                                          Breakdown, Correction, Publication, Delivery, JoinedRead)}
 E = TypeVar("E")
 
 

@@ -19,6 +19,7 @@ from .readers import Prober, Reader, Sleeper, Subscriber, record_of
 from .retention import CREATE_RECENT, RecentFeed, RecentReader, RecentSubscriber
 from .schema import (BY_METER, CREATE_SOURCE, CREATE_TABLE, EACH_SECOND, SLIDING, STANDING_VIEWS, TOP_METERS,
                      create_view)
+from .topology import Rewirer
 
 PATIENCE_S = 180
 
@@ -40,7 +41,7 @@ class Clients:
             *feeds, ViewMaker(run, "views"), Restater(run, "restater"), Sealer(run, "sealer"),
             RecentFeed(run, "recent_feed"), RecentSubscriber(run, "recent_subscriber"),
             ColumnAdder(run, "columns"), Bookkeeper(run, "bookkeeper"), Corrector(run, "corrector"),
-            *([Archivist(run, "archivist")] if run.backups else []),
+            Rewirer(run, "rewirer"), *([Archivist(run, "archivist")] if run.backups else []),
             *(Reader(run, f"reader_{n}", n) for n in nodes), *(Prober(run, f"prober_{n}", n) for n in nodes)])
         self._watchers = self._start([
             *more_watchers,

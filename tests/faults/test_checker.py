@@ -8,9 +8,9 @@ import pytest
 from .check import check
 from .check_faults import assured_progress
 from .history import (LATENESS_MS, Audit, Breakdown, Call, Correction, Count, Delivery, Fault, History,
-                      Isolation, NamedWrite, Outage, Progress, Publication, RecentFinal, RecentRead,
-                      RecentWrite, Record, Refusal, RollupRead, Stored, Subscription, TableRead, Transfer,
-                      View, ViewRead, Window, Write)
+                      Isolation, JoinedRead, NamedWrite, Outage, Progress, Publication, RecentFinal,
+                      RecentRead, RecentWrite, Record, Refusal, RollupRead, Stored, Subscription, TableRead,
+                      Transfer, View, ViewRead, Window, Write)
 from .schema import aggregate
 
 A, B, C = Record(1, 100_100, 0, 7), Record(2, 100_900, 0, 14), Record(1, 101_000, 0, 21)
@@ -53,6 +53,7 @@ class Story:
         self.recent_final = RecentFinal(103.5, 101_000, (102_000, 2000))
         self.outrun = RecentFinal(133.0, 102_000, None)
         self.named = NamedWrite(103.0, 0, "widening_0", 7, 200, "", stored=7)
+        self.joined = JoinedRead(103.0, [], [])
         self.correction = Correction(103.0, 1, updated=True, deleted=False, erased=False, stored=[30],
                                      shown_elsewhere=True)
         self.transfer = Transfer(110.0, 110.1, 1, commits=True, done=True)
@@ -91,6 +92,7 @@ def test_an_honest_history_passes() -> None:
     ("3: Kafka gets each row once", add(Delivery(105.0, "p", 102_000, False, [ROW_C], []))),
     ("3: a destination is left with every final", drop("republished")),
     ("1: a new column has the value", change("named", stored=None)),
+    ("3: a joined final follows", change("joined", missing=[[0, 1, 2]])),
     ("1: no correction is lost", change("correction", stored=[3])),
     ("1: no correction is lost", change("correction", stored=[300])),
     ("1: no correction is lost", change("correction", deleted=True)),

@@ -33,6 +33,7 @@ def test_the_promises_hold_under_faults(tmp_path: Path) -> None:
                  "1: a backup holds what was acknowledged", "3: Kafka gets each row once",
                  "1: no correction is lost, undone or applied twice",
                  "1: an erasure takes all of its key, and no other",
+                 "3: a joined final follows its dimensions",
                  "3: a roll-up outlives its records", "3: only a late record changes a final"):
         assert verdict.checks[rule], f"nothing tested that {rule}"
     shutil.rmtree(directory)
