@@ -19,12 +19,13 @@ LONG_AGO = "1900-01-01T00:00:00Z"
 
 
 class Topology:
-    def __init__(self, node: Node, is_colocated: bool = True, options: str = "", of_readings: str = "") -> None:
+    def __init__(self, node: Node, is_colocated: bool = True, options: str = "", of_readings: str = "",
+                 partitions: int = 3) -> None:
         number = next(_numbers)
         self.node, self.readings, self.table = node, f"readings_{number}", f"topology_{number}"
         colocation = f", colocate_with = '{self.readings}'" if is_colocated else ""
         node.sql(f"""CREATE TABLE {self.readings} (meter bigint, ts timestamptz, kw int, PRIMARY KEY (meter, ts))
-                     WITH (event_time = 'ts', partitions = 3 {of_readings});
+                     WITH (event_time = 'ts', partitions = {partitions} {of_readings});
                      CREATE TABLE {self.table} (meter bigint, since timestamptz, feeder int NOT NULL,
                                                 PRIMARY KEY (meter, since))
                      WITH (valid_from = 'since' {colocation} {options})""")
@@ -169,10 +170,13 @@ def test_a_restore_brings_it_back_with_its_table(cluster: Cluster, make_cluster:
 def test_one_that_outgrows_memory_is_read_from_disk(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(3, ["--memory", "256MB"])
     cluster.form()
-    topology = Topology(cluster[0])
-    topology.fill(10_000)
+    topology = Topology(cluster[0], partitions=1)
+    topology.fill(30_000)
     before = topology.totals()
-    cluster[0].sql(f"INSERT INTO {topology.table} SELECT -m, '{LONG_AGO}', 0 FROM generate_series(1, 3000000) m")
-    eventually(lambda: cluster[0].metric("millrace_dimension_indexes_refused_total") >= 3)
+    cluster[0].sql(f"""ALTER TABLE {topology.table} ADD COLUMN note text;
+                       INSERT INTO {topology.table} SELECT -m, '{LONG_AGO}', 0, repeat('x', 2000) || m
+                       FROM generate_series(1, 40000) m""")
+    eventually(lambda: all(node.metric("millrace_dimension_index_bytes") == 0 for node in cluster.nodes)
+               and any(node.metric("millrace_dimension_indexes_refused_total") for node in cluster.nodes))
     assert cluster[0].sql(f"""SELECT count(*), sum(t.meter * feeder) FROM {topology.readings} r
                               JOIN AS_OF({topology.table}, r.ts) t ON t.meter = r.meter""") == before

@@ -11,8 +11,10 @@ constexpr size_t kLayersMax = 12;
 constexpr size_t kBaseRowsPerChange = 32;
 constexpr size_t kBaseRowsPerOldChange = 512;
 constexpr Duration kOldAfter = 10s;
+constexpr Duration kDeletedRowsKeptMax = 1h;
 constexpr Duration kBuildPause = 1s;
 constexpr Duration kRetryPause = 5s;
+constexpr size_t kSmallChangeBytes = 4096;  // Such a one is no reason to give up an index.
 constexpr size_t kStepRows = 256 << 10;
 
 // Reads all of a tree, in steps.
@@ -50,17 +52,17 @@ DimensionIndex::Account DimensionPool::account() const {
 }
 
 DimensionPtr DimensionCache::state() const {
-  if (!state_) {
-    state_ = base_ ? std::make_shared<DimensionIndex>(base_, layers_)
-                   : stored_dimension(tree_.snapshot(), tree_.shape());
-  }
-  return state_;
+  if (state_) return state_;
+  if (base_) return state_ = std::make_shared<DimensionIndex>(base_, layers_);
+  const auto stored = std::make_shared<StoredDimension>(tree_.snapshot(), tree_.shape());
+  if (layers_in_build_) unindexed_.emplace_back(stored, layers_);
+  return state_ = stored;
 }
 
 void DimensionCache::add_change(const Batch& deleted, const Batch& added) {
   state_ = nullptr;
   if (!base_ && !layers_in_build_) return;
-  if (pool_->free_bytes() == 0) return clear();
+  if (added.memory_bytes() > std::max(pool_->free_bytes(), kSmallChangeBytes)) return clear();
   DimensionIndex::add_change(layers_, layers_in_build_.value_or(0), tree_.shape().key, deleted, added,
                              pool_->account());
 }
@@ -71,6 +73,7 @@ void DimensionCache::clear() {
   layers_in_build_.reset();
   base_ = nullptr;
   layers_.clear();
+  unindexed_.clear();
   state_ = nullptr;
 }
 
@@ -85,9 +88,8 @@ void DimensionCache::maintain(const std::shared_ptr<DimensionPool>& pool, Role r
     replace_state(now);
   } else if (!base_ && now - replaced_at_ > kOldAfter) {
     // A state without an index pins files, which may have been merged since.
-    state_ = nullptr;
     replaced_at_ = now;
-    on_replaced_(std::nullopt);
+    renew_stored_state();
   }
   pool->runtime.metrics()["dimension_index_bytes"] = static_cast<int64_t>(pool->used_bytes());
   if (is_wanted && is_build_due(now) && !std::exchange(is_building_, true)) tasks_.spawn(build());
@@ -97,12 +99,14 @@ bool DimensionCache::is_build_due(Instant now) const {
   const size_t changes = DimensionIndex::rows_of(layers_);
   return now >= next_build_at_ &&
          (!base_ || layers_.size() > kLayersMax ||
+          (changes > 0 && now - replaced_at_ > kDeletedRowsKeptMax) ||
           changes * (now - replaced_at_ > kOldAfter ? kBaseRowsPerOldChange : kBaseRowsPerChange) >
               base_rows_);
 }
 
 Task<> DimensionCache::build() {
-  const Semaphore::Permit turn = co_await pool_->builds.acquire();
+  Semaphore::Permit turn;
+  if (!is_urgent() || bytes_to_build() >= pool_->free_bytes()) turn = co_await pool_->builds.acquire();
   layers_in_build_ = layers_.size();
   DimensionIndex::BasePtr base;
   try {
@@ -115,27 +119,34 @@ Task<> DimensionCache::build() {
   const size_t built_layers = std::exchange(layers_in_build_, std::nullopt).value();
   is_building_ = false;
   next_build_at_ = now + (base ? kBuildPause : kRetryPause);
+  for (const auto& [state, layers] : std::exchange(unindexed_, {})) {
+    if (const auto stored = base ? state.lock() : nullptr)
+      stored->use_index(std::make_shared<DimensionIndex>(base, layers));
+  }
   // The old one serves for as long as it beats the disk. There may be room once it has gone.
-  if (!base && base_ && layers_.size() < 4 * kLayersMax) co_return;
+  if (!base && base_ && layers_.size() < 4 * kLayersMax && pool_->free_bytes() > 0) co_return;
   if (!base && role_ == Role::kLeader) pool_->leader_lacked_room_at = now;
   layers_.erase(layers_.begin(), base ? layers_.begin() + built_layers : layers_.end());
   if (std::exchange(base_, base) != base) replace_state(now);
 }
 
+size_t DimensionCache::bytes_to_build() const {
+  return tree_.stats().records *
+         (DimensionIndex::kRowBytesMin + std::max(row_bytes_, lsm::slot_bytes(tree_.shape().types)));
+}
+
 // Null if there is no room.
 Task<DimensionIndex::BasePtr> DimensionCache::read_base() {
   const size_t count = tree_.stats().records;
-  const size_t slot_bytes = count * DimensionIndex::kRowBytesMin;
-  row_bytes_ = std::max(row_bytes_, lsm::slot_bytes(tree_.shape().types));
-  if (slot_bytes + count * row_bytes_ >= pool_->free_bytes() || count >= INT32_MAX / 2) co_return nullptr;
+  if (bytes_to_build() >= pool_->free_bytes() || count >= INT32_MAX / 2) co_return nullptr;
 
   const std::vector<Type> types = tree_.shape().types;
-  const auto reading = std::make_shared<Reading>(
-      Reading{.rows = BatchBuilder(types), .bytes_max = pool_->free_bytes() - slot_bytes});
-  const std::shared_ptr<void> charge = pool_->account()(count * row_bytes_);
+  const auto reading = std::make_shared<Reading>(Reading{
+      .rows = BatchBuilder(types), .bytes_max = pool_->free_bytes() - count * DimensionIndex::kRowBytesMin});
+  const std::shared_ptr<void> charge = pool_->account()(bytes_to_build());
+  if (!base_) renew_stored_state();
   Runtime& runtime = pool_->runtime;
-  // A leader's views wait for its first.
-  const Priority priority = role_ == Role::kLeader && !base_ ? Priority::kPane : Priority::kScan;
+  const Priority priority = is_urgent() ? Priority::kFlush : Priority::kScan;
   co_await offload(runtime, priority, [reading, rows = tree_.snapshot(), count, width = types.size()] {
     reading->cursors = rows.scan({.columns = lsm::consecutive(width)});
     reading->rows.reserve(count);
@@ -149,6 +160,11 @@ Task<DimensionIndex::BasePtr> DimensionCache::read_base() {
       runtime, priority, [reading, key = tree_.shape().key, account = pool_->account()] {
         return DimensionIndex::build(key, std::exchange(reading->rows, BatchBuilder({})).view(), account);
       });
+}
+
+void DimensionCache::renew_stored_state() {
+  state_ = nullptr;
+  on_replaced_(std::nullopt);
 }
 
 void DimensionCache::replace_state(Instant now) {

@@ -7,6 +7,8 @@
 
 namespace millrace::partition {
 
+class StoredDimension;
+
 // The memory that a node's indexes share.
 class DimensionPool {
  public:
@@ -45,9 +47,12 @@ class DimensionCache {
   void maintain(const std::shared_ptr<DimensionPool>& pool, Role role);
 
  private:
+  bool is_urgent() const { return role_ == Role::kLeader && !base_; }
+  size_t bytes_to_build() const;
   bool is_build_due(Instant now) const;
   Task<> build();
   Task<DimensionIndex::BasePtr> read_base();
+  void renew_stored_state();
   void replace_state(Instant now);
 
   const lsm::Tree& tree_;
@@ -59,6 +64,8 @@ class DimensionCache {
   DimensionIndex::Layers layers_;
   // While a base is being read, how many of the layers it has the changes of.
   std::optional<size_t> layers_in_build_;
+  // The states that were given out meanwhile for lack of one, and their layers.
+  mutable std::vector<std::pair<std::weak_ptr<StoredDimension>, DimensionIndex::Layers>> unindexed_;
   bool is_building_ = false;
   size_t row_bytes_ = 0;  // What a build has been seen to take.
   mutable DimensionPtr state_;

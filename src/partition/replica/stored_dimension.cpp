@@ -4,42 +4,6 @@
 #include "partition/table/dimension_index.h"
 
 namespace millrace::partition {
-namespace {
-
-class StoredDimension final : public Dimension {
- public:
-  StoredDimension(lsm::Snapshot rows, const lsm::Shape& shape)
-      : rows_(std::move(rows)), types_(shape.types), key_(shape.key) {}
-
-  Batch as_of(const Batch& keys, const Column& times,
-              std::span<const DimensionColumn> columns) const override {
-    const SeriesFilter filter(keys, lsm::consecutive(key_.size() - 1));
-    lsm::ScanSpec spec{.columns = key_, .bounds = filter.bounds(key_.front())};
-    std::vector<DimensionColumn> as_read(columns.begin(), columns.end());
-    for (DimensionColumn& column : as_read) {
-      const uint32_t stored = std::exchange(column.number, UINT32_MAX);
-      if (stored >= types_.size()) continue;
-      column.number = std::ranges::find(spec.columns, stored) - spec.columns.begin();
-      if (column.number == spec.columns.size()) spec.columns.push_back(stored);
-    }
-
-    BatchBuilder found({});
-    for (const uint32_t column : spec.columns) found.add_column(types_[column]);
-    for (const std::unique_ptr<lsm::Cursor>& cursor : rows_.scan(spec)) {
-      while (const std::optional<Batch> batch = keys.rows > 0 ? cursor->next() : std::nullopt)
-        found.append(*batch, filter.pick(*batch));
-    }
-    return DimensionIndex(DimensionIndex::build(lsm::consecutive(key_.size()), found.view()))
-        .as_of(keys, times, as_read);
-  }
-
- private:
-  lsm::Snapshot rows_;
-  std::vector<Type> types_;
-  std::vector<uint32_t> key_;
-};
-
-}  // namespace
 
 SeriesFilter::SeriesFilter(const Batch& series, std::vector<uint32_t> columns)
     : columns_(std::move(columns)) {
@@ -67,8 +31,27 @@ Rows SeriesFilter::pick(const Batch& rows) const {
   return picked;
 }
 
-DimensionPtr stored_dimension(lsm::Snapshot rows, const lsm::Shape& shape) {
-  return std::make_shared<StoredDimension>(std::move(rows), shape);
+Batch StoredDimension::as_of(const Batch& keys, const Column& times,
+                             std::span<const DimensionColumn> columns) const {
+  if (const DimensionPtr index = index_) return index->as_of(keys, times, columns);
+  const SeriesFilter filter(keys, lsm::consecutive(key_.size() - 1));
+  lsm::ScanSpec spec{.columns = key_, .bounds = filter.bounds(key_.front())};
+  std::vector<DimensionColumn> as_read(columns.begin(), columns.end());
+  for (DimensionColumn& column : as_read) {
+    const uint32_t stored = std::exchange(column.number, UINT32_MAX);
+    if (stored >= types_.size()) continue;
+    column.number = std::ranges::find(spec.columns, stored) - spec.columns.begin();
+    if (column.number == spec.columns.size()) spec.columns.push_back(stored);
+  }
+
+  BatchBuilder found({});
+  for (const uint32_t column : spec.columns) found.add_column(types_[column]);
+  for (const std::unique_ptr<lsm::Cursor>& cursor : rows_.scan(spec)) {
+    while (const std::optional<Batch> batch = keys.rows > 0 ? cursor->next() : std::nullopt)
+      found.append(*batch, filter.pick(*batch));
+  }
+  return DimensionIndex(DimensionIndex::build(lsm::consecutive(key_.size()), found.view()))
+      .as_of(keys, times, as_read);
 }
 
 }  // namespace millrace::partition

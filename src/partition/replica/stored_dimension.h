@@ -1,6 +1,7 @@
 // Looking series up where a tree stores them.
 #pragma once
 
+#include <atomic>
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "lsm/snapshot.h"
@@ -25,6 +26,21 @@ class SeriesFilter {
 };
 
 // A state that takes no memory of its own. Each call reads the blocks that may have its series.
-DimensionPtr stored_dimension(lsm::Snapshot rows, const lsm::Shape& shape);
+class StoredDimension final : public Dimension {
+ public:
+  StoredDimension(lsm::Snapshot rows, const lsm::Shape& shape)
+      : rows_(std::move(rows)), types_(shape.types), key_(shape.key) {}
+
+  Batch as_of(const Batch& keys, const Column& times,
+              std::span<const DimensionColumn> columns) const override;
+  // From now on this answers instead, also for scans that are under way. It has the same rows.
+  void use_index(DimensionPtr index) { index_ = std::move(index); }
+
+ private:
+  lsm::Snapshot rows_;
+  std::vector<Type> types_;
+  std::vector<uint32_t> key_;
+  std::atomic<DimensionPtr> index_;
+};
 
 }  // namespace millrace::partition
