@@ -41,7 +41,8 @@ class Rewirer(Corrector):
             self.insist(statement)
         for now, _ in zip(count(self.run.began // 1000 * 1000 - DAY_MS, 1000), self.ticks(0.1, 0.5)):
             readings = [(meter, now + 2000, self.random.randrange(100)) for meter in range(METERS)]
-            self.write("metered", "meter,ts,load", [f"{m},{time_text(ts)},{load}" for m, ts, load in readings])
+            self.write("metered", "meter,ts,load",
+                       [f"{m},{time_text(ts)},{load}" for m, ts, load in readings])
             self.readings += readings
             for _ in range(3):
                 self.rewire("wiring", self.random.randrange(METERS), now)
@@ -66,7 +67,8 @@ class Rewirer(Corrector):
                                                 AND since = '{time_text(since)}' AND version < {version}"""))
         else:
             history[since] = self.random.randrange(FEEDERS)
-            self.write(table, "id,since,value,version", [f"{key},{time_text(since)},{history[since]},{version}"])
+            self.write(table, "id,since,value,version",
+                       [f"{key},{time_text(since)},{history[since]},{version}"])
 
     def as_of(self, table: str, key: int, at: int) -> int:
         history = self.histories.get((table, key), {})
@@ -79,7 +81,8 @@ class Rewirer(Corrector):
                 loads[at, self.as_of("districts", feeder, at)] += load
         expected = {(*group, load) for group, load in loads.items()}
         rows = self.insist(f"""SELECT window_start, coalesce(district, -1), load FROM district_load
-                               WHERE window_end > '{time_text(begin)}' AND window_end <= '{time_text(end)}'""")
+                               WHERE window_end > '{time_text(begin)}'
+                                 AND window_end <= '{time_text(end)}'""")
         shown = {(time_of(start), district, load) for start, district, load in rows}
         self.run.recorder.add(JoinedRead(time.time(), [list(row) for row in sorted(expected - shown)],
                                          [list(row) for row in sorted(shown - expected)]))

@@ -7,7 +7,6 @@ from contextlib import closing
 from pathlib import Path
 from typing import Any
 
-import psycopg
 import pytest
 
 from harness.broker import Broker
@@ -24,7 +23,8 @@ class Topology:
         number = next(_numbers)
         self.node, self.readings, self.table = node, f"readings_{number}", f"topology_{number}"
         colocation = f", colocate_with = '{self.readings}'" if is_colocated else ""
-        node.sql(f"""CREATE TABLE {self.readings} (meter bigint, ts timestamptz, kw int, PRIMARY KEY (meter, ts))
+        node.sql(f"""CREATE TABLE {self.readings} (meter bigint, ts timestamptz, kw int,
+                                                   PRIMARY KEY (meter, ts))
                      WITH (event_time = 'ts', partitions = {partitions} {of_readings});
                      CREATE TABLE {self.table} (meter bigint, since timestamptz, feeder int NOT NULL,
                                                 PRIMARY KEY (meter, since))
@@ -39,9 +39,11 @@ class Topology:
 
     def fill(self, meters: int) -> None:
         """Each meter has been on its feeder since another minute, and has one reading."""
-        self.node.sql(f"""INSERT INTO {self.table} SELECT m, timestamptz '{LONG_AGO}' + m * interval '1 minute', m % 7
+        self.node.sql(f"""INSERT INTO {self.table}
+                          SELECT m, timestamptz '{LONG_AGO}' + m * interval '1 minute', m % 7
                           FROM generate_series(1, {meters}) m;
-                          INSERT INTO {self.readings} SELECT m, '{at(0)}', 1 FROM generate_series(1, {meters}) m""")
+                          INSERT INTO {self.readings}
+                          SELECT m, '{at(0)}', 1 FROM generate_series(1, {meters}) m""")
 
     def edit(self, remainder: int) -> None:
         self.node.sql(f"""UPDATE {self.table} SET feeder = feeder + 1 WHERE meter % 100 = {remainder};
@@ -73,8 +75,8 @@ def test_every_way_in(shared_cluster: Cluster, topology: Topology) -> None:
         "saved": 1, "duplicate": 1}
     with node.connect() as connection, connection.cursor().copy(f"COPY {table} FROM STDIN".encode()) as copy:
         copy.write_row((3, LONG_AGO, 30))
-    for name in [], ["--name", "gis"]:
-        shared_cluster.run("feed", table, *name, input=f"meter,since,feeder\n4,{LONG_AGO},40\n")
+    for name in "", "--name gis":
+        shared_cluster.run("feed", table, *name.split(), input=f"meter,since,feeder\n4,{LONG_AGO},40\n")
     with closing(Broker()) as broker:
         broker.create_topic(table, 1)
         broker.produce(table, 0, [json.dumps({"meter": 5, "since": LONG_AGO, "feeder": 50})])
@@ -85,7 +87,8 @@ def test_every_way_in(shared_cluster: Cluster, topology: Topology) -> None:
     assert topology.rows() == [(1, 10), (1, 11), (2, 20), (3, 30), (4, 40), (5, 50)]
     assert node.sql(f"SELECT feeder, aside_reason FROM {table}_aside") == [(99, "conflict")]
     assert node.sql(f"""SELECT watermark, records FROM millrace.tables
-                        WHERE table_name IN ('{topology.readings}', '{table}') ORDER BY 2""") == [(None, 0), (None, 6)]
+                        WHERE table_name IN ('{topology.readings}', '{table}')
+                        ORDER BY 2""") == [(None, 0), (None, 6)]
 
 
 def test_the_highest_version_wins(shared_cluster: Cluster) -> None:
@@ -143,7 +146,8 @@ def test_a_restore_brings_it_back_with_its_table(cluster: Cluster, make_cluster:
     topology = Topology(cluster[0])
     readings, table, backup = topology.readings, topology.table, tmp_path / "backup"
     cluster[0].sql(f"""CREATE MATERIALIZED VIEW wired AS SELECT window_end, count(*) AS n
-                       FROM TUMBLE({readings}, ts, '1 minute') r JOIN AS_OF({table}, r.ts) t ON t.meter = r.meter
+                       FROM TUMBLE({readings}, ts, '1 minute') r
+                       JOIN AS_OF({table}, r.ts) t ON t.meter = r.meter
                        GROUP BY 1""")
     topology.fill(60_000)
     cluster.run("backup", backup)
