@@ -10,7 +10,7 @@ extern "C" {
 // Slices and panes are large, and are freed and made again every few seconds. Faulting their pages in anew
 // costs more than filling them. So use huge pages, keep freed ones, and let all threads share them.
 const char* malloc_conf =
-    "thp:always,narenas:2,oversize_threshold:0,dirty_decay_ms:120000,background_thread:true,"
+    "thp:always,narenas:1,oversize_threshold:0,dirty_decay_ms:120000,background_thread:true,"
     "lg_extent_max_active_fit:64,"   // Lets small requests use the reserve below.
     "tcache_gc_incr_bytes:4194304,"  // Otherwise a thread's cache is emptied between two beats.
     "tcache_max:262144";  // A batch's columns are larger than the default, and would each take a lock.
@@ -30,7 +30,7 @@ constexpr const char* kPurgeAllArenas = "arena.4096.purge";
 constexpr size_t kReserveBytesMax = 32 << 20;
 constexpr size_t kSmallNodeBytes = 512 << 20;
 constexpr size_t kPageBytes = 4096;
-constexpr int kInLoopArena = 1 << 20;  // MALLOCX_ARENA(0), which the loop uses.
+constexpr int kInLoopArena = 1 << 20;  // MALLOCX_ARENA(0), where every thread begins.
 
 std::atomic<bool> memory_is_tight = false;
 
@@ -48,6 +48,30 @@ void leave_touched_run(size_t bytes) {
   if (run == nullptr) return;
   for (size_t at = 0; at < bytes; at += kPageBytes) static_cast<volatile char*>(run)[at] = 0;
   dallocx(run, kInLoopArena);
+}
+
+unsigned new_arena() {
+  unsigned arena = 0;
+  size_t size = sizeof arena;
+  mallctl("arenas.create", &arena, &size, nullptr, 0);
+  return arena;
+}
+
+// The loop shares its arena with the write path, so that a new leader's rows go where its entries were. The
+// threads of scans would crowd that one's lock.
+void choose_arena() {
+  std::array<char, 16> pool{};
+  prctl(PR_GET_NAME, pool.data());
+  if (mallctl == nullptr || std::string_view(pool.data()) != "background") return;
+  static const std::array kBackgroundArenas = {new_arena(), new_arena()};
+  static std::atomic<size_t> threads = 0;
+  unsigned arena = kBackgroundArenas[threads++ % kBackgroundArenas.size()];
+  mallctl("thread.arena", nullptr, nullptr, &arena, sizeof arena);
+}
+
+// A thread keeps up to tens of megabytes that it has freed.
+void trim_thread_cache() {
+  if (memory_is_tight) mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0);
 }
 
 bool is_near_limit(Runtime& runtime, size_t percent) {
@@ -70,11 +94,6 @@ void tune_allocator() {
   if (mallctl != nullptr) mallctl("arena.0.oversize_threshold", nullptr, nullptr, &never, sizeof never);
 }
 
-void allocate_as_loop() {
-  unsigned arena = 0;
-  if (mallctl != nullptr) mallctl("thread.arena", nullptr, nullptr, &arena, sizeof arena);
-}
-
 // On a thread of its own, since the loop and the workers are at their slowest just when it is needed.
 std::jthread keep_within_memory(Runtime& runtime) {
   // A huge page is resident once any of it is touched, which a small node cannot afford.
@@ -95,8 +114,10 @@ Task<> report_resident(Runtime& runtime, std::function<void(size_t)> listener) {
   for (; mallctl != nullptr; co_await sleep(runtime, time_to_fill(runtime))) listener(resident_bytes());
 }
 
-void trim_thread_cache() {
-  if (memory_is_tight) mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0);
+void tend_worker() {
+  thread_local bool has_chosen = false;
+  if (!std::exchange(has_chosen, true)) choose_arena();
+  trim_thread_cache();
 }
 
 Task<> keep_pages_ready(Runtime& runtime) {

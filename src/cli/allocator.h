@@ -10,14 +10,13 @@ namespace millrace::cli {
 
 // Call once, at the start.
 void tune_allocator();
-// Call on the thread of a node's event loop.
-void allocate_as_loop();
 
 // Freed pages are kept for minutes. This gives them back at once whenever the process nears its memory limit.
 [[nodiscard]] std::jthread keep_within_memory(Runtime& runtime);
 
-// A thread keeps up to tens of megabytes that it has freed. This gives them up while memory is tight.
-void trim_thread_cache();
+// Call on a worker after each job. It chooses the thread's arena, and empties its cache while memory is
+// tight.
+void tend_worker();
 
 // The first touch of a huge page can take milliseconds. While the loop is busy, this has a worker touch a
 // reserve of free memory ahead of it.

@@ -105,7 +105,6 @@ size_t threads_for(const Options& options) {
 }
 
 [[noreturn]] void run_node(const Options& options) {
-  allocate_as_loop();
   check(options);
   std::optional<Authority> authority;
   std::optional<Vault> vault;
@@ -119,7 +118,7 @@ size_t threads_for(const Options& options) {
                          .network = {options.listen, options.advertise, links},
                          .threads = threads_for(options),
                          .memory_bytes = options.memory_bytes,
-                         .after_work = trim_thread_cache,
+                         .after_work = tend_worker,
                          .witness_directory = options.witness});
 
   if (options.rejoin) runtime.run(catalog::set_aside_to_rejoin(runtime, options.join));

@@ -200,14 +200,16 @@ Task<> Contents::replay_on_workers() {
     Entries entries = co_await lend_entries(replayed);
     if (is_overtaken()) co_return;
     replayed += entries.size();
-    co_await offload(runtime, Priority::kIntake, [draft, entries = std::move(entries), now = runtime.now()] {
-      for (const Deferred& entry : entries) {
+    // Each entry is freed as it is applied, so that the next one's rows need no fresh memory.
+    auto apply = [draft, entries = std::move(entries), now = runtime.now()] mutable {
+      for (Deferred& entry : entries) {
         const Position position = entry.commit.position;
-        if (!entry.counts.is_empty)
-          append_unsaved(draft->memory, draft->checkpoint, position, decode_logged(entry.rows), now);
+        if (const Bytes rows = std::exchange(entry.rows, {}); !entry.counts.is_empty)
+          append_unsaved(draft->memory, draft->checkpoint, position, decode_logged(rows), now);
         draft->memory.commit(position, std::exchange(draft->applied, entry.commit));
       }
-    });
+    };
+    co_await offload(runtime, Priority::kIntake, std::move(apply));
     if (is_overtaken()) co_return;
     account_memory();
     const size_t bytes = draft->memory.memory_bytes();
