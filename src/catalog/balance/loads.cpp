@@ -15,6 +15,8 @@ constexpr double kHeirShare = 0.75;  // Of its load, that counts in choosing bet
 constexpr double kFollowerWork = 0.15;  // Of a leader's.
 // A node that leads less is busy for other reasons.
 constexpr double kWorkMin = 500e3;
+// Two followers take over what a node leads within 2 s, if it is no more than this.
+constexpr double kGatheredWorkMax = 20e6;
 // After a group has moved: until its nodes' reports show that, until it may move again, and until it may
 // return.
 constexpr Duration kSettlingTime = 3 * Load::kMemory;
@@ -35,6 +37,9 @@ bool Forecast::allows(consensus::GroupId id, const Address& to) {
   if (found == groups_.end()) return true;
   Group& group = found->second;
   if (!group.may_return || !nodes_[to].busy_per_work || nodes_[to].busy_with(group.moving_work) > kCalm)
+    return false;
+  if (nodes_[to].work + group.moving_work >
+      std::max(kGatheredWorkMax / 2, nodes_[group.replicas.front()].work))
     return false;
   move(group, to);
   return true;
@@ -99,8 +104,11 @@ Forecast Loads::forecast(const State& state, Instant now) const {
       group.replicas = table->partitions[id.index];
       if (!is_fresh(report.first)) continue;
       const auto work = static_cast<double>(bytes_per_second);
-      for (const Address& node : group.replicas)
-        forecast.nodes_[node].work += node == leader ? work : kFollowerWork * work;
+      for (const Address& address : group.replicas) {
+        Forecast::Node& node = forecast.nodes_[address];
+        (address == leader ? node.led : node.followed) += work;
+        node.work = node.led + kFollowerWork * node.followed;
+      }
 
       const Duration stayed = moved_at_.contains(id) ? now - moved_at_.at(id) : kReturnDelay;
       if (stayed < kSettlingTime) unsettled.insert(group.replicas.begin(), group.replicas.end());
@@ -116,9 +124,12 @@ Forecast Loads::forecast(const State& state, Instant now) const {
   for (auto& [address, node] : forecast.nodes_) {
     const auto report = reports_.find(address);
     const NodeDef* def = state.find_node(address);
-    if (report != reports_.end() && is_fresh(report->second.first) && !unsettled.contains(address) &&
-        def != nullptr && def->state == NodeState::kActive)
-      node.busy_per_work = report->second.second.busy_permille / 1e3 / node.work;
+    if (report == reports_.end() || !is_fresh(report->second.first) || unsettled.contains(address) ||
+        def == nullptr || def->state != NodeState::kActive)
+      continue;
+    const bool leads_too_much = node.led > std::max(kGatheredWorkMax, 2 * node.followed);
+    const double busy = std::max(report->second.second.busy_permille / 1e3, leads_too_much ? 1.1 * kBusy : 0);
+    node.busy_per_work = busy / node.work;
   }
   return forecast;
 }

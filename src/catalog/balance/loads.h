@@ -22,7 +22,9 @@ class Forecast {
   friend class Loads;
 
   struct Node {
-    double work = 0;                      // In bytes a second that it leads, or their like.
+    double work = 0;  // In bytes a second that it leads, or their like.
+    double led = 0;   // And just those, and those that it follows.
+    double followed = 0;
     std::optional<double> busy_per_work;  // Empty if it is not to be given more.
 
     double busy_with(double more_work) const { return busy_per_work.value_or(0) * (work + more_work); }

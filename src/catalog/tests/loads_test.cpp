@@ -48,7 +48,7 @@ class LoadsTest : public testing::Test {
                                       static_cast<double>(900 + ++reports * 73 % 200))};
       for (const partition::PartitionId id : table.partition_ids()) {
         if (table.partitions[id].front() == node.address)
-          load.led[{table.id, id}] = static_cast<uint64_t>(taken * 1e7);
+          load.led[{table.id, id}] = static_cast<uint64_t>(taken * bytes_of_partition);
       }
       if (node.address != silent) loads.hear(node.address, load, now);
     }
@@ -64,6 +64,7 @@ class LoadsTest : public testing::Test {
   // In what one sound node can lead.
   double offered = 10;
   double taken = 0;
+  double bytes_of_partition = 1e7;  // A second, for each of those.
   int moves = 0;
 };
 
@@ -89,6 +90,7 @@ TEST_F(LoadsTest, LeadershipLeavesASlowNodeOnceAndReturnsWhenThereIsRoom) {
 TEST_F(LoadsTest, GatheredLeadersSpreadUnderLoadAndGatherAfterIt) {
   table.gathers_leaders = true;
   table.partitions = place_groups(state.nodes, 6, 0, Leaders::kGathered);
+  bytes_of_partition = 1e6;
   offered = 0.5;
   run_for(1h);
   EXPECT_EQ(leads("a"), 6);
@@ -99,6 +101,19 @@ TEST_F(LoadsTest, GatheredLeadersSpreadUnderLoadAndGatherAfterIt) {
   run_for(1h);
   EXPECT_EQ(std::max({leads("a"), leads("b"), leads("c")}), 6);
   EXPECT_EQ(moves, 8);
+}
+
+TEST_F(LoadsTest, AFastNodeLeadsNoMoreThanCanBeTakenOverInTime) {
+  table.gathers_leaders = true;
+  table.partitions = place_groups(state.nodes, 6, 0, Leaders::kGathered);
+  for (auto& [node, factor] : slowness) factor = 0.2;
+  offered = 0.25;
+  run_for(1h);
+  EXPECT_EQ(leads("a"), 6);
+  offered = 0.5;
+  run_for(1h);
+  EXPECT_EQ(leads("a"), 2);
+  EXPECT_EQ(moves, 4);
 }
 
 TEST_F(LoadsTest, NoLoadMakesLeadersGoBackAndForth) {
