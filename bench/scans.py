@@ -53,8 +53,8 @@ def forget_cached(folder: Path) -> None:
 
 
 class Millrace:
-    def __init__(self, options: argparse.Namespace) -> None:
-        self.program, self.port = options.millrace, options.base_port
+    def __init__(self, options: argparse.Namespace, nodes: int = 3) -> None:
+        self.program, self.port, self.nodes = options.millrace, options.base_port, nodes
 
     def sql(self, text: str, check: bool = True) -> str:
         command = ["psql", "-XAtq", "-F,", "-vON_ERROR_STOP=1",
@@ -64,7 +64,8 @@ class Millrace:
 
     def cpu_seconds(self) -> float:
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        urls = (f"http://127.0.0.1:{self.port + 80 + node}/metrics" for node in range(3))
+        ports = (self.port + 80 + node // 20 * 100 + node % 20 for node in range(self.nodes))
+        urls = (f"http://127.0.0.1:{port}/metrics" for port in ports)
         pages = b"".join(opener.open(url).read() for url in urls)
         return sum(map(int, re.findall(rb"(?m)^millrace_process_cpu_micros_total (\d+)", pages))) / 1e6
 
@@ -86,11 +87,11 @@ class Millrace:
 @contextmanager
 def running(millrace: Millrace, data: Path) -> Iterator[int]:
     """Gives the id of the nodes' parent process."""
-    with subprocess.Popen([millrace.program, "up", "--data", data, "--base-port", str(millrace.port)],
-                          stdout=subprocess.DEVNULL) as cluster:
+    with subprocess.Popen([millrace.program, "up", "--data", data, "--base-port", str(millrace.port),
+                           "--nodes", str(millrace.nodes)], stdout=subprocess.DEVNULL) as cluster:
         try:
             nodes_up = "SELECT count(*) FROM millrace.nodes WHERE state = 'up'"
-            while cluster.poll() is None and millrace.sql(nodes_up, check=False) != "3":
+            while cluster.poll() is None and millrace.sql(nodes_up, check=False) != str(millrace.nodes):
                 time.sleep(0.05)
             yield cluster.pid
         finally:

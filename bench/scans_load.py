@@ -29,14 +29,15 @@ def table_sql(millrace: Path) -> str:
     return subprocess.check_output([millrace, "gen", "--format", "sql", "--queries", "0"], text=True)
 
 
-def csv_chunks(millrace: Path, meters: int, seconds: int) -> Iterator[bytes]:
+def csv_chunks(millrace: Path, meters: int, seconds: int, one_in: int = 1) -> Iterator[bytes]:
     """Each has a header. Several are generated at a time."""
-    step = max(1, CHUNK_RECORDS * REPORT_SECONDS // meters)
+    step = max(1, CHUNK_RECORDS * REPORT_SECONDS * one_in // meters)
 
     def generate(begin: int) -> bytes:
         command: Command = [millrace, "gen", "--seed", "1", "--clean", "--delayed-percent", "0",
                             "--meters", str(meters), "--seconds", str(min(step, seconds - begin)),
                             "--from", f"{(START + timedelta(seconds=begin)).isoformat()}Z"]
+        command += ["--one-in", str(one_in)] if one_in > 1 else []
         return subprocess.check_output(command, stderr=subprocess.DEVNULL)
 
     threads = max(2, len(os.sched_getaffinity(0)) // 3)

@@ -22,6 +22,7 @@ struct Options {
   bool live = false;
   bool clean = false;
   bool by_meter = false;
+  int64_t one_in = 0;
   int queries = 600;
 };
 
@@ -91,6 +92,17 @@ void write_by_meter(const Workload& workload, Output& output) {
   }
 }
 
+void write_sample(const Workload& workload, int64_t one_in, Output& output) {
+  const WorkloadOptions& options = workload.options();
+  for (int64_t round = options.begin - options.begin % kReportPeriod; round < options.end;
+       round += kReportPeriod) {
+    for (int64_t meter = 0; meter < options.meters; meter += one_in) {
+      const int64_t due = round + meter * kReportPeriod / options.meters;
+      if (due >= options.begin && due < options.end) output.add({meter, due});
+    }
+  }
+}
+
 void write_sql(const Options& options) {
   fmt::print("{};\n", create_table_sql("readings", options.workload, ""));
   for (int number = 0; const Query& query : grid_queries(options.queries)) {
@@ -116,7 +128,11 @@ int generate(Options options) {
 
   const Workload workload(span);
   Output output(workload, options);
-  options.by_meter ? write_by_meter(workload, output) : write_as_delivered(workload, options.live, output);
+  if (options.one_in > 0) {
+    write_sample(workload, options.one_in, output);
+  } else {
+    options.by_meter ? write_by_meter(workload, output) : write_as_delivered(workload, options.live, output);
+  }
   output.flush();
   return 0;
 }
@@ -142,6 +158,10 @@ const Command kCommand(
       app.add_flag("--by-meter", options->by_meter,
                    "Write each meter's readings together, as a history export would")
           ->excludes(live);
+      app.add_option("--one-in", options->one_in, "Write only one meter in so many, all on time")
+          ->check(CLI::Range(1, 1'000'000))
+          ->excludes(live)
+          ->excludes("--by-meter");
       add_workload_options(app, options->workload);
       return [options] { return generate(*options); };
     });

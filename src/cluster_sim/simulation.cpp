@@ -109,6 +109,8 @@ class Run {
     stage_.model.close();
     for (const Subscriber& subscriber : subscribers_) await_changes(subscriber);
     if (publications_) await_publications(*publications_);
+    read_somewhere(
+        [&](size_t at) { return sql_.aggregate(at, std::max(all.begin, stage_.model.kept_from())); });
     read_somewhere([&](size_t at) { return column_adder_.read_back(at); });
     if (corrector_) read_somewhere([&](size_t at) { return corrector_->read_back(at); });
     if (corrector_) read_somewhere([&](size_t at) { return corrector_->check_purge(at); });

@@ -103,6 +103,8 @@ Task<> SqlClients::act(size_t at) {
     co_await find_merger(at);
   } else if (choice < 12 && created_[view]) {
     co_await read_view(at, stage_.scenario.views[view], {from, now + 10s});
+  } else if (choice >= 18) {
+    co_await aggregate(at, from);
   } else {
     co_await scan(at, from);
   }
@@ -122,6 +124,25 @@ Task<bool> SqlClients::scan(size_t at, Timestamp from) {
   if (!batches) co_return false;
   stage_.check([&] { stage_.model.check_scan(readings_in(*batches), from, began); });
   ++stage_.counters["scans_checked"];
+  co_return true;
+}
+
+Task<bool> SqlClients::aggregate(size_t at, Timestamp from) {
+  static const ViewSpec kTotals{.name = "an ad-hoc query", .slide = 10min, .size = 10min, .by_meter = true};
+  Sighting sighting{&kTotals, from + kTotals.size, window::Status::kProvisional, {}, stage_.model.now()};
+  const auto batches = co_await attempt_sql(
+      stage_, at,
+      fmt::format("SELECT min(ts), max(ts), meter, count(*), sum(load), max(load) FROM readings "
+                  "WHERE ts >= {} AND ts < {} GROUP BY meter",
+                  literal(from), literal(sighting.end)));
+  if (!batches) co_return false;
+  sighting.seen_at = stage_.world.elapsed();
+  stage_.check([&] {
+    for (const Batch& batch : *batches) {
+      for (size_t row = 0; row < batch.rows; ++row) add_row(sighting.rows, batch, row);
+    }
+  });
+  sightings_.push_back(std::move(sighting));
   co_return true;
 }
 

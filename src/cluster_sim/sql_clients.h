@@ -25,6 +25,8 @@ class SqlClients {
   bool finished() const;
   // Reads the table from `from` on, and checks it. False if the cluster could not answer.
   Task<bool> scan(size_t at, Timestamp from);
+  // Likewise for each meter's totals, which summaries can give.
+  Task<bool> aggregate(size_t at, Timestamp from);
   Task<bool> read_view(size_t at, const ViewSpec& view, TimeRange ends);
   // Needs Model::close().
   void judge_all() const;

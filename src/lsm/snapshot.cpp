@@ -10,6 +10,9 @@ namespace millrace::lsm {
 namespace {
 
 constexpr int kHitsNeeded = 3;
+// A column is prefetched if so many blocks of a page were read, and one in so many of those needed it.
+constexpr size_t kPrefetchedBlocksMin = 8;
+constexpr size_t kPrefetchedShare = 3;
 // More than a block takes as it was stored. One is read in parts only if many columns have been added since.
 constexpr size_t kBatchBytesMax = size_t{4} << 20;
 
@@ -140,7 +143,7 @@ class ComponentCursor final : public SievingCursor {
   bool has_summary() const override { return reader_ && reader_->info().has_summary(); }
 
   std::optional<Batch> next_summaries(const SummarySpec& spec) override {
-    if (!root_) {
+    if (!root_ && !rules().blanks()) {
       read_root();
       SummaryReader::Scope scope{extent_};
       for (size_t page = page_number_; seek(*root_, page, page_end_); ++page) scope.pages.push_back(page);
@@ -164,6 +167,7 @@ class ComponentCursor final : public SievingCursor {
         return std::nullopt;
       }
       page_ = reader_->page(*root_, page_number_++);
+      prefetch_next_page();
       block_ = stretch_end_ = 0;
       if (!seek(*page_, block_, page_->size())) {
         page_ = nullptr;
@@ -185,7 +189,25 @@ class ComponentCursor final : public SievingCursor {
     page_end_ = root_->size() * (number + 1) / count;
   }
 
+  // The disk then works while this page is read. The next one probably needs what most blocks lately have.
+  void prefetch_next_page() {
+    const std::map<uint32_t, size_t> reads = std::exchange(reads_by_column_, {});
+    const size_t blocks = std::exchange(blocks_read_, 0);
+    size_t number = page_number_;
+    if (!seek(*root_, number, page_end_)) return;
+    if (blocks < kPrefetchedBlocksMin) return reader_->prefetch(root_->locations[number]);
+    const std::shared_ptr<const Index> page = reader_->page(*root_, number);
+    for (size_t begin = 0, end; begin < page->size(); begin = end + 1) {
+      for (end = begin; end < page->size() && is_of_interest(*page, end);) ++end;
+      for (const auto [column, count] : reads) {
+        if (count * kPrefetchedShare >= blocks) reader_->prefetch(*page, begin, end, column);
+      }
+    }
+    if (seek(*root_, ++number, page_end_)) reader_->prefetch(root_->locations[number]);
+  }
+
   Batch read_from(size_t row) {
+    ++blocks_read_;
     begin_ = row;
     end_ = std::min<size_t>(page_->rows[block_], row + scan_->rows_max);
     if (may_be_hidden_ && rules().blanks())
@@ -199,6 +221,10 @@ class ComponentCursor final : public SievingCursor {
     if (summaries_ && (&index == root_.get() ? summaries_->has_answered(entry)
                                              : summaries_->has_answered(page_number_ - 1, entry)))
       return false;
+    return is_of_interest(index, entry);
+  }
+
+  bool is_of_interest(const Index& index, size_t entry) const {
     return index.extent(entry, scan_->shape.time).overlaps(extent_) &&
            index.may_match(entry, block_filter_.bounds());
   }
@@ -217,6 +243,7 @@ class ComponentCursor final : public SievingCursor {
     end += begin_;
     reader_->read_ahead_to(block_filter_.sifts(column) || hits_needed_ == 0 ? stretch_end_ : 0);
     if (pick != nullptr) return reader_->read_field(*page_, block_, column, *pick).slice(begin, end);
+    ++reads_by_column_[column];
     return reader_->open(*page_, block_, column, scan_->shape.types[column]).slice(begin, end);
   }
 
@@ -256,6 +283,8 @@ class ComponentCursor final : public SievingCursor {
   // Other columns than those that are sifted are read ahead once this many more blocks have had rows of
   // interest.
   int hits_needed_;
+  size_t blocks_read_ = 0;  // Of this page.
+  std::map<uint32_t, size_t> reads_by_column_;
 };
 
 }  // namespace
@@ -377,6 +406,21 @@ std::vector<std::unique_ptr<Cursor>> scan_parts(ScanSpec spec, std::span<const P
                  : add(std::make_unique<ComponentCursor>(scan, source.component));
   }
   return cursors;
+}
+
+void discount_summarized(std::span<Part> parts, const SummarySpec& spec) {
+  std::optional<double> share;
+  for (Part& part : parts) {
+    const auto& [scan, component, slice] = *part.source.value;
+    if (!part.identity || !component->info.has_summary() || part.extent != component->info.extent) continue;
+    if (!share) {
+      ComponentReader reader(component);
+      share = SummaryReader(reader, scan->shape, spec, {part.extent, consecutive(reader.root()->size())})
+                  .share_of_work();
+    }
+    part.rows =
+        std::min(part.rows, static_cast<uint64_t>(static_cast<double>(component->info.rows) * *share) + 1);
+  }
 }
 
 std::vector<Column> dividing_keys(const Part& component, size_t count) {

@@ -43,8 +43,15 @@ struct SummarySpec {
   // Given the first and the last instant of some periods, each within an hour: those whose times the reader
   // tells apart. May be empty.
   std::function<Rows(const Column& firsts, const Column& lasts)> splits;
-  // Given summary rows: those whose records the reader needs after all. May be empty.
-  std::function<Rows(const Batch&)> refuses;
+  // May replace columns of some summary rows with what it joins to them. Returns the rows whose records the
+  // reader needs after all. May be empty.
+  std::function<Rows(Batch&)> complete;
 };
+
+struct Part;
+
+// Lowers Part::rows to what reading with summaries would take, going by the first part that has one. Throws
+// as Cursor::next does.
+void discount_summarized(std::span<Part> parts, const SummarySpec& spec);
 
 }  // namespace millrace::lsm

@@ -38,7 +38,7 @@ RARE_PATHS = """
     deposed_leaders_with_a_forgetful_follower window_saved_reads_total saved_by_a_longer_retention
     losses_accepted records_given_up recoveries_disturbed nodes_rejoined
     bulk_loads_of_history changed_rows_sent tombstones_published batches_repeated
-    query_portions_delegated_total query_portions_taken_back_total
+    query_portions_delegated_total query_portions_taken_back_total query_summaries_scanned_total
 """.split()
 
 

@@ -89,7 +89,10 @@ ComponentReader::Held ComponentReader::read_bytes(uint64_t begin, uint64_t end) 
   if (fresh_) {
     held = {0, *fresh_};
   } else if (!sweep_bytes_) {
-    if (!file_) file_ = open_file(*component_, false);
+    if (!file_) {
+      file_ = open_file(*component_, false);
+      file_->expect_random_reads();  // The kernel's read-ahead would fetch the other columns of each stripe.
+    }
     held.bytes = file_->read(begin, end - begin);
   } else {
     held.offset -= begin % kDirectAlignment;

@@ -108,7 +108,7 @@ Column statistic_of_repeats(Statistic statistic, const Column& values,
     return statistic == kSum ? rounded : std::fma(each[row], times[row], -rounded);
   };
   return null_where({expr::kDouble, generate<double>(times.size(), part)},
-                    [=](size_t row) { return !std::isfinite(each[row] * times[row] * kSumRestScale); });
+                    [=](size_t row) { return !std::isfinite(each[row] * times[row] * kRestScaleMax); });
 }
 
 }  // namespace millrace::lsm

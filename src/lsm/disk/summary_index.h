@@ -7,8 +7,7 @@
 namespace millrace::lsm {
 
 inline constexpr size_t kStoredStatistics = static_cast<size_t>(Statistic::kCommon);
-// kSumRest is stored times this, which makes integers of those of measurements.
-inline constexpr double kSumRestScale = 0x1p72;
+inline constexpr double kRestScaleMax = 0x1p72;
 // The event time's kMin is its kFirst. In that place is the start of the row's hour instead.
 inline constexpr Statistic kHourOfTime = Statistic::kMin;
 
@@ -19,6 +18,7 @@ struct SummaryChunk {
     std::vector<uint8_t> varies;
     // By Statistic. If the column never varies there is only kFirst, from which the others follow.
     std::vector<Location> statistics;
+    double rest_scale = 1;  // kSumRest is stored times this power of two, which mostly makes it an integer.
   };
 
   uint32_t begin_of(size_t block) const { return block == 0 ? 0 : ends[block - 1]; }
@@ -37,7 +37,7 @@ struct SummaryIndex {
   std::vector<SummaryChunk> chunks;
 };
 
-// The statistic that is subtracted from this one before it is stored, if there is one.
+// The statistic that is subtracted from this one before it is stored, if its column varies.
 std::optional<Statistic> base_of(Statistic statistic, Type column, bool is_time);
 // `values` plus `base` times `sign`, wrapping around. A NULL stays.
 Column shifted(const Column& values, const Column& base, int sign);

@@ -78,12 +78,20 @@ std::pair<Column, Column> float_sums(Column values, const Runs& runs, const Colu
     const Column rests = take_out(left.finish());
     const Column errors = left.finish();
     const Bytes misfits = expr::generate<uint8_t>(rows, [&](size_t row) {
-      return errors.as<double>()[row] != 0 || !std::isfinite(sums.as<double>()[row] * kSumRestScale);
+      return errors.as<double>()[row] != 0 || !std::isfinite(sums.as<double>()[row] * kRestScaleMax);
     });
     return {expr::with_nulls(sums, misfits), expr::with_nulls(rests, misfits)};
   } catch (const Error&) {  // A sum is beyond any double.
     return {Column::all_null(expr::kDouble, rows), Column::all_null(expr::kDouble, rows)};
   }
+}
+
+double scale_to_integers(const Column& values) {
+  double scale = 1;
+  for (const double value : values.as<double>()) {
+    while (scale < kRestScaleMax && value * scale != std::nearbyint(value * scale)) scale *= 2;
+  }
+  return scale;
 }
 
 Column hours_of(const Column& times) {
@@ -196,7 +204,7 @@ void SummaryWriter::end_chunk() {
   for (uint32_t end = 0; const Block& block : blocks_) chunk.ends.push_back(end += block.firsts.size());
   encoded.resize(shape_.types.size());
   for (uint32_t column = 0; column < encoded.size(); ++column) {
-    auto& [varies, locations] = chunk.columns.emplace_back();
+    auto& [varies, locations, rest_scale] = chunk.columns.emplace_back();
     for (const Block& block : blocks_)
       varies.push_back(!block.firsts.empty() && block.columns[column].varies ? 1 : 0);
     if (std::ranges::count(varies, 1) == 0) varies.clear();
@@ -205,10 +213,11 @@ void SummaryWriter::end_chunk() {
     while (locations.size() < count && type_of(Statistic(locations.size()), shape_.types[column])) {
       const auto statistic = Statistic(locations.size());
       Column values = joined(column, statistic);
-      if (const auto base = base_of(statistic, shape_.types[column], is_time))
+      if (const auto base = base_of(statistic, shape_.types[column], is_time); base && !varies.empty())
         values = shifted(values, joined(column, *base), -1);
+      if (statistic == kSumRest) values = scaled(values, rest_scale = scale_to_integers(values));
       Buffer bytes;
-      encode_values(statistic == kSumRest ? scaled(values, kSumRestScale) : values, Effort::kThorough, bytes);
+      encode_values(values, Effort::kThorough, bytes);
       encoded[column][place(statistic)] = bytes.share();
       stripe_bytes_ += bytes.size() + sizeof(Location);
       locations.emplace_back();

@@ -49,7 +49,8 @@ class SummaryReader::ChunkReader {
     if (const auto known = decoded_.find(key); known != decoded_.end()) return known->second;
     const Type type = reader_.shape_.types[column];
     const auto place = static_cast<size_t>(statistic);
-    const Location location = chunks_[number_].columns[column].statistics.at(place);
+    const SummaryChunk::OfColumn& own = chunks_[number_].columns[column];
+    const Location location = own.statistics.at(place);
     size_t bytes = location.size;
     for (size_t next = number_ + 1; next < chunks_.size() && !reader_.candidates_[next].empty(); ++next) {
       const std::vector<Location>& theirs = chunks_[next].columns[column].statistics;
@@ -61,9 +62,9 @@ class SummaryReader::ChunkReader {
                         .open_at(location, type_of(statistic, type).value(), chunks_[number_].ends.back(),
                                  reader_.held_[key], bytes)
                         .slice(begin_, end_);
-    if (const auto base = base_of(statistic, type, column == reader_.shape_.time))
-      values = shifted(values, stored(column, *base), 1);
-    return decoded_[key] = statistic == kSumRest ? scaled(values, 1 / kSumRestScale) : std::move(values);
+    const std::optional<Statistic> base = base_of(statistic, type, column == reader_.shape_.time);
+    if (base && !own.varies.empty()) values = shifted(values, stored(column, *base), 1);
+    return decoded_[key] = statistic == kSumRest ? scaled(values, 1 / own.rest_scale) : std::move(values);
   }
 
   SummaryReader& reader_;
@@ -99,6 +100,19 @@ std::optional<Batch> SummaryReader::next() {
   return std::nullopt;
 }
 
+double SummaryReader::share_of_work() {
+  constexpr double kRecordsPerRow = 2;  // That cost as much as a summary row.
+  if (!open_summary() || !periods_.empty()) return 1;
+  double share = 1;
+  for (const SummaryChunk& chunk : index_->chunks) {
+    for (const uint32_t block : candidates(chunk)) {
+      const double rows = chunk.ends[block] - chunk.begin_of(block);
+      share += rows * kRecordsPerRow / static_cast<double>(component_.info().rows) - 1.0 / index_->blocks;
+    }
+  }
+  return share;
+}
+
 // The root has each page's number of rows, and the exact least and greatest of its numbers.
 std::optional<Batch> SummaryReader::answer_from_root() {
   const std::shared_ptr<const Index> root = component_.root();
@@ -110,7 +124,7 @@ std::optional<Batch> SummaryReader::answer_from_root() {
            wanted.column < root->zones.columns.size() &&
            (layout != Layout::kDouble || wanted.column != shape_.order().front());
   };
-  if (spec_.splits || spec_.refuses || scope_.hides_rows || !std::ranges::all_of(spec_.columns, is_in_root))
+  if (spec_.splits || spec_.complete || scope_.hides_rows || !std::ranges::all_of(spec_.columns, is_in_root))
     return std::nullopt;
   Rows pages = scope_.pages;
   std::erase_if(pages, [&](uint32_t page) {
@@ -218,7 +232,6 @@ Batch SummaryReader::answer_from_chunk(size_t number) {
     });
     return rows_where(rows.rows, [at = verdicts.data()](size_t row) { return at[row] == Period::kWhole; });
   };
-  const auto taken = [&](const Rows& some) { return some.size() == rows.rows ? rows : rows.take(some); };
 
   for (const uint32_t block : blocks) std::ranges::fill(verdicts_of(block), Period::kWhole);
   if (!periods_.empty()) {
@@ -232,13 +245,17 @@ Batch SummaryReader::answer_from_chunk(size_t number) {
     for (const uint32_t row : flagged_rows(rows.columns[place].nulls))
       verdicts[row] = std::max(verdicts[row], Period::kSplit);
   }
-  Rows kept = whole_rows();
-  if (spec_.refuses && !kept.empty()) {
-    for (const uint32_t row : spec_.refuses(taken(kept))) verdicts[kept[row]] = Period::kSplit;
-    kept = whole_rows();
+  const Rows kept = whole_rows();
+  Batch answer = kept.size() == rows.rows ? rows : rows.take(kept);
+  if (const Rows refused = spec_.complete && !kept.empty() ? spec_.complete(answer) : Rows();
+      !refused.empty()) {
+    for (const uint32_t row : refused) verdicts[kept[row]] = Period::kSplit;
+    whole_rows();
+    answer =
+        answer.take(rows_where(kept.size(), [&](size_t i) { return verdicts[kept[i]] == Period::kWhole; }));
   }
   for (const uint32_t block : blocks) note_answered(chunk.first_block + block);
-  return kept.empty() ? Batch() : taken(kept);
+  return answer;
 }
 
 // Blocks are answered in order.

@@ -22,6 +22,8 @@ class SummaryReader {
 
   // As Cursor::next_summaries().
   std::optional<Batch> next();
+  // Instead: about what part of the work of reading all the component's records would be left.
+  double share_of_work();
 
   // These two may be asked after the spec is gone.
   bool has_answered(size_t page) const { return answered_pages_[page]; }

@@ -25,7 +25,7 @@ struct Tuning {
   Duration scrub_every = 24h;              // Each stored file is read back and checked this often,
   uint64_t scrub_bytes_per_second_max = 32 << 20;  // unless that would take more than this.
   size_t summarized_rows_min = 48;   // A block is summarized if this many records share a row, on average,
-  size_t summary_percent_max = 3;    // and the summary adds no more than this to their size.
+  size_t summary_percent_max = 6;    // and the summary adds no more than this to their size.
   Duration vacuum_after = 20 * 24h;  // From an erasure. That leaves ten days to finish.
 
   // Of `free_bytes_min`, what a merge or a copy leaves to the log, and what a flush does, which lets the log

@@ -1,5 +1,6 @@
 #include "lsm/background/merge.h"
 
+#include "lsm/disk/store.h"
 #include "lsm/tests/harness.h"
 
 namespace millrace::lsm {
@@ -50,6 +51,38 @@ TEST(Merge, AFewRowsOfFastClocksDoNotKeepAStoppedStreamsBucketOpen) {
   }
   EXPECT_EQ(replica.metric("lsm_flushes_total"), 2);
   EXPECT_EQ(replica.metric("lsm_merges_total"), 1);
+}
+
+TEST(Merge, ComponentsOfEarlierReleasesAreWrittenAgainIfTheyGainASummary) {
+  sim::World world;
+  Replica old(world, "a:1", Tuning());
+  Records all;
+  // The first day has a few sensors with many records each, and the second has many sensors.
+  for (const int64_t second : {0, 10, 86'400, 86'410}) {
+    Records records;
+    for (int64_t i = 0; i < 9000; ++i)
+      records.push_back({std::to_string(second < 60 ? i % 10 : i), second * kSecond + i, i});
+    old.write(records);
+    old.persist();
+    all.insert(all.end(), records.begin(), records.end());
+  }
+  world.run_for(5min);
+  const Export sent = old.tree->export_durable();
+  Manifest manifest = decode_meta(sent.meta);
+  ASSERT_EQ(manifest.components.size(), 2);
+  for (ComponentInfo& component : manifest.components) component.summary.reset();
+  Buffer meta;
+  meta.put(kFormatVersion);
+  meta.append(to_stored(manifest).view());
+
+  Replica upgraded(world, "b:1", Tuning());
+  world.run(upgraded.tree->install(meta.share(), upgraded.receive(sent)));
+  world.run_for(5min);
+  EXPECT_EQ(upgraded.metric("lsm_merges_total"), 1);
+  const auto cursors = upgraded.tree->snapshot().scan({});
+  EXPECT_TRUE(cursors.front()->has_summary());
+  EXPECT_FALSE(cursors.back()->has_summary());
+  EXPECT_EQ(scan(upgraded.tree->snapshot()), sorted(all));
 }
 
 }  // namespace

@@ -39,7 +39,8 @@ Task<std::vector<std::string>> analyze(SessionState& session, Plan plan, PlanTra
   const Run::Statistics& counted = rows.run().statistics;
   std::vector lines{
       fmt::format("Rows: {}", count),
-      fmt::format("Scanned: {} rows in {} partitions", counted.rows_scanned, counted.partitions),
+      fmt::format("Scanned: {} rows in {} partitions", counted.scanned.records, counted.partitions),
+      fmt::format("Summaries used: {}", counted.scanned.summaries),
       fmt::format("Received from leaders: {} bytes", counted.bytes_received),
       fmt::format("Peak memory on this node: {} kB", rows.run().memory->peak_bytes() >> 10),
       fmt::format("Spilled on this node: {} kB", rows.run().memory->spilled_bytes() >> 10),

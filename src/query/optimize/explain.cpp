@@ -5,6 +5,7 @@
 #include "expr/rewrite.h"
 #include "format/print.h"
 #include "query/optimize/optimize.h"
+#include "query/optimize/summary_route.h"
 #include "query/optimize/view_read.h"
 #include "query/parse/overloaded.h"
 #include "query/plan/fragment.h"
@@ -106,6 +107,7 @@ class Explainer {
     line("Scan {}{} ({}){}", scan.table->name, scan.aside ? "_aside" : "", listed(names_),
          describe(fragment.scan.time, "event time"));
     is_in_partitions_ = true;
+    if (const auto summaries = describe_summaries(fragment, *scan.table)) line("{}", *summaries);
     steps(fragment.ops);
     is_in_partitions_ = false;
     --depth_;

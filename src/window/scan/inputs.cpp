@@ -49,4 +49,14 @@ PaneSetDef over_inputs(PaneSetDef def, NumberedAttributes& attributes) {
   return def;
 }
 
+PaneSetDef over_table(PaneSetDef def, const NumberedAttributes& attributes) {
+  const auto original = [&](const Expr& node) -> std::optional<Expr> {
+    if (!node.is_column()) return std::nullopt;
+    return is_stored_input(node.index) ? expr::column(column_of_input(node.index), node.type)
+                                       : *attributes.at(node.index);
+  };
+  def.for_each_input([&](Expr& value) { value = expr::rewrite(value, original); });
+  return def;
+}
+
 }  // namespace millrace::window

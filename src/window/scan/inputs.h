@@ -19,5 +19,7 @@ using NumberedAttributes = std::map<uint32_t, std::shared_ptr<const expr::Expr>>
 
 // The set with inputs in place of its columns and attributes. Adds the latter to `attributes`.
 PaneSetDef over_inputs(PaneSetDef def, NumberedAttributes& attributes);
+// And back.
+PaneSetDef over_table(PaneSetDef def, const NumberedAttributes& attributes);
 
 }  // namespace millrace::window

@@ -63,6 +63,7 @@ Scan::Scan(std::vector<std::shared_ptr<Filler>> fillers, TimeRange time, uint32_
       event_time_(event_time),
       widener_(widener_for(members_, time, event_time, is_limited)),
       spec_{time, widener_.columns()},
+      is_limited_(is_limited),
       waiting_bytes_max_(bytes / 2),
       schedule_(members_, input_of_column(event_time), is_limited, bytes / 2) {
   if (members_.size() == 1) spec_.bounds = bounds_for(members_[0].filler->compiled_set());
@@ -70,7 +71,10 @@ Scan::Scan(std::vector<std::shared_ptr<Filler>> fillers, TimeRange time, uint32_
 
 void Scan::read(const lsm::Snapshot& records, const partition::Dimensions& dimensions, uint64_t position) {
   spec_.after = position > 0 ? std::optional(position) : std::nullopt;
-  for (std::unique_ptr<lsm::Cursor>& cursor : records.scan(spec_)) read(std::move(cursor), dimensions);
+  for (std::unique_ptr<lsm::Cursor>& cursor : records.scan(spec_)) {
+    if (catalog_ && cursor->has_summary()) summarized_.push_back({cursors_.size(), cursor.get(), dimensions});
+    read(std::move(cursor), dimensions);
+  }
 }
 
 bool Scan::step(size_t bytes) {
@@ -85,7 +89,10 @@ bool Scan::step(size_t bytes) {
 }
 
 bool Scan::take_step(size_t bytes) {
-  const auto work = [this] { return records_read_ * widener_.inputs().size() + schedule_.work(); };
+  const auto work = [this] {
+    return records_read_ * widener_.inputs().size() + schedule_.work() +
+           (summaries_ ? summaries_->work() : 0);
+  };
   const auto used_bytes = [this] {
     size_t used = memory_bytes();
     for (const Member& member : members_) used += member.filler ? member.filler->memory_bytes() : 0;
@@ -110,7 +117,15 @@ bool Scan::take_step(size_t bytes) {
   return true;
 }
 
+bool Scan::read_summaries() {
+  if (summarized_.empty() || summarized_.back().place + 1 != cursors_.size()) return false;
+  if (!summaries_) summaries_.emplace(members_, event_time_, is_limited_, *catalog_);
+  if (!summaries_->read(*summarized_.back().stored, summarized_.back().dimensions)) summarized_.pop_back();
+  return true;
+}
+
 void Scan::read_batch() {
+  if (read_summaries()) return;
   std::optional<Batch> batch = cursors_.back()->next();
   if (!batch) return cursors_.pop_back();
   if (batch->rows == 0) return;

@@ -4,6 +4,7 @@
 #include "lsm/snapshot.h"
 #include "window/scan/change_cursor.h"
 #include "window/scan/schedule.h"
+#include "window/scan/summary_scan.h"
 
 namespace millrace::window {
 
@@ -26,6 +27,8 @@ class Scan {
   Scan(std::vector<std::shared_ptr<Filler>> fillers, TimeRange time, uint32_t event_time, bool is_limited,
        size_t bytes);
 
+  // Lets summaries stand for the stored records that are added from now on.
+  void use_summaries(std::shared_ptr<const catalog::State> catalog) { catalog_ = std::move(catalog); }
   // Adds a partition's records that were logged after `position`. Zero is before every record.
   void read(const lsm::Snapshot& records, const partition::Dimensions& dimensions, uint64_t position);
   const lsm::ScanSpec& spec() const { return spec_; }
@@ -46,11 +49,20 @@ class Scan {
   // That its steps have taken.
   Duration processor_time() const { return processor_time_; }
   uint64_t records_read() const { return records_read_; }
+  uint64_t summaries_read() const { return summaries_ ? summaries_->rows_read() : 0; }
   // Apart from the fillers'.
   size_t memory_bytes() const { return waiting_bytes_ + schedule_.memory_bytes(); }
 
  private:
+  // One of `cursors_` whose summaries have yet to be read.
+  struct Summarized {
+    size_t place;
+    lsm::Cursor* stored;
+    partition::Dimensions dimensions;
+  };
+
   bool take_step(size_t bytes);
+  bool read_summaries();
   void read_batch();
   void sort_waiting();
 
@@ -60,6 +72,11 @@ class Scan {
   lsm::ScanSpec spec_;
   std::vector<std::unique_ptr<lsm::Cursor>> cursors_;
   uint64_t records_read_ = 0;
+
+  bool is_limited_;
+  std::shared_ptr<const catalog::State> catalog_;
+  std::vector<Summarized> summarized_;
+  std::optional<SummaryScan> summaries_;  // Once a cursor has any.
 
   // Records that have been read, and not yet sorted.
   std::vector<Batch> waiting_;

@@ -73,14 +73,16 @@ class Job {
     const size_t free_bytes = memory.room_bytes() - std::min(memory.used_bytes, memory.room_bytes());
     const size_t bytes =
         std::max(reserved, std::min({kScanBytesMax, memory.limit_bytes / 8, free_bytes / 4}));
-    const auto scan = co_await offload(
-        context_.runtime, priority_,
-        [fillers = std::move(fillers), sources, time, event_time, bytes, is_limited = is_limited_] {
-          auto opened = std::make_shared<Scan>(fillers, time, event_time, is_limited, bytes);
-          for (const auto& [records, dimensions, after, logged] : sources)
-            logged ? opened->read(logged) : opened->read(records, dimensions, after);
-          return opened;
-        });
+    const auto scan =
+        co_await offload(context_.runtime, priority_,
+                         [fillers = std::move(fillers), sources, time, event_time, bytes,
+                          is_limited = is_limited_, catalog = context_.catalog.state()] {
+                           auto opened = std::make_shared<Scan>(fillers, time, event_time, is_limited, bytes);
+                           opened->use_summaries(catalog);
+                           for (const auto& [records, dimensions, after, logged] : sources)
+                             logged ? opened->read(logged) : opened->read(records, dimensions, after);
+                           return opened;
+                         });
     const size_t step_bytes = std::min(kStepBytes, memory.limit_bytes / 16) / (is_limited_ ? 1 : 32);
     for (bool has_more = true; has_more;) {
       const std::shared_ptr<void> room = co_await room_to_grow(*scan, reserved, step_bytes);
@@ -95,6 +97,7 @@ class Job {
     context_.runtime
         .metrics()[is_of_changes ? "window_changes_scanned_total" : "window_records_scanned_total"] +=
         scan->records_read();
+    context_.runtime.metrics()["window_summaries_scanned_total"] += scan->summaries_read();
 
     std::vector<Taking> takings;
     for (Target& target : std::exchange(fillers_, {})) {

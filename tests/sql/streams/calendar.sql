@@ -29,6 +29,7 @@ SELECT window_start, count(*) FROM HOP(r, ts, '1 minute', '2 minutes', INTERVAL 
 EXPLAIN SELECT window_end, count(*) FROM HOP(r, ts, '3 months', '1 year', 'Europe/London', '1 month 5 hours') GROUP BY 1;
 > On the leaders of 4 of 4 partitions:
 >   Scan r (ts)
+>   Use summaries
 >   Windows: 3 months long, every 3 months, from month 2, offset by 18000 s, in Europe/London
 >   Partial aggregate: count(*) by window_start
 > Shuffle among the nodes, if large

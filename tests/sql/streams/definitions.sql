@@ -186,6 +186,7 @@ ALTER MATERIALIZED VIEW cv RENAME TO counts;
 EXPLAIN SELECT sum(kw) FROM recent WHERE k = 1;
 > On the leaders of 1 of 2 partitions:
 >   Scan c (k, kw)
+>   Use summaries where a key's hour has one value of: kw
 >   Filter: ((kw > 0) AND (k = 1))
 >   Partial aggregate: count(kw), sum(kw)
 > Merge aggregates: count(kw), sum(kw)

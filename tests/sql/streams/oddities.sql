@@ -105,6 +105,7 @@ EXPLAIN (ANALYZE false, VERBOSE) VALUES (1) UNION SELECT a FROM u WHERE a NOT IN
 >   In:
 >     On the leaders of 2 of 2 partitions, each partition by itself:
 >       Scan t (id)
+>       Use summaries
 >       Distinct: id
 >     Keys: (a) = (id)
 >   Filter: (NOT matched)

@@ -8,6 +8,7 @@ EXPLAIN SELECT kw FROM r WHERE id = 1 AND ts >= '2025-06-01' AND ts < '2025-06-0
 EXPLAIN SELECT name, avg(kw) FROM sites JOIN r USING (site) WHERE name <> 'east' AND kw > 0 GROUP BY name;
 > On the leaders of 4 of 4 partitions:
 >   Scan r (site, kw)
+>   Use summaries where a key's hour has one value of: kw, site
 >   Filter: (kw > 0.000)
 >   Join:
 >     Read sites
@@ -20,6 +21,7 @@ EXPLAIN SELECT name, avg(kw) FROM sites JOIN r USING (site) WHERE name <> 'east'
 EXPLAIN SELECT id, max(kw) FROM r GROUP BY id ORDER BY 2 DESC LIMIT 3;
 > On the leaders of 4 of 4 partitions, each partition by itself:
 >   Scan r (id, kw)
+>   Use summaries
 >   Aggregate: max(kw) by id
 >   Sort: max(kw) DESC; first 3
 > Sort: max(kw) DESC; first 3
@@ -27,6 +29,7 @@ EXPLAIN SELECT id, max(kw) FROM r GROUP BY id ORDER BY 2 DESC LIMIT 3;
 EXPLAIN SELECT site, count(DISTINCT id) FROM r GROUP BY site;
 > On the leaders of 4 of 4 partitions, each partition by itself:
 >   Scan r (id, site)
+>   Use summaries where a key's hour has one value of: site
 >   Distinct: site, id
 >   Partial aggregate: count(id) by site
 > Shuffle among the nodes, if large
@@ -53,6 +56,7 @@ EXPLAIN SELECT name, (SELECT count(*) FROM r WHERE r.site = s.site) FROM sites s
 > Left join:
 >   On the leaders of 4 of 4 partitions:
 >     Scan r (site)
+>     Use summaries where a key's hour has one value of: site
 >     Partial aggregate: count(*) by site
 >   Shuffle among the nodes, if large
 >   Merge aggregates: count(*) by site
@@ -64,6 +68,7 @@ EXPLAIN WITH totals AS (SELECT id, sum(kw) AS kw FROM r GROUP BY id) SELECT id F
 >   Read totals, which runs once:
 >     On the leaders of 4 of 4 partitions, each partition by itself:
 >       Scan r (id, kw)
+>       Use summaries
 >       Aggregate: count(kw), sum(kw) by id
 >       Project: id, CASE WHEN (count(kw) > 0) THEN sum(kw) END
 >   Aggregate: max(kw)
@@ -73,6 +78,7 @@ EXPLAIN WITH totals AS (SELECT id, sum(kw) AS kw FROM r GROUP BY id) SELECT id F
 EXPLAIN SELECT count(*) FROM r a JOIN r b USING (id) WHERE a.kw > b.kw;
 > On the leaders of 4 of 4 partitions, each partition by itself:
 >   Scan r (id, kw)
+>   Use summaries where a key's hour has one value of: kw
 >   Join, inside each partition unless the other side is small:
 >     On the leaders of 4 of 4 partitions:
 >       Scan r (id, kw)
@@ -83,6 +89,7 @@ EXPLAIN SELECT count(*) FROM r a JOIN r b USING (id) WHERE a.kw > b.kw;
 EXPLAIN SELECT count(*), max(kw), count(DISTINCT id) FROM r;
 > On the leaders of 4 of 4 partitions, each partition by itself:
 >   Scan r (id, kw)
+>   Use summaries
 >   Aggregate: count(*), max(kw) by id
 >   Partial aggregate: sum(count(*)), max(max(kw)), count(id)
 > Merge aggregates: sum(count(*)), max(max(kw)), count(id)

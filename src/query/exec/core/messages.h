@@ -8,6 +8,7 @@
 #include "partition/routing/router.h"
 #include "query/exec/core/memory.h"
 #include "query/exec/core/portion.h"
+#include "query/exec/core/scanned.h"
 
 namespace millrace::query {
 
@@ -29,7 +30,7 @@ struct RunFragment {
     std::vector<Bytes> last_pages;
     // They are on the node's shuffle buffer instead, under the inbox's number.
     bool shelved = false;
-    uint64_t rows_scanned = 0;
+    Scanned scanned;
   };
 
   uint64_t inbox = 0;
@@ -46,7 +47,7 @@ struct HelpScan {
 
   // It has returned the results of all that it took.
   struct Reply {
-    uint64_t rows_scanned = 0;
+    Scanned scanned;
   };
 
   uint64_t ticket = 0;

@@ -18,6 +18,7 @@ inline constexpr size_t kStepRows = 8192;
 struct Chunk {
   Batch batch;
   std::optional<Rows> rows;  // They ascend.
+  bool is_summary = false;   // See SummaryRoute.
 
   size_t size() const { return rows ? rows->size() : batch.rows; }
   expr::Selection selection() const { return rows ? expr::Selection(*rows) : std::nullopt; }
@@ -56,6 +57,7 @@ std::unique_ptr<Stage> make_stage(const Unnest& unnest);
 // Unless the lookup holds its rows, `partition` must have the dimensions of whichever partition is being
 // read.
 std::unique_ptr<Stage> make_stage(const Lookup& lookup, const partition::Dimensions* partition);
+const partition::Dimension& dimension_of(const Lookup& lookup, const partition::Dimensions* partition);
 std::unique_ptr<Stage> make_stage(const Distinct& distinct, std::span<const Type> input, const Room& room);
 std::unique_ptr<Stage> make_stage(const Aggregate& aggregate, const Room& room);
 std::unique_ptr<Stage> make_stage(const Sort& sort, std::span<const Type> input, const Room& room);

@@ -59,7 +59,7 @@ class AggregateStage : public Stage {
 
   void add(Chunk input) {
     if (aggregate_.phase == Phase::kMerge) return merge_groups(groups_, std::move(input).dense());
-    groups_.add(input.batch, input.selection());
+    input.is_summary ? groups_.add_summaries(input.batch) : groups_.add(input.batch, input.selection());
   }
 
   Chunk empty_some() {

@@ -19,22 +19,17 @@ const partition::Dimension& index_of(const Lookup::Held& held, uint32_t valid_fr
 class LookupStage : public Stage {
  public:
   LookupStage(const Lookup& lookup, const partition::Dimensions* partition)
-      : id_(lookup.dimension),
-        partition_(partition),
-        held_(lookup.held),
-        keys_(lookup.keys),
-        time_(lookup.time) {
-    invariant(held_ || partition != nullptr, "a lookup has its rows, or runs in a partition");
+      : lookup_(lookup), partition_(partition), keys_(lookup.keys), time_(lookup.time) {
+    invariant(lookup.held || partition != nullptr, "a lookup has its rows, or runs in a partition");
     const Rows numbers =
-        held_ ? row_range(lookup.keys.size() + 1, held_->rows.columns.size()) : lookup.columns;
+        lookup.held ? row_range(lookup.keys.size() + 1, lookup.held->rows.columns.size()) : lookup.columns;
     for (size_t i = 0; i < numbers.size(); ++i) columns_.push_back({numbers[i], lookup.types[i]});
   }
 
   void push(Chunk input) override {
     Batch rows = std::move(input).dense();
     const Batch keys = keys_.evaluate(rows);
-    const partition::Dimension& dimension =
-        held_ ? index_of(*held_, keys.columns.size()) : partition_->at(id_);
+    const partition::Dimension& dimension = dimension_of(lookup_, partition_);
     std::ranges::move(dimension.as_of(keys, time_.evaluate(rows), columns_).columns,
                       std::back_inserter(rows.columns));
     output_ = Chunk{std::move(rows)};
@@ -43,9 +38,8 @@ class LookupStage : public Stage {
   std::optional<Chunk> pull() override { return std::exchange(output_, std::nullopt); }
 
  private:
-  partition::TableId id_;
+  Lookup lookup_;
   const partition::Dimensions* partition_;
-  std::optional<Lookup::Held> held_;
   expr::Projection keys_;
   expr::Evaluator time_;
   std::vector<partition::DimensionColumn> columns_;
@@ -53,6 +47,10 @@ class LookupStage : public Stage {
 };
 
 }  // namespace
+
+const partition::Dimension& dimension_of(const Lookup& lookup, const partition::Dimensions* partition) {
+  return lookup.held ? index_of(*lookup.held, lookup.keys.size()) : partition->at(lookup.dimension);
+}
 
 std::unique_ptr<Stage> make_stage(const Lookup& lookup, const partition::Dimensions* partition) {
   return std::make_unique<LookupStage>(lookup, partition);

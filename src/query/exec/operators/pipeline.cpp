@@ -58,6 +58,7 @@ Pipeline::Pipeline(std::span<const Op> ops, std::vector<Type> input, const Memor
       if (const Sort sort = sort_for(*window); !sort.keys.empty()) add(sort);
     }
     add(op);
+    stage_of_op_.push_back(stages_.size() - 1);
     input = types_after(op, std::move(input));
   }
 }
@@ -69,6 +70,11 @@ void Pipeline::feed(std::optional<Batch> input) {
   input_ended_ = !input;
   if (input && is_light()) weight_ += weight_of(*input);
   input_ = std::move(input);
+}
+
+void Pipeline::feed_summaries(Batch rows, size_t op) {
+  needs_input_ = false;
+  hand_on({.batch = std::move(rows), .is_summary = true}, stage_of_op_[op]);
 }
 
 std::optional<Batch> Pipeline::step() {

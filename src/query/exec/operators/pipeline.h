@@ -88,6 +88,9 @@ class Pipeline {
 
   // Only if it needs input. Nothing marks the end. The work is left to step().
   void feed(std::optional<Batch> input);
+  // Likewise, for what comes of a SummaryRoute that meets the records at this operator. It does that one's
+  // work.
+  void feed_summaries(Batch rows, size_t op);
   // Moves one chunk on by one stage. Returns it if it has left the last.
   std::optional<Batch> step();
 
@@ -95,6 +98,7 @@ class Pipeline {
   std::optional<Batch> hand_on(Chunk chunk, size_t stage);
 
   std::vector<std::unique_ptr<Stage>> stages_;
+  std::vector<size_t> stage_of_op_;
   std::optional<Batch> input_;
   bool input_ended_ = false;
   size_t finished_ = 0;  // The stages before this have had all their input.

@@ -30,7 +30,7 @@ Task<> Delegation::call(Address helper, HelpScan request) {
     engine_.runtime().metrics()["query_portions_delegated_total"] += std::ssize(lent_);
     lent_.clear();
     work_->note_result(rows_);
-    work_->rows_scanned_elsewhere += reply->rows_scanned;
+    work_->scanned_elsewhere += reply->scanned;
   }
   take_back();
   ended_.notify();

@@ -101,7 +101,7 @@ class Dispatch {
     if (reply) {
       inbox->on_started(std::move(reply->redirected));
       run_.statistics.partitions += partitions.size();
-      run_.statistics.rows_scanned += reply->rows_scanned;
+      run_.statistics.scanned += reply->scanned;
       co_return co_await take_answer_({{node, inbox->number()}, partitions, std::move(*reply)});
     }
     if (!reply.error().is(sqlstate::kUnavailable)) throw Error(reply.error());

@@ -41,10 +41,9 @@ class FragmentRunner {
       if (!has_ended || piece_is_open_) co_await deliver(std::move(round.reached));
     }
     if (shards_) engine_.shuffle_buffer.put(request_.inbox, shards_);
-    runtime_.metrics()["query_rows_scanned_total"] += static_cast<int64_t>(work_->rows_scanned);
     co_return {.last_pages = std::move(unsent_),
                .shelved = shards_ != nullptr,
-               .rows_scanned = work_->rows_scanned + work_->rows_scanned_elsewhere};
+               .scanned = work_->report_scanned(runtime_)};
   }
 
  private:

@@ -14,7 +14,8 @@ constexpr size_t kLaneBytes = size_t{32} << 20;
 
 FragmentWork::FragmentWork(Engine& engine, Fragment fragment, const Allowance& allowance)
     : fragment(std::move(fragment)),
-      table(catalog::find(engine.catalog.state()->tables, this->fragment.table)),
+      catalog(engine.catalog.state()),
+      table(catalog::find(catalog->tables, this->fragment.table)),
       memory(engine.memory_for(allowance)),
       lanes(std::min(engine.runtime().worker_count(),
                      std::max(kFewLanes, memory->limit_bytes() / kLaneBytes))) {
@@ -23,6 +24,12 @@ FragmentWork::FragmentWork(Engine& engine, Fragment fragment, const Allowance& a
   const std::vector<Op>& ops = this->fragment.ops;
   if (const auto* limit = ops.empty() ? nullptr : std::get_if<Limit>(&ops.back()))
     rows_wanted_ = row_count(*limit).value_or(UINT64_MAX);
+}
+
+Scanned FragmentWork::report_scanned(Runtime& runtime) const {
+  runtime.metrics()["query_rows_scanned_total"] += static_cast<int64_t>(rows_scanned);
+  runtime.metrics()["query_summaries_scanned_total"] += static_cast<int64_t>(summaries_scanned);
+  return Scanned{rows_scanned, summaries_scanned} += scanned_elsewhere;
 }
 
 void FragmentWork::add(std::vector<Portion> portions) {

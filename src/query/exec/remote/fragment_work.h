@@ -4,6 +4,7 @@
 #include <list>
 #include <mutex>
 
+#include "catalog/model/state.h"
 #include "query/exec/core/messages.h"
 #include "query/plan/fragment.h"
 
@@ -29,18 +30,23 @@ class FragmentWork {
   void note_result(size_t rows) { rows_given_ += rows; }
   bool is_satisfied() const { return rows_given_ >= rows_wanted_; }
 
+  // Adds this node's share to its metrics, and returns the total. Call it once, on the event loop.
+  Scanned report_scanned(Runtime& runtime) const;
+
   size_t page_bytes_max() const { return std::min(size_t{1} << 20, memory->work_bytes() / 16); }
   // Of the records that go along with one portion.
   size_t sent_bytes_max() const { return std::min(Network::kMessageBytesMax / 2, memory->work_bytes() / 2); }
 
   const Fragment fragment;
+  const std::shared_ptr<const catalog::State> catalog;
   const partition::TablePtr table;
   const MemoryPtr memory;
   const size_t lanes;  // The most that may run on this node.
   // Of each partition that is read here, if the fragment needs any. They are set before any lane starts.
   std::map<partition::PartitionId, partition::Dimensions> dimensions;
   std::atomic<uint64_t> rows_scanned = 0;
-  std::atomic<uint64_t> rows_scanned_elsewhere = 0;  // By helpers, and for the partners of joins.
+  std::atomic<uint64_t> summaries_scanned = 0;
+  Scanned scanned_elsewhere;  // By helpers, and for the partners of joins. Only on the event loop.
 
  private:
   using Place = std::list<Portion>::iterator;

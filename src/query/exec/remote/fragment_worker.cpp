@@ -5,11 +5,18 @@
 #include "query/exec/operators/pipeline.h"
 #include "query/exec/remote/portion_reader.h"
 #include "query/exec/streams/sources.h"
+#include "query/optimize/summary_route.h"
 
 namespace millrace::query {
 namespace {
 
 constexpr size_t kPageRowsMax = 4 * kStepRows;
+
+// The way that summary rows take into a lane's pipeline.
+struct SummaryLine {
+  std::optional<SummaryRoute> route;
+  std::optional<Pipeline> pipeline;  // Once there are any, since it indexes its joins' rows anew.
+};
 
 // One lane. Its operators last for all its portions, unless they can finish after each. Use it on one thread
 // at a time.
@@ -55,6 +62,8 @@ class FragmentWorker {
     if (const bool is_satisfied = work_->is_satisfied(); is_satisfied || (pipeline_ && pipeline_->ended())) {
       pipeline_.reset();
       reader_.reset();
+      summaries_.reset();
+      joined_ops_.reset();
       ended_ = is_satisfied;
     } else if (!pipeline_) {
       start_pipeline();
@@ -71,14 +80,38 @@ class FragmentWorker {
       ended_ = !open_next_portion();
       return;
     }
-    pipeline_.emplace(joined_ops_ ? *joined_ops_ : fragment_.ops, fragment_.scan_types, work_->memory,
-                      &dimensions_);
-    joined_ops_.reset();
+    pipeline_.emplace(ops(), fragment_.scan_types, work_->memory, &dimensions_);
+  }
+
+  std::span<const Op> ops() const { return joined_ops_ ? *joined_ops_ : fragment_.ops; }
+
+  // False if the part in hand has no more of them.
+  bool advance_summaries() {
+    if (!reader_->is_at_component()) return false;
+    if (!summaries_) {
+      const auto table = [this](partition::TableId id) { return catalog::find(work_->catalog->tables, id); };
+      const auto state = [this](const Lookup& lookup) -> auto& { return dimension_of(lookup, &dimensions_); };
+      summaries_.emplace(route_summaries(fragment_, ops(), work_->table->event_time, {table, state}));
+    }
+    auto& [route, line] = *summaries_;
+    if (!route) return false;
+    if (line && !line->needs_input() && !line->ended()) {
+      if (std::optional<Batch> rows = line->step())
+        pipeline_->feed_summaries(std::move(*rows), route->meets_at);
+      return true;
+    }
+    std::optional<Batch> rows = reader_->next_summaries(route->spec);
+    if (!rows || rows->rows == 0) return rows.has_value();
+    work_->summaries_scanned += rows->rows;
+    if (!line) line.emplace(route->ops, route->types, work_->memory, &dimensions_);
+    if (!line->ended()) line->feed(std::move(rows));
+    return true;
   }
 
   void read() {
     if (!reader_ && (fragment_.per_partition || !open_next_portion())) return pipeline_->feed(std::nullopt);
     if (fragment_.race) follow_race();
+    if (advance_summaries()) return;
     std::optional<Batch> batch = reader_->next();
     if (!batch) return reader_.reset();
     if (batch->rows == 0) return;
@@ -120,6 +153,7 @@ class FragmentWorker {
   std::optional<PortionReader> reader_;
   std::optional<std::vector<Op>> joined_ops_;
   std::optional<Pipeline> pipeline_;
+  std::optional<SummaryLine> summaries_;  // For that pipeline, once it has met a component.
   BatchBuilder page_;
   bool ended_ = false;
 };
@@ -137,7 +171,7 @@ Task<std::vector<Op>> join_partners(Engine& engine, FragmentWork& work, partitio
     std::erase_if(partner.partitions, [&](partition::PartitionId other) { return other != partition; });
     co_await collect_right_side(run, open_fragment(run, std::move(partner)), *join, holding);
   }
-  work.rows_scanned_elsewhere += run.statistics.rows_scanned;
+  work.scanned_elsewhere += run.statistics.scanned;
   ++engine.runtime().metrics()["query_partition_joins_total"];
   co_return ops;
 }

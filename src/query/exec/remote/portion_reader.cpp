@@ -2,6 +2,7 @@
 
 #include "column/kernels.h"
 #include "expr/rewrite.h"
+#include "lsm/summary.h"
 
 namespace millrace::query {
 namespace {
@@ -67,7 +68,7 @@ Batch PortionReader::with_sought_keys(const Batch& batch) const {
 // Returns the hint that lets storage skip most of the other keys.
 lsm::Bound PortionReader::keep_to(const Portion::Keys& keys) {
   key_place_ = place_of(fragment_, keys.column);
-  const Expr key = expr::column(key_place_, fragment_.scan_types.at(key_place_));
+  const Expr key = expr::column(0, fragment_.scan_types.at(key_place_));
   lsm::Bound hint{.column = keys.column};
   std::vector<Expr> terms;
   if (keys.low) {
@@ -95,15 +96,23 @@ std::optional<Batch> PortionReader::next() {
   if (!batch || batch->rows == 0) return Batch();
   if (fragment_.aside) return wanted_aside(*batch);
   if (!sought_hashes_.empty()) batch = with_sought_keys(*batch);
-  return has_key_ && batch->rows > 0 ? with_own_keys(std::move(*batch)) : std::move(batch);
+  return has_key_ && batch->rows > 0 ? with_own_keys(std::move(*batch), key_place_) : std::move(batch);
 }
 
-Batch PortionReader::with_own_keys(Batch batch) {
-  const Column& keys = batch.columns[key_place_];
+std::optional<Batch> PortionReader::next_summaries(const lsm::SummarySpec& spec) {
+  std::optional<Batch> rows = cursors_.back()->next_summaries(spec);
+  if (!has_key_ || !rows || rows->rows == 0) return rows;
+  // Portions go by a key only if rows are gathered by it.
+  const auto key = std::ranges::find(spec.columns, lsm::SummaryColumn{keys_.column, lsm::Statistic::kCommon});
+  return with_own_keys(std::move(*rows), key - spec.columns.begin());
+}
+
+Batch PortionReader::with_own_keys(Batch batch, size_t key_place) {
+  const Column& keys = batch.columns.at(key_place);
   if (is_sorted_[cursors_.size() - 1] && (!keys_.low || compare_values(keys, 0, *keys_.low, 0) >= 0) &&
       (!keys_.high || compare_values(keys, batch.rows - 1, *keys_.high, 0) < 0))
     return batch;
-  return batch.take(has_key_->filter(batch, std::nullopt));
+  return batch.take(has_key_->filter({{keys}, batch.rows}));
 }
 
 void PortionReader::narrow(lsm::Bound bound) {

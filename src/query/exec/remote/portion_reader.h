@@ -21,6 +21,11 @@ class PortionReader {
 
   // Nothing at the end. Before that, a batch may have no rows.
   std::optional<Batch> next();
+  // As Cursor::next_summaries(), for the part that next() reads next.
+  std::optional<Batch> next_summaries(const lsm::SummarySpec& spec);
+  bool is_at_component() const {
+    return !fragment_.aside && !cursors_.empty() && is_sorted_[cursors_.size() - 1];
+  }
   // As Cursor::narrow().
   void narrow(lsm::Bound bound);
 
@@ -28,7 +33,7 @@ class PortionReader {
   lsm::Bound keep_to(const Portion::Keys& keys);
   void seek(const KeyList& keys, const lsm::ScanSpec& scan, std::span<const lsm::Part> parts);
   Batch with_sought_keys(const Batch& batch) const;
-  Batch with_own_keys(Batch batch);
+  Batch with_own_keys(Batch batch, size_t key_place);
   Batch wanted_aside(const Batch& all) const;
 
   const Fragment& fragment_;

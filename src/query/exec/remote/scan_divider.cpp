@@ -1,6 +1,7 @@
 #include "query/exec/remote/scan_divider.h"
 
 #include "column/kernels.h"
+#include "query/optimize/summary_route.h"
 
 namespace millrace::query {
 namespace {
@@ -84,7 +85,12 @@ void ScanDivider::add_stretches(const partition::Snapshot& snapshot) {
   if (fragment_.aside)
     return stretches_.push_back(
         {.partition = snapshot.partition, .aside = {std::make_shared<partition::Snapshot>(snapshot)}});
-  const std::vector<lsm::Part> parts = wanted_parts(snapshot);
+  std::vector<lsm::Part> parts = wanted_parts(snapshot);
+  // Every lane has groups of its own, which would cost more than its share of the summaries.
+  if (rows_of(parts) > portion_rows_min_) {
+    if (const auto route = route_summaries(fragment_, fragment_.ops, work_->table->event_time, {}))
+      lsm::discount_summarized(parts, route->spec);
+  }
   for (const lsm::Part& part : parts) {
     if (&part == parts.data() ||
         (!fragment_.per_partition && part.extent.end <= stretches_.back().time.begin))

@@ -31,8 +31,7 @@ Task<HelpScan::Reply> help_scan(Engine& engine, Address leader, HelpScan request
     or_throw(co_await engine.rpc.call(leader, returning, kNoTimeout));
   };
   co_await run_lanes(engine, work, work->lanes, std::ref(return_page), std::ref(fetch));
-  engine.runtime().metrics()["query_rows_scanned_total"] += static_cast<int64_t>(work->rows_scanned);
-  co_return {work->rows_scanned + work->rows_scanned_elsewhere};
+  co_return {work->report_scanned(engine.runtime())};
 }
 
 }  // namespace millrace::query

@@ -4,6 +4,7 @@
 #include "base/task.h"
 #include "catalog/access/login.h"
 #include "query/exec/core/memory.h"
+#include "query/exec/core/scanned.h"
 #include "query/plan/plan.h"
 
 namespace millrace::query {
@@ -15,7 +16,7 @@ struct SharedRows;
 struct Run {
   struct Statistics {
     uint64_t partitions = 0;
-    uint64_t rows_scanned = 0;
+    Scanned scanned;
     uint64_t bytes_received = 0;
   };
 
