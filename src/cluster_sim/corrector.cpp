@@ -85,6 +85,10 @@ void Corrector::tick() {
     stage_.nodes.spawn(at, [this, at] { return act(at); });
 }
 
+void Corrector::expect_erasure(int32_t meter) {
+  for (int32_t id = meter; id < kKeys; id += meters_) keys_[id].may_be_erased = true;
+}
+
 void Corrector::note(int32_t id, State state) { keys_[id].reached = std::max(keys_[id].reached, state); }
 
 Task<> Corrector::act(size_t at) {

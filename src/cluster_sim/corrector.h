@@ -23,6 +23,8 @@ class Corrector {
       : stage_(stage), table_(std::move(table)), meters_(meters) {}
 
   void tick();
+  // Somebody else is about to erase it.
+  void expect_erasure(int32_t meter);
   // Checks the table. False if the cluster could not answer.
   Task<bool> scan(size_t at);
   // Likewise, and checks its views and a subscriber against it.

@@ -110,7 +110,9 @@ void Topology::tick() {
 
 Task<> Topology::act(size_t at) {
   const Timestamp time = floor_to(present(), 1s);
-  if (const uint64_t choice = stage_.random.below(20); choice < 12) {
+  if (const uint64_t choice = stage_.random.below(20); choice == 0 && stage_.random.chance(0.5)) {
+    co_await erase_meter(at);
+  } else if (choice < 12) {
     co_await insert_readings(at);
   } else if (choice < 14) {
     co_await attempt_sql(
@@ -125,6 +127,12 @@ Task<> Topology::act(size_t at) {
     co_await sleep(stage_.nodes.machine(at).runtime(), 300ms);
     co_await read_back(at);
   }
+}
+
+Task<> Topology::erase_meter(size_t at) {
+  const auto meter = static_cast<int32_t>(stage_.random.below(kMeters / 2));
+  wiring_.expect_erasure(meter);
+  co_await attempt_sql(stage_, at, fmt::format(R"(CALL erase('metered', '{{"meter": {}}}'))", meter));
 }
 
 Task<> Topology::insert_readings(size_t at) {

@@ -23,6 +23,7 @@ class Topology {
 
   Timestamp present() const { return Scenario::kFirstEventTime + stage_.world.elapsed(); }
   Task<> act(size_t at);
+  Task<> erase_meter(size_t at);
   Task<> insert_readings(size_t at);
 
   Stage& stage_;

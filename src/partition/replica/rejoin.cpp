@@ -55,6 +55,7 @@ bool RejoinSearch::step() {
 
 void RejoinSearch::add_entry(const Bytes& logged, bool on_worker) {
   const lsm::LoggedRows entry = lsm::decode_logged(Bytes::copy_of(logged.view()));
+  if (entry.erasure) return remove(entry.erasure->rules);
   const Column& times = entry.batch.columns[shape_.time];
   extent_ = lsm::hull(extent_, lsm::extent_of(times.take(entry.rows), {change_.from}));
   if (!filter_) return;
@@ -91,6 +92,13 @@ Rows RejoinSearch::differing(const Batch& records) const {
       return !identical_values(before.columns[column.number], row, after.columns[column.number], row);
     });
   });
+}
+
+void RejoinSearch::remove(const lsm::ErasureRules& rules) {
+  if (rules.empty() || found_.size() == 0) return;
+  const Batch all = std::exchange(found_, BatchBuilder(shape_.types)).view();
+  found_.append(all,
+                lsm::all_but(rules.among([&](uint32_t column) { return all.columns[column]; }), 0, all.rows));
 }
 
 void RejoinSearch::remove(const Batch& hidden) {

@@ -1,7 +1,7 @@
 // Finds the stored records that a change of a colocated dimension touches.
 #pragma once
 
-#include "column/builder.h"
+#include "lsm/rows/logged_rows.h"
 #include "partition/replica/stored_dimension.h"
 
 namespace millrace::partition {
@@ -35,6 +35,7 @@ class RejoinSearch {
   void start();
   void add(const Batch& records, bool compares);
   Rows differing(const Batch& records) const;
+  void remove(const lsm::ErasureRules& rules);
   void remove(const Batch& hidden);
 
   std::vector<uint32_t> hash_key_;
