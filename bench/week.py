@@ -18,6 +18,7 @@ from scans import HERE, Millrace, forget_cached, running
 METERS, PARTITIONS, MACHINES, WEEK_HOURS = 30_000_000, 640, 80, 168
 CORES, DISK_BYTES_PER_SECOND = 2, 500e6  # Of a small machine.
 FILE_HOURS, FILE_RECORDS_MIN = 2, 9000
+PAUSE_MERGES = "CALL pause_merges('6 hours')"  # Files with few records would not be left alone.
 # True for every record, but no summary can tell.
 FROM_RECORDS = "FROM (SELECT * FROM readings WHERE ts = ts) readings"
 HEADER = f"""The last column is an extrapolation, not a measurement.
@@ -92,22 +93,28 @@ def questions(millrace: Millrace) -> list[tuple[str, str]]:
     return re.findall(r"(?s)-- (.*?)\n(.*?;)", script.replace("METER", meters[0]).replace("FEEDER", feeder))
 
 
+def load(options: argparse.Namespace, millrace: Millrace) -> None:
+    partitions = options.files * PARTITIONS // MACHINES if options.files else 1
+    with running(millrace, options.work / "millrace"):
+        table = scans_load.table_sql(options.millrace)
+        millrace.sql(table.replace("WITH (", f"WITH (partitions = {partitions}, ") + scans_load.DISTRICTS)
+        if options.files:
+            millrace.sql(PAUSE_MERGES)
+            load_thin_files(millrace, options.hours, partitions)
+        else:
+            load_one_partition(millrace, options.hours)
+        millrace.sql("CALL seal('readings', '2026-01-09')")
+        millrace.await_merges()
+
+
 def main() -> None:
     options = parse_arguments()
     millrace = Millrace(options, nodes=options.files or 3)
-    partitions = options.files * PARTITIONS // MACHINES if options.files else 1
-    is_loaded = (options.work / "millrace").exists()
+    if not (options.work / "millrace").exists():
+        load(options, millrace)
     with running(millrace, options.work / "millrace") as parent:
         if options.files:
-            millrace.sql("CALL pause_merges('1 hour')")  # Files so small would not be left alone.
-        if not is_loaded:
-            table = scans_load.table_sql(options.millrace)
-            millrace.sql(table.replace("WITH (", f"WITH (partitions = {partitions}, ") + scans_load.DISTRICTS)
-            if options.files:
-                load_thin_files(millrace, options.hours, partitions)
-            else:
-                load_one_partition(millrace, options.hours)
-            millrace.sql("CALL seal('readings', '2026-01-09')")
+            millrace.sql(PAUSE_MERGES)
         millrace.await_merges()
         sizes = "SELECT records, bytes, components FROM millrace.tables WHERE table_name = 'readings'"
         print("{} records, {} bytes in {} components.".format(*millrace.sql(sizes).split(",")))

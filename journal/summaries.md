@@ -32,6 +32,35 @@ A summary in the component's own file needs nothing from copies, scrubbing, back
 - **Sums of doubles stay exact,** as two doubles. An answer must not change when a merge happens.
 - **`AS_OF` looks up once, at the hour's end.** If that row was valid at the hour's start, it held throughout.
 
+## What it gained
+
+These are twelve hours of one partition: 101 million records, loaded by 0.4.0 and summarized after the upgrade. Three nodes shared four cores of a very busy machine.
+The three programs took turns, three times. Each cell has the median milliseconds of CPU, the worst in brackets, and then the megabytes from disk. All answers equalled those of 0.4.0.
+
+| question | 0.4.0 | just before | with summaries |
+|---|--:|--:|--:|
+| Sum by feeder | 171 (172), 367 | 230 (259), 373 | 17 (20), 3.2 |
+| By hour and district | 278 (306), 376 | 341 (345), 442 | 16 (22), 2.4 |
+| By hour and feeder | 274 (320), 378 | 453 (653), 476 | 61 (105), 3.1 |
+| By local day and district | 381 (442), 378 | 484 (616), 490 | 17 (22), 4.6 |
+| Top meters | 174 (192), 138 | 217 (235), 314 | 16 (16), 3.9 |
+| Latest per meter | 226 (240), 377 | 314 (339), 527 | 23 (26), 5.9 |
+| `max(ts)` | 92 (107), 146 | 134 (146), 146 | 2.3 (2.4), 0 |
+| Cost by region | 333 (334), 370 | 373 (394), 426 | 13 (14), 2.3 |
+| One district | 79 (83), 334 | 111 (115), 311 | 6.6 (6.8), 2.4 |
+| One feeder | 20 (22), 9.5 | 28 (32), 9.5 | 7.0 (7.6), 3.1 |
+| A thousand meters | 1,470 (1,543), 140 | 309 (313), 79 | 27 (30), 3.9 |
+| Tampering, from the records | 91 (100), 21 | 123 (127), 21 | 124 (136), 23 |
+| Low voltage, likewise | 1.7 (2.3), 0.2 | 4.0 (4.1), 0.2 | 4.2 (5.5), 0.2 |
+| Top records, likewise | 11 (12), 11 | 39 (41), 49 | 43 (59), 28 |
+| One meter | 1.9 (2.4), 0.2 | 1.9 (2.0), 0.2 | 1.3 (1.6), 0.5 |
+
+The aim was 30 times less of both. For aggregates of the whole table, the disk's share fell 35 to 160 times. **The processor's fell only 10 to 25 times, and 4.5 by hour and feeder.**
+That question has nearly half as many groups as summary rows. In the others, threads' wake-ups and each lane's table of groups are much of what is left. Those should not grow with the span, but the whole week has not been run.
+Scans of the records cost what they did just before. That is more than in 0.4.0, which gave a partition one thread.
+
+Writing the six old components again took 62 ns a record on all three nodes together. By the symbols in its profile, summaries were about 7 ns of that.
+
 ## Wrong guesses
 
 - **The disk's budget was 3%, and it is 4.9%.** The estimate was 24 bytes a row, and the first build took 36.6. So it kept no summary at all for the benchmark. Scaling the second double of a sum to an integer saved 3 bytes.
@@ -51,3 +80,4 @@ A summary in the component's own file needs nothing from copies, scrubbing, back
 ## Cold scans
 
 Columns are interleaved in stripes of 384 KiB, so the kernel's read-ahead fetched all of them. `POSIX_FADV_RANDOM` alone had made two of three queries slower. Now a scan also asks for the next page's blocks, in the columns that it has been reading.
+By itself, that took the sum by feeder from 373 MB to 141, and one district from 311 to 99.

@@ -64,6 +64,7 @@ class Router {
     SummaryRoute route{plan_.spec(), plan_.types(), std::move(ops_), passed_};
     // Only now is it known how many columns the summary rows have. They stay in front of the added ones.
     std::vector<Expr> own;
+    own.reserve(route.types.size());
     for (const Type type : route.types) own.push_back(expr::column(own.size(), type));
     for (Op& passed : route.ops) {
       if (auto* project = std::get_if<Project>(&passed))

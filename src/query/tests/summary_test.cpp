@@ -100,7 +100,7 @@ const Texts kTimeKeys{"date_trunc('hour', ts)",
                       "date_trunc('hour', ts AT TIME ZONE 'Australia/Adelaide')",
                       "date_bin('3 hours', ts, '2025-01-01 00:00Z')",
                       "date_bin('1 hour', ts - interval '20 minutes', '2025-01-01 00:00Z')",
-                      "ts AT TIME ZONE 'Australia/Adelaide' < '2025-04-06 02:45'",
+                      "ts AT TIME ZONE 'Australia/Adelaide' < '2025-04-06 02:15'",
                       "extract(dow FROM ts + interval '5 hours')"};
 const Texts kConditions{"true",  "true", "site = 'north'",     "id IN (1, 4)", "id = 2",
                         "k > 0", "b",    "s IS NULL OR id > 3"};
@@ -301,6 +301,17 @@ TEST(Summary, SparesTheRecordsExceptWhereTheyChanged) {
         "SELECT DISTINCT ON (id) * FROM t WHERE {} ORDER BY id, ts DESC",
         "SELECT count(DISTINCT id) FROM t WHERE {}"})
     EXPECT_LT(records_read(query), all / 4) << query;
+}
+
+TEST(Summary, ServesNoHourInWhichATimeKeyChanges) {
+  Meters meters(1);
+  for (const std::string_view zone : kZones) {
+    meters.run("SET TimeZone = '{}'", zone);
+    for (const std::string_view key : kTimeKeys) {
+      const std::string query = fmt::format("SELECT {}, count(*) FROM t WHERE {{}} GROUP BY 1", key);
+      EXPECT_EQ(meters.answer(query, "true"), meters.answer(query, kFromRecords)) << query << " in " << zone;
+    }
+  }
 }
 
 TEST(Summary, IsExplained) {

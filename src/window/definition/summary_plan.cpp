@@ -21,7 +21,7 @@ bool uses_stored(const Expr& value) {
 }
 
 // Without the casts that leave each slot's number as it is.
-const Expr& unwidened(const Expr& value) {
+Expr unwidened(const Expr& value) {
   if (!value.is_call("cast")) return value;
   const Type from = value.args[0].type;
   const bool keeps_unit = from == expr::kReal || (expr::is_fixed(from) && expr::is_fixed(value.type) &&
@@ -36,7 +36,7 @@ struct Multiple {
 };
 
 std::optional<Multiple> as_multiple(const Expr& written) {
-  const Expr& value = unwidened(written);
+  const Expr value = unwidened(written);
   if (is_stored(value)) return Multiple{value};
   if (!value.is_call("*") || !expr::is_fixed(value.type) || expr::can_fail(value)) return std::nullopt;
   for (const size_t side : {0, 1}) {
