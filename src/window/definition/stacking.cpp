@@ -129,6 +129,14 @@ SharedView groups_of_records(const Context& context, const View& view) {
     if (!key) return nullptr;
     plan.keys.push_back(std::move(*key));
   }
+  // A pane set hears of a dimension's changes only if it uses that dimension.
+  std::set<uint32_t> counted;
+  for_each_input(lowest->plan, [&](const Expr& input) {
+    expr::for_each_node(input, [&](const Expr& node) {
+      if (is_attribute(node) && counted.insert(Attribute::of(node).join.dimension).second)
+        plan.states.push_back({expr::State::Kind::kCount, {node}});
+    });
+  });
   return std::make_shared<View>(lowest->def, std::move(plan), *context.router.table(view.table()));
 }
 
