@@ -329,9 +329,17 @@ Task<WindowReader::Stretch> WindowReader::take() {
     const Timestamp first = request_.descending ? some.end - 1us : some.begin;
     some = view_->windows.trimmed(intersection(some, unsaved_.tried().stretch_around(first)));
     if (const TimeRange outdated = worth_patching(some); outdated.contains(first)) {
-      co_await unsaved_.find(outdated, clock_.marks, demands_);
-      note_changes();
-      co_return {.rest = ends};
+      // A dimension's change may reach back for centuries before the first record.
+      TimeRange rest = some;
+      if (outdated != some) {
+        co_await check_seal();
+        rest = view_->windows.trimmed(co_await recomputation_.skip_empty(some, clock_.marks));
+      }
+      if (!is_empty(rest) && !is_empty(worth_patching(rest))) {
+        co_await unsaved_.find(worth_patching(rest), clock_.marks, demands_);
+        note_changes();
+      }
+      co_return {.rest = left_of(ends, some, rest, request_.descending)};
     }
   }
   Stretch stretch = co_await (choice.source == Source::kMergers ? take_from_mergers(some)

@@ -104,8 +104,8 @@ Task<std::optional<TimeRange>> Recomputation::find_records(TimeRange range, Time
   co_return found.extent;
 }
 
-// Narrows `ends` to the windows that may have records. A partition takes records before the watermark until
-// it has logged it, so only then does a closed window stay empty.
+// A partition takes records before the watermark until it has logged it, so only then does a closed window
+// stay empty.
 Task<TimeRange> Recomputation::skip_empty(TimeRange ends, const partition::ClockState& marks) {
   const Windows& windows = view_->windows;
   const TimeRange covered = windows.covered_by(ends);

@@ -49,6 +49,8 @@ class Recomputation {
   // Finds the stretch of `range` that has records as of now, or may have lost some to retention. Like take(),
   // it throws if a partition cannot be reached, unless results may be incomplete.
   Task<std::optional<TimeRange>> find_records(TimeRange range, Timestamp sealed_through = kBeginningOfTime);
+  // Narrows `ends` to the windows that may have records.
+  Task<TimeRange> skip_empty(TimeRange ends, const partition::ClockState& marks);
   // The partitions left out so far.
   const std::vector<partition::PartitionId>& missing() const { return missing_; }
   // Whether those or anything else has made its results incomplete, and what it has done without.
@@ -65,7 +67,6 @@ class Recomputation {
   };
 
   void start_over(const SharedView& view);
-  Task<TimeRange> skip_empty(TimeRange ends, const partition::ClockState& marks);
   void annotate(WindowResult& result, const partition::ClockState& marks) const;
   SharedWindowVersion failed(WindowResult result, const partition::ClockState& marks) const;
   Task<Chunk> sweep(TimeRange some, const partition::ClockState& marks);
