@@ -166,6 +166,8 @@ window::WindowSpec windows_of(const Source& source, const Hop* hop) {
   refuse_if(
       !scan || scan->aside || !hop,
       "a materialized view that is not directly over HOP or TUMBLE of a stream table or materialized view");
+  refuse_if(scan->table->valid_from.has_value(),
+            "a materialized view over a dimension, which has no watermark,");
   refuse_if(hop->time.index != scan->table->event_time,
             "a materialized view over a time other than the event time");
   return hop->spec;

@@ -31,6 +31,8 @@ ALTER TABLE r SET (valid_from = 'ts');
 > ERROR 0A000: changing a table's valid_from is not supported
 CALL seal('d', '2025-01-01Z');
 > ERROR 42809: seal is not for dimensions, and "d" is one
+CREATE MATERIALIZED VIEW moves AS SELECT window_end, count(*) FROM TUMBLE(d, since, '1 day') GROUP BY 1;
+> ERROR 0A000: a materialized view over a dimension, which has no watermark, is not supported
 -- Neither retention nor max_ahead bounds valid_from.
 INSERT INTO d SELECT m, since, m FROM generate_series(1, 3) m, (VALUES (timestamptz '0001-01-01Z'), ('9999-01-01Z')) v (since);
 > INSERT 0 6
