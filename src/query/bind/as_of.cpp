@@ -119,7 +119,8 @@ bool join_by_lookup(Level& level, Plan& plan, Lookup lookup, Join::Kind kind, co
     if (!value) return false;
     key = std::move(*value);
     level.binder.note_copy(node_count(key));
-    if (key.is_column() && !expr::tells_equals_apart(key)) same_as[own.index] = key.index;
+    if (key.is_column() && !expr::tells_equals_apart(key) && !level.has_grouping_sets)
+      same_as[own.index] = key.index;
   }
 
   std::vector<Expr> used = terms;

@@ -89,6 +89,8 @@ struct Level {
   Scope scope;
   std::map<std::string, Query, std::less<>> with_queries;
   Nodes named_windows;
+  // Then one of two equal columns can turn NULL without the other, so neither may stand for both.
+  bool has_grouping_sets = false;
 
   std::vector<expr::State> states;
   std::vector<std::vector<Expr>> groupings;  // The arguments of each GROUPING().

@@ -142,6 +142,9 @@ class SelectBinder {
       add_all_columns("");
       return std::move(rows.plan);
     }
+    level_.has_grouping_sets =
+        std::ranges::any_of(MILLRACE_LIST(select_, group_clause),
+                            [](const Node* item) { return is(item, PG_QUERY__NODE__NODE_GROUPING_SET); });
     Relation from = bind_from(level_, MILLRACE_LIST(select_, from_clause));
     level_.scope = std::move(from.scope);
     for (const Node* target : MILLRACE_LIST(select_, target_list)) {

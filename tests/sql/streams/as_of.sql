@@ -23,6 +23,13 @@ INSERT INTO r VALUES (1, '2025-06-01', 1, '10'), (1, '2025-06-01 00:00:10', 2, '
 > INSERT 0 6
 INSERT INTO plain VALUES (1, '2000-01-01'), (1, '2030-01-01'), (2, NULL), (NULL, '2030-01-01');
 > INSERT 0 4
+-- A grouping set can leave out either of two columns that the join makes equal.
+SELECT r.meter, t.meter, sum(kw) FROM r JOIN AS_OF(topology, ts) t ON t.meter = r.meter WHERE r.meter = 1
+  GROUP BY CUBE (r.meter, t.meter) ORDER BY 1, 2;
+> 1 | 1 | 3
+> 1 | NULL | 3
+> NULL | 1 | 3
+> NULL | NULL | 3
 
 -- A row holds from its time, inclusive. A key beyond the type of the dimension's matches nothing.
 SELECT kw, t.feeder, district FROM r LEFT JOIN AS_OF(topology, ts) t USING (meter) LEFT JOIN AS_OF(feeders, ts) f ON f.feeder = t.feeder ORDER BY 1;
