@@ -2,9 +2,11 @@
 
 #include <fmt/ranges.h>
 
+#include "catalog/model/stacked_views.h"
 #include "format/print.h"
 #include "partition/clock/client.h"
 #include "window/definition/demands.h"
+#include "window/definition/plan.h"
 
 namespace millrace::window {
 
@@ -15,7 +17,9 @@ Task<std::string> warning_of_frozen_windows(partition::Router& router,
   std::map<partition::TableId, std::vector<catalog::Views::Ptr>> rollups;
   for (const auto& [name, table] : state->tables) {
     const catalog::Views::Ptr view = table->rollup ? state->views.find(table->rollup->view) : nullptr;
-    if (view && std::ranges::count(view->dimensions, dimension) > 0) rollups[view->table].push_back(view);
+    // One that is stacked on a roll-up has no need of records, and follows that.
+    if (view && std::ranges::count(view->dimensions, dimension) > 0 && !catalog::rollup_under(*state, *view))
+      rollups[view->table].push_back(view);
   }
   std::vector<std::string> frozen;
   for (const auto& [table, views] : rollups) {
@@ -33,9 +37,10 @@ Task<std::string> warning_of_frozen_windows(partition::Router& router,
       const partition::RollupMark* mark = marks->rollups.of_view(view->plan_id());
       if (!mark || mark->from >= marks->cutoff || !ends.of_view.contains(mark->view)) continue;
       const Timestamp before = ends.of_view.at(mark->view)(*mark, marks->cutoff);
-      if (before > std::max(since, kBeginningOfTime))
-        frozen.push_back(
-            fmt::format("those of \"{}\" up to {}", view->name, format::to_rfc3339(micros(before))));
+      if (before <= std::max(since, kBeginningOfTime)) continue;
+      const Timestamp shown = parse_plan(view->plan).window.shown({before, before}).end;
+      frozen.push_back(
+          fmt::format("those of \"{}\" up to {}", view->name, format::to_rfc3339(micros(shown))));
     }
   }
   if (frozen.empty()) co_return "";
