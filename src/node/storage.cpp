@@ -1,8 +1,10 @@
 #include "node/storage.h"
 
+#include "catalog/model/colocation.h"
 #include "catalog/replication/rejoin.h"
 #include "consensus/snapshots.h"
 #include "node/load_meter.h"
+#include "partition/host/hosted_table.h"
 #include "upgrade/catalog.h"
 #include "upgrade/recoveries.h"
 #include "window/definition/demands.h"
@@ -83,7 +85,11 @@ void Storage::follow(const catalog::State& state) {
   partitions.follow_nodes(std::move(nodes));
   for (const auto& [id, table] : tables_) partitions.update(table);
   for (const auto& [id, views] : window::demands_of(state)) partitions.follow_views(id, views);
-  for (const auto& [id, table] : tables_) partitions.follow_dimensions(id, state.views.dimensions_of(id));
+  for (const auto& [id, table] : tables_) {
+    partitions.follow_dimensions(id, state.views.dimensions_of(id));
+    if (partition::is_small_dimension(*table))
+      partitions.find(id)->follow_closing_tables(catalog::closing_tables(state, table));
+  }
 
   // Those that were placed here while the node was down are known only from a current catalog.
   if (ready() && (!first_groups_ || !catalog.is_introduced())) first_groups_ = groups.groups();

@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
@@ -178,3 +179,61 @@ def test_a_change_warns_of_saved_windows_that_have_no_records(shared_cluster: Cl
     reply = grid.node.http(path, rows[0], {"Content-Type": "application/x-ndjson"})
     assert grid.view in reply.json()["warning"]
     assert grid.view in shared_cluster.run("feed", grid.topology, input=rows[1]).stderr
+
+
+@pytest.mark.parametrize("options", ["", "WITH (retention = 'forever')"], ids=["view", "rollup"])
+def test_a_stacked_rollup_follows_dimensions_that_are_not_in_its_keys(shared_cluster: Cluster,
+                                                                      options: str) -> None:
+    grid = Grid(shared_cluster)
+    source, grid.view = f"{grid.view}_north", f"{grid.view}_stacked"
+    grid.node.sql(f"""CREATE MATERIALIZED VIEW {source} {options} AS
+                      SELECT window_start, meter, sum(kw) FILTER (WHERE district = 'north') AS kw
+                      FROM TUMBLE({grid.table}, ts, '10 seconds')
+                      LEFT JOIN AS_OF({grid.topology}, ts) t USING (meter)
+                      LEFT JOIN AS_OF({grid.feeders}, ts) f USING (feeder) GROUP BY 1, 2""")
+    grid.node.sql(f"""CREATE MATERIALIZED VIEW {grid.view} WITH (retention = 'forever') AS
+                      SELECT window_start, meter, sum(kw) AS kw
+                      FROM TUMBLE({source}, window_start, '30 seconds') GROUP BY 1, 2""")
+    grid.report(0, 10, 20, progress=30)
+    grid.await_saved(30)
+    read = f"SELECT meter, kw FROM {grid.view} WHERE kw > 0 ORDER BY 1"
+    grid.move(2, 10, 2)
+    assert grid.node.sql(read) == [(1, 3), (2, 2)]
+    grid.node.sql(f"INSERT INTO {grid.feeders} VALUES (2, '{at(20)}', 'north')")
+    assert grid.node.sql(read) == [(1, 3), (2, 4), (4, 4)]
+
+
+@pytest.mark.parametrize("order", ["ASC", "DESC"])
+def test_a_read_passes_over_the_decades_between_a_changed_row_and_the_records(shared_cluster: Cluster,
+                                                                              order: str) -> None:
+    grid = Grid(shared_cluster, "WITH (retention = 'forever')")
+    grid.report(0, progress=10)
+    grid.await_saved(10)
+    with grid.node.connect(options="-c statement_timeout=30s") as connection:
+        connection.execute(f"UPDATE {grid.feeders} SET district = 'west'".encode())
+        read = f"SELECT district, kw FROM {grid.view} ORDER BY window_end {order} LIMIT 5"
+        assert connection.execute(read.encode()).fetchall() == [("west", 7)]
+
+
+@pytest.mark.parametrize("option", [f"frozen_before = '{at(20)}'", "allowed_lateness = '10 seconds'"],
+                         ids=["frozen", "late"])
+def test_time_that_a_table_has_closed_is_closed_for_the_small_dimensions_that_it_joins(
+        shared_cluster: Cluster, option: str) -> None:
+    grid = Grid(shared_cluster)
+    grid.report(0, 10, 20, progress=30)
+    grid.node.sql(f"CALL seal('{grid.table}', '{at(30)}')")
+    grid.node.sql(f"ALTER TABLE {grid.table} SET ({option})")
+    for node in shared_cluster.nodes:
+        for change, error in (
+            (f"UPDATE {grid.feeders} SET district = 'west'", "has closed"),
+            (f"DELETE FROM {grid.feeders}", "has closed"),
+            (f"INSERT INTO {grid.feeders} VALUES (1, '{at(10)}', 'west')", "1 late"),
+        ):
+            with pytest.raises(psycopg.Error, match=error):
+                node.sql(change)
+    grid.node.sql(f"INSERT INTO {grid.feeders} VALUES (1, '{LONG_AGO}', 'north'), (2, '{at(20)}', 'west')")
+    grid.expect({10: USUAL, 20: USUAL, 30: {"north": 3, "west": 4}})
+
+    grid.node.sql(f"DROP MATERIALIZED VIEW {grid.view}")
+    grid.node.sql(f"INSERT INTO {grid.feeders} VALUES (1, '{at(10)}', 'west')")
+    grid.node.sql(f"DELETE FROM {grid.feeders}")

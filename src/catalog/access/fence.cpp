@@ -4,6 +4,7 @@
 #include <set>
 
 #include "catalog/access/tombstones.h"
+#include "catalog/model/colocation.h"
 #include "catalog/model/shards.h"
 #include "catalog/protocol.h"
 #include "partition/clock/client.h"
@@ -136,6 +137,15 @@ std::set<uint32_t> tables_of_changed_views(const State& before, const State& aft
   return tables;
 }
 
+// Of a small dimension. A colocated one goes by its table's epoch.
+bool is_closed_alike(const State& before, const State& after, const partition::TablePtr& table) {
+  if (!table->valid_from || table->colocate_with != 0) return true;
+  const auto terms = [](const partition::TablePtr& closing) {
+    return std::tuple(closing->id, closing->options.frozen_before, closing->options.allowed_lateness);
+  };
+  return std::ranges::equal(closing_tables(before, table), closing_tables(after, table), {}, terms, terms);
+}
+
 void raise_epochs(const State& before, const Change& change, uint32_t layout, State& after) {
   std::set<uint32_t> rights = rights_to_fence(before, change, after);
   if (layout >= 3) rights.merge(tables_of_changed_views(before, after));
@@ -155,7 +165,8 @@ void raise_epochs(const State& before, const Change& change, uint32_t layout, St
                               old->options.retention_in_doubt == table->options.retention_in_doubt &&
                               old->options.max_ahead == table->options.max_ahead &&
                               old->options.allowed_lateness == table->options.allowed_lateness &&
-                              old->options.frozen_before == table->options.frozen_before;
+                              old->options.frozen_before == table->options.frozen_before &&
+                              is_closed_alike(before, after, table);
     const bool allows_alike = !rights.contains(kEveryRelation) && !rights.contains(table->id);
     if (reads_alike && judges_alike && allows_alike && !repeats_alteration(change, *old, *table)) continue;
     const auto raised = std::make_shared<TableDef>(*table);

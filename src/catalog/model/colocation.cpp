@@ -25,4 +25,18 @@ void move_colocated(State& state, partition::TableId table) {
   }
 }
 
+std::vector<partition::TablePtr> closing_tables(const State& state, const partition::TablePtr& table) {
+  const auto closes_time = [](const partition::TablePtr& some) {
+    return some->options.frozen_before || some->options.allowed_lateness;
+  };
+  if (!table->valid_from) return std::vector(closes_time(table) ? 1 : 0, table);
+  std::vector<partition::TablePtr> closing;
+  for (const auto& [name, other] : state.tables) {
+    if (closes_time(other) &&
+        (other->id == table->colocate_with || state.views.dimensions_of(other->id).contains(table->id)))
+      closing.push_back(other);
+  }
+  return closing;
+}
+
 }  // namespace millrace::catalog

@@ -18,4 +18,8 @@ void colocate(const State& state, partition::TableDef& dimension);
 // The same for all the dimensions of a table whose groups have moved.
 void move_colocated(State& state, partition::TableId table);
 
+// The tables whose frozen_before or allowed_lateness closes time for `table`: itself, the one that it is
+// colocated with, or those whose views join it. Those with neither option are left out.
+std::vector<partition::TablePtr> closing_tables(const State& state, const partition::TablePtr& table);
+
 }  // namespace millrace::catalog

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "partition/clock/client.h"
+#include "partition/clock/closed_time.h"
 #include "partition/table/placement.h"
 #include "partition/table/small_dimension.h"
 
@@ -134,6 +135,28 @@ Task<> HostedTable::watch_small_dimensions() {
       if (replica->leader() != nullptr) replica->leader()->follow_small_dimensions();
     }
   }
+}
+
+Task<bool> HostedTable::find_closed_time() {
+  const std::vector<TablePtr> tables = closing_tables_;
+  try {
+    const Timestamp before = co_await closed_before(router_, tables);
+    if (tables != closing_tables_) co_return false;
+    context_.closed_before = std::max(context_.closed_before, before);
+    co_return true;
+  } catch (const Error&) {
+    co_return false;
+  }
+}
+
+void HostedTable::follow_closing_tables(std::vector<TablePtr> tables) {
+  if (tables == closing_tables_) return;
+  closing_tables_ = std::move(tables);
+  // Writes that are waiting already are judged by this.
+  context_.closed_before = kBeginningOfTime;
+  for (const TablePtr& table : closing_tables_)
+    context_.closed_before =
+        std::max(context_.closed_before, table->options.frozen_before.value_or(kBeginningOfTime));
 }
 
 // It is measured only when what has been written since the last time may have filled it.
@@ -305,7 +328,8 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
     co_await check_room_in_dimension(bytes_of(request) + rows * lsm::slot_bytes(types_of(table()->schema)));
   // One that has come to the wrong node is told so at once.
   const bool leads_any = std::ranges::any_of(partitions, std::bind_front(&HostedTable::leader_of, this, id));
-  AdmissionQueue::Place place = leads_any ? co_await await_turn(request, sender, rows) : nullptr;
+  const bool can_judge = leads_any && (closing_tables_.empty() || co_await find_closed_time());
+  AdmissionQueue::Place place = can_judge ? co_await await_turn(request, sender, rows) : nullptr;
   if (!place) {
     totals_.add(Outcome::kUnacknowledged, rows);
     co_return WriteRows::Reply{std::vector(rows, Outcome::kUnacknowledged), redirects(partitions)};

@@ -43,6 +43,8 @@ class HostedTable {
   void update(TablePtr table);
   void follow_views(ViewDemands views);
   void follow_dimensions(ColocatedDimensions colocated, std::shared_ptr<DimensionPool> pool);
+  // For a small dimension: the tables whose closed time is closed for it too.
+  void follow_closing_tables(std::vector<TablePtr> tables);
   void keep_in_memory(Timestamp time) { kept_from_ = {context_.runtime.now(), time}; }
   void destroy(lsm::TrashBatch& trash);
 
@@ -67,6 +69,8 @@ class HostedTable {
   void set_resting(bool rests);
   Task<> follow_clock();
   Task<> watch_small_dimensions();
+  // False if it cannot tell for now.
+  Task<bool> find_closed_time();
   Task<> check_room_in_dimension(size_t bytes);
 
   Router& router_;
@@ -82,6 +86,7 @@ class HostedTable {
   bool has_been_updated_ = false;
   bool rests_ = false;
   size_t dimension_bytes_ = SIZE_MAX;  // If it is a small dimension: about what it has, or more.
+  std::vector<TablePtr> closing_tables_;
   TaskScope tasks_;
   TaskScope dimension_watch_;
 };

@@ -170,8 +170,8 @@ Limits Leader::limits_at(ClusterTime time) const {
   const bool is_limited = options.allowed_lateness && header_.seal > kBeginningOfTime;
   const Duration ahead = options.max_ahead + 1us;
   if (context_.table->valid_from) {
-    const Limits facts =
-        through_ != nullptr ? through_->limits_at(time) : Limits{{}, kBeginningOfTime, kBeginningOfTime};
+    const Limits facts = through_ != nullptr ? through_->limits_at(time)
+                                             : Limits{{}, context_.closed_before, kBeginningOfTime};
     return {kBeginningOfTime,      facts.frozen_before, facts.late_before,
             time.earliest + ahead, time.latest + ahead, true};
   }

@@ -42,6 +42,8 @@ struct TableContext {
   const ViewDemands* views = nullptr;
   ColocatedDimensions colocated;
   std::shared_ptr<DimensionPool> dimension_pool;  // With that.
+  // Of a small dimension, by the tables whose views join it, as of the last write.
+  Timestamp closed_before = kBeginningOfTime;
 };
 
 // A log entry that is being put together. Its records must be staged.

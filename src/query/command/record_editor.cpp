@@ -1,8 +1,10 @@
 #include "query/command/record_editor.h"
 
+#include "catalog/model/colocation.h"
 #include "column/flags.h"
 #include "column/kernels.h"
 #include "partition/clock/client.h"
+#include "partition/clock/closed_time.h"
 #include "partition/routing/protocol.h"
 #include "query/command/writer.h"
 #include "query/parse/errors.h"
@@ -89,19 +91,16 @@ Task<KeptRows> RecordEditor::plan(Plan changes, PlanTraits traits) {
 }
 
 Task<RecordEditor::Limits> RecordEditor::read_limits() const {
-  // A colocated dimension is closed where its table is, but nothing of it expires.
-  const partition::TablePtr timed =
-      table_->colocate_with != 0 ? session_.engine.router().table(table_->colocate_with) : table_;
-  partition::TableOptions options = table_->options;
-  options.frozen_before = timed->options.frozen_before;
-  options.allowed_lateness = timed->options.allowed_lateness;
-  Limits limits{options.frozen_before.value_or(kBeginningOfTime)};
+  partition::Router& router = session_.engine.router();
+  const partition::TableOptions& options = table_->options;
+  std::vector<partition::TablePtr> closing =
+      catalog::closing_tables(*session_.engine.catalog.state(), table_);
+  Limits limits{co_await partition::closed_before(router, std::move(closing))};
   const bool versions_are_times =
       options.version_column && table_->schema[*options.version_column].type == expr::kTimestamp;
-  if (!options.allowed_lateness && !options.retention && !versions_are_times) co_return limits;
-  const partition::ClockReading clock = co_await partition::read_clock(session_.engine.router(), timed->id);
-  if (options.allowed_lateness && clock.marks.seal() > kBeginningOfTime)
-    limits.closed_before = std::max(limits.closed_before, clock.marks.seal() - *options.allowed_lateness);
+  if (!options.retention && !versions_are_times) co_return limits;
+  const partition::ClockReading clock =
+      co_await partition::read_clock(router, table_->colocate_with != 0 ? table_->colocate_with : table_->id);
   if (options.retention && clock.time.is_sure())
     limits.closed_before = std::max(limits.closed_before, clock.time.earliest - *options.retention);
   if (versions_are_times && clock.time.is_sure())
