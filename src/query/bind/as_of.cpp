@@ -68,6 +68,28 @@ std::optional<Hop> take_unused_windows(Plan& plan, std::span<const Expr> values)
   return hop;
 }
 
+Sort latest_of_each_key(const partition::TableDef& dimension) {
+  Sort latest{.distinct_keys = static_cast<uint32_t>(dimension.key.size() - 1)};
+  for (const uint32_t column : dimension.key)
+    latest.keys.push_back(
+        {expr::column(column, dimension.schema[column].type), column == dimension.valid_from});
+  return latest;
+}
+
+// If the plan's first two operators are those of rows_in_force().
+std::optional<Lookup> lookup_at_start(const Plan& plan) {
+  const auto* scan = std::get_if<TableScan>(&plan.source);
+  const auto* begun = std::get_if<Filter>(&plan.ops.at(0));
+  const auto* sort = std::get_if<Sort>(&plan.ops.at(1));
+  if (!scan || !scan->table->valid_from || scan->aside || !begun || !sort) return std::nullopt;
+  const Sort latest = latest_of_each_key(*scan->table);
+  const Expr& test = begun->condition;
+  if (sort->keys != latest.keys || sort->distinct_keys != latest.distinct_keys || latest.distinct_keys == 0 ||
+      !test.is_call("<=") || test.args[0] != latest.keys.back().value || !uses_only(test.args[1], 0, 0))
+    return std::nullopt;
+  return lookup_in(scan->table, test.args[1]);
+}
+
 }  // namespace
 
 Lookup lookup_in(const partition::TablePtr& dimension, Expr time) {
@@ -96,10 +118,7 @@ Relation rows_in_force(Relation dimension, std::string_view name, const Expr& ti
   dimension.lookup = lookup_in(scan->table, time);
   const Expr valid_from = plan.column(scan->table->key.back());
   plan.add(Filter{expr::call("<=", {valid_from, time})});
-  Sort latest{.distinct_keys = static_cast<uint32_t>(dimension.lookup->keys.size())};
-  for (const Expr& key : dimension.lookup->keys) latest.keys.push_back({key});
-  latest.keys.push_back({valid_from, true});
-  plan.add(std::move(latest));
+  plan.add(latest_of_each_key(*scan->table));
   if (dimension.lookup->keys.empty()) plan.add(Limit{.count = expr::constant(expr::kBigint, int64_t{1})});
   dimension.scope.record_order.clear();
   return dimension;
@@ -150,6 +169,42 @@ bool join_by_lookup(Level& level, Plan& plan, Lookup lookup, Join::Kind kind, co
     keep_only_where(plan, first, expr::conjunction(std::move(terms)));
   }
   if (windows) plan.add(std::move(*windows));
+  return true;
+}
+
+bool add_subquery_as_lookup(Plan& plan, const Join& join) {
+  const Plan& subquery = *join.right;
+  const bool is_exists = join.kind == Join::Kind::kExists && join.condition == expr::boolean(true);
+  if ((!is_exists && join.kind != Join::Kind::kSingle) || join.correlations.empty() ||
+      subquery.ops.size() != 4 || !subquery.scalars.empty())
+    return false;
+  std::optional<Lookup> lookup = lookup_at_start(subquery);
+  const auto* where = std::get_if<Filter>(&subquery.ops[2]);
+  const auto* outputs = std::get_if<Project>(&subquery.ops[3]);
+  if (!lookup || !where || !outputs) return false;
+
+  const uint32_t width = plan.width();
+  const auto on_plan = [&](const Expr& value) {
+    Expr moved = shift_columns(value, width);
+    for (const auto& [parameter, outer] : join.correlations) moved = substitute(moved, parameter, outer);
+    return moved;
+  };
+  std::vector<Expr> terms = expr::conjuncts(on_plan(where->condition));
+  const Expr found = expr::call("is not null", {on_plan(lookup->keys.front())});
+  for (Expr& key : lookup->keys) {
+    std::optional<Expr> value = take_key(terms, on_plan(key), width);
+    // A term on the dimension's columns may guard it.
+    if (!value || expr::can_fail(*value)) return false;
+    key = guarded(join.guard, std::move(*value));
+  }
+  lookup->time = guarded(join.guard, on_plan(lookup->time));
+  terms.insert(terms.begin(), found);
+  const Expr matches = expr::conjunction(std::move(terms));
+  Project extended{plan.columns()};
+  extended.values.push_back(is_exists ? expr::call("coalesce", {matches, expr::boolean(false)})
+                                      : only_where(matches, on_plan(outputs->values.front())));
+  plan.add(std::move(*lookup));
+  plan.add(std::move(extended));
   return true;
 }
 

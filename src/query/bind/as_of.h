@@ -17,4 +17,8 @@ Relation rows_in_force(Relation dimension, std::string_view name, const Expr& ti
 bool join_by_lookup(Level& level, Plan& plan, Lookup lookup, Join::Kind kind, const Expr& condition,
                     bool keeps_numbers);
 
+// Adds the one column of an EXISTS or a scalar subquery by a lookup, if the subquery is just over AS_OF() and
+// its WHERE gives the whole key. Otherwise it returns false, having done nothing.
+bool add_subquery_as_lookup(Plan& plan, const Join& join);
+
 }  // namespace millrace::query

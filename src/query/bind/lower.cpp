@@ -1,5 +1,6 @@
 // Subqueries, and the operators that compute stand-in columns.
 #include "expr/rewrite.h"
+#include "query/bind/as_of.h"
 #include "query/bind/level.h"
 #include "query/optimize/optimize.h"
 #include "query/parse/errors.h"
@@ -48,7 +49,7 @@ uint32_t add_subquery(Level& level, Plan& plan, const Level::Subquery& subquery,
   if (!subquery.tested.empty()) add_comparison(level, plan, subquery, join, guards);
   const uint32_t column = plan.width();
   const bool is_bare = subquery.tested.empty() && join.kind != Kind::kInner;
-  if (add_decorrelated(plan, join)) return plan.width() - 1;
+  if (add_subquery_as_lookup(plan, join) || add_decorrelated(plan, join)) return plan.width() - 1;
   if (is_bare) keep_first(*join.right, join.kind == Kind::kSingle ? 2 : 1);
   plan.add(std::move(join));
   return column;

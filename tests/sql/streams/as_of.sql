@@ -23,6 +23,27 @@ INSERT INTO r VALUES (1, '2025-06-01', 1, '10'), (1, '2025-06-01 00:00:10', 2, '
 > INSERT 0 6
 INSERT INTO plain VALUES (1, '2000-01-01'), (1, '2030-01-01'), (2, NULL), (NULL, '2030-01-01');
 > INSERT 0 4
+-- A subquery that gives the key is a lookup too.
+SELECT kw FROM r WHERE NOT EXISTS (SELECT FROM AS_OF(topology, r.ts) t WHERE t.meter = r.meter AND feeder > 10) ORDER BY 1;
+> 1
+> 4
+> 16
+SELECT kw, CASE WHEN kw <> 8 THEN (SELECT feeder + 1 / (kw - 8) + 1 / (kw - 16) FROM AS_OF(topology, ts) t
+  WHERE t.meter = r.meter AND feeder < 100) END FROM r ORDER BY 1;
+> 1 | 10
+> 2 | 20
+> 4 | NULL
+> 8 | NULL
+> 16 | NULL
+> 32 | NULL
+EXPLAIN SELECT count(*) FROM r WHERE NOT EXISTS (SELECT FROM AS_OF(topology, ts) t WHERE t.meter = r.meter);
+> On the leaders of 4 of 4 partitions:
+>   Scan r (meter, ts)
+>   Use summaries
+>   Look up topology (meter) by (meter) as of ts, inside each partition
+>   Filter: (NOT coalesce((NOT (topology.meter IS NULL)), FALSE))
+>   Partial aggregate: count(*)
+> Merge aggregates: count(*)
 -- A grouping set can leave out either of two columns that the join makes equal.
 SELECT r.meter, t.meter, sum(kw) FROM r JOIN AS_OF(topology, ts) t ON t.meter = r.meter WHERE r.meter = 1
   GROUP BY CUBE (r.meter, t.meter) ORDER BY 1, 2;
