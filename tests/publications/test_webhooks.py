@@ -133,7 +133,8 @@ def test_it_holds_retention_up_to_its_limit_and_then_stops(shared_cluster: Clust
     retention = (datetime.now(timezone.utc) - START).seconds - 300
     alarms.node.sql(f"ALTER TABLE {alarms.table} SET (retention = '{retention} seconds')")
     eventually(lambda: f"{alarms.table}, which is behind" in shared_cluster.run("status").stdout, 120)
-    assert alarms.count() == 3
+    # The record of the window that was sent may go at any moment.
+    assert alarms.node.sql(f"SELECT count(*) FROM {alarms.table} WHERE ts >= '{at(10)}'") == [(2,)]
 
     alarms.alter("hold_retention = '1 minute', enabled = false")
     eventually(lambda: alarms.count() == 1)

@@ -208,11 +208,12 @@ TEST_F(DefinitionTest, ReadersViewsLeaveRoomForAnAdministrators) {
   run({create(134)});
 }
 
-TEST_F(DefinitionTest, AnotherDatabaseAndARoleWithoutLoginAreRefused) {
+TEST_F(DefinitionTest, AnotherDatabaseAndAFirstRoleWithoutLoginAreRefused) {
   for (const char* sql :
        {"DROP TABLE other.public.t", "TABLE other.public.t", "ALTER TABLE other.public.t ADD a int",
-        "SELECT FROM TUMBLE(other.public.t, ts, '1 s')", "CREATE ROLE r PASSWORD 'a'"})
+        "SELECT FROM TUMBLE(other.public.t, ts, '1 s')"})
     EXPECT_EQ(code_of(sql), "0A000") << sql;
+  EXPECT_EQ(code_of("CREATE ROLE r PASSWORD 'a'"), "22023");
   run({"DROP TABLE millrace.public.t", "CREATE ROLE r LOGIN PASSWORD 'a'"});
 }
 
