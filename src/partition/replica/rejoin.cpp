@@ -83,6 +83,7 @@ void RejoinSearch::add(const Batch& records, bool compares) {
 
 Rows RejoinSearch::differing(const Batch& records) const {
   std::vector<DimensionColumn> columns;
+  columns.reserve(change_.types.size());
   for (const Type type : change_.types) columns.emplace_back(columns.size(), type);
   const Batch series = lsm::project(records, hash_key_);
   const Batch before = change_.before->as_of(series, records.columns[shape_.time], columns);
