@@ -16,6 +16,18 @@ Only the last option was built.
 - A roll-up's row is blanked, not removed. Its window's head counts the rows, which is how a loss is noticed, and rewriting ten years of heads for each meter would cost far more.
 - `VACUUM` waits for a node that is down. The other choice was to return while a disk still has the bytes.
 
+## Costs
+
+These are CPU seconds of three nodes together, on a busy machine.
+
+| work | without rules | with rules |
+|---|---|---|
+| Inserting 24M records, beside a million erased keys | 4.75 | 4.77 |
+| 30 scans of 12M records whose times no rule overlaps | 0.64 | 0.57 |
+| 30 scans of 24M records, half of them under 1,200 unswept rules | 0.98 | 1.50, and 0.86 after `VACUUM` |
+
+One call for one key with 120 records takes 1.4 ms, and one call for 1,000 such keys takes 60 ms. Their `VACUUM` takes 0.25 s.
+
 ## What failed
 
 Most leaks were of values that no row uses any more. Searching the files for known texts found them.

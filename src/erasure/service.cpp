@@ -149,7 +149,8 @@ class NodePurge {
         std::erase_if(paths, [&](const std::string& path) { return !disk.exists(path); });
         return paths;
       });
-      co_return paths.empty();
+      const bool are_gone = paths.empty();
+      co_return are_gone;
     });
     co_await offload(runtime_, Priority::kScan, [&disk, tables] {
       std::vector<std::string> directories = list_trees(disk, tables);

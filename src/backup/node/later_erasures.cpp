@@ -95,6 +95,7 @@ Task<Batch> read_receipts(const Archive& archive, LaterErasures erasures) {
 ErasingEntries entries_for(const Batch& receipts, const partition::TableDef& table,
                            const partition::Snapshot& image) {
   std::vector<Type> key_types;
+  key_types.reserve(table.hash_key.size());
   for (const uint32_t column : table.hash_key) key_types.push_back(table.schema[column].type);
   const Batch own = receipts.take(rows_where(receipts.rows, [&](size_t row) {
     return !table.valid_from || RuleTerms::of(receipts, row).times.begin == kBeginningOfTime;

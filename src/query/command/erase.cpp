@@ -50,6 +50,7 @@ void add_key(const TableDef& table, std::string_view object, std::span<const for
 Batch parse_keys(const TableDef& table, std::string_view json) {
   std::vector<Type> types;
   std::vector<format::ValueParser> parsers;
+  parsers.reserve(table.hash_key.size());
   for (const uint32_t column : table.hash_key)
     parsers.emplace_back(types.emplace_back(table.schema[column].type));
   BatchBuilder keys(types);
