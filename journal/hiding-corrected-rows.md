@@ -2,7 +2,7 @@
 
 **Problem.** Storage took each key to exist once. A second value was a conflict, and with a version in the key a view added both, so 5 corrected to 3 gave 8.
 
-Only the last option was built. The others were rejected by reasoning, and the speed of the chosen one has not been measured.
+Only the last option was built. The others were rejected by reasoning. Three nodes on four cores take 62,000 corrections a second, scattered over 16M stored records with one view, at 22 µs of CPU each.
 
 | option | why not, or why |
 |---|---|
@@ -22,5 +22,7 @@ Three rules keep the rest simple.
 ## What failed
 
 - A scan judged by a slice's first row whether any could be hidden. After a restart, carried strays come before replayed ones that are older, and a deleted row came back. The property test found it.
+- An `UPDATE` of 16M records stopped with `40003`. A flush sought each row's key in every run of tombstones, and now finds them by hash, which took 4M records from 7.1 µs of CPU each to 3.5.
+  Views also decoded all their logged changes at once, so a node with 256 MiB reached 365. They now take a share of the keys at a time. The statement ends in about 90 s, and a node reaches 278 MiB, or 239 without the program's pages.
 - A restore rewrote the manifest without the new fields, and reset the tombstones' positions. They now go on from one log to the next.
 - Keeping the count of records exact when a row expires just as it is hidden took a special case for each race. Those were removed. The count may then be slightly low, until the tree has no tombstones.

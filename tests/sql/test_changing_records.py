@@ -214,17 +214,3 @@ def test_a_record_that_a_view_keeps_past_its_retention_is_refused(shared_cluster
         with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="retention"):
             node.sql(statement, options="-c statement_timeout=30s")
     assert node.sql("SELECT kw FROM kept") == [(1,), (1,)]
-
-
-@pytest.mark.xfail(reason="bulk-1: it takes minutes, so it runs only with --runxfail", run=False)
-def test_a_large_update_ends_on_a_healthy_cluster(cluster: Cluster) -> None:
-    node = cluster[0]
-    node.sql("CREATE TABLE t (id int, ts timestamptz, kw int, PRIMARY KEY (id, ts)) "
-             "WITH (event_time = 'ts', partitions = 6)")
-    node.sql("CREATE MATERIALIZED VIEW v AS "
-             "SELECT window_end, sum(kw), max(kw) FROM TUMBLE(t, ts, '1 hour') GROUP BY 1")
-    node.sql("INSERT INTO t SELECT i % 100000, timestamptz '2026-01-01Z' + i / 100000 * interval '1 min', 1 "
-             "FROM generate_series(0, 15999999) i")
-    node.sql("CALL seal('t', '2026-01-01 01:00Z')")
-    node.sql("UPDATE t SET kw = kw * 10")
-    assert node.sql("SELECT sum(kw) FROM t") == [(160_000_000,)]

@@ -186,11 +186,15 @@ HiddenInSlice::HiddenInSlice(std::shared_ptr<const TombstoneView> tombstones, co
     : tombstones_(std::move(tombstones)),
       order_(shape.order()),
       has_rules_(!tombstones_->rules->blanks() && tombstones_->rules->may_cover(time)) {
-  for (const TombstoneRun& run : tombstones_->runs) {
+  for (uint32_t number = 0; number < tombstones_->runs.size(); ++number) {
+    const TombstoneRun& run = tombstones_->runs[number];
     const Rows within = rows_within(run.times(), time);
     if (within.empty()) continue;
     const Bytes hashes = run.hashes();
-    for (const uint32_t row : within) hashes_.insert(hashes.as<uint32_t>()[row]);
+    for (const uint32_t row : within) {
+      links_.push_back(
+          {number, row, std::exchange(last_links_[hashes.as<uint32_t>()[row]], links_.size() + 1)});
+    }
   }
 }
 
@@ -206,16 +210,21 @@ Rows HiddenInSlice::among(const SliceView& slice, size_t begin, size_t end) cons
 
 Rows HiddenInSlice::with_tombstones(const SliceView& slice, size_t begin, size_t end) const {
   Rows hidden;
-  for (; begin < end && !hashes_.empty(); begin = slice.rows.chunk_end(begin)) {
+  for (; begin < end && !links_.empty(); begin = slice.rows.chunk_end(begin)) {
     const Batch keys = slice.rows.read(order_, begin, std::min(end, slice.rows.chunk_end(begin)));
     const Bytes hashes = identity_hashes(keys, consecutive(order_.size()), order_.size() - 1);
     for (uint32_t row = 0; row < keys.rows; ++row) {
-      if (!hashes_.contains(hashes.as<uint32_t>()[row])) continue;
-      Tombstone latest;
-      for (const TombstoneRun& run : tombstones_->runs)
-        run.visit(KeyRange::of({&keys, row}), keep_latest(latest));
-      if (latest.position > tombstones_->position_of_row(slice.position_of(begin + row)))
-        hidden.push_back(begin + row);
+      const auto last = last_links_.find(hashes.as<uint32_t>()[row]);
+      if (last == last_links_.end()) continue;
+      const Position position = tombstones_->position_of_row(slice.position_of(begin + row));
+      const auto hides = [&](const Link& link) {
+        const TombstoneRun& run = tombstones_->runs[link.run];
+        return run.positions()[link.row] > position &&
+               compare_keys(run.keys(), link.row, keys.columns, row) == 0;
+      };
+      uint32_t link = last->second;
+      while (link != 0 && !hides(links_[link - 1])) link = links_[link - 1].previous;
+      if (link != 0) hidden.push_back(begin + row);
     }
   }
   return hidden;

@@ -4,6 +4,7 @@
 // Positions here are as tombstones have them: see Checkpoint::earlier_positions.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "lsm/memory/slice.h"
@@ -83,12 +84,20 @@ class HiddenInSlice {
   Rows among(const SliceView& slice, size_t begin, size_t end) const;
 
  private:
+  // A tombstone, among those whose keys have one hash.
+  struct Link {
+    uint32_t run;
+    uint32_t row;
+    uint32_t previous;  // Plus one.
+  };
+
   Rows with_tombstones(const SliceView& slice, size_t begin, size_t end) const;
 
   std::shared_ptr<const TombstoneView> tombstones_;
   std::vector<uint32_t> order_;
   bool has_rules_;
-  boost::unordered_flat_set<uint32_t> hashes_;
+  std::vector<Link> links_;
+  boost::unordered_flat_map<uint32_t, uint32_t> last_links_;  // By the key's hash, plus one.
 };
 
 }  // namespace millrace::lsm

@@ -17,6 +17,7 @@ using feed::EditOutcome;
 constexpr size_t kBatchRowsMax = 4096;
 constexpr size_t kBatchBytesMax = size_t{2} << 20;
 constexpr size_t kBatchesInFlight = 8;
+constexpr Duration kPatienceMax = 2min;
 
 using EditResult = std::expected<feed::Edited, std::exception_ptr>;
 
@@ -30,11 +31,11 @@ Task<> run_edit(Task<feed::Edited> edit, Future<EditResult> result, Signal& ende
 }
 
 // What has been sent cannot be called back, so the session learns its outcome even if this is cancelled.
-Task<feed::Edited> edit_in(SessionState& session, partition::TablePtr table, feed::Edits edits) {
+Task<feed::Edited> edit_in(SessionState& session, partition::TablePtr table, feed::Edits edits,
+                           Instant deadline) {
   Runtime& runtime = session.engine.runtime();
   const Future<EditResult> ended(runtime);
-  Task<feed::Edited> edit =
-      feed::edit(session.engine.router(), std::move(table), std::move(edits), runtime.now() + kWritePatience);
+  Task<feed::Edited> edit = feed::edit(session.engine.router(), std::move(table), std::move(edits), deadline);
   session.edits.spawn(run_edit(std::move(edit), ended, session.edit_ended));
   EditResult result = co_await ended;
   if (!result) std::rethrow_exception(result.error());
@@ -171,6 +172,13 @@ Task<KeptRows> RecordEditor::apply(KeptRows changes) {
   co_return stale;
 }
 
+// A statement that stops part way may not be safe to run again, so a long one waits longer for room.
+Instant RecordEditor::next_deadline() {
+  const Instant now = session_.engine.runtime().now();
+  if (!first_sent_at_) first_sent_at_ = now;
+  return now + std::min<Duration>(kWritePatience + (now - *first_sent_at_), kPatienceMax);
+}
+
 // Gives back the stale ones.
 Task<Batch> RecordEditor::send(Batch changes) {
   BatchBuilder stale(types_of(changes));
@@ -179,7 +187,7 @@ Task<Batch> RecordEditor::send(Batch changes) {
     feed::Edits edits{.expected = part_of(changes, 0), .epoch = table_->epoch};
     if (kind_ != Kind::kDelete) edits.replacements = part_of(changes, 1);
     sent_ += changes.rows;
-    const feed::Edited edited = co_await edit_in(session_, table_, std::move(edits));
+    const feed::Edited edited = co_await edit_in(session_, table_, std::move(edits), next_deadline());
     const auto with = [&](EditOutcome outcome) {
       return rows_where(changes.rows, [&](size_t row) { return edited.outcomes[row] == outcome; });
     };

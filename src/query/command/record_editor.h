@@ -62,12 +62,14 @@ class RecordEditor {
   void check_versions(const Batch& changes, const Limits& limits) const;
   Batch without_unchanged(const Batch& changes);
   Error refusal(feed::EditOutcome outcome) const;
+  Instant next_deadline();
   Task<Batch> send(Batch changes);
   Task<> follow_epoch(partition::Epoch needed);
 
   SessionState& session_;
   partition::TablePtr table_;
   Kind kind_;
+  std::optional<Instant> first_sent_at_;
   uint64_t count_ = 0;
   Timestamp earliest_change_ = kEndOfTime;  // As in feed::Request.
   uint64_t sent_ = 0;                       // Without those that are known to have had no effect.

@@ -2,6 +2,7 @@
 
 #include "column/builder.h"
 #include "column/flags.h"
+#include "column/kernels.h"
 #include "expr/group_table.h"
 #include "lsm/rows/keys.h"
 
@@ -53,20 +54,47 @@ class ChangeCursor final : public lsm::Cursor {
   size_t next_ = 0;
 };
 
+// The keys whose hashes leave this remainder.
+struct Share {
+  Rows among(const Batch& rows) const {
+    if (count == 1) return lsm::consecutive(rows.rows);
+    const std::vector<uint64_t> hashes = hash_rows(rows, key);
+    return rows_where(rows.rows, [&](size_t row) { return hashes[row] % count == number; });
+  }
+
+  std::span<const uint32_t> key;
+  size_t count;
+  size_t number = 0;
+};
+
+// Entries can be a hundred times smaller than their rows are in memory. The count is odd, so that a share's
+// hashes still differ in their low bits.
+size_t count_shares(const LoggedRows& added, const LoggedRows& removed) {
+  constexpr size_t kShareRows = 256 << 10;
+  constexpr size_t kSharesMax = 31;
+  size_t rows = 0;
+  for (const LoggedRows* side : {&added, &removed}) {
+    for (const partition::LoggedChanges& entry : side->entries)
+      rows += entry.rows.empty() ? 0 : Batch::encoded_rows(entry.rows.view());
+  }
+  return std::min(kSharesMax, (rows / kShareRows) | 1);
+}
+
 // The rows that some entries add, or remove.
 struct Side {
-  Side(const LoggedRows& logged, bool removes, std::span<const uint32_t> key, expr::GroupTable& known)
+  Side(const LoggedRows& logged, bool removes, const Share& share, expr::GroupTable& known)
       : rows(logged.types) {
     for (const partition::LoggedChanges& entry : logged.entries) {
       const partition::Dimensions dimensions =
           logged.dimensions.empty() ? partition::Dimensions() : entry.dimensions;
       if (runs.empty() || runs.back().dimensions != dimensions) runs.push_back({dimensions});
-      rows.append(entry.decode_rows(logged.types));
+      const Batch all = entry.decode_rows(logged.types);
+      rows.append(all, share.among(all));
       moments.resize(rows.size(), 2 * entry.count + (removes ? 0 : 1));
       runs.back().end = rows.size();
       runs.back().extent = lsm::hull(runs.back().extent, entry.extent);
     }
-    if (rows.size() > 0) known.assign(lsm::project(rows.view(), key), keys);
+    if (rows.size() > 0) known.assign(lsm::project(rows.view(), share.key), keys);
   }
 
   // Those whose moment is that of their key.
@@ -108,19 +136,25 @@ partition::LoggedChanges removals_of(const partition::LoggedChanges& entry) {
 }
 
 void cancel_out(LoggedRows& added, LoggedRows& removed, std::span<const uint32_t> key) {
-  expr::GroupTable known(types_of(lsm::project(BatchBuilder(added.types).view(), key)));
-  const Side came(added, false, key, known);
-  const Side went(removed, true, key, known);
-  std::vector<uint64_t> first(known.size(), UINT64_MAX);
-  std::vector<uint64_t> last(known.size());
-  for (const Side* side : {&came, &went}) {
-    for (size_t row = 0; const uint32_t one : side->keys) {
-      first[one] = std::min(first[one], side->moments[row]);
-      last[one] = std::max(last[one], side->moments[row++]);
+  std::vector<partition::LoggedChanges> net_added;
+  std::vector<partition::LoggedChanges> net_removed;
+  for (Share share{key, count_shares(added, removed)}; share.number < share.count; ++share.number) {
+    expr::GroupTable known(types_of(lsm::project(BatchBuilder(added.types).view(), key)));
+    const Side came(added, false, share, known);
+    const Side went(removed, true, share, known);
+    std::vector<uint64_t> first(known.size(), UINT64_MAX);
+    std::vector<uint64_t> last(known.size());
+    for (const Side* side : {&came, &went}) {
+      for (size_t row = 0; const uint32_t one : side->keys) {
+        first[one] = std::min(first[one], side->moments[row]);
+        last[one] = std::max(last[one], side->moments[row++]);
+      }
     }
+    std::ranges::move(came.at(last), std::back_inserter(net_added));
+    std::ranges::move(went.at(first), std::back_inserter(net_removed));
   }
-  added.entries = came.at(last);
-  removed.entries = went.at(first);
+  added.entries = std::move(net_added);
+  removed.entries = std::move(net_removed);
 }
 
 std::unique_ptr<lsm::Cursor> scan(std::shared_ptr<const LoggedRows> rows, TimeRange time, uint32_t event_time,
