@@ -198,7 +198,7 @@ bool add_subquery_as_lookup(Plan& plan, const Join& join) {
     key = guarded(join.guard, std::move(*value));
   }
   lookup->time = guarded(join.guard, on_plan(lookup->time));
-  terms.insert(terms.begin(), found);
+  terms.insert(terms.begin(), {join.guard, found});
   const Expr matches = expr::conjunction(std::move(terms));
   Project extended{plan.columns()};
   extended.values.push_back(is_exists ? expr::call("coalesce", {matches, expr::boolean(false)})
