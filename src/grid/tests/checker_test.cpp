@@ -23,7 +23,7 @@ class CheckerTest : public testing::Test {
     }
     std::vector<Outcome> outcomes;
     std::map<int64_t, std::map<int64_t, int64_t>> watts;
-    for (const auto& [id, resent] : deliveries) {
+    for (const auto& [id, resent, corrects] : deliveries) {
       outcomes.push_back(refused == outcomes.size() ? Outcome::kLate : ledger_.expected(id));
       const Record record = workload_.record(id);
       if (resent || outcomes.back() != Outcome::kSaved || record[kLoad] == kNull) continue;

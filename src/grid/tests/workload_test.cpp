@@ -35,7 +35,7 @@ TEST(Delivery, HasItsSharesOfDisorderResendsAndWrongClocks) {
     for (FeedQueue queue(workload, feed, kTick); !queue.done();) {
       std::vector<Delivery> deliveries;
       queue.take_tick(deliveries);
-      for (const auto& [id, resent] : deliveries) {
+      for (const auto& [id, resent, corrects] : deliveries) {
         if (id.due >= kBegin + kMinute) continue;
         const Record record = workload.record(id);
         const bool clock_is_right = workload.fleet().clock(id.meter) == Fleet::Clock::kRight;
