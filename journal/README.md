@@ -14,10 +14,12 @@ Entries use the names that the code had when they were written.
 - [Cheap queries first](cheap-queries-first.md)
 - [Making any set of views cheap](cheap-views.md)
 - [Windows that are closed on the right](closed-windows.md)
+- [Colocated dimensions](colocated-dimensions.md)
 - [Taking corrected records out of panes](corrections-in-panes.md)
 - [What steady late records cost subscribers of whole windows](cost-of-late-records.md)
 - [Late records travel as delta panes](delta-panes.md)
 - [Damage that nobody reads, and disks that take no more](disks.md)
+- [An erasure is a rule first, and a receipt later](erasure.md)
 - [Months, a top N, filters and replacing a view](everyday-views.md)
 - [Expressions and aggregate states](expressions.md)
 - [The fault run on real processes](fault-run.md)
@@ -25,8 +27,10 @@ Entries use the names that the code had when they were written.
 - [An upload's first values win](first-values-win.md)
 - [What a flush, a merge and a copy cost](flush-and-merge.md)
 - [Readers and subscribers follow changes, and no final waits for one](following-changes.md)
+- [One leader for each set of replicas](gathered-leaders.md)
 - [Corrected rows are hidden by tombstones](hiding-corrected-rows.md)
 - [Each recovery begins a new incarnation](incarnations.md)
+- [Joins as attributes](joins-as-attributes.md)
 - [Sharing librdkafka's clients, and reading a backlog once](kafka-clients.md)
 - [Avro, Protobuf and transforms](kafka-formats.md)
 - [Knowing which Kafka log an offset counts in](kafka-landmarks.md)
@@ -47,6 +51,7 @@ Entries use the names that the code had when they were written.
 - [Pacing writes by their flushes](pacing.md)
 - [Calls go around a broken link](partial-cuts.md)
 - [Checking the promises about late records](promise-check-of-late-records.md)
+- [Publications](publications.md)
 - [Query plans](query-plans.md)
 - [Records are cut first, and parsed a column at a time](readers.md)
 - [Fewer events: relays, leaders and groups](relays-and-leaders.md)
@@ -58,6 +63,7 @@ Entries use the names that the code had when they were written.
 - [What the table clock must take back](retention-and-loss.md)
 - [Retention waits for reports](retention-holds.md)
 - [Taking a right away](rights.md)
+- [A program writes the active layout, not its own](rolling-upgrades.md)
 - [Roll-ups are typed rows, and changes patch them](rollups-as-rows.md)
 - [Views that outlive their records](rollups.md)
 - [The runtime and its simulation](runtime.md)
@@ -65,6 +71,7 @@ Entries use the names that the code had when they were written.
 - [Scans on all cores, and on followers](scans-on-followers.md)
 - [Scans](scans.md)
 - [Fencing writes against an old catalog](schema-fence.md)
+- [Seals that overtake scans, and what else views cost](seals-that-overtake-scans.md)
 - [Searching components](searches.md)
 - [A certificate that says nothing about the secret, and tokens that can be revoked](secrets-and-tokens.md)
 - [Seeks for lists of keys](seeks-for-lists-of-keys.md)
@@ -72,11 +79,13 @@ Entries use the names that the code had when they were written.
 - [One hold on the watermark](simpler-holds.md)
 - [Costs in the simulation](simulated-costs.md)
 - [The whole-cluster simulation](simulation.md)
+- [A small dimension is a table with one partition, which readers fetch](small-dimensions.md)
 - [Clients and name servers that stall](stalled-clients.md)
 - [Stalls that were seen once, on machines that are gone](stalls-seen-once.md)
 - [A time without an offset needs a stated zone](stated-zones.md)
 - [UPDATE, DELETE and ON CONFLICT on stream tables](statements-that-change-records.md)
 - [Storage](storage.md)
+- [Old records answer from summaries](summaries.md)
 - [The table clock commits conclusions, not reports](table-clock.md)
 - [Taking over on workers](takeover.md)
 - [Planning and carrying thousands of views](thousands-of-views.md)
@@ -86,6 +95,7 @@ Entries use the names that the code had when they were written.
 - [Transactions over the catalog](transactions.md)
 - [Input that can be read in two ways](unclear-input.md)
 - [Reading and printing values](value-formats.md)
+- [A view on a view is recomputed from its source's rows](views-on-views.md)
 - [Standing queries](views.md)
 - [What counts against a caller's patience](waiting-for-partitions.md)
 - [Text is cut in runs and read by the vector, and no odd input may lose by the frames](ways-in.md)
