@@ -143,6 +143,11 @@ def test_a_colocated_dimension_forgets_the_key_too(shared_cluster: Cluster, tmp_
     customers.sql(load)
     customers.sql("DELETE FROM $t_owners WHERE name = 'first'")
     customers.sql(load)
+    customers.send(record(number, seconds) for number in range(11, 15) for seconds in (50, 150, 250))
+    customers.sql("""CREATE MATERIALIZED VIEW $t_joined AS SELECT window_start, o.since, count(*) AS n
+                     FROM TUMBLE($t, ts, '2 minutes') r JOIN AS_OF($t_owners, r.ts) o ON o.id = r.meter
+                     GROUP BY 1, 2""")
+    customers.seal(360)
     shared_cluster.run("backup", tmp_path)
     customers.erase(11)
     customers.erase(12, before=100)
@@ -154,6 +159,8 @@ def test_a_colocated_dimension_forgets_the_key_too(shared_cluster: Cluster, tmp_
             assert customers.sql(f"SELECT name, id FROM $t_owners WHERE since = '{at(200)}'") == [
                 ("second", meter(13))]
             assert customers.sql("SELECT id FROM $t_owners_aside") == [(meter(14),)]
+            assert customers.sql("SELECT sum(n) FROM $t_joined GROUP BY since ORDER BY since") == [
+                (1,), (4,), (1,)]
             customers.sql(load)
 
     check()
