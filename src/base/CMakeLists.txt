@@ -1,4 +1,5 @@
+find_package(OpenSSL REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
-millrace_layer(base USES spdlog::spdlog isal Threads::Threads)
+millrace_layer(base USES spdlog::spdlog isal OpenSSL::Crypto Threads::Threads)
 set_source_files_properties(layout.cpp PROPERTIES COMPILE_DEFINITIONS MILLRACE_VERSION="${PROJECT_VERSION}")

@@ -1,8 +1,10 @@
 // The disk that a node uses for what does not fit in memory. Thread-safe; calls block.
 //
-// A file loses its name as soon as it is made, so the system takes its space back even after a crash.
+// A file loses its name as soon as it is made, so the system takes its space back even after a crash. It is
+// encrypted with a key that only its object has, since VACUUM cannot take erased records out of it.
 #pragma once
 
+#include <array>
 #include <mutex>
 
 #include "base/disk.h"
@@ -49,7 +51,7 @@ class SpillSpace {
 
 class SpillFile {
  public:
-  explicit SpillFile(std::shared_ptr<SpillSpace> space) : space_(std::move(space)), file_(space_->create()) {}
+  explicit SpillFile(std::shared_ptr<SpillSpace> space);
   SpillFile(const SpillFile&) = delete;
   ~SpillFile() { space_->retire({std::move(file_), size_}); }
 
@@ -57,9 +59,13 @@ class SpillFile {
 
   // Returns the offset. Throws kDiskFull if the files have used up their share of the disk.
   uint64_t append(std::string_view bytes);
-  Bytes read(uint64_t offset, size_t size) const { return file_->read(offset, size); }
+  Bytes read(uint64_t offset, size_t size) const;
 
  private:
+  // Encrypts or decrypts what lies at `offset`.
+  Bytes apply_cipher(uint64_t offset, std::string_view bytes) const;
+
+  std::array<unsigned char, 16> key_{};
   std::shared_ptr<SpillSpace> space_;
   std::shared_ptr<File> file_;
   std::atomic<uint64_t> size_ = 0;
