@@ -2,6 +2,7 @@
 
 #include "lsm/rows/keys.h"
 #include "partition/clock/client.h"
+#include "window/definition/end_set.h"
 #include "window/definition/marks.h"
 #include "window/export/compaction.h"
 
@@ -77,6 +78,7 @@ Task<std::vector<std::string>> erase(Context context, partition::TablePtr table,
   const partition::ClockReading clock = co_await partition::read_clock(context.router, table->id);
   const partition::ClockState& marks = clock.marks;
   std::vector<std::string> unchanged;
+  window::EndSet without_records;  // The last moments of the windows that no restatement tells of.
   co_await for_each_index(context.runtime(), rollups.size(), kPartitionsAtOnce, [&](size_t i) -> Task<> {
     const auto& [view, saved_in] = rollups[i];
     const window::Windows windows(window::window_of(view->plan));
@@ -98,7 +100,12 @@ Task<std::vector<std::string>> erase(Context context, partition::TablePtr table,
       co_await window::await_rewriting(context.router, context.catalog, saved_in->id, {});
     co_await erase_in(context, *saved_in,
                       {of_records.keys, ends_before, now, *columns, window::SavedColumn::kFirstOfRow});
+    const TimeRange ends{co_await window::first_saved_end(context.router, saved_in->id),
+                         std::min(ends_before, restated_from)};
+    if (ends.begin < ends.end) without_records.add({ends.begin - 1us, ends.end - 1us});
   });
+  if (!without_records.empty())
+    co_await partition::note_erased_windows(context.router, table->id, without_records.hull());
   std::ranges::sort(unchanged);
   co_return unchanged;
 }

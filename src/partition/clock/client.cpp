@@ -96,6 +96,10 @@ Task<> expire(Router& router, TableId table, Timestamp before) {
   co_await command(router, table, ClockCommand::Expire{before});
 }
 
+Task<> note_erased_windows(Router& router, TableId table, TimeRange times) {
+  co_await command(router, table, ClockCommand::NoteErasedWindows{times});
+}
+
 Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows saved, Timestamp from) {
   co_await command(router, table, ClockCommand::NoteSaved{saved_in, saved, from});
 }

@@ -213,9 +213,13 @@ struct ClockCommand {
     uint32_t id;
     PublicationProgress progress;
   };
+  // See RestatementLog::erased_windows.
+  struct NoteErasedWindows {
+    TimeRange times;
+  };
   using Action = std::variant<Read, OpenFeed, CloseFeed, RetireFeeds, FollowViews, Seal, Restate, Expire,
                               Lose, NoteSaved, NoteOutlived, RestoreAbsences, RestoreChanges, Recall,
-                              ClaimPublication, NotePublished>;
+                              ClaimPublication, NotePublished, NoteErasedWindows>;
 
   struct Answer {
     ClockReading reading;

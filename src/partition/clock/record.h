@@ -78,6 +78,7 @@ struct ClockRecord {
   uint32_t meaning = 0;          // The highest of ViewDemands'.
   bool has_new_meaning = false;  // It has risen since a restatement was last done.
   PublicationMarks publications;
+  std::vector<Change> erased_windows;  // For the RestatementLog, when a restatement is next done.
 
   static ClockRecord from_saved(Bytes saved);
 

@@ -25,7 +25,8 @@ RestatementLog RestatementLog::decode(Reader& in) {
           decode<ChangeHistory>(in),
           decode<std::vector<Loss>>(in),
           decode<std::vector<Resumption>>(in),
-          decode<uint32_t>(in)};
+          decode<uint32_t>(in),
+          decode<ChangeHistory>(in)};
 }
 
 }  // namespace millrace::partition

@@ -63,6 +63,9 @@ struct RestatementLog {
   std::vector<Resumption> resumptions;  // The last few, oldest first.
   // The last with changes that no partition has logged, as by an earlier release or for a new meaning.
   uint32_t last_unlogged = 0;
+  // Erasures have taken rows from the saved windows of these times. Their records are gone, so nothing is
+  // computed or saved again, and only subscribers follow this.
+  ChangeHistory erased_windows;
 };
 
 }  // namespace millrace::partition

@@ -7,6 +7,8 @@ namespace {
 
 // Of the landmarks that nobody waits for. Or every write would cost a log entry here.
 constexpr Duration kRecordingPeriod = 1s;
+// Every erasure has much the same times.
+constexpr ChangeHistory::Limits kErasedWindowsLimits{.changes_per_entry = 1, .changes = 3};
 
 }  // namespace
 
@@ -88,6 +90,11 @@ void Restatements::apply(const ClockCommand::Recall& command, const Moment& /*mo
   has_gone_back_ |= log().has_forgotten(command.sighting);
 }
 
+void Restatements::apply(const ClockCommand::NoteErasedWindows& command, const Moment& /*moment*/) {
+  record_.erased_windows.push_back({command.times, record_.marks.seal()});
+  coalesce(record_.erased_windows, 1);
+}
+
 void Restatements::add_precaution(const Moment& moment) {
   add_loss(kBeginningOfTime, true, moment);
   forget_resumptions();
@@ -126,7 +133,8 @@ bool Restatements::is_taking_precaution() const {
 
 bool Restatements::can_go_on(const NodeReports& node_reports, Instant now) const {
   if (log().done < log().issued) return node_reports.restated_by_all() >= log().issued;
-  return now >= next_due_at_ && (node_reports.has_pending() || record_.has_new_meaning);
+  return now >= next_due_at_ &&
+         (node_reports.has_pending() || record_.has_new_meaning || !record_.erased_windows.empty());
 }
 
 void Restatements::follow_partitions(const NodeReports& node_reports, Instant now) {
@@ -156,6 +164,7 @@ void Restatements::finish(std::vector<Change> changes) {
   }
   log().changes.add(log().issued, changes, RestatementLog::kLimits,
                     std::max(marks.cutoff, marks.expiring_before));
+  log().erased_windows.add(log().issued, std::exchange(record_.erased_windows, {}), kErasedWindowsLimits);
   log().done = log().issued;
   if (!partitions_lost_ && !has_gone_back_) record_.landmarks = landmarks_;
 }

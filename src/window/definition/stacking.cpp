@@ -1,5 +1,6 @@
 #include "window/definition/stacking.h"
 
+#include "catalog/model/rollups.h"
 #include "catalog/model/stacked_views.h"
 #include "expr/key_words.h"
 #include "expr/rewrite.h"
@@ -108,12 +109,28 @@ std::vector<std::optional<Expr>> keys_on_records(const catalog::State& state, co
   return keys;
 }
 
-bool is_grouped_by_hash_key(const catalog::State& state, const catalog::ViewDef& view) {
+std::optional<Rows> places_of_hash_key(const catalog::State& state, const catalog::ViewDef& view) {
   const partition::TablePtr table = catalog::find(state.tables, view.table);
+  if (!table) return std::nullopt;
   const std::vector<std::optional<Expr>> keys = keys_on_records(state, view);
-  return table && std::ranges::all_of(table->hash_key, [&](uint32_t column) {
-           return std::ranges::count(keys, expr::column(column, table->schema[column].type)) > 0;
-         });
+  Rows places;
+  for (const uint32_t column : table->hash_key) {
+    const Expr own = expr::column(column, table->schema[column].type);
+    // After a left join, a dimension's key is the record's or NULL.
+    const auto key = std::ranges::find_if(keys, [&](const std::optional<Expr>& value) {
+      return value == own || (value && value->is_call("case") && value->args.size() == 3 &&
+                              value->args[1] == own && value->args[2].is_null());
+    });
+    if (key == keys.end()) return std::nullopt;
+    places.push_back(key - keys.begin());
+  }
+  return places;
+}
+
+bool shows_erasable_windows(const catalog::State& state, const catalog::ViewDef& view) {
+  catalog::Views::Ptr saved = catalog::find(state.views, view.id);
+  if (saved && !catalog::saved_windows_of(state, view.id)) saved = catalog::rollup_under(state, *saved);
+  return saved && is_grouped_by_hash_key(state, *saved);
 }
 
 SharedView groups_of_records(const Context& context, const View& view) {

@@ -26,9 +26,14 @@ EndSet outdated_by(std::span<const partition::Change> changes, const View& view)
 std::vector<std::optional<expr::Expr>> keys_on_records(const catalog::State& state,
                                                        const catalog::ViewDef& view);
 
-// Whether its keys have all the columns of the table's hash key, so that erasure takes rows from its saved
-// windows. Where their records have expired, no restatement tells of that.
-bool is_grouped_by_hash_key(const catalog::State& state, const catalog::ViewDef& view);
+// Which of its keys are the columns of the table's hash key. Nothing unless it has them all.
+std::optional<Rows> places_of_hash_key(const catalog::State& state, const catalog::ViewDef& view);
+// If so, erasure takes rows from its saved windows, even where no record is left to change.
+inline bool is_grouped_by_hash_key(const catalog::State& state, const catalog::ViewDef& view) {
+  return places_of_hash_key(state, view).has_value();
+}
+// Whether its old windows are those of such a roll-up, or are computed from them at each read.
+bool shows_erasable_windows(const catalog::State& state, const catalog::ViewDef& view);
 
 // A view of the table's records with the stacked view's windows and keys. A record can affect only the group
 // that it has there. Null if there is no such view.

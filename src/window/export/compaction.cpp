@@ -52,6 +52,7 @@ struct ListNeededRows {
   partition::PartitionId partition;
   uint32_t fence;
   Timestamp from;
+  uint32_t windows_max = kWindowsAtOnce;
 };
 
 struct DropOtherRows {
@@ -107,7 +108,7 @@ NeededRows list_needed(const lsm::Snapshot& records, const ListNeededRows& reque
         const Record record(*batch, row);
         if (!record.is_head() || !needed.ends.contains(record.end)) continue;
         note_head(record, request.fence, needed.windows[record.end]);
-        if (needed.windows.size() > kWindowsAtOnce)
+        if (needed.windows.size() > request.windows_max)
           needed.ends.end = needed.windows.extract(std::prev(needed.windows.end())).key();
       }
     }
@@ -176,21 +177,17 @@ auto ask(partition::Router& router, Request request)
 }  // namespace
 
 std::optional<Rows> saved_columns_of_hash_key(const catalog::State& state, const catalog::ViewDef& view) {
-  const partition::TableDef& source = *catalog::find(state.tables, view.table);
-  const std::vector<std::optional<expr::Expr>> keys = keys_on_records(state, view);
+  std::optional<Rows> columns = places_of_hash_key(state, view);
+  if (!columns) return std::nullopt;
   const SavedLayout layout(parse_plan(view.plan));
-  Rows columns;
-  for (const uint32_t column : source.hash_key) {
-    const expr::Expr own = expr::column(column, source.schema[column].type);
-    // After a left join, a dimension's key is the record's or NULL.
-    const auto key = std::ranges::find_if(keys, [&](const std::optional<expr::Expr>& value) {
-      return value == own || (value && value->is_call("case") && value->args.size() == 3 &&
-                              value->args[1] == own && value->args[2].is_null());
-    });
-    if (key == keys.end()) return std::nullopt;
-    columns.push_back(SavedColumn::kFirstOfRow + layout.column_of_key(key - keys.begin()));
-  }
+  for (uint32_t& column : *columns) column = SavedColumn::kFirstOfRow + layout.column_of_key(column);
   return columns;
+}
+
+Task<Timestamp> first_saved_end(partition::Router& router, partition::TableId saved_in) {
+  const partition::PartitionId of_heads = partitions_of_pages(*router.table(saved_in), 0, 0).front();
+  const NeededRows first = co_await ask(router, ListNeededRows{saved_in, of_heads, 0, kBeginningOfTime, 1});
+  co_return first.windows.empty() ? kEndOfTime : first.windows.begin()->first;
 }
 
 Timestamp first_end_after_erased(const Windows& windows, Timestamp before) {

@@ -9,6 +9,8 @@ namespace millrace::window {
 // The columns of a roll-up's table that hold the hash key of its records. Nothing unless it is grouped by
 // them all.
 std::optional<Rows> saved_columns_of_hash_key(const catalog::State& state, const catalog::ViewDef& view);
+// kEndOfTime if it has no window.
+Task<Timestamp> first_saved_end(partition::Router& router, partition::TableId saved_in);
 // The end of the first window that has no time before `before`.
 Timestamp first_end_after_erased(const Windows& windows, Timestamp before);
 

@@ -1,6 +1,7 @@
 #include "window/subscribe/change_follower.h"
 
 #include "window/definition/marks.h"
+#include "window/definition/stacking.h"
 #include "window/subscribe/history_walk.h"
 
 namespace millrace::window {
@@ -90,18 +91,28 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
   const SharedView current = context_.views.find(view_->id());
   const Duration within = (current ? current : view_)->restate_within();
   const Timestamp wanted_after = start_.chose_beginning ? start_.began_after : kBeginningOfTime;
-  EndSet recent;
-  for (const partition::Change& change : marks.restatements.changes.after(followed(), next.number)) {
-    const TimeRange ends = ends_altered_by(change, view_->windows);
-    if (is_empty(ends)) continue;
-    const Timestamp horizon =
-        sender_.keeps_copy() ? wanted_after : std::max(change.seal - within, wanted_after);
-    if (!sender_.keeps_copy())
-      next.announced.add_windows(intersection(ends, {.end = horizon + 1us}), view_->windows);
-    recent.add_windows(intersection(ends, {.begin = horizon + 1us}), view_->windows);
-    if (cursor.restating == 0) next.finals_through = std::max(next.finals_through, ends.end - 1us);
-  }
+  // Gives the windows whose rows are to be sent, and announces the others.
+  const auto take_changes = [&](const partition::ChangeHistory& history) {
+    EndSet recent;
+    for (const partition::Change& change : history.after(followed(), next.number)) {
+      const TimeRange ends = ends_altered_by(change, view_->windows);
+      if (is_empty(ends)) continue;
+      const Timestamp horizon =
+          sender_.keeps_copy() ? wanted_after : std::max(change.seal - within, wanted_after);
+      if (!sender_.keeps_copy())
+        next.announced.add_windows(intersection(ends, {.end = horizon + 1us}), view_->windows);
+      recent.add_windows(intersection(ends, {.begin = horizon + 1us}), view_->windows);
+      if (cursor.restating == 0) next.finals_through = std::max(next.finals_through, ends.end - 1us);
+    }
+    return recent;
+  };
+  const EndSet recent = take_changes(marks.restatements.changes);
   next.to_read = recent.within({.end = covered_after + 1us});
+  if (marks.restatements.erased_windows.last() > followed() &&
+      shows_erasable_windows(*context_.catalog.state(), *view_->def)) {
+    const EndSet erased = take_changes(marks.restatements.erased_windows);
+    for (const TimeRange ends : erased.ranges()) next.to_read.add(ends);
+  }
   for (Stamp place = next.place; follows_rows; next.place = place) {
     const SharedRowChanges changes = result_log.next_changes(cursor.restated, place);
     if (!changes || changes->number > next.number) break;
@@ -192,8 +203,9 @@ Task<> ChangeFollower::send_rows_before(Timestamp end, Restatement& restatement)
 
 Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
   if (is_empty(view_->windows.trimmed(ends))) co_return;
-  std::vector<partition::Change> changes =
-      channel_.marks().restatements.changes.after(sender_.cursor().restated, number);
+  const partition::RestatementLog& log = channel_.marks().restatements;
+  std::vector<partition::Change> changes = log.changes.after(sender_.cursor().restated, number);
+  std::ranges::copy(log.erased_windows.after(sender_.cursor().restated, number), std::back_inserter(changes));
   // A new record too can take rows from a stacked view's source.
   if (!view_->is_stacked())
     std::erase_if(changes, [](const partition::Change& change) { return !change.removes; });

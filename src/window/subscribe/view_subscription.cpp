@@ -140,8 +140,9 @@ void ViewSubscription::begin_following(const partition::ClockState& marks) {
   history_waits_until_ = context_.runtime.now() + kChangesFirstFor;
   if (after_) passed_through_ = marks.seal();
   EndSet altered;
-  altered.add(marks.restatements.changes.after(0, std::max(cursor.restated, cursor.restating)),
-              view_->windows);
+  for (const partition::ChangeHistory* history :
+       {&marks.restatements.changes, &marks.restatements.erased_windows})
+    altered.add(history->after(0, std::max(cursor.restated, cursor.restating)), view_->windows);
   history_through_ = altered.empty() ? kBeginningOfTime : altered.hull().end - 1us;
   changes_.emplace(
       context_, view_, *channel_, outbox_, sender_,
