@@ -53,6 +53,22 @@ No broker could be installed: conda-forge has only clients. The stand-in was wri
 A webhook cannot be read back, so each batch is recorded in the clock before it is posted: its number, a digest, and its windows. That costs one commit a batch. It stops a replaced sender, tells the next one which windows are in doubt, and lets it give a repeated batch the same key.
 A key made from the content alone was rejected: a row that goes from A to B and back to A would be dropped as a repeat. The number is at least the time of day in milliseconds, so that it still rises after a loss.
 
+## Finals during a reading of the topic
+
+At first the sink read the topic when a change reached it, and finals queued behind. With 3M messages in the topic and 256 MiB, one straggler a few seconds held each final for 3 to 13 s, and that grows with the topic.
+Queueing the changes in the sink would need room without bound. So the subscription asks the sink to prepare before it gives a change, in the task that follows changes. The reading fills a second store, and is repeated if one of its windows is written meanwhile.
+
+## Erasure
+
+| problem | rejected | built |
+|---|---|---|
+| Remembered keys lay in spill files | Restarting the sender at `VACUUM`: it reads the keys back from the topic. Keeping only hashes: a tombstone needs its key | All spill files are encrypted, which covers cursors and subscribers too. The sender forgets after `VACUUM`, and keeps only a hash of a key that it reads back with a tombstone |
+| No restatement told of a roll-up's rows whose records had expired | An ordinary change: totals on top would be saved again. Handing senders the rows: the clock would keep the key for as long as a destination is down | The clock keeps only the times, in a history that just subscribers follow. The cost is a pass over the roll-up |
+
+## Losses
+
+A loss can take the position back, and then nobody knows which later windows a webhook has. An empty message for each window up to the present has no bound if the whole position is lost. One `clear` message has.
+
 ## Retention
 
 The clock holds records for the first window not sent, and for changes not sent, up to a limit. The default is the retention itself, up to a day, so a dead destination at most doubles a table.
@@ -68,6 +84,7 @@ Three local nodes, on a machine whose load was three times its cores, so the ela
 | From killing the sender to the next final's commit | 0.2 and 0.4 s |
 | One window of a million rows, to the mock | 3.9 CPU-seconds on all nodes with computing it, and 24 s. No node passed 210 MB |
 
-The sender waits for the brokers after each 256 KiB, so round trips bound the last figure. Nagle's algorithm was the first guess, but turning it off in the producer gained nothing that could be measured.
+The sender waits for the brokers after each batch, so round trips bound the last figure. Nagle's algorithm was the first guess, but turning it off in the producer gained nothing that could be measured.
+Batches had 256 KiB then, and 100 publications took a node to 340 MiB of 256. A batch now follows its publication's share of the memory.
 
 One bug was planted: a webhook's sender did not record its windows in doubt. No seed in 100 caught it, so that path rests on its cluster test.

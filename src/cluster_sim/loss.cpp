@@ -238,9 +238,7 @@ class Loss {
       std::ignore = is_reached([&] { return listener.windows == expected; });
       expect_same(listener.windows, expected, "the subscriber of " + view.name);
     }
-    const auto wrong = [&] {
-      return publications_ ? publications_->difference(model, watermark_, true) : "";
-    };
+    const auto wrong = [&] { return publications_ ? publications_->difference(model, watermark_) : ""; };
     std::ignore = is_reached([&] { return wrong().empty(); });
     require(wrong().empty(), "after the loss, {} differs from the table", wrong());
   }

@@ -9,9 +9,8 @@ namespace {
 
 using Json = simdjson::dom::element;
 
-Timestamp end_of(Json object) {
-  return timestamp(format::parse_timestamp(object["window_end"].get_string().value()));
-}
+Timestamp time_of(Json text) { return timestamp(format::parse_timestamp(text.get_string().value())); }
+Timestamp end_of(Json object) { return time_of(object["window_end"]); }
 int32_t group_of(Json row) { return static_cast<int32_t>(row["g"].get_int64()); }
 
 Totals totals_of(Json row) {
@@ -77,6 +76,13 @@ void Publications::take_request(const HttpRequest& request) {
   }
   sequence_ = sequence;
   for (const Json message : batch["messages"].get_array()) {
+    if (message["type"].get_string().value() == "clear") {
+      std::erase_if(at_webhook_, [&](const auto& window) {
+        return (message["after"].is_null() || window.first > time_of(message["after"])) &&
+               (message["before"].is_null() || window.first < time_of(message["before"]));
+      });
+      continue;
+    }
     WindowRows& rows = at_webhook_[end_of(message)];
     if (message["whole"].get_bool()) rows.clear();
     for (const Json row : message["removed"].get_array()) rows.erase(group_of(row));
@@ -87,7 +93,7 @@ void Publications::take_request(const HttpRequest& request) {
   }
 }
 
-std::string Publications::difference(const Model& model, Timestamp through, bool after_loss) const {
+std::string Publications::difference(const Model& model, Timestamp through) const {
   for (Timestamp end = floor_to(Scenario::kFirstEventTime - 1min, view_.slide); end <= through;
        end += view_.slide) {
     std::optional<WindowRows> expected = model.window(view_, end);
@@ -98,8 +104,7 @@ std::string Publications::difference(const Model& model, Timestamp through, bool
       return (windows.contains(end) ? windows.at(end) : WindowRows()) != *expected;
     };
     if (differs(in_topic_)) return fmt::format("the topic's window ending at {}", show(end));
-    if (differs(at_webhook_) && !(after_loss && expected->empty()))
-      return fmt::format("the webhook's window ending at {}", show(end));
+    if (differs(at_webhook_)) return fmt::format("the webhook's window ending at {}", show(end));
   }
   return "";
 }

@@ -13,8 +13,8 @@ class Publications {
   std::vector<std::string> create_statements() const;
   void tick() { stage_.nodes.destinations.is_faulty = !stage_.healed; }
   // Empty if both destinations have the last word on every window through `through`. Otherwise, which has
-  // not. After a loss the webhook may keep a window that has no rows any more. Needs Model::close().
-  std::string difference(const Model& model, Timestamp through, bool after_loss = false) const;
+  // not. Needs Model::close().
+  std::string difference(const Model& model, Timestamp through) const;
   // Throws if a row was ever wrong. Needs Model::close().
   void judge_all() const;
 

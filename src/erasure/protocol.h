@@ -19,6 +19,15 @@ struct Purge {
   uint32_t restated;  // A restatement that covers the erasures, or zero if the table has no views.
 };
 
+// From a node that purges to its own publications. It does not wait for them, since they have no readable
+// file.
+struct ForgetErased {
+  static constexpr std::string_view kName = "erasure.forget";
+
+  partition::TableId table;
+  uint32_t restated;  // As in Purge.
+};
+
 struct IsPurging {
   static constexpr std::string_view kName = "erasure.is_purging";
   using Reply = bool;

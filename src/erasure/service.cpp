@@ -57,6 +57,8 @@ class NodePurge {
         groups_(groups),
         request_(std::move(request)),
         ended_(runtime_) {
+    Rpc& rpc = context.router.rpc();
+    rpc.send(rpc.self(), ForgetErased{request_.table, request_.restated});
     tasks_.spawn(run());
   }
 

@@ -13,7 +13,7 @@ using Failure = Owned<rd_kafka_error_t, rd_kafka_error_destroy>;
 constexpr int kBrokerTimeoutMillis = 3000;
 constexpr int kStepMillis = 500;  // Between looks at the stop token.
 constexpr std::chrono::seconds kPatience = 15s;
-constexpr size_t kQueuedBytesMax = size_t{1} << 20;
+constexpr size_t kQueuedBytesMax = size_t{4} << 20;
 constexpr size_t kBytesPerMessage = 256;  // Besides its text.
 
 Properties with_id(Properties connection, const std::string& id) {

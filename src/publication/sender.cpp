@@ -9,6 +9,7 @@
 #include "window/definition/cursor.h"
 #include "window/definition/demands.h"
 #include "window/definition/end_set.h"
+#include "window/definition/marks.h"
 
 namespace millrace::publication {
 namespace {
@@ -44,6 +45,7 @@ class Sender::Attempt {
     co_await checkpoint_.claim();
     sender_.status_.claim = checkpoint_.mark().progress.claim;
     cursor_ = first_cursor(state->cluster);
+    cleared_through_ = cursor_.restated;
     note_delivered();
 
     sink_ = make_sink(fmt::format("millrace-{:016x}-{}", state->cluster, def_.id));
@@ -61,7 +63,8 @@ class Sender::Attempt {
          .emit = window::Emit::kChanges,
          .after = {cursor_.to_string()},
          .is_reading = [this] { return runtime_.now() - sender_.answered_at_ < window::kStall; },
-         .copies_from = checkpoint_.position().first_end});
+         .copies_from = checkpoint_.position().first_end,
+         .before_change = [this](Timestamp end) { return sink_->prepare(format_->shown(end)); }});
     std::vector<Task<>> tasks;
     tasks.push_back(deliver());
     tasks.push_back(keep_saving());
@@ -125,6 +128,7 @@ class Sender::Attempt {
 
   Task<> take(window::EventPtr event) {
     if (event->view != format_->view()) format_ = std::make_shared<ViewFormat>(event->view);
+    if (event->restatement > cleared_through_) co_await clear_after_losses(*event);
     if (event->type == Event::Type::kWindow) co_await take_window(event);
     if (event->type == Event::Type::kChanged) co_await check_retired(event->window);
     if (event->cursor.empty()) co_return;
@@ -135,6 +139,39 @@ class Sender::Attempt {
     for (; !in_doubt_.empty() && *in_doubt_.begin() <= through(); in_doubt_.erase(in_doubt_.begin()))
       co_await take_window(emptied(*in_doubt_.begin(), *event));
     if (in_doubt_.empty()) co_await commit();
+  }
+
+  // A loss may take the position back, so the destination may have windows before the first and after the
+  // last that are known to be sent. The subscription gives those between them again.
+  Task<> clear_after_losses(const Event& next) {
+    partition::ClockFollower& clock = *sender_.clock_;
+    const uint32_t restated = next.restatement.value();
+    while (clock.reading().marks.restatements.done < restated) co_await clock.changed().wait();
+    if (window::last_loss(restated, clock.reading().marks) <= std::exchange(cleared_through_, restated))
+      co_return;
+    const Timestamp first = first_end_to_clear();
+    const Timestamp first_sent = std::min(checkpoint_.position().first_end, last_end_ + 1us);
+    for (const TimeRange ends :
+         {TimeRange{first, first_sent}, TimeRange{.begin = std::max(first, last_end_ + 1us)}}) {
+      if (ends.begin >= ends.end) continue;
+      const std::set<Timestamp> left = co_await sink_->clear(ends, next);
+      for (const Timestamp end : left) co_await sink_->add({emptied(end, next), format_});
+    }
+  }
+
+  // Windows that retention has cut into could not be sent again, so they stay as they are.
+  Timestamp first_end_to_clear() {
+    const partition::ClockState& marks = sender_.clock_->reading().marks;
+    Timestamp cut = std::max({marks.cutoff, marks.expiring_before, def_.retained_from});
+    // A clock that has lost the whole position may have lost the cutoff too.
+    if (const std::optional<Duration> retention =
+            surroundings_.router.table(sender_.table_)->options.retention;
+        retention && marks.cutoff == kBeginningOfTime && checkpoint_.position().first_end == kEndOfTime)
+      cut = std::max(cut, runtime_.wall_time() - *retention);
+    const Timestamp last_cut = cut > window::kUsableTime.begin
+                                   ? format_->windows().last_starting_by(cut - 1us).end
+                                   : kBeginningOfTime;
+    return format_->shown(std::max(def_.from, last_cut)) + 1us;
   }
 
   window::EventPtr emptied(Timestamp end, const Event& passed_by) const {
@@ -174,6 +211,10 @@ class Sender::Attempt {
     co_await sink_->commit();
     note_delivered();
     committed_.notify();
+    if (sender_.forgets_after_ && cursor_.restated >= *sender_.forgets_after_) {
+      sender_.forgets_after_.reset();
+      sink_->forget();
+    }
     if (sender_.lag().value_or(0s) == 0s &&
         cursor_.restated >= sender_.clock_->reading().marks.restatements.done)
       sender_.note_recovery();
@@ -215,6 +256,7 @@ class Sender::Attempt {
   Cursor cursor_;                 // The sink has been given all that came before it.
   std::set<Timestamp> in_doubt_;  // Windows after the cursor that an earlier sender may have sent.
   Timestamp last_end_;            // No later window has been sent.
+  uint32_t cleared_through_ = 0;  // The restatements whose losses have been dealt with.
   bool is_within_window_ = false;
 };
 
@@ -238,6 +280,10 @@ Task<> Sender::keep_sending() {
       note_error(error);
     }
   }
+}
+
+void Sender::forget_erased(partition::TableId table, uint32_t restated) {
+  if (table == table_) forgets_after_ = std::max(forgets_after_.value_or(0), restated);
 }
 
 void Sender::note_answer(uint64_t rows) {

@@ -30,6 +30,10 @@ class Sender final : private Sink::Observer {
 
   const catalog::PublicationDef& def() const { return *def_; }
   SenderStatus status();
+  // Once it has sent the changes of that restatement, it forgets the rows that they removed.
+  void forget_erased(partition::TableId table, uint32_t restated);
+  // It may be retrying a batch of such rows, and should be replaced.
+  bool is_stuck_with_erased() const { return forgets_after_ && status_.is_troubled(); }
 
  private:
   class Attempt;
@@ -48,6 +52,7 @@ class Sender final : private Sink::Observer {
   SenderStatus status_;
   std::optional<Timestamp> next_end_;  // Of the first window that is not delivered, once that is known.
   Instant answered_at_;
+  std::optional<uint32_t> forgets_after_;
   TaskScope tasks_;
 };
 

@@ -12,6 +12,12 @@ constexpr size_t kBytesPerEntry = 160;
 // Disk is given back a file at a time.
 constexpr size_t kFilesMax = 4;
 constexpr size_t kRoomsPerFile = 16;
+// Paired with the digest of a key that has had a tombstone. Any pair of the key itself is newer.
+constexpr std::string_view kHashedTombstone = "-";
+
+size_t share_of(std::string_view key, size_t shares) {
+  return shares == 1 ? 0 : XXH3_64bits(key.data(), key.size()) % shares;
+}
 
 // Empty for a tombstone.
 std::string digest_of(std::string_view value) {
@@ -61,13 +67,11 @@ Replacement::Replacement(PairLog before, const Room& room)
   load_share();
 }
 
-bool Replacement::is_in_share(std::string_view key) const {
-  return shares_ == 1 || XXH3_64bits(key.data(), key.size()) % shares_ == share_;
-}
+bool Replacement::is_in_share(std::string_view key) const { return share_of(key, shares_) == share_; }
 
 void Replacement::load_share() {
   before_.visit_all([this](std::string_view key, std::string_view digest) {
-    if (!is_in_share(key)) return;
+    if (!is_in_share(key) || digest == kHashedTombstone) return;
     if (digest.empty()) {
       unmatched_.erase(std::string(key));
     } else {
@@ -115,19 +119,11 @@ std::optional<Messages> Replacement::next() {
   return messages;
 }
 
-void SentRows::begin_at(Timestamp end, bool may_lack_some) {
-  may_lack_some_ = may_lack_some;
-  windows_.clear();
-  files_.clear();
-  charge_.set(0);
-  known_ = {.begin = end};
-}
-
-void SentRows::add(Timestamp end, const TopicMessage& message) {
+void SentRows::add(Timestamp end, std::string_view key, std::string_view digest) {
   if (!knows(end)) return;
   const auto [window, is_new] = windows_.try_emplace(end);
   const size_t of_others = charge_.bytes() - (is_new ? 0 : window->second.memory_bytes());
-  window->second.add(message.key, digest_of(message.value));
+  window->second.add(key, digest);
   charge_.set(of_others + window->second.memory_bytes());
 }
 
@@ -159,7 +155,43 @@ void SentRows::forget_last() {
 }
 
 void SentRows::recall(Timestamp end, const TopicMessage& message) {
-  add(end, message);
+  if (message.value.empty() && knows(end)) tombstone_bytes_[end] += message.key.size() + kBytesPerEntry;
+  recall(end, message.key, digest_of(message.value));
+}
+
+void SentRows::end_recall() {
+  std::map<Timestamp, size_t> tombstone_bytes = std::exchange(tombstone_bytes_, {});
+  if (tombstone_bytes.empty()) return;
+  // All are copied, so that the old files go.
+  std::map<Timestamp, PairLog> logs = std::exchange(windows_, {});
+  files_.clear();
+  charge_.set(0);
+  for (; !logs.empty() && knows(logs.begin()->first); logs.erase(logs.begin())) {
+    const auto& [end, log] = *logs.begin();
+    recall_remaining(end, log, 1 + tombstone_bytes[end] / room_.bytes);
+  }
+}
+
+void SentRows::recall_remaining(Timestamp end, const PairLog& log, size_t shares) {
+  for (size_t share = 0; share < shares; ++share) {
+    boost::unordered_flat_map<std::string, size_t> tombstones_ahead;
+    log.visit_all([&](std::string_view key, std::string_view digest) {
+      if (digest.empty() && share_of(key, shares) == share) ++tombstones_ahead[std::string(key)];
+    });
+    log.visit_all([&](std::string_view key, std::string_view digest) {
+      if (share_of(key, shares) != share) return;
+      const auto ahead = tombstones_ahead.find(std::string(key));
+      if (ahead == tombstones_ahead.end() || ahead->second == 0) {
+        recall(end, key, digest);
+      } else if (digest.empty() && --ahead->second == 0) {
+        recall(end, digest_of(key), kHashedTombstone);
+      }
+    });
+  }
+}
+
+void SentRows::recall(Timestamp end, std::string_view key, std::string_view digest) {
+  add(end, key, digest);
   if (charge_.bytes() <= spill_above_) return;
   while (is_too_large() && windows_.size() > 1) {
     forget_last();
@@ -168,7 +200,7 @@ void SentRows::recall(Timestamp end, const TopicMessage& message) {
 
 void SentRows::note(Timestamp end, const Messages& messages) {
   for (const TopicMessage& message : messages) {
-    add(end, message);
+    add(end, message.key, digest_of(message.value));
     if (charge_.bytes() <= spill_above_) continue;
     while (is_too_large() && windows_.size() > 1) {
       windows_.begin()->first < end ? forget_first() : forget_last();
@@ -185,19 +217,25 @@ PairLog SentRows::take(Timestamp end) {
 
 void SentRows::drop_repeats(Timestamp end, Messages& messages) const {
   boost::unordered_flat_map<std::string_view, size_t> places;
-  std::vector<bool> repeats;
-  for (const TopicMessage& message : messages) {
-    places[message.key] = repeats.size();
-    repeats.push_back(message.value.empty() && !may_lack_some_);
+  boost::unordered_flat_map<std::string, size_t> tombstones;  // By the digests of their keys.
+  for (size_t place = 0; place < messages.size(); ++place) {
+    places[messages[place].key] = place;
+    if (messages[place].value.empty()) tombstones[digest_of(messages[place].key)] = place;
   }
+  std::vector<std::optional<bool>> repeats(messages.size());
   const auto compare = [&](std::string_view key, std::string_view digest) {
-    if (const auto found = places.find(key); found != places.end())
+    if (digest == kHashedTombstone) {
+      if (const auto found = tombstones.find(std::string(key)); found != tombstones.end())
+        repeats[found->second] = repeats[found->second].value_or(true);
+    } else if (const auto found = places.find(key); found != places.end()) {
       repeats[found->second] = digest == digest_of(messages[found->second].value);
+    }
   };
   if (windows_.contains(end)) windows_.at(end).visit_all(compare);
   Messages news;
   for (size_t place = 0; place < messages.size(); ++place) {
-    if (!repeats[place]) news.push_back(std::move(messages[place]));
+    if (!repeats[place].value_or(messages[place].value.empty() && !may_lack_some_))
+      news.push_back(std::move(messages[place]));
   }
   messages = std::move(news);
 }

@@ -84,15 +84,18 @@ class Replacement {
 // Knows the messages of one range of windows. That shrinks to fit in its room, and in 64 times as much disk.
 class SentRows {
  public:
-  SentRows(Room room, MemoryBudget& budget) : room_(std::move(room)), charge_(budget) {}
+  // It may lack some messages if Kafka has deleted any.
+  SentRows(TimeRange ends, bool may_lack_some, Room room, MemoryBudget& budget)
+      : room_(std::move(room)), known_(ends), may_lack_some_(may_lack_some), charge_(budget) {}
 
-  const Room& room() const { return room_; }
+  TimeRange known() const { return known_; }
   bool knows(Timestamp end) const { return known_.contains(end); }
 
-  // Forgets all. The topic's messages of the windows from `end` on must then be given to recall(), in order
-  // for each key. It keeps the earliest windows, and at least one. It may lack some if Kafka has deleted any.
-  void begin_at(Timestamp end, bool may_lack_some = false);
+  // Call it first, with the messages that the topic has of its windows, in order for each key. It keeps the
+  // earliest windows, and at least one.
   void recall(Timestamp end, const TopicMessage& message);
+  // Keeps only hashes of the keys that have left, since those may have been erased.
+  void end_recall();
 
   // These have been written. It keeps their window, and the latest.
   void note(Timestamp end, const Messages& messages);
@@ -103,7 +106,9 @@ class SentRows {
   void drop_repeats(Timestamp end, Messages& messages) const;
 
  private:
-  void add(Timestamp end, const TopicMessage& message);
+  void add(Timestamp end, std::string_view key, std::string_view digest);
+  void recall(Timestamp end, std::string_view key, std::string_view digest);
+  void recall_remaining(Timestamp end, const PairLog& log, size_t shares);
   bool is_too_large();
   void forget_first();
   void forget_last();
@@ -111,8 +116,9 @@ class SentRows {
   Room room_;
   size_t spill_above_ = room_.bytes;
   TimeRange known_;
-  bool may_lack_some_ = false;
+  bool may_lack_some_;
   std::map<Timestamp, PairLog> windows_;
+  std::map<Timestamp, size_t> tombstone_bytes_;    // What a hash map would take for those that were recalled.
   std::vector<std::shared_ptr<SpillFile>> files_;  // Oldest first.
   MemoryCharge charge_;
 };

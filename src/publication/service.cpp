@@ -1,5 +1,6 @@
 #include "publication/service.h"
 
+#include "erasure/protocol.h"
 #include "partition/table/placement.h"
 #include "publication/system_view.h"
 
@@ -13,7 +14,11 @@ constexpr Duration kPlacingPeriod = 200ms;
 Service::Service(Surroundings surroundings, consensus::Host& groups, query::Service& queries)
     : surroundings_(std::move(surroundings)), groups_(groups) {
   Rpc& rpc = surroundings_.router.rpc();
-  serving_ = rpc.serve<ListSenders>([this](const Caller&, ListSenders) { return list(); });
+  handlers_ = {
+      rpc.serve<ListSenders>([this](const Caller&, ListSenders) { return list(); }),
+      rpc.listen<erasure::ForgetErased>([this](const Address& /*from*/, erasure::ForgetErased notice) {
+        for (auto& [id, sender] : senders_) sender.forget_erased(notice.table, notice.restated);
+      })};
   queries.add_table(publications_view(rpc));
   queries.set_destinations_with(
       [this](catalog::PublicationDef& def, const std::map<std::string, std::string>& given) {
@@ -40,7 +45,7 @@ Task<> Service::keep_placing() {
 void Service::place(const catalog::State& state) {
   std::erase_if(senders_, [&](const auto& entry) {
     const Sender::Def def = catalog::find(state.publications, entry.first);
-    return !def || def->version != entry.second.def().version;
+    return !def || def->version != entry.second.def().version || entry.second.is_stuck_with_erased();
   });
   for (const auto& [name, def] : state.publications) {
     const partition::TablePtr table =

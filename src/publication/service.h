@@ -23,7 +23,7 @@ class Service {
   Surroundings surroundings_;
   consensus::Host& groups_;
   std::map<uint32_t, Sender> senders_;  // By the publication's id.
-  std::shared_ptr<void> serving_;
+  std::vector<std::shared_ptr<void>> handlers_;
   TaskScope tasks_;
 };
 

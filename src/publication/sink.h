@@ -11,9 +11,6 @@ namespace millrace::publication {
 // The SQLSTATE of a publication that cannot go on without skipping something.
 inline constexpr std::string_view kWouldSkip = "72000";
 
-// About as much as a sink sends at once.
-inline constexpr size_t kBatchBytes = size_t{256} << 10;
-
 // One of the events in which a window, or a change of it, comes.
 struct WindowPart {
   size_t size() const { return event->removed.rows + event->rows.rows; }
@@ -42,9 +39,17 @@ class Sink {
   // Call it first. The saved cursor has passed the windows through `through`. Returns the later ones that an
   // earlier sender may have sent.
   virtual Task<std::set<Timestamp>> open(Timestamp through) = 0;
+  // Does ahead what would make add() slow for a change of that window. One may run beside the other calls,
+  // and be cancelled.
+  virtual Task<> prepare(Timestamp /*end*/) { co_return; }
   virtual Task<> add(WindowPart part) = 0;
   // When it returns, the destination has all that was added. Not within a window.
   virtual Task<> commit() = 0;
+  // Takes back whichever windows the destination has that end in `ends`, ahead of the event `next`. Returns
+  // those that the caller must add without rows for that. Not within a window.
+  virtual Task<std::set<Timestamp>> clear(TimeRange ends, const window::Event& next) = 0;
+  // Drops its copies of what it has sent. Only after commit().
+  virtual void forget() {}
 };
 
 // From 0.2 s, doubling.

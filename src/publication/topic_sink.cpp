@@ -9,6 +9,10 @@
 namespace millrace::publication {
 namespace {
 
+// The producer takes several times the text of a batch, so that follows the room.
+constexpr size_t kBatchBytesMin = size_t{16} << 10;
+constexpr size_t kBatchBytesMax = size_t{1} << 20;
+
 // What kOriginHeader says. `last_end` never falls along a partition, so it shows how far back to read.
 struct Origin {
   // Nothing for another's message.
@@ -30,13 +34,13 @@ struct Origin {
   Timestamp last_end;  // No message before it is of a later window.
 };
 
-// About kBatchBytes of the part's rows, from `first` on.
-Messages messages_of(const WindowPart& part, size_t first) {
+// About `bytes_max` of the part's rows, from `first` on.
+Messages messages_of(const WindowPart& part, size_t first, size_t bytes_max) {
   const window::Event& event = *part.event;
   const std::string bounds = ViewFormat::bounds_of(event.window);
   Messages messages;
   Buffer text;
-  for (size_t next = first, bytes = 0; next < part.size() && bytes < kBatchBytes;
+  for (size_t next = first, bytes = 0; next < part.size() && bytes < bytes_max;
        ++next, bytes += text.size()) {
     const bool has_left = next < event.removed.rows;
     const size_t row = has_left ? next : next - event.removed.rows;
@@ -58,16 +62,58 @@ TopicSink::TopicSink(Runtime& runtime, std::unique_ptr<Topic> topic, Options opt
       id_(std::move(options.id)),
       has_sent_(options.has_sent),
       observer_(observer),
-      sent_(std::make_shared<SentRows>(std::move(options.room), runtime.memory())),
+      room_(std::move(options.room)),
+      batch_bytes_(std::clamp(room_.bytes / 2, kBatchBytesMin, kBatchBytesMax)),
+      recent_(make_known({})),
+      committed_(runtime),
       charge_(runtime.memory()) {}
+
+TopicSink::Known TopicSink::make_known(TimeRange ends, bool may_lack_some) const {
+  return {std::make_shared<SentRows>(ends, may_lack_some, room_, runtime_.memory()), ends};
+}
 
 Task<std::set<Timestamp>> TopicSink::open(Timestamp through) {
   co_await topic_->fence();
   last_end_ = through;
   std::set<Timestamp> later;
-  if (has_sent_) co_await read_back(through + 1us, &later);
+  if (has_sent_) recent_ = co_await read_back({.begin = through + 1us}, &later);
   if (!later.empty()) last_end_ = *later.rbegin();
   co_return later;
+}
+
+Task<> TopicSink::prepare(Timestamp end) {
+  while (end < recent_.ends.begin && !older_.ends.contains(end) &&
+         !(prepared_.rows && prepared_.ends.contains(end))) {
+    const TimeRange ends{end, recent_.ends.begin};
+    if (uncommitted_ends_.lower_bound(ends.begin) != uncommitted_ends_.lower_bound(ends.end)) {
+      co_await committed_.wait();
+      continue;
+    }
+    prepared_ = {.ends = ends};
+    try {
+      Known known = co_await read_back(ends);
+      // Unless one of those windows has been written meanwhile.
+      if (prepared_.ends == ends) prepared_ = std::move(known);
+    } catch (const Error&) {
+      break;  // add() tries again, and its failure is reported.
+    }
+  }
+}
+
+Task<> TopicSink::begin_window(Timestamp end) {
+  if (recent_.ends.end != kEndOfTime) older_ = std::exchange(recent_, make_known({.begin = last_end_ + 1us}));
+  current_ = recent_.ends.contains(end) ? &recent_ : &older_;
+  if (prepared_.ends.contains(end)) {
+    if (Known prepared = std::exchange(prepared_, {}); prepared.rows) older_ = std::move(prepared);
+  }
+  const bool is_known = current_->ends.contains(end);
+  if (!is_known) co_await commit();
+  // A reading may have begun during the commit.
+  if (prepared_.ends.contains(end)) prepared_ = {};
+  uncommitted_ends_.insert(end);
+  if (is_known) co_return;
+  older_ = {};
+  older_ = co_await read_back({end, recent_.ends.begin});
 }
 
 Task<> TopicSink::add(WindowPart part) {
@@ -77,18 +123,16 @@ Task<> TopicSink::add(WindowPart part) {
     throw Error(kWouldSkip, "the window that ends at {} has failed: {}", format::to_rfc3339(micros(end)),
                 event.error->message());
   }
-  if (part.is_first && end <= last_end_) {
-    if (!sent_->knows(end)) {
-      co_await commit();
-      co_await read_back(end);
-    }
-    if (event.whole) co_await begin_replacement(end);
+  if (part.is_first) {
+    co_await begin_window(end);
+    if (event.whole && end <= last_end_) co_await begin_replacement(end);
   }
   last_end_ = std::max(last_end_, end);
   for (size_t first = 0; first < part.size();) {
     auto [count, news] = co_await offload(
-        runtime_, Priority::kRevision, [part, first, end, sent = sent_, replacement = replacement_] {
-          Messages messages = messages_of(part, first);
+        runtime_, Priority::kRevision,
+        [part, first, end, bytes = batch_bytes_, sent = current_->rows, replacement = replacement_] {
+          Messages messages = messages_of(part, first, bytes);
           const size_t count = messages.size();
           // The mergers send what differs from any version that they gave out.
           if (!part.event->whole) sent->drop_repeats(end, messages);
@@ -100,17 +144,18 @@ Task<> TopicSink::add(WindowPart part) {
     co_await send(event, std::move(news));
   }
   if (replacement_ && !event.more) co_await end_replacement(event);
+  current_->ends = current_->rows->known();
 }
 
 Task<> TopicSink::begin_replacement(Timestamp end) {
-  charge_.set(2 * sent_->room().bytes);
-  replacement_ = co_await offload(runtime_, Priority::kRevision, [sent = sent_, end] {
-    return std::make_shared<Replacement>(sent->take(end), sent->room());
+  charge_.set(2 * room_.bytes);
+  replacement_ = co_await offload(runtime_, Priority::kRevision, [sent = current_->rows, room = room_, end] {
+    return std::make_shared<Replacement>(sent->take(end), room);
   });
 }
 
 Task<> TopicSink::end_replacement(const window::Event& event) {
-  const auto next = [sent = sent_, replacement = std::exchange(replacement_, nullptr),
+  const auto next = [sent = current_->rows, replacement = std::exchange(replacement_, nullptr),
                      end = event.window.end] {
     std::optional<Messages> messages = replacement->next();
     if (messages) sent->note(end, *messages);
@@ -134,7 +179,7 @@ Task<> TopicSink::send(const window::Event& event, Messages messages) {
     unwritten_bytes_ += message.key.size() + message.value.size();
   uncommitted_ += run.messages.size();
   unwritten_.push_back(std::move(run));
-  if (unwritten_bytes_ >= kBatchBytes) co_await flush();
+  if (unwritten_bytes_ >= batch_bytes_) co_await flush();
 }
 
 Task<> TopicSink::flush() {
@@ -145,47 +190,63 @@ Task<> TopicSink::flush() {
 }
 
 Task<> TopicSink::commit() {
-  if (uncommitted_ == 0) co_return;
-  co_await flush();
-  co_await topic_->commit();
-  observer_.note_answer(std::exchange(uncommitted_, 0));
+  if (uncommitted_ > 0) {
+    co_await flush();
+    co_await topic_->commit();
+    observer_.note_answer(std::exchange(uncommitted_, 0));
+  }
+  uncommitted_ends_.clear();
+  committed_.notify();
 }
 
-Task<> TopicSink::read_back(Timestamp end, std::set<Timestamp>* found) {
+Task<std::set<Timestamp>> TopicSink::clear(TimeRange ends, const window::Event& /*next*/) {
+  std::set<Timestamp> found;
+  if (ends.begin > last_end_) co_return found;
+  co_await commit();
+  co_await read_back(ends, &found);
+  co_return found;
+}
+
+void TopicSink::forget() {
+  recent_ = make_known({.begin = last_end_ + 1us});
+  older_ = prepared_ = {};
+}
+
+Task<TopicSink::Known> TopicSink::read_back(TimeRange ends, std::set<Timestamp>* found) {
   const std::unique_ptr<TopicReader> reader = co_await topic_->open_reader();
   const std::vector<TopicReader::Offsets> partitions = co_await reader->offsets();
   const bool is_cut =
       std::ranges::any_of(partitions, [](TopicReader::Offsets each) { return each.first > 0; });
-  co_await offload(runtime_, Priority::kRevision,
-                   [sent = sent_, end, is_cut] { sent->begin_at(end, is_cut); });
+  const std::shared_ptr<SentRows> sent = make_known(ends, is_cut).rows;
   for (int32_t partition = 0; partition < std::ssize(partitions); ++partition) {
     TopicReader::Offsets left = partitions[partition];
-    for (left.first = co_await find_start(*reader, partition, left, end); left.first < left.end;) {
+    for (left.first = co_await find_start(*reader, partition, left, ends.begin); left.first < left.end;) {
       TopicReader::Fetched fetched = co_await reader->read(partition, left);
       observer_.note_answer(0);
       runtime_.metrics()["publication_read_back_messages_total"] += std::ssize(fetched.messages);
       left.first = fetched.next;
-      std::set<Timestamp> ends =
-          co_await offload(runtime_, Priority::kRevision,
-                           [sent = sent_, id = id_, end, messages = std::move(fetched.messages)] {
-                             std::set<Timestamp> ends;
-                             for (const auto& [message, header] : messages) {
-                               const std::optional<Origin> origin = Origin::parse(header, id);
-                               if (!origin || origin->end < end) continue;
-                               sent->recall(origin->end, message);
-                               ends.insert(origin->end);
-                             }
-                             return ends;
-                           });
-      if (found != nullptr) found->merge(ends);
+      std::set<Timestamp> seen = co_await offload(
+          runtime_, Priority::kRevision, [sent, id = id_, ends, messages = std::move(fetched.messages)] {
+            std::set<Timestamp> seen;
+            for (const auto& [message, header] : messages) {
+              const std::optional<Origin> origin = Origin::parse(header, id);
+              if (!origin || !ends.contains(origin->end)) continue;
+              sent->recall(origin->end, message);
+              seen.insert(origin->end);
+            }
+            return seen;
+          });
+      if (found != nullptr) found->merge(seen);
     }
   }
+  co_await offload(runtime_, Priority::kRevision, [sent] { sent->end_recall(); });
+  co_return {sent, sent->known()};
 }
 
 // An offset before which the partition has no message of a window from `end` on. It looks ever further back.
 Task<int64_t> TopicSink::find_start(TopicReader& reader, int32_t partition, TopicReader::Offsets offsets,
                                     Timestamp end) {
-  const int64_t first_step = std::clamp<int64_t>(sent_->room().bytes / 256, 1, 1024);
+  const int64_t first_step = std::clamp<int64_t>(room_.bytes / 256, 1, 1024);
   for (int64_t back = first_step; offsets.end - back > offsets.first; back *= 2) {
     const TopicReader::Fetched fetched =
         co_await reader.read(partition, {offsets.end - back, offsets.end - back + first_step});

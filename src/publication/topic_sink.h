@@ -19,17 +19,27 @@ class TopicSink final : public Sink {
   TopicSink(Runtime& runtime, std::unique_ptr<Topic> topic, Options options, Observer& observer);
 
   Task<std::set<Timestamp>> open(Timestamp through) override;
+  Task<> prepare(Timestamp end) override;
   Task<> add(WindowPart part) override;
   Task<> commit() override;
+  Task<std::set<Timestamp>> clear(TimeRange ends, const window::Event& next) override;
+  void forget() override;
 
  private:
+  struct Known {
+    std::shared_ptr<SentRows> rows;
+    TimeRange ends{kEndOfTime, kEndOfTime};  // Theirs, for the event loop to read.
+  };
+
+  Known make_known(TimeRange ends, bool may_lack_some = false) const;
+  // Points `current_` at what the topic has of that window.
+  Task<> begin_window(Timestamp end);
   Task<> begin_replacement(Timestamp end);
   Task<> end_replacement(const window::Event& event);
   Task<> send(const window::Event& event, Messages messages);
   Task<> flush();
-  // Has `sent_` know the window at `end`. If given, `found` gets the windows from there on that have
-  // messages.
-  Task<> read_back(Timestamp end, std::set<Timestamp>* found = nullptr);
+  // The result knows at least the first of `ends`. If given, `found` gets all of them that have messages.
+  Task<Known> read_back(TimeRange ends, std::set<Timestamp>* found = nullptr);
   Task<int64_t> find_start(TopicReader& reader, int32_t partition, TopicReader::Offsets offsets,
                            Timestamp end);
 
@@ -38,13 +48,19 @@ class TopicSink final : public Sink {
   std::string id_;
   bool has_sent_;
   Observer& observer_;
-  // Workers use these two, one at a time.
-  std::shared_ptr<SentRows> sent_;
+  Room room_;
+  size_t batch_bytes_;
+  Known recent_;    // The latest windows, and those to come.
+  Known older_;     // Some before those.
+  Known prepared_;  // To replace `older_`. It has no rows while it is being read.
+  Known* current_ = nullptr;
   std::shared_ptr<Replacement> replacement_;  // While a window comes whole.
   Timestamp last_end_;                        // The topic has no message of a later window.
   std::vector<MessageRun> unwritten_;
   size_t unwritten_bytes_ = 0;
   uint64_t uncommitted_ = 0;
+  std::set<Timestamp> uncommitted_ends_;
+  Signal committed_;
   MemoryCharge charge_;
 };
 

@@ -4,10 +4,12 @@
 #include <xxhash.h>
 
 #include "format/print.h"
+#include "window/definition/end_set.h"
 
 namespace millrace::publication {
 namespace {
 
+constexpr size_t kBatchBytes = size_t{256} << 10;
 constexpr Duration kRequestTimeMax = 30s;
 constexpr Duration kBackoffMax = 20s;
 constexpr size_t kResponseBytesMax = size_t{1} << 20;
@@ -68,13 +70,30 @@ Task<> WebhookSink::add(WindowPart part) {
                          [part, first, room = kBatchBytes - pending_.messages.size(),
                           digest = pending_.digest] { return message_of(part, first, room, digest); });
     checkpoint_.position().in_doubt.insert(part.event->window.end);
-    if (!pending_.messages.empty()) pending_.messages.put(',');
-    pending_.messages.append(message.json);
-    pending_.digest = message.digest;
     pending_.rows += message.end - std::exchange(first, message.end);
-    charge_.set(pending_.messages.capacity());
-    if (pending_.messages.size() >= kBatchBytes) co_await commit();
+    co_await append(message.json, message.digest);
   } while (first < part.size());
+}
+
+Task<std::set<Timestamp>> WebhookSink::clear(TimeRange ends, const window::Event& next) {
+  const auto bound = [](Timestamp time) {
+    return window::kUsableTime.contains(time) ? format::to_json_string(format::to_rfc3339(micros(time)))
+                                              : "null";
+  };
+  const std::string json =
+      fmt::format(R"({{"type":"clear","view":{},"restatement":{},"after":{},"before":{}}})",
+                  format::to_json_string(next.view->name), next.restatement.value(), bound(ends.begin - 1us),
+                  bound(ends.end));
+  co_await append(json, XXH3_64bits_withSeed(json.data(), json.size(), pending_.digest));
+  co_return {};
+}
+
+Task<> WebhookSink::append(std::string_view json, uint64_t digest) {
+  if (!pending_.messages.empty()) pending_.messages.put(',');
+  pending_.messages.append(json);
+  pending_.digest = digest;
+  charge_.set(pending_.messages.capacity());
+  if (pending_.messages.size() >= kBatchBytes) co_await commit();
 }
 
 Task<> WebhookSink::commit() {

@@ -23,6 +23,7 @@ class WebhookSink final : public Sink {
   Task<> add(WindowPart part) override;
   // Tries until the receiver has taken the batch.
   Task<> commit() override;
+  Task<std::set<Timestamp>> clear(TimeRange ends, const window::Event& next) override;
 
  private:
   struct Pending {
@@ -31,6 +32,8 @@ class WebhookSink final : public Sink {
     uint64_t rows = 0;
   };
 
+  // `digest` is that of the batch with this message.
+  Task<> append(std::string_view json, uint64_t digest);
   Task<Result<>> post(std::string key, Bytes body);
 
   Runtime& runtime_;

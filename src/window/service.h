@@ -36,6 +36,8 @@ struct SubscribeRequest {
   // the rows of every change, whatever restate_within says and however long they take. So it is told that a
   // period has changed only if retention has taken those windows.
   std::optional<Timestamp> copies_from;
+  // If given, a change of the window with this end waits for it, while finals go on.
+  std::function<Task<>(Timestamp end)> before_change;
 };
 
 // Destroy it to unsubscribe, but not before a running next() has ended or been cancelled.

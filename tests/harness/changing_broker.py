@@ -200,6 +200,7 @@ class ChangingBroker(socketserver.ThreadingTCPServer):
 
 class Connection(socketserver.StreamRequestHandler):
     server: ChangingBroker
+    disable_nagle_algorithm = True
 
     def handle(self) -> None:
         with suppress(ConnectionError, ssl.SSLError):

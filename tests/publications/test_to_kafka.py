@@ -11,6 +11,7 @@ import pytest
 from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, TopicPartition
 
 from harness.broker import Broker
+from harness.changing_broker import FETCH, Request
 from harness.cluster import Cluster, Node, eventually
 from harness.meters import START, at, reading
 from harness.published import Alarms, Rows
@@ -146,6 +147,45 @@ def test_a_window_too_large_to_remember_is_compared_on_disk(make_cluster: Callab
     alarms.await_copy(19_900)
     assert len(broker.delivered) == 20_200
     assert sum(node.metric("millrace_query_spilled_bytes_total") for node in cluster.nodes) > 0
+
+
+def test_finals_go_on_while_the_topic_is_read_for_a_change(shared_cluster: Cluster,
+                                                           broker: TransactionalBroker) -> None:
+    alarms = Published(shared_cluster[0], broker)
+    alarms.start()
+    alarms.close_window(10, {1: 10})
+    eventually(lambda: broker.delivered)
+    reached, released = threading.Event(), threading.Event()
+    version, fetch = broker.answers[FETCH]
+
+    def stall(request: Request) -> bytes:
+        reached.set()
+        released.wait()
+        return fetch(request)
+
+    def send_final(end: int) -> None:
+        alarms.close_window(end, {1: 10})
+        eventually(lambda: alarms.status(f"sent_through = '{at(end)}'"))
+
+    # Until a sender starts from a cursor that has passed the first window, and so does not know it.
+    for end in range(20, 1000, 10):
+        broker.answers[FETCH] = version, fetch
+        alarms.alter("enabled = false")
+        eventually(lambda: alarms.status("state") == "disabled")
+        alarms.alter("enabled = true")
+        send_final(end)
+        broker.answers[FETCH], count = (version, stall), len(broker.delivered)
+        alarms.save(reading(1, end / 1000, 1))
+        eventually(lambda: reached.is_set() or len(broker.delivered) > count)
+        if reached.is_set():
+            break
+    try:
+        assert reached.is_set()
+        send_final(1000)
+    finally:
+        released.set()
+    alarms.await_copy(end // 10 + 1)
+    alarms.node.sql(f"DROP PUBLICATION {alarms.table}")
 
 
 def test_changes_before_restate_within_are_sent(shared_cluster: Cluster, broker: TransactionalBroker) -> None:

@@ -14,7 +14,7 @@ import pytest
 from harness.broker import Broker
 from harness.cluster import Cluster, eventually
 from harness.meters import START, at, reading
-from harness.published import Alarms, Rows
+from harness.published import Alarms, copy_at
 from harness.receiver import Post, Receiver
 
 
@@ -26,20 +26,6 @@ def receiver() -> Iterator[Receiver]:
 
 def to(receiver: Receiver) -> str:
     return f"connector = 'webhook', url = '{receiver.url}/hook'"
-
-
-def copy_at(receiver: Receiver) -> Rows:
-    rows: Rows = {}
-    sequence = 0
-    for batch in map(Post.json, list(receiver.posts)):
-        for message in batch["messages"] if batch["sequence"] > sequence else []:
-            end = message["window_end"]
-            removed = {row["meter"] for row in message["removed"]}
-            rows = {key: kw for key, kw in rows.items()
-                    if key[0] != end or not (message["whole"] or key[1] in removed)}
-            rows |= {(end, row["meter"]): row["kw"] for row in message["rows"]}
-        sequence = max(sequence, batch["sequence"])
-    return rows
 
 
 def is_signed(post: Post, key: bytes) -> bool:

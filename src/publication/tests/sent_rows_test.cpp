@@ -27,21 +27,31 @@ TEST(Replacement, SendsJustTheDifferenceInAnyRoom) {
   Runtime& runtime = machine.runtime();
   const auto disk = std::make_shared<SpillSpace>(runtime.disk(), runtime.metrics());
   for (const size_t bytes : {1'000, 10'000, 1'000'000}) {
-    SentRows sent({bytes, disk}, runtime.memory());
+    const Room room{bytes, disk};
     Messages topic;
     RowsByKey delivered;
     for (int version = 0; version < 5; ++version) {
-      sent.begin_at(timestamp(1));
+      SentRows sent({.begin = timestamp(1)}, true, room, runtime.memory());
       for (const TopicMessage& message : topic) {
         sent.recall(timestamp(2), {message.key, "of another window"});
         sent.recall(timestamp(1), message);
       }
+      sent.end_recall();
       EXPECT_LE(runtime.memory().used_bytes(), 4 * bytes);
-      Replacement replacement(sent.take(timestamp(1)), sent.room());
+      for (const TopicMessage& message : topic) {
+        Messages tombstone{{message.key}};
+        sent.drop_repeats(timestamp(1), tombstone);
+        EXPECT_EQ(tombstone.size(), delivered.count(message.key));
+      }
+      PairLog remembered = sent.take(timestamp(1));
+      remembered.visit_all([&](std::string_view key, std::string_view /*digest*/) {
+        EXPECT_EQ(key.starts_with("group"), delivered.contains(std::string(key))) << key;
+      });
+      Replacement replacement(std::move(remembered), room);
       RowsByKey wanted;
       for (int group = 0; group < 300; ++group) {
         if (world.random().chance(0.3)) continue;
-        const TopicMessage row{std::to_string(group), std::to_string(world.random().below(2))};
+        const TopicMessage row{"group " + std::to_string(group), std::to_string(world.random().below(2))};
         wanted[row.key] = row.value;
         deliver(replacement.filter({row}), delivered, topic);
       }

@@ -157,6 +157,7 @@ TimeRange Sender::sent_even_if_empty(TimeRange ends) const {
 
 Task<bool> Sender::send_restated(SharedWindowVersion window_version) {
   const Timestamp end = window_version->result.window.end;
+  if (options_.before_change) co_await options_.before_change(end);
   const SentWindow had = sent_.find(end);
   bool differs = true;
   if (window_version->is_paged() && had.digest)
@@ -190,8 +191,9 @@ bool Sender::can_take_rows(Timestamp end, Timestamp began_after) const {
 }
 
 Task<> Sender::send_rows(std::vector<WindowChange> changes) {
-  const Turns::Turn turn = co_await take_turn();
   const Timestamp end = changes.back().window.end;
+  if (options_.before_change) co_await options_.before_change(end);
+  const Turns::Turn turn = co_await take_turn();
   const SentWindow had = sent_.find(end);
   Delivery delivery = delivery_of(changes.back().after, had.revision + 1, after_restated(end));
   delivery.is_restated = true;

@@ -14,7 +14,8 @@ class Sender {
     Emit emit = Emit::kAll;
     bool json = false;
     std::optional<expr::Expr> filter;
-    std::optional<Timestamp> copies_from;  // See SubscribeRequest.
+    std::optional<Timestamp> copies_from;  // These two are as in SubscribeRequest.
+    std::function<Task<>(Timestamp end)> before_change;
   };
 
   Sender(const Context& context, Outbox& outbox, Options options);

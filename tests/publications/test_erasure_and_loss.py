@@ -1,0 +1,151 @@
+"""Destinations lose the rows that an erasure or an accepted loss has taken, and so do senders."""
+
+import json
+from collections.abc import Callable, Iterator
+from contextlib import closing, suppress
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import Cluster, eventually
+from harness.erasure import Customers, meter, record
+from harness.meters import at
+from harness.published import Alarms, Rows, copy_at
+from harness.receiver import Receiver
+from harness.transactional_broker import TransactionalBroker
+
+
+class Destinations:
+    def __init__(self) -> None:
+        self.broker, self.receiver = TransactionalBroker(), Receiver()
+        self.broker.create_topic("t", 2)
+        self.kafka = f"connector = kafka, connection = 'bootstrap.servers={self.broker.address}', topic = t"
+        self.webhook = f"connector = webhook, url = '{self.receiver.url}'"
+
+    def publish(self, alarms: Alarms) -> None:
+        alarms.publish(self.webhook)
+        alarms.node.sql(f"CREATE PUBLICATION {alarms.view} FOR TABLE {alarms.view} WITH ({self.kafka})")
+
+    def in_topic(self) -> Rows:
+        latest = {message.key: message.value for message in list(self.broker.delivered)}
+        rows = map(json.loads, filter(None, latest.values()))
+        return {(row["window_end"], row["meter"]): row["kw"] for row in rows}
+
+    def await_rows(self, rows: Rows) -> None:
+        eventually(lambda: self.in_topic() == rows)
+        eventually(lambda: copy_at(self.receiver) == rows)
+
+    def close(self) -> None:
+        self.broker.close()
+        self.receiver.close()
+
+
+@pytest.fixture
+def destinations() -> Iterator[Destinations]:
+    with closing(Destinations()) as made:
+        yield made
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_stacked", [False, True])
+def test_erased_rows_of_a_rollup_leave_though_their_records_have_expired(
+        shared_cluster: Cluster, destinations: Destinations, is_stacked: bool) -> None:
+    alarms = Alarms(shared_cluster[0])
+    sql, table = alarms.node.sql, alarms.table
+    alarms.view = f"{table}_saved"
+    sql(f"CREATE MATERIALIZED VIEW {alarms.view} WITH (retention = '1 year') AS "
+        + alarms.select("TUMBLE({table}, ts, '10 seconds')"))
+    if is_stacked:
+        alarms.view = f"{table}_peaks"
+        sql(f"""CREATE MATERIALIZED VIEW {alarms.view} AS SELECT window_end, meter, max(kw) AS kw
+                FROM TUMBLE({table}_saved, window_start, '20 seconds') GROUP BY 1, 2""")
+    destinations.publish(alarms)
+    alarms.close_window(20, {1: 10, 2: 10, 3: 10})
+    alarms.close_window(40, {1: 10})
+    alarms.close_window(60, {2: 10})
+    destinations.await_rows({(at(end), n): 10 for end, n in [(20, 1), (20, 2), (20, 3), (40, 1), (60, 2)]})
+    sql(f"ALTER TABLE {table} SET (retention = '2 seconds')")
+    eventually(lambda: sql(f"CALL seal('{table}', now())") or alarms.count() == 0, 120)
+
+    sql(f"""CALL erase('{table}', '{{"meter": 1}}')""")
+    destinations.await_rows({(at(20), 2): 10, (at(20), 3): 10, (at(60), 2): 10})
+
+    # Senders that start after a VACUUM cannot know the key.
+    for name in table, alarms.view:
+        sql(f"ALTER PUBLICATION {name} SET (enabled = false)")
+    sql(f"""CALL erase('{table}', '{{"meter": 2}}')""")
+    sql(f"VACUUM {table}")
+    for name in table, alarms.view:
+        sql(f"ALTER PUBLICATION {name} SET (enabled = true)")
+    destinations.await_rows({(at(20), 3): 10})
+    sql(f"DROP TABLE {table} CASCADE")
+
+
+def spilled(cluster: Cluster) -> bytes:
+    """The contents of the files that have no name."""
+    contents = b""
+    for node in cluster.nodes:
+        assert node.process
+        for descriptor in Path(f"/proc/{node.process.pid}/fd").iterdir():
+            with suppress(OSError):
+                if descriptor.readlink().parent.name == "spill":
+                    contents += descriptor.read_bytes()
+    return contents
+
+
+def test_a_sender_spills_no_readable_key(make_cluster: Callable[..., Cluster],
+                                         destinations: Destinations) -> None:
+    cluster = make_cluster(arguments=["--memory", "256MiB"])
+    cluster.form()
+    customers = Customers(cluster[0])
+    customers.view("each", "count(*)", "meter")
+    customers.sql(f"CREATE PUBLICATION p FOR TABLE $t_each WITH ({destinations.kafka})")
+    customers.send(record(number, 0) for number in range(30_000))
+    customers.seal(120)
+    eventually(lambda: len(destinations.broker.delivered) == 30_000)
+    contents = spilled(cluster)
+    # A key's first bytes are stored only if they differ from the last key's.
+    assert contents and not any(meter(number)[4:].encode() in contents for number in range(100))
+
+    for numbers in range(100), range(200):
+        customers.erase(*numbers)
+        customers.sql("VACUUM $t")
+        eventually(lambda: len(destinations.broker.delivered) == 30_000 + len(numbers))
+        eventually(lambda: not spilled(cluster))
+
+
+def test_vacuum_ends_the_retries_of_a_batch_with_erased_rows(shared_cluster: Cluster,
+                                                             destinations: Destinations) -> None:
+    alarms, posts = Alarms(shared_cluster[0]), destinations.receiver.posts
+    destinations.receiver.answer = lambda _: 503
+    alarms.publish(destinations.webhook)
+    alarms.close_window(10, {1: 10, 2: 10})
+    assert b'"meter":1' in eventually(lambda: posts)[0].body
+    alarms.node.sql(f"""CALL erase('{alarms.table}', '{{"meter": 1}}')""")
+    alarms.node.sql(f"VACUUM {alarms.table}")
+    eventually(lambda: b'"meter":1' not in posts[-1].body and b'"meter":2' in posts[-1].body)
+    alarms.node.sql(f"DROP PUBLICATION {alarms.table}")
+
+
+@pytest.mark.slow
+def test_windows_are_taken_back_when_a_loss_takes_the_cursor_too(cluster: Cluster,
+                                                                 destinations: Destinations) -> None:
+    alarms = Alarms(cluster[0])
+    destinations.publish(alarms)
+    alarms.close_window(20, {1: 10})
+    destinations.await_rows({(at(20), 1): 10})
+    cluster.restart()   # So that the survivor surely has all that.
+    cluster[2].kill()
+    alarms.close_window(30, {1: 10})
+    alarms.close_window(10, {1: 10})
+    destinations.await_rows({(at(end), 1): 10 for end in (10, 20, 30)})
+
+    for node in cluster.nodes[:2]:
+        node.wipe()
+    cluster[2].start()
+    cluster.recover()
+    for node in cluster.nodes[:2]:
+        node.start()
+    cluster.await_health()
+    alarms.close_window(40, {1: 10})
+    destinations.await_rows({(at(20), 1): 10, (at(40), 1): 10})
