@@ -14,7 +14,9 @@ TEST_F(RightsTest, AnEarlierGrantChangesNoStoredRecord) {
   const uint32_t stream = *old.id_of("t");
   const uint32_t reference = *old.id_of("names");
   old.layout = 5;
-  put(old.users, catalog::User{.name = "root", .rights = {{kEveryRelation, catalog::bit(Right::kAdmin)}}});
+  put(old.users, catalog::User{.name = "root",
+                               .verifier = catalog::Verifier::of("a", "salt"),
+                               .rights = {{kEveryRelation, catalog::bit(Right::kAdmin)}}});
   put(old.users, catalog::User{.name = "all", .rights = {{kEveryRelation, catalog::kAllWrites}}});
   put(old.users, catalog::User{.name = "each",
                                .rights = {{stream, catalog::kAllWrites}, {reference, catalog::kAllWrites}}});
