@@ -13,6 +13,7 @@ import pytest
 
 from harness.broker import Broker
 from harness.cluster import Cluster, eventually
+from harness.memory import within_memory
 from harness.meters import START, at, reading
 from harness.published import Alarms, copy_at
 from harness.receiver import Post, Receiver
@@ -216,3 +217,31 @@ def test_secrets_stay_hidden_and_a_restore_sends_nothing(make_cluster: Callable[
         each.kill()
     for file in [*cluster.directory.rglob("*"), *(tmp_path / "backup").rglob("*")]:
         assert file.is_dir() or b"hushed" not in file.read_bytes(), file
+
+
+@pytest.mark.parametrize("year, seconds", [(2026, 60), pytest.param(2025, 5, marks=pytest.mark.xfail(
+    reason="gap-1: a publication goes through every empty window of a changed period"))])
+def test_a_change_that_spans_years_of_empty_windows(cluster: Cluster, receiver: Receiver, year: int,
+                                                    seconds: int) -> None:
+    for statement in (
+        """CREATE TABLE readings (meter int, ts timestamptz, PRIMARY KEY (meter, ts))
+           WITH (event_time = 'ts', partitions = 1, lateness = '1000 days')""",
+        "CREATE TABLE price (since timestamptz PRIMARY KEY, cents int) WITH (valid_from = 'since')",
+        "INSERT INTO price VALUES ('1990-01-01Z', 10)",
+        "INSERT INTO readings VALUES (1, '2021-01-01Z'), (1, '2025-01-01Z'), (1, '2026-01-01Z')",
+        """CREATE MATERIALIZED VIEW cost AS SELECT window_start, sum(cents) AS cents
+           FROM TUMBLE(readings, ts, '1 second') CROSS JOIN AS_OF(price, ts) GROUP BY 1""",
+        f"CREATE PUBLICATION costs FOR TABLE cost WITH ({to(receiver)}, secret = 'first')",
+        "CALL seal('readings', '2025-01-02Z')",
+    ):
+        cluster[0].sql(statement)
+
+    def has_come(of_year: int, cents: int) -> bool:
+        row = {"window_start": f"{of_year}-01-01T00:00:00Z", "cents": cents}
+        return any(row in sent["rows"] for post in receiver.posts[:] for sent in post.json()["messages"])
+
+    eventually(lambda: has_come(2025, 10))
+    cluster[0].sql("UPDATE price SET cents = 20")
+    within_memory(cluster.nodes, lambda: eventually(lambda: has_come(2021, 20)))
+    within_memory(cluster.nodes, lambda: cluster[0].sql("CALL seal('readings', '2026-01-02Z')"))
+    within_memory(cluster.nodes, lambda: eventually(lambda: has_come(year, 20), seconds))

@@ -11,6 +11,7 @@ namespace millrace::window {
 namespace {
 
 constexpr uint32_t kWindowsWantedMax = 1024;
+constexpr int kEmptyWindowsAtOnce = 256;
 constexpr int kPatchedWindowsMax = 64;
 constexpr size_t kSoughtKeysMax = 64;
 // A reader that will take what there is must not spend all its time waiting for the clock.
@@ -437,39 +438,39 @@ Task<> WindowReader::check_loss_of_saved() {
   checked_loss_ = loss;
 }
 
-void WindowReader::add_empty(Stretch& stretch) const {
-  const Timestamp passed = is_empty(stretch.rest) ? request_.ends.end : stretch.rest.begin;
-  const TimeRange ends = intersection(including_empty_, {request_.ends.begin, passed});
-  if (is_empty(ends)) return;
-  const auto end_of = [](const SharedWindowVersion& window_version) {
-    return window_version->result.window.end;
+void WindowReader::make_some_ready() {
+  const auto move_through = [this](Timestamp end) {
+    for (; !taken_.empty() && taken_.front()->result.window.end <= end; taken_.pop_front())
+      ready_.push_back(std::move(taken_.front()));
   };
-  std::vector<SharedWindowVersion>& window_versions = stretch.window_versions;
-  const std::ptrdiff_t with_records = std::ssize(window_versions);
-  for (TimeRange window = view_->windows.first_ending_after(ends.begin - 1us); window.end < ends.end;
-       window = view_->windows.next(window)) {
-    if (std::ranges::binary_search(window_versions.begin(), window_versions.begin() + with_records,
-                                   window.end, {}, end_of))
-      continue;
-    WindowResult empty{window};
+  for (int count = 0; count < kEmptyWindowsAtOnce && !is_empty(empty_due_); ++count) {
+    WindowResult empty{view_->windows.first_ending_after(empty_due_.begin - 1us)};
+    const Timestamp end = empty.window.end;
+    empty_due_.begin = end + 1us;
+    if (end >= empty_due_.end) break;
+    move_through(end);
+    if (!ready_.empty() && ready_.back()->result.window.end == end) continue;
     annotate(empty, clock_.marks);
-    window_versions.push_back(std::make_shared<WindowVersion>(std::move(empty)));
+    ready_.push_back(std::make_shared<WindowVersion>(std::move(empty)));
   }
-  std::ranges::sort(window_versions, {}, end_of);
+  if (is_empty(empty_due_)) move_through(kEndOfTime);
 }
 
 Task<SharedWindowVersion> WindowReader::next_window_version() {
   if (std::exchange(stage_, Stage::kReading) == Stage::kUnbegun) co_await begin();
   Instant deadline = context_.runtime.now() + kClockMovedPatience;
+  if (ready_.empty()) make_some_ready();
   while (ready_.empty()) {
     request_.ends = view_->windows.trimmed(request_.ends);
     if (is_empty(request_.ends)) co_return nullptr;
     try {
       Stretch stretch = co_await take();
-      add_empty(stretch);
+      const Timestamp passed = is_empty(stretch.rest) ? request_.ends.end : stretch.rest.begin;
+      empty_due_ = intersection(including_empty_, {request_.ends.begin, passed});
       request_.ends = stretch.rest;
       find_sources();
-      std::ranges::move(stretch.window_versions, std::back_inserter(ready_));
+      std::ranges::move(stretch.window_versions, std::back_inserter(taken_));
+      make_some_ready();
       deadline = context_.runtime.now() + kClockMovedPatience;
       continue;
     } catch (const Error& error) {

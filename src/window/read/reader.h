@@ -96,7 +96,7 @@ class WindowReader final : public Reading {
   Task<ReadWindows::Answer> ask_mergers(TimeRange ends);
   Task<> check_seal();
   Task<ReadWindows::Answer> ask_mergers_while_sealing(TimeRange ends);
-  void add_empty(Stretch& stretch) const;
+  void make_some_ready();
   bool lacks_label(const WindowResult& result) const;
 
   const Context& context_;
@@ -129,6 +129,9 @@ class WindowReader final : public Reading {
   consensus::Term checked_loss_ = 0;  // Of the saved windows' partition. `clock_` is known to tell of it.
   uint32_t windows_wanted_ = 8;
 
+  // The rest of the last stretch, and where it gives empty windows too. There may be billions of those.
+  std::deque<SharedWindowVersion> taken_;
+  TimeRange empty_due_{kEndOfTime, kEndOfTime};
   std::deque<SharedWindowVersion> ready_;
   std::variant<std::monostate, PageReader, InParts> in_hand_;  // The window of which some rows were given.
 };
