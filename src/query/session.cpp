@@ -235,6 +235,11 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
   if (sets.size() > 1) environment.parameter_sets = std::move(sets);
   const std::shared_ptr<Bound> bound = co_await bind(session, std::move(environment), prepared.statement);
   check_columns(prepared, bound->command.columns.value_or(Schema()));
+  // No snapshot outlasts its statement, so one such statement is all that this level can promise.
+  const bool reads_relations = !bound->binder.environment.relations_used.empty();
+  refuse_if(reads_relations && std::exchange(session.current->has_read_relations, true) &&
+                session.settings.show("transaction_isolation") == "repeatable read",
+            "a second statement that reads tables or views under REPEATABLE READ");
   co_return co_await bound->command.run(session);
 }
 

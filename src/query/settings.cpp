@@ -114,6 +114,10 @@ std::optional<std::string> isolation(std::string_view text) {
   return one_of(text, {"read committed", "read uncommitted"});
 }
 
+std::optional<std::string> isolation_of_one_transaction(std::string_view text) {
+  return lower(text) == "repeatable read" ? lower(text) : isolation(text);
+}
+
 std::optional<std::string> message_level(std::string_view text) {
   return one_of(text, {"debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice",
                        "warning", "error"});
@@ -136,6 +140,7 @@ std::optional<std::string> float_digits(std::string_view text) {
 
 // Names are looked up in public and pg_catalog alone. Schemas that do not exist make no difference.
 std::optional<std::string> schemas(std::string_view text) {
+  if (text == "pg_catalog") return std::string(text);  // As postgres_fdw sets it. It is only for reading.
   static const RE2 kPublic(R"re((?i)(^|,)\s*"?public"?\s*(,|$))re");
   static const RE2 kOthers(R"re((?i)(^|,)\s*"?(millrace|information_schema)"?\s*(,|$))re");
   refuse_if(!RE2::PartialMatch(text, kPublic) || RE2::PartialMatch(text, kOthers),
@@ -177,7 +182,7 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"statement_timeout", "0", amount<kMilliseconds>},
     {"synchronous_commit", "on", commit_level},
     {"TimeZone", "UTC", zone, true},
-    {"transaction_isolation", "read committed", isolation},
+    {"transaction_isolation", "read committed", isolation_of_one_transaction},
     {"transaction_read_only", "off", on_or_off},
     {"work_mem", "0", amount<kKilobytes>},
 });

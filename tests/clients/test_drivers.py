@@ -17,6 +17,7 @@ from typing import Any
 
 import asyncpg  # type: ignore
 import psycopg
+import pyodbc  # type: ignore
 import pytest
 
 from harness.cluster import ROOT, Cluster, Node, eventually
@@ -276,14 +277,53 @@ def test_jdbc(node: Node) -> None:
     run_client(Meters(node), "java", "-cp", "/usr/share/java/postgresql.jar", CLIENTS / "Jdbc.java")
 
 
-def test_node_pg(node: Node) -> None:
-    installed = ROOT / "build/npm"
+@pytest.mark.parametrize("script, packages", [("node_pg", []), ("sequelize", ["sequelize@6.37.8"])])
+def test_node(node: Node, script: str, packages: list[str]) -> None:
+    installed = ROOT / "build/npm" / script
     if not (installed / "node_modules/pg").exists():
         assert shutil.which("npm"), "this test needs Node.js and npm"
-        subprocess.run(["npm", "install", "--silent", "--ignore-scripts", "--prefix", installed, "pg@8.23.1"],
-                       check=True)
-    run_client(Meters(node), "node", CLIENTS / "node_pg.js",
+        subprocess.run(["npm", "install", "--silent", "--ignore-scripts", "--prefix", installed, "pg@8.23.1",
+                        *packages], check=True)
+    run_client(Meters(node), "node", CLIENTS / f"{script}.js",
                env={**os.environ, "NODE_PATH": str(installed / "node_modules")})
+
+
+def test_odbc(node: Node) -> None:
+    meters = Meters(node)
+    node.sql("CREATE TABLE tariffs (price numeric(9,3), band int, zone text, PRIMARY KEY (zone, band))")
+    connection = pyodbc.connect(f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={node.sql_port};"
+                                "Database=millrace;Uid=millrace", autocommit=True)
+    cursor = connection.cursor()
+    assert "tariffs" in [row.table_name for row in cursor.tables()]
+    columns = cursor.columns("tariffs").fetchall()
+    assert [(row.column_name, row.type_name, row.nullable) for row in columns] == [
+        ("price", "numeric", 1), ("band", "int4", 0), ("zone", "text", 0)]
+    assert (columns[0].column_size, columns[0].decimal_digits) == (9, 3)
+    assert "window_end" in [row.column_name for row in cursor.columns(meters.view)]
+    assert [row[3:5] for row in cursor.primaryKeys("tariffs")] == [("zone", 1), ("band", 2)]
+    assert cursor.primaryKeys(meters.view).fetchall() == []
+    assert cursor.foreignKeys("tariffs").fetchall() == []
+    assert cursor.foreignKeys(foreignTable="tariffs").fetchall() == []
+    cursor.execute("INSERT INTO tariffs VALUES (?, ?, ?)", Decimal("1.5"), 1, "é")
+    assert cursor.execute("SELECT price FROM tariffs WHERE zone = ?", "é").fetchval() == Decimal("1.5")
+    connection.close()
+
+
+def test_the_catalog_has_what_npgsql_loads_types_from(node: Node) -> None:
+    """Debian has no Npgsql. These queries use the relations, columns and constructs of its own."""
+    types = node.sql("""
+        SELECT t.typname, t.oid, t.typcategory, t.typnotnull,
+               CASE WHEN proname = 'array_recv' THEN t.typelem
+                    WHEN t.typtype = 'm' THEN (SELECT rngtypid FROM pg_range WHERE rngmultitypid = t.oid)
+                    ELSE coalesce(rngsubtype, nullif(t.typbasetype, 0)) END
+        FROM pg_type t JOIN pg_namespace n ON n.oid = t.typnamespace
+        LEFT JOIN pg_proc p ON p.oid = t.typreceive LEFT JOIN pg_range ON rngtypid = t.oid
+        LEFT JOIN pg_class c ON c.oid = t.typrelid
+        WHERE nspname = 'pg_catalog' AND relkind IS NULL""")
+    assert {("int8", 20, "N", False, None), ("_int8", 1016, "A", False, 20),
+            ("timestamptz", 1184, "D", False, None), ("unknown", 705, "X", False, None)} <= set(types)
+    assert node.sql("SELECT t.oid, enumlabel FROM pg_type t JOIN pg_enum ON enumtypid = t.oid "
+                    "ORDER BY oid, enumsortorder") == []
 
 
 # Grafana's PostgreSQL source limits its lists to the search path in this roundabout way.

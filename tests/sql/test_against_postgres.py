@@ -17,7 +17,7 @@ import pytest
 
 import random_guards
 from harness.cluster import Cluster
-from postgres import Answer, Connection, ask, running_postgres
+from harness.postgres import Answer, Connection, ask, running_postgres
 from random_data import TABLES, ZONES, bulk_insert, inserts
 from random_queries import Generator
 

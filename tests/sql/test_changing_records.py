@@ -11,7 +11,7 @@ import pytest
 
 from harness.cluster import Cluster, eventually
 from harness.meters import Meters, at, next_with, reading, subscribe
-from postgres import ask, running_postgres
+from harness.postgres import ask, running_postgres
 
 COLUMNS = "id int, ts timestamptz, kw int, grp text, PRIMARY KEY (id, ts)"
 AGGREGATES = "count(*), sum(kw), min(kw), max(kw), count(DISTINCT kw) AS kinds"

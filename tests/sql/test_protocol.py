@@ -9,7 +9,7 @@ import pytest
 from psycopg.conninfo import conninfo_to_dict
 
 from harness.cluster import Cluster
-from postgres import running_postgres
+from harness.postgres import running_postgres
 
 
 def message(kind: str, *parts: str | bytes) -> bytes:

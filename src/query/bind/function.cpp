@@ -11,7 +11,8 @@ std::optional<std::string> session_fact(const Environment& environment, std::str
     return environment.user;
   }
   if (name == "current_database" || name == "current_catalog") return "millrace";
-  if (name == "current_schema") return "public";
+  if (name == "current_schema")
+    return environment.settings.show("search_path") == "pg_catalog" ? "pg_catalog" : "public";
   if (name == "pg_advisory_unlock_all") return "";  // Connection pools call it, and there are no locks.
   if (name == "version")
     return fmt::format("PostgreSQL {} (Millrace)", environment.settings.show("server_version"));

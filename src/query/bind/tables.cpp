@@ -109,7 +109,10 @@ Relation find_relation(Level& level, std::string_view schema, const std::string&
   // The system's own come first. A stored view knows only the relations that it was made from.
   if (!found && !is_in_stored_view(level))
     found = find_virtual(level.binder.environment, schema, name, alias);
-  if (!found && (schema.empty() || schema == "public")) found = find_in_catalog(level.binder, name, alias);
+  const bool searches_public =
+      is_in_stored_view(level) || level.binder.environment.settings.show("search_path") != "pg_catalog";
+  if (!found && (schema.empty() ? searches_public : schema == "public"))
+    found = find_in_catalog(level.binder, name, alias);
   if (!found) found = find_virtual(level.binder.environment, schema, name, alias);
   if (!found) throw undefined_relation(schema.empty() ? name : fmt::format("{}.{}", schema, name));
   return std::move(*found);

@@ -49,7 +49,8 @@ struct Session::State {
     Timestamp began;
     uint64_t cursors_declared = 0;  // Before it.
     bool has_queried = false;
-    bool begins_anew = false;  // See Session::prolong_group().
+    bool begins_anew = false;         // See Session::prolong_group().
+    bool has_read_relations = false;  // The system's own do not count.
   };
 
   // What a transaction leaves the settings as.

@@ -27,7 +27,9 @@ void apply(Settings& settings, const PgQuery__VariableSetStmt& set) {
       return settings.set(name, setting_value(set));
     case PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL: {
       const std::string read_only = settings.show("transaction_read_only");
+      const std::string isolation = settings.show("transaction_isolation");
       settings.reset_all();
+      settings.set("transaction_isolation", isolation);
       return settings.set("transaction_read_only", read_only);
     }
     case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI:
@@ -103,8 +105,8 @@ Command tagged(Run run) {
 void set_characteristics(Settings& settings, Nodes definitions, std::string_view prefix) {
   for (const auto& [name, value] : options_of(definitions)) {
     if (name == "transaction_deferrable") continue;
-    refuse_if(value == "serializable" || value == "repeatable read",
-              "an isolation level above READ COMMITTED");
+    refuse_if(value == "serializable", "the isolation level SERIALIZABLE");
+    refuse_if(value == "repeatable read" && !prefix.empty(), "REPEATABLE READ for a whole session");
     settings.set(fmt::format("{}{}", prefix, name), *value);
   }
 }

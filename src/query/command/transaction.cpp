@@ -181,6 +181,8 @@ void SessionState::close_cursors_since(uint64_t declared) {
 void SessionState::check_writable() const {
   if (settings.show("transaction_read_only") == "on")
     throw Error(code::kReadOnlyTransaction, "cannot write in a read-only transaction");
+  refuse_if(settings.show("transaction_isolation") == "repeatable read", "writing under REPEATABLE READ");
+  refuse_if(settings.show("search_path") == "pg_catalog", "writing while the search_path lacks public");
 }
 
 void SessionState::check_may_change() const {

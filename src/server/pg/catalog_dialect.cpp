@@ -22,6 +22,11 @@ struct Phrase {
   std::string_view to;
 };
 
+constexpr std::string_view kNoForeignKeys =
+    "SELECT '' AS pktable_cat, '' AS pktable_schem, '' AS pktable_name, '' AS pkcolumn_name, "
+    "'' AS fktable_cat, '' AS fktable_schem, '' AS fktable_name, '' AS fkcolumn_name, 0 AS key_seq, "
+    "0 AS update_rule, 0 AS delete_rule, '' AS fk_name, '' AS pk_name, 0 AS deferrability WHERE false";
+
 // Tried in order, each over the whole text.
 constexpr Phrase kPhrases[] = {
     // What Millrace has none of: policies, statistics, publications, inheritance, functions, other
@@ -38,11 +43,7 @@ constexpr Phrase kPhrases[] = {
      "SELECT 1 WHERE false"},
     {"SELECT n.nspname as \"Schema\", p.proname ___ ORDER BY 1, 2, 4",
      "SELECT '' AS \"Schema\", '' AS \"Name\", '' AS \"Type\" WHERE false"},
-    {"SELECT NULL::text AS PKTABLE_CAT, ___ con.conname, pos.n",
-     "SELECT '' AS pktable_cat, '' AS pktable_schem, '' AS pktable_name, '' AS pkcolumn_name, '' AS "
-     "fktable_cat, "
-     "'' AS fktable_schem, '' AS fktable_name, '' AS fkcolumn_name, 0 AS key_seq, 0 AS update_rule, "
-     "0 AS delete_rule, '' AS fk_name, '' AS pk_name, 0 AS deferrability WHERE false"},
+    {"SELECT NULL::text AS PKTABLE_CAT, ___ con.conname, pos.n", kNoForeignKeys},
 
     // SQLAlchemy. It takes a jsonb array for any other.
     // First its queries for domains, enums, other indexes and other constraints, by what makes each empty.
@@ -140,6 +141,27 @@ constexpr Phrase kPhrases[] = {
     {"pg_catalog.pg_get_indexdef(tmp.CI_OID, ___)", "tmp.attname"},
     {"tmp.I_INDOPTION[___] & 1::smallint", "0"},
     {"select string_agg(word, ',') from pg_catalog.pg_get_keywords() where word <> ALL (___)", "SELECT ''"},
+
+    // psqlODBC. Tables are joined in the order in which they are listed.
+    {"pg_get_expr(__)", "NULL::text"},
+    {"from pg_catalog.pg_attribute ta, pg_catalog.pg_attribute ia, pg_catalog.pg_class _1, "
+     "pg_catalog.pg_index i",
+     "FROM pg_catalog.pg_class _1, pg_catalog.pg_index i, pg_catalog.pg_attribute ta, "
+     "pg_catalog.pg_attribute ia"},
+    {"ta.attnum = i.indkey[ia.attnum-1]", "ta.attkeyposition = ia.attnum"},
+    {"select _1::name as \"PKTABLE_CAT\", ___ order by ref.oid, ref.i", kNoForeignKeys},
+
+    // postgres_fdw
+    {"attname, format_type(atttypid, atttypmod)", "attname, atttypname"},
+
+    // Sequelize
+    {"(SELECT array_agg(e.enumlabel) __)", "NULL::text"},
+    {"(SELECT pgd.description FROM pg_catalog.pg_statio_all_tables __)", "NULL::text"},
+    {"array_agg(a.attnum) as column_indexes, array_agg(a.attname) AS column_names, "
+     "pg_get_indexdef(ix.indexrelid)",
+     "('[' || replace(ix.indkey, ' ', ',') || ']')::jsonb AS column_indexes, min(ix.indkeynames) AS "
+     "column_names, min(ix.inddefinition)"},
+    {"FROM pg_class t, pg_class i, pg_index ix,", "FROM pg_class t, pg_index ix, pg_class i,"},
 
     // Grafana
     {"(SELECT CASE WHEN trim(s[i]) ___ string_to_array(current_setting('search_path'), ',') s)",

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/service.h"
+#include "format/array.h"
 #include "format/parse.h"
 #include "server/pg/relations.h"
 #include "server/pg/types.h"
@@ -18,6 +19,8 @@ constexpr Type kText{TypeId::kText};
 
 constexpr int64_t kOwnerOid = 10;
 constexpr int64_t kIndexMethodOid = 403;
+constexpr int64_t kUnknownTypeOid = 705;
+constexpr int64_t kArrayReceiveOid = 2400;
 constexpr int64_t kTablespaceOid = 1663;
 const std::map<std::string, int64_t> kSchemas = {
     {"pg_catalog", 11}, {"public", 2200}, {"information_schema", 2201}, {"millrace", 2202}};
@@ -71,6 +74,7 @@ Definition pg_class() {
           {{{"relowner", kOid}, kOwnerOid},
            {{"relchecks", kSmall}, 0},
            {{"relhasrules", kBool}, false},
+           {{"relhassubclass", kBool}, false},
            {{"relhastriggers", kBool}, false},
            {{"relrowsecurity", kBool}, false},
            {{"relforcerowsecurity", kBool}, false},
@@ -162,7 +166,11 @@ Definition pg_attribute() {
 Definition pg_index() {
   return {"pg_catalog",
           "pg_index",
-          {{"indrelid", kOid}, {"indexrelid", kOid}, {"inddefinition", kText}},
+          {{"indrelid", kOid},
+           {"indexrelid", kOid},
+           {"indkey", kText},
+           {"indkeynames", kText},
+           {"inddefinition", kText}},
           {{{"indisprimary", kBool}, true},
            {{"indisunique", kBool}, true},
            {{"indisvalid", kBool}, true},
@@ -170,7 +178,13 @@ Definition pg_index() {
            {{"indisreplident", kBool}, false},
            {{"indnullsnotdistinct", kBool}, false}},
           by_key<[](const Relation& one) -> std::vector<Value> {
-            return {one.oid, one.key_oid(),
+            std::string numbers;
+            std::vector<format::ArrayElement> names;
+            for (const uint32_t column : one.key) {
+              numbers += fmt::format("{}{}", numbers.empty() ? "" : " ", column + 1);
+              names.emplace_back(one.columns[column].name);
+            }
+            return {one.oid, one.key_oid(), numbers, format::print_array(names),
                     fmt::format("CREATE UNIQUE INDEX {} ON {} USING lsm {}", one.key_name(), one.name,
                                 one.key_columns())};
           }>};
@@ -197,25 +211,44 @@ Definition pg_constraint() {
           }>};
 }
 
+char category_of(TypeId type) {
+  using enum TypeId;
+  if (type == kBoolean) return 'B';
+  if (type == TypeId::kText) return 'S';
+  if (type == kInterval) return 'T';
+  if (type == kDate || type == kTimestamp || type == kLocalTimestamp) return 'D';
+  return type == kUuid || type == kJsonb || type == kBytes ? 'U' : 'N';
+}
+
 Definition pg_type() {
-  return {"pg_catalog",
-          "pg_type",
-          {{"oid", kOid}, {"typname", kText}, {"typlen", kSmall}, {"typarray", kOid}},
-          {{{"typnamespace", kOid}, kSchemas.at("pg_catalog")},
-           {{"typtype", kText}, "b"},
-           {{"typnotnull", kBool}, false},
-           {{"typtypmod", kInt}, -1},
-           {{"typbasetype", kOid}, 0},
-           {{"typcollation", kOid}, 0},
-           {{"typelem", kOid}, 0},
-           {{"typrelid", kOid}, 0},
-           {{"typdelim", kText}, ","}},
-          [](const Sight&) {
-            Table rows;
-            for (const WireType& type : wire_types())
-              rows.push_back({type.oid, type.name, type.size, type.array_oid});
-            return rows;
-          }};
+  return {
+      "pg_catalog",
+      "pg_type",
+      {{"oid", kOid},
+       {"typname", kText},
+       {"typlen", kSmall},
+       {"typarray", kOid},
+       {"typtype", kText},
+       {"typcategory", kText},
+       {"typelem", kOid},
+       {"typreceive", kOid}},
+      {{{"typnamespace", kOid}, kSchemas.at("pg_catalog")},
+       {{"typnotnull", kBool}, false},
+       {{"typtypmod", kInt}, -1},
+       {{"typbasetype", kOid}, 0},
+       {{"typcollation", kOid}, 0},
+       {{"typrelid", kOid}, 0},
+       {{"typdelim", kText}, ","}},
+      [](const Sight&) {
+        Table rows{{kUnknownTypeOid, "unknown", -2, 0, 'p', 'X', 0, 0}};
+        for (const WireType& type : wire_types()) {
+          rows.push_back({type.oid, type.name, type.size, type.array_oid, 'b', category_of(type.id), 0, 0});
+          // Npgsql sends no array as a parameter unless it finds its type here.
+          rows.push_back(
+              {type.array_oid, fmt::format("_{}", type.name), -1, 0, 'b', 'A', type.oid, kArrayReceiveOid});
+        }
+        return rows;
+      }};
 }
 
 Definition pg_roles() {
@@ -302,6 +335,44 @@ Definition information_columns() {
       }};
 }
 
+Definition information_constraints() {
+  return {"information_schema",
+          "table_constraints",
+          {{"constraint_schema", kText},
+           {"constraint_name", kText},
+           {"table_schema", kText},
+           {"table_name", kText}},
+          {{{"constraint_catalog", kText}, "millrace"},
+           {{"table_catalog", kText}, "millrace"},
+           {{"constraint_type", kText}, "PRIMARY KEY"},
+           {{"is_deferrable", kText}, "NO"},
+           {{"initially_deferred", kText}, "NO"}},
+          by_key<[](const Relation& one) -> std::vector<Value> {
+            return {one.schema, one.key_name(), one.schema, one.name};
+          }>};
+}
+
+Definition information_key_columns() {
+  return {"information_schema",
+          "key_column_usage",
+          {{"constraint_schema", kText},
+           {"constraint_name", kText},
+           {"table_schema", kText},
+           {"table_name", kText},
+           {"column_name", kText},
+           {"ordinal_position", kInt}},
+          {{{"constraint_catalog", kText}, "millrace"}, {{"table_catalog", kText}, "millrace"}},
+          [](const Sight& sight) {
+            Table rows;
+            for (const Relation& one : sight.relations) {
+              for (size_t position = 0; const uint32_t column : one.key)
+                rows.push_back(
+                    {one.schema, one.key_name(), one.schema, one.name, one.columns[column].name, ++position});
+            }
+            return rows;
+          }};
+}
+
 std::vector<Definition> definitions() {
   using enum Relation::Kind;
   return {
@@ -314,6 +385,8 @@ std::vector<Definition> definitions() {
       pg_database(),
       information_tables(),
       information_columns(),
+      information_constraints(),
+      information_key_columns(),
       {"information_schema",
        "schemata",
        {{"schema_name", kText}},
@@ -347,6 +420,17 @@ std::vector<Definition> definitions() {
        {{"name", kText}, {"setting", kText}},
        {},
        [](const Sight&) { return Table{{"max_index_keys", 32}}; }},
+      // Npgsql knows an array's type by this function.
+      {"pg_catalog",
+       "pg_proc",
+       {{"oid", kOid}, {"proname", kText}},
+       {},
+       [](const Sight&) { return Table{{kArrayReceiveOid, "array_recv"}}; }},
+      {"pg_catalog", "pg_range", {{"rngtypid", kOid}, {"rngsubtype", kOid}, {"rngmultitypid", kOid}}},
+      {"pg_catalog",
+       "pg_enum",
+       {{"enumtypid", kOid}, {"enumlabel", kText}, {"enumsortorder", {TypeId::kReal}}}},
+      {"pg_catalog", "pg_collation", {{"oid", kOid}, {"collname", kText}, {"collnamespace", kOid}}},
       {"pg_catalog", "pg_opclass", {{"oid", kOid}, {"opcname", kText}, {"opcdefault", kBool}}},
       {"pg_catalog", "pg_attrdef", {{"adrelid", kOid}, {"adnum", kSmall}}},
       {"pg_catalog",

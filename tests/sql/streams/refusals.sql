@@ -43,7 +43,7 @@ CREATE TEMPORARY VIEW v AS SELECT 1;
 TRUNCATE t;
 > ERROR 0A000: TRUNCATE on a stream table (use DELETE) is not supported
 BEGIN ISOLATION LEVEL SERIALIZABLE;
-> ERROR 0A000: an isolation level above READ COMMITTED is not supported
+> ERROR 0A000: the isolation level SERIALIZABLE is not supported
 SET DateStyle = 'German';
 > ERROR 22023: invalid or unsupported value for parameter "DateStyle": "German"
 SET enable_seqscan = off;
