@@ -36,6 +36,28 @@ groups:
         annotations:
           summary: "Finals are {{ $value | humanizeDuration }} late. millrace.feeds shows what holds the watermark."
 
+      # The next two see only the tables that Prometheus's user may read.
+      - alert: MillraceWritesSlow
+        expr: >-
+          histogram_quantile(0.99, sum by (table, le) (rate(millrace_acknowledgement_seconds_bucket[5m]))) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes to {{ $labels.table }} are slow. millrace.feeds shows what slows them."
+
+      - alert: MillraceFinalsBehind
+        expr: max by (table) (millrace_table_finals_behind_seconds) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Finals of {{ $labels.table }} trail its watermark. millrace.views shows which."
+
+      - alert: MillraceBackupFailed
+        expr: max(increase(millrace_backups_failed_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A backup has failed. millrace.backups says why."
+
       - alert: MillraceRecordsSetAside
         expr: >-
           sum by (outcome) (increase(millrace_records_total{outcome=~"late|future|expired|conflict|invalid"}[10m])) > 0

@@ -5,6 +5,7 @@
 #include <boost/asio/ssl/context.hpp>
 #include <filesystem>
 
+#include "backup/node/status.h"
 #include "backup/store/system_stores.h"
 #include "catalog/replication/rejoin.h"
 #include "cli/allocator.h"
@@ -134,6 +135,10 @@ size_t threads_for(const Options& options) {
   settings.scrub_every(std::chrono::seconds(options.scrub_every_seconds));
   backup::SystemStores stores(runtime);
   node::Node node(runtime, settings, std::bind_front(&backup::SystemStores::open, &stores));
+  backup::StatusBoard backups(node.rpc);
+  node.queries.add_table(
+      {"millrace", "backups", backup::StatusBoard::columns(),
+       [&](const query::Viewer& viewer) { return backups.list(viewer.catalog, viewer.user); }});
 
   kafka::Service subscriptions(node.catalog, node.groups, node.feeds, node.queries, vault);
   // A call that was cancelled may go on beside its successor.
@@ -143,12 +148,14 @@ size_t threads_for(const Options& options) {
        kafka::connectors(deliveries, subscriptions.handles()), vault, runtime.memory().limit_bytes() / 128},
       node.groups, node.queries);
   const TlsContext tls = tls_for_users(options, authority, self);
-  const server::Server server(runtime.io(),
-                              {runtime, node.catalog, node.feeds, node.windows, node.queries,
-                               [&] { return node.ready(); }, [&] { return node.replicas_unable_to_vote(); },
-                               [&](partition::TableId table) { return node.partitions.slowdowns(table); },
-                               [&] { node.catalog.check_running(); }},
-                              {options.sql, options.http, tls});
+  const server::Server server(
+      runtime.io(),
+      {runtime, node.catalog, node.feeds, node.windows, node.queries, [&] { return node.ready(); },
+       [&] { return node.replicas_unable_to_vote(); },
+       [&](partition::TableId table) { return node.partitions.slowdowns(table); },
+       [&] { node.catalog.check_running(); },
+       [&](const partition::TableDef& table) { return node::figures_of(node, table); }},
+      {options.sql, options.http, tls});
 
   spdlog::info("node {} is up, with SQL on {} and HTTP on {}", name, self.sql, self.http);
   if (!node.ready())

@@ -1,5 +1,6 @@
 #include "node/gauges.h"
 
+#include "partition/host/hosted_table.h"
 #include "partition/table/placement.h"
 
 namespace millrace::node {
@@ -18,28 +19,43 @@ void count_replicas(Storage& node, Metrics& metrics) {
   metrics["replicas_recovering"] = recovering;
 }
 
-// Beyond the table's lateness, for the worst of the tables with views whose clock this node leads.
-Duration watermark_lag(Storage& node) {
+// Beyond the table's lateness, if it has views and this node leads its clock.
+std::optional<Duration> watermark_lag(Storage& node, const partition::TableDef& table) {
+  const consensus::Group* group = node.groups.find(partition::group_id(table.id, partition::kClock));
+  if (group == nullptr || !group->leading()) return std::nullopt;
+  const std::shared_ptr<partition::ClockFollower> clock = node.partitions.clock(table.id);
+  const partition::ClockState& marks = clock->reading().marks;
+  if (!marks.sealing || !marks.watermark || !clock->time().is_known()) return std::nullopt;
+  return std::max(clock->time().earliest - table.options.lateness - *marks.watermark, Duration());
+}
+
+Duration worst_watermark_lag(Storage& node) {
   Duration worst{};
-  for (const auto& [name, table] : node.catalog.state()->tables) {
-    const consensus::Group* group = node.groups.find(partition::group_id(table->id, partition::kClock));
-    if (group == nullptr || !group->leading()) continue;
-    const std::shared_ptr<partition::ClockFollower> clock = node.partitions.clock(table->id);
-    const partition::ClockState& marks = clock->reading().marks;
-    if (marks.sealing && marks.watermark && clock->time().is_known())
-      worst = std::max(worst, clock->time().earliest - table->options.lateness - *marks.watermark);
-  }
+  for (const auto& [name, table] : node.catalog.state()->tables)
+    worst = std::max(worst, watermark_lag(node, *table).value_or(0s));
   return worst;
 }
 
 }  // namespace
+
+partition::TableFigures figures_of(Storage& node, const partition::TableDef& table) try {
+  const std::shared_ptr<partition::HostedTable> hosted = node.partitions.find(table.id);
+  partition::TableFigures figures{*hosted->metrics(table.id), watermark_lag(node, table)};
+  for (const std::shared_ptr<partition::ShardGroup>& shard : hosted->shard_groups()) {
+    if (shard && table.colocate_with == 0)
+      figures.finals_behind = std::max(figures.finals_behind, shard->finals_behind);
+  }
+  return figures;
+} catch (const Error&) {
+  return {};  // The node has not opened the table.
+}
 
 Task<> keep_gauges(Storage& node) {
   Runtime& runtime = node.rpc.runtime();
   Metrics& metrics = runtime.metrics();
   while (true) {
     count_replicas(node, metrics);
-    metrics["watermark_lag_seconds"] = watermark_lag(node) / 1s;
+    metrics["watermark_lag_seconds"] = worst_watermark_lag(node) / 1s;
     metrics["disk_free_bytes"] = runtime.disk().free_bytes();
     co_await sleep(runtime, 1s);
   }

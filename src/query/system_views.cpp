@@ -177,7 +177,9 @@ Task<Table> tables(Engine& engine, std::string user) {
          time(clock.marks.cutoff == kBeginningOfTime ? std::nullopt : std::optional(clock.marks.cutoff)),
          text_or_null(clock.retention_held_by),
          text_or_null(table->rollup ? state->name_of(table->rollup->view).value_or("") : ""),
-         interval(table->options.allowed_lateness), time(table->options.frozen_before)});
+         interval(table->options.allowed_lateness), time(table->options.frozen_before),
+         text_or_null(table->valid_from ? table->schema[table->event_time].name : ""),
+         text_or_null(state->name_of(table->colocate_with).value_or(""))});
   }
   co_return rows;
 }
@@ -296,7 +298,9 @@ void add_system_views(Engine& engine) {
        {"retention_held_by", kText},
        {"saved_windows_of", kText},
        {"allowed_lateness", kInterval},
-       {"frozen_before", kTimestamp}});
+       {"frozen_before", kTimestamp},
+       {"valid_from", kText},
+       {"colocate_with", kText}});
   add(engine, "feeds", feeds,
       {{"table_name", kText},
        {"feed", kText},

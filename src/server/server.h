@@ -6,7 +6,7 @@
 
 #include "base/runtime.h"
 #include "partition/admission/slowdown.h"
-#include "partition/table/table.h"
+#include "partition/host/table_metrics.h"
 #include "runtime/tls.h"
 
 namespace boost::asio {
@@ -44,6 +44,10 @@ struct Services {
   };
   // Throws if the node has stopped, since its history is not its cluster's.
   std::function<void()> check_running = [] {};
+  // What this node has measured of a table.
+  std::function<partition::TableFigures(const partition::TableDef&)> figures = [](const auto&) {
+    return partition::TableFigures();
+  };
 };
 
 struct Options {

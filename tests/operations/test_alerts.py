@@ -3,7 +3,7 @@
 import re
 
 from harness.cluster import ROOT, Cluster, eventually
-from harness.meters import Meters, at
+from harness.meters import Meters, at, reading
 
 
 def test_the_alerts_name_only_metrics_that_a_node_has(cluster: Cluster) -> None:
@@ -11,9 +11,14 @@ def test_the_alerts_name_only_metrics_that_a_node_has(cluster: Cluster) -> None:
         return set(re.findall(r"millrace_\w+", text))
 
     wanted = names((ROOT / "packaging/alerts.yml").read_text())
-    absent = wanted - names(cluster[0].http("/metrics").body.decode())
-    assert absent == {"millrace_lsm_damage_found_total", "millrace_log_damaged_total",
-                      "millrace_tls_certificate_seconds_left"}
+    Meters(cluster[0]).save(reading(1, 1))
+
+    def absent() -> set[str]:
+        return wanted - names("".join(node.http("/metrics").body.decode() for node in cluster.nodes))
+
+    eventually(lambda: "millrace_table_finals_behind_seconds" not in absent())
+    assert absent() == {"millrace_lsm_damage_found_total", "millrace_log_damaged_total",
+                        "millrace_tls_certificate_seconds_left"}
 
 
 def test_gauges_show_a_held_watermark_and_a_lost_majority(cluster: Cluster) -> None:

@@ -1,5 +1,6 @@
 #include "backup/archive/lease.h"
 #include "backup/command/dispatcher.h"
+#include "backup/node/status.h"
 #include "partition/clock/client.h"
 #include "partition/routing/protocol.h"
 #include "window/definition/context.h"
@@ -13,6 +14,7 @@ using partition::Redirects;
 constexpr Duration kLeaderPatience = 10s;
 constexpr Duration kSealPatience = 2s;
 constexpr Duration kDropCheckPeriod = 1s;
+constexpr Duration kReportPatience = 5s;
 constexpr int kTriesMax = 3;
 constexpr int kStartsMax = 3;
 
@@ -28,6 +30,7 @@ Error dropped(const partition::TableDef& table) {
 // What the tables of one backup share.
 struct Saving {
   const Session& session;
+  BackupStatus& status;
   Dispatcher dispatcher;
   Contents contents;
   std::map<partition::TableId, SavedTable> previous;
@@ -99,7 +102,9 @@ class TableSaver {
       co_return std::unexpected(window::for_caller(left.error()));
     };
     for (int tries = 0; tries < kTriesMax; ++tries) {
-      if ((co_await scatter(router_, table_->id, {partition}, kLeaderPatience, attempt)).empty()) co_return;
+      if (!(co_await scatter(router_, table_->id, {partition}, kLeaderPatience, attempt)).empty()) continue;
+      ++saving_.status.partitions_saved;
+      co_return;
     }
     throw Error(sqlstate::kUnavailable, "{}{}", unreachable(*table_, {&partition, 1}).message(), damage);
   }
@@ -136,6 +141,7 @@ class TableSaver {
     if (!reply) co_return std::unexpected(reply.error());
     saved_.partitions[partition] = reply->saved;
     saving_.written_bytes += reply->written_bytes;
+    saving_.status.written_bytes += reply->written_bytes;
     co_return reply->redirected;
   }
 
@@ -150,7 +156,8 @@ class TableSaver {
 
 // Nodes tell of a move, but not once all that held a partition are gone.
 Task<SavedTable> save_table(Saving& saving, partition::TablePtr table) {
-  for (partition::TablePtr placed = table;;) {
+  const uint64_t saved_before = saving.status.partitions_saved;
+  for (partition::TablePtr placed = table;; saving.status.partitions_saved = saved_before) {
     std::optional<Error> failure;
     try {
       TableSaver saver(saving, table, placed);
@@ -194,6 +201,12 @@ Task<std::map<partition::TableId, SavedTable>> previous_tables(const Archive& ar
   co_return {};
 }
 
+std::string without_credentials(const Location& location) {
+  if (const auto* directory = std::get_if<Directory>(&location)) return directory->path;
+  const auto& bucket = std::get<Bucket>(location);
+  return fmt::format("{}/{}", bucket.url.substr(bucket.url.rfind('@') + 1), bucket.prefix);
+}
+
 class Backup {
  public:
   Backup(const Session& session, const Place& place)
@@ -203,13 +216,40 @@ class Backup {
         lease_(session.runtime(), place.store, Lease::Kind::kUse) {}
 
   Task<std::string> run() {
-    co_await session_.state();  // Nothing is written for one who may not take a backup.
-    co_await archive_.claim();
-    co_await lease_.release_after(try_until_whole());
+    nodes_ = (co_await session_.state()).nodes;  // Nothing is written for one who may not take a backup.
+    TaskScope reports;
+    reports.spawn(keep_reporting());
+    std::optional<Error> failure;
+    try {
+      co_await archive_.claim();
+      co_await lease_.release_after(try_until_whole());
+      status_.name = name_;
+    } catch (const Error& error) {
+      failure = error;
+      status_.error = error.message();
+    }
+    reports.cancel();
+    status_.state = failure ? BackupStatus::State::kFailed : BackupStatus::State::kSucceeded;
+    co_await report_status();
+    if (failure) throw Error(*failure);
     co_return name_;
   }
 
  private:
+  // A backup is as good if no node hears of it.
+  Task<> report_status() {
+    ++status_.sequence;
+    status_.elapsed = session_.runtime().now() - started_;
+    const ReportBackup report{status_};
+    co_await for_each_index(session_.runtime(), nodes_.size(), nodes_.size(), [&](size_t i) -> Task<> {
+      std::ignore = co_await session_.rpc.call(nodes_[i].address, report, kReportPatience);
+    });
+  }
+
+  Task<> keep_reporting() {
+    for (;; co_await sleep(session_.runtime(), ReportBackup::kPeriod)) co_await report_status();
+  }
+
   // Starting over costs little, since the files are there.
   Task<> try_until_whole() {
     for (int starts = 1;; ++starts) {
@@ -228,6 +268,7 @@ class Backup {
     co_await hold_lease();
     const Timestamp began_at = session_.runtime().wall_time();
     Saving saving{session_,
+                  status_,
                   {session_, place_, lease_.key()},
                   {without_unfinished(co_await session_.state(), session_.report)}};
     const catalog::State& state = saving.contents.catalog;
@@ -252,6 +293,9 @@ class Backup {
     std::vector<partition::TablePtr> tables(all.begin(), all.end());
     std::ranges::sort(tables, {},
                       [](const auto& table) { return std::pair(table->rollup.has_value(), table->name); });
+    status_.partitions = status_.partitions_saved = 0;
+    for (const partition::TablePtr& table : tables)
+      status_.partitions += table->colocate_with == 0 ? table->partitions.size() : 0;
     for (const partition::TablePtr& table : tables) {
       if (table->colocate_with != 0) {
         saving.contents.tables[table->id] = {};
@@ -302,6 +346,11 @@ class Backup {
   Archive archive_;
   Lease lease_;
   std::string name_;
+  std::vector<catalog::NodeDef> nodes_;
+  Instant started_ = session_.runtime().now();
+  BackupStatus status_{.id = session_.runtime().random(),
+                       .location = without_credentials(place_.location),
+                       .began_at = session_.runtime().wall_time()};
 };
 
 }  // namespace

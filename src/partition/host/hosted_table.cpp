@@ -314,6 +314,12 @@ bool HostedTable::has_settled(Instant heard_at, Timestamp watermark) const {
   return now - heard_at >= (is_kept ? kKeptForMax : kSettleDelay);
 }
 
+const std::shared_ptr<TableMetrics>& HostedTable::metrics(TableId id) {
+  std::shared_ptr<TableMetrics>& found = metrics_[id];
+  if (!found) found = std::make_shared<TableMetrics>();
+  return found;
+}
+
 Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& sender, bool is_trusted) {
   note_use();
   const TableId id = request.table;
@@ -321,6 +327,15 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
   for (const RowFrame& frame : RowFrame::all_in(request.frames.view())) rows += frame.rows();
   if (bytes_of(request) + rows * aside_bytes_per_row(*table(id)) > WriteRows::kBytesMax)
     throw Error(sqlstate::kLimitExceeded, "one write may hold {} bytes", WriteRows::kBytesMax);
+  TableMetrics& measured = *metrics(id);
+  const uint32_t weight = measured.writes.next_weight();
+  const Instant arrived_at = weight > 0 ? context_.runtime.now() : Instant();
+  if (weight > 0) measured.writes.note_sample(arrived_at);
+  const auto count = [&](Outcome outcome, uint64_t records) {
+    totals_.add(outcome, records);
+    measured.records[std::to_underlying(outcome)] += records;
+  };
+
   context_.group_commit.hear(sender);
   const std::vector<PartitionId> partitions = request.partitions;
   const bool is_edit = request.replacements.has_value();
@@ -331,7 +346,7 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
   const bool can_judge = leads_any && (closing_tables_.empty() || co_await find_closed_time());
   AdmissionQueue::Place place = can_judge ? co_await await_turn(request, sender, rows) : nullptr;
   if (!place) {
-    totals_.add(Outcome::kUnacknowledged, rows);
+    count(Outcome::kUnacknowledged, rows);
     co_return WriteRows::Reply{std::vector(rows, Outcome::kUnacknowledged), redirects(partitions)};
   }
 
@@ -348,7 +363,9 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
   if (is_edit)
     context_.runtime.metrics()["records_edited_total"] += counts[std::to_underlying(Outcome::kCorrected)];
   for (size_t i = 0; i < counts.size() && !is_edit && !table()->rollup; ++i)
-    totals_.add(static_cast<Outcome>(i), counts[i]);
+    count(static_cast<Outcome>(i), counts[i]);
+  if (weight > 0 && counts[std::to_underlying(Outcome::kUnacknowledged)] < rows)
+    measured.acknowledgements.add(context_.runtime.now() - arrived_at, weight);
   std::vector<PartitionId> unfinished;
   for (const uint32_t frame : outcomes.unfinished_frames) unfinished.push_back(partitions[frame]);
   co_return WriteRows::Reply{std::move(outcomes.of_rows), redirects(std::move(unfinished)), outcomes.epoch,

@@ -5,6 +5,7 @@
 
 #include "partition/clock/replica.h"
 #include "partition/host/shard_group.h"
+#include "partition/host/table_metrics.h"
 #include "partition/replica/outcome_totals.h"
 #include "partition/replica/replica.h"
 #include "partition/routing/protocol.h"
@@ -34,6 +35,8 @@ class HostedTable {
   // Starts following the clock if nothing has needed it so far.
   const std::shared_ptr<ClockFollower>& clock();
   LogRecorder& log_recorder();
+  // Of the table, or of a dimension that is colocated with it.
+  const std::shared_ptr<TableMetrics>& metrics(TableId id);
 
   // Keeps the table from resting for a while.
   void note_use() const {
@@ -79,6 +82,7 @@ class HostedTable {
   TableContext context_;
   ViewDemands views_;
   OutcomeTotals& totals_;
+  boost::container::flat_map<TableId, std::shared_ptr<TableMetrics>> metrics_;
   Replicas replicas_;
   std::shared_ptr<ClockReplica> clock_replica_;
   std::vector<std::shared_ptr<ShardGroup>> shard_groups_;

@@ -29,6 +29,8 @@ class ShardGroup : private consensus::SmallMachine {
   // Set by the merger while this replica leads: it has the panes of every window that ends by this. Retention
   // waits for it.
   std::optional<Timestamp> merged_through;
+  // Likewise, for the node's metrics: how far its finals trail the watermark.
+  std::optional<Duration> finals_behind;
 
  private:
   Bytes apply(consensus::LogIndex index, Bytes command) override;

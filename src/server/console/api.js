@@ -22,11 +22,13 @@ export class Exact {
 const parse = (json) => JSON.parse(json, (_, value, {source}) =>
   (typeof value === 'number' && source !== String(value) ? new Exact(source) : value));
 
+const NOT_MODIFIED = 304;
+
 async function request(path, options) {
   if (!JSON.rawJSON) throw new Refusal({error: {code: '0A000', message: 'This browser would round numbers. Use a newer one.'}});
   // A relative address would inherit a password from the page's own, which fetch() refuses.
   const response = await fetch(new URL(path, location.origin + location.pathname), options);
-  if (!response.ok) throw new Refusal(await response.json());
+  if (!response.ok && response.status !== NOT_MODIFIED) throw new Refusal(await response.json());
   return response;
 }
 
@@ -41,7 +43,16 @@ async function* linesOf(response, watched = (read) => read) {
   }
 }
 
-export const get = async (path) => parse(await (await request(path)).text());
+const fetched = new Map(); // By path, the last reply and its tag.
+
+export async function get(path) {
+  const last = fetched.get(path);
+  const response = await request(path, {headers: last ? {'If-None-Match': last.tag} : {}});
+  if (response.status === NOT_MODIFIED) return last.reply;
+  const reply = parse(await response.text());
+  fetched.set(path, {reply, tag: response.headers.get('ETag')});
+  return reply;
+}
 
 // The reply is one line. Reading no further finds the error that ends a broken stream.
 export async function sql(text, signal, parameters = {}) {
@@ -59,6 +70,12 @@ export async function select(text) {
 
 export const quoteName = (name) => `"${name.replaceAll('"', '""')}"`;
 export const quoteText = (text) => `'${text.replaceAll("'", "''")}'`;
+
+// A condition that each word of `search` is part of one of the columns, in either case.
+export function containing(search, columns) {
+  const inAny = (word) => columns.map((column) => `strpos(lower(${quoteName(column)}::text), lower(${quoteText(word)})) > 0`).join(' OR ');
+  return (search.match(/\S+/g) ?? []).map((word) => `(${inAny(word)})`).join(' AND ') || 'true';
+}
 
 // A subscription has progress to report every 2 s.
 const SILENCE_MILLIS = 7000;

@@ -1,10 +1,9 @@
 // The panels about one table and the nodes that hold it.
 
-import {quoteName, quoteText, select} from './api.js';
+import {quoteText, select} from './api.js';
 import {$, badge, bytes, clear, color, compact, count, duration, element, note, show, table, time} from './dom.js';
 
 const SAMPLES_KEPT = 120;
-const ASIDE_LISTED = 20;
 const FEEDS_LISTED = 200;
 
 class Tile {
@@ -43,28 +42,27 @@ const tiles = {
   backlog: new Tile('backlog', bytes),
 };
 let chosenName;
-let tableName; // Empty unless the user may read it.
+let tableName = ''; // Empty unless the user may read it.
 let samples = [];
 let leaderless = 0;
 let clockAnswers = true;
-let asideListed = ASIDE_LISTED;
+let suspended = [];
 
 export function showNoFigures() {
   samples = [];
   for (const tile of Object.values(tiles)) tile.add(undefined);
 }
 
-// Clears what was shown of another table. `name` is empty if there is none, and `whyNone` then says so.
-export function showTable(name, mayRead, whyNone) {
-  if (!name) for (const id of ['#holding', '#reasons']) note($(id), whyNone);
+// Clears what was shown of another table. `whyNone` is empty if there is one and the user may read it.
+export function showTable(name, whyNone) {
+  const mayRead = !whyNone;
+  if (!name) note($('#holding'), whyNone);
   if (name === chosenName && (mayRead ? name : '') === tableName) return;
   [chosenName, tableName] = [name, mayRead ? name : ''];
-  [samples, leaderless, clockAnswers, asideListed] = [[], 0, true, ASIDE_LISTED];
-  for (const part of document.querySelectorAll('#holding, #reasons, #feeds, #aside, #partitions, output')) clear(part);
+  [samples, leaderless, clockAnswers, suspended] = [[], 0, true, []];
+  for (const part of document.querySelectorAll('#holding, #feeds, #partitions, output')) clear(part);
   for (const tile of Object.values(tiles)) tile.clear();
-  const why = mayRead ? '' : name ? 'You may not read this table.' : whyNone;
-  for (const id of ['#holding', '#reasons']) note($(id), why);
-  $('#more').hidden = true;
+  note($('#holding'), whyNone);
 }
 
 // `status` is a row of millrace.tables, and `now` the node's clock.
@@ -125,16 +123,21 @@ async function selectForTable(query) {
   return name === tableName && rows;
 }
 
+// For showFeeds(). With thousands of views, this is too dear to ask as often.
+export async function findSuspended() {
+  suspended = await selectForTable(`SELECT view_name, suspended_for FROM millrace.views
+    WHERE table_name = ${quoteText(tableName)} AND suspended_for IS NOT NULL ORDER BY cpu_seconds DESC`) || [];
+}
+
 export async function showFeeds() {
   const ofTable = `WHERE table_name = ${quoteText(tableName)}`;
-  const [feeds, shards, suspended] = await Promise.all([
+  const [feeds, shards] = await Promise.all([
     selectForTable(`SELECT feed, state, progress, holds_watermark, slowed_by, slowed_at, extract(epoch FROM waiting) AS waiting,
       count(*) OVER () AS total
       FROM millrace.feeds ${ofTable} ORDER BY holds_watermark DESC, slowed_by, state DESC, progress, feed LIMIT ${FEEDS_LISTED}`),
     selectForTable(`SELECT extract(epoch FROM max(finals_behind)) AS behind FROM millrace.shards ${ofTable}`),
-    selectForTable(`SELECT view_name, suspended_for FROM millrace.views ${ofTable} AND suspended_for IS NOT NULL ORDER BY cpu_seconds DESC`),
   ]);
-  if (!feeds || !shards || !suspended) return;
+  if (!feeds || !shards) return;
   clockAnswers = feeds[0]?.state !== 'unavailable';
   if (!clockAnswers) {
     note($('#holding'), 'The feeds are unavailable: the clock of the table has no majority.', 'bad');
@@ -158,22 +161,3 @@ export async function showFeeds() {
     [feed.feed, feed.state, time(feed.progress), feed.holds_watermark ? badge('provisional', 'holds') : '', slowdown(feed)]);
   show($('#feeds'), rows.length ? table(['feed', 'state', 'progress', '', 'slowed by'].map((name) => ({name})), rows) : '');
 }
-
-export async function showAside() {
-  const recent = `FROM ${quoteName(`${tableName}_aside`)} WHERE aside_at > now() - interval '1 hour'`;
-  const [reasons, newest] = await Promise.all([
-    selectForTable(`SELECT aside_reason AS reason, count(*) AS n ${recent} GROUP BY 1 ORDER BY 2 DESC`),
-    selectForTable(`SELECT * ${recent} ORDER BY aside_at DESC LIMIT ${asideListed + 1}`),
-  ]);
-  if (!reasons || !newest) return;
-  note($('#reasons'), `In the last hour: ${reasons.map(({reason, n}) => `${count(n)} ${reason}`).join(', ') || 'nothing'}.`);
-  const rows = newest.slice(0, asideListed).map(({aside_at: at, aside_reason: reason, aside_feed: feed, aside_raw: raw, aside_cause: cause, ...record}) =>
-    [time(at), cause ? `${reason}: ${cause}` : reason, feed, raw ?? record]);
-  show($('#aside'), rows.length ? table(['at', 'reason', 'feed', 'record'].map((name) => ({name})), rows, 30) : '');
-  $('#more').hidden = newest.length <= asideListed;
-}
-
-$('#more').onclick = () => {
-  asideListed += 100;
-  showAside().catch(() => {}); // The next poll reports it.
-};

@@ -97,6 +97,18 @@ export function setChoices(select, choices) {
   select.onchange = () => remember(select.id, select.value);
 }
 
+// Ties a field to the page's address. `changed` is called once the user has stopped typing.
+export function bindField(field, changed) {
+  const linked = recall(field.id);
+  if (linked && (!field.options || [...field.options].some(({value}) => value === linked))) field.value = linked;
+  let typing;
+  field.addEventListener(field.options ? 'change' : 'input', () => {
+    remember(field.id, field.value);
+    clearTimeout(typing);
+    typing = setTimeout(changed, field.options ? 0 : 250);
+  });
+}
+
 export const precise = (number) => Number(number).toLocaleString('en', {maximumSignificantDigits: 12});
 export const count = (number) => Number(number).toLocaleString('en', {maximumFractionDigits: 0});
 export const compact = (number) => Number(number).toLocaleString('en', {notation: 'compact', maximumSignificantDigits: 3});
@@ -112,5 +124,6 @@ export const duration = (seconds) => scaled(seconds, [[1, 's'], [60, 'min'], [36
 export function time(timestamp) {
   if (!timestamp) return '–';
   const [date, rest] = timestamp.split('T');
+  if (!rest) return timestamp; // An infinity.
   return (new Date().toISOString().startsWith(date) ? '' : `${date} `) + rest.slice(0, 8);
 }

@@ -2,9 +2,11 @@
 
 import {recall, remember} from './address.js';
 import {Refusal, get, select, sleep} from './api.js';
-import {showAside, showFeeds, showFigures, showNoFigures, showNodes, showTable} from './cluster.js';
+import {chooseAside, showAside} from './aside.js';
+import {findSuspended, showFeeds, showFigures, showNoFigures, showNodes, showTable} from './cluster.js';
 import {$, clear, element, note, setChoices, show} from './dom.js';
 import './editor.js';
+import {isOverview, showList} from './lists.js';
 import {showView} from './results.js';
 
 let tables = null;
@@ -37,7 +39,9 @@ function showChoice(byUser) {
   setChoices($('#table'), [...names].sort());
   if (kept || linked.table) $('#table').value = kept?.table ?? linked.table;
   const table = $('#table').value;
-  showTable(table, Boolean(chosenTable()), absent('table', linked.table));
+  const whyNone = chosenTable() ? '' : table ? 'You may not read this table.' : absent('table', linked.table);
+  showTable(table, whyNone);
+  chooseAside(table, whyNone);
   setChoices($('#view'), views.filter((view) => view.table === table).map(({name}) => name));
   if (kept || linked.view) $('#view').value = kept?.name ?? '';
   const now = {table, view: views.find(({name}) => name === $('#view').value)};
@@ -96,10 +100,11 @@ async function refreshTables() {
 
 for (const choice of [$('#table'), $('#view')]) choice.addEventListener('change', () => showChoice(true));
 
-showTable('', false, '');
 await refreshTables().catch(showTrouble);
 poll(1000, refreshTables, showTrouble);
 poll(3000, refreshViews, noteIn('#progress'));
 poll(1000, async () => { nodes = await showNodes(); }, noteIn('#partitions'));
 poll(1000, showFeeds, noteIn('#holding', '#feeds'));
-poll(5000, showAside, noteIn('#reasons', '#aside'));
+poll(5000, async () => isOverview() && findSuspended(), noteIn('#holding'));
+poll(5000, async () => isOverview() && showAside(), noteIn('#reasons', '#aside'));
+poll(3000, showList, noteIn('#listed', '#list'));

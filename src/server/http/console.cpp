@@ -43,6 +43,12 @@ constexpr unsigned char kSearch[] = {
 constexpr unsigned char kWindow[] = {
 #embed "../console/window.js"
 };
+constexpr unsigned char kAside[] = {
+#embed "../console/aside.js"
+};
+constexpr unsigned char kLists[] = {
+#embed "../console/lists.js"
+};
 constexpr unsigned char kChart[] = {
 #embed "chart.min.js"
 };
@@ -60,6 +66,8 @@ const std::map<std::string_view, std::span<const unsigned char>> kFiles = {
     {"/console/follower.js", kFollower},
     {"/console/search.js", kSearch},
     {"/console/window.js", kWindow},
+    {"/console/aside.js", kAside},
+    {"/console/lists.js", kLists},
     {"/console/chart.js", kChart},
 };
 

@@ -2,49 +2,128 @@
 
 #include <absl/strings/str_replace.h>
 
+#include "query/deadline.h"
 #include "server/http/call.h"
+
+#pragma clang diagnostic ignored "-Wc23-extensions"
 
 namespace millrace::server::http {
 namespace {
 
-// Prometheus wants the samples of one name together, after a line that gives their type.
+// A node that can confirm nothing must still be scraped in time.
+constexpr Duration kRightsPatience = 500ms;
+
+constexpr char kHelpLines[] = {
+#embed "metrics.txt"
+};
+
+// By the metrics' names.
+const std::map<std::string_view, std::string_view>& help_texts() {
+  static const auto kTexts = [] {
+    std::map<std::string_view, std::string_view> texts;
+    for (const auto part : std::views::split(std::span(kHelpLines), '\n')) {
+      const std::string_view line(part);
+      if (!line.empty() && !line.starts_with('#'))
+        texts[line.substr(0, line.find(' '))] = line.substr(line.find(' ') + 1);
+    }
+    return texts;
+  }();
+  return kTexts;
+}
+
+double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+// Prometheus wants the samples of one name together, after the lines that describe them.
 class Exposition {
  public:
   void add(const std::string& sample, auto value) {
-    families_[sample.substr(0, sample.find('{'))] += fmt::format("{} {}\n", sample, value);
+    const std::string name = sample.substr(0, sample.find('{'));
+    family(name, name.ends_with("_total") ? "counter" : "gauge") += fmt::format("{} {}\n", sample, value);
+  }
+
+  // An empty one is left out, since most nodes lead nothing of most small tables.
+  void add_histogram(const std::string& name, std::string_view labels,
+                     const partition::Histogram& histogram) {
+    if (std::ranges::max(histogram.counts) == 0) return;
+    std::string& text = family(name, "histogram");
+    uint64_t count = 0;
+    for (size_t bucket = 0; const Duration bound : partition::Histogram::kUpperBounds) {
+      count += histogram.counts[bucket++];
+      text += fmt::format("{}_bucket{{{},le=\"{}\"}} {}\n", name, labels, seconds(bound), count);
+    }
+    text += fmt::format("{0}_bucket{{{1},le=\"+Inf\"}} {2}\n{0}_sum{{{1}}} {3}\n{0}_count{{{1}}} {2}\n", name,
+                        labels, count + histogram.counts.back(), histogram.sum_seconds);
   }
 
   std::string text() const {
     std::string text;
-    for (const auto& [name, samples] : families_) {
-      text += fmt::format("# TYPE {} {}\n{}", name, name.ends_with("_total") ? "counter" : "gauge", samples);
-    }
+    for (const auto& [name, lines] : families_) text += lines;
     return text;
   }
 
  private:
+  std::string& family(const std::string& name, std::string_view type) {
+    std::string& lines = families_[name];
+    if (!lines.empty()) return lines;
+    if (help_texts().contains(name)) lines = fmt::format("# HELP {} {}\n", name, help_texts().at(name));
+    return lines += fmt::format("# TYPE {} {}\n", name, type);
+  }
+
   std::map<std::string, std::string> families_;
 };
 
-std::string as_label(const std::string& text) {
-  return absl::StrReplaceAll(text, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}});
+std::string label(std::string_view name, const std::string& text) {
+  return fmt::format("{}=\"{}\"", name,
+                     absl::StrReplaceAll(text, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}}));
+}
+
+void add_table(const Services& services, const partition::TableDef& table, Exposition& metrics) {
+  const std::string named = label("table", table.name);
+  for (const partition::Slowdown& slowdown : services.slowdowns(table.id)) {
+    metrics.add(fmt::format(R"(millrace_feed_waiting_seconds{{{},{},cause="{}"}})", named,
+                            label("feed", slowdown.feed), name_of(slowdown.cause)),
+                seconds(slowdown.waited));
+  }
+  if (table.rollup) return;
+  const partition::TableFigures figures = services.figures(table);
+  for (size_t outcome = 0; outcome < figures.records.size(); ++outcome) {
+    metrics.add(fmt::format(R"(millrace_table_records_total{{{},outcome="{}"}})", named,
+                            name_of(static_cast<partition::Outcome>(outcome))),
+                figures.records[outcome]);
+  }
+  metrics.add_histogram("millrace_acknowledgement_seconds", named, figures.acknowledgements);
+  metrics.add_histogram("millrace_final_delay_seconds", named, figures.final_delays);
+  if (figures.watermark_lag)
+    metrics.add("millrace_table_watermark_lag_seconds{" + named + "}", seconds(*figures.watermark_lag));
+  if (figures.finals_behind)
+    metrics.add("millrace_table_finals_behind_seconds{" + named + "}", seconds(*figures.finals_behind));
+}
+
+Task<bool> confirm_rights(const Services& services, std::span<const uint32_t> tables) {
+  try {
+    co_return (co_await query::within(services.runtime, services.runtime.now() + kRightsPatience,
+                                      services.catalog.confirm_rights(tables)))
+        .has_value();
+  } catch (const Error&) {
+    co_return false;
+  }
 }
 
 // These name tables and feeds, so they are left out unless the user's right can be confirmed.
-Task<> add_slowdowns(const Call& call, Exposition& metrics) {
-  const std::shared_ptr<const catalog::State> state = call.services.catalog.state();
+Task<> add_tables(const Call& call, Exposition& metrics) {
+  std::shared_ptr<const catalog::State> state = call.services.catalog.state();
+  const auto may_read = [&](uint32_t table) { return state->allows(call.login.user, Right::kRead, table); };
+  std::vector<uint32_t> readable;
   for (const auto& [name, table] : state->tables) {
-    const std::vector<partition::Slowdown> slowdowns = call.services.slowdowns(table->id);
-    if (slowdowns.empty()) continue;
-    if (!co_await call.services.catalog.confirm_rights({&table->id, 1})) co_return;
-    const std::shared_ptr<const catalog::State> confirmed = call.services.catalog.state();
-    call.login.check(*confirmed, call.services.runtime.wall_time());
-    if (!confirmed->allows(call.login.user, Right::kRead, table->id)) continue;
-    for (const partition::Slowdown& slowdown : slowdowns) {
-      metrics.add(fmt::format(R"(millrace_feed_waiting_seconds{{table="{}",feed="{}",cause="{}"}})",
-                              as_label(name), as_label(slowdown.feed), name_of(slowdown.cause)),
-                  std::chrono::duration<double>(slowdown.waited).count());
-    }
+    if (may_read(table->id)) readable.push_back(table->id);
+  }
+  std::ranges::sort(readable);
+  if (readable.empty() || !co_await confirm_rights(call.services, readable)) co_return;
+  state = call.services.catalog.state();
+  call.login.check(*state, call.services.runtime.wall_time());
+  for (const auto& [name, table] : state->tables) {
+    if (std::ranges::binary_search(readable, table->id) && may_read(table->id))
+      add_table(call.services, *table, metrics);
   }
 }
 
@@ -53,11 +132,11 @@ Task<> add_slowdowns(const Call& call, Exposition& metrics) {
 Task<> get_metrics(const Call& call) {
   Runtime& runtime = call.services.runtime;
   Exposition metrics;
+  co_await add_tables(call, metrics);
   std::map<std::string, int64_t> values = runtime.metrics().read();
   for (const auto& [name, value] : values) metrics.add("millrace_" + name, value);
   metrics.add("millrace_memory_used_bytes", runtime.memory().used_bytes());
   metrics.add("millrace_memory_limit_bytes", runtime.memory().limit_bytes());
-  co_await add_slowdowns(call, metrics);
   // Under the names that Prometheus's own clients give them.
   metrics.add("process_cpu_seconds_total", static_cast<double>(values["process_cpu_micros_total"]) / 1e6);
   metrics.add("process_resident_memory_bytes", values["process_resident_bytes"]);

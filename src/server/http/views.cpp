@@ -51,10 +51,18 @@ std::string describe_all(const catalog::State& state, const std::string& user) {
 }  // namespace
 
 Task<> get_views(const Call& call) {
-  const std::string json = co_await offload(
-      call.services.runtime, Priority::kScan,
-      [state = call.services.catalog.state(), user = call.login.user] { return describe_all(*state, user); });
-  co_await call.connection.respond({}, json);
+  const std::shared_ptr<const catalog::State> state = call.services.catalog.state();
+  const std::string tag = fmt::format(R"("{:x}-{}-{:x}")", state->cluster, state->version,
+                                      std::hash<std::string>()(call.login.user));
+  Response response{.headers = fmt::format("ETag: {}\r\n", tag)};
+  if (call.request.header("if-none-match") == tag) {
+    response.status = 304;
+    co_return co_await call.connection.respond(response, "");
+  }
+  const std::string json =
+      co_await offload(call.services.runtime, Priority::kScan,
+                       [state, user = call.login.user] { return describe_all(*state, user); });
+  co_await call.connection.respond(response, json);
 }
 
 }  // namespace millrace::server::http

@@ -68,7 +68,9 @@ Task<> ShardHost::report_progress() {
       const std::shared_ptr<ShardLeader> shard_leader =
           replica->shard_leader({key.second, replica->shard_count()});
       replica->group()->merged_through = shard_leader ? shard_leader->merged_through() : std::nullopt;
-      if (shard_leader) most = std::max(most, shard_leader->finals_behind());
+      replica->group()->finals_behind =
+          shard_leader ? std::optional(shard_leader->finals_behind()) : std::nullopt;
+      most = std::max(most, replica->group()->finals_behind.value_or(0s));
     }
     context_.runtime.metrics()["finals_behind_seconds"] = most / 1s;
   }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/stoppable.h"
+#include "partition/host/hosted_table.h"
 #include "window/definition/marks.h"
 #include "window/definition/variants.h"
 #include "window/merging/removals.h"
@@ -63,6 +64,7 @@ ShardLeader::ShardLeader(const Context& context, partition::TableId table, Shard
       shard_(shard),
       listener_(std::move(listener)),
       clock_(context.partitions.clock(table)),
+      metrics_(context.partitions.find(table)->metrics(table)),
       piece_bytes_max_(std::min(kWindowVersionBytesMax, context.memory->limit_bytes / 8) / shard.count),
       merger_(table, shard),
       log_set_(context,
@@ -392,6 +394,7 @@ Task<> ShardLeader::apply(SharedSet set, Edit edit) {
 Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
   const Edit::Kind kind = edit.kind;
   const Timestamp sealed_through = set.holding.sealed.end;
+  const Timestamp final_before = set.holding.final_through;
   if (kind == Edit::Kind::kStart) {
     set.restater.doubt(set.holding);
     set.copied.clear();
@@ -419,6 +422,7 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
     if (kind != Edit::Kind::kRefresh) {
       if (is_current(set)) merger_.set_held_from(set.set->id, set.holding.sealed.begin);
       co_await publish_finals(set);
+      measure_finals(set, final_before);
       co_await copy_to_replica(set);
     }
   } catch (const Error& error) {

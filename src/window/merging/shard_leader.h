@@ -2,6 +2,7 @@
 // the results, and answers for them.
 #pragma once
 
+#include "partition/host/table_metrics.h"
 #include "window/merging/kept_pages.h"
 #include "window/merging/restater.h"
 #include "window/merging/shard_reads.h"
@@ -117,6 +118,7 @@ class ShardLeader {
   void follow_suspensions();
   std::string names_of_views(std::span<const PaneSetId> sets) const;
   Duration finals_behind(const View& view, const Set& set) const;
+  void measure_finals(const Set& set, Timestamp final_before);
   DescribeShard::Standing standing_of(const ViewInSet& member) const;
 
   void note_former_merger(const Seen& seen);
@@ -128,6 +130,7 @@ class ShardLeader {
   Shard shard_;
   Listener listener_;
   std::shared_ptr<partition::ClockFollower> clock_;
+  std::shared_ptr<partition::TableMetrics> metrics_;
   size_t piece_bytes_max_;
   PullPlanner merger_;
   ResultLogSet log_set_;

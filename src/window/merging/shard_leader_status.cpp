@@ -25,6 +25,19 @@ Duration ShardLeader::finals_behind() const {
   return most;
 }
 
+// The history that a set starts with was not waited for, and does not count.
+void ShardLeader::measure_finals(const Set& set, Timestamp final_before) {
+  if (final_before == kBeginningOfTime || !is_current(set)) return;
+  const partition::ClusterTime now = clock_->time();
+  const partition::TablePtr table = catalog::find(context_.catalog.state()->tables, table_);
+  if (!table || !now.is_known()) return;
+  for (const ViewId view : set.views) {
+    const Timestamp end = members_.at(view).view->windows.first_ending_after(final_before).end;
+    if (end <= set.holding.final_through)
+      metrics_->final_delays.add(std::max(now.earliest - table->options.lateness - end, Duration()));
+  }
+}
+
 std::optional<Timestamp> ShardLeader::merged_through() const {
   Timestamp through = marks().seal();
   for (const auto& [id, member] : members_) {

@@ -1,0 +1,73 @@
+// The panel of the records that a table has set aside.
+
+import {containing, quoteName, quoteText, select, sql} from './api.js';
+import {$, bindField, clear, count, note, release, show, table, time} from './dom.js';
+
+const LISTED_AT_FIRST = 20;
+
+// By reason, for the rows that have no cause of their own.
+const CAUSES = {
+  invalid: 'It could not be parsed',
+  late: 'Its time was before allowed_lateness or frozen_before',
+  future: 'Its time was more than max_ahead past the clock',
+  expired: 'Its time was further back than the retention',
+  conflict: 'Its key was already saved with other values',
+  replaced: 'A correction replaced these values',
+  deleted: 'It was deleted',
+};
+
+let tableName = ''; // Empty unless the user may read it.
+let listed = LISTED_AT_FIRST;
+let asked = 0; // Counts what the user has asked for, so that an answer to something earlier is dropped.
+
+// `whyNone` is empty if there is such a table and the user may read it.
+export function chooseAside(name, whyNone) {
+  if (tableName !== (whyNone ? '' : name)) {
+    [tableName, listed] = [whyNone ? '' : name, LISTED_AT_FIRST];
+    for (const part of ['#aside', '#reasons']) clear($(part));
+    $('#more').hidden = true;
+    askAgain();
+  }
+  if (whyNone) note($('#reasons'), whyNone);
+}
+
+async function filterOf(relation) {
+  const [reason, feed, search] = ['reason', 'feed', 'search'].map((name) => $(`#aside-${name}`).value);
+  const columns = search ? (await sql(`SELECT * FROM ${relation} LIMIT 0`, AbortSignal.timeout(12000))).columns : [];
+  return [
+    reason && `aside_reason = ${quoteText(reason)}`,
+    feed && `aside_feed = ${quoteText(feed)}`,
+    search && containing(search, columns.map(({name}) => name).filter((name) => name !== 'aside_at')),
+  ].filter(Boolean).join(' AND ');
+}
+
+export async function showAside() {
+  if (!tableName) return;
+  const [question, relation, period] = [asked, quoteName(`${tableName}_aside`), $('#aside-period').value];
+  const filter = await filterOf(relation);
+  const found = `FROM ${relation} WHERE aside_at > now() - interval ${quoteText(`1 ${period}`)} AND ${filter || 'true'}`;
+  const [reasons, newest] = await Promise.all([
+    select(`SELECT aside_reason AS reason, count(*) AS n ${found} GROUP BY 1 ORDER BY 2 DESC`),
+    select(`SELECT * ${found} ORDER BY aside_at DESC LIMIT ${listed + 1}`),
+  ]);
+  if (question !== asked) return;
+  const counts = reasons.map(({reason, n}) => `${count(n)} ${reason}`).join(', ') || 'nothing';
+  note($('#reasons'), `In the last ${period}${filter ? ', with these filters' : ''}: ${counts}.`);
+  const rows = newest.slice(0, listed).map(({aside_at: at, aside_reason: reason, aside_feed: feed, aside_raw: raw, aside_cause: cause, ...record}) =>
+    [time(at), reason, cause ?? CAUSES[reason], feed ?? '', raw ?? record]);
+  show($('#aside'), rows.length ? table(['at', 'reason', 'cause', 'feed', 'record'].map((name) => ({name})), rows, 70) : '');
+  $('#more').hidden = newest.length <= listed;
+}
+
+function askAgain() {
+  asked += 1;
+  release($('#aside'));
+  showAside().catch(() => {}); // The next poll reports it.
+}
+
+$('#aside-reason').append(...Object.keys(CAUSES).map((reason) => new Option(reason)));
+for (const name of ['period', 'reason', 'feed', 'search']) bindField($(`#aside-${name}`), askAgain);
+$('#more').onclick = () => {
+  listed += 100;
+  askAgain();
+};

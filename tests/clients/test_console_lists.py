@@ -1,0 +1,128 @@
+"""The console's lists and filters, in headless Chromium."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness.browser import MARKUP, Page, open_browser
+from harness.cluster import Cluster, Port, eventually
+from harness.meters import Meters, at, reading
+from harness.s3 import URL, StandIn, held_up
+
+
+@pytest.fixture
+def page(tmp_path: Path) -> Iterator[Page]:
+    with open_browser(tmp_path / "profile") as browser:
+        yield Page(browser)
+        assert browser.find_elements("tag name", "img") == []
+
+
+def test_views_are_searched_sorted_and_opened(cluster: Cluster, page: Page) -> None:
+    meters = Meters(cluster[0], view=False)
+    query = meters.select("TUMBLE({table}, ts, INTERVAL '10 seconds')")
+    names = [f"v{number:03}" for number in range(120)] + [f"z{MARKUP}"]
+    meters.node.sql("; ".join(f'CREATE MATERIALIZED VIEW "{name}" AS {query} HAVING sum(kw) > {1000 + number}'
+                              for number, name in enumerate(names)))
+    meters.save(reading(1, 1, 5000), reading(2, 1, 1050), feed="north", progress=at(10))
+    page.browser.get(f"{meters.node.url}/#view=v110&page=views")
+    page.shows("#listed", "The first 100 of 121 views")
+    page.press("#longer")
+    page.shows("#list", MARKUP)
+    page.find("#order").send_keys("subscribers")
+    page.shows("#list tbody tr", "v110")
+    page.shows("#list tbody tr", at(10)[11:19])
+    page.search("'%\\", "#find")
+    page.shows("#listed", "0 views found")
+    page.search("having 1120", "#find")
+    page.shows("#listed", "1 view found")
+    eventually(lambda: "1120" in page.browser.current_url.partition("find=")[2])
+    page.browser.refresh()
+    page.shows("#list tbody tr", MARKUP)
+    page.press("#list summary")
+    page.shows("#list", "HAVING sum(kw) > 1120")
+    assert page.browser.find_elements("tag name", "img") == []
+    address = page.find("#list a").get_property("href")
+    page.browser.switch_to.new_window("window")
+    page.browser.get(address)
+    page.draws(5000)
+    assert page.browser.get_log("browser") == []
+
+
+def test_the_list_of_views_is_sent_only_when_the_catalog_has_changed(cluster: Cluster) -> None:
+    node = cluster[0]
+
+    def tag() -> dict[str, str]:
+        return {"If-None-Match": node.http("/v1/views").headers["ETag"]}
+
+    eventually(lambda: node.http("/v1/views", headers=tag()).status == 304)
+    before = tag()
+    view = Meters(node).view
+    assert node.http("/v1/views", headers=before).json()["views"][0]["name"] == view
+
+
+def test_records_set_aside_have_causes_and_filters(cluster: Cluster, page: Page) -> None:
+    meters = Meters(cluster[0], view=False)
+    meters.save(reading(1, 21), feed="north")
+    meters.node.sql(f"CALL seal('{meters.table}', '{at(10)}')")
+    meters.send(reading(4711, 1), reading(1, 21, 2), feed="north", on_error="aside")
+    meters.send(reading(2, 2), reading(3, 21, MARKUP), feed="it's", on_error="aside")
+    with meters.node.connect() as connection:
+        connection.execute("SET millrace.on_error = 'aside'")
+        with connection.cursor().copy(f"COPY {meters.table} (meter, ts) FROM STDIN") as copy:
+            copy.write("5\tnoon\n")
+    page.browser.get(meters.node.url)
+    page.shows("#reasons", "2 late")
+    page.shows("#aside", 'line 1, column "ts"')
+    page.shows("#aside", "already saved with other values")
+    page.shows("#aside", 'line 2, column "kw"')
+    page.search("4711", "#aside-search")
+    page.shows("#reasons", "with these filters: 1 late.")
+    page.search("", "#aside-search")
+    page.search("it's", "#aside-feed")
+    page.find("#aside-reason").send_keys("conflict")
+    page.shows("#reasons", "with these filters: nothing.")
+    page.search("north", "#aside-feed")
+    eventually(lambda: "aside-feed=north" in page.browser.current_url)
+    page.browser.refresh()
+    page.shows("#reasons", "with these filters: 1 conflict.")
+    assert "late" not in page.text("#aside")
+
+
+def test_tables_publications_and_their_troubles_are_listed(cluster: Cluster, page: Page) -> None:
+    meters, closed = Meters(cluster[0]), Port()
+    for name, more in ("topology", f", colocate_with = '{meters.table}'"), (MARKUP, ""):
+        meters.node.sql(f"""CREATE TABLE "{name}" (meter bigint, since timestamptz,
+                            PRIMARY KEY (meter, since)) WITH (valid_from = 'since'{more})""")
+    meters.node.sql(f"""CREATE PUBLICATION "{MARKUP}" FOR TABLE {meters.view}
+                        WITH (connector = 'webhook', url = 'http://{closed}/')""")
+    meters.save(reading(1, 1), reading(2, 1), reading(3, 1), feed="north", progress=at(10))
+    meters.node.sql(f"""CALL erase('{meters.table}', '[{{"meter": 1}}, {{"meter": 2}}]')""")
+    page.browser.get(f"{meters.node.url}/#page=tables")
+    for words in f"topology\tdimension of {meters.table}", f"{MARKUP}\tsmall dimension", "2 hidden":
+        page.shows("#list", words)
+    page.press("nav [value=publications]")
+    page.shows("#list", f"{MARKUP}\t{meters.view}\twebhook")
+    page.shows("#list", "failing")
+
+
+def test_a_backup_shows_its_progress_and_then_its_outcome(cluster: Cluster, page: Page, bucket: StandIn,
+                                                          tmp_path: Path) -> None:
+    Meters(cluster[0]).save(*(reading(meter, 1) for meter in range(100)))
+    page.browser.get(f"{cluster[0].url}/#page=backups")
+    page.shows("#listed", "No node has heard of a backup")
+    with held_up(bucket, "PUT .*image", cluster, "backup", URL):
+        page.shows("#list", "running\t3 of 4")
+    page.shows("#list", "succeeded\t4 of 4")
+    page.shows("#list", "0001-")
+    assert cluster[1].metric("millrace_backup_last_success_timestamp_seconds") > 0
+
+    assert cluster.run("backup", tmp_path, check=False).returncode == 1  # It is not empty.
+    page.shows("#list tbody tr", "failed")
+    assert cluster[1].metric("millrace_backups_failed_total") == 1
+    cluster[1].restart()
+    cluster.await_health()
+    outcomes = "SELECT state, error IS NULL FROM millrace.backups ORDER BY began_at"
+    eventually(lambda: cluster[1].sql(outcomes) == [("succeeded", True), ("failed", False)])
+    cluster[1].sql("CREATE USER boss SUPERUSER PASSWORD 'pw'; CREATE USER ana PASSWORD 'pw'")
+    assert cluster[1].sql(outcomes, user="ana", password="pw") == []
