@@ -110,6 +110,7 @@ def test_it_holds_retention_up_to_its_limit_and_then_stops(shared_cluster: Clust
                                                            unsent: str) -> None:
     alarms = Alarms(shared_cluster[0])
     alarms.publish(f"{to(receiver)}, hold_retention = '2 hours'")
+    alarms.close_window(-60, {1: 10})
     alarms.close_window(10, {1: 10})
     if unsent == "change":
         alarms.close_window(3000, {1: 10})
@@ -120,7 +121,8 @@ def test_it_holds_retention_up_to_its_limit_and_then_stops(shared_cluster: Clust
     retention = (datetime.now(timezone.utc) - START).seconds - 300
     alarms.node.sql(f"ALTER TABLE {alarms.table} SET (retention = '{retention} seconds')")
     eventually(lambda: f"{alarms.table}, which is behind" in shared_cluster.run("status").stdout, 120)
-    # The record of the window that was sent may go at any moment.
+    # Once the oldest record has gone, retention has run as far as the hold lets it.
+    eventually(lambda: not alarms.node.sql(f"SELECT 1 FROM {alarms.table} WHERE ts < '{at(0)}'"))
     assert alarms.node.sql(f"SELECT count(*) FROM {alarms.table} WHERE ts >= '{at(10)}'") == [(2,)]
 
     alarms.alter("hold_retention = '1 minute', enabled = false")

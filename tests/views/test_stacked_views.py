@@ -145,7 +145,7 @@ def test_a_month_outlives_its_records_hours_and_days(
     # March is open, so its days stay. Their hours and records go.
     first = "SELECT min(window_start) FROM {}"
     eventually(lambda: node.sql(first.format("daily"))[0][0] > datetime(2025, 2, 27, tzinfo=UTC), 120)
-    assert node.sql(first.format("hourly"))[0][0] >= datetime(2025, 3, 19, tzinfo=UTC)
+    eventually(lambda: node.sql(first.format("hourly"))[0][0] >= datetime(2025, 3, 19, tzinfo=UTC))
     assert meters.count() < 5
     months = "SELECT kw, window_status, missing_feeds FROM monthly ORDER BY window_start"
     assert node.sql(months) == [(28 * 24, "final", None), (20 * 24, "provisional", None)]
