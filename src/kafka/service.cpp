@@ -56,7 +56,7 @@ Task<> Service::keep_placing() {
     runtime_.metrics()["kafka_readers_setting_aside"] = setting_aside;
     const size_t threads = surroundings_.handles->threads();
     runtime_.metrics()["kafka_threads"] = threads;
-    if (subscriptions_.empty() && threads == 0) {
+    if (subscriptions_.empty() && catalog_.state()->publications.empty() && threads == 0) {
       co_await catalog_.changes().wait();
     } else {
       co_await catalog_.changes().wait_for(kPlacingPeriod);

@@ -241,8 +241,9 @@ def test_it_waits_for_a_missing_topic_and_says_so(shared_cluster: Cluster,
     broker.create_topic(alarms.table, PARTITIONS)
     alarms.await_copy(1)
     eventually(lambda: alarms.status("state = 'running' AND error IS NULL"))
+    eventually(lambda: sum(node.metric("millrace_kafka_threads") for node in shared_cluster.nodes) > 0)
     alarms.node.sql(f"DROP PUBLICATION {alarms.table}")
-    eventually(lambda: sum(node.metric("kafka_threads") for node in shared_cluster.nodes) == 0)
+    eventually(lambda: sum(node.metric("millrace_kafka_threads") for node in shared_cluster.nodes) == 0)
 
 
 def test_a_view_on_a_view_that_joins_a_dimension(shared_cluster: Cluster,
