@@ -28,6 +28,13 @@ struct ForgetErased {
   uint32_t restated;  // As in Purge.
 };
 
+// Has a node delete its log's old segments, which may hold records that no rule tells of any more: those of a
+// dropped table, or of a disk that has gone back.
+struct PurgeLog {
+  static constexpr std::string_view kName = "erasure.purge_log";
+  using Reply = bool;
+};
+
 struct IsPurging {
   static constexpr std::string_view kName = "erasure.is_purging";
   using Reply = bool;

@@ -15,6 +15,7 @@ using partition::TableId;
 
 constexpr Duration kAnswerWithin = 1s;
 constexpr Duration kForgottenAfter = 1min;
+constexpr Duration kLogPurgePeriod = 12h;
 constexpr Duration kPauseMin = 20ms;
 constexpr Duration kPauseMax = 2s;
 
@@ -187,9 +188,15 @@ class Service::Impl {
             return purge->table() == request.table && !purge->is_done() && !purge->is_forgotten();
           });
         }),
+        rpc.serve<PurgeLog>([this](Caller /*caller*/, PurgeLog /*request*/) -> Task<bool> {
+          or_throw(co_await context_.catalog.sync());
+          co_await groups_.purge_log();
+          co_return true;
+        }),
         rpc.listen<VacuumIsDue>(
             [this](const Address& /*from*/, VacuumIsDue notice) { start_vacuum(notice.table); })};
     tasks_.spawn(review_regularly());
+    tasks_.spawn(purge_log_regularly());
   }
 
  private:
@@ -214,11 +221,23 @@ class Service::Impl {
       std::erase_if(vacuums_, [](const auto& running) { return running.second.task.size() == 0; });
       const std::shared_ptr<const catalog::State> state = context_.catalog.state();
       for (const auto& [name, table] : state->tables) {
-        if (!is_due(*table)) continue;
+        if (table->is_restoring || !is_due(*table)) continue;
         TableId source = table->colocate_with != 0 ? table->colocate_with : table->id;
         if (table->rollup) source = catalog::find(state->views, table->rollup->view)->table;
         partition::Router& router = context_.router;
         router.rpc().send(router.leader(*router.table(source), partition::kClock), VacuumIsDue{source});
+      }
+    }
+  }
+
+  // See PurgeLog.
+  Task<> purge_log_regularly() {
+    for (;;) {
+      co_await sleep(context_.runtime(), jittered(context_.runtime(), kLogPurgePeriod));
+      try {
+        co_await groups_.purge_log();
+      } catch (const Error& error) {
+        spdlog::warn("cannot purge the log: {}", error.message());
       }
     }
   }

@@ -12,6 +12,7 @@ using partition::PartitionId;
 using partition::TableId;
 
 constexpr Duration kAnswerTimeMax = 3s;
+constexpr Duration kLogPurgeTimeMax = 10min;  // A node that is down is noticed long before.
 constexpr size_t kRollupsAtOnce = 16;
 constexpr Duration kPollPause = 100ms;
 
@@ -20,7 +21,7 @@ class Vacuum {
   Vacuum(Context context, TableId table)
       : context_(context), router_(context.router), purge_{context.runtime().random(), table} {}
 
-  Task<> run() {
+  Task<bool> run() {
     const TableId table = purge_.table;
     const Timestamp began_at = co_await present_time(context_, table);
     co_await sweep(table, false);
@@ -32,7 +33,7 @@ class Vacuum {
     const std::vector<Rollup> rollups = rollups_of(*state, table);
     for (const Rollup& rollup : rollups)
       has_rules = has_rules || !(co_await unpurged_in(rollup.saved_in->id)).empty();
-    if (!has_rules) co_return;
+    if (!has_rules) co_return false;
 
     if (state->views.has_any_of(table)) purge_.restated = co_await restate();
     co_await compact(rollups);
@@ -45,6 +46,7 @@ class Vacuum {
                       ErasureCommand{group.first, group.second, ErasureCommand::NotePurged{sweep, began_at}});
     });
     ++context_.runtime().metrics()["vacuums_total"];
+    co_return true;
   }
 
  private:
@@ -119,7 +121,7 @@ class Vacuum {
 
 }  // namespace
 
-Task<> vacuum(Context context, TableId table) {
+Task<bool> vacuum(Context context, TableId table) {
   for (;;) {
     try {
       Vacuum job(context, table);
@@ -131,6 +133,19 @@ Task<> vacuum(Context context, TableId table) {
     }
     co_await sleep(context.runtime(), kPollPause);
   }
+}
+
+Task<> vacuum(Context context, std::set<TableId> tables) {
+  bool has_purged_logs = false;
+  for (const TableId table : tables) has_purged_logs |= co_await vacuum(context, table);
+  if (has_purged_logs) co_return;
+  const std::shared_ptr<const catalog::State> state = context.catalog.state();
+  co_await for_each_index(
+      context.runtime(), state->nodes.size(), state->nodes.size(), [&](size_t i) -> Task<> {
+        if (!state->nodes[i].is_given_up)
+          std::ignore =
+              co_await context.router.rpc().call(state->nodes[i].address, PurgeLog{}, kLogPurgeTimeMax);
+      });
 }
 
 Task<std::vector<Address>> awaited_nodes(Context context, TableId table) {

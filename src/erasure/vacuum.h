@@ -6,8 +6,11 @@
 namespace millrace::erasure {
 
 // Returns once no node's files have any byte that was erased from the table before the call. It waits for
-// nodes that are down, and throws kUnavailable if a partition has no majority.
-Task<> vacuum(Context context, partition::TableId table);
+// nodes that are down, and throws kUnavailable if a partition has no majority. False if it had nothing to do.
+Task<bool> vacuum(Context context, partition::TableId table);
+
+// The statement. Even if the tables have nothing to purge, the nodes that are up purge their logs.
+Task<> vacuum(Context context, std::set<partition::TableId> tables);
 
 // The nodes that a VACUUM of the table is waiting for, or would be.
 Task<std::vector<Address>> awaited_nodes(Context context, partition::TableId table);

@@ -66,6 +66,26 @@ def test_no_byte_is_left_even_on_a_node_that_was_down(cluster: Cluster, tmp_path
     assert files_with(1, [tmp_path]) == set()
 
 
+def test_logs_lose_the_records_of_a_dropped_table_and_of_an_old_disk(cluster: Cluster) -> None:
+    customers = Customers(cluster[0])
+    customers.send([record(1, 0), record(2, 0)])
+    eventually(lambda: files_with(1, [cluster[2].data]))
+    cluster[2].change_machine()
+    cluster[2].start()
+    cluster.await_health()
+    customers.erase(1)
+    customers.sql("VACUUM $t")
+    cluster[2].return_to_old_machine()
+    cluster[2].start()
+    cluster.await_health()
+    eventually(lambda: customers.sql("VACUUM $t") or not traces(1, cluster))
+
+    customers.send([record(2, 1)])
+    customers.erase(2)
+    customers.sql("DROP TABLE $t")
+    eventually(lambda: customers.sql("VACUUM") or not traces(2, cluster))
+
+
 def test_it_waits_for_a_cursor_that_reads_the_old_files(shared_cluster: Cluster, tmp_path: Path) -> None:
     customers = Customers(shared_cluster[0], "partitions = 1")
     customers.sql(f"""INSERT INTO $t
@@ -130,6 +150,30 @@ def test_a_restore_applies_the_erasures_of_later_backups(
     target.run("backup", tmp_path)
     target.run("restore", tmp_path, "--backup", first, "--table", customers.table, "--as", "again")
     assert customers.counts("again") == {2: 7}
+
+
+@pytest.mark.slow
+def test_a_restored_rollup_loses_its_replaced_rows_of_an_erased_key(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    customers = Customers(cluster[0])
+    customers.view("owners", "max(meter) AS meter, count(*) AS n", "owner", "retention = '10 years'")
+    customers.send([record(1, 0), record(2, 0)])
+    customers.seal(120)
+    customers.await_saved("owners", 120)
+    customers.sql(f"DELETE FROM $t WHERE meter = '{meter(1)}'")
+    customers.expire_all()
+    cluster.run("backup", tmp_path)
+    first = min(tmp_path.glob("backups/*")).name
+    customers.erase(1)
+    cluster.run("backup", tmp_path)
+
+    target = make_cluster()
+    target.form()
+    target.run("restore", tmp_path, "--backup", first)
+    customers.node = target[0]
+    assert customers.counts("$t_owners", "sum(n)") == {2: 1}
+    customers.sql("VACUUM $t")
+    assert traces(1, target) == set()
 
 
 def test_a_colocated_dimension_forgets_the_key_too(shared_cluster: Cluster, tmp_path: Path) -> None:

@@ -231,6 +231,24 @@ def test_a_view_by_meter_under_steady_load(small: Cluster) -> None:
             bench.kill()
 
 
+@pytest.mark.xfail(reason="erase-1: the cause is not known", raises=(AssertionError, psycopg.Error),
+                   strict=False)
+@pytest.mark.slow
+def test_erasing_many_keys_under_a_view_by_key(small: Cluster) -> None:
+    small[0].sql("""CREATE TABLE t (id bigint, ts timestamptz, kw int, PRIMARY KEY (id, ts))
+                    WITH (event_time = 'ts')""")
+    small[0].sql("""CREATE MATERIALIZED VIEW v WITH (retention = '100 years') AS
+                    SELECT window_end, id, sum(kw) FROM TUMBLE(t, ts, '10 minutes') GROUP BY 1, 2""")
+    start = (int(time.time()) // 3600 - 1) * 3600
+    for second in range(start, start + 2000, 200):
+        insert(small[0], 300_000, "1", second)
+    small[0].sql(f"CALL seal('t', to_timestamp({start + 2400}))")
+    for count in 1, 1000, 100_000:
+        keys = json.dumps([{"id": 3 * key} for key in range(count)])
+        for statement in f"CALL erase('t', '{keys}')", "SELECT sum(sum) FROM v", "VACUUM":
+            within_memory(small.nodes, lambda: small[0].sql(statement))
+
+
 def test_a_long_list_is_not_copied_into_the_pane_sets_of_later_views(small: Cluster) -> None:
     create_table(small[0], "kw int")
     for number, length in enumerate([10, 10, 2000, 2000]):

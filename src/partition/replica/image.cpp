@@ -95,6 +95,11 @@ Task<> Replica::restore(consensus::ReceivedSnapshot files, PartitionState header
         if (present.restored_at > 0) return;
         present = transplanted(header, present);
         present.restored_at = group_->next_index();
+        // Its replaced rows may have values of erased records, and only a VACUUM takes those out.
+        if (context_.table->rollup) {
+          present.erasures.last_rule = present.restored_at;
+          present.erasures.unpurged_since = context_.runtime.wall_time();
+        }
       });
     }
     co_await sleep(context_.runtime, kPollInterval);

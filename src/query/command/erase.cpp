@@ -66,9 +66,8 @@ Task<ExecutionPtr> run_vacuum(SessionState& session, std::set<partition::TableId
   constexpr std::string_view kActiveTransaction = "25001";
   if (session.block) throw Error(kActiveTransaction, "VACUUM cannot run inside a transaction block");
   session.check_writable();
-  for (const partition::TableId table : tables) {
-    if (!catalog::is_draft_id(table)) co_await erasure::vacuum(context_of(session.engine), table);
-  }
+  std::erase_if(tables, catalog::is_draft_id);
+  co_await erasure::vacuum(context_of(session.engine), std::move(tables));
   co_return completed("VACUUM");
 }
 
