@@ -1,6 +1,7 @@
 #include "expr/accumulator.h"
 
 #include "column/flags.h"
+#include "expr/runners_up.h"
 #include "expr/states/cells.h"
 
 namespace millrace::expr {
@@ -32,6 +33,7 @@ void Cells::flag_changes(const Cells& /*from*/, const Mapping& /*mapping*/, uint
 
 std::unique_ptr<Cells> make_cells(const State& state) {
   if (state.distinct) return make_distinct(state);
+  if (is_runners_up(state)) return make_runners_up(state);
   switch (state.kind) {
     using enum State::Kind;
     case kCount:

@@ -5,6 +5,7 @@
 #include "expr/key_words.h"
 #include "expr/resolve.h"
 #include "expr/rewrite.h"
+#include "expr/runners_up.h"
 #include "expr/states/cells.h"
 
 namespace millrace::expr {
@@ -360,6 +361,7 @@ Type State::type() const {
 
 bool State::invertible() const {
   if (distinct) return false;
+  if (is_runners_up(*this)) return true;
   if (kind == Kind::kSum) return inputs[0].type != kNumeric;
   return kind == Kind::kCount || kind == Kind::kSquaredDeviations || kind == Kind::kQuantileSketch;
 }

@@ -15,7 +15,7 @@ using Line = int64_t __attribute__((ext_vector_type(8)));
 using Words = int64_t __attribute__((ext_vector_type(4)));
 
 bool suits_block(const State& state) {
-  if (state.distinct || state.kind > State::Kind::kMax || state.inputs.empty()) return false;
+  if (state.distinct || state.kind > State::Kind::kMax || state.inputs.size() != 1) return false;
   const Layout layout = state.inputs[0].type.layout();
   return layout == Layout::kInt32 || layout == Layout::kInt64 || layout == Layout::kDouble;
 }

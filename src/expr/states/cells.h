@@ -69,6 +69,7 @@ std::unique_ptr<Cells> make_exact_sums(const State& state);
 std::unique_ptr<Cells> make_float_sums(const State& state);
 std::unique_ptr<Cells> make_squared_deviations();
 std::unique_ptr<Cells> make_extremes(const State& state);
+std::unique_ptr<Cells> make_runners_up(const State& state);
 std::unique_ptr<Cells> make_champions(const State& state);
 std::unique_ptr<Cells> make_distinct_sketches();
 std::unique_ptr<Cells> make_quantile_sketches();

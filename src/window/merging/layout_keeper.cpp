@@ -8,6 +8,14 @@ constexpr size_t kLoggedBytesPerSecond = 64 << 10;
 constexpr Duration kLoggingPauseMax = 30s;
 constexpr Duration kRetryDelay = 2s;
 
+// Whether records leave sealed panes as a matter of course: by new versions, or by joining other rows.
+bool expects_removals(const catalog::State& state, partition::TableId id) {
+  for (const auto& [name, table] : state.tables) {
+    if (table->id == id ? table->options.version_column.has_value() : table->colocate_with == id) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 LayoutKeeper::LayoutKeeper(const Context& context, partition::TableId table,
@@ -54,7 +62,8 @@ Task<> LayoutKeeper::plan() {
                  std::max<Duration>(planned_at_ + kPlanningPause - context_.runtime.now(), 0s));
   const uint32_t next_id = context_.catalog.state()->next_id;
   changed_.merge(context_.views.take_changes(table_, known_));
-  LayoutPlanner::Changes changes{.too_long = std::exchange(too_long_, {})};
+  LayoutPlanner::Changes changes{.too_long = std::exchange(too_long_, {}),
+                                 .expects_removals = expects_removals(*context_.catalog.state(), table_)};
   for (const ViewId id : std::exchange(changed_, {})) changes.views[id] = context_.views.find(id);
   layout_.revise(co_await offload(
       context_.runtime, Priority::kRevision,

@@ -71,19 +71,36 @@ ChangeSweep::ChangeSweep(Request request)
     : request_(std::move(request)), deltas_{.list = std::move(request_.deltas)} {
   std::ranges::sort(deltas_.list, {}, [](const SharedPane& pane) { return pane->range.begin; });
   std::set<uint32_t> states;
-  for (const SharedBinding& view : request_.views) states.insert(view->states.begin(), view->states.end());
+  for (const SharedBinding& view : request_.views) {
+    states.insert(view->states.begin(), view->states.end());
+    classes_.resize(view->classes.size());
+    std::ranges::transform(classes_, view->classes, classes_.begin(), std::bit_or());
+  }
   states_.assign(states.begin(), states.end());
 }
 
 ChangeSweep::~ChangeSweep() = default;
 
+// Only those of the classes that the views take.
 Rows ChangeSweep::groups_touched(TimeRange times) const {
+  const Panes& after = *request_.after;
+  const auto classes = after.set->def.has_class_key() && after.keys.rows > 0
+                           ? after.keys.columns.back().as<int32_t>()
+                           : std::span<const int32_t>();
+  const auto is_unwanted = [&](uint32_t group) { return !classes.empty() && classes_[classes[group]] == 0; };
   Rows groups;
-  for (const SharedPane& delta : deltas_.within(times))
-    groups.insert(groups.end(), delta->groups.begin(), delta->groups.end());
+  std::vector<bool> is_seen(after.keys.rows);
+  for (const SharedPane& delta : deltas_.within(times)) {
+    for (const uint32_t group : delta->groups) {
+      if (!is_seen[group] && !is_unwanted(group)) groups.push_back(group);
+      is_seen[group] = true;
+    }
+  }
   std::ranges::sort(groups);
-  groups.erase(std::ranges::unique(groups).begin(), groups.end());
-  return request_.siblings ? request_.siblings->of(*request_.after, groups) : groups;
+  if (!request_.siblings) return groups;
+  groups = request_.siblings->of(after, groups);
+  std::erase_if(groups, is_unwanted);
+  return groups;
 }
 
 // The windows that overlap the first share its subset. So a pane is searched at most twice, and a group is
@@ -95,9 +112,9 @@ void ChangeSweep::turn_to(TimeRange first) {
   if (first.end > request_.whole_through) {
     const TimeRange last = windows().last_starting_by(first.end - 1us);
     const TimeRange times{first.begin, last.end};
-    const Rows groups = groups_touched(times);
-    before = std::make_shared<Panes>(subset_of(*before, times, after->keys, groups));
-    after = std::make_shared<Panes>(subset_of(*after, times, after->keys, groups));
+    Subset subset(after->keys, groups_touched(times), states_);
+    before = std::make_shared<Panes>(subset.of(*request_.before, times));
+    after = std::make_shared<Panes>(subset.of(*request_.after, times));
     sides_through_ = last.end;
   }
   before_ = std::make_unique<Side>(std::move(before), states_);

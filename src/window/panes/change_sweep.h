@@ -48,6 +48,7 @@ class ChangeSweep {
   Request request_;
   Panes deltas_;
   std::vector<uint32_t> states_;
+  ClassMask classes_;                           // That any of the views takes.
   Timestamp sides_through_ = kBeginningOfTime;  // They serve the windows that end by this.
   std::unique_ptr<Side> before_;
   std::unique_ptr<Side> after_;

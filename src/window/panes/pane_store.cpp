@@ -195,9 +195,15 @@ SharedPane PaneStore::only(const Pane& pane, const std::function<bool(uint32_t g
 }
 
 void PaneStore::rewrite(const Removal& removal, const Pane& removed) {
-  Rows dropped;
-  if (removal.dropped.rows > 0) groups_.find(removal.dropped, dropped);
-  std::ranges::sort(dropped);
+  const auto groups_of = [this](const Batch& keys) {
+    Rows groups;
+    if (keys.rows > 0) groups_.find(keys, groups);
+    std::ranges::sort(groups);
+    return groups;
+  };
+  const Rows dropped = groups_of(removal.dropped);
+  const Rows lost = groups_of(removal.lost);
+  const auto is_lost = [&](uint32_t group) { return std::ranges::binary_search(lost, group); };
   const auto is_dropped = [&](uint32_t group) { return std::ranges::binary_search(dropped, group); };
 
   uint64_t records = -removed.records;
@@ -208,7 +214,8 @@ void PaneStore::rewrite(const Removal& removal, const Pane& removed) {
     changes += pane->changes;
     parts.push_back(only(*pane, std::not_fn(is_dropped)));
   }
-  for (const PackedPane& pane : removal.read_again) parts.push_back(only(*unpack(pane), is_dropped));
+  for (const PackedPane& pane : removal.read_again) parts.push_back(only(*unpack(pane), is_lost));
+  if (removal.mended.cell_count > 0) parts.push_back(unpack(removal.mended));
   invariant(!parts.empty(), "removed records were in some pane");
 
   Pane whole = *join(parts);

@@ -36,6 +36,7 @@ struct Removal {
   Batch lost;                          // Those of them that may have other records,
   std::vector<PackedPane> read_again;  // and their new cells, among others.
   uint64_t records_before = 0;         // Of the stretch.
+  PackedPane mended;                   // The new cells of those whose runners-up stood in.
 };
 
 // A pane's cells by shard. Every part has the whole pane's count of records, and its error.

@@ -1,6 +1,8 @@
 #include "window/panes/removal.h"
 
 #include "column/flags.h"
+#include "expr/columns.h"
+#include "expr/runners_up.h"
 #include "lsm/rows/keys.h"
 #include "window/panes/subset.h"
 
@@ -65,10 +67,9 @@ bool ignores_repeats(const expr::State& state) {
 
 // By group.
 struct Fates {
-  explicit Fates(size_t groups) : is_emptied(groups), is_spoilt(groups) {}
+  explicit Fates(size_t groups) : is_emptied(groups), is_spoilt(groups), is_lost(groups) {}
 
-  void follow_count(Accumulator all, const Accumulator& removed) {
-    all.subtract(removed);
+  void follow_count(const Accumulator& all) {
     const Column left = all.finish();
     const bool counts_every_record = all.state().inputs.empty() && !all.state().filter;
     for (size_t group = 0; const int64_t count : left.as<int64_t>()) {
@@ -77,7 +78,11 @@ struct Fates {
     }
   }
 
-  void follow_other(const Accumulator& all, const Accumulator& removed, const Accumulator& added) {
+  // Flags the groups in which this state no longer holds. `runners_up` may be null.
+  Flags follow_other(const Accumulator& all, const Accumulator& removed, const Accumulator& added,
+                     const Accumulator* runners_up) {
+    const Column next = runners_up != nullptr ? runners_up->finish() : Column();
+    Flags is_outdated(removed.size());
     const expr::State& state = all.state();
     Flags is_beaten(removed.size());
     if (state.picks_a_row()) removed.flag_changes(all, lsm::consecutive(removed.size()), {}, is_beaten);
@@ -85,18 +90,48 @@ struct Fates {
     none.grow(1);
     const Bytes untouched = saved_cell(none, 0);
     for (uint32_t group = 0; group < removed.size(); ++group) {
-      remains[group] |= is_beaten[group];
-      if (is_beaten[group] != 0 || is_spoilt[group] != 0) continue;
+      const bool has_next = runners_up != nullptr && !next.is_null(group);
+      remains[group] |= is_beaten[group] != 0 || has_next ? 1 : 0;
+      if (is_beaten[group] != 0 || is_lost[group] != 0) continue;
       const Bytes trace = saved_cell(removed, group);
       const bool is_made_up = ignores_repeats(state) && trace.view() == saved_cell(added, group).view();
-      is_spoilt[group] = trace.view() == untouched.view() || is_made_up ? 0 : 1;
+      if (trace.view() == untouched.view() || is_made_up) continue;
+      is_outdated[group] = is_spoilt[group] = 1;
+      is_lost[group] = has_next ? 0 : 1;
     }
+    return is_outdated;
   }
 
   Flags remains;
   Flags is_emptied;
   Flags is_spoilt;
+  Flags is_lost;  // Spoilt beyond mending.
 };
+
+const Accumulator* runners_up_in(const States& states, const expr::State& extreme) {
+  const std::optional<expr::State> wanted = expr::runners_up_of(extreme);
+  const auto found = wanted ? std::ranges::find(states, *wanted, &Accumulator::state) : states.end();
+  return found == states.end() ? nullptr : &*found;
+}
+
+// The cells of `groups`, with the runners-up in place of the states that are flagged for them.
+States mended_cells(const States& all, std::span<const Flags> is_outdated, const Rows& groups) {
+  States cells;
+  for (size_t i = 0; i < all.size(); ++i) {
+    const auto holds = [&](size_t cell) {
+      return is_outdated[i].empty() || is_outdated[i][groups[cell]] == 0;
+    };
+    const Rows kept = rows_where(groups.size(), holds);
+    const Rows replaced = rows_where(groups.size(), std::not_fn(holds));
+    Accumulator& state = cells.emplace_back(all[i].state());
+    state.grow(groups.size());
+    if (!kept.empty()) state.merge(all[i], kept, expr::gather(groups, kept));
+    if (replaced.empty()) continue;
+    const Column next = runners_up_in(all, state.state())->finish(expr::gather(groups, replaced));
+    state.add({{next}, replaced.size()}, replaced);
+  }
+  return cells;
+}
 
 }  // namespace
 
@@ -127,25 +162,38 @@ std::optional<Removal> plan_removal(const PaneStore& store, const Panes& stored,
   store.groups().find(keys, known);
   std::erase(known, kNoGroup);
   std::ranges::sort(known);
-  const Panes held = subset_of(stored, panes.stored, stored.keys, known);
+  const Panes held =
+      Subset(stored.keys, std::move(known), lsm::consecutive(all.states.size())).of(stored, panes.stored);
   for (const SharedPane& pane : held.list) all.add(held.keys.take(pane->groups), *pane->states);
 
   Fates fates(keys.rows);
   fates.remains = added.has;
   for (size_t i = 0; i < all.states.size(); ++i) {
+    if (all.states[i].state().invertible()) all.states[i].subtract(gone.states[i]);
+  }
+  std::vector<Flags> is_outdated(all.states.size());
+  for (size_t i = 0; i < all.states.size(); ++i) {
     const expr::State& state = all.states[i].state();
     if (!state.invertible()) {
-      fates.follow_other(all.states[i], gone.states[i], added.states[i]);
+      is_outdated[i] = fates.follow_other(all.states[i], gone.states[i], added.states[i],
+                                          runners_up_in(all.states, state));
     } else if (state.kind == Kind::kCount) {
-      fates.follow_count(all.states[i], gone.states[i]);
+      fates.follow_count(all.states[i]);
     }
   }
-  const auto is_dropped = [&](size_t group) {
-    return fates.is_spoilt[group] != 0 || fates.remains[group] == 0;
-  };
-  removal.dropped = keys.take(rows_where(keys.rows, is_dropped));
-  removal.lost = keys.take(
-      rows_where(keys.rows, [&](size_t group) { return is_dropped(group) && fates.is_emptied[group] == 0; }));
+  Rows dropped;
+  Rows lost;
+  Rows mended;
+  for (uint32_t group = 0; group < keys.rows; ++group) {
+    if (fates.is_spoilt[group] == 0 && fates.remains[group] != 0) continue;
+    dropped.push_back(group);
+    if (fates.is_emptied[group] != 0) continue;
+    (fates.is_lost[group] != 0 || fates.remains[group] == 0 ? lost : mended).push_back(group);
+  }
+  removal.dropped = keys.take(dropped);
+  removal.lost = keys.take(lost);
+  if (!mended.empty())
+    removal.mended = pack(stretch, 0, keys.take(mended), mended_cells(all.states, is_outdated, mended));
   return removal;
 }
 

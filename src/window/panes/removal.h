@@ -1,7 +1,8 @@
 // Taking replaced and deleted records out of merged panes.
 //
 // Sums and counts subtract them. Another state stays as it is if they have left no trace in it, as when a
-// maximum came from some other record. Otherwise that one group's cell is lost, and is read again.
+// maximum came from some other record. If not, its runners-up may tell the new one. Otherwise that one
+// group's cell is lost, and is read again.
 #pragma once
 
 #include "window/panes/pane_store.h"

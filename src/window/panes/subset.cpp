@@ -14,48 +14,14 @@ std::vector<Type> types_at(const PaneSet& set, std::span<const uint32_t> keys) {
   return types;
 }
 
-// Finds some groups among those of one pane after another.
-class Finder {
- public:
-  struct Found {
-    Rows places;  // Among the pane's groups.
-    Rows wanted;  // The same, among those wanted.
-  };
-
-  Finder(const Rows& wanted, size_t group_count) : wanted_(wanted), group_count_(group_count) {}
-
-  Found in(const Pane& pane) {
-    if (pane.is_sorted && wanted_.size() < pane.groups.size()) return search(pane.groups);
-    if (is_wanted_.empty()) {
-      is_wanted_.resize(group_count_);
-      for (const uint32_t group : wanted_) is_wanted_[group] = true;
-    }
-    Found found;
-    for (uint32_t place = 0; place < pane.groups.size(); ++place) {
-      if (!is_wanted_[pane.groups[place]]) continue;
-      found.places.push_back(place);
-      found.wanted.push_back(std::ranges::lower_bound(wanted_, pane.groups[place]) - wanted_.begin());
-    }
-    return found;
-  }
-
- private:
-  Found search(const Rows& groups) const {
-    Found found;
-    auto next = groups.begin();
-    for (uint32_t i = 0; i < wanted_.size(); ++i) {
-      next = std::lower_bound(next, groups.end(), wanted_[i]);
-      if (next == groups.end() || *next != wanted_[i]) continue;
-      found.places.push_back(next - groups.begin());
-      found.wanted.push_back(i);
-    }
-    return found;
-  }
-
-  const Rows& wanted_;
-  size_t group_count_;
-  std::vector<bool> is_wanted_;
-};
+// The first place from `from` on whose group is not below `group`. The groups ascend, and that at `from` is
+// not above it. Where they have no gaps, this takes one look.
+size_t first_reaching(const Rows& groups, size_t from, uint32_t group) {
+  const size_t last = std::min<size_t>(from + (group - groups[from]), groups.size());
+  if (last < groups.size() && groups[last] == group) return last;
+  const auto between = std::span(groups).subspan(from, last - from);
+  return from + (std::ranges::lower_bound(between, group) - between.begin());
+}
 
 }  // namespace
 
@@ -90,17 +56,58 @@ size_t Siblings::memory_bytes() const {
          (family_.capacity() + older_.capacity() + youngest_.capacity()) * sizeof(uint32_t);
 }
 
-Panes subset_of(const Panes& panes, TimeRange range, const Batch& keys, const Rows& groups) {
-  Panes subset{.set = panes.set, .keys = keys.take(groups)};
-  Finder finder(groups, keys.rows);
+Subset::Subset(const Batch& keys, Rows groups, Rows states)
+    : keys_(keys.take(groups)),
+      group_count_(keys.rows),
+      groups_(std::move(groups)),
+      states_(std::move(states)) {}
+
+Subset::Found Subset::find_in(const Pane& pane) {
+  Found found;
+  const auto add = [&](size_t place, size_t number) {
+    found.cells.push_back(pane.is_dense ? pane.groups[place] : place);
+    found.groups.push_back(number);
+  };
+  const Rows& has = pane.groups;
+  if (pane.is_sorted) {
+    for (size_t place = 0, number = 0; place < has.size() && number < groups_.size();) {
+      if (has[place] == groups_[number]) {
+        add(place++, number++);
+      } else if (has[place] < groups_[number]) {
+        place = first_reaching(has, place, groups_[number]);
+      } else {
+        number = first_reaching(groups_, number, has[place]);
+      }
+    }
+    return found;
+  }
+  if (is_wanted_.empty()) {
+    is_wanted_.resize(group_count_);
+    for (const uint32_t group : groups_) is_wanted_[group] = true;
+  }
+  for (size_t place = 0; place < has.size(); ++place) {
+    if (is_wanted_[has[place]]) add(place, first_reaching(groups_, 0, has[place]));
+  }
+  return found;
+}
+
+SharedPane Subset::cut(const Pane& pane) {
+  auto [cells, groups] = find_in(pane);
+  if (cells.empty() && !pane.error) return nullptr;
+  auto states = std::make_shared<std::vector<expr::Accumulator>>();
+  states->reserve(pane.states->size());
+  for (const expr::Accumulator& state : *pane.states)
+    states->push_back(state.take(std::ranges::binary_search(states_, states->size()) ? cells : RowSpan()));
+  return std::make_shared<Pane>(pane.range, pane.records, pane.error, std::move(groups), false,
+                                std::move(states));
+}
+
+Panes Subset::of(const Panes& panes, TimeRange range) {
+  Panes subset{.set = panes.set, .keys = keys_};
   for (const SharedPane& pane : panes.within(range)) {
-    auto [places, wanted] = finder.in(*pane);
-    if (places.empty() && !pane->error) continue;
-    if (pane->is_dense) places = expr::gather(pane->groups, places);
-    auto states = std::make_shared<std::vector<expr::Accumulator>>();
-    for (const expr::Accumulator& state : *pane->states) states->push_back(state.take(places));
-    subset.list.push_back(std::make_shared<Pane>(pane->range, pane->records, pane->error, std::move(wanted),
-                                                 false, std::move(states)));
+    const auto [known, is_new] = cut_.try_emplace(pane.get());
+    if (is_new) known->second = cut(*pane);
+    if (known->second) subset.list.push_back(known->second);
   }
   return subset;
 }

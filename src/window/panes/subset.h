@@ -24,8 +24,32 @@ class Siblings {
   Rows youngest_;  // By family.
 };
 
-// The panes within `range`, with only `groups`, which are in order and are numbered anew. `keys` are those of
-// `panes`, or of later ones with the same numbering.
-Panes subset_of(const Panes& panes, TimeRange range, const Batch& keys, const Rows& groups);
+// Cuts panes down to some groups, which it numbers anew, and to some states. The others are left empty. It
+// cuts a pane once, however many versions of a store have it.
+class Subset {
+ public:
+  // `groups` and `states` are in order. `keys` are those of the latest panes, which all have one numbering.
+  Subset(const Batch& keys, Rows groups, Rows states);
+
+  // `panes` must outlive this.
+  Panes of(const Panes& panes, TimeRange range);
+
+ private:
+  struct Found {
+    Rows cells;   // Of the pane.
+    Rows groups;  // The new number of each.
+  };
+
+  Found find_in(const Pane& pane);
+  // Null if it has nothing to give.
+  SharedPane cut(const Pane& pane);
+
+  Batch keys_;
+  size_t group_count_;
+  Rows groups_;
+  Rows states_;
+  std::vector<bool> is_wanted_;  // By group. Empty until a pane needs it.
+  std::map<const Pane*, SharedPane> cut_;
+};
 
 }  // namespace millrace::window

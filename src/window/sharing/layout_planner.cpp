@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "expr/runners_up.h"
+
 namespace millrace::window {
 namespace {
 
@@ -11,9 +13,18 @@ constexpr size_t kNewestSetsReopened = 8;
 // Every replica binds all the views of a set that is replaced, so one with more is left as it is.
 constexpr size_t kReopenedViewsMax = 1024;
 
+SharedPaneSet with_runners_up(const PaneSet& set) {
+  PaneSetDef def = set.def;
+  for (const expr::State& state : set.def.states) {
+    if (std::optional<expr::State> more = expr::runners_up_of(state)) def.states.push_back(std::move(*more));
+  }
+  return std::make_shared<PaneSet>(std::move(def));
+}
+
 }  // namespace
 
 std::map<PaneSetId, Layout::Set> LayoutPlanner::revise(const Changes& changes) {
+  expects_removals_ = changes.expects_removals;
   inherit(changes.views);
   std::map<FamilyId, Sharers> added;
   for (const auto& [id, view] : changes.views) {
@@ -107,7 +118,7 @@ void LayoutPlanner::part_lengths(FamilyId id) {
 }
 
 void LayoutPlanner::move_together(const Sharers& views) {
-  const SharedPaneSet set = set_for(views);
+  const SharedPaneSet set = expects_removals_ ? with_runners_up(*set_for(views)) : set_for(views);
   for (const SharedView& view : views) move(view, set);
 }
 

@@ -15,6 +15,7 @@ class LayoutPlanner {
   struct Changes {
     std::map<ViewId, SharedView> views;  // Null for one that has gone.
     std::set<PaneSetId> too_long;        // Their families keep lengths apart from now on.
+    bool expects_removals = false;       // New sets then keep runners-up beside their extremes.
   };
 
   // It knows no view yet. Those of the first revise() keep the sets that `layout` gives them.
@@ -51,6 +52,7 @@ class LayoutPlanner {
   std::map<ViewId, PaneSetId> set_of_;
   std::map<FamilyId, Family> families_;
   std::set<PaneSetId> changed_;
+  bool expects_removals_ = false;
 };
 
 }  // namespace millrace::window

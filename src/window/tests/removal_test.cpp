@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "column/flags.h"
+#include "expr/runners_up.h"
 #include "lsm/rows/keys.h"
 #include "window/panes/slider.h"
 #include "window/tests/model.h"
@@ -51,8 +52,10 @@ Slider slider_of(const PaneSet& set) { return {set, lsm::consecutive(set.def.sta
 Lines totals(Slider& slider, const Panes& panes) {
   slider.move_to(panes, kStretch);
   Batch all = panes.keys;
-  for (uint32_t state = 0; state < panes.set->def.states.size(); ++state)
-    all.columns.push_back(slider.state(state).finish());
+  for (uint32_t state = 0; state < panes.set->def.states.size(); ++state) {
+    if (!expr::is_runners_up(panes.set->def.states[state]))
+      all.columns.push_back(slider.state(state).finish());
+  }
   Lines lines =
       lines_of(all.take(rows_where(all.rows, [&](size_t group) { return slider.presence()[group] > 0; })));
   lines.push_back(std::to_string(panes.records_within(kStretch)));
@@ -66,24 +69,32 @@ Lines totals(const SharedPaneSet& set, std::span<const PackedPane> panes) {
   return totals(slider, *store.snapshot());
 }
 
-TEST(Removals, LeaveThePanesOfTheRecordsThatRemain) {
-  const std::vector<AggregateCall> all = aggregates();
+struct Outcomes {
   size_t subtracted = 0;
   size_t read_again = 0;
+  size_t mended = 0;
+};
+
+// Corrects and deletes random records until `records_left`, in sets with some of these aggregates.
+void check_removals(std::span<const AggregateCall> all, bool has_runners_up, size_t records_left,
+                    Outcomes& outcomes) {
   for (uint64_t seed = 0; seed < 200; ++seed) {
     SCOPED_TRACE(seed);
     sim::Random random(seed);
     PaneSetDef def{.windows = {{10s, 10s}}, .keys = {col("district")}};
     for (uint64_t left = 1 + random.below(2); left > 0; --left)
       expr::plan_aggregate(all[random.below(all.size())], def.states, 0);
+    for (const expr::State& state : has_runners_up ? def.states : std::vector<expr::State>()) {
+      if (const auto more = expr::runners_up_of(state)) def.states.push_back(*more);
+    }
     const auto set = std::make_shared<const PaneSet>(def);
-    std::vector<Record> records(10 + random.below(40));
+    std::vector<Record> records(records_left + 8 + random.below(40));
     for (int64_t meter = 0; Record& record : records) (record = random_record(random, {})).meter = meter++;
     PaneStore store(set);
     store.add(pane_of(*set, records));
     Slider running = slider_of(*set);
 
-    while (records.size() > 2) {
+    while (records.size() > records_left) {
       totals(running, *store.snapshot());
       std::swap(records[random.below(records.size())], records.back());
       const std::vector<Record> removed(records.end() - 2, records.end());
@@ -98,7 +109,8 @@ TEST(Removals, LeaveThePanesOfTheRecordsThatRemain) {
       const StretchPanes panes{.stored = kStretch, .deltas = pane_of(*set, added)};
       Removal removal =
           plan_removal(store, *store.snapshot(), kStretch, pane_of(*set, removed), panes).value();
-      ++(removal.lost.rows > 0 ? read_again : subtracted);
+      ++(removal.lost.rows > 0 ? outcomes.read_again : outcomes.subtracted);
+      outcomes.mended += removal.mended.cell_count;
       if (removal.lost.rows > 0) removal.read_again = pane_of(*set, records);
       store.patch(panes.deltas);
       store.remove(std::array{removal});
@@ -110,8 +122,24 @@ TEST(Removals, LeaveThePanesOfTheRecordsThatRemain) {
       ASSERT_EQ(totals(set, left->packed(left->list)), expected) << "as a follower has them";
     }
   }
-  EXPECT_GT(subtracted, 1000);
-  EXPECT_GT(read_again, 1000);
+}
+
+TEST(Removals, LeaveThePanesOfTheRecordsThatRemain) {
+  for (const bool has_runners_up : {false, true}) {
+    Outcomes outcomes;
+    check_removals(aggregates(), has_runners_up, 2, outcomes);
+    EXPECT_GT(outcomes.subtracted, 1000);
+    EXPECT_GT(outcomes.read_again, 1000);
+    EXPECT_EQ(outcomes.mended > 0, has_runners_up);
+  }
+}
+
+TEST(Removals, SeldomReadAnExtremeAgainThatHasRunnersUp) {
+  const std::vector<AggregateCall> extremes = {
+      {"max", {col("load")}}, {"min", {expr::cast(col("load"), expr::kDouble)}}, {"min", {col("voltage")}}};
+  Outcomes outcomes;
+  check_removals(extremes, true, 1000, outcomes);
+  EXPECT_GT(outcomes.mended, 20 * (outcomes.read_again + 1));
 }
 
 }  // namespace
