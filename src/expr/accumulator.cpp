@@ -119,6 +119,7 @@ size_t Accumulator::summary_width() const {
 }
 
 void Accumulator::add_summaries(const Batch& inputs, RowSpan groups) {
+  if (is_runners_up(state())) return cells_->add_totals(inputs.columns[0], groups);
   if (!is_total(state())) return add(inputs, groups);
   for (const Column& totals : inputs.columns) cells_->add_totals(totals, groups);
 }

@@ -1,5 +1,6 @@
 #include "lsm/snapshot.h"
 
+#include "lsm/hidden_rows.h"
 #include "lsm/parts.h"
 #include "lsm/read/block_filter.h"
 #include "lsm/read/snapshot_state.h"
@@ -306,11 +307,8 @@ std::optional<TimeRange> Snapshot::extent(TimeRange within) const {
 }
 
 bool Snapshot::can_scan_after(Position position, TimeRange time) const {
-  return position >= state_->positions_known_after &&
-         last_tombstone(time) <= state_->tombstones.recent->earlier_positions + position &&
-         std::ranges::none_of(*state_->components, [&](const ComponentPtr& component) {
-           return component->info.last_position > position && component->info.extent.overlaps(time);
-         });
+  return is_in_memory_after(*this, position, time) &&
+         last_tombstone(time) <= state_->tombstones.recent->earlier_positions + position;
 }
 
 uint64_t Snapshot::last_tombstone(TimeRange time) const {
@@ -321,7 +319,8 @@ std::vector<std::unique_ptr<Cursor>> Snapshot::scan(const ScanSpec& spec) const 
   std::vector<std::unique_ptr<Cursor>> cursors;
   if (state_->slices.empty() && state_->components->empty()) return cursors;
   check_columns(state_->shape, spec);
-  invariant(!spec.after || can_scan_after(*spec.after, spec.time), "the rows after a position are in memory");
+  invariant(!spec.after || is_in_memory_after(*this, *spec.after, spec.time),
+            "the rows after a position are in memory");
   const TimeRange time = intersection(spec.time, {state_->cutoff});
   const auto scan = std::make_shared<Scan>(Scan{state_->shape, spec, state_->tombstones});
   scan->spec.time = time;

@@ -46,7 +46,7 @@ class Cells {
   // The same, for groups that come in runs, as they do without GROUP BY and in sorted data. Row by row, each
   // addition to a cell would have to wait for the one before.
   virtual void update_runs(const Batch& inputs, const Runs& groups);
-  // Only counts and sums. See Accumulator::add_summaries().
+  // Only counts, sums and runners-up. See Accumulator::add_summaries().
   virtual void add_totals(const Column& totals, RowSpan groups);
   // `from` is of the same class. Only states that can undo merges are asked to subtract.
   virtual void merge(const Cells& from, const Mapping& mapping, Direction direction) = 0;

@@ -86,6 +86,15 @@ class RunnersUp final : public Cells {
     for_each_value(inputs.columns[0], [&](size_t row) { cells_[groups[row]].add(to_key(slots[row])); });
   }
 
+  // An extreme says nothing of the values behind it, so it is a bound. Its count may be too low, which can
+  // only make the cell finish as NULL.
+  void add_totals(const Column& extremes, RowSpan groups) override {
+    for_each_value(extremes, [&, slots = extremes.as<Slot>()](size_t row) {
+      const int64_t key = to_key(slots[row]);
+      cells_[groups[row]].add({{key, key, key}, {1}}, 1);
+    });
+  }
+
   void merge(const Cells& from, const Mapping& mapping, Direction direction) override {
     const std::vector<Podium>& others = static_cast<const RunnersUp&>(from).cells_;
     mapping.for_each(

@@ -32,6 +32,8 @@ class DimensionIndex final : public Dimension {
 
   Batch as_of(const Batch& keys, const Column& times,
               std::span<const DimensionColumn> columns) const override;
+  // Adds the series in which the two may differ, among others. False if they have different bases.
+  bool add_series_changed(const DimensionIndex& other, std::vector<Batch>& series) const;
 
  private:
   BasePtr base_;

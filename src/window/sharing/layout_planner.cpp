@@ -13,11 +13,13 @@ constexpr size_t kNewestSetsReopened = 8;
 // Every replica binds all the views of a set that is replaced, so one with more is left as it is.
 constexpr size_t kReopenedViewsMax = 1024;
 
-SharedPaneSet with_runners_up(const PaneSet& set) {
+SharedPaneSet ready_for_removals(const PaneSet& set) {
   PaneSetDef def = set.def;
   for (const expr::State& state : set.def.states) {
     if (std::optional<expr::State> more = expr::runners_up_of(state)) def.states.push_back(std::move(*more));
   }
+  // The count of records tells when a group has lost its last.
+  if (!set.can_be_thinned() && std::ranges::count(def.states, expr::State()) == 0) def.states.emplace_back();
   return std::make_shared<PaneSet>(std::move(def));
 }
 
@@ -118,7 +120,7 @@ void LayoutPlanner::part_lengths(FamilyId id) {
 }
 
 void LayoutPlanner::move_together(const Sharers& views) {
-  const SharedPaneSet set = expects_removals_ ? with_runners_up(*set_for(views)) : set_for(views);
+  const SharedPaneSet set = expects_removals_ ? ready_for_removals(*set_for(views)) : set_for(views);
   for (const SharedView& view : views) move(view, set);
 }
 

@@ -401,7 +401,8 @@ void PaneCache::add_companions(partition::TableId table, std::span<const partiti
     for (const SharedEntry& entry : next->second) {
       LocalPanes& panes = entry->panes;
       if (entry->state != Entry::State::kFilling || entry->is_updating || entry->is_slow ||
-          panes.is_large() || !std::ranges::includes(served, panes.partitions()) || panes.is_ahead_of(views))
+          panes.is_large() || !std::ranges::includes(served, panes.partitions()) ||
+          panes.is_ahead_of(views) || panes.keeps_changing(views))
         continue;
       entry->is_updating = true;
       jobs.push_back({entry, panes.plan_refresh(LocalPanes::Refresh::kFill, views, event_time(table))});
@@ -435,7 +436,11 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
   Result<> outcome;
   Instant scanned_at;
   try {
-    co_await scan(table, std::move(passes), views, priority, !jobs.empty() && jobs[0].entry->is_slow);
+    const RunPasses run_all = [&,
+                               is_apart = !jobs.empty() && jobs[0].entry->is_slow](std::vector<Pass*> some) {
+      return scan(table, std::move(some), views, priority, is_apart);
+    };
+    co_await run_all(std::move(passes));
     scanned_at = context_.runtime.now();
     std::vector<Taking> takings;
     for (auto& [entry, update, as_of] : jobs) {
@@ -444,6 +449,9 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
                            entry->cost});
     }
     co_await take_panes(context_.runtime, growth_, priority, std::move(takings));
+    std::vector<Mending> mendings;
+    for (Job& job : jobs) std::ranges::move(job.update.take_mendings(), std::back_inserter(mendings));
+    if (!mendings.empty()) co_await mend(context_, std::move(mendings), views, priority, growth_, run_all);
   } catch (const Error& error) {
     outcome = std::unexpected(for_caller(error));
   }
@@ -526,6 +534,10 @@ Task<> PaneCache::fill(partition::TableId table, std::vector<SharedEntry> entrie
     for (const SharedEntry& entry : entries) {
       if (entry->is_updating || entry->is_slow != is_apart || entry->panes.is_ahead_of(views.served))
         continue;
+      if (entry->panes.keeps_changing(views.served)) {
+        entry->fill_at = context_.runtime.now() + kFillGapMax;
+        continue;
+      }
       entry->is_updating = true;
       jobs.push_back({entry, entry->panes.plan_refresh(LocalPanes::Refresh::kFill, views.served, reached)});
     }
@@ -568,6 +580,7 @@ void PaneCache::trim() {
       return slow_tasks_.erase(entry) > 0 || !entry->is_updating;
     });
     for (const SharedEntry& entry : entries) {
+      if (now - entry->filled_at > sealed_kept_for) entry->panes.forget_snapshots();
       // Else a shard that is slow would have them read again, and be slower still.
       const bool waits = entry->state == Entry::State::kFilling && !entry->charge.is_excessive();
       for (auto& seals = entry->seals; !seals.empty(); seals.pop_front()) {

@@ -92,6 +92,7 @@ void Deltas::add(const PaneSet& set, const SharedCompiledPaneSet& compiled_set, 
         if (!times->overlaps(range)) continue;
         Pass& pass = add_pass(range, *into, times);
         pass.logged = rows;
+        pass.is_of_removed = rows == logged.removed;
         for (const auto& [partition, position] : positions) pass.after[partition] = position.count;
       }
     }

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "lsm/hidden_rows.h"
+
 namespace millrace::window {
 namespace {
 
@@ -10,6 +12,8 @@ constexpr Duration kFineSpan = 20min;
 // Mergers that have heard of different watermarks end their seals about this close together.
 constexpr Duration kFineSealSpan = 1min;
 constexpr size_t kLargeCells = 500'000;
+// A snapshot holds on to memory, so one is kept only for this many refreshes after a change.
+constexpr int kWaryRefreshes = 12;
 constexpr size_t kPartOverheadBytes = 128;
 
 size_t bytes_of(const SplitPane& pane) {
@@ -87,22 +91,32 @@ bool LocalPanes::has_parts_of(std::span<const partition::Snapshot> views) const 
          });
 }
 
-// Where new records cannot be told from old ones any more, or old ones join other rows, widened to times that
-// no pane crosses.
-TimeRange LocalPanes::flushed_within(TimeRange range, std::span<const partition::Snapshot> views) const {
-  const auto is_in_memory = [&](TimeRange time) {
+bool LocalPanes::keeps_changing(std::span<const partition::Snapshot> views) const {
+  return has_replaced_ && !is_empty(outdated_within({sealed_through_, known_until_}, views));
+}
+
+// Where new records cannot be told from old ones any more, or old ones have changed.
+TimeRange LocalPanes::outdated_within(TimeRange range, std::span<const partition::Snapshot> views) const {
+  return failing_within(range, views,
+                        [this](const partition::Snapshot& view, uint64_t position, TimeRange time) {
+                          return has_only_gained(view, position, time, !set_->dimensions.empty());
+                        });
+}
+
+// Where some partition fails the test, widened to times that no pane crosses.
+TimeRange LocalPanes::failing_within(TimeRange range, std::span<const partition::Snapshot> views,
+                                     const Test& test) const {
+  const auto passes = [&](TimeRange time) {
     return std::ranges::all_of(positions_, [&](const auto& reached) {
       const auto [id, position] = reached;
       const partition::Snapshot& view = view_of(views, id);
-      if (position == 0 || position >= view.position) return true;
-      return view.records.can_scan_after(position, time) &&
-             (set_->dimensions.empty() || view.last_dimension_change(time) <= position);
+      return position == 0 || position >= view.position || test(view, position, time);
     });
   };
-  if (is_empty(range) || is_in_memory(range)) return {range.end, range.end};
+  if (is_empty(range) || passes(range)) return {range.end, range.end};
   const Timestamp first =
-      first_passing(range, [&](Timestamp time) { return !is_in_memory({range.begin, time + 1us}); });
-  const Timestamp end = first_passing(range, [&](Timestamp time) { return is_in_memory({time, range.end}); });
+      first_passing(range, [&](Timestamp time) { return !passes({range.begin, time + 1us}); });
+  const Timestamp end = first_passing(range, [&](Timestamp time) { return passes({time, range.end}); });
   const auto pane_at = [&](Timestamp time) {
     const Timestamp start = floor_to(time, kLivePaneMax);
     const TimeRange wide = intersection(set_->between_edges(time), range);
@@ -123,10 +137,42 @@ void LocalPanes::plan_pass(Update& update, TimeRange range, bool is_whole,
 
 void LocalPanes::plan_known(Update& update, TimeRange range, std::span<const partition::Snapshot> views,
                             const std::vector<TimeRange>& fine) const {
-  update.read_again = flushed_within(range, views);
-  plan_pass(update, {range.begin, update.read_again.begin}, false, fine);
+  const TimeRange outdated = outdated_within(range, views);
+  const TimeRange flushed =
+      is_empty(outdated)
+          ? outdated
+          : failing_within(range, views,
+                           [](const partition::Snapshot& view, uint64_t position, TimeRange time) {
+                             return lsm::is_in_memory_after(view.records, position, time);
+                           });
+  update.finds_changes = flushed != outdated;
+  const bool mends = update.finds_changes && contents_;
+  update.read_again = mends ? flushed : outdated;
+  update.replaced = mends ? range : outdated;
+  const auto plan_new_records = [&](TimeRange some) {
+    plan_pass(update, some, false, fine);
+    const TimeRange changed = intersection(some, outdated);
+    if (is_empty(changed)) return;
+    Mending& mending = update.mendings[update.passes.size() - 1] = {nullptr, set_, contents_, {}, changed};
+    for (const Part& part : parts_) {
+      if (some.contains(part.range().begin)) mending.panes.push_back(part.pane);
+    }
+  };
+  plan_new_records({range.begin, update.read_again.begin});
   plan_pass(update, update.read_again, true, fine);
-  plan_pass(update, {update.read_again.end, range.end}, false, fine);
+  plan_new_records({update.read_again.end, range.end});
+}
+
+std::vector<Mending> LocalPanes::Update::take_mendings() {
+  std::vector<Mending> all;
+  for (auto& [pass, mending] : std::exchange(mendings, {})) {
+    mending.pass = &passes[pass];
+    std::ranges::copy_if(emptied, std::back_inserter(mending.panes), [&](const SplitPane& pane) {
+      return mending.pass->range.contains(pane[0].range.begin);
+    });
+    all.push_back(std::move(mending));
+  }
+  return all;
 }
 
 bool LocalPanes::can_overtake(TimeRange range) const {
@@ -162,10 +208,16 @@ LocalPanes::Update LocalPanes::plan_refresh(Refresh kind, std::span<const partit
                                        {event_time - kFineSpan, event_time + kFineSpan}};
   plan_known(update, {sealed_through_, known_until_}, views, fine);
   plan_pass(update, {known_until_, update.known_until}, true, fine);
+  if (update.finds_changes || refreshes_to_keep_contents_ > 0) {
+    std::map<partition::PartitionId, Contents> contents;
+    for (const partition::PartitionId id : partitions_)
+      contents.emplace(id, Contents::of(view_of(views, id)));
+    update.contents = std::make_shared<const decltype(contents)>(std::move(contents));
+  }
 
   const Timestamp seal = view_of(views, partitions_.front()).header.seal;
   const Timestamp seal_before = std::exchange(seal_at_last_scan_, seal);
-  update.only_adds = knows_all() && is_empty(update.read_again);
+  update.only_adds = knows_all() && is_empty(update.replaced);
   if (update.only_adds) {
     Pass& pass = update.passes.at(0);
     if (!filler_) {
@@ -189,8 +241,14 @@ bool LocalPanes::finish(Update update) {
   std::erase_if(update.emptied, [&](const SplitPane& pane) { return pane[0].range.begin < sealed_through_; });
   const uint64_t parts_before = parts_made_;
   add_parts(std::move(update.emptied));
-  if (!is_empty(update.read_again)) {
-    erase_parts(update.read_again);
+  if (!update.is_seal) {
+    has_replaced_ = !is_empty(update.replaced);
+    contents_ = std::move(update.contents);
+    refreshes_to_keep_contents_ = std::max(refreshes_to_keep_contents_ - 1, 0);
+  }
+  if (update.finds_changes) refreshes_to_keep_contents_ = kWaryRefreshes;
+  if (!is_empty(update.replaced)) {
+    erase_parts(update.replaced);
     ++series_;
   }
   for (Pass& pass : update.passes) add_parts(std::move(pass.panes));
@@ -256,6 +314,7 @@ void LocalPanes::unite_with(const LocalPanes& other, uint64_t series) {
   seals_.insert(seals_.end(), other.seals_.begin(), other.seals_.end());
   begin_ = std::max(begin_, other.begin_);
   series_ = series;
+  forget_snapshots();
 }
 
 void LocalPanes::add_parts(std::vector<SplitPane> panes) {

@@ -10,12 +10,16 @@
 // Each scan also empties the panes that are soon to be sealed. So a seal seldom needs the filler, and can
 // *overtake* the scan that has it: it reads its own time's new records, and the scan's are thrown away.
 //
+// While open records keep being corrected or joined to other rows, it holds on to the snapshots that it last
+// read, so that the parts can be *mended*.
+//
 // Sealed parts stay as they were sealed. Deltas brings an answer up to date with the changes since.
 #pragma once
 
 #include <deque>
 
 #include "window/source/deltas.h"
+#include "window/source/mending.h"
 
 namespace millrace::window {
 
@@ -23,6 +27,9 @@ class LocalPanes {
  public:
   // A change in two steps: plan_...() says what is to be read, and finish() takes it in.
   struct Update {
+    // To be done once the passes have run and the filler is emptied. The update must then stay in place.
+    std::vector<Mending> take_mendings();
+
     bool is_seal = false;
     bool only_adds = false;  // Its one pass goes into the filler.
     std::vector<Pass> passes;
@@ -32,6 +39,10 @@ class LocalPanes {
     std::vector<SplitPane> emptied;
 
     TimeRange read_again{kEndOfTime, kEndOfTime};
+    TimeRange replaced{kEndOfTime, kEndOfTime};  // The passes give all its panes, read again or mended.
+    std::map<size_t, Mending> mendings;          // By pass.
+    bool finds_changes = false;                  // Of records that are still in memory.
+    SharedContents contents;
     Timestamp sealed_through;
     Timestamp known_until;
     Positions positions;
@@ -60,6 +71,9 @@ class LocalPanes {
 
   // Whether its parts have every record of these views.
   bool has_parts_of(std::span<const partition::Snapshot> views) const;
+  // Whether it would have to replace open panes, as it did the last time. A fill is then not worth that,
+  // since the next answer is likely to need it too.
+  bool keeps_changing(std::span<const partition::Snapshot> views) const;
 
   // Whether a seal may run beside an update that only adds. It must then finish first.
   bool can_overtake(TimeRange range) const;
@@ -81,6 +95,7 @@ class LocalPanes {
   // Nobody is going to ask for the panes before `time` again.
   void forget_before(Timestamp time);
   void forget_open() { forget_from(sealed_through_); }
+  void forget_snapshots() { contents_ = nullptr; }
   // Forgets the newer half of the open panes.
   void shrink();
 
@@ -98,7 +113,10 @@ class LocalPanes {
 
   std::optional<Timestamp> part_across(Timestamp time) const;
   bool is_cut_at(Timestamp time) const;
-  TimeRange flushed_within(TimeRange range, std::span<const partition::Snapshot> views) const;
+  using Test = std::function<bool(const partition::Snapshot& view, uint64_t position, TimeRange time)>;
+  TimeRange failing_within(TimeRange range, std::span<const partition::Snapshot> views,
+                           const Test& test) const;
+  TimeRange outdated_within(TimeRange range, std::span<const partition::Snapshot> views) const;
   void plan_pass(Update& update, TimeRange range, bool is_whole, const std::vector<TimeRange>& fine) const;
   void plan_known(Update& update, TimeRange range, std::span<const partition::Snapshot> views,
                   const std::vector<TimeRange>& fine) const;
@@ -126,6 +144,9 @@ class LocalPanes {
   size_t parts_bytes_ = 0;
   size_t filler_bytes_ = 0;
   bool is_large_ = false;
+  bool has_replaced_ = false;  // In its last refresh.
+  SharedContents contents_;    // At positions_. It may be null.
+  int refreshes_to_keep_contents_ = 0;
 };
 
 }  // namespace millrace::window

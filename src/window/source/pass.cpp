@@ -37,12 +37,6 @@ struct Source {
   std::shared_ptr<const LoggedRows> logged;  // In their stead.
 };
 
-TimeRange around(Timestamp time, TimeRange range) {
-  return time < range.begin ? TimeRange{.end = range.begin}
-         : time < range.end ? range
-                            : TimeRange{.begin = range.end};
-}
-
 // One scan, with a filler for each of its passes.
 class Job {
  public:
@@ -271,6 +265,18 @@ Task<> scan_for(const Context& context, std::vector<Pass*> passes, TimeRange tim
 
 }  // namespace
 
+bool has_only_gained(const partition::Snapshot& view, uint64_t position, TimeRange time, bool joins) {
+  if (position == 0 || position >= view.position) return true;
+  return view.records.can_scan_after(position, time) &&
+         (!joins || view.last_dimension_change(time) <= position);
+}
+
+TimeRange around(Timestamp time, TimeRange range) {
+  return time < range.begin ? TimeRange{.end = range.begin}
+         : time < range.end ? range
+                            : TimeRange{.begin = range.end};
+}
+
 Cuts cuts_for(const PaneSet& set, TimeRange range, std::vector<TimeRange> fine) {
   for (TimeRange& zone : fine) zone = {floor_to(zone.begin, kLivePaneMax), floor_to(zone.end, kLivePaneMax)};
   return [windows = set.windows, range, fine = std::move(fine)](Timestamp time) {
@@ -310,7 +316,8 @@ Task<> run_passes(const Context& context, partition::TableId table, std::vector<
   const uint32_t event_time = context.router.table(table)->event_time;
   const std::set<partition::TableId> none;
   std::ranges::sort(passes, {}, [&](const Pass* pass) {
-    return std::tie(pass->after, pass->logged ? pass->logged->dimensions : none, pass->range);
+    return std::tie(pass->after, pass->is_of_removed, pass->logged ? pass->logged->dimensions : none,
+                    pass->range);
   });
   std::vector<Task<>> scans;
   for (auto first = passes.begin(); first != passes.end();) {

@@ -15,6 +15,12 @@ inline constexpr size_t kScanBytesMax = size_t{160} << 20;
 // record.
 using Positions = std::map<partition::PartitionId, uint64_t>;
 
+// Whether the records of `time` that were logged by `position` are as they were then, and later ones can be
+// told from them. With `joins`, they must also join the same rows.
+bool has_only_gained(const partition::Snapshot& view, uint64_t position, TimeRange time, bool joins);
+
+// `range`, or all the time before or after it, whichever has `time`.
+TimeRange around(Timestamp time, TimeRange range);
 // Cuts `range` at the windows' edges, and within `fine` also at multiples of kLivePaneMax.
 Cuts cuts_for(const PaneSet& set, TimeRange range, std::vector<TimeRange> fine = {});
 
@@ -30,7 +36,8 @@ struct Pass {
   bool is_unprivileged = false;  // As in PanesWanted.
   // If it has these, it reads them and no stored records. `after` then has the counts of changes before them.
   std::shared_ptr<const LoggedRows> logged;
-  SharedSetCost cost;  // Null for a reader's. The pass is too much once that is suspended.
+  bool is_of_removed = false;  // Whether those have been taken away.
+  SharedSetCost cost;          // Null for a reader's. The pass is too much once that is suspended.
 
   std::vector<SplitPane> panes;
   bool is_too_much = false;  // Then neither those nor the filler are of use.

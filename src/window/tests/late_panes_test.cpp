@@ -248,6 +248,29 @@ TEST_F(LatePanes, CorrectionsMakeNoPaneStale) {
   EXPECT_EQ(costs.at("stale_rereads"), 0);
 }
 
+TEST_F(LatePanes, OpenPanesAreMendedWhileTheirRecordsKeepBeingCorrected) {
+  form_for_late(3);
+  const TestView& view = create({.window = {30s, 10s}, .keys = {"district"}});
+  const Timestamp begin = kStart - 1h;
+  std::vector<Record> some;
+  for (int64_t meter = 0; meter < 3000; ++meter)
+    some.push_back({meter, begin + meter * 10ms, 1, "day", meter % 100});
+  write(some, begin);
+  const auto correct_and_read = [&](size_t place) {
+    Record moved = records[place];
+    moved.district = 2;
+    edit(place, moved);
+    edit(place + 1000, std::nullopt);
+    expect_read(view, {begin + 1us, begin + 31s});
+  };
+  for (const size_t place : {50, 51, 52}) correct_and_read(place);
+  const auto costs = cost_of([&] {
+    for (size_t place = 150; place < 1000; place += 100) correct_and_read(place);
+  });
+  EXPECT_LT(costs.at("records_scanned"), 100);
+  EXPECT_GE(metric("window_panes_mended_total"), 9);
+}
+
 class LatePanesByGroups : public LatePanes, public testing::WithParamInterface<int64_t> {};
 INSTANTIATE_TEST_SUITE_P(, LatePanesByGroups, testing::Values(100, 20'000));
 
