@@ -9,7 +9,7 @@ Subscribers of changes also got whole windows, since a pane that is read again c
 
 | option | verdict |
 |---|---|
-| Keep the two or three best values of each extreme | It taxes every record of every table on the leaders' hottest path, and only makes the reading rarer |
+| Keep the two or three best values of each extreme | It taxes every record of every table on the leaders' hottest path, and only makes the reading rarer. It was [added later](cost-of-changes.md) for some tables |
 | Mark single cells stale, and read them in a later round | Every reader, follower and cached file would have to know of panes that are right but for a few cells |
 | Read the cells from the present snapshot, and undo later changes from the change log | A maximum cannot be undone, so it would take a filter by key in the scan |
 | Rewrite each touched pane | Simple, but a view by meter would copy millions of cells to its followers for one correction |

@@ -237,3 +237,22 @@ def test_time_that_a_table_has_closed_is_closed_for_the_small_dimensions_that_it
     grid.node.sql(f"DROP MATERIALIZED VIEW {grid.view}")
     grid.node.sql(f"INSERT INTO {grid.feeders} VALUES (1, '{at(10)}', 'west')")
     grid.node.sql(f"DELETE FROM {grid.feeders}")
+
+
+def test_moves_leave_no_cell_to_be_read_again_and_mend_the_open_panes(shared_cluster: Cluster) -> None:
+    def total(name: str) -> int:
+        return sum(node.metric(f"millrace_window_{name}_total") for node in shared_cluster.nodes)
+
+    grid = Grid(shared_cluster)
+    grid.report(0, 10, progress=10)
+    grid.expect({10: USUAL, 20: USUAL})
+    read_again, mended = total("cells_read_again"), total("panes_mended")
+
+    def move_the_peak_and_back() -> bool:
+        for feeder, loads in [(2, {**USUAL, "north": 1, "south": 6}), (1, USUAL)]:
+            grid.node.sql(f"UPDATE {grid.topology} SET feeder = {feeder} WHERE meter = 2")
+            grid.expect({10: loads, 20: loads})
+        return total("panes_mended") > mended + 2
+
+    eventually(move_the_peak_and_back)  # Mending waits for the dimension's index.
+    assert total("cells_read_again") == read_again

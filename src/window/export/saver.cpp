@@ -249,6 +249,22 @@ class Savers::Saver {
     }
   }
 
+  // Whether the mergers can give it without a scan.
+  Task<bool> is_held(TimeRange window, const ClockState& marks) const {
+    const ReadWindows request{.role = {view_->table()},
+                              .view = view_->id(),
+                              .ends = {window.end, window.end + 1us},
+                              .windows_max = 1,
+                              .watermark = marks.seal(),
+                              .restated = marks.restatements_done(),
+                              .patience = kReviewEvery};
+    try {
+      co_return (co_await read_shards(context_, request)).rest.has_value();
+    } catch (const Error&) {
+      co_return false;
+    }
+  }
+
   // New windows are saved in its rests, so a long batch does not hold them up. True if it has wasted room.
   Task<bool> save_batch(const EndSet& changed, const ClockState& marks) {
     Instant working_since = context_.runtime.now();
@@ -278,6 +294,7 @@ class Savers::Saver {
     WindowWriter writer(context_, feeds_, view_, saved_in_, marks.restatements.done);
     Patcher patcher(context_, view_, saved_in_, *changes_, marks, {Required{marks.seal(), restated}},
                     restated);
+    if (view_->has_panes()) patcher.spare_held([&](TimeRange window) { return is_held(window, marks); });
     PatchWriter patches(context_, view_, saved_in_, writer, marks);
     EndSet unwritten;
     const EndSet known = changed.without(changes_->unknown());

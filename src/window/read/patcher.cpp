@@ -119,6 +119,7 @@ Task<Patcher::Stretch> Patcher::patch_some(TimeRange ends) {
   co_await for_each(work, [view = view_, after = changes_.after()](Touched& touched) {
     touched.apply_changes(*view, after);
   });
+  if (is_held_) co_await leave_to_mergers(work);
   co_await (view_->is_stacked() ? read_source_again(work) : read_again(work));
   co_await for_each(work, [view = view_](Touched& touched) { touched.make_patch(*view); });
   Stretch stretch{.rest = {work->back().window.end + 1us, ends.end}};
@@ -209,6 +210,15 @@ Task<> Patcher::load_saved(Work work) {
   }
   // These had no records before.
   for (const auto& [end, touched] : wanted) touched->needs_computing = touched->keys.rows > 0;
+}
+
+// Such a patch would have all the rows written anew too.
+Task<> Patcher::leave_to_mergers(Work work) {
+  for (Touched& touched : *work) {
+    if (touched.saved && !touched.needs_computing &&
+        touched.to_read.rows > touched.saved->head.rows.count / 2)
+      touched.needs_computing = co_await is_held_(touched.window);
+  }
 }
 
 Task<> Patcher::read_again(Work work) {

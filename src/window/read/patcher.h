@@ -33,6 +33,10 @@ class Patcher {
           const CollectedChanges& changes, const partition::ClockState& marks, ReadDemands of_source,
           uint32_t fence);
 
+  // If most of a window's groups would have to be read again, and `is_held` says that the mergers have that
+  // window, it is left to be computed.
+  void spare_held(std::function<Task<bool>(TimeRange window)> is_held) { is_held_ = std::move(is_held); }
+
   // For some of the first windows in `ends`, which are saved and have their records, and of which none is
   // unknown to `changes`.
   Task<Stretch> patch_some(TimeRange ends);
@@ -47,6 +51,7 @@ class Patcher {
   Task<> for_each(Work work, std::function<void(Touched&)> step) const;
   Task<Work> find_touched(TimeRange ends);
   Task<> load_saved(Work work);
+  Task<> leave_to_mergers(Work work);
   Task<> read_again(Work work);
   Task<> read_source_again(Work work);
 
@@ -60,6 +65,7 @@ class Patcher {
   SavedReader reader_;
   std::shared_ptr<std::vector<StateSweeper>> sweepers_;  // Of what was added, and of what was removed.
   EndSet to_compute_;
+  std::function<Task<bool>(TimeRange window)> is_held_;
 };
 
 }  // namespace millrace::window

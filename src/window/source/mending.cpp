@@ -18,6 +18,7 @@ constexpr std::array kKinds = {&Stretch::had, &Stretch::removed, &Stretch::added
 
 std::vector<Stretch> divided(const Stretch& all, const TimeRanges& unknown) {
   std::vector<Stretch> pieces;
+  pieces.reserve(unknown.list.size() + all.had.size() + all.removed.size() + all.added.size());
   for (const TimeRange range : unknown.list) pieces.push_back({.range = range, .is_unknown = true});
   for (const auto kind : kKinds) {
     for (const SplitPane& pane : all.*kind) (pieces.emplace_back(pane[0].range).*kind).push_back(pane);

@@ -92,6 +92,21 @@ TEST_F(RollupChanges, ALateRecordCostsOneRowAndNoScan) {
   EXPECT_EQ(metric("window_records_scanned_total"), scanned);
 }
 
+TEST_F(RollupChanges, AWindowThatChangesWhileItIsFirstSavedComesFromTheMergersAgain) {
+  form(3, 1, {.allowed_lateness = std::nullopt});
+  const TestView& view = create_rollup({.window = {10s, 10s}, .keys = {"district"}});
+  write({}, kHour);
+  world->run_for(5s);
+  for (int64_t step = 0; step < 600; ++step, world->run_for(10ms)) {
+    const Timestamp start = kHour + step / 200 * 10s;
+    write(std::vector<Record>{{step, start + 1s, static_cast<int32_t>(step % 2), "day", step}},
+          step % 200 < 20 ? start : start + 10s);
+  }
+  await_saving();
+  expect_right(view);
+  EXPECT_EQ(metric("window_groups_read_again_total"), 0);
+}
+
 TEST_F(RollupChanges, OnlyAGroupThatHavingLeftOutIsReadAgain) {
   form_with_meters(40'000);
   const TestView& view = create_rollup({.window = {10s, 10s}, .keys = {"meter"}, .skipped = 1});
