@@ -249,7 +249,8 @@ def test_moves_leave_no_cell_to_be_read_again_and_mend_the_open_panes(shared_clu
     read_again, mended = total("cells_read_again"), total("panes_mended")
 
     def move_the_peak_and_back() -> bool:
-        for feeder, loads in [(2, {**USUAL, "north": 1, "south": 6}), (1, USUAL)]:
+        moved: Loads = {"north": 1, "south": 6}
+        for feeder, loads in [(2, moved), (1, USUAL)]:
             grid.node.sql(f"UPDATE {grid.topology} SET feeder = {feeder} WHERE meter = 2")
             grid.expect({10: loads, 20: loads})
         return total("panes_mended") > mended + 2
