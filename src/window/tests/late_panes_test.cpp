@@ -253,6 +253,7 @@ TEST_F(LatePanes, OpenPanesAreMendedWhileTheirRecordsKeepBeingCorrected) {
   const TestView& view = create({.window = {30s, 10s}, .keys = {"district"}});
   const Timestamp begin = kStart - 1h;
   std::vector<Record> some;
+  some.reserve(3000);
   for (int64_t meter = 0; meter < 3000; ++meter)
     some.push_back({meter, begin + meter * 10ms, 1, "day", meter % 100});
   write(some, begin);
