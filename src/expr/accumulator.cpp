@@ -56,6 +56,8 @@ std::unique_ptr<Cells> make_cells(const State& state) {
     case kPercentileCont:
     case kPercentileDisc:
       return make_percentiles(state);
+    case kStrings:
+      return make_strings(state);
   }
   throw Error(sqlstate::kUnsupported, "this release has no aggregate state {}", static_cast<int>(state.kind));
 }

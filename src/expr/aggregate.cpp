@@ -169,7 +169,33 @@ class Planner {
     return state(kKind, {value, fraction(call_.args[0]), boolean(call_.descending)});
   }
 
+  Expr string_agg() {
+    const auto is_text = [](const Expr& value) { return value.type == kText; };
+    if (call_.args.size() != 2 || !std::ranges::all_of(call_.args, is_text)) refuse();
+    std::vector inputs{convert(call_.args[0], kText), convert(call_.args[1], kText), boolean(false)};
+    if (call_.distinct) check_distinct_strings(inputs[0], inputs[1]);
+    for (const auto& [key, descending, nulls_first] : call_.order_by) {
+      // The value is the last key anyway. Those after it could only reorder the delimiters.
+      if (key == inputs[0] && columns_used(inputs[1]).empty()) {
+        inputs[2] = boolean(descending);
+        break;
+      }
+      if (!call_.distinct) inputs.insert(inputs.end(), {key, boolean(descending), boolean(nulls_first)});
+    }
+    return state(Kind::kStrings, std::move(inputs));
+  }
+
  private:
+  void check_distinct_strings(const Expr& value, const Expr& delimiter) const {
+    for (const AggregateCall::Key& key : call_.order_by) {
+      if (key.value == value || key.value == delimiter) continue;
+      throw Error("42P10",
+                  "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+    }
+    if (!columns_used(delimiter).empty())
+      throw Error(sqlstate::kUnsupported, "the delimiter of string_agg(DISTINCT) must be constant");
+  }
+
   [[noreturn]] void refuse() const { no_such_function(call_.name, call_.args); }
 
   Expr argument() const {
@@ -349,6 +375,7 @@ constexpr Definition kAggregates[] = {
     {"approx_percentile", &Planner::approx_percentile},
     {"percentile_cont", &Planner::percentile<Kind::kPercentileCont>},
     {"percentile_disc", &Planner::percentile<Kind::kPercentileDisc>},
+    {"string_agg", &Planner::string_agg},
 };
 
 }  // namespace
@@ -394,7 +421,8 @@ std::string to_sql(const State& state, std::span<const std::string> names) {
                                                 "distinct_sketch",
                                                 "quantile_sketch",
                                                 "percentile_cont",
-                                                "percentile_disc"};
+                                                "percentile_disc",
+                                                "string_agg"};
   std::string inputs;
   for (const Expr& input : state.inputs) inputs += (inputs.empty() ? "" : ", ") + to_sql(input, names);
   return fmt::format("{}({}{}){}", kNames[static_cast<size_t>(state.kind)], state.distinct ? "DISTINCT " : "",

@@ -21,6 +21,9 @@ struct State {
     kQuantileSketch,
     kPercentileCont,  // The value, then constants: the fraction, and whether the order is descending.
     kPercentileDisc,
+    // The value, its delimiter, and a constant: whether greater values come first where the keys tie. Then
+    // for each key: the key, and constants that say whether it descends and whether its NULLs come first.
+    kStrings,
   };
 
   Kind kind = Kind::kCount;
@@ -41,6 +44,12 @@ struct State {
 };
 
 struct AggregateCall {
+  struct Key {
+    Expr value;
+    bool descending = false;
+    bool nulls_first = false;
+  };
+
   std::string name;
   // None for count(*). For percentile_cont and percentile_disc, the fraction.
   std::vector<Expr> args;
@@ -49,6 +58,7 @@ struct AggregateCall {
   // For first and last, the event time and then the rest of the key. For the percentiles, WITHIN GROUP's.
   std::vector<Expr> order;
   bool descending = false;
+  std::vector<Key> order_by;  // Of string_agg.
 };
 
 bool is_aggregate(std::string_view name);

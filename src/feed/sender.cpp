@@ -53,6 +53,12 @@ void Sender::withdraw_doubtful(const Batch& rows, Delivery& delivery) const {
 }
 
 Shipment Sender::as_of_now(Shipment write, Origin origin) const {
+  // The request may have begun after the rename, on a node that had not heard of it, and mean another table.
+  if (terms_.authorise && current_->name != read_under_->name) {
+    throw Error(sqlstate::kUnavailable,
+                "table \"{}\" was renamed to \"{}\" while this input was read; send it again",
+                read_under_->name, current_->name);
+  }
   const std::optional<std::string>& zone = read_under_->options.zone;
   const bool goes_by_zone = terms_.takes_table_zone && zone;
   if (goes_by_zone && zone != current_->options.zone) {

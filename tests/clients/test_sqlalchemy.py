@@ -6,6 +6,7 @@ from decimal import Decimal
 from typing import Any
 
 import pandas
+import psycopg
 import pytest
 import sqlalchemy
 
@@ -91,3 +92,26 @@ def test_pandas_replaces_a_reference_table_in_one_transaction(engine: Any) -> No
         raise ZeroDivisionError
     pandas.testing.assert_frame_equal(pandas.read_sql_table("topo", engine), frame)
     sqlalchemy.Table("topo", sqlalchemy.MetaData(), autoload_with=engine).drop(engine)
+
+
+def test_defaults_and_lengths_are_applied_and_reflected(engine: Any, filled: Cluster) -> None:
+    table = sqlalchemy.Table("versions", sqlalchemy.MetaData(),
+                             sqlalchemy.Column("version_num", sqlalchemy.String(4), nullable=False),
+                             sqlalchemy.Column("state", sqlalchemy.Text, server_default="new"),
+                             sqlalchemy.PrimaryKeyConstraint("version_num", name="versions_pkc"))
+    table.create(engine)
+    number, state = sqlalchemy.inspect(engine).get_columns("versions")
+    assert (number["type"].length, number["default"], state["default"]) == (4, None, "'new'")
+    with filled[0].connect() as connection, connection.cursor() as cursor:
+        cursor.executemany("INSERT INTO versions VALUES (%s)", [("a",), ("b",), ("c",)])
+        cursor.executemany("INSERT INTO versions VALUES (%s, DEFAULT)", [("d",), ("e",)])
+        cursor.execute("INSERT INTO versions VALUES (%s) RETURNING versions.state", ["g"])
+        assert (cursor.fetchall(), cursor.statusmessage) == ([("new",)], "INSERT 0 1")
+        with cursor.copy("COPY versions (version_num) FROM STDIN") as copy:
+            copy.write_row(("f",))
+    with (pytest.raises(psycopg.errors.StringDataRightTruncation), filled[0].connect() as connection,
+          connection.cursor().copy("COPY versions FROM STDIN") as copy):
+        copy.write_row(("too long", "new"))
+    assert filled[2].sql("SELECT state, string_agg(version_num, '') FROM versions GROUP BY 1") == [
+        ("new", "abcdefg")]
+    table.drop(engine)

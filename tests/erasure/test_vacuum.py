@@ -151,6 +151,15 @@ def test_a_restore_applies_the_erasures_of_later_backups(
     target.run("restore", tmp_path, "--backup", first, "--table", customers.table, "--as", "again")
     assert customers.counts("again") == {2: 7}
 
+    # And under another name, in either cluster.
+    for place, before, left in (cluster, 120, 6), (target, 150, 5):
+        customers.node = place[0]
+        customers.erase(2, before=before)
+        customers.sql("ALTER TABLE $t RENAME TO renamed")
+        place.run("backup", tmp_path)
+        place.run("restore", tmp_path, "--backup", first, "--table", customers.table, "--as", "anew")
+        assert customers.counts("anew") == {2: left}
+
 
 @pytest.mark.slow
 def test_a_restored_rollup_loses_its_replaced_rows_of_an_erased_key(

@@ -126,6 +126,18 @@ def test_dropping_closes_the_feeds_and_creating_again_carries_on(shared_cluster:
     assert topic.readers("state") == []
 
 
+def test_a_subscription_follows_its_table_to_a_new_name(shared_cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(shared_cluster[0], broker, partitions=1)
+    topic.subscribe(", readers = 1")
+    topic.produce(0, [0])
+    eventually(lambda: topic.committed() == 5)
+    topic.node.sql(f"ALTER TABLE {topic.table} RENAME TO {topic.table}_new")
+    topic.produce(0, [1, 2])
+    eventually(lambda: topic.committed() == 15)
+    assert topic.node.sql(f"SELECT count(*) FROM {topic.table}_new") == [(15,)]
+    topic.node.sql(f"DROP TABLE {topic.table}_new CASCADE")
+
+
 def test_a_subscription_closes_no_other_senders_feed(shared_cluster: Cluster, broker: Broker) -> None:
     topic = Topic(shared_cluster[0], broker, partitions=1)
     others = [f"{topic.table}/{rest}" for rest in ("gateway1", "gateway/1")]

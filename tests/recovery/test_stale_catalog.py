@@ -195,6 +195,19 @@ def test_a_removal_that_is_repeated_waits_again(make_cluster: Callable[..., Clus
         eventually(partial(is_done, statement))
 
 
+def test_a_write_by_the_old_name_does_not_reach_a_renamed_table(cluster: Cluster) -> None:
+    cluster[0].sql(CLOSED)
+    assert cluster[2].http(PATH, row(1)).status == 200
+    reply = post_after_missing(cluster, f"ALTER TABLE t RENAME TO former; {CLOSED}", row(2))
+    assert reply.status in (200, 429)
+    eventually(lambda: cluster[2].http(PATH, row(2)).status == 200)
+    with (pytest.raises(psycopg.errors.CannotConnectNow, match="was renamed"),
+          cluster[0].connect() as connection, connection.cursor().copy("COPY former FROM STDIN") as copy):
+        cluster[0].sql("ALTER TABLE former RENAME TO oldest")
+        copy.write_row((3, "2026-01-05T10:00:05Z"))
+    assert (cluster[0].sql("SELECT id FROM oldest"), cluster[0].sql("SELECT id FROM t")) == ([(1,)], [(2,)])
+
+
 def test_an_insert_into_a_table_that_was_made_anew_can_be_repeated(cluster: Cluster) -> None:
     cluster[0].sql(CLOSED)
     with (pytest.raises(psycopg.errors.CannotConnectNow, match="made anew"),

@@ -3,17 +3,38 @@
 #include "window/export/compaction.h"
 
 namespace millrace::backup {
+namespace {
+
+// What a table of `cluster` has become. It keeps its id when it is renamed, and its name when it is restored.
+// After both, any table with its secret may be it.
+std::vector<partition::TableId> successors(const partition::TableDef& table, uint64_t cluster,
+                                           const catalog::State& later) {
+  if (later.cluster == cluster && catalog::find(later.tables, table.id)) {
+    const partition::TablePtr namesake = catalog::find(later.tables, table.name);
+    if (!namesake || namesake->erasure_secret != table.erasure_secret) return {table.id};
+    return {table.id, namesake->id};
+  }
+  std::vector<partition::TableId> ids;
+  for (const auto& [name, other] : later.tables) {
+    if (other->erasure_secret != table.erasure_secret) continue;
+    if (name == table.name) return {other->id};
+    if (!other->rollup && other->colocate_with == 0) ids.push_back(other->id);
+  }
+  return ids;
+}
+
+}  // namespace
 
 Task<> LaterBackups::read(const Archive& archive, std::string backup, Report report) {
   const std::vector<std::string> names = co_await archive.names();
   for (auto name = names.rbegin(); name != names.rend() && *name != backup; ++name) {
     try {
       const Contents later = co_await archive.read_contents(co_await archive.read_manifest(*name));
-      for (const partition::TablePtr& table : std::views::values(later.catalog.tables)) {
-        const partition::TablePtr same = catalog::find(contents_.catalog.tables, table->name);
-        const auto saved = later.tables.find(table->id);
-        if (same && same->erasure_secret == table->erasure_secret && saved != later.tables.end())
-          tables_[same->id].try_emplace({later.catalog.cluster, table->id}, saved->second);
+      for (const partition::TablePtr& table : std::views::values(contents_.catalog.tables)) {
+        for (const partition::TableId id : successors(*table, contents_.catalog.cluster, later.catalog)) {
+          if (const auto saved = later.tables.find(id); saved != later.tables.end())
+            tables_[table->id].try_emplace({later.catalog.cluster, id}, saved->second);
+        }
       }
     } catch (const Error& error) {
       if (!error.is(sqlstate::kBadObject)) throw;

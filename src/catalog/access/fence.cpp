@@ -146,6 +146,12 @@ bool is_closed_alike(const State& before, const State& after, const partition::T
   return std::ranges::equal(closing_tables(before, table), closing_tables(after, table), {}, terms, terms);
 }
 
+// Null if the table is new. A search by name is much the quicker.
+partition::TablePtr earlier_version(const State& before, const TableDef& table) {
+  const partition::TablePtr namesake = find(before.tables, table.name);
+  return namesake && namesake->id == table.id ? namesake : find(before.tables, table.id);
+}
+
 void raise_epochs(const State& before, const Change& change, uint32_t layout, State& after) {
   std::set<uint32_t> rights = rights_to_fence(before, change, after);
   if (layout >= 3) rights.merge(tables_of_changed_views(before, after));
@@ -154,13 +160,11 @@ void raise_epochs(const State& before, const Change& change, uint32_t layout, St
     if (old->colocate_with != 0 && !find(after.tables, old->id)) rights.insert(old->colocate_with);
   }
   for (auto& [name, table] : after.tables) {
-    // Only saved windows are ever renamed.
-    const partition::TablePtr old =
-        table->rollup ? find(before.tables, table->id) : find(before.tables, name);
-    if (!old || old->id != table->id) continue;
-    const bool reads_alike = old->schema.size() == table->schema.size() &&
-                             old->options.open_column == table->options.open_column &&
-                             old->options.zone == table->options.zone;
+    const partition::TablePtr old = earlier_version(before, *table);
+    if (!old) continue;
+    const bool reads_alike =
+        (old->name == name || table->rollup) && old->schema.size() == table->schema.size() &&
+        old->options.open_column == table->options.open_column && old->options.zone == table->options.zone;
     const bool judges_alike = old->options.retention == table->options.retention &&
                               old->options.retention_in_doubt == table->options.retention_in_doubt &&
                               old->options.max_ahead == table->options.max_ahead &&
@@ -208,7 +212,7 @@ Result<State> replayed(const State& before, Bytes logged_change) {
 
 bool may_take_a_right(const State& before, const State& after) {
   const auto is_fenced_anew = [&](const auto& named) {
-    const partition::TablePtr old = find(before.tables, named.first);
+    const partition::TablePtr old = earlier_version(before, *named.second);
     return old && old->epoch < named.second->epoch;
   };
   const auto loses_login = [&](const auto& named) {

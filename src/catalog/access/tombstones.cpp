@@ -66,7 +66,7 @@ std::set<Name> names_given_by(const Change& change) {
             names.insert({step.table.name});
           if constexpr (std::is_same_v<Kind, CreateView> || std::is_same_v<Kind, PutPlainView>)
             names.insert({step.view.name});
-          if constexpr (std::is_same_v<Kind, RenameView>) names.insert({step.name});
+          if constexpr (std::is_same_v<Kind, RenameRelation>) names.insert({step.name});
           if constexpr (std::is_same_v<Kind, CreateUser>) names.insert({step.user.name, true});
         },
         held);
@@ -93,7 +93,7 @@ Task<Result<>> Tombstones::await_named(std::set<Name> names) {
 
 Task<Result<>> Tombstones::await_left_by(const Change& change, uint64_t after) {
   std::set<uint64_t> versions;
-  if (has_step<DropTable, DropView, DropUser, RenameView, ResetRetention>(change)) {
+  if (has_step<DropTable, DropView, DropUser, RenameRelation, ResetRetention>(change)) {
     for (const auto& [version, tombstone] : catalog_.state()->tombstones) {
       if (version > after) versions.insert(version);
     }

@@ -10,6 +10,7 @@
 #include "catalog/model/given_up.h"
 #include "catalog/model/logins.h"
 #include "catalog/model/placement.h"
+#include "catalog/model/renaming.h"
 #include "catalog/model/roles.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/room.h"
@@ -45,19 +46,10 @@ void check_same(std::string_view name, uint32_t found, uint32_t expected) {
   throw Error(sqlstate::kChangedMeanwhile, "\"{}\" was replaced by another statement", name);
 }
 
-void check_free(const State& state, std::string_view name) {
-  if (state.has_relation(name))
-    throw Error(sqlstate::kDuplicateTable, "relation \"{}\" already exists", name);
-}
-
 template <class Def>
 void add_relation(State& state, auto& defs, Def def) {
   check_free(state, def.name);
-  const std::string aside = def.name + std::string(kAsideSuffix);
-  if (std::is_same_v<Def, partition::TableDef> && state.has_relation(aside)) {
-    throw Error(sqlstate::kDuplicateObject,
-                "relation \"{}\" has the name that the table needs for its records set aside", aside);
-  }
+  if (std::is_same_v<Def, partition::TableDef>) check_aside_is_free(state, def.name);
   def.id = state.next_id++;
   put(defs, std::move(def));
 }
@@ -147,7 +139,10 @@ void apply_change(State& state, CreateReferenceTable create) {
 }
 
 void apply_change(State& state, ReplaceReferenceTable replace) {
-  check_unchanged(existing_table(state.reference_tables, replace.table.id), replace.table);
+  const ReferenceTable old = existing_table(state.reference_tables, replace.table.id);
+  check_unchanged(old, replace.table);
+  keep_column_names_for_views(state, old, replace.table.columns);
+  replace.table.name = old.name;
   ++replace.table.version;
   put(state.reference_tables, std::move(replace.table));
 }
@@ -289,20 +284,8 @@ void apply_change(State& state, PutPlainView given) {
   put(state.plain_views, std::move(view));
 }
 
-bool rename_in(auto& defs, const RenameView& rename) {
-  const auto found = find(defs, rename.id);
-  if (!found) return false;
-  auto renamed = *found;
-  defs.erase(std::exchange(renamed.name, rename.name));
-  put(defs, std::move(renamed));
-  return true;
-}
-
-void apply_change(State& state, const RenameView& rename) {
-  check_free(state, rename.name);
-  if (!rename_in(state.views, rename) && !rename_in(state.plain_views, rename))
-    throw Error(sqlstate::kUndefinedTable, "the view has been dropped");
-  follow_rollups(state);
+void apply_change(State& state, const RenameRelation& rename) {
+  rename_relation(state, rename.id, rename.name);
 }
 
 void apply_change(State& state, const DropView& drop) {
@@ -650,7 +633,7 @@ void for_each_id(Step& step, const std::function<void(uint32_t&)>& visit) {
   if (auto* grant = std::get_if<Grant>(&step)) std::ranges::for_each(grant->relations, visit);
   if (auto* expected = std::get_if<ExpectOpenFields>(&step)) visit(expected->table);
   if (auto* reset = std::get_if<ResetRetention>(&step)) visit(reset->view);
-  if (auto* rename = std::get_if<RenameView>(&step)) visit(rename->id);
+  if (auto* rename = std::get_if<RenameRelation>(&step)) visit(rename->id);
   if (auto* given = std::get_if<PutPublication>(&step)) {
     visit(given->publication.id);
     visit(given->publication.view);

@@ -55,7 +55,7 @@ struct CreateReferenceTable {
   ReferenceTable table;
 };
 
-// `table` is an edited copy of the current one, with its version untouched.
+// `table` is an edited copy of the current one, with its version untouched. Its name is ignored.
 struct ReplaceReferenceTable {
   ReferenceTable table;
 };
@@ -95,8 +95,8 @@ struct ResetRetention {
   uint32_t view = 0;
 };
 
-// Of either kind.
-struct RenameView {
+// A table or view of any kind.
+struct RenameRelation {
   uint32_t id = 0;
   std::string name;
 };
@@ -282,7 +282,7 @@ struct ClearTombstones {
 // What a transaction can do. Stored by position: add new kinds at the end.
 using Step = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
                           CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
-                          Grant, PutPlainView, RenameView, ReplaceView, ExpectOpenFields, ResetRetention,
+                          Grant, PutPlainView, RenameRelation, ReplaceView, ExpectOpenFields, ResetRetention,
                           SetLocked, AlterSource, PutPublication, DropPublication, AlterRole>;
 
 // A transaction cannot know the ids that it will be given. So its steps call the first thing that they create

@@ -90,6 +90,8 @@ struct PlainView {
     uint32_t id = 0;
     std::string name;
     uint32_t columns = 0;
+    Since<6> since_6;
+    std::vector<std::string> column_names;  // Only a reference table's, since no others can change.
   };
 
   uint32_t id = 0;
@@ -103,6 +105,16 @@ struct PlainView {
   std::vector<Author> authors;
 };
 
+// What a column's definition says beyond its Field.
+struct ColumnRule {
+  std::optional<uint32_t> length_max;   // Of a varchar(n), in characters.
+  std::string default_sql;              // As it was written. Empty if there is none.
+  std::optional<Column> default_value;  // Its one row, unless that depends on the session or the time.
+};
+
+// By column. Most have none.
+using ColumnRules = std::map<uint32_t, ColumnRule>;
+
 // A small table without event time, held whole by every node.
 struct ReferenceTable {
   uint32_t id = 0;
@@ -110,10 +122,12 @@ struct ReferenceTable {
   Schema columns;
   std::vector<uint32_t> key;
   Batch rows;
-  uint64_t version = 0;  // Raised by every change.
+  uint64_t version = 0;  // Raised by every change, except of its name.
   Since<3> since_3;
   // What counts against the limit. The memory of `rows` would not do: it depends on how a node came by them.
   std::optional<uint64_t> bytes;
+  Since<6> since_6;
+  ColumnRules rules;
 };
 
 // A Kafka subscription. See docs/internals/formats/catalog.md for its options.

@@ -75,6 +75,7 @@ std::unique_ptr<Cells> make_distinct_sketches();
 std::unique_ptr<Cells> make_quantile_sketches();
 std::unique_ptr<Cells> make_distinct(const State& state);
 std::unique_ptr<Cells> make_percentiles(const State& state);
+std::unique_ptr<Cells> make_strings(const State& state);
 
 inline double checked_fraction(double fraction) {
   if (fraction >= 0 && fraction <= 1) return fraction;

@@ -1,4 +1,5 @@
-// States that keep the values themselves, as pairs of a group and a value: DISTINCT, and exact percentiles.
+// States that keep the values themselves, as pairs of a group and a value: DISTINCT, exact percentiles and
+// string_agg. The last has values of several columns.
 #include <algorithm>
 
 #include "base/exertion.h"
@@ -13,7 +14,10 @@ namespace {
 
 class ValueLists : public Cells {
  public:
-  explicit ValueLists(Type value_type) : pair_types_{kInteger, value_type} {}
+  // `kept` are the inputs that make up a value.
+  explicit ValueLists(const State& state, Rows kept = {0}) : kept_(std::move(kept)) {
+    for (const uint32_t input : kept_) pair_types_.push_back(state.inputs[input].type);
+  }
 
   size_t size() const override { return size_; }
   void grow(size_t groups) override { size_ = groups; }
@@ -22,7 +26,8 @@ class ValueLists : public Cells {
     const Column& values = inputs.columns[0];
     const Column ids{kInteger,
                      generate<uint32_t>(groups.size(), [groups](size_t row) { return groups[row]; })};
-    const Batch all{{ids, values}, groups.size()};
+    Batch all{{ids}, groups.size()};
+    for (const uint32_t input : kept_) all.columns.push_back(inputs.columns[input]);
     if (values.nulls.empty()) return add(all);
     add(all.take(
         rows_where(all.rows, [nulls = values.nulls.data()](size_t row) { return nulls[row] == 0; })));
@@ -65,7 +70,8 @@ class ValueLists : public Cells {
   }
 
  private:
-  std::vector<Type> pair_types_;
+  Rows kept_;
+  std::vector<Type> pair_types_{kInteger};
   size_t size_ = 0;
 };
 
@@ -76,7 +82,7 @@ class ValueLists : public Cells {
 class Distinct final : public ValueLists {
  public:
   explicit Distinct(const State& state)
-      : ValueLists(state.inputs[0].type), state_(state), pairs_(BatchBuilder(pair_types()).view()) {
+      : ValueLists(state), state_(state), pairs_(BatchBuilder(pair_types()).view()) {
     state_.distinct = false;
   }
 
@@ -111,7 +117,11 @@ class Distinct final : public ValueLists {
     const auto cells = make_cells(state_);
     const Batch all = pairs();
     cells->grow(size());
-    if (all.rows > 0) cells->update({{all.columns[1]}, all.rows}, group_ids(all));
+    if (all.rows == 0) return cells->finish();
+    Batch inputs{{all.columns[1]}, all.rows};
+    for (const Expr& constant : std::span(state_.inputs).subspan(1))
+      inputs.columns.push_back(repeat(evaluate_constant(constant), all.rows));
+    cells->update(inputs, group_ids(all));
     return cells->finish();
   }
 
@@ -170,7 +180,7 @@ std::optional<double> fraction_of(const Expr& written) {
 class Percentiles final : public ValueLists {
  public:
   explicit Percentiles(const State& state)
-      : ValueLists(state.inputs[0].type),
+      : ValueLists(state),
         interpolates_(state.kind == State::Kind::kPercentileCont),
         fraction_(fraction_of(state.inputs[1])),
         descending_(state.inputs[2] == boolean(true)),
@@ -228,8 +238,82 @@ class Percentiles final : public ValueLists {
   BatchBuilder pairs_;
 };
 
+class Strings final : public ValueLists {
+ public:
+  explicit Strings(const State& state) : ValueLists(state, kept_inputs(state)), pairs_(pair_types()) {
+    const auto is_set = [&](size_t input) { return state.inputs[input] == boolean(true); };
+    uint32_t column = kDelimiter;
+    for (size_t key = kFirstKey; key < state.inputs.size(); key += kInputsPerKey)
+      order_.push_back({++column, is_set(key + 1), is_set(key + 2)});
+    // With these, the order of arrival leaves no trace.
+    order_.insert(order_.end(), {SortKey{kValue, is_set(2)}, SortKey{kDelimiter}});
+  }
+
+  // The result counts in advance, since a string that repeats is kept only once.
+  size_t memory_bytes() const override { return pairs_.memory_bytes() + result_bytes_; }
+
+  void merge(const Cells& from, const Mapping& mapping, Direction) override {
+    const auto& other = static_cast<const Strings&>(from);
+    std::optional<Rows> kept;
+    if (mapping.count > 0) add(other.moved(other.pairs(), mapping, kept));
+  }
+
+  Column finish() const override {
+    if (result_bytes_ > StringsWriter::kBytesMax) {
+      throw Error(sqlstate::kLimitExceeded, "the results of string_agg exceed {} MiB",
+                  StringsWriter::kBytesMax >> 20);
+    }
+    const Batch all = pairs();
+    const Rows sorted = sorted_rows(all, order_);
+    const RowSpan groups = group_ids(all);
+    ColumnBuilder out(kText);
+    std::string joined;
+    for (size_t group = 0, next = 0; group < size(); ++group) {
+      const size_t first = next;
+      for (joined.clear(); next < sorted.size() && groups[sorted[next]] == group; ++next) {
+        if (next > first) joined += text_at(all.columns[kDelimiter], sorted[next]);
+        joined += text_at(all.columns[kValue], sorted[next]);
+      }
+      next == first ? out.add_null() : out.add_string(joined);
+    }
+    return out.view();
+  }
+
+ private:
+  // Among the state's inputs,
+  static constexpr uint32_t kFirstKey = 3;
+  static constexpr uint32_t kInputsPerKey = 3;
+  // and among the columns of pairs.
+  static constexpr uint32_t kValue = 1;
+  static constexpr uint32_t kDelimiter = 2;
+
+  static Rows kept_inputs(const State& state) {
+    Rows kept{0, 1};
+    for (uint32_t key = kFirstKey; key < state.inputs.size(); key += kInputsPerKey) kept.push_back(key);
+    return kept;
+  }
+
+  static std::string_view text_at(const Column& column, size_t row) {
+    return column.is_null(row) ? std::string_view() : column.string(row);
+  }
+
+  void add(const Batch& pairs) override {
+    pairs_.append(pairs);
+    for (const uint32_t column : {kValue, kDelimiter}) {
+      for (size_t row = 0; row < pairs.rows; ++row)
+        result_bytes_ += text_at(pairs.columns[column], row).size();
+    }
+  }
+  Batch pairs() const override { return pairs_.view(); }
+
+  std::vector<SortKey> order_{SortKey{0}};
+  BatchBuilder pairs_;
+  size_t result_bytes_ = 0;
+};
+
 }  // namespace
 
+std::unique_ptr<Cells> make_strings(const State& state) { return std::make_unique<Strings>(state); }
 std::unique_ptr<Cells> make_distinct(const State& state) { return std::make_unique<Distinct>(state); }
 std::unique_ptr<Cells> make_percentiles(const State& state) { return std::make_unique<Percentiles>(state); }
 

@@ -2,6 +2,7 @@
 
 #include "expr/evaluator.h"
 #include "expr/rewrite.h"
+#include "query/bind/column_rules.h"
 #include "query/bind/level.h"
 #include "query/parse/errors.h"
 
@@ -85,29 +86,32 @@ Query bind_query(Binder& binder, const Node& select) {
 
 Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema& table,
                  const expr::Context& storing) {
-  refuse_if(!insert.select_stmt, "DEFAULT VALUES");
+  Project whole;
+  for (uint32_t column = 0; column < table.size(); ++column)
+    whole.values.push_back(
+        bind_default(binder.environment, insert.relation->relname, column, table[column].type));
+  if (!insert.select_stmt) return {Values{{std::move(whole.values)}}, table};
+
   std::vector<std::string> names;
   for (const Node* node : MILLRACE_LIST(insert, cols)) {
     refuse_if(node->res_target->n_indirection > 0, "writing to part of a column");
     names.emplace_back(node->res_target->name);
   }
   const std::vector<uint32_t> columns = listed_columns(table, names);
-  std::vector<Type> types;
-  types.reserve(columns.size());
-  for (const uint32_t column : columns) types.push_back(table[column].type);
+  std::vector<Expr> defaults;
+  defaults.reserve(columns.size());
+  for (const uint32_t column : columns) defaults.push_back(whole.values[column]);
 
   Level level{.binder = binder};
   bind_with(level, insert.with_clause, insert.base);
-  OpenQuery rows = bind_select(binder, &level, *insert.select_stmt->select_stmt, types);
+  OpenQuery rows = bind_select(binder, &level, *insert.select_stmt->select_stmt, defaults);
   if (rows.values.size() > columns.size())
     throw Error(code::kSyntax, "INSERT has more expressions than target columns");
   if (rows.values.size() < names.size())
     throw Error(code::kSyntax, "INSERT has more target columns than expressions");
 
-  Project whole;
-  for (const Field& field : table) whole.values.push_back(expr::null(field.type));
   for (size_t i = 0; i < rows.values.size(); ++i)
-    whole.values[columns[i]] = expr::assign(std::move(rows.values[i]), types[i], storing);
+    whole.values[columns[i]] = expr::assign(std::move(rows.values[i]), defaults[i].type, storing);
   rows.plan.add(std::move(whole));
   if (binder.subscribes) check_subscriptions(rows.plan, false);
   binder.infer_parameters(rows.plan);

@@ -1,5 +1,6 @@
 #include "query/bind/change.h"
 
+#include "query/bind/column_rules.h"
 #include "query/bind/level.h"
 #include "query/parse/errors.h"
 
@@ -29,8 +30,8 @@ const Node& value_of(const PgQuery__ResTarget& assignment) {
 }
 
 // The new values, by column. They are not lowered yet.
-std::map<uint32_t, Expr> bind_assignments(Level& level, Nodes assignments, const Schema& table,
-                                          std::span<const uint32_t> fixed) {
+std::map<uint32_t, Expr> bind_assignments(Level& level, Nodes assignments, std::string_view name,
+                                          const Schema& table, std::span<const uint32_t> fixed) {
   std::map<uint32_t, Expr> values;
   for (const Node* node : assignments) {
     const uint32_t column = listed_columns(table, {node->res_target->name}).front();
@@ -43,8 +44,9 @@ std::map<uint32_t, Expr> bind_assignments(Level& level, Nodes assignments, const
           field.name);
     }
     const Node& given = value_of(*node->res_target);
-    Expr value =
-        is(&given, PG_QUERY__NODE__NODE_SET_TO_DEFAULT) ? expr::null() : bind_expr(level, given, {"UPDATE"});
+    Expr value = is(&given, PG_QUERY__NODE__NODE_SET_TO_DEFAULT)
+                     ? bind_default(level.binder.environment, name, column, field.type)
+                     : bind_expr(level, given, {"UPDATE"});
     if (!values.emplace(column, expr::assign(std::move(value), field.type, level.context())).second)
       throw Error(code::kSyntax, "multiple assignments to same column \"{}\"", field.name);
   }
@@ -58,13 +60,13 @@ std::vector<Expr> values_in(const Scope& scope, size_t first, size_t count) {
 }
 
 // Filters the plan, and gives the table's columns, which come first in the scope, before and after SET.
-Project before_and_after(Level& level, Plan& plan, Nodes assignments, const Node* where, const Schema& table,
-                         std::span<const uint32_t> fixed) {
+Project before_and_after(Level& level, Plan& plan, Nodes assignments, const Node* where,
+                         std::string_view name, const Schema& table, std::span<const uint32_t> fixed) {
   if (where) add_filter(level, plan, bind_condition(level, *where, {"WHERE"}));
   Project both{values_in(level.scope, 0, table.size())};
   if (assignments.empty()) return both;
   std::ranges::move(values_in(level.scope, 0, table.size()), std::back_inserter(both.values));
-  for (const auto& [column, value] : bind_assignments(level, assignments, table, fixed))
+  for (const auto& [column, value] : bind_assignments(level, assignments, name, table, fixed))
     both.values[table.size() + column] = expr::assign(lower(level, plan, value), table[column].type);
   return both;
 }
@@ -104,7 +106,8 @@ Plan bind_row_changes(Binder& binder, const ChangeSyntax& change) {
   Expr chosen = expr::boolean(true);
   if (change.where)
     chosen = lower(level, plan, level.call("is true", {bind_condition(level, *change.where, {"WHERE"})}));
-  for (const auto& [column, given] : bind_assignments(level, change.assignments, plan.source_columns, {})) {
+  for (const auto& [column, given] :
+       bind_assignments(level, change.assignments, change.table.relname, plan.source_columns, {})) {
     Expr& value = changed.values[column];
     value = expr::assign(lower(level, plan, level.call("case", {chosen, given, value})), given.type);
   }
@@ -115,7 +118,8 @@ Plan bind_row_changes(Binder& binder, const ChangeSyntax& change) {
 Plan bind_record_changes(Binder& binder, const ChangeSyntax& change, const partition::TableDef& table) {
   Level level{.binder = binder};
   Plan plan = bind_target(level, change);
-  Project both = before_and_after(level, plan, change.assignments, change.where, table.schema, table.key);
+  Project both =
+      before_and_after(level, plan, change.assignments, change.where, table.name, table.schema, table.key);
   plan = finish(level, std::move(plan), std::move(both));
   if (change.joined.empty()) return plan;
   Distinct once;
@@ -143,12 +147,42 @@ std::optional<Plan> bind_on_conflict(Binder& binder, const PgQuery__InsertStmt& 
   for (uint32_t i = 0; i < 2 * width; ++i)
     level.scope.names.push_back({i < width ? own_name : "excluded", pair[i].name, plan.column(i)});
 
-  Project all = before_and_after(level, plan, MILLRACE_LIST(clause, target_list), clause.where_clause,
-                                 table.columns, table.key_is_fixed ? table.key : std::vector<uint32_t>());
+  Project all =
+      before_and_after(level, plan, MILLRACE_LIST(clause, target_list), clause.where_clause, target.relname,
+                       table.columns, table.key_is_fixed ? table.key : std::vector<uint32_t>());
   std::ranges::move(values_in(level.scope, width, width), std::back_inserter(all.values));
   const Expr twice = expr::failure(expr::kBoolean, affected_twice());
   all.values.push_back(expr::call("case", {plan.column(2 * width), twice, expr::boolean(false)}));
   return finish(level, std::move(plan), std::move(all));
+}
+
+Query bind_returning(Binder& binder, const PgQuery__InsertStmt& insert, const Schema& table) {
+  const PgQuery__RangeVar& target = *insert.relation;
+  const std::string own_name = target.alias ? target.alias->aliasname : target.relname;
+  OpenQuery returned{Plan(Opaque{"inserted"}, table)};
+  Level level{.binder = binder};
+  for (uint32_t i = 0; i < table.size(); ++i)
+    level.scope.names.push_back({own_name, table[i].name, returned.plan.column(i)});
+  for (const Node* node : MILLRACE_LIST(insert, returning_list)) {
+    const PgQuery__ResTarget& item = *node->res_target;
+    const Nodes parts = is(item.val, PG_QUERY__NODE__NODE_COLUMN_REF)
+                            ? MILLRACE_LIST(*item.val->column_ref, fields)
+                            : Nodes();
+    if (parts.empty() || !is(parts.back(), PG_QUERY__NODE__NODE_A_STAR)) {
+      returned.values.push_back(bind_expr(level, *item.val, {"RETURNING"}));
+      returned.names.push_back(*item.name ? item.name : column_name_for(*item.val));
+      continue;
+    }
+    const std::vector<std::string> qualifier = strings_of(parts.first(parts.size() - 1));
+    if (!qualifier.empty() && qualifier.back() != own_name) throw undefined_relation(qualifier.back());
+    binder.note_copy(table.size());
+    std::ranges::move(returned.plan.columns(), std::back_inserter(returned.values));
+    std::ranges::transform(table, std::back_inserter(returned.names), &Field::name);
+  }
+  refuse_if(!level.subqueries.empty() || !level.scalars.empty(), "a subquery in RETURNING");
+  Query query = std::move(returned).close();
+  binder.infer_parameters(query.plan);
+  return query;
 }
 
 void flag_repeated_keys(Plan& rows, std::span<const uint32_t> key) {

@@ -34,6 +34,9 @@ struct KeyedTable {
 // those that meet the WHERE clause, and puts the updated columns between the two.
 std::optional<Plan> bind_on_conflict(Binder& binder, const PgQuery__InsertStmt& insert, KeyedTable table);
 
+// RETURNING. The plan's source is an Opaque that cannot be opened yet, for the rows as they are stored.
+Query bind_returning(Binder& binder, const PgQuery__InsertStmt& insert, const Schema& table);
+
 // Adds a column to the rows of an ON CONFLICT DO UPDATE: whether a later one has the same key. As in
 // PostgreSQL, such a row may be neither inserted nor used for an update.
 void flag_repeated_keys(Plan& rows, std::span<const uint32_t> key);

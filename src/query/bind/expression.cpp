@@ -164,6 +164,10 @@ class ExprBinder {
         value.value->find_first_not_of("-0123456789") == std::string::npos) {
       return expr::cast(expr::literal(fmt::format("{} {}", *value.value, *unit)), expr::kInterval);
     }
+    if (const std::optional<uint32_t> length = length_of(*cast.type_name)) {
+      return level_.call("left", {expr::cast(std::move(value), expr::kText, level_.context()),
+                                  expr::constant(expr::kInteger, static_cast<int32_t>(*length))});
+    }
     return expr::cast(std::move(value), type_of(*cast.type_name), level_.context());
   }
 

@@ -79,8 +79,15 @@ expr::AggregateCall bind_aggregate(Level& level, const PgQuery__FuncCall& call, 
     throw Error(code::kWrongObjectType,
                 "WITHIN GROUP goes with percentile_cont and percentile_disc, and only them");
   }
-  refuse_if(call.n_agg_order > (call.agg_within_group ? 1 : 0), "ORDER BY within an aggregate");
-  if (call.agg_within_group) {
+  if (name == "string_agg") {
+    for (const Node* node : MILLRACE_LIST(call, agg_order)) {
+      Order key = order_by(bind_expr(level, *node->sort_by->node, inside), *node->sort_by);
+      aggregate.order_by.push_back({std::move(key.value), key.descending, key.nulls_first});
+    }
+    level.joins_strings_as_they_come |= call.n_agg_order == 0 && !call.agg_distinct;
+  } else if (call.n_agg_order > (call.agg_within_group ? 1 : 0)) {
+    unsupported("ORDER BY within an aggregate other than string_agg");
+  } else if (call.agg_within_group) {
     const PgQuery__SortBy& how = *call.agg_order[0]->sort_by;
     const Order order = order_by(bind_expr(level, *how.node, inside), how);
     aggregate.order = {order.value};
@@ -91,10 +98,12 @@ expr::AggregateCall bind_aggregate(Level& level, const PgQuery__FuncCall& call, 
               fmt::format("{}() over anything but the records of one stream table", name));
   }
   // The filter guards subqueries as CASE does.
-  for (Expr& value : call.agg_within_group ? aggregate.order : aggregate.args) {
+  const auto guard = [&](Expr& value) {
     if (aggregate.filter && !uses_only(value, 0, Level::kFirstSubquery))
       value = level.call("case", {*aggregate.filter, std::move(value)});
-  }
+  };
+  std::ranges::for_each(call.agg_within_group ? aggregate.order : aggregate.args, guard);
+  std::ranges::for_each(aggregate.order_by, guard, &expr::AggregateCall::Key::value);
   return aggregate;
 }
 

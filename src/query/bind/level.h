@@ -91,6 +91,7 @@ struct Level {
   Nodes named_windows;
   // Then one of two equal columns can turn NULL without the other, so neither may stand for both.
   bool has_grouping_sets = false;
+  bool joins_strings_as_they_come = false;  // It has a string_agg that states no order.
 
   std::vector<expr::State> states;
   std::vector<std::vector<Expr>> groupings;  // The arguments of each GROUPING().
@@ -105,9 +106,9 @@ struct Level {
   std::optional<std::vector<Expr>> group_keys;
 };
 
-// `types`, if given, are those that the columns of a plain VALUES list must have, as in INSERT.
+// An INSERT gives the `defaults` of its columns, whose types a plain VALUES list must then have.
 OpenQuery bind_select(Binder& binder, Level* outer, const PgQuery__SelectStmt& select,
-                      std::span<const Type> types = {});
+                      std::span<const Expr> defaults = {});
 // `statement` is the one that has the clause.
 void bind_with(Level& level, const PgQuery__WithClause* with, const ProtobufCMessage& statement);
 

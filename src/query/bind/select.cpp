@@ -30,27 +30,38 @@ std::vector<Type> common_types(const std::vector<std::vector<Expr>>& rows, std::
   return types;
 }
 
-Query bind_values(Level& level, Nodes lists, std::span<const Type> wanted) {
+Query bind_values(Level& level, Nodes lists, std::span<const Expr> defaults) {
   Values values;
   for (const Node* list : lists) {
     std::vector<Expr>& row = values.rows.emplace_back();
     for (const Node* item : items_of(*list)) {
-      const bool is_default = !wanted.empty() && is(item, PG_QUERY__NODE__NODE_SET_TO_DEFAULT);
-      row.push_back(is_default ? expr::null() : bind_expr(level, *item, {"VALUES"}));
+      if (defaults.empty() || !is(item, PG_QUERY__NODE__NODE_SET_TO_DEFAULT)) {
+        row.push_back(bind_expr(level, *item, {"VALUES"}));
+      } else {
+        row.push_back(row.size() < defaults.size() ? defaults[row.size()] : expr::null());
+        if (!row.back().is_null()) level.binder.note_copy(row.back());
+      }
     }
     if (row.size() != values.rows.front().size())
       throw Error(code::kSyntax, "VALUES lists must all be the same length");
   }
   refuse_if(!level.subqueries.empty(), "EXISTS or IN with a subquery in VALUES");
   const size_t width = values.rows.front().size();
-  const std::vector<Type> types = wanted.size() >= width ? std::vector(wanted.begin(), wanted.begin() + width)
-                                                         : common_types(values.rows, "VALUES");
+  std::vector<Type> types;
+  if (defaults.size() < width) types = common_types(values.rows, "VALUES");
+  while (types.size() < width) types.push_back(defaults[types.size()].type);
   for (std::vector<Expr>& row : values.rows) {
     for (size_t i = 0; i < width; ++i) row[i] = expr::assign(std::move(row[i]), types[i], level.context());
   }
   Query query{Plan(std::move(values), unnamed(types))};
   for (const Field& field : query.plan.source_columns) query.names.push_back(field.name);
   return query;
+}
+
+bool has_sort(const Plan& plan) {
+  const auto sorts = [](const Op& op) { return std::holds_alternative<Sort>(op); };
+  const auto* shared = std::get_if<Shared>(&plan.source);
+  return std::ranges::any_of(plan.ops, sorts) || (shared && has_sort(*shared->plan));
 }
 
 // INTERSECT and EXCEPT: groups the rows of both sides, noting which sides each group is from.
@@ -103,12 +114,12 @@ class SelectBinder {
         select_(select) {}
 
   // The clauses are bound in PostgreSQL's order, on which the types of parameters depend.
-  OpenQuery bind(std::span<const Type> wanted) && {
+  OpenQuery bind(std::span<const Expr> defaults) && {
     refuse_if(select_.into_clause, "SELECT INTO");
     refuse_if(select_.n_locking_clause > 0, "FOR UPDATE or FOR SHARE");
     refuse_if(select_.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES, "WITH TIES");
     bind_with(level_, select_.with_clause, select_.base);
-    Plan plan = bind_rows(wanted);
+    Plan plan = bind_rows(defaults);
     std::optional<Expr> having;
     if (select_.having_clause) having = bind_condition(level_, *select_.having_clause, {"HAVING", true});
     check_named_windows(level_);
@@ -133,10 +144,10 @@ class SelectBinder {
 
  private:
   // Everything up to WHERE, and the select list.
-  Plan bind_rows(std::span<const Type> wanted) {
+  Plan bind_rows(std::span<const Expr> defaults) {
     if (select_.larg || select_.n_values_lists > 0) {
       Query query = select_.larg ? bind_set_operation(level_, select_)
-                                 : bind_values(level_, MILLRACE_LIST(select_, values_lists), wanted);
+                                 : bind_values(level_, MILLRACE_LIST(select_, values_lists), defaults);
       Relation rows = name_relation(std::move(query.plan), "", std::move(query.names), nullptr);
       level_.scope = std::move(rows.scope);
       add_all_columns("");
@@ -289,6 +300,9 @@ class SelectBinder {
       return key;
     });
     if (select_.n_group_clause == 0 && !having && level_.states.empty() && level_.groupings.empty()) return;
+    // PostgreSQL would keep the subquery's order, and people rely on that.
+    refuse_if(level_.joins_strings_as_they_come && has_sort(plan),
+              "string_agg over a sorted subquery, without an ORDER BY of its own,");
     std::vector<Expr> common = sets.front();
     for (const std::vector<Expr>& keys : std::span(sets).subspan(1))
       std::erase_if(common, [&](const Expr& key) { return std::ranges::count(keys, key) == 0; });
@@ -321,8 +335,8 @@ class SelectBinder {
 
 }  // namespace
 
-OpenQuery bind_select(Binder& binder, Level* outer, const Select& select, std::span<const Type> types) {
-  return SelectBinder(binder, outer, select).bind(types);
+OpenQuery bind_select(Binder& binder, Level* outer, const Select& select, std::span<const Expr> defaults) {
+  return SelectBinder(binder, outer, select).bind(defaults);
 }
 
 Query OpenQuery::close(std::span<const Type> types, const expr::Context& context) && {

@@ -24,16 +24,19 @@ uint32_t width_of(const catalog::State& state, uint32_t id) {
   return 0;
 }
 
-// Puts `source` into `known`, if it is among `defs`, without its newer columns.
+// Puts `source` into `known`, if it is among `defs`, with the columns that it had.
 template <class Def>
 void add_source(const PlainView::Source& source, const auto& defs, Schema Def::* columns, auto& known) {
   std::shared_ptr<const Def> def = catalog::find(defs, source.id);
-  if (def && ((*def).*columns).size() > source.columns) {
+  if (!def) return;
+  const std::vector<std::string>& names = source.column_names;
+  if (((*def).*columns).size() > source.columns ||
+      (!names.empty() && !std::ranges::equal((*def).*columns, names, {}, &Field::name))) {
     const auto narrowed = std::make_shared<Def>(*def);
     ((*narrowed).*columns).resize(source.columns);
+    for (size_t i = 0; i < names.size(); ++i) ((*narrowed).*columns).at(i).name = names[i];
     def = narrowed;
   }
-  if (!def) return;
   if constexpr (std::is_same_v<Def, catalog::ViewDef>) {
     known.put(source.name, def);
   } else {
@@ -121,6 +124,9 @@ PlainView define_plain_view(Binder& binder, const Statement& create) {
     refuse_if(environment.bare_system_names.contains(name),
               fmt::format("a view of public.{0} that names pg_catalog.{0} without its schema", name));
     view.sources.push_back({id, name, width_of(*environment.catalog, id)});
+    if (const auto table = catalog::find(environment.catalog->reference_tables, id))
+      std::ranges::transform(table->columns, std::back_inserter(view.sources.back().column_names),
+                             &Field::name);
   }
   return view;
 }

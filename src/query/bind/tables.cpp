@@ -31,13 +31,15 @@ void mark_key(Scope& scope, std::span<const uint32_t> key) {
   for (const uint32_t column : key) scope.names[column].in_key = true;
 }
 
-Relation scan(Binder& binder, const partition::TablePtr& table, bool aside, const PgQuery__Alias* alias) {
+// Within a plain view, `name` may be one that the table no longer has.
+Relation scan(Binder& binder, const partition::TablePtr& table, bool aside, const std::string& name,
+              const PgQuery__Alias* alias) {
   binder.environment.require(Right::kRead, table->id, table->name);
   table->check_is_whole();
   binder.reads_records = true;
   const Schema columns = aside ? partition::aside_schema(*table) : table->schema;
-  Relation relation = named(Plan(TableScan{table, row_range(0, columns.size()), aside}, columns),
-                            table->name + std::string(aside ? catalog::kAsideSuffix : ""), alias);
+  Relation relation =
+      named(Plan(TableScan{table, row_range(0, columns.size()), aside}, columns), name, alias);
   if (aside) return relation;
   mark_key(relation.scope, table->key);
   relation.scope.record_order.push_back(relation.plan.column(table->event_time));
@@ -61,7 +63,7 @@ std::optional<Relation> find_with_query(Level& level, const std::string& name, c
 std::optional<Relation> find_in_catalog(Binder& binder, const std::string& name,
                                         const PgQuery__Alias* alias) {
   const catalog::State& state = *binder.environment.catalog;
-  if (const auto table = state.stream_table(name)) return scan(binder, table, false, alias);
+  if (const auto table = state.stream_table(name)) return scan(binder, table, false, name, alias);
   if (const auto view = catalog::find(state.views, name)) {
     binder.environment.require(Right::kRead, view->id, name);
     if (const auto table = catalog::find(state.tables, view->table)) table->check_is_whole();
@@ -82,7 +84,7 @@ std::optional<Relation> find_in_catalog(Binder& binder, const std::string& name,
     return name_relation(bind_plain_view(binder, *view), name, names_of(view->columns), alias);
   }
   const partition::TablePtr table = state.table_of_aside(name);
-  return table ? std::optional(scan(binder, table, true, alias)) : std::nullopt;
+  return table ? std::optional(scan(binder, table, true, name, alias)) : std::nullopt;
 }
 
 std::optional<Relation> find_virtual(const Environment& environment, std::string_view schema,

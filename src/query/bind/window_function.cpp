@@ -171,7 +171,7 @@ WindowCall bind_builtin(Level& level, const PgQuery__FuncCall& call, const std::
 }
 
 WindowCall bind_over_frame(Level& level, const PgQuery__FuncCall& call, const std::string& name) {
-  if (!expr::is_aggregate(name) || call.agg_within_group)
+  if (!expr::is_aggregate(name) || call.agg_within_group || name == "string_agg")
     unsupported(fmt::format("{} as a window function", name));
   WindowCall bound{.name = name};
   bound.result = expr::plan_aggregate(bind_aggregate(level, call, name, kInsideWindow), bound.states, 0);

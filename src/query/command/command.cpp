@@ -83,10 +83,12 @@ Command bind_command(Binder& binder, const Statement& statement) {
     case PG_QUERY__NODE__NODE_VACUUM_STMT:
       return vacuum_command(binder, *node.vacuum_stmt);
     case PG_QUERY__NODE__NODE_CREATE_STMT:
-      return definition(binder, *node.create_stmt, create_table);
+      return definition(binder, statement, create_table);
     case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
-      return definition(binder, *node.alter_table_stmt, alter_table);
+      return definition(binder, statement, alter_table);
     case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
+      if (node.create_table_as_stmt->objtype == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE)
+        return create_table_as_command(binder, *node.create_table_as_stmt);
       return definition(binder, statement, create_view);
     case PG_QUERY__NODE__NODE_DROP_STMT:
       return definition(binder, *node.drop_stmt,
@@ -116,7 +118,7 @@ Command bind_command(Binder& binder, const Statement& statement) {
     case PG_QUERY__NODE__NODE_GRANT_ROLE_STMT:
       return definition(binder, *node.grant_role_stmt, grant_everywhere);
     case PG_QUERY__NODE__NODE_RENAME_STMT:
-      return definition(binder, *node.rename_stmt, rename_view);
+      return definition(binder, *node.rename_stmt, rename_relation);
     case PG_QUERY__NODE__NODE_VIEW_STMT:
       return create_plain_view_command(binder, statement);
     default:

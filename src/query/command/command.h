@@ -154,6 +154,7 @@ Command update_command(Binder& binder, const PgQuery__UpdateStmt& update);
 Command delete_command(Binder& binder, const PgQuery__DeleteStmt& removal);
 Command truncate_command(Binder& binder, const PgQuery__TruncateStmt& truncate);
 Command create_plain_view_command(Binder& binder, const Statement& statement);
+Command create_table_as_command(Binder& binder, const PgQuery__CreateTableAsStmt& create);
 Command call_command(Binder& binder, const PgQuery__CallStmt& call);
 
 Command transaction_command(const PgQuery__TransactionStmt& statement);
@@ -161,11 +162,11 @@ Command show_command(const SessionState& session, const PgQuery__VariableShowStm
 Command fetch_command(const SessionState& session, const PgQuery__FetchStmt& fetch);
 
 // These change the catalog, and return their tags.
-Task<std::string> create_table(SessionState& session, Binder& binder, const PgQuery__CreateStmt& create);
-Task<std::string> alter_table(SessionState& session, Binder& binder, const PgQuery__AlterTableStmt& alter);
+Task<std::string> create_table(SessionState& session, Binder& binder, const Statement& statement);
+Task<std::string> alter_table(SessionState& session, Binder& binder, const Statement& statement);
 Task<std::string> create_view(SessionState& session, Binder& binder, const Statement& statement);
 Task<std::string> drop_relations(SessionState& session, Binder& binder, const PgQuery__DropStmt& drop);
-Task<std::string> rename_view(SessionState& session, Binder& binder, const PgQuery__RenameStmt& rename);
+Task<std::string> rename_relation(SessionState& session, Binder& binder, const PgQuery__RenameStmt& rename);
 Task<std::string> create_source(SessionState& session, Binder& binder, const Statement& statement);
 Task<std::string> alter_source(SessionState& session, Binder& binder,
                                const PgQuery__AlterSubscriptionStmt& alter);
@@ -198,6 +199,8 @@ std::string setting_value(const PgQuery__VariableSetStmt& set);
 Duration duration_of(const Option& option);
 // ISOLATION LEVEL, READ ONLY and DEFERRABLE. `prefix` is "default_" where they outlast the transaction.
 void set_characteristics(Settings& settings, Nodes definitions, std::string_view prefix);
+// Throws if no table may have so many.
+void check_width(size_t columns);
 // Throws unless `name` is a stream table's.
 partition::TablePtr stream_table(const catalog::State& state, const std::string& name);
 

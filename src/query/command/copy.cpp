@@ -62,12 +62,13 @@ CopyOptions copy_options(Nodes definitions) {
 class CopyIn : public Execution {
  public:
   CopyIn(SessionState& session, std::unique_ptr<Writer> writer, Target target, std::vector<uint32_t> listed,
-         CopyOptions options)
+         std::vector<Expr> defaults, CopyOptions options)
       : session_(session),
         deadline_(session.deadline()),
         target_(std::move(target)),
         table_(target_.columns()),
         listed_(std::move(listed)),
+        defaults_(std::move(defaults)),
         options_(std::move(options)),
         writer_(std::move(writer)) {
     for (const uint32_t column : listed_) columns_.push_back(table_[column]);
@@ -79,7 +80,7 @@ class CopyIn : public Execution {
   std::string tag() const override { return fmt::format("COPY {}", count_); }
   std::optional<Instant> deadline() const override { return deadline_; }
 
-  // The columns that are not listed take their width as NULLs, so a wide table gets the rows in parts.
+  // The columns that are not listed take their width too, so a wide table gets the rows in parts.
   Task<> write(Batch rows) override {
     constexpr size_t kNullBytesMax = 1 << 20;
     size_t null_bytes = 1;
@@ -95,7 +96,7 @@ class CopyIn : public Execution {
     Batch whole{.rows = rows.rows};
     for (uint32_t column = 0; column < table_.size(); ++column) {
       const auto given = std::ranges::find(listed_, column);
-      whole.columns.push_back(given == listed_.end() ? Column::all_null(table_[column].type, rows.rows)
+      whole.columns.push_back(given == listed_.end() ? expr::repeat(defaults_[column], rows.rows)
                                                      : std::move(rows.columns[given - listed_.begin()]));
     }
     return in_time(writer_->write(std::move(whole)));
@@ -119,6 +120,7 @@ class CopyIn : public Execution {
   Target target_;
   const Schema& table_;
   std::vector<uint32_t> listed_;
+  std::vector<Expr> defaults_;
   Schema columns_;
   CopyOptions options_;
   std::unique_ptr<Writer> writer_;
@@ -126,7 +128,7 @@ class CopyIn : public Execution {
 };
 
 Task<ExecutionPtr> copy_in(SessionState& session, Target target, std::vector<uint32_t> listed,
-                           CopyOptions options) {
+                           std::vector<Expr> defaults, CopyOptions options) {
   for (uint32_t field = 0; target.stream && field < listed.size(); ++field) {
     if (std::ranges::count(target.stream->key, listed[field]) > 0) options.key.push_back(field);
     if (listed[field] == target.stream->event_time) options.event_time = field;
@@ -138,7 +140,7 @@ Task<ExecutionPtr> copy_in(SessionState& session, Target target, std::vector<uin
   }
   std::unique_ptr<Writer> writer = co_await open_writer(session, target);
   co_return std::make_unique<CopyIn>(session, std::move(writer), target, std::move(listed),
-                                     std::move(options));
+                                     std::move(defaults), std::move(options));
 }
 
 Query whole_table(Binder& binder, const PgQuery__RangeVar& table, const std::vector<std::string>& names) {
@@ -162,9 +164,10 @@ Command copy_command(Binder& binder, const PgQuery__CopyStmt& copy) {
   if (copy.is_from) {
     const Target target(binder, *copy.relation);
     options.table = copy.relation->relname;
-    return {{}, [target, listed = listed_columns(target.columns(), names), options](SessionState& session) {
-              return copy_in(session, target, listed, options);
-            }};
+    const std::vector<uint32_t> listed = listed_columns(target.columns(), names);
+    return {{},
+            [target, listed, defaults = target.defaults(binder.environment, listed),
+             options](SessionState& session) { return copy_in(session, target, listed, defaults, options); }};
   }
   Query query = copy.query ? bind_query(binder, *copy.query) : whole_table(binder, *copy.relation, names);
   return {{},

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <re2/re2.h>
 
+#include "catalog/model/renaming.h"
 #include "query/command/command.h"
 #include "query/parse/errors.h"
 
@@ -50,6 +51,17 @@ void refuse_if_cut(const std::string& name, const std::string& statement) {
               catalog::kSqlNameBytesMax);
 }
 
+catalog::Step renaming_column(const catalog::State& state, uint32_t id, const PgQuery__RenameStmt& rename) {
+  const auto found = catalog::find(state.reference_tables, id);
+  refuse_if(!found, "renaming a column of a stream table or dimension, whose senders go by its name,");
+  catalog::ReferenceTable table = *found;
+  const uint32_t column = listed_columns(table.columns, {rename.subname}).front();
+  if (find_field(table.columns, rename.newname))
+    throw Error(code::kDuplicateColumn, "column \"{}\" already exists", rename.newname);
+  table.columns[column].name = rename.newname;
+  return catalog::ReplaceReferenceTable{std::move(table)};
+}
+
 }  // namespace
 
 Task<std::string> drop_relations(SessionState& session, Binder& binder, const PgQuery__DropStmt& drop) {
@@ -79,17 +91,23 @@ Task<std::string> drop_relations(SessionState& session, Binder& binder, const Pg
   co_return "DROP " + absl::AsciiStrToUpper(kind_name(drop.remove_type));
 }
 
-Task<std::string> rename_view(SessionState& session, Binder& binder, const PgQuery__RenameStmt& rename) {
-  refuse_if(rename.rename_type != PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW &&
-                rename.rename_type != PG_QUERY__OBJECT_TYPE__OBJECT_VIEW,
-            "RENAME of anything but a view");
+Task<std::string> rename_relation(SessionState& session, Binder& binder, const PgQuery__RenameStmt& rename) {
+  const bool of_column = rename.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN;
+  const PgQuery__ObjectType kind = of_column ? rename.relation_type : rename.rename_type;
+  const bool is_view =
+      kind == PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW || kind == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW;
+  refuse_if(kind != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE && (of_column || !is_view),
+            "RENAME of anything but a table, a table's column or a view");
+  const catalog::State& state = *binder.environment.catalog;
   const std::string name = relation_name(*rename.relation);
-  if (!binder.environment.catalog->has_relation(name))
-    or_throw(co_await session.engine.catalog.await_removal_of({name}));
-  if (const auto id =
-          owned_relation(session, binder.environment, name, rename.rename_type, rename.missing_ok))
-    co_await change_catalog(session, binder.environment, {catalog::RenameView{*id, rename.newname}});
-  co_return "ALTER " + absl::AsciiStrToUpper(kind_name(rename.rename_type));
+  if (!state.has_relation(name)) or_throw(co_await session.engine.catalog.await_removal_of({name}));
+  if (const auto id = owned_relation(session, binder.environment, name, kind, rename.missing_ok)) {
+    if (!of_column && state.tables.contains(name)) catalog::check_stream_table_name(rename.newname);
+    catalog::Step step =
+        of_column ? renaming_column(state, *id, rename) : catalog::RenameRelation{*id, rename.newname};
+    co_await change_catalog(session, binder.environment, {std::move(step)});
+  }
+  co_return "ALTER " + absl::AsciiStrToUpper(kind_name(kind));
 }
 
 Task<std::string> create_source(SessionState& session, Binder& binder, const Statement& statement) {

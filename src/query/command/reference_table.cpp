@@ -1,12 +1,29 @@
 #include "query/command/reference_table.h"
 
+#include "column/builder.h"
+#include "expr/evaluator.h"
 #include "expr/group_table.h"
+#include "query/bind/column_rules.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {
 
 constexpr size_t kReferenceBytesMax = size_t{32} << 20;
+
+void fit_lengths(catalog::ReferenceTable& table) {
+  for (const auto& [column, rule] : table.rules) {
+    if (!rule.length_max || table.rows.rows == 0) continue;
+    const Expr text = expr::column(column, expr::kText);
+    const Expr limit = expr::constant(expr::kInteger, static_cast<int32_t>(*rule.length_max));
+    if (expr::Evaluator(expr::call(">", {expr::call("length", {text}), limit})).filter(table.rows).empty())
+      continue;
+    ColumnBuilder fitted(expr::kText);
+    fitted.append(expr::Evaluator(within_length(text, *rule.length_max)).evaluate(table.rows), 0,
+                  table.rows.rows);
+    table.rows.columns[column] = fitted.view();
+  }
+}
 
 void check_constraints(const catalog::ReferenceTable& table) {
   const Batch& rows = table.rows;
@@ -43,7 +60,13 @@ Task<catalog::Step> replacing_rows(Runtime& runtime, catalog::ReferenceTable tab
   // One that is too large already may lose rows.
   if (rows.rows >= table.rows.rows) check_size(table.name, rows.memory_bytes());
   table.rows = std::move(rows);
-  co_await offload(runtime, Priority::kScan, [table] { check_constraints(table); });
+  const auto checked_rows = [table] {
+    catalog::ReferenceTable fitted = table;
+    fit_lengths(fitted);
+    check_constraints(fitted);
+    return fitted.rows;
+  };
+  table.rows = co_await offload(runtime, Priority::kScan, checked_rows);
   co_return catalog::ReplaceReferenceTable{std::move(table)};
 }
 

@@ -1,7 +1,12 @@
 // CREATE TABLE and ALTER TABLE.
+#include <absl/strings/ascii.h>
+
+#include "catalog/model/renaming.h"
 #include "column/builder.h"
+#include "expr/evaluator.h"
 #include "format/parse.h"
 #include "format/readers/conventions.h"
+#include "query/bind/column_rules.h"
 #include "query/command/command.h"
 #include "query/command/dimension_table.h"
 #include "query/command/open_fields.h"
@@ -15,13 +20,34 @@ namespace {
 using partition::TableDef;
 using partition::TableOptions;
 
-constexpr size_t kTableColumnsMax = 1600;
+constexpr size_t kDefaultBytesMax = 1024;
 constexpr std::array kFixedOptions = {"event_time", "partitions", "version_column", "valid_from",
                                       "colocate_with"};
 
 template <class... Args>
 Error bad_definition(fmt::format_string<Args...> format, Args&&... args) {
   return {code::kInvalidTableDefinition, format, std::forward<Args>(args)...};
+}
+
+bool is_whole_expression(std::string_view text) {
+  try {
+    return !Statement::parse(fmt::format("SELECT ({})", text)).empty();
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+// The parser says where a DEFAULT starts, but not where it ends. That is at the first comma, parenthesis or
+// semicolon that is no part of it.
+std::string leading_expression(std::string_view text) {
+  size_t end = text.find_first_of(",);");
+  while (end <= kDefaultBytesMax && !is_whole_expression(text.substr(0, end)))
+    end = text.find_first_of(",);", end + 1);
+  std::string sql(text.substr(0, end));
+  if (sql.size() > kDefaultBytesMax)
+    throw Error(sqlstate::kLimitExceeded, "a DEFAULT can have {} bytes of SQL", kDefaultBytesMax);
+  absl::StripAsciiWhitespace(&sql);
+  return sql;
 }
 
 // Columns and primary key, as a statement declares them.
@@ -31,18 +57,34 @@ struct Columns {
       throw Error(code::kDuplicateColumn, "column \"{}\" specified more than once", column.colname);
     }
     refuse_if(column.coll_clause, "COLLATE on a column");
-    schema.push_back({column.colname, type_of(*column.type_name)});
+    const std::optional<uint32_t> length = length_of(*column.type_name);
+    if (length) rules[schema.size()].length_max = length;
+    schema.push_back({column.colname, length ? expr::kText : type_of(*column.type_name)});
     for (const Node* node : MILLRACE_LIST(column, constraints)) {
       if (node->constraint->contype == PG_QUERY__CONSTR_TYPE__CONSTR_NOTNULL) {
         schema.back().not_null = true;
+      } else if (node->constraint->contype == PG_QUERY__CONSTR_TYPE__CONSTR_DEFAULT) {
+        add_default(column, *node->constraint);
       } else if (node->constraint->contype != PG_QUERY__CONSTR_TYPE__CONSTR_NULL) {
         add(*node->constraint, {column.colname});
       }
     }
   }
 
+  void add_default(const PgQuery__ColumnDef& column, const PgQuery__Constraint& given) {
+    refuse_if(*given.conname != 0, "a name for a DEFAULT");
+    std::string_view text = source;
+    for (const Node* other : MILLRACE_LIST(column, constraints)) {
+      if (other->constraint->location <= given.location) continue;
+      if (other->constraint->contype == given.contype)
+        throw Error(code::kSyntax, "multiple default values specified for column \"{}\"", column.colname);
+      text = text.substr(0, other->constraint->location);
+    }
+    text.remove_prefix(given.location + std::string_view("DEFAULT").size());
+    set_default(environment, leading_expression(text), schema.back().type, rules[schema.size() - 1]);
+  }
+
   void add(const PgQuery__Constraint& constraint, std::vector<std::string> columns) {
-    refuse_if(constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_DEFAULT, "DEFAULT");
     refuse_if(constraint.contype != PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY,
               "a constraint other than PRIMARY KEY and NOT NULL (CHECK, UNIQUE, REFERENCES, GENERATED)");
     if (!key_names.empty()) throw bad_definition("multiple primary keys are not allowed");
@@ -56,12 +98,24 @@ struct Columns {
     return key;
   }
 
+  const Environment& environment;
+  std::string_view source;  // Of the statement.
   Schema schema;
+  catalog::ColumnRules rules;
   std::vector<std::string> key_names;
 };
 
-Columns columns_of(const PgQuery__CreateStmt& create) {
-  Columns columns;
+// Most records come from loaders and senders, which know of neither.
+void refuse_on_stream_table(const catalog::ColumnRules& rules) {
+  for (const auto& [column, rule] : rules) {
+    refuse_if(rule.length_max.has_value(), "varchar(n) in a stream table or dimension (use text)");
+    refuse_if(!rule.default_sql.empty(), "DEFAULT in a stream table or dimension");
+  }
+}
+
+Columns columns_of(const Environment& environment, const Statement& statement) {
+  const PgQuery__CreateStmt& create = *statement.tree().create_stmt;
+  Columns columns{environment, statement.source()};
   for (const Node* element : MILLRACE_LIST(create, table_elts)) {
     if (is(element, PG_QUERY__NODE__NODE_COLUMN_DEF)) {
       columns.add(*element->column_def);
@@ -70,9 +124,7 @@ Columns columns_of(const PgQuery__CreateStmt& create) {
     } else {
       unsupported(describe(*element));
     }
-    if (columns.schema.size() > kTableColumnsMax) {
-      throw Error(sqlstate::kLimitExceeded, "a table can have at most {} columns", kTableColumnsMax);
-    }
+    check_width(columns.schema.size());
   }
   if (columns.schema.empty()) throw bad_definition("a table needs at least one column");
   return columns;
@@ -253,8 +305,9 @@ catalog::CreateTable define_stream_table(const catalog::State& state, TableDef t
   return {std::move(table), static_cast<uint32_t>(partitions)};
 }
 
-// Returns whether the column is new.
-bool add_column(SessionState& session, Schema& schema, const PgQuery__AlterTableCmd& command) {
+// Returns whether the column is new. It is then in `added` too.
+bool add_column(SessionState& session, Schema& schema, const PgQuery__AlterTableCmd& command,
+                Columns& added) {
   const PgQuery__ColumnDef& column = *command.def->column_def;
   if (find_field(schema, column.colname)) {
     const Error exists(code::kDuplicateColumn, "column \"{}\" already exists", column.colname);
@@ -262,27 +315,28 @@ bool add_column(SessionState& session, Schema& schema, const PgQuery__AlterTable
     session.notice_skipping(exists);
     return false;
   }
-  Columns added;
   added.add(column);
-  refuse_if(added.schema.front().not_null || !added.key_names.empty(),
-            "adding a column that is NOT NULL or a key");
-  if (schema.size() >= kTableColumnsMax)
-    throw Error(sqlstate::kLimitExceeded, "a table can have at most {} columns", kTableColumnsMax);
+  const bool has_default = added.rules.contains(0) && !added.rules.at(0).default_sql.empty();
+  refuse_if((added.schema.front().not_null && !has_default) || !added.key_names.empty(),
+            "adding a column that is a key, or NOT NULL without a DEFAULT,");
+  check_width(schema.size() + 1);
   schema.push_back(added.schema.front());
   return true;
 }
 
 [[noreturn]] void refuse_alteration() {
-  unsupported("ALTER TABLE other than ADD COLUMN, and SET or RESET on a stream table,");
+  unsupported("ALTER TABLE other than ADD COLUMN, RENAME, and SET or RESET on a stream table,");
 }
 
-Task<catalog::Step> altered(SessionState& session, CatalogPtr state, partition::TablePtr before,
-                            Nodes commands) {
+Task<catalog::Step> altered(SessionState& session, const Environment& environment, partition::TablePtr before,
+                            const Statement& statement) {
   TableDef table = *before;
-  for (const Node* node : commands) {
+  for (const Node* node : MILLRACE_LIST(*statement.tree().alter_table_stmt, cmds)) {
     const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
     if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn) {
-      if (add_column(session, table.schema, command)) check_stream_column(table.schema.back());
+      Columns added{environment, statement.source()};
+      if (add_column(session, table.schema, command, added)) check_stream_column(table.schema.back());
+      refuse_on_stream_table(added.rules);
     } else if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions) {
       for (const Option& option : options_with_values(items_of(*command.def))) set_option(table, option);
     } else if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions) {
@@ -292,22 +346,31 @@ Task<catalog::Step> altered(SessionState& session, CatalogPtr state, partition::
     }
   }
   catalog::AlterTable alter{table};
-  alter.views_checked =
-      co_await check_open_fields(session.engine, state, before, std::make_shared<TableDef>(std::move(table)));
+  alter.views_checked = co_await check_open_fields(session.engine, environment.catalog, before,
+                                                   std::make_shared<TableDef>(std::move(table)));
   co_return alter;
 }
 
-catalog::Step altered(SessionState& session, catalog::ReferenceTable table, Nodes commands) {
-  for (const Node* node : commands) {
+Task<catalog::Step> altered(SessionState& session, const Environment& environment,
+                            catalog::ReferenceTable table, const Statement& statement) {
+  for (const Node* node : MILLRACE_LIST(*statement.tree().alter_table_stmt, cmds)) {
     if (node->alter_table_cmd->subtype != PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn) refuse_alteration();
-    if (!add_column(session, table.columns, *node->alter_table_cmd)) continue;
-    table.rows.columns.push_back(Column::all_null(table.columns.back().type, table.rows.rows));
-    check_size(table.name, table.rows.memory_bytes());
+    Columns added{environment, statement.source()};
+    if (!add_column(session, table.columns, *node->alter_table_cmd, added)) continue;
+    if (!added.rules.empty()) table.rules[table.columns.size() - 1] = added.rules[0];
+    const Expr value = bind_default(environment, added.rules[0], table.columns.back().type);
+    table.rows.columns.push_back(expr::repeat(expr::evaluate_constant(value), table.rows.rows));
   }
-  return catalog::ReplaceReferenceTable{std::move(table)};
+  co_return co_await replacing_rows(session.engine.runtime(), table, table.rows);
 }
 
 }  // namespace
+
+void check_width(size_t columns) {
+  constexpr size_t kColumnsMax = 1600;
+  if (columns > kColumnsMax)
+    throw Error(sqlstate::kLimitExceeded, "a table can have at most {} columns", kColumnsMax);
+}
 
 Duration duration_of(const Option& option) {
   return duration_of(format::parse_interval(option.value.value_or("")), option.name);
@@ -319,33 +382,33 @@ partition::TablePtr stream_table(const catalog::State& state, const std::string&
   throw Error(code::kWrongObjectType, "\"{}\" is not a stream table", name);
 }
 
-Task<std::string> create_table(SessionState& session, Binder& binder, const PgQuery__CreateStmt& create) {
+Task<std::string> create_table(SessionState& session, Binder& binder, const Statement& statement) {
+  const PgQuery__CreateStmt& create = *statement.tree().create_stmt;
   binder.environment.require(Right::kAdmin);
   refuse_if(create.n_inh_relations > 0 || create.of_typename, "INHERITS, PARTITION OF or OF");
   refuse_if(std::string_view(create.relation->relpersistence) != "p", "a TEMPORARY or UNLOGGED table");
-  Columns columns = columns_of(create);
+  Columns columns = columns_of(binder.environment, statement);
   const std::vector<uint32_t> key = columns.finish_key();
   const std::string name = relation_name(*create.relation);
   catalog::Step step;
   if (create.n_options > 0 || create.partspec) {
+    refuse_on_stream_table(columns.rules);
     // Earlier releases made such tables.
-    if (name.size() == catalog::kSqlNameBytesMax && !binder.environment.catalog->has_relation(name)) {
-      throw Error("42622",
-                  "a stream table's name can have {} bytes, so that its records set aside get another",
-                  catalog::kSqlNameBytesMax - 1);
-    }
+    if (!binder.environment.catalog->has_relation(name)) catalog::check_stream_table_name(name);
     step = define_stream_table(*binder.environment.catalog,
                                {.name = name, .schema = columns.schema, .key = key}, create);
   } else {
     const Batch none = BatchBuilder(types_of(columns.schema)).view();
-    step = catalog::CreateReferenceTable{{.name = name, .columns = columns.schema, .key = key, .rows = none}};
+    step = catalog::CreateReferenceTable{
+        {.name = name, .columns = columns.schema, .key = key, .rows = none, .rules = columns.rules}};
   }
   co_await change_catalog(session, binder.environment, {std::move(step)},
                           create.if_not_exists ? sqlstate::kDuplicateTable : "");
   co_return "CREATE TABLE";
 }
 
-Task<std::string> alter_table(SessionState& session, Binder& binder, const PgQuery__AlterTableStmt& alter) {
+Task<std::string> alter_table(SessionState& session, Binder& binder, const Statement& statement) {
+  const PgQuery__AlterTableStmt& alter = *statement.tree().alter_table_stmt;
   if (alter.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW ||
       alter.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW)
     co_return co_await alter_view(session, binder, alter);
@@ -355,13 +418,14 @@ Task<std::string> alter_table(SessionState& session, Binder& binder, const PgQue
   const std::string name = relation_name(*alter.relation);
   if (const auto reference = catalog::find(environment.catalog->reference_tables, name)) {
     environment.require(Right::kAdmin, reference->id, name);
-    co_await change_catalog(session, environment, {altered(session, *reference, MILLRACE_LIST(alter, cmds))});
+    catalog::Step step = co_await altered(session, environment, *reference, statement);
+    co_await change_catalog(session, environment, {std::move(step)});
   } else if (alter.missing_ok && !environment.catalog->has_relation(name)) {
     session.notice_skipping(undefined_relation(name));
   } else {
     const partition::TablePtr table = stream_table(*environment.catalog, name);
     environment.require(Right::kAdmin, table->id, name);
-    catalog::Step step = co_await altered(session, environment.catalog, table, MILLRACE_LIST(alter, cmds));
+    catalog::Step step = co_await altered(session, environment, table, statement);
     co_await change_catalog(session, environment, {std::move(step)});
   }
   co_return "ALTER TABLE";

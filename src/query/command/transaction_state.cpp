@@ -62,7 +62,7 @@ uint32_t subject_of(const catalog::Step& step) {
                         [](const catalog::AlterTable& alter) { return alter.table.id; },
                         [](const catalog::CreateView& create) { return create.view.table; },
                         [](const catalog::ReplaceView& replace) { return replace.view.id; },
-                        [](const catalog::RenameView& rename) { return rename.id; },
+                        [](const catalog::RenameRelation& rename) { return rename.id; },
                         [](const catalog::ResetRetention& reset) { return reset.view; },
                         [](const auto&) { return uint32_t{0}; },
                     },
@@ -172,6 +172,12 @@ Task<> TransactionState::move_added_rows_to(const catalog::State& state) {
     const catalog::ReferenceTable& mine = *replacement_in(edit->step);
     const auto newer = catalog::find(state.reference_tables, mine.id);
     if (!newer || newer->version == mine.version) continue;
+    const auto has_new_default = [&](const auto& rule) {
+      return rule.first >= mine.columns.size() && !rule.second.default_sql.empty();
+    };
+    if (std::ranges::any_of(newer->rules, has_new_default))
+      throw conflict(
+          Error(sqlstate::kChangedMeanwhile, "\"{}\" has gained a column with a default", newer->name));
     Batch added = mine.rows.slice(*edit->rows_before, mine.rows.rows);
     for (const Field& column : newer->columns | std::views::drop(mine.columns.size()))
       added.columns.push_back(Column::all_null(column.type, added.rows));
@@ -209,9 +215,9 @@ Task<> TransactionState::announce_views() const {
   }
   std::set<partition::TableId> with_new_options;
   for (const auto& [name, table] : result_->tables) {
-    const partition::TablePtr old = catalog::find(base_->tables, name);
-    if (old && old->id == table->id && !moves_watermark_alike(old->options, table->options))
-      with_new_options.insert(table->id);
+    if (!defines(table->id)) continue;
+    const partition::TablePtr old = catalog::find(base_->tables, table->id);
+    if (old && !moves_watermark_alike(old->options, table->options)) with_new_options.insert(table->id);
   }
   tables.insert(must_hear.begin(), must_hear.end());
   tables.insert(with_new_options.begin(), with_new_options.end());

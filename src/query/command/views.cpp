@@ -153,7 +153,7 @@ std::optional<catalog::ReplaceView> with_new_options(const catalog::ViewDef& old
 }  // namespace
 
 catalog::ViewDef define_view(Binder& binder, const PgQuery__CreateTableAsStmt& create) {
-  refuse_if(create.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW, "CREATE TABLE AS");
+  refuse_if(create.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW, "EXPLAIN CREATE TABLE AS");
   refuse_if(create.into->skip_data, "WITH NO DATA");
   ViewOptions options;
   for (const Option& option : options_of(MILLRACE_LIST(*create.into, options))) {

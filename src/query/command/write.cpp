@@ -4,9 +4,11 @@
 #include "lsm/background/scheduler.h"
 #include "partition/clock/client.h"
 #include "query/bind/change.h"
+#include "query/bind/column_rules.h"
 #include "query/command/erase.h"
 #include "query/command/update.h"
 #include "query/exec/core/page.h"
+#include "query/exec/streams/sources.h"
 #include "query/parse/errors.h"
 #include "query/plan/zone_checks.h"
 
@@ -29,8 +31,9 @@ std::optional<Batch> parameters_as_rows(const Environment& environment, const Pg
                                         const Target& target) {
   const Schema& table = target.columns();
   const auto& sets = environment.parameter_sets;
+  if (sets.empty() || !insert.select_stmt) return std::nullopt;
   const Nodes lists = MILLRACE_LIST(*insert.select_stmt->select_stmt, values_lists);
-  if (sets.empty() || lists.size() != 1) return std::nullopt;
+  if (lists.size() != 1) return std::nullopt;
   const Nodes values = MILLRACE_LIST(*lists[0]->list, items);
   if (!std::ranges::all_of(values,
                            [](const Node* value) { return is(value, PG_QUERY__NODE__NODE_PARAM_REF); }))
@@ -40,7 +43,8 @@ std::optional<Batch> parameters_as_rows(const Environment& environment, const Pg
   for (const Node* node : MILLRACE_LIST(insert, cols)) names.emplace_back(node->res_target->name);
   const std::vector<uint32_t> columns = listed_columns(table, names);
   Batch rows{.rows = sets.size()};
-  for (const Field& field : table) rows.columns.push_back(Column::all_null(field.type, rows.rows));
+  for (const Expr& value : target.defaults(environment, std::span(columns).first(values.size())))
+    rows.columns.push_back(expr::repeat(value, rows.rows));
   for (size_t i = 0; i < values.size(); ++i) {
     const size_t parameter = values[i]->param_ref->number - 1;
     ColumnBuilder given(sets.front()[parameter].type);
@@ -61,7 +65,7 @@ std::optional<Batch> parameters_as_rows(const Environment& environment, const Pg
 
 // Nothing unless all that varies with the parameters is in the plan's list of VALUES.
 std::optional<size_t> count_plain_values(const PgQuery__InsertStmt& insert, const Plan& plan) {
-  const size_t rows = insert.select_stmt->select_stmt->n_values_lists;
+  const size_t rows = insert.select_stmt ? insert.select_stmt->select_stmt->n_values_lists : 0;
   const auto projects = [](const Op& op) { return std::holds_alternative<Project>(op); };
   if (rows == 0 || !plan.scalars.empty() || !std::ranges::all_of(plan.ops, projects)) return std::nullopt;
   return rows;
@@ -113,6 +117,33 @@ Command upsert_command(Binder& binder, const PgQuery__InsertStmt& insert, const 
                 return inserted(run_upsert(session, binder.environment, std::move(upsert)));
               },
           .takes_table_zone = target.stream != nullptr};
+}
+
+// The result is computed first, so that an error in it saves nothing.
+Task<ExecutionPtr> insert_and_return(SessionState& session, Target target, Plan plan, PlanTraits traits,
+                                     Query returned) {
+  const std::unique_ptr<Writer> writer = co_await open_writer(session, target);
+  add_length_limits(plan, target.reference->rules);
+  const Batch rows = co_await Rowset(session, std::move(plan), traits).all();
+  const Schema columns = returned.columns();
+  std::get<Opaque>(returned.plan.source).open = [rows](Run& /*run*/) { return open_rows(rows); };
+  const Batch result = co_await Rowset(session, std::move(returned.plan), {}).all();
+  co_await writer->write(rows);
+  co_await writer->finish();
+  returned.plan = Plan(Opaque{"returned", [result](Run& /*run*/) { return open_rows(result); }}, columns);
+  co_return give_rows(session, std::move(returned), {}, "INSERT 0");
+}
+
+Command returning_command(Binder& binder, const PgQuery__InsertStmt& insert, const Target& target,
+                          Plan rows) {
+  refuse_if(target.stream || insert.on_conflict_clause, "RETURNING");
+  binder.environment.require(Right::kRead, target.id(), insert.relation->relname);
+  const Query returned = bind_returning(binder, insert, target.columns());
+  check_width(returned.names.size());
+  return {returned.columns(), [target, rows = std::move(rows), traits = PlanTraits(binder),
+                               returned](SessionState& session) mutable {
+            return insert_and_return(session, target, std::move(rows), traits, returned);
+          }};
 }
 
 struct Procedure {
@@ -261,7 +292,6 @@ Task<uint64_t> insert_rows(SessionState& session, Target target, Plan plan, Plan
 }
 
 Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
-  refuse_if(insert.n_returning_list > 0, "RETURNING");
   const Target target(binder, *insert.relation);
   Environment& environment = binder.environment;
   std::set<size_t> listed;
@@ -285,6 +315,7 @@ Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
     return plan;
   };
   Plan plan = bind_rows();
+  if (insert.n_returning_list > 0) return returning_command(binder, insert, target, std::move(plan));
   if (insert.on_conflict_clause) {
     Command command = upsert_command(binder, insert, target, std::move(plan));
     command.stored_parameters = listed;

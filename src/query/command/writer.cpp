@@ -2,7 +2,9 @@
 
 #include "column/builder.h"
 #include "column/flags.h"
+#include "expr/evaluator.h"
 #include "feed/key_order.h"
+#include "query/bind/column_rules.h"
 #include "query/command/reference_table.h"
 #include "query/parse/errors.h"
 #include "window/export/frozen_windows.h"
@@ -201,6 +203,18 @@ Target::Target(Binder& binder, const PgQuery__RangeVar& relation, Right right)
   if (!reference) stream = stream_table(*catalog, name);
   binder.needs_confirmed_catalog |= reference != nullptr;
   binder.environment.require(right, id(), name);
+}
+
+std::vector<Expr> Target::defaults(const Environment& environment, std::span<const uint32_t> given) const {
+  std::vector<Expr> values;
+  for (const Field& field : columns()) {
+    const auto column = static_cast<uint32_t>(values.size());
+    values.push_back(
+        stream || std::ranges::count(given, column) > 0
+            ? expr::null(field.type)
+            : expr::evaluate_constant(bind_default(environment, reference->name, column, field.type)));
+  }
+  return values;
 }
 
 void check_right(const SessionState& session, Right right, const partition::TableDef& table) {

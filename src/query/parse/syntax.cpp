@@ -206,6 +206,19 @@ std::optional<Type> element_type_of(const PgQuery__TypeName& name) {
   return std::exchange(element.n_array_bounds, 0) > 0 ? std::optional(type_of(element)) : std::nullopt;
 }
 
+std::optional<uint32_t> length_of(const PgQuery__TypeName& name) {
+  constexpr int kLengthMax = 10 << 20;
+  if (name.n_typmods != 1 || name.n_array_bounds > 0 || builtin_name(MILLRACE_LIST(name, names)) != "varchar")
+    return std::nullopt;
+  const Node* given = name.typmods[0];
+  const bool is_integer =
+      is(given, PG_QUERY__NODE__NODE_A_CONST) && given->a_const->val_case == PG_QUERY__A__CONST__VAL_IVAL;
+  const int length = is_integer ? given->a_const->ival->ival : 0;
+  if (length < 1 || length > kLengthMax)
+    throw Error(sqlstate::kInvalidParameter, "length for type varchar must be between 1 and {}", kLengthMax);
+  return length;
+}
+
 Type type_of(const PgQuery__TypeName& name) {
   static const std::map<std::string_view, TypeId> kTypes{
       {"bool", TypeId::kBoolean},

@@ -48,6 +48,8 @@ struct Option {
 std::vector<Option> options_of(Nodes definitions);
 
 Type type_of(const PgQuery__TypeName& name);
+// The n of varchar(n), which is text with a limit. type_of() refuses that type, lest the limit be lost.
+std::optional<uint32_t> length_of(const PgQuery__TypeName& name);
 // Nothing unless it names an array.
 std::optional<Type> element_type_of(const PgQuery__TypeName& name);
 

@@ -206,6 +206,15 @@ TEST_F(CatalogTest, ARenamedViewKeepsItsSubscribers) {
   EXPECT_THAT(cluster.sql("SELECT count(*) FROM w"), ElementsAre("4"));
 }
 
+TEST_F(CatalogTest, ASubscriptionGoesOnWhileItsTablesAreRenamed) {
+  follow("SELECT meter, district FROM subscribe('v', emit => 'final') JOIN topo USING (meter)");
+  EXPECT_THAT(followed_after({}), ElementsAre("1 | north"));
+  EXPECT_THAT(followed_after({"ALTER TABLE t RENAME TO u", "ALTER TABLE u RENAME TO t",
+                              "ALTER TABLE topo RENAME TO grid", "ALTER TABLE grid RENAME district TO area",
+                              "UPDATE grid SET area = 'south'"}),
+              ElementsAre("1 | south"));
+}
+
 TEST_F(CatalogTest, ViewsCannotNestWithoutEnd) {
   const std::string deep = "SELECT " + std::string(100, '(') + "SELECT meter FROM {}" + std::string(100, ')');
   for (const std::string& query : Lines{"TABLE {}", "TABLE {0} UNION ALL TABLE {0}", deep}) {

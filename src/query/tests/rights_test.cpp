@@ -127,6 +127,16 @@ TEST_F(RightsTest, OnlyItsOwnerReplacesAViewWhichKeepsItsGrants) {
   EXPECT_EQ(as_ann(replace), "42501");
 }
 
+TEST_F(RightsTest, GrantsFollowATableThatOnlyItsAdministratorRenames) {
+  run({"GRANT SELECT, INSERT ON t, pay TO ann"});
+  for (const char* sql : {"ALTER TABLE t RENAME TO u", "ALTER TABLE pay RENAME TO u",
+                          "ALTER TABLE pay RENAME amount TO u", "CREATE TABLE u AS TABLE pay"})
+    EXPECT_EQ(as_ann(sql), "42501") << sql;
+  run({"ALTER TABLE t RENAME TO u", "ALTER TABLE pay RENAME TO wages", "CREATE TABLE pay AS TABLE wages"});
+  EXPECT_EQ(as_ann("SELECT * FROM u, wages"), "ok");
+  EXPECT_EQ(as_ann("TABLE pay"), "42501");
+}
+
 TEST_F(RightsTest, AGrantOnAPlainViewPassesOnWhatItsOwnerHas) {
   run({"INSERT INTO pay VALUES (1), (100)", "CREATE VIEW low AS SELECT * FROM pay WHERE amount < 10",
        "CREATE USER bob PASSWORD 'c'"});

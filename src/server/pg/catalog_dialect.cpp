@@ -61,7 +61,7 @@ constexpr Phrase kPhrases[] = {
     {"SELECT cons.conname as name, ___ cons.conrelid = _1 AND cons.contype = 'u'", "SELECT 1 WHERE false"},
     {"SELECT cons.conname as name, ___ cons.conrelid = _1 AND cons.contype = 'c'", "SELECT 1 WHERE false"},
     {"(SELECT json_build_object __)", "NULL::jsonb"},
-    {"(SELECT pg_catalog.pg_get_expr __)", "NULL::text"},
+    {"(SELECT pg_catalog.pg_get_expr __)", "attdefault"},
     {"(SELECT pg_catalog.pg_collation.collname __)", "NULL::text"},
     {"(SELECT pg_catalog.pg_inherits.inhrelid __)", "(SELECT 0 AS inhrelid, NULL AS parent_table_names)"},
     {"JOIN (SELECT unnest(ix.indkey) attnum, __) k ON a.attnum=k.attnum",
@@ -106,7 +106,7 @@ constexpr Phrase kPhrases[] = {
     {"pg_catalog.shobj_description(___)", "NULL::text"},
     {"pg_catalog.col_description(___)", "NULL::text"},
     {"c.reloftype::pg_catalog.regtype::pg_catalog.text", "''"},
-    {"(SELECT pg_catalog.pg_get_expr(d.adbin ___ a.atthasdef)", "NULL::text"},
+    {"(SELECT pg_catalog.pg_get_expr(d.adbin ___ a.atthasdef)", "a.attdefault"},
     {"(SELECT c.collname ___ t.typcollation)", "NULL::text"},
     {"ARRAY(SELECT b.rolname ___ m.member = r.oid)", "'{}'"},
     {"pg_catalog.pg_get_viewdef(_1::pg_catalog.oid, true)",
@@ -124,6 +124,7 @@ constexpr Phrase kPhrases[] = {
      "WHERE CASE WHEN strpos(_1, '\"') > 0 THEN replace(_1, '\"', '') ELSE lower(_1) END "
      "IN (home.nspname || '.' || named.relname, CASE WHEN named.relvisible THEN named.relname END) LIMIT 1), "
      "\"missing relation\"(_1))"},
+    {"pg_catalog.pg_get_expr(def.adbin, def.adrelid)", "a.attdefault"},
     {"pg_catalog.pg_get_expr(___)", "NULL::text"},
     {"(pg_catalog.current_schemas(true))[1]", "'pg_catalog'"},
     {"= ANY(current_schemas(true))", "IN ('pg_catalog', 'public')"},

@@ -21,6 +21,7 @@ constexpr int64_t kOwnerOid = 10;
 constexpr int64_t kIndexMethodOid = 403;
 constexpr int64_t kUnknownTypeOid = 705;
 constexpr int64_t kArrayReceiveOid = 2400;
+constexpr int64_t kVarcharOid = 1043;
 constexpr int64_t kTablespaceOid = 1663;
 const std::map<std::string, int64_t> kSchemas = {
     {"pg_catalog", 11}, {"public", 2200}, {"information_schema", 2201}, {"millrace", 2202}};
@@ -137,9 +138,10 @@ Definition pg_attribute() {
            {"attlen", kSmall},
            {"attnotnull", kBool},
            {"atttypname", kText},
-           {"attkeyposition", kInt}},
+           {"attkeyposition", kInt},
+           {"atthasdef", kBool},
+           {"attdefault", kText}},
           {{{"attisdropped", kBool}, false},
-           {{"atthasdef", kBool}, false},
            {{"attidentity", kText}, ""},
            {{"attgenerated", kText}, ""},
            {{"attcollation", kOid}, 0},
@@ -150,10 +152,15 @@ Definition pg_attribute() {
             Table rows;
             for (const Relation& one : sight.relations) {
               for (size_t column = 0; const auto& [name, type, not_null] : one.columns) {
+                const std::optional<uint32_t> length = one.length_of(column);
+                const std::optional<std::string> initial = one.default_of(column);
                 const std::optional<int64_t> in_key = one.key_position(column++);
                 const auto add = [&](int64_t relation, int64_t number) {
-                  rows.push_back({relation, name, number, wire_type_of(type).oid, modifier_of(type),
-                                  wire_type_of(type).size, not_null || in_key, type.name(), in_key});
+                  rows.push_back({relation, name, number, length ? kVarcharOid : wire_type_of(type).oid,
+                                  length ? Value(*length + 4) : Value(modifier_of(type)),
+                                  wire_type_of(type).size, not_null || in_key,
+                                  length ? fmt::format("character varying({})", *length) : type.name(),
+                                  in_key, initial.has_value(), initial});
                 };
                 add(one.oid, column);
                 if (in_key) add(one.key_oid(), *in_key);
@@ -306,33 +313,38 @@ Definition information_tables() {
 }
 
 Definition information_columns() {
-  return {
-      "information_schema",
-      "columns",
-      {{"table_schema", kText},
-       {"table_name", kText},
-       {"column_name", kText},
-       {"ordinal_position", kInt},
-       {"is_nullable", kText},
-       {"data_type", kText},
-       {"udt_name", kText},
-       {"numeric_precision", kInt},
-       {"numeric_scale", kInt}},
-      {{{"table_catalog", kText}, "millrace"},
-       {{"column_default", kText}},
-       {{"character_maximum_length", kInt}}},
-      [](const Sight& sight) {
-        Table rows;
-        for (const Relation& one : sight.relations) {
-          for (size_t column = 0; const auto& [name, type, not_null] : one.columns) {
-            const bool required = one.key_position(column++) || not_null;
-            const auto if_bounded = [&](int digits) { return type.precision > 0 ? Value(digits) : Value(); };
-            rows.push_back({one.schema, one.name, name, column, required ? "NO" : "YES", Type{type.id}.name(),
-                            wire_type_of(type).name, if_bounded(type.precision), if_bounded(type.scale)});
-          }
-        }
-        return rows;
-      }};
+  return {"information_schema",
+          "columns",
+          {{"table_schema", kText},
+           {"table_name", kText},
+           {"column_name", kText},
+           {"ordinal_position", kInt},
+           {"is_nullable", kText},
+           {"data_type", kText},
+           {"udt_name", kText},
+           {"numeric_precision", kInt},
+           {"numeric_scale", kInt},
+           {"column_default", kText},
+           {"character_maximum_length", kInt}},
+          {{{"table_catalog", kText}, "millrace"}},
+          [](const Sight& sight) {
+            Table rows;
+            for (const Relation& one : sight.relations) {
+              for (size_t column = 0; const auto& [name, type, not_null] : one.columns) {
+                const std::optional<uint32_t> length = one.length_of(column);
+                const std::optional<std::string> initial = one.default_of(column);
+                const bool required = one.key_position(column++) || not_null;
+                const auto if_bounded = [&](int digits) {
+                  return type.precision > 0 ? Value(digits) : Value();
+                };
+                rows.push_back({one.schema, one.name, name, column, required ? "NO" : "YES",
+                                length ? "character varying" : Type{type.id}.name(),
+                                length ? "varchar" : wire_type_of(type).name, if_bounded(type.precision),
+                                if_bounded(type.scale), initial, length});
+              }
+            }
+            return rows;
+          }};
 }
 
 Definition information_constraints() {

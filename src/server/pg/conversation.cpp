@@ -209,8 +209,9 @@ Task<> Conversation::run_simple(std::string_view sql) {
   for (const query::Statement& statement : statements) {
     Portal portal{.execution = co_await runner_.guarded(session_.execute(statement))};
     // A client takes the last tag for success.
-    if (&statement == &statements.back() && portal.execution->kind() == query::Execution::Kind::kCommand)
-      co_await runner_.commit_group();
+    const bool is_done = portal.execution->kind() == query::Execution::Kind::kCommand ||
+                         portal.execution->tag().starts_with("INSERT");
+    if (&statement == &statements.back() && is_done) co_await runner_.commit_group();
     if (portal.execution->kind() == query::Execution::Kind::kRows) {
       write_row_description(wire_.out(), portal.execution->columns(), {});
     }

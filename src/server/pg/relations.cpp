@@ -64,6 +64,15 @@ std::string privileges_of(const catalog::State& state, uint32_t relation, uint32
 
 }  // namespace
 
+std::optional<uint32_t> Relation::length_of(uint32_t column) const {
+  return rules.contains(column) ? rules.at(column).length_max : std::nullopt;
+}
+
+std::optional<std::string> Relation::default_of(uint32_t column) const {
+  if (!rules.contains(column) || rules.at(column).default_sql.empty()) return std::nullopt;
+  return rules.at(column).default_sql;
+}
+
 std::string Relation::key_columns() const {
   std::string text;
   for (const uint32_t column : key) text += (text.empty() ? "(" : ", ") + columns[column].name;
@@ -106,7 +115,8 @@ std::vector<Relation> relations_of(const catalog::State& state, std::span<const 
         table->id);
   }
   for (const auto& [name, table] : state.reference_tables)
-    add({oid_of(table->id), "public", name, kTable, table->columns, table->key}, table->id);
+    add({oid_of(table->id), "public", name, kTable, table->columns, table->key, "", "", "", table->rules},
+        table->id);
   for (const auto& [name, view] : state.views) {
     Schema columns = view->columns;
     columns.push_back({"window_status", {TypeId::kText}});

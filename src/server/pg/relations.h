@@ -18,7 +18,10 @@ struct Relation {
   std::string options;
   std::string definition;
   std::string privileges;  // A line such as "ana=ar/millrace" for each user who has any.
+  catalog::ColumnRules rules;
 
+  std::optional<uint32_t> length_of(uint32_t column) const;
+  std::optional<std::string> default_of(uint32_t column) const;
   int64_t key_oid() const { return oid + 1; }
   std::string key_name() const { return name + "_pkey"; }
   // Such as "(meter_id, ts)".

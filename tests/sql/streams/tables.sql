@@ -13,10 +13,6 @@ CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time =
 > ERROR 0A000: giving lateness in months or years is not supported
 CREATE TABLE t (id int, ts timestamptz, n int, PRIMARY KEY (id, ts)) PARTITION BY HASH (n) WITH (event_time = 'ts');
 > ERROR 42P16: PARTITION BY column "n" is not in the primary key
-CREATE TABLE t (id int DEFAULT 1);
-> ERROR 0A000: DEFAULT is not supported
-CREATE TABLE t (id varchar(3));
-> ERROR 0A000: type "varchar" with a length or precision is not supported
 CREATE TABLE t (id int, ts timestamptz, n int, extra jsonb, PRIMARY KEY (id, ts))
   WITH (event_time = 'ts', lateness = '10 seconds', retention = '7 days', partitions = 3, open_column = 'extra',
         allowed_lateness = '0');
@@ -97,7 +93,7 @@ UPDATE t SET n = 0;
 ALTER TABLE t SET (partitions = 8);
 > ERROR 0A000: changing a table's partitions is not supported
 ALTER TABLE t DROP COLUMN n;
-> ERROR 0A000: ALTER TABLE other than ADD COLUMN, and SET or RESET on a stream table, is not supported
+> ERROR 0A000: ALTER TABLE other than ADD COLUMN, RENAME, and SET or RESET on a stream table, is not supported
 CALL pause_merges('1 second');
 > CALL
 CALL pause_merges('2 days');
@@ -139,3 +135,16 @@ ALTER TABLE named ADD COLUMN aside_reason text;
 > ERROR 42701: column name "aside_reason" is needed for the table's records set aside
 CREATE TABLE keyed (key jsonb, ts timestamptz, PRIMARY KEY (key, ts)) WITH (event_time = 'ts');
 > ERROR 0A000: jsonb in the primary key of a stream table is not supported
+
+CREATE TABLE ruled (ts timestamptz PRIMARY KEY, kw int DEFAULT 0) WITH (event_time = 'ts');
+> ERROR 0A000: DEFAULT in a stream table or dimension is not supported
+CREATE TABLE ruled (ts timestamptz PRIMARY KEY, code varchar(2)) WITH (event_time = 'ts');
+> ERROR 0A000: varchar(n) in a stream table or dimension (use text) is not supported
+CREATE TABLE ruled WITH (event_time = 'ts') AS SELECT now() AS ts;
+> ERROR 0A000: CREATE TABLE AS with options (create a stream table, then INSERT into it) is not supported
+CREATE TABLE ruled (ts timestamptz PRIMARY KEY, kw int DEFAULT NULL) WITH (event_time = 'ts', partitions = 1);
+> CREATE TABLE
+ALTER TABLE ruled ADD COLUMN phases int DEFAULT 3;
+> ERROR 0A000: DEFAULT in a stream table or dimension is not supported
+ALTER TABLE ruled RENAME kw TO load;
+> ERROR 0A000: renaming a column of a stream table or dimension, whose senders go by its name, is not supported

@@ -108,14 +108,19 @@ class FollowingStream : public Stream {
     co_return changed;
   }
 
-  // The table is looked up by name, since a transaction may reload it by dropping and creating it.
+  // A table that is gone is looked up by name, since a transaction may reload it by dropping and creating it.
+  // ReadRights judges by the same rule.
   bool renew_source(Plan& plan) const {
     auto* source = std::get_if<Opaque>(&plan.source);
     if (!source || !source->reference_table) return false;
     const std::string& name = source->reference_table->name;
-    const auto table = catalog::find(state_->reference_tables, name);
+    const uint32_t id = source->reference_table->id;
+    auto table = catalog::find(state_->reference_tables, id);
+    if (!table) table = catalog::find(state_->reference_tables, name);
     const Schema& columns = plan.source_columns;
-    const auto same = [](const Field& a, const Field& b) { return a.name == b.name && a.type == b.type; };
+    const auto same = [&](const Field& a, const Field& b) {
+      return (table->id == id || a.name == b.name) && a.type == b.type;
+    };
     if (!table || !std::ranges::equal(table->columns | std::views::take(columns.size()), columns, same))
       throw Error(sqlstate::kUndefinedTable, "table \"{}\" has been dropped", name);
     if (table == source->reference_table) return false;
