@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <numeric>
 
 #include "column/flags.h"
 #include "expr/columns.h"
@@ -38,31 +39,88 @@ uint64_t scramble(uint64_t value) {
   return (value ^ (value >> 32)) * 0xd6e8feb86659fd93;
 }
 
-// Where one word goes in a packed key. Its values, less `base`, take `bits` bits; NULL is all ones.
+// Where one word goes in a packed key. Its values' codes take `bits` bits; NULL is all ones.
+//
+// A code counts the steps from `base`, so that values such as whole hours take few bits. Multiplying by the
+// inverse of the step's odd part, and rotating out its twos, divides exactly. That maps all integers one to
+// one, so a value between two steps shares no code.
 struct Packing {
-  int64_t base = 0;
+  uint64_t base = 0;
+  uint64_t inverse = 1;
+  int twos = 0;
   int bits = 0;
   int shift = 0;
 
   uint64_t null_code() const { return (uint64_t{1} << bits) - 1; }
+  bool has_steps() const { return inverse != 1 || twos != 0; }
+  uint64_t code(uint64_t value) const { return std::rotr((value - base) * inverse, twos); }
+
+  void set_step(uint64_t step) {
+    twos = std::countr_zero(step);
+    const uint64_t odd = step >> twos;
+    for (inverse = odd; inverse * odd != 1;) inverse *= 2 - odd * inverse;  // Newton's method.
+  }
 };
 
 // Adds one word to packed keys. False if some value is outside the packing's range.
 template <class T>
 bool pack_word(const T* values, const char* nulls, Packing packing, size_t rows, uint64_t* keys) {
   return with_null_test(nulls, [&](auto is_null) {
-    return vectorized([=] {
-      uint64_t* __restrict const out = keys;
-      const uint64_t null_code = packing.null_code();
-      uint64_t greatest = 0;
-      for (size_t row = 0; row < rows; ++row) {
-        const uint64_t code = static_cast<uint64_t>(values[row]) - static_cast<uint64_t>(packing.base);
-        greatest = greater(greatest, is_null(row) ? 0 : code);
-        out[row] |= (is_null(row) ? null_code : lesser(code, null_code)) << packing.shift;
-      }
-      return greatest < null_code;
-    });
+    const auto pack = [&](auto code_of) {
+      return vectorized([=] {
+        uint64_t* __restrict const out = keys;
+        const uint64_t null_code = packing.null_code();
+        uint64_t greatest = 0;
+        for (size_t row = 0; row < rows; ++row) {
+          const uint64_t code = code_of(static_cast<uint64_t>(values[row]));
+          greatest = greater(greatest, is_null(row) ? 0 : code);
+          out[row] |= (is_null(row) ? null_code : lesser(code, null_code)) << packing.shift;
+        }
+        return greatest < null_code;
+      });
+    };
+    return packing.has_steps() ? pack([packing](uint64_t value) { return packing.code(value); })
+                               : pack([packing](uint64_t value) { return value - packing.base; });
   });
+}
+
+// Whether `test` holds for all values that are not NULL.
+template <class Test>
+bool all_values(const Word& word, Test test) {
+  const size_t rows = word.values.size() / word.width;
+  return word.visit(0, [&](const auto* values, const char* nulls) {
+    for (size_t row = 0; row < rows; ++row) {
+      if ((nulls == nullptr || nulls[row] == 0) && !test(static_cast<uint64_t>(values[row]))) return false;
+    }
+    return true;
+  });
+}
+
+// Nothing if their values are too far apart.
+std::optional<Packing> packing_for(const Word& stored, const Word& added) {
+  int64_t least = INT64_MAX;
+  int64_t greatest = INT64_MIN;
+  stored.extend_range(least, greatest);
+  added.extend_range(least, greatest);
+  if (least > greatest) least = greatest = 0;
+  const auto origin = static_cast<uint64_t>(least);
+  const uint64_t width = static_cast<uint64_t>(greatest) - origin;
+  uint64_t step = std::max<uint64_t>(width, 1);
+  const auto keeps_steps = [&](uint64_t value) {
+    if (const uint64_t rest = (value - origin) % step; rest != 0) step = std::gcd(step, rest);
+    return step > 1;
+  };
+  if (all_values(added, keeps_steps)) all_values(stored, keeps_steps);
+
+  const UInt128 span = UInt128{width / step} + 1;
+  // Room on both sides makes each later change of range at least a fixed fraction larger.
+  const UInt128 wanted = span + span / 4;
+  if (wanted >> 63 != 0) return std::nullopt;
+  Packing packing;
+  packing.bits = std::bit_width(static_cast<uint64_t>(wanted));
+  packing.set_step(step);
+  packing.base = origin - static_cast<uint64_t>(packing.null_code() - span) / 2 * step;
+  return packing;
 }
 
 // Calls `look_up(keys, groups)` with one row of each run, if equal keys come in runs.
@@ -208,7 +266,7 @@ class GroupTable::Impl {
     for (size_t i = 0; i < words.size(); ++i) {
       words[i].visit(begin, [&](const auto* values, const char* nulls) {
         for (size_t row = 0; row < rows; ++row) {
-          const uint64_t code = static_cast<uint64_t>(values[row]) - static_cast<uint64_t>(packings_[i].base);
+          const uint64_t code = packings_[i].code(static_cast<uint64_t>(values[row]));
           if (code >= packings_[i].null_code() && (nulls == nullptr || nulls[row] == 0))
             groups[begin + row] = kNoGroup;
         }
@@ -398,21 +456,11 @@ class GroupTable::Impl {
     packings_.resize(words.size());
     for (size_t i = 0; i < words.size(); ++i) {
       Packing& packing = packings_[i];
-      int64_t least = INT64_MAX;
-      int64_t greatest = INT64_MIN;
-      stored[i].extend_range(least, greatest);
-      words[i].extend_range(least, greatest);
-      const Int128 base = packing.base;
-      const bool is_empty = least > greatest;
-      if (packing.bits == 0 || (!is_empty && (least < base || greatest >= base + packing.null_code()))) {
-        const UInt128 span = is_empty ? 1 : static_cast<UInt128>(Int128{greatest} - least) + 1;
-        // Room on both sides makes each later change of range at least a fixed fraction larger.
-        const UInt128 wanted = span + span / 4;
-        if (wanted >> 63 != 0) return INT32_MAX;
-        packing.bits = std::bit_width(static_cast<uint64_t>(wanted));
-        const Int128 centred = (is_empty ? 0 : least) - static_cast<Int128>(packing.null_code() - span) / 2;
-        packing.base = static_cast<int64_t>(std::max<Int128>(centred, INT64_MIN));
-      }
+      const auto is_in_range = [&](uint64_t value) { return packing.code(value) < packing.null_code(); };
+      if (packing.bits > 0 && all_values(words[i], is_in_range)) continue;
+      const std::optional<Packing> wider = packing_for(stored[i], words[i]);
+      if (!wider) return INT32_MAX;
+      packing = *wider;
     }
     // The widest word leads.
     const Packing& leading = *std::ranges::max_element(packings_, {}, &Packing::bits);

@@ -69,6 +69,37 @@ TEST(GroupTable, NumbersKeysLikeAMapAsTheirRangeGrows) {
   }
 }
 
+// Each batch has values between the steps of those before it.
+TEST(GroupTable, NumbersKeysLikeAMapAsTheirStepsShrink) {
+  constexpr uint64_t kHour = 3'600'000'000;
+  const std::vector<Type> types = {kBigint, kInteger};
+  const std::vector<std::vector<uint64_t>> series = {
+      {0, 24 * kHour, kHour, kHour / 4, 3, 1},
+      {1ULL << 63, 1ULL << 62, 3ULL << 59, 1ULL << 32, UINT64_MAX / 9}};
+  std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed)
+  for (size_t round = 0; round < 40; ++round) {
+    GroupTable table(types);
+    std::map<Key, uint32_t> model;
+    const uint64_t origin = random() >> (round / 2 * 3);
+    for (const uint64_t step : series[round % 2]) {
+      BatchBuilder keys(types);
+      for (int row = 0; row < 50; ++row) {
+        random() % 20 == 0 ? keys[0].add_null() : keys[0].add<int64_t>(origin + random() % 10 * step);
+        keys[1].add<int32_t>(random() % 3 * 6 - 6);
+      }
+      Rows found;
+      Rows groups;
+      const size_t known = table.size();
+      table.find(keys.view(), found);
+      table.assign(keys.view(), groups);
+      for (size_t row = 0; row < groups.size(); ++row) {
+        ASSERT_EQ(groups[row], model.try_emplace(key_at(keys.view(), row), model.size()).first->second);
+        ASSERT_EQ(found[row], groups[row] < known ? groups[row] : GroupTable::kNoGroup);
+      }
+    }
+  }
+}
+
 TEST(GroupTable, NumbersKeysLikeAMapWhileOneColumnAllButDecidesTheOthersAndAfter) {
   const std::vector<Type> types = {kInteger, kBigint, kInteger};
   std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed)
