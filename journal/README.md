@@ -69,6 +69,7 @@ Entries use the names that the code had when they were written.
 - [The runtime and its simulation](runtime.md)
 - [Large clusters](scale.md)
 - [Scans on all cores, and on followers](scans-on-followers.md)
+- [A scan widens once it proves dear](scans-that-widen.md)
 - [Scans](scans.md)
 - [Fencing writes against an old catalog](schema-fence.md)
 - [Seals that overtake scans, and what else views cost](seals-that-overtake-scans.md)

@@ -20,6 +20,6 @@ Twenty sessions repeated an aggregate over 39M records, for 8 s, on three nodes 
 | After, three partitions | 26, 38, 39 ms | 66, 68, 245 ms | 16, 9, 21 ms | 82, 105, 116 |
 | After, one partition | 28, 55, 53 ms | 777, 110, 611 ms | 7, 10, 9 ms | 129, 129, 161 |
 
-With three partitions the analysts finished fewer queries in every run. Trials that are thrown away are the likely cause, but that was not measured apart.
+With three partitions the analysts finished fewer queries in every run. Trials that are thrown away seemed the likely cause, but [cost too little to measure](scans-that-widen.md).
 
 The trial is limited by elapsed time. So a cheap query that meets a stall or an election joins the queue, which may explain the worst lookups.

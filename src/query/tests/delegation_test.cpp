@@ -86,6 +86,20 @@ TEST(Delegation, ASmallScanStaysOnTheLeader) {
   EXPECT_EQ(cluster.metric("query_portions_delegated_total"), 0);
 }
 
+TEST(Delegation, AScanWidensOnlyOnceItProvesDear) {
+  OnePartition cluster;
+  const auto lanes = [&](Duration job_time) {
+    cluster.world.conditions.job_delay_max = job_time;
+    const int64_t before = cluster.metric("query_lanes_total");
+    EXPECT_EQ(cluster.answer(kQueries[1], "t"), cluster.answer(kQueries[1], "plain"));
+    return cluster.metric("query_lanes_total") - before;
+  };
+  EXPECT_EQ(lanes(2us), 1);
+  EXPECT_EQ(cluster.metric("query_portions_delegated_total"), 0);
+  EXPECT_GT(lanes(20ms), 1);
+  EXPECT_GT(cluster.metric("query_portions_delegated_total"), 0);
+}
+
 class DelegationFailure : public testing::TestWithParam<int> {};
 
 TEST_P(DelegationFailure, TheLeaderReadsWhatAHelperDoesNotFinish) {

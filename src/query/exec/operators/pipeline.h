@@ -41,6 +41,8 @@ class Jobs {
 
   // Only between jobs.
   Work* operator->() const { return work_.get(); }
+  // Of the latest job: its processor time, or a part of all its time if it mostly waited, as for the disk.
+  Duration effort() const { return effort_; }
 
   // Calls `job(work, steps)` on a worker. It returns an optional, and stops early if it has a value.
   template <class Job>
@@ -56,16 +58,21 @@ class Jobs {
         });
     Admission::charge(*query_, took);
     running_ = false;
-    if (!result) size_.note_duration(runtime_.now() - started);
+    const Duration lasted = runtime_.now() - started;
+    effort_ = std::max(took, lasted / kWaitShare);
+    if (!result) size_.note_duration(lasted);
     co_return result;
   }
 
  private:
+  static constexpr int kWaitShare = 8;
+
   Runtime& runtime_;
   Admission& admission_;
   MemoryPtr query_;
   std::shared_ptr<Work> work_;
   JobSize size_;
+  Duration effort_{};
   bool has_run_ = false;
   bool running_ = false;
 };

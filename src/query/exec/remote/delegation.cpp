@@ -82,7 +82,7 @@ Task<std::vector<Bytes>> Delegation::read_for_helper(Portion portion) {
     holding.set(bytes);
     co_return;
   };
-  co_await run_lanes(engine_, reading, 1, std::ref(take_page));
+  co_await run_lanes(engine_, reading, [](Duration /*effort*/) { return 1; }, std::ref(take_page));
   co_return pages;
 }
 

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kPromptTime = 100ms;
 // Once the leader has run out of portions, its helpers get as long again as that took, and at least this.
 constexpr Duration kHelperPatienceMin = 250ms;
+// Less than this part of a lane's worth of effort is mostly the cost of starting.
+constexpr int kSampleShare = 6;
 
 class FragmentRunner {
  public:
@@ -50,22 +52,23 @@ class FragmentRunner {
   Task<> read(std::vector<Portion> portions, bool wants_helpers) {
     std::vector<std::shared_ptr<Delegation>> helpers;
     std::vector<std::shared_ptr<void>> helping;
-    if (wants_helpers) {
-      const HelpScan request = request_for_help(portions);
+    const HelpScan request = wants_helpers ? request_for_help(portions) : HelpScan();
+    const auto ask_for_help = [&] {
+      if (!std::exchange(wants_helpers, false)) return;
       for (const Address& helper : request_.helpers) {
         helpers.push_back(std::make_shared<Delegation>(engine_, work_, helpers.size() + 1));
         helping.push_back(helpers.back()->start(helper, request));
       }
-    }
+    };
     work_->add(std::move(portions));
     const Instant began = runtime_.now();
-    co_await read_here();
+    co_await read_here(std::ref(ask_for_help));
     const Instant deadline = runtime_.now() + std::max(kHelperPatienceMin, runtime_.now() - began);
     for (const std::shared_ptr<Delegation>& helper : helpers) {
       Pages pages = co_await helper->finish(deadline);
       for (PagePtr& page : pages) co_await add_result(co_await read_encoded(runtime_, std::move(page)));
     }
-    co_await read_here();  // What the helpers have given back.
+    co_await read_here([] {});  // What the helpers have given back.
   }
 
   HelpScan request_for_help(std::span<const Portion> portions) const {
@@ -78,9 +81,19 @@ class FragmentRunner {
     return request;
   }
 
-  Task<> read_here() {
-    return run_lanes(engine_, work_, std::min(work_->lanes, work_->portions_left()),
-                     std::bind_front(&FragmentRunner::add_result, this));
+  // Sizes do not tell what a scan costs, since indexes, summaries and cutoffs may spare nearly all of it. So
+  // one lane begins, and the rest is judged by the portions that have been taken.
+  Task<> read_here(std::function<void()> ask_for_help) {
+    const auto count = [this, ask_for_help = std::move(ask_for_help), earlier = effort_](Duration effort) {
+      effort_ = earlier + effort;
+      if (effort_ * kSampleShare < work_->lane_effort) return size_t{1};
+      const size_t lanes = 1 + effort_ * work_->portions_left() /
+                                   std::max<size_t>(work_->portions_taken(), 1) / work_->lane_effort;
+      const bool is_busy = runtime_.metrics()["query_jobs_waiting"] > 0;
+      if (lanes > (is_busy ? 1 : work_->lanes)) ask_for_help();
+      return lanes;
+    };
+    return run_lanes(engine_, work_, count, std::bind_front(&FragmentRunner::add_result, this));
   }
 
   // A shuffle's input stays on this node if it is large, so it is lost or kept as a whole.
@@ -120,6 +133,7 @@ class FragmentRunner {
   std::shared_ptr<FragmentWork> work_;
   std::vector<Bytes> unsent_;
   size_t round_bytes_ = 0;  // Of its results so far.
+  Duration effort_{};       // Of the lanes on this node.
   bool piece_is_open_ = false;
   std::shared_ptr<Shards> shards_;
 };

@@ -9,6 +9,8 @@ namespace {
 // Each lane has its own groups and buffers. So beyond a few, each needs this much of the query's memory.
 constexpr size_t kFewLanes = 8;
 constexpr size_t kLaneBytes = size_t{32} << 20;
+// That makes 12 ms, and less in tests, whose small blocks stand for large ones.
+constexpr Duration kLaneEffortPerBlockRow = 3us;
 
 }  // namespace
 
@@ -17,8 +19,9 @@ FragmentWork::FragmentWork(Engine& engine, Fragment fragment, const Allowance& a
       catalog(engine.catalog.state()),
       table(catalog::find(catalog->tables, this->fragment.table)),
       memory(engine.memory_for(allowance)),
-      lanes(std::min(engine.runtime().worker_count(),
-                     std::max(kFewLanes, memory->limit_bytes() / kLaneBytes))) {
+      lanes(
+          std::min(engine.runtime().worker_count(), std::max(kFewLanes, memory->limit_bytes() / kLaneBytes))),
+      lane_effort(kLaneEffortPerBlockRow * engine.partitions.tuning().block_rows) {
   if (!table || table->schema.size() < this->fragment.table_width)
     throw Error(sqlstate::kUnavailable, "{} does not know the table yet", engine.rpc.self());
   const std::vector<Op>& ops = this->fragment.ops;
@@ -46,6 +49,7 @@ size_t FragmentWork::portions_left() const {
 std::optional<Portion> FragmentWork::take() {
   const std::scoped_lock lock(mutex_);
   if (portions_.empty()) return std::nullopt;
+  ++portions_taken_;
   const auto own = std::ranges::find(portions_, 0, &Portion::home);
   return remove(own != portions_.end() ? own : std::prev(own));
 }

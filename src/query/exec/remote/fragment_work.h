@@ -20,6 +20,7 @@ class FragmentWork {
   size_t portions_left() const;
   // For one of the leader's lanes.
   std::optional<Portion> take();
+  size_t portions_taken() const { return portions_taken_; }  // By those.
   // For the helper with that number, which can read the parts that it `has`. It gets others only if the
   // fragment needs them in the same portion, and they are few enough to send.
   std::optional<Portion> take_for(uint32_t helper, const std::function<bool(const lsm::Part&)>& has);
@@ -42,6 +43,9 @@ class FragmentWork {
   const partition::TablePtr table;
   const MemoryPtr memory;
   const size_t lanes;  // The most that may run on this node.
+  // A lane has its own groups, joins' indexes and best rows. This much work outweighs making and merging
+  // them.
+  const Duration lane_effort;
   // Of each partition that is read here, if the fragment needs any. They are set before any lane starts.
   std::map<partition::PartitionId, partition::Dimensions> dimensions;
   std::atomic<uint64_t> rows_scanned = 0;
@@ -56,6 +60,7 @@ class FragmentWork {
 
   uint64_t rows_wanted_ = UINT64_MAX;
   std::atomic<uint64_t> rows_given_ = 0;
+  std::atomic<size_t> portions_taken_ = 0;
   mutable std::mutex mutex_;
   std::list<Portion> portions_;
   std::optional<Column> cutoff_;

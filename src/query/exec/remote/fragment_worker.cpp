@@ -176,36 +176,87 @@ Task<std::vector<Op>> join_partners(Engine& engine, FragmentWork& work, partitio
   co_return ops;
 }
 
-Task<> run_lane(Engine& engine, std::shared_ptr<FragmentWork> work, size_t lanes, TakePage take_page,
-                FetchPortion fetch) {
-  Jobs lane(engine.runtime(), engine.admission, work->memory,
-            std::make_shared<FragmentWorker>(work, lanes, fetch != nullptr));
-  Holding partners(work->memory);
-  Holding sending(work->memory);
-  while (!lane->ended()) {
-    if (lane->wants_portion()) {
-      std::optional<Portion> portion = co_await fetch();
-      lane->set_portion(std::move(portion));
-    }
-    if (const auto partition = lane->wants_partners()) {
-      std::vector<Op> ops = co_await join_partners(engine, *work, *partition, partners);
-      lane->set_ops(std::move(ops));
-    }
-    std::optional<Bytes> page = co_await lane.run(std::mem_fn(&FragmentWorker::advance));
-    if (!page) continue;
-    if (!lane->ended() && !work->fragment.shuffle)
-      sending.set_for_streaming(streaming_bytes(*work->memory, *page));
-    co_await take_page(std::move(*page));
+class Lanes {
+ public:
+  Lanes(Engine& engine, std::shared_ptr<FragmentWork> work, CountLanes count, TakePage take_page,
+        FetchPortion fetch)
+      : engine_(engine),
+        work_(std::move(work)),
+        count_(std::move(count)),
+        take_page_(std::move(take_page)),
+        fetch_(std::move(fetch)),
+        count_max_(fetch_ ? work_->lanes : std::min(work_->lanes, work_->portions_left())),
+        ended_(engine.runtime()) {}
+
+  Task<> run() {
+    if (count_max_ == 0) co_return;
+    widen();
+    if (const std::exception_ptr failure = co_await ended_) std::rethrow_exception(failure);
   }
-}
+
+ private:
+  void widen() {
+    for (const size_t wanted = std::clamp<size_t>(count_(effort_), 1, count_max_); started_ < wanted;) {
+      ++started_;
+      ++engine_.runtime().metrics()["query_lanes_total"];
+      scope_.spawn(watch_lane());
+    }
+  }
+
+  Task<> watch_lane() {
+    try {
+      co_await run_lane();
+      if (++finished_ == started_) ended_.set(nullptr);
+    } catch (...) {
+      ended_.set(std::current_exception());
+    }
+  }
+
+  Task<> run_lane() {
+    Jobs lane(engine_.runtime(), engine_.admission, work_->memory,
+              std::make_shared<FragmentWorker>(work_, count_max_, fetch_ != nullptr));
+    Holding partners(work_->memory);
+    Holding sending(work_->memory);
+    while (!lane->ended()) {
+      if (lane->wants_portion()) {
+        std::optional<Portion> portion = co_await fetch_();
+        has_fetched_all_ |= !portion;
+        lane->set_portion(std::move(portion));
+      }
+      if (const auto partition = lane->wants_partners()) {
+        std::vector<Op> ops = co_await join_partners(engine_, *work_, *partition, partners);
+        lane->set_ops(std::move(ops));
+      }
+      std::optional<Bytes> page = co_await lane.run(std::mem_fn(&FragmentWorker::advance));
+      effort_ += lane.effort();
+      if (!has_fetched_all_) widen();
+      if (!page) continue;
+      if (!lane->ended() && !work_->fragment.shuffle)
+        sending.set_for_streaming(streaming_bytes(*work_->memory, *page));
+      co_await take_page_(std::move(*page));
+    }
+  }
+
+  Engine& engine_;
+  std::shared_ptr<FragmentWork> work_;
+  CountLanes count_;
+  TakePage take_page_;
+  FetchPortion fetch_;
+  size_t count_max_;
+  size_t started_ = 0;
+  size_t finished_ = 0;
+  bool has_fetched_all_ = false;
+  Duration effort_{};
+  Future<std::exception_ptr> ended_;
+  TaskScope scope_;
+};
 
 }  // namespace
 
-Task<> run_lanes(Engine& engine, std::shared_ptr<FragmentWork> work, size_t count, TakePage take_page,
+Task<> run_lanes(Engine& engine, std::shared_ptr<FragmentWork> work, CountLanes count, TakePage take_page,
                  FetchPortion fetch) {
-  std::vector<Task<>> lanes;
-  while (lanes.size() < count) lanes.push_back(run_lane(engine, work, count, take_page, fetch));
-  co_await when_all(engine.runtime(), std::move(lanes));
+  Lanes lanes(engine, std::move(work), std::move(count), std::move(take_page), std::move(fetch));
+  co_await lanes.run();
 }
 
 }  // namespace millrace::query

@@ -13,6 +13,8 @@ constexpr size_t kHelpedPortionsMin = 4;
 // So that lanes end together. A range of keys costs a block of every component, so there are fewer of those.
 constexpr size_t kPortionsPerLane = 8;
 constexpr size_t kKeyRangesPerLane = 2;
+// A lane gets more than two only if they are this many times the least, since a follower waits for each.
+constexpr size_t kAmplePortion = 16;
 // Dividing by key may add this part to the rows that are read.
 constexpr size_t kKeyOverheadShare = 8;
 constexpr uint64_t kRoundGrowthMax = 8;
@@ -135,7 +137,9 @@ uint64_t ScanDivider::round_rows(uint64_t result_bytes) const {
 }
 
 std::vector<Portion> ScanDivider::by_part(std::span<const Stretch> stretches, size_t nodes) const {
-  const uint64_t size = std::max(portion_rows_min_, *rows_ / (nodes * work_->lanes * kPortionsPerLane));
+  const uint64_t lane_rows = *rows_ / (nodes * work_->lanes);
+  const uint64_t size = std::max(lane_rows / kPortionsPerLane, std::clamp(lane_rows / 2, portion_rows_min_,
+                                                                          kAmplePortion * portion_rows_min_));
   struct Unfilled {
     size_t place;
     uint64_t rows = 0;

@@ -30,7 +30,9 @@ Task<HelpScan::Reply> help_scan(Engine& engine, Address leader, HelpScan request
     const ReturnPage returning{request.ticket, std::move(page)};
     or_throw(co_await engine.rpc.call(leader, returning, kNoTimeout));
   };
-  co_await run_lanes(engine, work, work->lanes, std::ref(return_page), std::ref(fetch));
+  // It does not know how much is left, and expects as much again.
+  const auto count = [&](Duration effort) -> size_t { return 1 + effort / work->lane_effort; };
+  co_await run_lanes(engine, work, count, std::ref(return_page), std::ref(fetch));
   co_return {work->report_scanned(engine.runtime())};
 }
 
