@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
+#include "base/client_event.h"
 #include "base/handle.h"
 #include "base/log.h"
 
@@ -240,7 +241,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
 
   Result<std::string> pass_gate(const Address& from, std::optional<Permission> permission) {
     const Credentials* credentials = gate_ ? network_.credentials(from) : nullptr;
-    return credentials ? gate_(*credentials, permission) : "";
+    return credentials ? clients_.note_verdict(from, gate_(*credentials, permission)) : "";
   }
 
  private:
@@ -433,6 +434,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
       transmit_as(answer.cluster, answer.caller, answer.lane, {.call = answer.call, .kind = Kind::kReply},
                   std::move(reply.bytes), Pieces(&reply.tail, reply.tail.empty() ? 0 : 1));
     } catch (const Error& error) {
+      clients_.note_failure(answer.caller, error);
       refuse(answer, error);
     } catch (const std::exception& error) {
       refuse(answer, Error(sqlstate::kInternal, "{}", error.what()));
@@ -497,6 +499,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   }
 
   void link_broke(const Address& address) {
+    clients_.forget(address);
     Peer& peer = watch(address);
     suspect(peer);
     peer.remembered_until = runtime_.now() + kInterest;
@@ -565,6 +568,10 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   bool is_withdrawn_ = false;
   std::function<void(const Address&)> on_stranger_;
   Gate gate_;
+  ClientWatch clients_{network_, [this](const ClientEvent& event) {
+                         const Header header{.method = method_id(ClientEvent::kName), .kind = Kind::kMessage};
+                         transmit(network_.self(), Lane::kOrdinary, header, body_of(event));
+                       }};
   Timer ticker_;
   int64_t ticks_ = 0;
   int64_t heard_at_tick_ = 0;  // From any other process.

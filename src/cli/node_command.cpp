@@ -15,6 +15,7 @@
 #include "cli/secret.h"
 #include "kafka/connectors.h"
 #include "kafka/service.h"
+#include "node/auditing.h"
 #include "node/gauges.h"
 #include "node/node.h"
 #include "publication/service.h"
@@ -139,6 +140,10 @@ size_t threads_for(const Options& options) {
   node.queries.add_table(
       {"millrace", "backups", backup::StatusBoard::columns(),
        [&](const query::Viewer& viewer) { return backups.list(viewer.catalog, viewer.user); }});
+  BlockingCalls audit_disk(runtime, "audit", 1);
+  node::Auditing auditing(node, [&](std::function<void()> job) {
+    return audit_disk.run([job = std::move(job)](const std::stop_token&) { job(); });
+  });
 
   kafka::Service subscriptions(node.catalog, node.groups, node.feeds, node.queries, vault);
   // A call that was cancelled may go on beside its successor.
@@ -154,7 +159,7 @@ size_t threads_for(const Options& options) {
        [&] { return node.replicas_unable_to_vote(); },
        [&](partition::TableId table) { return node.partitions.slowdowns(table); },
        [&] { node.catalog.check_running(); },
-       [&](const partition::TableDef& table) { return node::figures_of(node, table); }},
+       [&](const partition::TableDef& table) { return node::figures_of(node, table); }, &auditing.log},
       {options.sql, options.http, tls});
 
   spdlog::info("node {} is up, with SQL on {} and HTTP on {}", name, self.sql, self.http);
@@ -178,10 +183,12 @@ size_t threads_for(const Options& options) {
   bool is_stopping = false;
   Timer stop_deadline;
   const auto stop = [&] -> Task<> {
+    auditing.log.write_counts();
     co_await node.feeds.leave();
     stop_deadline = runtime.after(kStopTimeMax, [&] { runtime.stop(); });
     // A handover can fail, so only a witness that is about to be lost anyway is handed over.
     if (machine_stops) co_await node.groups.prepare_to_stop(machine_stops);
+    if (!machine_stops) co_await auditing.log.saved();
     runtime.stop();
   };
   runtime.on_signal(SIGUSR1, [&] { machine_stops = true; });

@@ -142,6 +142,7 @@ std::optional<Schema> columns_of(const SessionState& session, const Prepared& pr
 Task<Prepared> describe(SessionState& session, Statement statement, ParameterTypes types,
                         ArrayParameters arrays) {
   const Node& node = statement.tree();
+  session.audit.start(node);
   session.check_not_aborted(node);
   Prepared prepared{statement, text_by_default(types)};
   if (std::optional<Command> command = session_command(session, node)) {
@@ -172,6 +173,7 @@ Task<Prepared> describe(SessionState& session, Statement statement, ParameterTyp
       for (size_t i = 0; i < prepared.parameter_types.size(); ++i) prepared.stored_parameters.insert(i);
     }
   }
+  session.audit.forget();
   co_return prepared;
 }
 
@@ -240,11 +242,15 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
   refuse_if(reads_relations && std::exchange(session.current->has_read_relations, true) &&
                 session.settings.show("transaction_isolation") == "repeatable read",
             "a second statement that reads tables or views under REPEATABLE READ");
-  co_return co_await bound->command.run(session);
+  session.audit.note_bound(prepared.statement.tree(), bound->binder.environment);
+  ExecutionPtr execution = co_await bound->command.run(session);
+  if (session.audit.finish(!session.draft.empty())) co_await session.audit.saved();
+  co_return execution;
 }
 
 Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets sets) {
   const Node& node = prepared.statement.tree();
+  session.audit.start(node);
   session.check_not_aborted(node);
   if (const std::optional<Schema> columns = columns_of(session, prepared)) check_columns(prepared, *columns);
   if (std::optional<Command> command = session_command(session, node))
@@ -294,14 +300,21 @@ int32_t Session::pid() const { return state_->activity.pid; }
 
 void Session::set_cancel_key(uint32_t key) { state_->activity.cancel_key = key; }
 
+void Session::audit_to(audit::Log* log, audit::Actor actor) { state_->audit.open(log, std::move(actor)); }
+
+void Session::audit_failure(const Error& error) { state_->audit.fail(error); }
+
 Task<> Session::admit() {
   const CatalogPtr catalog = state_->engine.catalog.state();
   const std::string user = state_->login.user;
   const catalog::RoleOptions options = catalog::options_of_user(*catalog, user);
   for (const auto& [name, value] : options.settings) set(name, value, true);
   if (!options.connection_limit || catalog->allows(user, Right::kAdmin)) co_return;
-  if (std::cmp_greater(co_await count_sessions(state_->engine, user), *options.connection_limit))
-    throw Error(code::kTooManyConnections, "too many connections for role \"{}\"", user);
+  if (std::cmp_greater(co_await count_sessions(state_->engine, user), *options.connection_limit)) {
+    const Error refusal(code::kTooManyConnections, "too many connections for role \"{}\"", user);
+    state_->audit.refuse_session(refusal);
+    throw Error(refusal);
+  }
 }
 
 std::optional<std::pair<Duration, Error>> Session::idle_limit() const {

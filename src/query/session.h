@@ -6,6 +6,7 @@
 #include <memory>
 #include <set>
 
+#include "audit/event.h"
 #include "base/time.h"
 #include "query/execution.h"
 #include "query/portals.h"
@@ -80,6 +81,8 @@ class Session {
   void prolong_group();
   // Call for every error that the client is sent, wherever it arose. It undoes the transaction's changes.
   void note_failure();
+  // Likewise, and before that. It tells the audit log.
+  void audit_failure(const Error& error);
   // Call before that. A group that must not be repeated fails with 40003, where a retry would else be
   // invited.
   Error as_told(const Error& error) const;
@@ -124,7 +127,10 @@ class Session {
   int32_t pid() const;
   // Whoever knows the pid and this key may cancel the session's statements without logging in.
   void set_cancel_key(uint32_t key);
-  // Call it first. Gives the session its role's settings, and throws if the user has too many in the cluster.
+  // Has its changes and refusals recorded, unless `log` is null.
+  void audit_to(audit::Log* log, audit::Actor actor);
+  // Call it before any statement. Gives the session its role's settings, and throws if the user has too many
+  // in the cluster.
   Task<> admit();
   // How long the client may now stay silent, and the error that ends the session after that.
   std::optional<std::pair<Duration, Error>> idle_limit() const;

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "runtime/endpoint.h"
 #include "runtime/link_poller.h"
 #include "runtime/resolver.h"
 
@@ -64,6 +65,7 @@ class Link : public std::enable_shared_from_this<Link> {
   bool encrypted() const { return stream_ && stream_->encrypted(); }
   bool peer_has_secret() const { return stream_ && stream_->peer_has_secret(); }
   bool peer_is_local() const { return ends_->remote.address().is_loopback(); }
+  std::string peer_host() const { return host_of(ends_->remote).to_string(); }
   bool dialled_by(uid_t account) const;
 
   Address peer;  // Empty until an accepted link has been admitted.

@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "base/client_event.h"
 #include "base/codec.h"
 #include "base/log.h"
 #include "runtime/endpoint.h"
@@ -217,7 +218,9 @@ class TcpNetwork final : public Network {
 
     strangers_.erase(&link);
     if (is_visitor) visiting_.insert(&link);
-    const Address name = is_visitor ? fmt::format("{}{}", kVisitorPrefix, ++visitors_) : hello.from;
+    const Address name =
+        is_visitor ? fmt::format("{}{}{}{}", kVisitorPrefix, ++visitors_, kBeforeClientHost, link.peer_host())
+                   : hello.from;
     if (const auto old = peers_.find(name); old != peers_.end() && old->second.accepted) drop_peer(name);
 
     link.peer = name;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "audit/event.h"
 #include "base/runtime.h"
 #include "partition/admission/slowdown.h"
 #include "partition/host/table_metrics.h"
@@ -48,6 +49,7 @@ struct Services {
   std::function<partition::TableFigures(const partition::TableDef&)> figures = [](const auto&) {
     return partition::TableFigures();
   };
+  audit::Log* audit = nullptr;
 };
 
 struct Options {

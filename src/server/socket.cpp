@@ -44,13 +44,12 @@ class TcpSocket final : public Socket {
     for (const auto& [option, value] : {std::pair(TCP_KEEPIDLE, 60), {TCP_KEEPINTVL, 10}, {TCP_KEEPCNT, 6}}) {
       setsockopt(descriptor(), IPPROTO_TCP, option, &value, sizeof value);
     }
-    asio::ip::address peer = socket_.remote_endpoint(error).address();
-    if (peer.is_v6() && peer.to_v6().is_v4_mapped())
-      peer = make_address_v4(asio::ip::v4_mapped, peer.to_v6());
+    const asio::ip::address peer = host_of(socket_.remote_endpoint(error));
     from_loopback_ = peer.is_loopback();
+    client_ = peer.to_string();
   }
 
-  Channel channel() const override { return {from_loopback_, encrypted()}; }
+  Channel channel() const override { return {from_loopback_, encrypted(), client_}; }
 
   bool hung_up() override { return has_hung_up(descriptor()); }
 
@@ -216,6 +215,7 @@ class TcpSocket final : public Socket {
   tcp::socket socket_;
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
   bool from_loopback_ = false;
+  std::string client_;
   std::optional<Instant> idle_since_;
   Instant input_arrived_at_ = runtime_.last_pause().date_input(runtime_.now());
   bool has_outlived_pause_ = false;

@@ -18,6 +18,7 @@ inline constexpr Instant kNoDeadline = Instant::max();
 struct Channel {
   bool from_loopback = false;
   bool encrypted = false;
+  std::string_view client;  // Its IP address, while the socket lives.
 };
 
 class Socket {

@@ -36,7 +36,11 @@ Result<std::string> Gate::admit(const Credentials& credentials, std::optional<Pe
     return std::unexpected(checked.error());
   if (find(state->users, credentials.user)->is_locked) return std::unexpected(locked_out(credentials.user));
   if (state->allows(credentials.user, permission->right, permission->relation)) return credentials.user;
-  return fail(sqlstate::kNotAllowed, "permission denied for user \"{}\"", credentials.user);
+  // Any login may know the names of these.
+  const uint32_t id = permission->relation;
+  const bool is_named = find(state->tables, id) || find(state->views, id);
+  return fail(sqlstate::kNotAllowed, "permission denied for user \"{}\"{}", credentials.user,
+              is_named ? fmt::format(" on \"{}\"", state->name_of(id).value_or("")) : "");
 }
 
 Result<> Gate::check_password(const State& state, const Credentials& credentials) {

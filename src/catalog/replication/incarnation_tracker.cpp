@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/client_event.h"
+
 namespace millrace::catalog {
 namespace {
 
@@ -40,13 +42,16 @@ IncarnationTracker::IncarnationTracker(Rpc& rpc, consensus::Host& groups, Copy& 
     store_plan(std::move(request.plan));
     co_return {};
   }));
-  handlers_.push_back(rpc.serve<ActivatePlan>([this](Caller, ActivatePlan request) -> Task<std::monostate> {
-    const bool is_active = !incarnations().empty() && incarnations().back().id == request.incarnation;
-    if (!is_active && !activate(request.incarnation))
-      throw Error(sqlstate::kChangedMeanwhile, "node {} has taken the plan of another `recover`",
-                  rpc_.self());
-    co_return {};
-  }));
+  handlers_.push_back(
+      rpc.serve<ActivatePlan>([this](Caller caller, ActivatePlan request) -> Task<std::monostate> {
+        const bool is_active = !incarnations().empty() && incarnations().back().id == request.incarnation;
+        if (!is_active && !activate(request.incarnation))
+          throw Error(sqlstate::kChangedMeanwhile, "node {} has taken the plan of another `recover`",
+                      rpc_.self());
+        if (!is_active && !host_of_client(caller.address).empty())
+          rpc_.send(rpc_.self(), ClientEvent{ClientEvent::Kind::kRecovery, caller.address});
+        co_return {};
+      }));
   handlers_.push_back(rpc.serve<Meet>([this](Caller, Meet request) -> Task<Side> {
     learn_of(request.side);
     co_return side();

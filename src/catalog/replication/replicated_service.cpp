@@ -74,7 +74,11 @@ void ReplicatedService::start(Observer observer) {
   serve<AwaitVersion>();
   handlers_.push_back(rpc_.serve<Describe>(
       [this](Caller caller, Describe request) { return describe(std::move(caller.user), request); }));
-  serve<Administer>();
+  handlers_.push_back(
+      rpc_.serve<Administer>([this](Caller caller, Administer request) -> Task<std::monostate> {
+        co_await wrap_command_(caller, request, administer(request));
+        co_return {};
+      }));
   serve<CheckMembers>();
   serve<Inquire>();
   serve<Found>();
@@ -401,7 +405,7 @@ Task<State> ReplicatedService::describe(std::string user, Describe request) {
   co_return shown;
 }
 
-Task<std::monostate> ReplicatedService::answer(Administer request) {
+Task<> ReplicatedService::administer(Administer request) {
   if (auto* create = std::get_if<CreateTable>(&request.change)) {
     create->table.partitions.clear();
     create->table.relocations.clear();
@@ -411,7 +415,6 @@ Task<std::monostate> ReplicatedService::answer(Administer request) {
   or_throw(co_await change_for_request(
       std::visit([](auto held) { return Change(std::move(held)); }, request.change),
       runtime_.last_pause().date_input(runtime_.now())));
-  co_return {};
 }
 
 Task<CheckMembers::Reply> ReplicatedService::answer(CheckMembers request) {

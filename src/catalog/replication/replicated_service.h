@@ -49,6 +49,10 @@ class ReplicatedService final : public Service {
     return lease_.take_anew(relations);
   }
 
+  // `wrapper` is given the task that makes each operator's change, and must run it.
+  using CommandWrapper = std::function<Task<>(const Caller&, const Administer&, Task<>)>;
+  void wrap_commands(CommandWrapper wrapper) { wrap_command_ = std::move(wrapper); }
+
   // Call about once a minute, with the partitions that this node leads.
   void report_sizes(GroupBytes bytes);
   void report_load(const Load& load);
@@ -89,7 +93,7 @@ class ReplicatedService final : public Service {
   Task<Result<std::optional<Error>>> decide(Consult request);
   Task<std::monostate> answer(AwaitVersion request);
   Task<State> describe(std::string user, Describe request);
-  Task<std::monostate> answer(Administer request);
+  Task<> administer(Administer request);
   Task<CheckMembers::Reply> answer(CheckMembers request);
   Task<Inquire::Reply> answer(Inquire request);
   Task<std::monostate> answer(Found request);
@@ -103,6 +107,7 @@ class ReplicatedService final : public Service {
   ServiceOptions options_;
   CatalogReplica::Upgrade upgrade_;
   Observer observer_;
+  CommandWrapper wrap_command_ = [](const Caller&, const Administer&, Task<> change) { return change; };
   StatePtr state_;
   Signal changes_;
   Copy copy_;

@@ -4,6 +4,7 @@
 #include "feed/transaction.h"
 #include "query/bind/binder.h"
 #include "query/command/activity.h"
+#include "query/command/session_audit.h"
 #include "query/command/transaction_state.h"
 #include "query/exec/streams/stream.h"
 
@@ -34,6 +35,7 @@ struct Session::State {
       Health health = Health::kSound;
       uint64_t cursors_declared = 0;
       bool is_whole = true;
+      uint64_t audited = 0;
     };
 
     uint64_t writes = 0;
@@ -116,6 +118,7 @@ struct Session::State {
   std::map<partition::TableId, feed::Transaction> holds;
   std::vector<Error> warnings;
   Activity activity;
+  SessionAudit audit;
   std::function<void(Interrupt)> interrupt = [](Interrupt) {};
   std::function<bool(Duration)> has_read_within = [](Duration) { return false; };  // Of the client.
   Signal edit_ended{engine.runtime()};

@@ -61,6 +61,7 @@ std::string roll_back(SessionState& session) {
   const std::optional<Block> block = leave_block(session);
   roll_back_settings(session);
   session.take_draft();
+  session.audit.roll_back();
   session.close_cursors_since(end_transaction(session));
   session.holds.clear();
   if (block && block->writes > 0) throw cannot_undo();
@@ -93,7 +94,8 @@ std::string run_savepoint(SessionState& session, const PgQuery__TransactionStmt&
     if (block.savepoints.size() >= kSavepointsMax)
       throw Error(sqlstate::kLimitExceeded, "a transaction can have at most {} savepoints", kSavepointsMax);
     block.savepoints.push_back({name, session.draft, session.settings, session.settings_after->commit,
-                                block.writes, block.health, session.cursors_declared, block.is_whole});
+                                block.writes, block.health, session.cursors_declared, block.is_whole,
+                                session.audit.savepoint()});
     return "SAVEPOINT";
   }
   const auto found =
@@ -107,6 +109,7 @@ std::string run_savepoint(SessionState& session, const PgQuery__TransactionStmt&
   if (found->writes != block.writes) throw cannot_undo();
   session.close_cursors_since(found->cursors_declared);
   session.draft = found->draft;
+  session.audit.roll_back(found->audited);
   session.settings = found->settings;
   session.settings_after->commit = found->settings_at_commit;
   block.health = found->health;
@@ -212,12 +215,12 @@ SessionState::SettingsAfter& SessionState::save_settings() {
 
 Task<> SessionState::commit() {
   TransactionState taken = take_draft();
-  if (taken.empty()) co_return;
+  if (taken.empty() && !audit.awaits_commit()) co_return;
   taken.set_asked_at(input_arrived_at);
   check_login();
   ++commits;
   try {
-    co_await std::move(taken).save();
+    co_await audit.commit(std::move(taken).save());
   } catch (const Error& error) {
     if (!error.is(sqlstate::kUnavailable)) --commits;
     throw;
@@ -228,6 +231,8 @@ Task<> SessionState::commit() {
 Task<partition::TablePtr> SessionState::commit_definition(partition::TablePtr table) {
   ++commits;
   draft.set_asked_at(input_arrived_at);
+  const CatalogPtr before = engine.catalog.state();
+  audit.begin_definition(table->name);
   try {
     table = co_await draft.save_definition(table);
   } catch (const Error& error) {
@@ -238,6 +243,8 @@ Task<partition::TablePtr> SessionState::commit_definition(partition::TablePtr ta
     }
     throw;
   }
+  const CatalogPtr after = engine.catalog.state();
+  co_await audit.finish_definition(*before, *after);
   --commits;
   note_write();
   co_return table;
@@ -293,6 +300,7 @@ void Session::note_failure() {
     state_->close_cursors_since(end_transaction(*state_));
     roll_back_settings(*state_);
     state_->holds.clear();
+    state_->audit.roll_back();
   }
   state_->take_draft();
 }

@@ -3,11 +3,20 @@
 #include <absl/strings/ascii.h>
 #include <simdjson.h>
 
+#include "audit/log.h"
 #include "format/print.h"
 #include "server/access.h"
 #include "server/input_charge.h"
 
 namespace millrace::server::http {
+
+audit::Actor Call::actor() const {
+  return {login.user, std::string(connection.socket().channel().client), audit::Port::kHttp};
+}
+
+void Call::audit_failure(std::string_view action, const Error& error) const {
+  if (services.audit) services.audit->note_refusal(actor(), action, error);
+}
 
 void Call::require(Right right, uint32_t relation, std::string_view name) const {
   login.check(*services.catalog.state(), services.runtime.wall_time());

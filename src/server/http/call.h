@@ -14,6 +14,10 @@ struct Call {
   catalog::Login login;
   Instant arrived_at = services.runtime.now();
 
+  audit::Actor actor() const;
+  // Tells the audit log, if the error is a refusal.
+  void audit_failure(std::string_view action, const Error& error) const;
+
   // Throws unless the user has the right now.
   void require(Right right, uint32_t relation, std::string_view name) const;
 

@@ -5,6 +5,7 @@
 #include <absl/strings/match.h>
 #include <arpa/inet.h>
 
+#include "audit/log.h"
 #include "server/http/tokens.h"
 #include "server/running.h"
 
@@ -54,6 +55,12 @@ std::optional<Credentials> basic_credentials(std::string_view authorization) {
   return Credentials{pair.substr(0, pair.find(':')), pair.substr(pair.find(':') + 1)};
 }
 
+std::string claimed_user(std::string_view authorization) {
+  if (const auto token = credentials_for("bearer", authorization))
+    return claimed_by(*token).value_or(catalog::Login()).user;
+  return basic_credentials(authorization).value_or(Credentials()).user;
+}
+
 // The table in /v1/tables/{table}/records.
 std::optional<std::string> records_table(std::string_view path) {
   constexpr std::string_view kBefore = "/v1/tables/";
@@ -79,14 +86,27 @@ Task<> get_other(const Call& call) {
                         {.status = 404});
 }
 
+Task<> auditing_refusal(std::string_view action, const Call& call, Task<> route) {
+  try {
+    co_await route;
+  } catch (const Error& error) {
+    call.audit_failure(action, error);
+    throw;
+  }
+}
+
 Task<> route(const Call& call) {
   const std::string& path = call.request.path;
-  if (auto table = records_table(path)) return only("POST", call, post_records(call, std::move(*table)));
+  if (auto table = records_table(path))
+    return only("POST", call, auditing_refusal("INSERT", call, post_records(call, std::move(*table))));
   if (path == "/v1/sql") return only("POST", call, post_sql(call));
-  if (path == "/v1/subscribe") return only("GET", call, get_subscribe(call));
+  if (path == "/v1/subscribe")
+    return only("GET", call, auditing_refusal("SUBSCRIBE", call, get_subscribe(call)));
   if (path == "/v1/views") return only("GET", call, get_views(call));
   if (path == "/v1/tokens")
-    return call.request.method == "GET" ? get_tokens(call) : only("POST", call, post_token(call));
+    return call.request.method == "GET"
+               ? get_tokens(call)
+               : only("POST", call, auditing_refusal("CREATE TOKEN", call, post_token(call)));
   if (constexpr std::string_view kTokens = "/v1/tokens/"; path.starts_with(kTokens))
     return only("DELETE", call, delete_token(call, path.substr(kTokens.size())));
   if (path == "/metrics") return only("GET", call, get_metrics(call));
@@ -133,14 +153,25 @@ Task<> Port::answer(Connection& connection, const Request& request) {
 
   Call call{services_, connection, request, {std::string(kAnonymous)}};
   // Metrics must tell of a node that can confirm nothing. They confirm the login before they name anything.
-  const bool must_confirm = request.path != "/metrics";
-  const std::string authorization(request.header("authorization"));
+  co_await log_in(call, request.path != "/metrics");
+  co_await route(call);
+}
+
+Task<> Port::log_in(Call& call, bool must_confirm) {
+  const std::string authorization(call.request.header("authorization"));
   // Confirming a login brings the catalog up to date by itself, and one wait must not follow the other.
   if (!must_confirm || authorization.empty() || !services_.catalog.state()->requires_login())
     co_await services_.catalog.sync_if_out_of_touch();
-  if (needs_login(*services_.catalog.state(), channel))
-    call.login = co_await authenticate(authorization, must_confirm);
-  co_await route(call);
+  try {
+    if (needs_login(*services_.catalog.state(), call.connection.socket().channel()))
+      call.login = co_await authenticate(authorization, must_confirm);
+  } catch (const Error& error) {
+    audit::Actor claimed = call.actor();
+    claimed.user = claimed_user(authorization);
+    if (services_.audit) services_.audit->note_failed_login(std::move(claimed), error);
+    throw;
+  }
+  if (services_.audit) services_.audit->note_login(call.actor());
 }
 
 Task<catalog::Login> Port::authenticate(std::string authorization, bool must_confirm) {

@@ -15,6 +15,7 @@ class Port {
  private:
   Task<> serve_request(Connection& connection);
   Task<> answer(Connection& connection, const Request& request);
+  Task<> log_in(Call& call, bool must_confirm);
   Task<catalog::Login> authenticate(std::string authorization, bool must_confirm);
 
   const Services& services_;

@@ -170,11 +170,13 @@ class RecordsCall {
 
   Task<> run(feed::Progress progress) {
     if (const std::optional<Error> error = co_await failure_of(load())) {
+      call_.audit_failure("INSERT", *error);
       co_await failure_of(upload_.drain());
       co_return co_await refuse_rest(co_await confirmed(*error));
     }
     body_accounted_for_ = true;
     std::optional<Error> error = co_await failure_of(finish(progress));
+    if (error) call_.audit_failure("INSERT", *error);
 
     Response response = error ? response_for(*error) : Response{};
     const feed::Tally& tally = upload_.tally();

@@ -56,6 +56,7 @@ class SqlCall {
       (how == query::Session::Interrupt::kCancel ? wake_ : terminated_).notify();
     });
     session_.watch_client(std::bind_front(&Socket::has_sent_within, &call_.connection.socket()));
+    session_.audit_to(call_.services.audit, call_.actor());
     co_await session_.admit();
     if (!co_await unless_stopped(terminated_, respond())) throw Disconnected();
   }
@@ -66,6 +67,7 @@ class SqlCall {
     if (!error) co_return co_await body_.finish();
     co_await session_.await_edits();
     error = session_.as_told(*error);
+    session_.audit_failure(*error);
     const std::string members = fmt::format(R"("error":{},"completed":[{}])", to_json(*error), completed_);
     if (!call_.connection.has_responded()) {
       if (completed_.empty()) throw Error(*error);

@@ -85,6 +85,7 @@ class Subscriber {
     tasks.push_back(follow(std::move(events)));
     tasks.push_back(hang_up_if_evicted());
     const Error error = *co_await failure_of(when_all(call_.services.runtime, std::move(tasks)));
+    call_.audit_failure("SUBSCRIBE", error);
     const std::string line = error_line(error);
     co_await call_.connection.stream({as_events_ ? "data: " : "", line, as_events_ ? "\n" : ""});
     co_await call_.connection.end_stream();

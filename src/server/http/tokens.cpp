@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include "audit/attempt.h"
 #include "format/parse.h"
 #include "format/print.h"
 #include "server/access.h"
@@ -16,6 +17,11 @@ std::string id_of(const std::string& hash) { return absl::BytesToHexString(hash.
 std::string members_of(const std::string& user, const std::string& hash, Timestamp expiry) {
   return fmt::format(R"("id":"{}","user":{},"expires_at":"{}")", id_of(hash), format::to_json_string(user),
                      format::to_rfc3339(micros(expiry)));
+}
+
+Task<> change_token(const Call& call, audit::Action action, catalog::Change change) {
+  const auto make = [&] -> Task<> { or_throw(co_await call.services.catalog.change(change)); };
+  co_await audit::audited(call.services.audit, call.actor(), std::vector(1, action), make());
 }
 
 // Those whose tokens the caller may list and revoke, by a catalog that has every finished change.
@@ -53,7 +59,7 @@ Task<> post_token(const Call& call) {
   const Timestamp now = call.services.runtime.wall_time();
   const catalog::IssueToken issue{login.user, login.stored_key, catalog::sha256(token),
                                   now + std::chrono::seconds(seconds), now};
-  or_throw(co_await call.services.catalog.change(issue));
+  co_await change_token(call, {"CREATE TOKEN", login.user}, issue);
   co_await call.connection.respond(
       {}, fmt::format("{{\"token\":\"{}\",{}}}\n", token, members_of(issue.user, issue.hash, issue.expiry)));
 }
@@ -77,7 +83,7 @@ Task<> delete_token(const Call& call, std::string id) {
   for (const auto& user : users) {
     for (const auto& [hash, expiry] : user->tokens) {
       if (id_of(hash) != id) continue;
-      or_throw(co_await call.services.catalog.change(catalog::RevokeToken{user->name, hash}));
+      co_await change_token(call, {"REVOKE TOKEN", user->name}, catalog::RevokeToken{user->name, hash});
       co_return co_await call.connection.respond({}, fmt::format("{{\"revoked\":\"{}\"}}\n", id));
     }
   }

@@ -111,6 +111,7 @@ Task<> Conversation::converse() {
     if (error) {
       co_await session_.await_edits();
       error = session_.as_told(*error);
+      session_.audit_failure(*error);
       if (parts_.awaits_next) co_await end_batch();  // The batch has no part in the error.
       parts_ = {};
       session_.note_failure();

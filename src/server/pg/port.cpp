@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "audit/log.h"
 #include "catalog/service.h"
 #include "query/parse/errors.h"
 #include "server/access.h"
@@ -115,8 +116,15 @@ Task<> Port::converse(Wire& wire) {
   require_ready(services_);
   catalog::Login login{user};
   co_await services_.catalog.sync_if_out_of_touch();
-  if (needs_login(*services_.catalog.state(), wire.socket().channel()))
-    login = co_await authenticate(wire, user, deadline);
+  const audit::Actor actor{user, std::string(wire.socket().channel().client), audit::Port::kSql};
+  try {
+    if (needs_login(*services_.catalog.state(), wire.socket().channel()))
+      login = co_await authenticate(wire, user, deadline);
+  } catch (const Error& error) {
+    if (services_.audit) services_.audit->note_failed_login(actor, error);
+    throw;
+  }
+  if (services_.audit) services_.audit->note_login(actor);
   wire.send('R').number(kAuthenticated);
   wire.admit_large_messages();
   wire.socket().set_idle(false);
@@ -128,6 +136,7 @@ Task<> Port::converse(Wire& wire) {
                 kDatabase);
   }
   Conversation conversation(services_, wire, std::move(login));
+  conversation.session().audit_to(services_.audit, actor);
   co_await conversation.session().admit();
   apply_options(conversation.session(), take("options"));
   for (const auto& [name, value] : *parameters) conversation.session().set(name, value, true);

@@ -1,0 +1,1 @@
+millrace_layer(audit USES millrace_catalog millrace_expr millrace_format TEST_USES millrace_sim_runtime)

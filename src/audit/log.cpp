@@ -1,0 +1,92 @@
+#include "audit/log.h"
+
+#include "base/client_event.h"
+#include "catalog/access/denial.h"
+#include "format/printable.h"
+
+namespace millrace::audit {
+namespace {
+
+constexpr const char* kLogin = "LOGIN";
+
+void make_printable(Actor& actor, Action& action) {
+  actor.user = format::printable(actor.user, kNameBytesMax);
+  action.object = format::printable(action.object, kNameBytesMax);
+  action.detail = format::printable(action.detail, kDetailBytesMax);
+}
+
+}  // namespace
+
+Log::Log(Rpc& rpc, catalog::Service& catalog, RunOnDisk run_on_disk, uint64_t section_bytes)
+    : rpc_(rpc),
+      catalog_(catalog),
+      replicator_(rpc, catalog, std::move(run_on_disk), section_bytes, [this] { write_counts(); }) {}
+
+void Log::note_login(Actor actor) { fold(Section::kLogins, std::move(actor), {kLogin}, Outcome::kOk, ""); }
+
+void Log::note_failed_login(Actor claimed, const Error& error) {
+  if (!is_refusal(error)) return;
+  // It may be a password in the wrong field.
+  if (!catalog::find(state()->users, claimed.user)) claimed.user.clear();
+  fold(Section::kFailedLogins, std::move(claimed), {kLogin}, Outcome::kRefused, error.code());
+}
+
+void Log::note_refusal(Actor actor, std::string_view action, const Error& error) {
+  if (!is_refusal(error)) return;
+  fold(Section::kFailures, std::move(actor), {std::string(action), catalog::relation_denied(*state(), error)},
+       Outcome::kRefused, error.code());
+}
+
+void Log::fold(Section section, Actor actor, Action action, Outcome outcome, std::string_view sqlstate) {
+  if (state()->cluster == 0) return;
+  make_printable(actor, action);
+  std::map<Likeness, Fold>& folds = folds_[section];
+  const auto likeness = [&] { return Likeness(actor, action, outcome, sqlstate); };
+  if (folds.size() >= kFoldsMax && !folds.contains(likeness()))
+    actor.client = action.object = action.detail = "";
+  if (folds.size() >= 2 * kFoldsMax && !folds.contains(likeness())) actor.user.clear();
+
+  const auto [place, is_new] = folds.try_emplace(likeness());
+  Event& event = place->second.event;
+  if (is_new) {
+    event = {.actor = actor, .action = action, .outcome = outcome, .sqlstate = std::string(sqlstate)};
+    tasks_.spawn(keep_fold(section, likeness()));
+  } else {
+    ++event.count;
+    event.last_at = runtime().wall_time();
+  }
+}
+
+// However often it is counted, this writes a row four times at most.
+Task<> Log::keep_fold(Section section, Likeness likeness) {
+  const Instant began = runtime().now();
+  Fold& fold = folds_[section].at(likeness);
+  write_count(section, fold);
+  for (const Duration age : std::array<Duration, 3>{10s, 5min, kFoldTime}) {
+    co_await sleep(runtime(), began + age - runtime().now());
+    write_count(section, fold);
+  }
+  folds_[section].erase(likeness);
+}
+
+void Log::write_count(Section section, Fold& fold) {
+  if (std::exchange(fold.written_count, fold.event.count) != fold.event.count) write(section, fold.event);
+}
+
+void Log::write_counts() {
+  for (auto& [section, folds] : folds_) {
+    for (auto& [likeness, fold] : folds) write_count(section, fold);
+  }
+}
+
+void Log::write(Section section, Event& event) {
+  if (event.id == 0) {
+    event.id = runtime().random() | 1;
+    event.at = event.last_at = runtime().wall_time();
+    event.node = rpc_.self();
+    make_printable(event.actor, event.action);
+  }
+  replicator_.write(section, event);
+}
+
+}  // namespace millrace::audit

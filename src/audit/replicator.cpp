@@ -1,0 +1,224 @@
+#include "audit/replicator.h"
+
+#include <spdlog/spdlog.h>
+
+namespace millrace::audit {
+namespace {
+
+constexpr size_t kSegmentBytes = 128 << 10;
+constexpr size_t kUnsavedSegmentsMax = 8;  // Of each section.
+constexpr int kDiskJobsMax = 64;
+constexpr Duration kRetryPauseMin = 250ms;
+constexpr Duration kRetryPauseMax = 4s;
+
+}  // namespace
+
+template <class Work>
+Task<std::invoke_result_t<Work, Store&>> Replicator::with_store(Work work) {
+  if (store_.use_count() > kDiskJobsMax)
+    throw Error(sqlstate::kUnavailable, "the disk of node {} is behind", rpc_.self());
+  const auto result = std::make_shared<std::invoke_result_t<Work, Store&>>();
+  Task<> job = run_on_disk_([store = store_, result, work] { *result = work(*store); });
+  co_await job;
+  co_return std::move(*result);
+}
+
+Replicator::Replicator(Rpc& rpc, catalog::Service& catalog, RunOnDisk run_on_disk, uint64_t section_bytes,
+                       std::function<void()> on_read)
+    : rpc_(rpc),
+      runtime_(rpc.runtime()),
+      catalog_(catalog),
+      run_on_disk_(std::move(run_on_disk)),
+      store_(std::make_shared<Store>(runtime_.disk(), section_bytes)),
+      run_(runtime_.random()),
+      progress_(runtime_) {
+  handlers_ = {
+      rpc.serve<ListSegments>([this, on_read = std::move(on_read)](const Caller&, ListSegments request) {
+        if (request.is_for_reader) on_read();
+        return inventory();
+      }),
+      rpc.serve<AppendEvents>([this](const Caller&, AppendEvents request) {
+        return with_store([request = std::move(request)](Store& store) {
+          return store.append(request.segment, request.offset, request.events);
+        });
+      }),
+      rpc.serve<ReadSegment>(
+          [this](const Caller&, ReadSegment request) { return read(request.segment, request.offset); }),
+      rpc.on_link_broken([this](const Address& peer) {
+        const auto found = holders_.find(peer);
+        if (found != holders_.end() && !std::exchange(found->second->must_compare, true))
+          found->second->wake.notify();
+      }),
+  };
+  tasks_.spawn(follow_keepers());
+}
+
+void Replicator::write(Section section, const Event& event) {
+  // A machine that resumes from a snapshot may have written more of its segments than it remembers.
+  if (const Instant pause = runtime_.last_pause().ended; std::exchange(last_pause_, pause) != pause)
+    open_.clear();
+  const Timestamp now = runtime_.wall_time();
+  if (!open_.contains(section) || in_memory_[open_[section]].size() >= kSegmentBytes) {
+    last_number_ = std::max<uint64_t>(last_number_ + 1, micros(now));
+    open_[section] = {section, run_, last_number_};
+    trim_memory();
+  }
+  append_event(in_memory_[open_[section]], event, now);
+  ++written_;
+  for (const auto& [node, holder] : holders_) {
+    holder->due.insert(open_[section]);
+    holder->wake.notify();
+  }
+}
+
+bool Replicator::Holder::has(const Lengths& wanted) const {
+  return std::ranges::all_of(wanted, [this](const auto& segment) {
+    const auto found = held.find(segment.first);
+    return !due.contains(segment.first) || (found != held.end() && found->second >= segment.second);
+  });
+}
+
+Task<> Replicator::saved() {
+  Lengths wanted;
+  for (const auto& [id, events] : in_memory_) wanted[id] = events.size();
+  for (const uint64_t written = written_;; co_await progress_.wait()) {
+    size_t copies = 0;
+    bool may_gain = false;
+    for (const auto& [node, holder] : holders_) {
+      const bool has_all = holder->has(wanted);
+      copies += has_all ? 1 : 0;
+      may_gain |= !has_all && holder->failed_after < written;
+    }
+    if (copies >= 2 || !may_gain) co_return;
+  }
+}
+
+void Replicator::trim_memory() {
+  const Holder& own = *holders_.at(rpc_.self());
+  std::map<Section, size_t> counts;
+  for (const auto& [id, events] : in_memory_) ++counts[id.section];
+  std::erase_if(in_memory_, [&](const auto& segment) {
+    const SegmentId id = segment.first;
+    const bool is_excess = counts[id.section]-- > kUnsavedSegmentsMax;
+    if (open_.contains(id.section) && open_[id.section] == id) return false;
+    if (!own.due.contains(id)) return true;
+    if (is_excess &&
+        std::ranges::all_of(holders_, [&](const auto& each) { return each.second->due.contains(id); }))
+      spdlog::error("rows of the audit log are lost, since no disk has taken them");
+    return is_excess;
+  });
+  for (const auto& [node, holder] : holders_) {
+    std::erase_if(holder->held, [&](const auto& segment) {
+      return !in_memory_.contains(segment.first) && !holder->due.contains(segment.first);
+    });
+  }
+}
+
+Task<Inventory> Replicator::inventory() {
+  Inventory segments = co_await with_store([](Store& store) { return store.inventory(); });
+  for (const auto& [id, events] : in_memory_) {
+    if (segments[id].bytes < events.size()) segments[id] = extent_of(Bytes::copy_of(events));
+  }
+  co_return segments;
+}
+
+Task<Bytes> Replicator::read(SegmentId id, uint64_t offset) {
+  if (const auto found = in_memory_.find(id); found != in_memory_.end())
+    co_return Bytes::copy_of(std::string_view(found->second).substr(std::min(offset, found->second.size())));
+  const Bytes whole = co_await with_store([id](Store& store) { return store.read(id); });
+  co_return offset < whole.size() ? whole.slice(offset, whole.size() - offset) : Bytes();
+}
+
+Task<> Replicator::follow_keepers() {
+  for (;; co_await catalog_.changes().wait()) choose_holders();
+}
+
+void Replicator::choose_holders() {
+  const auto state = catalog_.state();
+  std::set<Address> nodes(state->keepers.begin(), state->keepers.end());
+  nodes.insert(rpc_.self());
+  std::erase_if(holders_, [&](const auto& holder) { return !nodes.contains(holder.first); });
+  for (const Address& node : nodes) {
+    const catalog::NodeDef* def = state->find_node(node);
+    const consensus::Lineage lineage = def != nullptr ? def->lineage : consensus::kNoLineage;
+    std::unique_ptr<Holder>& holder = holders_[node];
+    if (holder && holder->lineage == lineage) continue;
+    if (!holder) {
+      holder = std::make_unique<Holder>(Signal(runtime_));
+      holder->sending.spawn(keep_sending(node, *holder));
+      for (const auto& [id, events] : in_memory_) holder->due.insert(id);
+    }
+    holder->lineage = lineage;
+    holder->must_compare = node != rpc_.self();
+    holder->wake.notify();
+  }
+  progress_.notify();
+}
+
+Task<> Replicator::keep_sending(Address node, Holder& holder) {
+  for (Duration pause{};;) {
+    while (holder.due.empty() && !holder.must_compare) co_await holder.wake.wait();
+    const uint64_t written = written_;
+    const Instant began = runtime_.now();
+    try {
+      if (!holder.due.empty()) co_await send_next(node, holder);
+      if (holder.must_compare) co_await compare(node, holder);
+      pause = {};
+      continue;
+    } catch (const Error& error) {
+      if (pause == Duration() && !holder.due.empty())
+        spdlog::info("the audit log's copy on node {} is behind: {}", node, error.message());
+    }
+    // What was written meanwhile gets a try of its own, unless it has waited long already.
+    holder.failed_after = runtime_.now() - began < kRetryPauseMin ? written : written_;
+    progress_.notify();
+    pause = std::clamp(2 * pause, kRetryPauseMin, kRetryPauseMax);
+    if (holder.failed_after == written_) co_await holder.wake.wait_for(pause);
+  }
+}
+
+Task<> Replicator::compare(Address node, Holder& holder) {
+  Inventory theirs = or_throw(co_await rpc_.call(node, ListSegments{}, kPatience));
+  holder.must_compare = false;
+  // By a call, since this node's own disk may hang.
+  const Result<Inventory> ours = co_await rpc_.call(rpc_.self(), ListSegments{}, kPatience);
+  if (!ours) co_return;
+  for (const auto& [id, extent] : *ours) {
+    if (theirs[id].bytes >= extent.bytes) continue;
+    holder.held[id] = theirs[id].bytes;
+    holder.due.insert(id);
+  }
+}
+
+// Statements may wait for what is in memory, so all that goes at once, and only one other segment.
+Task<> Replicator::send_next(Address node, Holder& holder) {
+  std::vector<SegmentId> ids;
+  for (const auto& [id, events] : in_memory_) {
+    if (holder.due.contains(id)) ids.push_back(id);
+  }
+  const auto older =
+      std::ranges::find_if(holder.due, [this](SegmentId id) { return !in_memory_.contains(id); });
+  if (older != holder.due.end()) ids.push_back(*older);
+  const auto send = [&](size_t index) -> Task<> {
+    const SegmentId id = ids[index];
+    AppendEvents request{id, holder.held[id]};
+    if (in_memory_.contains(id)) {
+      request.events = co_await read(id, request.offset);
+    } else {
+      // If this node cannot read it, another that has it will send it.
+      request.events =
+          (co_await rpc_.call(rpc_.self(), ReadSegment{id, request.offset}, kPatience)).value_or(Bytes());
+    }
+    if (!request.events.empty()) {
+      const uint64_t held = or_throw(co_await rpc_.call(node, request, kPatience));
+      holder.held[id] = held;
+    }
+    const auto kept = in_memory_.find(id);
+    if (kept != in_memory_.end() ? holder.held[id] >= kept->second.size() : request.events.empty())
+      holder.due.erase(id);
+    progress_.notify();
+  };
+  co_await for_each_index(runtime_, ids.size(), ids.size(), send);
+}
+
+}  // namespace millrace::audit

@@ -1,0 +1,141 @@
+#include "audit/store.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/codec.h"
+
+namespace millrace::audit {
+namespace {
+
+constexpr const char* kFolder = "audit";
+constexpr uint64_t kBlockBytes = 4096;
+constexpr uint64_t kFreeBytesMin = 32 << 20;
+
+struct EventHead {
+  uint32_t checksum = 0;  // Of all that follows it.
+  uint32_t bytes = 0;
+  int64_t written_at = 0;
+};
+
+std::string path_of(SegmentId id) {
+  return fmt::format("{}/{:02x}-{:016x}-{:016x}", kFolder, std::to_underlying(id.section), id.run, id.number);
+}
+
+std::optional<SegmentId> id_named(std::string_view name) {
+  if (name.size() != 36) return std::nullopt;
+  const auto number = [](std::string_view digits) {
+    uint64_t value = 0;
+    std::from_chars(digits.begin(), digits.end(), value, 16);
+    return value;
+  };
+  const SegmentId id{static_cast<Section>(number(name.substr(0, 2))), number(name.substr(3, 16)),
+                     number(name.substr(20))};
+  return path_of(id).ends_with(name) ? std::optional(id) : std::nullopt;
+}
+
+template <class Visit>
+Extent scan(const Bytes& segment, Visit visit) {
+  Extent extent;
+  while (segment.size() - extent.bytes >= sizeof(EventHead)) {
+    EventHead head;
+    std::memcpy(&head, segment.data() + extent.bytes, sizeof head);
+    const std::string_view whole = segment.view().substr(extent.bytes, sizeof head + head.bytes);
+    if (head.bytes == 0 || whole.size() != sizeof head + head.bytes ||
+        checksum(whole.substr(sizeof head.checksum)) != head.checksum)
+      break;
+    visit(segment.slice(extent.bytes + sizeof head, head.bytes));
+    extent = {extent.bytes + whole.size(), Timestamp(Duration(head.written_at))};
+  }
+  return extent;
+}
+
+}  // namespace
+
+void append_event(std::string& segment, const Event& event, Timestamp now) {
+  const Bytes stored = to_stored(event);
+  Buffer rest;
+  rest.put(static_cast<uint32_t>(stored.size()));
+  rest.put(micros(now));
+  rest.append(stored.view());
+  segment += to_bytes(checksum(rest.view())).view();
+  segment += rest.view();
+}
+
+Extent extent_of(const Bytes& segment) {
+  return scan(segment, [](const Bytes&) {});
+}
+
+std::vector<Event> events_of(const Bytes& segment) {
+  std::vector<Event> events;
+  scan(segment, [&](Bytes stored) { events.push_back(from_stored<Event>(std::move(stored))); });
+  return events;
+}
+
+std::vector<SegmentId> expired(const Inventory& segments, uint64_t section_bytes) {
+  std::vector<std::pair<SegmentId, Extent>> newest_first(segments.begin(), segments.end());
+  std::ranges::sort(newest_first, std::greater(),
+                    [](const auto& segment) { return std::pair(segment.second.written_at, segment.first); });
+  std::map<Section, uint64_t> used_bytes;
+  std::vector<SegmentId> ids;
+  for (const auto& [id, extent] : newest_first) {
+    uint64_t& used = used_bytes[id.section];
+    used += (extent.bytes / kBlockBytes + 1) * kBlockBytes;
+    if (used > section_bytes) ids.push_back(id);
+  }
+  return ids;
+}
+
+const Inventory& Store::inventory() {
+  if (inventory_) return *inventory_;
+  Inventory found;
+  for (const std::string& name : disk_.list(kFolder)) {
+    const std::optional<SegmentId> id = id_named(name);
+    if (!id) continue;
+    try {
+      const auto file = disk_.open(path_of(*id), OpenMode::kRead);
+      found[*id] = extent_of(file->read(0, file->size()));
+    } catch (const Error&) {
+      found[*id] = {};  // Other nodes will send it again.
+    }
+  }
+  return inventory_.emplace(std::move(found));
+}
+
+uint64_t Store::append(SegmentId id, uint64_t offset, const Bytes& events) {
+  const uint64_t held = inventory().contains(id) ? inventory_->at(id).bytes : 0;
+  if (offset > held) return held;
+  const Extent added = extent_of(events);
+  if (added.bytes != events.size()) throw Error(sqlstate::kDamaged, "events for {} are damaged", path_of(id));
+
+  require_room(disk_, events.size(), kFreeBytesMin);
+  if (inventory_->empty()) disk_.make_directory(kFolder);
+  // Also what is there already, since an earlier process may not have synced it.
+  const auto file = disk_.open(path_of(id), OpenMode::kWrite);
+  file->write(offset, events.view());
+  file->sync();
+  if (offset == 0) disk_.sync_directory(kFolder);
+  const uint64_t end = offset + events.size();
+  if (end <= held) return held;
+  (*inventory_)[id] = {end, added.written_at};
+
+  if (held == 0 || held / kBlockBytes != end / kBlockBytes) {
+    for (const SegmentId old : expired(*inventory_, section_bytes_)) {
+      disk_.remove(path_of(old));
+      inventory_->erase(old);
+    }
+  }
+  return end;
+}
+
+Bytes Store::read(SegmentId id) {
+  if (!inventory().contains(id)) return {};
+  Extent& extent = inventory_->at(id);
+  const Bytes segment = disk_.open(path_of(id), OpenMode::kRead)->read(0, extent.bytes);
+  const uint64_t expected_bytes = std::exchange(extent, extent_of(segment)).bytes;
+  if (extent.bytes != expected_bytes)
+    throw Error(sqlstate::kDamaged, "file {} fails its checksum", path_of(id));
+  return segment;
+}
+
+}  // namespace millrace::audit

@@ -1,0 +1,57 @@
+// The audit log's files on one node.
+//
+// Each process appends its events to segments of its own, and nobody else adds to those. So every copy of a
+// segment is a prefix of the longest, and copies need no agreement.
+#pragma once
+
+#include <map>
+
+#include "audit/event.h"
+#include "base/disk.h"
+
+namespace millrace::audit {
+
+inline constexpr uint64_t kSectionBytes = 16 << 20;
+
+struct SegmentId {
+  Section section{};
+  uint64_t run = 0;     // Drawn by the process that writes it.
+  uint64_t number = 0;  // Rises within a run.
+
+  auto operator<=>(const SegmentId&) const = default;
+};
+
+// How much of a segment a copy has.
+struct Extent {
+  uint64_t bytes = 0;
+  Timestamp written_at;  // When its last event was.
+};
+
+using Inventory = std::map<SegmentId, Extent>;
+
+void append_event(std::string& segment, const Event& event, Timestamp now);
+// Both stop at the first event that is torn or damaged.
+Extent extent_of(const Bytes& segment);
+std::vector<Event> events_of(const Bytes& segment);
+
+// Those that do not fit into their section beside the ones that were written later.
+std::vector<SegmentId> expired(const Inventory& segments, uint64_t section_bytes);
+
+// Calls block, and throw Error. Make one at a time.
+class Store {
+ public:
+  Store(Disk& disk, uint64_t section_bytes) : disk_(disk), section_bytes_(section_bytes) {}
+
+  const Inventory& inventory();
+  // Saves whole events, unless they would leave a gap. Returns how long the copy has become.
+  uint64_t append(SegmentId id, uint64_t offset, const Bytes& events);
+  // Empty if there is no such segment. Throws kDamaged once, and from then on gives what precedes the damage.
+  Bytes read(SegmentId id);
+
+ private:
+  Disk& disk_;
+  uint64_t section_bytes_;
+  std::optional<Inventory> inventory_;  // Read at the first call.
+};
+
+}  // namespace millrace::audit

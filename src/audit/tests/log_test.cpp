@@ -1,0 +1,178 @@
+#include "audit/log.h"
+
+#include <gtest/gtest.h>
+
+#include "audit/attempt.h"
+#include "audit/listing.h"
+#include "sim_runtime/world.h"
+
+namespace millrace::audit {
+namespace {
+
+constexpr size_t kObject = 6;
+constexpr size_t kOutcome = 8;
+constexpr size_t kCount = 10;
+
+class FixedCatalog final : public catalog::Service {
+ public:
+  explicit FixedCatalog(Runtime& runtime) : changes_(runtime) {}
+
+  std::shared_ptr<const catalog::State> state() const override { return state_; }
+  Signal& changes() override { return changes_; }
+  Task<Result<>> sync() override { co_return {}; }
+  Task<Result<>> change(catalog::Change /*change*/) override { co_return {}; }
+
+ private:
+  std::shared_ptr<const catalog::State> state_ = std::make_shared<catalog::State>(catalog::State{
+      .cluster = 1, .nodes = {{"n0:1"}, {"n1:1"}, {"n2:1"}, {"n3:1"}}, .keepers = {"n0:1", "n1:1", "n2:1"}});
+  Signal changes_;
+};
+
+struct Process {
+  Process(Runtime& runtime, uint64_t section_bytes)
+      : rpc(runtime),
+        catalog(runtime),
+        log(
+            rpc, catalog,
+            [&runtime](std::function<void()> job) {
+              return offload(runtime, Priority::kLog, std::move(job));
+            },
+            section_bytes) {}
+
+  Rpc rpc;
+  FixedCatalog catalog;
+  Log log;
+};
+
+Task<> nothing() { co_return; }
+
+class AuditLogTest : public testing::Test {
+ protected:
+  static constexpr size_t kNodes = 4;
+
+  AuditLogTest() {
+    for (size_t i = 0; i < kNodes; ++i) machines[i] = &world.add_node(fmt::format("n{}:1", i));
+    for (size_t i = 0; i < kNodes; ++i) start(i);
+  }
+
+  void start(size_t node) {
+    machines[node]->start();
+    nodes[node] = &machines[node]->emplace<Process>(machines[node]->runtime(), kRoom);
+  }
+
+  void change(size_t node, const std::string& table) {
+    world.run(audited(&nodes[node]->log, {"ann"}, {{"DROP TABLE", table}}, nothing()));
+  }
+
+  Batch rows() { return world.run(list_rows(nodes[0]->rpc, nodes[0]->catalog, "ann")); }
+
+  size_t successes() {
+    const Batch all = rows();
+    return std::ranges::count_if(std::views::iota(size_t{0}, all.rows),
+                                 [&](size_t row) { return all.columns[kOutcome].string(row) == "ok"; });
+  }
+
+  uint64_t bytes_on(size_t node) {
+    Disk& disk = machines[node]->runtime().disk();
+    uint64_t bytes = 0;
+    for (const std::string& name : disk.list("audit"))
+      bytes += disk.open("audit/" + name, OpenMode::kRead)->size();
+    return bytes;
+  }
+
+  static constexpr uint64_t kRoom = 512 << 10;
+  sim::World world;
+  std::array<sim::Machine*, kNodes> machines{};
+  std::array<Process*, kNodes> nodes{};
+};
+
+TEST_F(AuditLogTest, AnAcknowledgedRowOutlastsAPowerCutThatTakesADisk) {
+  // Each round makes a segment, and a section has room for 128.
+  for (size_t round = 1; round <= 128; ++round) {
+    change(round % kNodes, fmt::format("t{}", round));
+    for (sim::Machine* machine : machines) machine->lose_power();
+    sim::Machine& victim = *machines[round / kNodes % kNodes];
+    if (round % 3 == 0) {
+      victim.flip_bit("audit");
+    } else {
+      victim.wipe_disk();
+    }
+    for (size_t i = 0; i < kNodes; ++i) start(i);
+    world.run_for(10s);
+    ASSERT_EQ(successes(), round);
+  }
+}
+
+TEST_F(AuditLogTest, AChangeGoesOnWithoutDisksAndItsRowIsSavedLater) {
+  for (sim::Machine* machine : machines) machine->disk_faults.unwritable_prefix = "audit";
+  change(3, "t");
+  EXPECT_LT(world.elapsed(), 1s);
+  EXPECT_EQ(bytes_on(0), 0);
+  for (sim::Machine* machine : machines) machine->disk_faults = {};
+  world.run_for(10s);
+  machines[3]->wipe_disk();
+  EXPECT_EQ(successes(), 1);
+}
+
+TEST_F(AuditLogTest, OneHangingDiskDelaysNoChange) {
+  machines[0]->disk_faults.latency = 1h;
+  world.run_for(20s);
+  const Duration began = world.elapsed();
+  for (size_t i = 0; i < 100; ++i) change(i % kNodes, "t");
+  EXPECT_LT(world.elapsed() - began, 2s);
+  EXPECT_EQ(successes(), 100);
+}
+
+TEST_F(AuditLogTest, AFloodFromManyAddressesIsCountedInFewRows) {
+  constexpr int64_t kTries = 100'000;
+  for (int64_t i = 0; i < kTries; ++i) {
+    nodes[1]->log.note_failed_login({fmt::format("user{}", i), fmt::format("host{}", i)},
+                                    Error(sqlstate::kWrongPassword, "no"));
+    world.run_for(30ms);
+  }
+  world.run_for(Log::kFoldTime);
+  machines[1]->wipe_disk();
+  const Batch all = rows();
+  ASSERT_EQ(all.rows, Log::kFoldsMax + 1);
+  EXPECT_EQ(all.columns[kCount].as<int64_t>()[Log::kFoldsMax], kTries - Log::kFoldsMax);
+  EXPECT_LT(bytes_on(0), 100'000);
+}
+
+TEST_F(AuditLogTest, EditsPushOutOnlyOlderEdits) {
+  change(0, "first");
+  for (int i = 0; i < 20'000; ++i) {
+    Attempt(nodes[i % kNodes]->log, {"ann"}, {"UPDATE", std::to_string(i)}, true).succeed();
+    world.run_for(200us);
+  }
+  world.run_for(1s);
+  for (size_t i = 0; i < kNodes; ++i) EXPECT_LE(bytes_on(i), kRoom + 4096);
+  const Batch all = rows();
+  EXPECT_EQ(all.columns[kObject].string(0), "first");
+  EXPECT_NE(all.columns[kObject].string(1), "0");
+  EXPECT_EQ(all.columns[kObject].string(all.rows - 1), "19999");
+}
+
+TEST_F(AuditLogTest, AnIdleLogSendsNothing) {
+  change(0, "t");
+  world.run_for(1min);
+  const uint64_t sent = world.messages_sent();
+  world.run_for(2h);
+  EXPECT_EQ(world.messages_sent(), sent);
+}
+
+TEST(AuditSegmentTest, AnyCutOrFlippedBitLeavesJustTheEventsBeforeIt) {
+  std::string segment;
+  for (uint64_t id = 1; id <= 3; ++id) append_event(segment, {.id = id, .node = "n"}, timestamp(1));
+  for (size_t at = 0; at < segment.size(); ++at) {
+    const size_t whole = at / (segment.size() / 3);
+    EXPECT_EQ(events_of(Bytes::copy_of(segment.substr(0, at))).size(), whole);
+    for (int bit = 0; bit < 8; ++bit) {
+      std::string damaged = segment;
+      damaged[at] = static_cast<char>(damaged[at] ^ (1 << bit));
+      EXPECT_EQ(events_of(Bytes::copy_of(damaged)).size(), whole);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace millrace::audit

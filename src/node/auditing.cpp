@@ -1,0 +1,80 @@
+#include "node/auditing.h"
+
+#include "audit/attempt.h"
+#include "audit/listing.h"
+#include "base/client_event.h"
+#include "node/node.h"
+#include "query/parse/overloaded.h"
+
+namespace millrace::node {
+namespace {
+
+using Actions = std::vector<audit::Action>;
+
+Actions actions_of(const catalog::Administer& request) {
+  using namespace catalog;
+  const auto restore = [](const std::string& name, const char* step) {
+    return Actions{{"RESTORE", name, step}};
+  };
+  return std::visit(
+      query::Overloaded{
+          [](const SetNodeState& set) {
+            return Actions{{"DRAIN", set.node, set.state == NodeState::kActive ? "undo" : ""}};
+          },
+          [](const RemoveNode& remove) { return Actions{{"DRAIN", remove.node, "remove"}}; },
+          [](const FinalizeUpgrade& upgrade) {
+            return Actions{{"FINALIZE UPGRADE", "", fmt::format("layout {}", upgrade.layout)}};
+          },
+          [](const SetLocked& set) {
+            Actions actions;
+            for (const std::string& user : set.users)
+              actions.push_back({set.is_locked ? "LOCK" : "UNLOCK", user});
+            return actions;
+          },
+          [](const AddUsers& add) {
+            Actions actions;
+            for (const User& user : add.users) actions.push_back({"RESTORE", user.name, "create role"});
+            return actions;
+          },
+          [&](const CreateTable& create) { return restore(create.table.name, "create table"); },
+          [&](const AlterTable& alter) { return restore(alter.table.name, "alter table"); },
+          [&](const CreateReferenceTable& create) { return restore(create.table.name, "create table"); },
+          [&](const CreateView& create) { return restore(create.view.name, "create materialized view"); },
+          [&](const PutPlainView& put) { return restore(put.view.name, "create view"); },
+          [&](const CreateSource& create) { return restore(create.source.name, "create subscription"); },
+          [&](const DropTable& drop) { return restore(drop.name, "drop table"); },
+          [&](const DropView& drop) { return restore(drop.name, "drop view"); },
+      },
+      request.change);
+}
+
+void note(audit::Log& log, const ClientEvent& event) {
+  audit::Actor actor{event.user, host_of_client(event.client), audit::Port::kListen};
+  switch (event.kind) {
+    case ClientEvent::Kind::kLogin:
+      return event.refusal ? log.note_failed_login(std::move(actor), *event.refusal)
+                           : log.note_login(std::move(actor));
+    case ClientEvent::Kind::kRequest:
+      return log.note_refusal(std::move(actor), "REQUEST", *event.refusal);
+    case ClientEvent::Kind::kRecovery:
+      return audit::Attempt(log, std::move(actor), {"RECOVER"}).succeed();
+  }
+}
+
+}  // namespace
+
+Auditing::Auditing(Node& node, audit::RunOnDisk run_on_disk)
+    : log(node.rpc, node.catalog, std::move(run_on_disk)),
+      listening_(node.rpc.listen<ClientEvent>([this, &node](const Address& from, const ClientEvent& event) {
+        if (from == node.rpc.self()) note(log, event);
+      })) {
+  node.catalog.wrap_commands([this](const Caller& caller, const catalog::Administer& request, Task<> change) {
+    return audit::audited(&log, {caller.user, host_of_client(caller.address), audit::Port::kListen},
+                          actions_of(request), std::move(change));
+  });
+  node.queries.add_table({"millrace", "audit_log", audit::columns(), [&node](const query::Viewer& viewer) {
+                            return audit::list_rows(node.rpc, node.catalog, viewer.user);
+                          }});
+}
+
+}  // namespace millrace::node

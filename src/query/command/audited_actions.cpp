@@ -1,0 +1,187 @@
+#include "query/command/audited_actions.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+namespace millrace::query {
+namespace {
+
+using Actions = std::vector<audit::Action>;
+
+std::string name_of(const PgQuery__RangeVar* relation) {
+  return relation != nullptr ? relation->relname : "";
+}
+
+std::string name_of(const PgQuery__RoleSpec* role) {
+  if (role == nullptr) return "";
+  if (role->roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING) return role->rolename;
+  return role->roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC ? "PUBLIC" : "CURRENT_USER";
+}
+
+std::string name_of(const Node* node) {
+  switch (node != nullptr ? node->node_case : PG_QUERY__NODE__NODE__NOT_SET) {
+    case PG_QUERY__NODE__NODE_STRING:
+      return node->string->sval;
+    case PG_QUERY__NODE__NODE_LIST:  // A qualified name.
+      return items_of(*node).empty() ? "" : name_of(items_of(*node).back());
+    case PG_QUERY__NODE__NODE_RANGE_VAR:
+      return name_of(node->range_var);
+    case PG_QUERY__NODE__NODE_VACUUM_RELATION:
+      return name_of(node->vacuum_relation->relation);
+    case PG_QUERY__NODE__NODE_ROLE_SPEC:
+      return name_of(node->role_spec);
+    case PG_QUERY__NODE__NODE_ACCESS_PRIV:
+      return node->access_priv->priv_name;
+    default:
+      return "";
+  }
+}
+
+std::string listed(Nodes nodes) {
+  std::vector<std::string> names;
+  for (const Node* node : nodes) names.push_back(name_of(node));
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+Actions one(std::string name, std::string object, std::string detail = "") {
+  return {{std::move(name), std::move(object), std::move(detail)}};
+}
+
+Actions each(const std::string& name, Nodes objects, const std::string& detail = "") {
+  if (objects.empty()) return one(name, "", detail);
+  Actions actions;
+  for (const Node* object : objects)
+    actions.push_back({name, name_of(object), detail.substr(0, audit::kDetailBytesMax + 1)});
+  return actions;
+}
+
+std::string on_kind(std::string_view verb, PgQuery__ObjectType type) {
+  static const std::map<PgQuery__ObjectType, std::string_view> kKinds{
+      {PG_QUERY__OBJECT_TYPE__OBJECT_TABLE, "TABLE"},
+      {PG_QUERY__OBJECT_TYPE__OBJECT_VIEW, "VIEW"},
+      {PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW, "MATERIALIZED VIEW"},
+      {PG_QUERY__OBJECT_TYPE__OBJECT_PUBLICATION, "PUBLICATION"}};
+  return kKinds.contains(type) ? fmt::format("{} {}", verb, kKinds.at(type)) : std::string(verb);
+}
+
+// Such as "password, nosuperuser, in role staff".
+std::string role_options(Nodes options, bool adds_members) {
+  std::vector<std::string> words;
+  for (const Node* option : options) {
+    const std::string name = option->def_elem->defname;
+    const Node* value = option->def_elem->arg;
+    if (is(value, PG_QUERY__NODE__NODE_LIST)) {
+      words.push_back(fmt::format("{} {}",
+                                  name == "addroleto" ? "in role"
+                                  : adds_members      ? "add"
+                                                      : "drop",
+                                  listed(items_of(*value))));
+    } else {
+      const bool is_off = is(value, PG_QUERY__NODE__NODE_BOOLEAN) && !value->boolean->boolval;
+      words.push_back((is_off ? "no" : "") + (name == "canlogin" ? "login" : name));
+    }
+  }
+  return fmt::format("{}", fmt::join(words, ", "));
+}
+
+Actions actions_of(const PgQuery__GrantStmt& grant) {
+  const std::string_view scope = grant.targtype == PG_QUERY__GRANT_TARGET_TYPE__ACL_TARGET_ALL_IN_SCHEMA
+                                     ? " on all tables"
+                                 : grant.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA ? " on schema"
+                                                                                         : "";
+  return each(
+      grant.is_grant ? "GRANT" : "REVOKE", MILLRACE_LIST(grant, objects),
+      fmt::format("{}{} {} {}", grant.n_privileges == 0 ? "all" : listed(MILLRACE_LIST(grant, privileges)),
+                  scope, grant.is_grant ? "to" : "from", listed(MILLRACE_LIST(grant, grantees))));
+}
+
+Actions actions_of(const PgQuery__GrantRoleStmt& grant) {
+  return each(grant.is_grant ? "GRANT ROLE" : "REVOKE ROLE", MILLRACE_LIST(grant, granted_roles),
+              (grant.is_grant ? "to " : "from ") + listed(MILLRACE_LIST(grant, grantee_roles)));
+}
+
+Actions actions_of(const PgQuery__RenameStmt& rename) {
+  const bool is_column = rename.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN;
+  return one(on_kind("ALTER", is_column ? rename.relation_type : rename.rename_type),
+             name_of(rename.relation),
+             fmt::format("rename {}{}to {}", rename.subname, is_column ? " " : "", rename.newname));
+}
+
+Actions actions_of(const PgQuery__CallStmt& call) {
+  const std::string name = name_of(MILLRACE_LIST(*call.funccall, funcname).back());
+  if (name != "erase" && name != "seal" && name != "restate") return {};
+  return one(absl::AsciiStrToUpper(name), "");
+}
+
+Actions actions_of(const PgQuery__InsertStmt& insert) {
+  if (!insert.on_conflict_clause ||
+      insert.on_conflict_clause->action != PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_UPDATE)
+    return {};
+  return one("UPSERT", name_of(insert.relation));
+}
+
+}  // namespace
+
+Actions audited_actions(const Node& statement) {
+  switch (statement.node_case) {
+    case PG_QUERY__NODE__NODE_INSERT_STMT:
+      return actions_of(*statement.insert_stmt);
+    case PG_QUERY__NODE__NODE_UPDATE_STMT:
+      return one("UPDATE", name_of(statement.update_stmt->relation));
+    case PG_QUERY__NODE__NODE_DELETE_STMT:
+      return one("DELETE", name_of(statement.delete_stmt->relation));
+    case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
+      return each("TRUNCATE", MILLRACE_LIST(*statement.truncate_stmt, relations));
+    case PG_QUERY__NODE__NODE_CALL_STMT:
+      return actions_of(*statement.call_stmt);
+    case PG_QUERY__NODE__NODE_VACUUM_STMT:
+      return each("VACUUM", MILLRACE_LIST(*statement.vacuum_stmt, rels));
+    case PG_QUERY__NODE__NODE_CREATE_STMT:
+      return one("CREATE TABLE", name_of(statement.create_stmt->relation));
+    case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
+      return one(on_kind("ALTER", statement.alter_table_stmt->objtype),
+                 name_of(statement.alter_table_stmt->relation));
+    case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
+      return one(on_kind("CREATE", statement.create_table_as_stmt->objtype),
+                 name_of(statement.create_table_as_stmt->into->rel));
+    case PG_QUERY__NODE__NODE_VIEW_STMT:
+      return one("CREATE VIEW", name_of(statement.view_stmt->view));
+    case PG_QUERY__NODE__NODE_RENAME_STMT:
+      return actions_of(*statement.rename_stmt);
+    case PG_QUERY__NODE__NODE_DROP_STMT:
+      return each(on_kind("DROP", statement.drop_stmt->remove_type),
+                  MILLRACE_LIST(*statement.drop_stmt, objects),
+                  statement.drop_stmt->behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE ? "cascade" : "");
+    case PG_QUERY__NODE__NODE_CREATE_PUBLICATION_STMT:
+      return one("CREATE PUBLICATION", statement.create_publication_stmt->pubname);
+    case PG_QUERY__NODE__NODE_ALTER_PUBLICATION_STMT:
+      return one("ALTER PUBLICATION", statement.alter_publication_stmt->pubname);
+    case PG_QUERY__NODE__NODE_CREATE_SUBSCRIPTION_STMT:
+      return one("CREATE SUBSCRIPTION", statement.create_subscription_stmt->subname);
+    case PG_QUERY__NODE__NODE_ALTER_SUBSCRIPTION_STMT:
+      return one("ALTER SUBSCRIPTION", statement.alter_subscription_stmt->subname);
+    case PG_QUERY__NODE__NODE_DROP_SUBSCRIPTION_STMT:
+      return one("DROP SUBSCRIPTION", statement.drop_subscription_stmt->subname);
+    case PG_QUERY__NODE__NODE_CREATE_ROLE_STMT:
+      return one("CREATE ROLE", statement.create_role_stmt->role,
+                 role_options(MILLRACE_LIST(*statement.create_role_stmt, options), true));
+    case PG_QUERY__NODE__NODE_ALTER_ROLE_STMT:
+      return one("ALTER ROLE", name_of(statement.alter_role_stmt->role),
+                 role_options(MILLRACE_LIST(*statement.alter_role_stmt, options),
+                              statement.alter_role_stmt->action > 0));
+    case PG_QUERY__NODE__NODE_ALTER_ROLE_SET_STMT:
+      return one("ALTER ROLE", name_of(statement.alter_role_set_stmt->role),
+                 statement.alter_role_set_stmt->setstmt->name);
+    case PG_QUERY__NODE__NODE_DROP_ROLE_STMT:
+      return each("DROP ROLE", MILLRACE_LIST(*statement.drop_role_stmt, roles));
+    case PG_QUERY__NODE__NODE_GRANT_STMT:
+      return actions_of(*statement.grant_stmt);
+    case PG_QUERY__NODE__NODE_GRANT_ROLE_STMT:
+      return actions_of(*statement.grant_role_stmt);
+    default:
+      return {};
+  }
+}
+
+}  // namespace millrace::query

@@ -1,0 +1,116 @@
+#include "query/command/session_audit.h"
+
+#include "audit/log.h"
+#include "catalog/access/denial.h"
+#include "query/bind/binder.h"
+#include "query/command/audited_actions.h"
+
+namespace millrace::query {
+namespace {
+
+bool edits_rows(const Node& statement) {
+  return is(&statement, PG_QUERY__NODE__NODE_INSERT_STMT) ||
+         is(&statement, PG_QUERY__NODE__NODE_UPDATE_STMT) || is(&statement, PG_QUERY__NODE__NODE_DELETE_STMT);
+}
+
+bool adds_rows(const Node& statement) {
+  return is(&statement, PG_QUERY__NODE__NODE_INSERT_STMT) ||
+         (is(&statement, PG_QUERY__NODE__NODE_COPY_STMT) && statement.copy_stmt->is_from);
+}
+
+}  // namespace
+
+void SessionAudit::open(audit::Log* log, audit::Actor actor) {
+  log_ = log;
+  actor_ = std::move(actor);
+}
+
+void SessionAudit::start(const Node& statement) {
+  if (log_ == nullptr) return;
+  ++statements_;
+  verb_ = adds_rows(statement)                             ? "INSERT"
+          : is(&statement, PG_QUERY__NODE__NODE_CALL_STMT) ? "CALL"
+                                                           : "SELECT";
+  running_.clear();
+  for (audit::Action& action : audited_actions(statement))
+    running_.emplace_back(*log_, actor_, std::move(action), edits_rows(statement));
+}
+
+void SessionAudit::note_bound(const Node& statement, const Environment& environment) {
+  if (running_.empty()) return;
+  const bool is_call = is(&statement, PG_QUERY__NODE__NODE_CALL_STMT);
+  if (is_call && !environment.relations_used.empty())
+    running_.front().set_object(environment.relations_used.begin()->second);
+  bypasses_draft_ =
+      is_call || is(&statement, PG_QUERY__NODE__NODE_VACUUM_STMT) ||
+      (edits_rows(statement) && environment.catalog->stream_table(running_.front().action().object));
+  if (bypasses_draft_) std::ranges::for_each(running_, &audit::Attempt::begin);
+}
+
+bool SessionAudit::finish(bool has_draft) {
+  const bool has_ended = !running_.empty() && (bypasses_draft_ || !has_draft);
+  for (audit::Attempt& attempt : std::exchange(running_, {})) {
+    has_ended ? attempt.succeed() : drafted_.push_back({statements_, std::move(attempt)});
+  }
+  return has_ended;
+}
+
+void SessionAudit::fail(const Error& error) {
+  if (log_ == nullptr) return;
+  if (running_.empty() && !verb_.empty()) log_->note_refusal(actor_, verb_, error);
+  for (audit::Attempt& attempt : std::exchange(running_, {})) {
+    if (attempt.action().object.empty()) attempt.set_object(catalog::relation_denied(*log_->state(), error));
+    attempt.fail(error);
+  }
+}
+
+void SessionAudit::refuse_session(const Error& error) {
+  if (log_ != nullptr)
+    log_->fold(audit::Section::kFailures, actor_, {"CONNECT"}, audit::Outcome::kRefused, error.code());
+}
+
+Task<> SessionAudit::commit(Task<> save) {
+  std::vector<Drafted> drafted = std::exchange(drafted_, {});
+  for (Drafted& each : drafted) each.attempt.begin();
+  std::ranges::for_each(running_, &audit::Attempt::begin);
+  try {
+    co_await save;
+  } catch (const Error& error) {
+    for (Drafted& each : drafted) each.attempt.fail(error);
+    if (!drafted.empty()) verb_ = {};
+    throw;
+  }
+  for (Drafted& each : drafted) each.attempt.succeed();
+  if (!drafted.empty()) co_await saved();
+}
+
+void SessionAudit::begin_definition(const std::string& table) {
+  for (Drafted& each : drafted_) {
+    const audit::Action& action = each.attempt.action();
+    if (action.object == table && (action.name == "CREATE TABLE" || action.name == "ALTER TABLE"))
+      each.attempt.begin();
+  }
+}
+
+// A new table brings its views, and the table that it is colocated with.
+Task<> SessionAudit::finish_definition(const catalog::State& before, const catalog::State& after) {
+  const size_t count = drafted_.size();
+  for (Drafted& each : std::exchange(drafted_, {})) {
+    const audit::Action& action = each.attempt.action();
+    const bool came_along =
+        (action.name.ends_with(" TABLE") || action.name.ends_with(" MATERIALIZED VIEW")) &&
+        !before.has_relation(action.object) && after.has_relation(action.object);
+    each.attempt.has_begun() || came_along ? each.attempt.succeed() : drafted_.push_back(std::move(each));
+  }
+  if (drafted_.size() < count) co_await saved();
+}
+
+void SessionAudit::roll_back(uint64_t savepoint) {
+  const auto undone = std::ranges::upper_bound(drafted_, savepoint, {}, &Drafted::statement);
+  for (Drafted& each : std::ranges::subrange(undone, drafted_.end())) each.attempt.roll_back();
+  drafted_.erase(undone, drafted_.end());
+}
+
+Task<> SessionAudit::saved() { return log_->saved(); }
+
+}  // namespace millrace::query

@@ -1,0 +1,64 @@
+// What a session tells the audit log.
+#pragma once
+
+#include "audit/attempt.h"
+#include "query/parse/syntax.h"
+
+namespace millrace::catalog {
+struct State;
+}
+
+namespace millrace::query {
+
+struct Environment;
+
+// A change in a transaction's draft has no outcome until the transaction has. Without a log it does nothing.
+class SessionAudit {
+ public:
+  SessionAudit() = default;
+  SessionAudit(const SessionAudit&) = delete;
+  SessionAudit& operator=(const SessionAudit&) = delete;
+  ~SessionAudit() { roll_back(); }
+
+  void open(audit::Log* log, audit::Actor actor);
+
+  // A statement is prepared or run.
+  void start(const Node& statement);
+  // It has been bound, and will run now.
+  void note_bound(const Node& statement, const Environment& environment);
+  // It has only been prepared.
+  void forget() { running_.clear(); }
+  // It has succeeded. Returns whether to await saved().
+  bool finish(bool has_draft);
+  void fail(const Error& error);
+  void refuse_session(const Error& error);
+
+  bool awaits_commit() const { return !drafted_.empty(); }
+  // Runs `save`, which commits the draft.
+  Task<> commit(Task<> save);
+  // Around the commit of only what a table needs of it.
+  void begin_definition(const std::string& table);
+  Task<> finish_definition(const catalog::State& before, const catalog::State& after);
+
+  uint64_t savepoint() const { return statements_; }
+  void roll_back(uint64_t savepoint = 0);
+
+  Task<> saved();
+
+ private:
+  struct Drafted {
+    uint64_t statement = 0;
+    audit::Attempt attempt;
+  };
+
+  audit::Log* log_ = nullptr;
+  audit::Actor actor_;
+  uint64_t statements_ = 0;
+  std::string_view verb_ =
+      "REQUEST";  // For a refusal of a statement that is no change. Empty once it has its rows.
+  std::vector<audit::Attempt> running_;
+  bool bypasses_draft_ = false;
+  std::vector<Drafted> drafted_;
+};
+
+}  // namespace millrace::query
