@@ -41,7 +41,7 @@ tcp::acceptor listen_on(boost::asio::io_context& io, const Address& address) {
 }
 
 boost::asio::ip::address host_of(const boost::asio::ip::tcp::endpoint& endpoint) {
-  const boost::asio::ip::address host = endpoint.address();
+  boost::asio::ip::address host = endpoint.address();
   if (!host.is_v6() || !host.to_v6().is_v4_mapped()) return host;
   return make_address_v4(boost::asio::ip::v4_mapped, host.to_v6());
 }
