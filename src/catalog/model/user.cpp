@@ -108,7 +108,8 @@ uint8_t User::own(uint32_t relation) const {
 
 void User::drop_inherited() {
   for (const auto& [relation, some] : std::exchange(inherited, {})) {
-    if ((rights[relation] &= ~some) == 0) rights.erase(relation);
+    rights[relation] &= ~some;
+    if (rights[relation] == 0) rights.erase(relation);
   }
 }
 

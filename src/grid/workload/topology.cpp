@@ -10,8 +10,8 @@ constexpr int64_t kAnnouncedAheadMax = kMinute;
 // Evenly spaced, and in whole milliseconds.
 std::vector<int64_t> times_between(int64_t begin, int64_t end, double per_second) {
   std::vector<int64_t> times;
-  for (double turn = 0.5; turn < per_second * static_cast<double>(end - begin) / kSecond; ++turn)
-    times.push_back(begin + static_cast<int64_t>(turn * 1000 / per_second) * kMillisecond);
+  for (int turn = 0; turn + 0.5 < per_second * static_cast<double>(end - begin) / kSecond; ++turn)
+    times.push_back(begin + static_cast<int64_t>((turn + 0.5) * 1000 / per_second) * kMillisecond);
   return times;
 }
 

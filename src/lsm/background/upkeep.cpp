@@ -265,7 +265,8 @@ Task<ComponentPtr> Upkeep::write(FlushPart part, const FlushPlan& plan) {
   return offload(runtime_, Priority::kFlush,
                  [writer = std::move(writer), rows = std::move(part).source(), needs_filter, shape,
                   rules = plan.tombstones->rules] mutable {
-                   writer->add(rules->blanks() ? rules->blanked(std::move(rows)) : std::move(rows));
+                   if (rules->blanks()) rows = rules->blanked(std::move(rows));
+                   writer->add(rows);
                    const ComponentPtr component = writer->finish();
                    if (needs_filter) {
                      component->folder->storage().search_aids.put_shared(KeyFilter::place_of(*component),

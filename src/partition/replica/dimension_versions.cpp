@@ -36,7 +36,7 @@ bool DimensionVersions::follow(const DimensionCopies& copies, std::span<const Ta
 
 std::vector<TimeRange> DimensionVersions::changed_times(TableId dimension, const DimensionCopies::Copy& copy,
                                                         std::span<const DimensionVersion> logged) const {
-  const std::vector<TimeRange> all_time(1);
+  std::vector<TimeRange> all_time(1);
   const auto old = std::ranges::find(logged, dimension, &DimensionVersion::dimension);
   if (old == logged.end()) {
     // A backup's saved windows were computed with the versions that it logged, and not with the rows it has.

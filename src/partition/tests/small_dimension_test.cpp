@@ -50,7 +50,7 @@ std::optional<Model::value_type> in_force(const Model& model, int64_t key, int64
 }
 
 TEST(SmallDimension, GivesTheRowInForce) {
-  std::mt19937 random(1);
+  std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed): the test must repeat.
   for (Model model; model.size() < 25; change(model, random)) {
     ColumnBuilder keys(kKey);
     ColumnBuilder times(kTime);
@@ -74,7 +74,7 @@ TEST(SmallDimension, GivesTheRowInForce) {
 }
 
 TEST(SmallDimension, DiffersFromAnotherJustWhereSomeKeyHasAnotherRow) {
-  std::mt19937 random(2);
+  std::mt19937 random(2);  // NOLINT(bugprone-random-generator-seed): the test must repeat.
   Model model;
   for (int round = 0; round < 600; ++round) {
     const Model before = model;
