@@ -25,13 +25,22 @@ bool can_reach(const Totals& row, const Totals& counted, std::span<const int32_t
          can_reach(row, counted, loads.subspan(1), steps_left);
 }
 
-}  // namespace
-
-bool Bounds::admits(const Totals& row) const {
+bool is_within(const Totals& row, const Totals& required, std::span<const int32_t> optional) {
   const Totals all = std::accumulate(optional.begin(), optional.end(), required, with);
   if (row.count < required.count || row.total > all.total || row.top > all.top) return false;
   int steps_left = 4000;
   return can_reach(row, required, optional, steps_left);
+}
+
+}  // namespace
+
+bool Bounds::admits(const Totals& row) const {
+  Totals kept = required;
+  for (const int32_t load : std::views::reverse(expiring)) {
+    if (is_within(row, kept, optional)) return true;
+    kept = with(kept, load);
+  }
+  return is_within(row, kept, optional);
 }
 
 std::string show(Timestamp time) {
@@ -128,7 +137,9 @@ std::optional<std::map<int32_t, Bounds>> Model::bounds(const ViewSpec& view, Tim
     if (key.time < known_from_ && !record.saved_at && !record.late) return std::nullopt;
     if (!record.saved_at || record.load < view.load_min) continue;
     Bounds& group = groups[view.by_meter ? key.meter : Reading{key}.feeder()];
-    if (record.saved_at <= read_at || (is_closed && record.saved_before < end)) {
+    if (view.is_ad_hoc && record.saved_at <= read_at && key.time < scenario_.kept_from(seen_at)) {
+      group.expiring.push_back(record.load);
+    } else if (record.saved_at <= read_at || (is_closed && record.saved_before < end)) {
       group.required = with(group.required, record.load);
     } else if (record.possible_at <= seen_at) {
       group.optional.push_back(record.load);

@@ -43,6 +43,7 @@ struct Bounds {
 
   Totals required;
   std::vector<int32_t> optional;
+  std::vector<int32_t> expiring;  // Oldest first. If it counts one of these, it must count the later ones.
 };
 
 // A time as seconds of the scenario's event time.

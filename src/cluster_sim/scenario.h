@@ -21,6 +21,7 @@ struct ViewSpec {
   std::optional<size_t> source;  // The view that it is stacked on, which is such that its rows stay the same.
 
   std::string create_statement() const;
+  bool is_ad_hoc = false;  // It counts what retention has left, while a view shows only whole windows.
 };
 
 struct Scenario {

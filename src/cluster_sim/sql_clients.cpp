@@ -128,7 +128,8 @@ Task<bool> SqlClients::scan(size_t at, Timestamp from) {
 }
 
 Task<bool> SqlClients::aggregate(size_t at, Timestamp from) {
-  static const ViewSpec kTotals{.name = "an ad-hoc query", .slide = 10min, .size = 10min, .by_meter = true};
+  static const ViewSpec kTotals{
+      .name = "an ad-hoc query", .slide = 10min, .size = 10min, .by_meter = true, .is_ad_hoc = true};
   Sighting sighting{&kTotals, from + kTotals.size, window::Status::kProvisional, {}, stage_.model.now()};
   const auto batches = co_await attempt_sql(
       stage_, at,
