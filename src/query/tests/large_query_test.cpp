@@ -157,6 +157,9 @@ TEST(LargeQuery, RowsFlowBeforeTheScanEndsAndAClosedCursorLeavesNothing) {
   cluster.machine(2).kill();
   EXPECT_THAT(cluster.sql("MOVE ALL c"), ElementsAre(fmt::format("MOVE {}", kRows - 1)));
 
+  // A node's first scan of a partition leaves some memory in use, once, with or without a cursor.
+  cluster.sql("SELECT * FROM t");
+  cluster.world.run_for(3s);
   const size_t idle_bytes = cluster.machine(1).runtime().memory().used_bytes();
   cluster.sql("DECLARE d CURSOR WITH HOLD FOR " + kCases[4].query);
   cluster.sql("FETCH 1 FROM d");
