@@ -227,11 +227,13 @@ class Savers::Saver {
     if (!changes_) changes_ = std::make_unique<CollectedChanges>(context_, view_, saved_.restated);
     co_await changes_->collect(marks);
     const Instant now = context_.runtime.now();
-    if (batch_due_at_ && now < *batch_due_at_ && wanted_.saved <= saved_.restated) co_return;
-    awaits_turn_ = resaving_.is_taken || now < resaving_.rested_at;
+    const bool holds_up_vacuum = wanted_.saved > saved_.restated;
+    if (batch_due_at_ && now < *batch_due_at_ && !holds_up_vacuum) co_return;
+    Resaving::Turn& turn = holds_up_vacuum ? resaving_.for_vacuum : resaving_.usual;
+    awaits_turn_ = turn.is_taken || now < turn.rested_at;
     if (awaits_turn_) co_return;
     if (!batch_due_at_ || now - *batch_due_at_ > kChangesEndAfter) changing_since_ = now;
-    const bool has_wasted_room = co_await save_batch(changed, marks);
+    const bool has_wasted_room = co_await save_batch(changed, marks, turn);
     const Duration pause =
         std::min<Duration>((now - changing_since_) / kLastedPerPause, short_of_retention(kBatchPauseMax));
     batch_due_at_ = context_.runtime.now() + (has_wasted_room ? pause : 0us);
@@ -266,14 +268,14 @@ class Savers::Saver {
   }
 
   // New windows are saved in its rests, so a long batch does not hold them up. True if it has wasted room.
-  Task<bool> save_batch(const EndSet& changed, const ClockState& marks) {
+  Task<bool> save_batch(const EndSet& changed, const ClockState& marks, Resaving::Turn& turn) {
     Instant working_since = context_.runtime.now();
     const auto rested_at = [&] {
       const Instant now = context_.runtime.now();
       return now + kRestPerWork * (now - working_since);
     };
-    resaving_.is_taken = true;
-    const std::shared_ptr<void> turn = on_release([&] { resaving_ = {false, rested_at()}; });
+    turn.is_taken = true;
+    const std::shared_ptr<void> taken = on_release([&] { turn = {false, rested_at()}; });
     const uint32_t restated = marks.restatements.done;
     const auto rest = [&]() -> Task<> {
       if (context_.runtime.now() - working_since < kWorkAtOnce) co_return;

@@ -28,8 +28,13 @@ class Savers {
 
   // Changed windows are saved again by one saver at a time, which rests for most of the time.
   struct Resaving {
-    bool is_taken = false;
-    Instant rested_at;
+    struct Turn {
+      bool is_taken = false;
+      Instant rested_at;
+    };
+
+    Turn usual;
+    Turn for_vacuum;  // Other tables' roll-ups may keep the usual one for as long as their records change.
   };
 
   Task<> run();
