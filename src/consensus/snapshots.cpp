@@ -149,12 +149,18 @@ Task<> Snapshots::fetch_files(GroupId group, std::vector<Address> peers, Offer o
     if (staged_[group].origin == offer.origin && staged_[group].sizes.contains(name)) kept.sizes[name] = size;
   }
   staged_[group] = kept;
-  co_await offload(runtime_, Priority::kFlush, [&disk = runtime_.disk(), directory, kept] {
-    disk.make_directory(directory);
-    for (const std::string& name : disk.list(directory)) {
-      if (!kept.sizes.contains(name)) disk.remove(fmt::format("{}/{}", directory, name));
-    }
-  });
+  // The work runs even if the fetch is cancelled, and must not then bring back what discard() has removed.
+  const auto fetching = std::make_shared<bool>();
+  co_await offload(
+      runtime_, Priority::kFlush,
+      [&disk = runtime_.disk(), directory, kept, mutex = staging_mutex_, fetch = std::weak_ptr(fetching)] {
+        const std::scoped_lock lock(*mutex);
+        if (fetch.expired()) return;
+        disk.make_directory(directory);
+        for (const std::string& name : disk.list(directory)) {
+          if (!kept.sizes.contains(name)) disk.remove(fmt::format("{}/{}", directory, name));
+        }
+      });
 
   // Part of a snapshot would only keep the room from one that fits.
   Sizes wanted;
@@ -226,8 +232,10 @@ Task<> Snapshots::fetch_file(Address peer, ChunkRequest request, std::string pat
 Task<> Snapshots::discard(GroupId group) {
   staged_.erase(group);
   try {
-    co_await offload(runtime_, Priority::kFlush,
-                     [&disk = runtime_.disk(), group] { disk.remove(staging_directory(group)); });
+    co_await offload(runtime_, Priority::kFlush, [&disk = runtime_.disk(), group, mutex = staging_mutex_] {
+      const std::scoped_lock lock(*mutex);
+      disk.remove(staging_directory(group));
+    });
   } catch (const Error&) {
     ++runtime_.metrics()["raft_snapshot_cleanups_failed_total"];  // The next start removes it.
   }

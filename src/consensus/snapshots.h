@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 
 #include "base/rpc.h"
 #include "base/semaphore.h"
@@ -86,6 +87,8 @@ class Snapshots {
   Source source_;
   std::map<std::pair<Address, GroupId>, Pinned> pinned_;
   std::map<GroupId, Staged> staged_;
+  // Workers hold it to make or remove a group's staging directory.
+  std::shared_ptr<std::mutex> staging_mutex_ = std::make_shared<std::mutex>();
   std::map<GroupId, uint64_t> awaited_bytes_;  // What the fetches under way have yet to write.
   std::function<Duration()> log_delay_;
   CopyPace sending_;
