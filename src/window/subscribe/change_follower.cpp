@@ -164,7 +164,8 @@ Instant ChangeFollower::next_due() const {
 Task<> ChangeFollower::send(Restatement restatement) {
   const bool moves_cursor = restatement.completes() > sender_.cursor().restated;
   if (moves_cursor) sender_.begin_restatement(restatement.completes());
-  const TimeRange left{sender_.cursor().restating_through + 1us, sender_.cursor().through + 1us};
+  const TimeRange left{std::max(sender_.cursor().restating_through, restatement.sent_through) + 1us,
+                       sender_.cursor().through + 1us};
   for (const auto& [end, changes] : restatement.rows) {
     if (!sender_.can_take_rows(end, start_.began_after) ||
         std::ranges::any_of(changes, &WindowChange::must_be_read))
@@ -224,6 +225,7 @@ Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
     const Timestamp end = window_version->result.window.end;
     const bool is_large = window_version->is_paged() || window_version->result.rows.rows > Event::kRowsMax;
     const bool was_sent = co_await sender_.send_restated(std::move(window_version));
+    if (begun_) begun_->sent_through = end;
     if (was_sent && (sender_.options().emit != Emit::kChanges || (is_large && !sender_.has_baseline(end))))
       sent_whole_.emplace_back(context_.runtime.now(), TimeRange{end, end + 1us});
   };

@@ -46,6 +46,7 @@ class ChangeFollower {
     Timestamp finals_through = kBeginningOfTime;  // These must be sent first.
     EndSet announced;                             // They are before restate_within, or a chosen beginning.
     EndSet to_read;
+    Timestamp sent_through = kBeginningOfTime;  // By a try that failed. The cursor may not have moved.
     Waiting waiting;
     std::map<Timestamp, std::vector<WindowChange>> rows;  // By end.
     Stamp place = 0;                                      // In the result log's changes, after these.
