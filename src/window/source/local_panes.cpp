@@ -148,11 +148,12 @@ void LocalPanes::plan_known(Update& update, TimeRange range, std::span<const par
   update.finds_changes = flushed != outdated;
   const bool mends = update.finds_changes && contents_;
   update.read_again = mends ? flushed : outdated;
-  update.replaced = mends ? range : outdated;
+  update.replaced = outdated;
   const auto plan_new_records = [&](TimeRange some) {
     plan_pass(update, some, false, fine);
     const TimeRange changed = intersection(some, outdated);
     if (is_empty(changed)) return;
+    update.replaced = hull(update.replaced, some);
     Mending& mending = update.mendings[update.passes.size() - 1] = {nullptr, set_, contents_, {}, changed};
     for (const Part& part : parts_) {
       if (some.contains(part.range().begin)) mending.panes.push_back(part.pane);
