@@ -49,6 +49,18 @@ std::set<std::string> list_components(Disk& disk, const std::set<TableId>& table
   return paths;
 }
 
+// A file that has gone may only have moved to the trash, with its tree.
+std::set<std::string> remains_of(Disk& disk, std::set<std::string> paths) {
+  bool may_have_moved = false;
+  std::erase_if(paths, [&](const std::string& path) {
+    if (disk.exists(path)) return false;
+    may_have_moved |= !path.starts_with(lsm::Storage::kTrash);
+    return true;
+  });
+  if (may_have_moved) paths.merge(list_components(disk, {}));
+  return paths;
+}
+
 // What one VACUUM has this node do.
 class NodePurge {
  public:
@@ -148,10 +160,8 @@ class NodePurge {
           for (const std::string& path : replica->store().paths()) paths.erase(path);
         }
       }
-      paths = co_await offload(runtime_, Priority::kScan, [&disk, paths] mutable {
-        std::erase_if(paths, [&](const std::string& path) { return !disk.exists(path); });
-        return paths;
-      });
+      paths = co_await offload(runtime_, Priority::kScan,
+                               [&disk, paths] mutable { return remains_of(disk, std::move(paths)); });
       const bool are_gone = paths.empty();
       co_return are_gone;
     });
