@@ -146,6 +146,7 @@ void ClusterTest::start(size_t node) {
   auto& partitions = machine.emplace<partition::Host>(routes, groups, scheduler);
   machine.emplace<feed::Relay>(routes);
   auto& copy = machine.emplace<CatalogCopy>(machine.runtime(), *catalog, partitions);
+  nodes[node].partitions = &partitions;
   nodes[node].windows = &machine.emplace<Service>(routes.rpc(), copy, partitions, routes);
 }
 

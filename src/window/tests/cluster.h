@@ -41,6 +41,7 @@ class ClusterTest : public testing::Test {
   struct Node {
     sim::Machine* machine;
     Service* windows = nullptr;
+    partition::Host* partitions = nullptr;
   };
 
   struct TestView {

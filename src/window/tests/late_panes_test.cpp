@@ -1,6 +1,7 @@
 // Panes count each late record once, whatever fails meanwhile, and read nothing else again for it.
 #include "feed/edit.h"
 #include "partition/clock/client.h"
+#include "partition/host/hosted_table.h"
 #include "window/tests/cluster.h"
 
 namespace millrace::window {
@@ -270,6 +271,33 @@ TEST_F(LatePanes, OpenPanesAreMendedWhileTheirRecordsKeepBeingCorrected) {
   });
   EXPECT_LT(costs.at("records_scanned"), 100);
   EXPECT_GE(metric("window_panes_mended_total"), 9);
+}
+
+TEST_F(LatePanes, MendingKeepsTheOpenPanesBeyondAFlushedStretch) {
+  form_for_late(3);
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"district"}});
+  const Timestamp begin = kStart - 1h;
+  write(std::vector<Record>{{0, begin, 1, "day", 1}, {0, begin + 25s, 1, "day", 1}}, begin);
+  Timestamp time = begin + 15s;
+  const auto flush_the_middle = [&] {
+    std::vector<Record> some(2 * lsm::Tuning().carried_rows_max);
+    for (Record& record : some) record = {0, time += 1us, 1, "day", 1};
+    write(some, begin);
+    for (const Node& node : nodes) {
+      for (const auto& [id, replica] : node.partitions->find(table->id)->replicas())
+        replica->store_of(*table)->persist_through(replica->store().records().position());
+    }
+    world->run_for(50ms);
+  };
+  const auto delete_and_read = [&](size_t place) {
+    edit(place, std::nullopt);
+    expect_read(view, {begin + 1us, begin + 31s});
+  };
+  flush_the_middle();
+  for (const size_t place : {2, 3, 4}) delete_and_read(place);
+  edit(5, std::nullopt);
+  flush_the_middle();
+  delete_and_read(0);
 }
 
 class LatePanesByGroups : public LatePanes, public testing::WithParamInterface<int64_t> {};
