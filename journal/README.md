@@ -6,6 +6,7 @@ Entries use the names that the code had when they were written.
 
 - [The console says only what it knows](a-console-that-tells-the-truth.md)
 - [Rows set aside are deduplicated when read](aside-without-identity.md)
+- [The audit log](audit-log.md)
 - [A backup is the stored files and the end of the log](backup.md)
 - [The baseline](baseline.md)
 - [The benchmark's design](benchmark.md)
@@ -16,6 +17,7 @@ Entries use the names that the code had when they were written.
 - [Windows that are closed on the right](closed-windows.md)
 - [Colocated dimensions](colocated-dimensions.md)
 - [Taking corrected records out of panes](corrections-in-panes.md)
+- [A change should cost what it changes](cost-of-changes.md)
 - [What steady late records cost subscribers of whole windows](cost-of-late-records.md)
 - [Late records travel as delta panes](delta-panes.md)
 - [Damage that nobody reads, and disks that take no more](disks.md)
@@ -45,11 +47,13 @@ Entries use the names that the code had when they were written.
 - [From socket to log to reply](links-and-beats.md)
 - [Losing a zone, and the busiest node](losing-a-zone.md)
 - [Mergers that a failure cannot multiply](mergers.md)
+- [Metrics by table, and the console's lists](metrics-and-console-lists.md)
 - [One event loop a node, with workers beside it](one-loop-and-workers.md)
 - [One SQL text has one meaning](one-meaning.md)
 - [Past the peak](overload.md)
 - [Pacing writes by their flushes](pacing.md)
 - [Calls go around a broken link](partial-cuts.md)
+- [Reading through postgres_fdw](postgres-fdw.md)
 - [Checking the promises about late records](promise-check-of-late-records.md)
 - [Publications](publications.md)
 - [Query plans](query-plans.md)
@@ -88,6 +92,7 @@ Entries use the names that the code had when they were written.
 - [Storage](storage.md)
 - [Old records answer from summaries](summaries.md)
 - [The table clock commits conclusions, not reports](table-clock.md)
+- [string_agg, renaming, defaults and lengths](table-definitions.md)
 - [Taking over on workers](takeover.md)
 - [Planning and carrying thousands of views](thousands-of-views.md)
 - [The cluster's time is an interval](time-as-an-interval.md)
