@@ -40,3 +40,8 @@ and loading history fills the last bucket.
 The node searches and sorts, and sends 100 rows. `/v1/views`, which a page asks for every 3 s, now answers 304 until the catalog changes. Suspended views are looked for every 5 s instead of every second.
 
 In one run with 6,001 views on three nodes, in a build without optimization of the upper layers, the list opened in 0.4 s and a search took 0.5 s. One open page raised the idle cluster from 0.04 to 0.16 cores.
+
+## Causes for every way in were taken out again
+
+With a cause in each invalid row from HTTP, eight bodies of 300,000 such rows took a leader of 256 MiB to between 274 and 282, against 154 to 164 without. Its followers rose from 45 to 105.
+What holds that memory was not found. The change is in `patches/causes-of-invalid-rows.patch`, which applies to the commit that took it out.

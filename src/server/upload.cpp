@@ -34,8 +34,7 @@ Task<std::vector<Outcome>> Upload::send(format::Records records, Duration patien
   const bool has_unknown_fields = std::ranges::any_of(
       records.invalid,
       [](const format::InvalidRecord& record) { return record.cause.is(feed::kUnknownField); });
-  Running invalid(
-      request_.write_invalid(raw_rows_of(records), patience, has_unknown_fields, causes_of(records)), wake);
+  Running invalid(request_.write_invalid(raw_rows_of(records), patience, has_unknown_fields), wake);
   if (records.batch.rows > 0) {
     const std::vector<Outcome> valid = co_await send_valid(records, patience);
     for (size_t row = 0; row < valid.size(); ++row) {

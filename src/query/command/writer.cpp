@@ -52,12 +52,10 @@ class StreamWriter : public Writer {
 
   Task<> await_outcomes() override { return wait_for_fewer_than(1); }
 
-  Task<> write_invalid(std::vector<std::string> raw_rows, std::vector<std::string> causes) override {
+  Task<> write_invalid(std::vector<std::string> raw_rows) override {
     size_t bytes = 0;
     for (const std::string& raw : raw_rows) bytes += raw.size();
-    for (const std::string& cause : causes) bytes += cause.size();
-    return start(request_.write_invalid(std::move(raw_rows), kWritePatience, false, std::move(causes)),
-                 bytes);
+    return start(request_.write_invalid(std::move(raw_rows), kWritePatience), bytes);
   }
 
   std::shared_ptr<void> note_wait() override { return request_.note_wait(); }
@@ -169,7 +167,7 @@ class ReferenceWriter : public Writer {
     co_return;
   }
 
-  Task<> write_invalid(std::vector<std::string> raw_rows, std::vector<std::string> /*causes*/) override {
+  Task<> write_invalid(std::vector<std::string> raw_rows) override {
     throw Error(sqlstate::kInvalidText, "a reference table sets nothing aside, and this row is invalid: {}",
                 raw_rows.front());
   }
