@@ -11,6 +11,8 @@ constexpr size_t kLayersMax = 12;
 constexpr size_t kBaseRowsPerChange = 32;
 constexpr size_t kBaseRowsPerOldChange = 512;
 constexpr Duration kOldAfter = 10s;
+// States without an index pin files, for which a VACUUM waits. So the change log keeps those only this long.
+constexpr Duration kUnindexedKeptMax = 30s;
 constexpr Duration kDeletedRowsKeptMax = 1h;
 constexpr Duration kBuildPause = 1s;
 constexpr Duration kRetryPause = 5s;
@@ -91,6 +93,11 @@ void DimensionCache::maintain(const std::shared_ptr<DimensionPool>& pool, Role r
     replaced_at_ = now;
     renew_stored_state();
   }
+  if (!base_) unindexed_at_ = now;
+  if (const Instant before = std::min(unindexed_at_, now - kUnindexedKeptMax); before > let_go_before_) {
+    let_go_before_ = before;
+    on_replaced_(before);
+  }
   pool->runtime.metrics()["dimension_index_bytes"] = static_cast<int64_t>(pool->used_bytes());
   if (is_wanted && is_build_due(now) && !std::exchange(is_building_, true)) tasks_.spawn(build());
 }
@@ -127,6 +134,7 @@ Task<> DimensionCache::build() {
   if (!base && base_ && layers_.size() < 4 * kLayersMax && pool_->free_bytes() > 0) co_return;
   if (!base && role_ == Role::kLeader) pool_->leader_lacked_room_at = now;
   layers_.erase(layers_.begin(), base ? layers_.begin() + built_layers : layers_.end());
+  if (!base_) unindexed_at_ = now;
   if (std::exchange(base_, base) != base) replace_state(now);
 }
 

@@ -32,7 +32,7 @@ class DimensionPool {
 class DimensionCache {
  public:
   // `tree` never defers its entries. `on_replaced` is called when state() has become another with the same
-  // rows. If memory is short it is given a time, and the states from before that should be let go.
+  // rows. If it is given a time, the states from before that should be let go.
   using OnReplaced = std::function<void(std::optional<Instant>)>;
   DimensionCache(const lsm::Tree& tree, OnReplaced on_replaced)
       : tree_(tree), on_replaced_(std::move(on_replaced)) {}
@@ -70,6 +70,8 @@ class DimensionCache {
   size_t row_bytes_ = 0;  // What a build has been seen to take.
   mutable DimensionPtr state_;
   Instant replaced_at_;
+  Instant unindexed_at_;  // When it last had no index.
+  Instant let_go_before_;
   Instant next_build_at_;
   TaskScope tasks_;
 };
