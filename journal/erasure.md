@@ -36,3 +36,15 @@ Most leaks were of values that no row uses any more. Searching the files for kno
 - A block's least and greatest text came from that dictionary too. Only the simulation found that one.
 - Replaced rows of saved windows, and a removed record beside its negative in a pane, still had the values.
 - Every erasure changes the oldest time that is kept, and retention waits for changes. So a steady stream of them stopped it. A change now says how much had expired when it was made.
+
+## Later erasures in a restored roll-up
+
+A restore blanked only typed rows. With conversion held off by hand, a backup of 0.4.0's packed windows came back with all three rows of two erased meters.
+
+| option | why not, or why |
+|---|---|
+| A backup waits for the conversion | It would then wait for ever on full disks, or for a view that cannot run: just when a backup is wanted |
+| The conversion applies the receipts | The windows are read in their old form until then, and the old pages keep the bytes |
+| The restore takes the rows out of the packed pages (chosen) | A pure function in the copy that it makes anyway. It also cleans pages that were converted but not yet dropped |
+
+Reading that code showed a second hole. An erasure reaches the records before the roll-ups, so a backup can have its receipt and still have the windows, and the restore skipped receipts that the backup had. It now applies those too, to the windows that end by the erasure's time. A window that straddles that time is left as the backup has it, since it may be restated already.

@@ -150,6 +150,28 @@ def test_a_stored_backup_is_restored_whole(archive: Path, make_cluster: Callable
     check_whole(cluster[1], archive)
 
 
+def test_a_restore_applies_later_erasures_to_windows_of_0_4(make_cluster: Callable[..., Cluster],
+                                                            tmp_path: Path) -> None:
+    """The first backup has the windows in their old form, and most often converted too."""
+    stored.unpack(stored.BACKUPS / "0.4.0.tar.xz", tmp_path)
+    cluster = make_cluster()
+    cluster.form()
+    location = tmp_path / "location"
+    cluster.run("restore", tmp_path / "backup", "--table", "energy")
+    cluster.run("backup", location)
+    [first] = location.glob("backups/*")
+    last = stored.METERS_BY_DAY[0]
+    keys = json.dumps([{"meter": 2}, {"meter": last}])
+    cluster[0].sql(f"CALL erase('energy', '{keys}')")
+    cluster.run("backup", location)
+
+    cluster[0].sql("DROP TABLE energy CASCADE")
+    cluster.run("restore", location, "--backup", first.name)
+    assert cluster[0].sql(f"SELECT count(*), count(*) FILTER (WHERE meter IN (2, {last})) FROM daily") == [
+        (sum(stored.METERS_BY_DAY) - 3, 0)]
+    assert cluster[0].sql("SELECT meter FROM monthly_top") == [(last - 1,)]
+
+
 @pytest.mark.parametrize("archive", sorted(stored_move.ARCHIVES.glob("*.tar.xz")), ids=lambda path: path.name)
 @pytest.mark.xdist_group("ports of moves")
 def test_a_cluster_that_was_killed_during_a_move_opens_whole(archive: Path, tmp_path: Path) -> None:

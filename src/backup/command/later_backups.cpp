@@ -1,6 +1,7 @@
 #include "backup/command/later_backups.h"
 
 #include "window/export/compaction.h"
+#include "window/read/old_pages.h"
 
 namespace millrace::backup {
 namespace {
@@ -54,6 +55,8 @@ LaterErasures LaterBackups::erasures_in(const partition::TableDef& table,
     const std::optional<Rows> columns = window::saved_columns_of_hash_key(state, view);
     if (!columns) return {};
     erasures = {.columns = *columns, .window = window::window_of(view.plan)};
+    if (table.rollup->had_pages)
+      erasures.old_columns = window::old_columns_of(window::parse_plan(view.plan), *columns);
     source = view.table;
   }
   erasures.secret = catalog::find(state.tables, source)->erasure_secret;

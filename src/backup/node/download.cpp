@@ -154,9 +154,9 @@ class Download {
     std::iota(spec.columns.begin(), spec.columns.end(), 0);
     for (std::unique_ptr<lsm::Cursor>& owned : from.scan(spec)) {
       const std::shared_ptr<lsm::Cursor> cursor = std::move(owned);
-      const auto next = [cursor, erased, columns = request.erasures.columns] {
+      const auto next = [cursor, erased, erasures = request.erasures] {
         return cursor->next().transform(
-            [&](const Batch& records) { return blanked(records, *erased, columns); });
+            [&](const Batch& records) { return blanked(records, *erased, erasures); });
       };
       while (const auto batch = co_await offload(runtime_, Priority::kScan, next)) {
         if (batch->rows == 0) continue;

@@ -6,32 +6,12 @@
 #include "partition/replica/aside.h"
 #include "partition/replica/erasure_plan.h"
 #include "window/export/compaction.h"
+#include "window/read/old_pages.h"
 
 namespace millrace::backup {
 namespace {
 
 using lsm::RuleTerms;
-
-Batch distinct_receipts(std::span<const Bytes> applied, std::span<const Bytes> later,
-                        const LaterErasures& erasures) {
-  lsm::ErasedKeys known(erasures.secret);
-  for (const Bytes& file : applied) known.add(from_stored<Batch>(file));
-  const std::optional<window::Windows> windows(erasures.window);
-  BatchBuilder found(lsm::receipt_shape().types);
-  for (const Bytes& file : later) {
-    const auto receipts = from_stored<Batch>(file);
-    for (size_t row = 0; row < receipts.rows; ++row) {
-      RuleTerms terms = RuleTerms::of(receipts, row);
-      if (known.has(receipts, row) || (windows && terms.times.begin > kBeginningOfTime)) continue;
-      if (windows) terms.times.end = window::first_end_after_erased(*windows, terms.times.end);
-      terms.position = 0;
-      found[0].append(receipts.columns[0], row, row + 1);
-      terms.add_to(found, 1);
-    }
-    known.add(receipts);
-  }
-  return found.view();
-}
 
 // Turns receipts back into rules, as it meets their keys.
 class RuleFinder {
@@ -79,6 +59,33 @@ class RuleFinder {
 
 }  // namespace
 
+Batch receipts_to_apply(std::span<const Bytes> applied, std::span<const Bytes> later,
+                        const LaterErasures& erasures) {
+  lsm::ErasedKeys known(erasures.secret);
+  for (const Bytes& file : applied) known.add(from_stored<Batch>(file));
+  const std::optional<window::Windows> windows(erasures.window);
+  BatchBuilder found(lsm::receipt_shape().types);
+  for (const Bytes& file : later) {
+    const auto receipts = from_stored<Batch>(file);
+    for (size_t row = 0; row < receipts.rows; ++row) {
+      RuleTerms terms = RuleTerms::of(receipts, row);
+      const bool is_known = known.has(receipts, row);
+      if (windows ? terms.times.begin > kBeginningOfTime : is_known) continue;
+      // An erasure reaches the records first, so the backup may have its receipt and still have the windows.
+      // But one that also counts later records may be restated already, and must stay.
+      if (windows) {
+        terms.times.end =
+            is_known ? terms.times.end + 1us : window::first_end_after_erased(*windows, terms.times.end);
+      }
+      terms.position = 0;
+      found[0].append(receipts.columns[0], row, row + 1);
+      terms.add_to(found, 1);
+    }
+    known.add(receipts);
+  }
+  return found.view();
+}
+
 Task<Batch> read_receipts(const Archive& archive, LaterErasures erasures) {
   std::vector<StoredFile> names = erasures.receipts;
   if (!names.empty()) names.insert(names.end(), erasures.applied.begin(), erasures.applied.end());
@@ -88,7 +95,7 @@ Task<Batch> read_receipts(const Archive& archive, LaterErasures erasures) {
   });
   co_return co_await offload(archive.runtime, Priority::kScan, [files = std::move(files), erasures] {
     const size_t later = erasures.receipts.size();
-    return distinct_receipts(std::span(files).subspan(later), std::span(files).first(later), erasures);
+    return receipts_to_apply(std::span(files).subspan(later), std::span(files).first(later), erasures);
   });
 }
 
@@ -124,12 +131,16 @@ ErasingEntries entries_for(const Batch& receipts, const partition::TableDef& tab
   return all;
 }
 
-Batch blanked(Batch records, const lsm::ErasedKeys& erased, RowSpan columns) {
+Batch blanked(Batch records, const lsm::ErasedKeys& erased, const LaterErasures& erasures) {
   if (erased.end() == kBeginningOfTime) return records;
   const Rows rows =
-      erased.among(lsm::project(records, columns), records.columns[window::SavedColumn::kWindowEnd]);
+      erased.among(lsm::project(records, erasures.columns), records.columns[window::SavedColumn::kWindowEnd]);
   for (Column& column : std::span(records.columns).subspan(window::SavedColumn::kFirstOfRow))
     column = lsm::with_nulls_at(std::move(column), rows);
+  if (!erasures.old_columns.empty()) {
+    records.columns[window::SavedColumn::kHead] = window::heads_without_old_rows(
+        records, erasures.old_columns, std::bind_front(&lsm::ErasedKeys::among, &erased));
+  }
   return records;
 }
 

@@ -7,7 +7,10 @@
 
 namespace millrace::backup {
 
-// Each once. For saved windows, their times are the windows' ends.
+// Given the contents of the files that `erasures` names. For saved windows, their times are the windows'
+// ends. Otherwise each comes once.
+Batch receipts_to_apply(std::span<const Bytes> applied, std::span<const Bytes> later,
+                        const LaterErasures& erasures);
 Task<Batch> read_receipts(const Archive& archive, LaterErasures erasures);
 
 struct ErasingEntries {
@@ -20,6 +23,6 @@ ErasingEntries entries_for(const Batch& receipts, const partition::TableDef& tab
                            const partition::Snapshot& image);
 
 // Records of a roll-up's table, with those blank that `erased` covers.
-Batch blanked(Batch records, const lsm::ErasedKeys& erased, RowSpan columns);
+Batch blanked(Batch records, const lsm::ErasedKeys& erased, const LaterErasures& erasures);
 
 }  // namespace millrace::backup

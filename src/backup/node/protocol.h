@@ -67,6 +67,7 @@ struct LaterErasures {
   Rows columns;  // Of the key.
   // If the table has saved windows, and the receipts are of their records.
   std::optional<window::WindowSpec> window;
+  Rows old_columns;  // Of the key, in windows that are not converted yet. Empty if there can be none.
 };
 
 // Has a replica fetch an image and give it to its partition, if it can. The table must be one that is being

@@ -21,4 +21,11 @@ Head head_of_old(const HeadRecord& record);
 // `window` with the rows of a head or a page. Not for the event loop.
 WindowResult with_old_rows(const ViewPlan& plan, WindowResult window, const Bytes& rows);
 
+// Where the packed rows have what these columns of the table have now.
+Rows old_columns_of(const ViewPlan& plan, Rows saved_columns);
+// Given some columns of rows, and their windows' ends, it returns some of the rows in order.
+using ChooseRows = std::function<Rows(const Batch& values, const Column& window_ends)>;
+// The column kHead of these records of the table, without the packed rows that are chosen.
+Column heads_without_old_rows(const Batch& records, RowSpan old_columns, const ChooseRows& choose);
+
 }  // namespace millrace::window
