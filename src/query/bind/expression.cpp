@@ -91,8 +91,11 @@ class ExprBinder {
 
   // As in PostgreSQL, a parameter's first use gives it its type, even if the plan does without that use.
   Expr bind(const Node& node) {
+    const bool sees_set_keys = clause_.aggregates && !level_.set_keys.empty();
+    if (std::optional<Expr> key = sees_set_keys ? find_set_key(level_, node) : std::nullopt) return *key;
     const size_t open_before = level_.binder.untyped_parameter_uses;
     Expr value = translate(node);
+    if (sees_set_keys) check_is_no_set_key(level_, value);
     if (level_.binder.untyped_parameter_uses > open_before) level_.binder.infer_parameters(value);
     return value;
   }

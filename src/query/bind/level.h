@@ -59,8 +59,17 @@ struct Level {
   // The stand-in columns begin at these numbers.
   static constexpr uint32_t kFirstState = 1U << 28;
   static constexpr uint32_t kFirstGrouping = 3U << 27;
+  static constexpr uint32_t kFirstSetKey = 7U << 26;
   static constexpr uint32_t kFirstWindow = 2U << 28;
   static constexpr uint32_t kFirstSubquery = 3U << 28;
+
+  // A key of grouping sets that is computed, or has another key's value. It turns NULL by itself, so it is
+  // known by where and how it is written, and not by its value.
+  struct SetKey {
+    Expr value;
+    std::string spelling;
+    bool is_repeated = false;
+  };
 
   struct WindowUse {
     Window window;  // With one call.
@@ -95,6 +104,7 @@ struct Level {
 
   std::vector<expr::State> states;
   std::vector<std::vector<Expr>> groupings;  // The arguments of each GROUPING().
+  std::vector<SetKey> set_keys;
   std::vector<WindowUse> windows;
   std::vector<Subquery> subqueries;
   std::vector<Plan::Scalar> scalars;

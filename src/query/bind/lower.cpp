@@ -138,6 +138,8 @@ Expr lower(Level& level, Plan& plan, const Expr& value, Guards& guards) {
     }
     if (guards_a_subquery(node)) return lower_in_order(level, plan, node, guards);
     if (!node.is_column()) return std::nullopt;
+    if (node.index >= Level::kFirstSetKey && node.index < Level::kFirstWindow)
+      return lower(level, plan, level.set_keys[node.index - Level::kFirstSetKey].value, guards);
     return expr::column(real_column(level, plan, node, guards), node.type);
   });
 }

@@ -120,6 +120,8 @@ class SelectBinder {
     refuse_if(select_.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES, "WITH TIES");
     bind_with(level_, select_.with_clause, select_.base);
     Plan plan = bind_rows(defaults);
+    GroupingSets sets;
+    if (level_.has_grouping_sets) sets = bind_groups();  // Early, since the other clauses must know its keys.
     std::optional<Expr> having;
     if (select_.having_clause) having = bind_condition(level_, *select_.having_clause, {"HAVING", true});
     check_named_windows(level_);
@@ -128,7 +130,8 @@ class SelectBinder {
     const bool plain_distinct = select_.n_distinct_clause > 0 && !select_.distinct_clause[0]->node_case;
     if (select_.n_distinct_clause > 0 && !plain_distinct) add_distinct_keys(sort);
     if (plain_distinct) check_order_is_selected(sort);
-    group(plan, sort, having);
+    if (!level_.has_grouping_sets) sets = bind_groups();
+    group(plan, std::move(sets), sort, having);
     if (has_series(level_)) add_windows(level_, plan);
 
     for (Expr& value : values_) value = lower(level_, plan, value);
@@ -178,6 +181,7 @@ class SelectBinder {
         return add_all_columns(fields.size() > 1 ? fields[fields.size() - 2]->string->sval : "");
       }
     }
+    syntax_.push_back(target.val);
     values_.push_back(bind_expr(level_, *target.val, {"SELECT", true, true}));
     names_.push_back(*target.name ? target.name : column_name_for(*target.val));
   }
@@ -190,11 +194,12 @@ class SelectBinder {
       if (name.is_hidden || (table.empty() ? name.needs_table : name.table != table)) continue;
       values_.push_back(mention(level_, *owner, name.value));
       names_.push_back(name.column);
+      syntax_.push_back(nullptr);
     }
   }
 
   // The select list's entry that a key names, by its position or its alias.
-  std::optional<Expr> find_selected(const Node& key, std::string_view clause) const {
+  std::optional<size_t> find_selected(const Node& key, std::string_view clause) const {
     if (is(&key, PG_QUERY__NODE__NODE_A_CONST)) {
       if (key.a_const->val_case != PG_QUERY__A__CONST__VAL_IVAL)
         throw Error(code::kSyntax, "non-integer constant in {}", clause);
@@ -202,24 +207,24 @@ class SelectBinder {
       if (position < 1 || std::cmp_greater(position, values_.size())) {
         throw Error(code::kInvalidColumnReference, "{} position {} is not in select list", clause, position);
       }
-      return values_[position - 1];
+      return position - 1;
     }
     if (!is(&key, PG_QUERY__NODE__NODE_COLUMN_REF) || key.column_ref->n_fields != 1) return std::nullopt;
     const std::string name = column_name_for(key);
     if (clause == "GROUP BY" && level_.scope.find("", name)) return std::nullopt;
-    std::optional<Expr> found;
+    std::optional<size_t> found;
     for (size_t i = 0; i < names_.size(); ++i) {
       if (names_[i] != name) continue;
-      if (found && *found != values_[i])
+      if (found && values_[*found] != values_[i])
         throw Error(code::kAmbiguousColumn, "{} \"{}\" is ambiguous", clause, name);
-      found = values_[i];
+      if (!found) found = i;
     }
     return found;
   }
 
   Expr bind_key(const Node& key, Clause clause) {
-    std::optional<Expr> selected = find_selected(key, clause.name);
-    return typed(selected ? std::move(*selected) : bind_expr(level_, key, clause));
+    const std::optional<size_t> entry = find_selected(key, clause.name);
+    return typed(entry ? values_[*entry] : bind_expr(level_, key, clause));
   }
 
   Sort bind_order() {
@@ -290,15 +295,19 @@ class SelectBinder {
     }
   }
 
-  void group(Plan& plan, const Sort& sort, const std::optional<Expr>& having) {
-    GroupingSets sets = bind_grouping_sets(select_, [&](const Node& item) {
+  GroupingSets bind_groups() {
+    return bind_grouping_sets(level_, select_, {values_, syntax_}, [&](const Node& item) {
       Expr key = bind_key(item, {"GROUP BY"});
       const std::set<uint32_t> used = expr::columns_used(key);
       if (used.lower_bound(Level::kFirstState) != used.lower_bound(Level::kFirstSubquery)) {
         throw Error(code::kGrouping, "aggregate and window functions are not allowed in GROUP BY");
       }
-      return key;
+      const std::optional<size_t> entry = find_selected(item, "GROUP BY");
+      return WrittenKey{std::move(key), entry, entry ? syntax_[*entry] : &item};
     });
+  }
+
+  void group(Plan& plan, GroupingSets sets, const Sort& sort, const std::optional<Expr>& having) {
     if (select_.n_group_clause == 0 && !having && level_.states.empty() && level_.groupings.empty()) return;
     // PostgreSQL would keep the subquery's order, and people rely on that.
     refuse_if(level_.joins_strings_as_they_come && has_sort(plan),
@@ -331,6 +340,7 @@ class SelectBinder {
   const Select& select_;
   std::vector<Expr> values_;
   std::vector<std::string> names_;
+  std::vector<const Node*> syntax_;
 };
 
 }  // namespace

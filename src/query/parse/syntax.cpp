@@ -130,6 +130,26 @@ std::map<std::string, size_t> count_mentions(const ProtobufCMessage& tree) {
   return counts;
 }
 
+std::string spelling_of(const ProtobufCMessage& tree) {
+  if (tree.descriptor == &pg_query__node__descriptor &&
+      is(reinterpret_cast<const Node*>(&tree), PG_QUERY__NODE__NODE_COLUMN_REF))
+    return "";
+  std::string spelling;
+  for (const ProtobufCFieldDescriptor& field :
+       std::span(tree.descriptor->fields, tree.descriptor->n_fields)) {
+    const char* value = reinterpret_cast<const char*>(&tree) + field.offset;
+    const bool is_number = field.type == PROTOBUF_C_TYPE_INT32 || field.type == PROTOBUF_C_TYPE_ENUM ||
+                           field.type == PROTOBUF_C_TYPE_BOOL;
+    if (is_number && field.name != std::string_view("location"))
+      spelling += fmt::format("{} ", *reinterpret_cast<const int32_t*>(value));
+    if (field.type == PROTOBUF_C_TYPE_STRING)
+      spelling += fmt::format("{:?}", std::string_view(*reinterpret_cast<const char* const*>(value)));
+    for (const ProtobufCMessage* child : children_in(tree, field))
+      spelling += fmt::format("{}({})", field.id, spelling_of(*child));
+  }
+  return spelling;
+}
+
 Nodes items_of(const Node& list) { return MILLRACE_LIST(*list.list, items); }
 
 std::vector<std::string> strings_of(Nodes nodes) {

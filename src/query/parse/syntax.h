@@ -33,6 +33,9 @@ std::string builtin_name(Nodes qualified_name);
 inline constexpr const char* kComputedName = "";
 std::map<std::string, size_t> count_mentions(const ProtobufCMessage& tree);
 
+// Equal for expressions that are written alike, whatever columns they name. Empty for a bare column.
+std::string spelling_of(const ProtobufCMessage& tree);
+
 // The kind of a node in words, such as "grouping set".
 std::string describe(const Node& node);
 

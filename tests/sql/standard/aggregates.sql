@@ -52,6 +52,46 @@ SELECT site FROM r WHERE grouping(site) = 0 GROUP BY site;
 > ERROR 42803: grouping operations are not allowed in WHERE
 SELECT sum(grouping(site)) FROM r GROUP BY site;
 > ERROR 42803: grouping operations are not allowed in the argument of an aggregate
+-- Two entries of the select list are two keys, even if they are equal. Any other mention means the first.
+-- These sort outside the grouping query, in which PostgreSQL 15 would sort by only one of the two.
+WITH s AS MATERIALIZED (SELECT site a, site b, count(*) FROM sites WHERE site < 30 GROUP BY GROUPING SETS (a, b))
+TABLE s ORDER BY b, a;
+> NULL | 10 | 1
+> NULL | 20 | 1
+> 10 | NULL | 1
+> 20 | NULL | 1
+WITH s AS MATERIALIZED (SELECT site, site b, site + 1, site FROM sites WHERE site = 10 GROUP BY CUBE (b, site))
+TABLE s ORDER BY 1, 2;
+> 10 | 10 | 11 | 10
+> 10 | NULL | 11 | 10
+> NULL | 10 | NULL | NULL
+> NULL | NULL | NULL | NULL
+WITH s AS MATERIALIZED (SELECT site % 20, site % 20, sum(site) FROM sites GROUP BY DISTINCT 1, CUBE (2), CUBE (2))
+TABLE s ORDER BY 2, 1;
+> 0 | 0 | 20
+> 10 | 10 | 40
+> 0 | NULL | 20
+> 10 | NULL | 40
+SELECT *, name FROM sites GROUP BY 1, 2, ROLLUP (3) HAVING name = 'east' ORDER BY 3;
+> 30 | east | east
+> 30 | east | NULL
+SELECT site a, site b FROM sites WHERE site = 10 GROUP BY ROLLUP (b) ORDER BY 1;
+> 10 | 10
+> NULL | NULL
+SELECT site % 20, count(*) FROM sites GROUP BY DISTINCT GROUPING SETS (1, site % 20, sites.site%20) ORDER BY 1;
+> 0 | 1
+> 10 | 2
+-- Only what is written as a key is that key. IS NOT NULL, nullif and a wider sum are computed from the column.
+SELECT site, site IS NOT NULL FROM r WHERE id = 1 GROUP BY ROLLUP (site IS NULL, site) ORDER BY 1, 2;
+> 10 | t
+> NULL | f
+> NULL | f
+SELECT site, site::bigint, site = 10, site + 1::bigint, nullif(site, 10), grouping(site = 10),
+  count(*) OVER (PARTITION BY site::bigint)
+FROM sites WHERE site < 20 GROUP BY GROUPING SETS (1, 2, 3) ORDER BY 1, site::bigint;
+> 10 | NULL | NULL | 11 | NULL | 1 | 2
+> NULL | 10 | NULL | NULL | NULL | 1 | 1
+> NULL | NULL | t | NULL | NULL | 0 | 2
 CREATE VIEW pairs (k, y, x) AS
   SELECT id, kw::float8, extract(epoch FROM ts)::float8 FROM r UNION ALL
   VALUES (5, 1, 1), (5, 1, 2), (6, 1, 1), (6, 2, 1), (7, NULL, 1), (8, 1, 'inf'::float8), (8, 2, 1),

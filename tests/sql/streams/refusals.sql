@@ -100,3 +100,9 @@ SELECT greatest(j, '10') FROM (VALUES ('9'::jsonb)) v (j);
 > ERROR 0A000: ordering jsonb values is not supported
 SELECT least('9'::jsonb, '10');
 > ERROR 0A000: ordering jsonb values is not supported
+SELECT t, t::varchar FROM (VALUES ('a')) v (t) GROUP BY GROUPING SETS (t, t::varchar);
+> ERROR 0A000: writing one key of grouping sets in two ways is not supported
+SELECT g + 2, g + (1 + 1) FROM generate_series(1, 2) g GROUP BY CUBE (1, 2);
+> ERROR 0A000: writing one key of grouping sets in two ways is not supported
+SELECT g AS a, g AS b, grouping(g) FROM generate_series(1, 2) g GROUP BY CUBE (b, a);
+> ERROR 0A000: GROUPING of a value that is a key under two names is not supported
