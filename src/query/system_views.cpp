@@ -8,6 +8,7 @@
 #include "partition/clock/client.h"
 #include "query/deadline.h"
 #include "query/engine.h"
+#include "query/system_view_messages.h"
 #include "window/definition/plan.h"
 
 namespace millrace::query {
@@ -19,13 +20,6 @@ using partition::ReplicaStatus;
 // These views are read most when things are broken, so they don't wait long for anyone.
 constexpr Duration kPatience = 1500ms;
 constexpr Duration kClockPatience = 3s;  // Enough for a failover.
-
-struct ListReplicas {
-  static constexpr std::string_view kName = "query.list_replicas";
-  using Reply = std::vector<ReplicaStatus>;
-
-  bool wanted = true;  // Otherwise it only asks whether the node is up.
-};
 
 // What the nodes that answered said.
 using Census = std::map<Address, ListReplicas::Reply>;

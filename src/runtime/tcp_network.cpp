@@ -9,6 +9,7 @@
 #include "base/codec.h"
 #include "base/log.h"
 #include "runtime/endpoint.h"
+#include "runtime/hello.h"
 #include "runtime/link.h"
 #include "runtime/socket_owner.h"
 
@@ -23,13 +24,6 @@ constexpr std::string_view kVisitorPrefix = "visitor#";
 // more often, and one that does not dials again when it needs to.
 constexpr Duration kStrangerSilence = 250ms;
 constexpr Duration kVisitorSilence = 2s;
-
-// The dialler's greeting. Its messages follow without waiting for the answer, which is a Refusal.
-struct Hello {
-  Address from;
-  Address to;
-  Credentials credentials;
-};
 
 using Refusal = std::optional<std::string>;
 

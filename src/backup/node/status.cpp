@@ -1,5 +1,6 @@
 #include "backup/node/status.h"
 
+#include "backup/node/status_messages.h"
 #include "base/async.h"
 #include "column/builder.h"
 #include "format/printable.h"
@@ -14,24 +15,12 @@ constexpr size_t kTextBytesMax = 1000;
 constexpr Duration kSilenceMax = 30s;
 constexpr Duration kPatience = 1500ms;
 
-struct Known {
-  BackupStatus status;
-  Duration silence{};
-};
-
-struct ListBackups {
-  static constexpr std::string_view kName = "backup.list";
-  using Reply = std::vector<Known>;
-
-  std::monostate nothing;
-};
-
-std::string state_of(const Known& backup) {
+std::string state_of(const KnownBackup& backup) {
   if (backup.status.state == kRunning) return backup.silence < kSilenceMax ? "running" : "unknown";
   return backup.status.state == kSucceeded ? "succeeded" : "failed";
 }
 
-void append(const Known& backup, BatchBuilder& rows) {
+void append(const KnownBackup& backup, BatchBuilder& rows) {
   const BackupStatus& status = backup.status;
   size_t column = 0;
   for (const std::string& text : {status.location, state_of(backup), status.name, status.error}) {
@@ -93,13 +82,13 @@ Schema StatusBoard::columns() {
 Task<Batch> StatusBoard::list(std::shared_ptr<const catalog::State> state, std::string user) const {
   BatchBuilder rows(types_of(columns()));
   if (!state->allows(user, Right::kAdmin)) co_return rows.view();
-  std::map<std::pair<Timestamp, uint64_t>, Known> newest;
+  std::map<std::pair<Timestamp, uint64_t>, KnownBackup> newest;
   const std::vector<catalog::NodeDef>& nodes = state->nodes;
   co_await for_each_index(rpc_.runtime(), nodes.size(), nodes.size(), [&](size_t i) -> Task<> {
     const Result<ListBackups::Reply> reply = co_await rpc_.call(nodes[i].address, ListBackups{}, kPatience);
     if (!reply) co_return;
-    for (const Known& backup : *reply) {
-      Known& kept = newest[{backup.status.began_at, backup.status.id}];
+    for (const KnownBackup& backup : *reply) {
+      KnownBackup& kept = newest[{backup.status.began_at, backup.status.id}];
       if (backup.status.sequence >= kept.status.sequence) kept = backup;
     }
   });

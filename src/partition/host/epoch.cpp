@@ -1,21 +1,10 @@
 #include "partition/host/epoch.h"
 
+#include "partition/host/epoch_messages.h"
 #include "partition/host/host.h"
 
 namespace millrace::partition {
 namespace {
-
-struct ReadEpoch {
-  struct Reply {
-    Epoch epoch = 0;
-    Redirects redirected;
-  };
-
-  static constexpr std::string_view kName = "partition.read_epoch";
-
-  TableId table;
-  PartitionId partition;
-};
 
 Task<ReadEpoch::Reply> answer(Host& host, ReadEpoch request) {
   Views views = co_await host.read(request.table, {request.partition}, {.confirmed = true});

@@ -2,6 +2,7 @@
 
 #include "column/builder.h"
 #include "format/printable.h"
+#include "query/command/activity_messages.h"
 #include "query/command/command.h"
 #include "query/parse/errors.h"
 
@@ -11,41 +12,6 @@ namespace {
 // It is read most when things are broken.
 constexpr Duration kPatience = 1500ms;
 constexpr size_t kQueryBytesMax = 1024;
-
-struct Row {
-  Activity activity;
-  std::string user;  // Empty if the user has been dropped.
-  std::string application;
-  std::string state;
-  std::optional<Timestamp> block_began_at;
-};
-
-// Who asks. An administrator has no name here.
-using Asker = std::optional<std::string>;
-
-struct ListSessions {
-  static constexpr std::string_view kName = "query.list_sessions";
-  using Reply = std::vector<Row>;
-
-  Asker asker;
-};
-
-struct InterruptSessions {
-  static constexpr std::string_view kName = "query.interrupt_sessions";
-  using Reply = std::map<int32_t, bool>;  // Those that the node has, and whether the asker may stop them.
-
-  Asker asker;
-  std::set<int32_t> pids;
-  Session::Interrupt how;
-};
-
-struct CancelByKey {
-  static constexpr std::string_view kName = "query.cancel_by_key";
-  using Reply = bool;  // Whether the node has that session.
-
-  int32_t pid = 0;
-  uint32_t key = 0;
-};
 
 Asker asker_of(const catalog::State& state, const std::string& user) {
   return state.allows(user, Right::kAdmin) ? Asker() : user;
@@ -126,7 +92,7 @@ const Schema& columns() {
   return kColumns;
 }
 
-void append(const Row& row, const Address& node, BatchBuilder& out) {
+void append(const ListedSession& row, const Address& node, BatchBuilder& out) {
   const auto time = [](std::optional<Timestamp> value) {
     return value ? expr::constant(expr::kTimestamp, micros(*value)) : expr::null(expr::kTimestamp);
   };
@@ -152,7 +118,8 @@ Task<Batch> list_sessions(Engine& engine, Asker asker) {
   co_return co_await offload(engine.runtime(), Priority::kScan, [replies = std::move(replies)] {
     BatchBuilder rows(types_of(columns()));
     for (const auto& [node, reply] : replies) {
-      for (const Row& row : reply ? std::span(*reply) : std::span<const Row>()) append(row, node, rows);
+      for (const ListedSession& row : reply ? std::span(*reply) : std::span<const ListedSession>())
+        append(row, node, rows);
     }
     return rows.view();
   });

@@ -6,6 +6,7 @@
 #include "lsm/rows/keys.h"
 #include "partition/routing/erasure.h"
 #include "window/definition/stacking.h"
+#include "window/export/compaction_messages.h"
 #include "window/read/old_pages.h"
 #include "window/read/saved_scans.h"
 
@@ -14,56 +15,7 @@ namespace {
 
 constexpr Duration kPatience = 6s;
 constexpr Duration kAnswerTimeout = 1h;
-constexpr size_t kWindowsAtOnce = 1 << 14;
 constexpr size_t kDroppedAtOnce = 1 << 13;
-
-// To any node. False unless it is the roll-up's saver, and has done what await_rewriting() says.
-struct RewriteWindows {
-  static constexpr std::string_view kName = "window.rewrite";
-  using Reply = bool;
-
-  partition::TableId saved_in;
-  Rewriting wanted;
-};
-
-// What a window still needs.
-struct Needed {
-  bool names(int64_t number) const {
-    return std::ranges::any_of(std::views::values(heads) | std::views::join, [number](const RowRun& run) {
-      return number >= run.first &&
-             static_cast<uint64_t>(number) - static_cast<uint64_t>(run.first) < run.count;
-    });
-  }
-
-  int64_t first_head = 0;
-  std::map<int64_t, std::vector<RowRun>> heads;  // Those from that number on.
-};
-
-struct NeededRows {
-  TimeRange ends;
-  std::map<Timestamp, Needed> windows;  // All those in `ends` that have a head.
-};
-
-struct ListNeededRows {
-  static constexpr std::string_view kName = "window.list_needed_rows";
-  using Reply = partition::FromRole<NeededRows>;
-
-  partition::TableId table;
-  partition::PartitionId partition;
-  uint32_t fence;
-  Timestamp from;
-  uint32_t windows_max = kWindowsAtOnce;
-};
-
-struct DropOtherRows {
-  static constexpr std::string_view kName = "window.drop_other_rows";
-  using Reply = partition::FromRole<bool>;
-
-  partition::TableId table;
-  partition::PartitionId partition;
-  uint32_t fence;
-  std::shared_ptr<const NeededRows> needed;
-};
 
 // A record of the table, without its values.
 struct Record {
