@@ -252,7 +252,8 @@ std::vector<SplitPane> Filler::take_panes(uint32_t shard_count, Timestamp throug
   std::vector<SplitPane> taken;
   taken.reserve(due.size());
   std::vector<Part> parts;
-  Rows first_part(panes_.size(), kNoPane);
+  // A scan that was cut short may have left cells in panes whose records it had yet to count.
+  Rows first_part(timeline_.size(), kNoPane);
   for (const uint32_t pane : due) {
     const auto [records, error] = std::exchange(panes_[pane], {});
     taken.emplace_back(shard_count,

@@ -444,6 +444,11 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
     scanned_at = context_.runtime.now();
     std::vector<Taking> takings;
     for (auto& [entry, update, as_of] : jobs) {
+      // Its cells may be half made, and all its open panes are about to be forgotten.
+      if (std::ranges::any_of(update.passes, &Pass::is_too_much)) {
+        update.filler = nullptr;
+        update.mendings.clear();
+      }
       if (update.filler)
         takings.push_back({update.filler, entry->panes.shard_count(), update.emptied_through, &update.emptied,
                            entry->cost});

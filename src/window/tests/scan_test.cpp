@@ -310,5 +310,34 @@ TEST_P(RandomScans, GiveThePanesOfAPlainRecomputation) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomScans, testing::Range(0, 4));
 
+// A set adds its percentiles itself, and its records are counted only when the shared tasks are rolled up.
+TEST(Scan, CutShortLeavesNoCellInAnotherPane) {
+  constexpr int64_t kRows = 20'000;
+  ColumnBuilder values(expr::kBigint);
+  ColumnBuilder times(expr::kTimestamp);
+  for (int64_t row = 0; row < kRows; ++row) {
+    values.add(row);
+    times.add(micros(kStart + (row + 19) / 20 * 1s));
+  }
+  const Batch records{{values.view(), times.view()}, kRows};
+  const State median{
+      State::Kind::kPercentileDisc,
+      {expr::column(0, expr::kBigint), expr::constant(expr::kDouble, 0.5), expr::boolean(false)}};
+  const PaneSet set(PaneSetDef{.windows = {{.size = 1s, .slide = 1s}}, .states = {median}});
+  std::vector<std::shared_ptr<Filler>> fillers(4);
+  for (std::shared_ptr<Filler>& filler : fillers)
+    filler =
+        std::make_shared<Filler>(std::make_shared<CompiledPaneSet>(set.def), TimeRange(), cuts_for(set, {}));
+  sim::Random random(1);
+  for (const Batch& some : {records.slice(0, 1), records.slice(1, kRows)}) {
+    Scan scan(fillers, {}, 1, true, kScanBytesMax);
+    scan.read(std::make_unique<Batches>(some, scan.spec(), random));
+    while (fillers[0]->work() < kRows && scan.step(1)) {
+    }
+  }
+  ASSERT_EQ(fillers[0]->pane_count(), 1);
+  expect_plain_panes(set.def, *fillers[0], {}, fillers[0]->take_panes(2), records.slice(0, 1));
+}
+
 }  // namespace
 }  // namespace millrace::window
