@@ -94,6 +94,39 @@ CREATE MATERIALIZED VIEW backdated_counts WITH (retention = 'forever', restate_w
   SELECT window_end, count(*) AS n FROM TUMBLE(backdated, ts, '1 minute', closed => 'right') GROUP BY 1;
 """
 
+# Since 0.5.0. Each meter uses 1 Wh every ten seconds, for two hours.
+BILLED_METERS, BILLED_TIMES = range(1, 21), 720
+CORRECTED, DELETED, MOVED, PURGED, HIDDEN = 1, 2, 3, 4, 5
+BILLING_SCHEMA = f"""
+CREATE TABLE billed (meter int, ts timestamptz, wh int, version int NOT NULL, PRIMARY KEY (meter, ts))
+  WITH (event_time = 'ts', partitions = 1, lateness = '2 days', version_column = 'version');
+CREATE TABLE topology (meter int, since timestamptz, feeder int, PRIMARY KEY (meter, since))
+  WITH (valid_from = 'since', colocate_with = 'billed');
+CREATE TABLE feeders (feeder int, since timestamptz, district text, PRIMARY KEY (feeder, since))
+  WITH (valid_from = 'since');
+INSERT INTO feeders VALUES (1, '2020-01-01Z', 'north'), (2, '2020-01-01Z', 'south');
+INSERT INTO topology SELECT m, '2020-01-01Z', 1 FROM generate_series(1, {len(BILLED_METERS)}) m;
+CREATE MATERIALIZED VIEW district_hours WITH (retention = 'forever') AS
+  SELECT window_start, district, sum(wh) AS wh, max(wh) AS peak FROM TUMBLE(billed, ts, '1 hour')
+  JOIN AS_OF(topology, ts) USING (meter) JOIN AS_OF(feeders, ts) USING (feeder) GROUP BY 1, 2;
+CREATE MATERIALIZED VIEW district_days WITH (retention = 'forever') AS
+  SELECT window_start, district, sum(wh) AS wh, max(peak) AS peak
+  FROM TUMBLE(district_hours, window_start, '1 day') GROUP BY 1, 2;
+INSERT INTO billed SELECT m, timestamptz '{START}' + t * interval '10 seconds', 1, 1
+  FROM generate_series(1, {len(BILLED_METERS)}) m, generate_series(0, {BILLED_TIMES - 1}) t;
+CALL seal('billed', '{START + timedelta(days=1)}');
+CALL erase('billed', '{{"meter": {PURGED}}}');
+VACUUM billed;
+INSERT INTO billed VALUES ({CORRECTED}, '{START}', 101, 2);
+DELETE FROM billed WHERE meter = {DELETED} AND ts = '{START}';
+INSERT INTO topology VALUES ({MOVED}, '{START + timedelta(hours=1)}', 2);
+CALL erase('billed', '{{"meter": {HIDDEN}}}');
+CREATE TABLE tariffs (name varchar(4) PRIMARY KEY, cents int DEFAULT 30);
+CREATE PUBLICATION bills FOR TABLE district_days
+  WITH (connector = 'webhook', url = 'http://127.0.0.1:{NODE_PORTS[0]}/', enabled = false);
+"""
+BILLING_ROLE = "CREATE ROLE billing; GRANT SELECT ON district_days TO billing; GRANT billing TO ann"
+
 
 def cluster_in(directory: Path, ports: list[int] = NODE_PORTS) -> Cluster:
     def claim() -> list[Port]:
@@ -102,6 +135,11 @@ def cluster_in(directory: Path, ports: list[int] = NODE_PORTS) -> Cluster:
         return []
 
     return Cluster(directory, len(ports), ports=eventually(claim, seconds=600))
+
+
+def run_script(node: Node, script: str) -> None:
+    for statement in script.split(";")[:-1]:
+        node.sql(statement)
 
 
 def send(node: Node, rows: list[Row], **login: str) -> None:
@@ -123,8 +161,7 @@ def send_and_flush(cluster: Cluster, rows: list[Row], seal: datetime) -> None:
 
 def roll_up(node: Node) -> None:
     """Leaves windows whose records are gone."""
-    for statement in LATER_SCHEMA.split(";")[:-1]:
-        node.sql(statement)
+    run_script(node, LATER_SCHEMA)
     for day, meters in enumerate(METERS_BY_DAY):
         noon = START + timedelta(days=day, hours=12)
         node.sql(f"INSERT INTO energy SELECT g, '{noon}', g FROM generate_series(1, {meters}) g")
@@ -140,8 +177,7 @@ def backdate(node: Node, minutes: range, second: int, **login: str) -> None:
 
 
 def restate_a_minute(node: Node) -> None:
-    for statement in LATE_SCHEMA.split(";")[:-1]:
-        node.sql(statement)
+    run_script(node, LATE_SCHEMA)
     backdate(node, range(LATE_MINUTES), 1)
     node.sql(f"CALL seal('backdated', '{SEAL}')")
     backdate(node, range(1), 2)
@@ -150,8 +186,7 @@ def restate_a_minute(node: Node) -> None:
 
 def fill(cluster: Cluster) -> None:
     node = cluster[0]
-    for statement in SCHEMA.split(";")[:-1]:
-        node.sql(statement)
+    run_script(node, SCHEMA)
     node.sql("ALTER TABLE readings SET (allowed_lateness = '0')")
     node.sql("INSERT INTO sites VALUES (0, 'north'), (1, 'south'), (2, NULL)")
 
@@ -165,9 +200,11 @@ def fill(cluster: Cluster) -> None:
     node.http("/v1/tables/readings/records?on_error=aside", f"id,ts,site\n0,{START},2\nnonsense,,\n",
               {"Content-Type": "text/csv"})
     roll_up(node)
+    run_script(node, BILLING_SCHEMA)
     restate_a_minute(node)
     node.sql("CREATE USER root PASSWORD 'his'")
     node.sql("CREATE USER ann PASSWORD 'hers'; GRANT SELECT ON by_site TO ann", **ADMIN)
+    node.sql(BILLING_ROLE, **ADMIN)
     send(node, ONLY_LOGGED, **ADMIN)
     # Last, so that no restatement has numbered them yet.
     backdate(node, range(1, LATE_MINUTES), 2, **ADMIN)

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from datetime import datetime, timedelta
+from functools import partial
 from pathlib import Path
 from typing import cast
 
@@ -90,6 +91,26 @@ def check_late_records_since_0_5(ask: Callable[[str], list[Row]]) -> None:
         ask("INSERT INTO backdated VALUES (0, '2022-01-01')")
 
 
+def check_billing_since_0_5(node: Node) -> None:
+    ask = partial(node.sql, **ADMIN)
+    days = "SELECT district, wh, peak FROM district_days ORDER BY 1"
+    south = stored.BILLED_TIMES // 2
+    north = (len(stored.BILLED_METERS) - 2) * stored.BILLED_TIMES - 1 - south
+    assert node.sql(days, **READER) == [("north", north + 100, 101), ("south", south, 1)]
+    assert ask("SELECT meter, aside_reason FROM billed_aside ORDER BY 1") == [
+        (stored.CORRECTED, "replaced"), (stored.DELETED, "deleted")]
+
+    # The erased meters stay out, and the saved windows follow a correction that takes their peak away.
+    for meter in stored.PURGED, stored.HIDDEN, stored.CORRECTED:
+        ask(f"INSERT INTO billed VALUES ({meter}, '{stored.START}', 1, 3)")
+    assert ask(days) == [("north", north, 1), ("south", south, 1)]
+    assert ask("INSERT INTO tariffs (name) VALUES ('day') RETURNING cents") == [(30,)]
+
+
+def is_since_0_5(archive: Path) -> bool:
+    return not archive.name.startswith(("0.1.", "0.2.", "0.3.", "0.4."))
+
+
 def check_whole(node: Node, archive: Path) -> None:
     def ask(statement: str) -> list[Row]:
         return node.sql(statement, **ADMIN)
@@ -111,8 +132,9 @@ def check_whole(node: Node, archive: Path) -> None:
         node.sql("SELECT 1", user="ann", password="not hers")
     if not archive.name.startswith(("0.1.", "0.2.")):
         check_views_since_0_3(ask)
-    if not archive.name.startswith(("0.1.", "0.2.", "0.3.", "0.4.")):
+    if is_since_0_5(archive):
         check_late_records_since_0_5(ask)
+        check_billing_since_0_5(node)
 
     # Keys still hash to the partitions that hold them, so what is sent again is not stored again.
     stored.send(node, stored.RECORDS[::50], **ADMIN)
@@ -123,6 +145,11 @@ def check_whole(node: Node, archive: Path) -> None:
 def test_a_stored_cluster_opens_whole(unpacked: Cluster, archive: Path) -> None:
     stored.resume(unpacked)
     check_whole(unpacked[1], archive)
+    if is_since_0_5(archive):  # A restore brings back neither of these.
+        ask = partial(unpacked[1].sql, **ADMIN)
+        assert ask("SELECT publication, state FROM millrace.publications") == [("bills", "disabled")]
+        erasures = "SELECT object FROM millrace.audit_log WHERE action = 'ERASE'"
+        eventually(lambda: ask(erasures) == [("billed",)] * 2)
 
 
 def test_so_would_one_that_this_program_stored_and_its_backup(
