@@ -274,6 +274,13 @@ class Cluster:
         for node in self.nodes:
             node.environment["LD_PRELOAD"] = str(library)
 
+    def let_disk_hang(self, node: Node) -> Path:
+        """From the node's next start, its disk hangs while the returned file exists."""
+        stall = self.directory / "stall"
+        library = self.compile_library("hanging_disk.c")
+        node.environment |= {"LD_PRELOAD": str(library), "STALL_FILE": str(stall)}
+        return stall
+
     def add_node(self, *arguments: object) -> Node:
         node = Node(self.directory / f"node{len(self.nodes)}",
                     [*self._arguments, "--join", self.addresses, *arguments])

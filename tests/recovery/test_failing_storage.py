@@ -92,9 +92,8 @@ def test_a_crash_after_a_flush_in_the_middle_of_a_replay(make_cluster: Callable[
 def test_a_scan_leaves_a_node_whose_disk_hangs(make_cluster: Callable[..., Cluster], select: str,
                                                writes: bool) -> None:
     cluster = make_cluster()
-    sound, hung, stall = cluster[0], cluster[1], cluster.directory / "stall"
-    library = cluster.compile_library("hanging_disk.c")
-    hung.environment |= {"LD_PRELOAD": str(library), "STALL_FILE": str(stall)}
+    sound, hung = cluster[0], cluster[1]
+    stall = cluster.let_disk_hang(hung)
     cluster.form()
     for table in "t", "other":
         sound.sql(f"""CREATE TABLE {table} (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))

@@ -14,9 +14,8 @@ from harness.meters import Meters, at, reading
 
 def test_finals_leave_a_node_whose_disk_hangs(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(arguments=["--threads", 2])
-    sound, hung, stall = cluster[0], cluster[1], cluster.directory / "stall"
-    library = cluster.compile_library("hanging_disk.c")
-    hung.environment |= {"LD_PRELOAD": str(library), "STALL_FILE": str(stall)}
+    sound, hung = cluster[0], cluster[1]
+    stall = cluster.let_disk_hang(hung)
     cluster.form()
     meters = Meters(sound, view=False, partitions=12)
     old = [reading(meter, 1, note=md5(str(meter).encode()).hexdigest()) for meter in range(200000)]
@@ -51,9 +50,8 @@ def test_finals_leave_a_node_whose_disk_hangs(make_cluster: Callable[..., Cluste
 
 def test_a_shuffle_leaves_a_node_whose_disk_hangs(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster()
-    sound, hung, stall = cluster[0], cluster[1], cluster.directory / "stall"
-    library = cluster.compile_library("hanging_disk.c")
-    hung.environment |= {"LD_PRELOAD": str(library), "STALL_FILE": str(stall)}
+    sound, hung = cluster[0], cluster[1]
+    stall = cluster.let_disk_hang(hung)
     cluster.form()
     for table in "t", "other":
         sound.sql(f"""CREATE TABLE {table} (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))

@@ -216,8 +216,7 @@ def test_an_insert_into_a_table_that_was_made_anew_can_be_repeated(cluster: Clus
         copy.write_row((1, "2026-01-05T10:00:05Z"))
 
 
-@pytest.mark.slow
-def test_a_drop_that_is_repeated_after_a_restart_waits_again(make_cluster: Callable[..., Cluster]) -> None:
+def after_a_drop_that_two_nodes_missed(make_cluster: Callable[..., Cluster]) -> Cluster:
     cluster = make_cluster(6)
     cluster.form()
     cluster[0].sql(CLOSED)
@@ -225,6 +224,12 @@ def test_a_drop_that_is_repeated_after_a_restart_waits_again(make_cluster: Calla
     for node in cluster.nodes[3:5]:
         node.kill()
     assert "the change is made" in cluster[0].http("/v1/sql", "DROP TABLE t").body.decode()
+    return cluster
+
+
+@pytest.mark.slow
+def test_a_drop_that_is_repeated_after_a_restart_waits_again(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = after_a_drop_that_two_nodes_missed(make_cluster)
     cluster[0].restart()
     eventually(lambda: cluster[0].http("/v1/sql", "SELECT * FROM t").status == 404)
     with pytest.raises(psycopg.errors.CannotConnectNow, match="the change is made"):
@@ -235,13 +240,7 @@ def test_a_drop_that_is_repeated_after_a_restart_waits_again(make_cluster: Calla
 @pytest.mark.slow
 def test_a_dropped_name_is_free_once_the_nodes_that_missed_the_drop(make_cluster: Callable[..., Cluster],
                                                                     fate: str) -> None:
-    cluster = make_cluster(6)
-    cluster.form()
-    cluster[0].sql(CLOSED)
-    cluster.await_health()
-    for node in cluster.nodes[3:5]:
-        node.kill()
-    assert "the change is made" in cluster[0].http("/v1/sql", "DROP TABLE t").body.decode()
+    cluster = after_a_drop_that_two_nodes_missed(make_cluster)
     with pytest.raises(psycopg.errors.CannotConnectNow, match='earlier DROP or RENAME of "t"'):
         cluster[1].sql("CREATE TABLE t (id int)")
     assert cluster[1].http("/v1/sql", "TABLE t").status == 404

@@ -338,13 +338,18 @@ def test_a_paged_window_that_fails_is_saved_as_failed(make_cluster: Callable[...
     eventually(is_read_as_saved)
 
 
-def test_a_top_with_more_ties_than_fit_a_node_is_saved(make_cluster: Callable[..., Cluster]) -> None:
+def small_node_with_many_keys(make_cluster: Callable[..., Cluster]) -> Node:
     cluster = make_cluster(arguments=["--memory", "256MiB"])
     cluster.form()
     node = cluster[0]
     node.sql("CREATE TABLE w (k bigint, ts timestamptz, PRIMARY KEY (k, ts)) WITH (event_time = 'ts')")
     node.sql("INSERT INTO w SELECT generate_series(1, 1500000), '2026-01-05 10:00:30Z'")
     node.sql("CALL seal('w', '2026-01-05 13:00Z')")
+    return node
+
+
+def test_a_top_with_more_ties_than_fit_a_node_is_saved(make_cluster: Callable[..., Cluster]) -> None:
+    node = small_node_with_many_keys(make_cluster)
     node.sql("""CREATE MATERIALIZED VIEW r WITH (retention = 'forever') AS
                 SELECT * FROM (SELECT window_end, k, count(*) AS n,
                                       rank() OVER (PARTITION BY window_end ORDER BY count(*)) AS place
@@ -389,12 +394,7 @@ def test_a_large_window_of_one_instant_is_saved(make_cluster: Callable[..., Clus
 
 
 def test_ranks_run_on_across_the_parts_of_a_large_top(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = make_cluster(arguments=["--memory", "256MiB"])
-    cluster.form()
-    node = cluster[0]
-    node.sql("CREATE TABLE w (k bigint, ts timestamptz, PRIMARY KEY (k, ts)) WITH (event_time = 'ts')")
-    node.sql("INSERT INTO w SELECT generate_series(1, 1500000), '2026-01-05 10:00:30Z'")
-    node.sql("CALL seal('w', '2026-01-05 13:00Z')")
+    node = small_node_with_many_keys(make_cluster)
     node.sql("""CREATE MATERIALIZED VIEW r WITH (retention = 'forever') AS
                 SELECT * FROM (SELECT window_end, k,
                                       rank() OVER (PARTITION BY window_end, k % 3 ORDER BY k % 5 DESC) AS p

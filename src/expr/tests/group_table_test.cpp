@@ -69,6 +69,18 @@ TEST(GroupTable, NumbersKeysLikeAMapAsTheirRangeGrows) {
   }
 }
 
+void check_numbering(const Batch& keys, GroupTable& table, std::map<Key, uint32_t>& model) {
+  Rows found;
+  Rows groups;
+  const size_t known = table.size();
+  table.find(keys, found);
+  table.assign(keys, groups);
+  for (size_t row = 0; row < groups.size(); ++row) {
+    ASSERT_EQ(groups[row], model.try_emplace(key_at(keys, row), model.size()).first->second);
+    ASSERT_EQ(found[row], groups[row] < known ? groups[row] : GroupTable::kNoGroup);
+  }
+}
+
 // Each batch has values between the steps of those before it.
 TEST(GroupTable, NumbersKeysLikeAMapAsTheirStepsShrink) {
   constexpr uint64_t kHour = 3'600'000'000;
@@ -87,15 +99,7 @@ TEST(GroupTable, NumbersKeysLikeAMapAsTheirStepsShrink) {
         random() % 20 == 0 ? keys[0].add_null() : keys[0].add<int64_t>(origin + random() % 10 * step);
         keys[1].add<int32_t>(random() % 3 * 6 - 6);
       }
-      Rows found;
-      Rows groups;
-      const size_t known = table.size();
-      table.find(keys.view(), found);
-      table.assign(keys.view(), groups);
-      for (size_t row = 0; row < groups.size(); ++row) {
-        ASSERT_EQ(groups[row], model.try_emplace(key_at(keys.view(), row), model.size()).first->second);
-        ASSERT_EQ(found[row], groups[row] < known ? groups[row] : GroupTable::kNoGroup);
-      }
+      ASSERT_NO_FATAL_FAILURE(check_numbering(keys.view(), table, model));
     }
   }
 }
@@ -113,15 +117,7 @@ TEST(GroupTable, NumbersKeysLikeAMapWhileOneColumnAllButDecidesTheOthersAndAfter
       store == 0 ? keys[1].add_null() : keys[1].add<int64_t>(store);
       keys[2].add<int32_t>(random() % 100 < exceptions_percent ? random() % 20 : 0);
     }
-    Rows found;
-    Rows groups;
-    const size_t known = table.size();
-    table.find(keys.view(), found);
-    table.assign(keys.view(), groups);
-    for (size_t row = 0; row < groups.size(); ++row) {
-      ASSERT_EQ(groups[row], model.try_emplace(key_at(keys.view(), row), model.size()).first->second);
-      ASSERT_EQ(found[row], groups[row] < known ? groups[row] : GroupTable::kNoGroup);
-    }
+    ASSERT_NO_FATAL_FAILURE(check_numbering(keys.view(), table, model));
   }
 }
 
