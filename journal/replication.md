@@ -65,3 +65,8 @@ files while its log is past the floor. But with an empty disk it has no log to g
 has no leader with one node lost and another wiped. Two such groups took the places of the only node that could receive, and the dead nodes' other
 replicas were never replaced. It depended on the placement: a test on real processes failed in 6 of 27 runs, and in none of 36 after the fix. The steward
 had guessed from the catalog which moves were stuck. It now asks the replicas whether they have a leader and room.
+
+## When followers hear of a commit
+
+A follower learns of a commit with the next entry, or within 100 ms. `GroupOptions::prompt_commits` tells it at once, for one more message to each follower.
+No group of a node turns that on, since leaders answer the reads. Only a test of followers' state does, and its cost has not been measured.

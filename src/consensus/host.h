@@ -37,7 +37,9 @@ struct GroupOptions {
   // replica. Nothing else shows which log is the newest, so until a leader has named a voter, an election
   // needs them all.
   std::vector<Address> holders;
-  // Followers hear of each commit at once, at the cost of a message, rather than within 100 ms.
+  // Followers hear of each commit at once, at the cost of a message, rather than within 100 ms. It is off
+  // because leaders answer the reads. Turn it on for a group whose followers' state must be prompt too. See
+  // journal/replication.md.
   bool prompt_commits = false;
   // It takes commands even when the log is full. For a group whose commands are rare, and may be what makes
   // room.
