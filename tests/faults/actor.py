@@ -30,7 +30,7 @@ class Run:
     began: int = field(default_factory=now_ms)
     load_over: threading.Event = field(default_factory=threading.Event)   # Feeds and readers stop.
     given_up: threading.Event = field(default_factory=threading.Event)    # So do those who insist.
-    load_ended_at: float = math.inf
+    changes_due: float = math.inf                                         # All have heard the last by then.
     sealed: int | None = None                                             # Subscribers stop on reaching it.
 
 

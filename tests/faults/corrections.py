@@ -11,6 +11,8 @@ from .actor import Actor, now_ms
 from .client import Failed, time_text
 from .history import VERSIONS, Correction
 
+# An erasure refuses the replays of records from before it, by a clock that may be a few seconds behind ours.
+AGE_MS = 5000
 KEYS_AT_ONCE = 10
 PATIENCE_S = 15
 VACUUM_CHANCE = 0.05
@@ -25,7 +27,7 @@ class Corrector(Actor):
         self.insist("""CREATE MATERIALIZED VIEW IF NOT EXISTS corrected_by_id WITH (retention = '1 day') AS
                        SELECT window_end, id, sum(value)::int AS value
                        FROM TUMBLE(corrected, ts, '10 seconds') GROUP BY 1, 2""")
-        made = [correction for _ in self.ticks(0.2, 1) for correction in self.correct(now_ms())]
+        made = [correction for _ in self.ticks(0.2, 1) for correction in self.correct(now_ms() - AGE_MS)]
         stored: dict[int, list[int]] = {}
         for key, value in self.insist("SELECT id, value FROM corrected"):
             stored.setdefault(key, []).append(value)

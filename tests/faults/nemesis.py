@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import errno
+import glob
 import random
 import shutil
 import time
@@ -359,7 +360,9 @@ class Nemesis:
             self.flipped = None
 
     def files(self, name: str, node: int) -> list[Path]:
-        return sorted(self.victims.nodes[node].data.glob(FILES[name]))
+        # Path.glob would fail on the directory of a table that is just being dropped.
+        data = self.victims.nodes[node].data
+        return sorted(data / path for path in glob.glob(FILES[name], root_dir=data, recursive=True))
 
     def await_files(self, name: str) -> None:
         """A young table has none yet, and only the dense partition's nodes get components."""

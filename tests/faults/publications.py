@@ -14,7 +14,7 @@ from harness.transactional_broker import Message, TransactionalBroker
 from .actor import Actor, Run
 from .client import time_of, time_text
 from .history import Delivery, Publication
-from .readers import CHANGES_S, VIEW_COLUMNS
+from .readers import VIEW_COLUMNS
 from .schema import SLIDING, TOP_METERS
 
 
@@ -45,7 +45,7 @@ class Publisher(Actor):
 
     def is_done(self) -> bool:
         busy = "SELECT count(*) FROM millrace.publications WHERE state <> 'running' OR lag > '0'"
-        return (self.run.sealed is not None and time.time() > self.run.load_ended_at + CHANGES_S
+        return (self.run.sealed is not None and time.time() > self.run.changes_due
                 and self.attempt(self.any_node(), busy) == [[0]])
 
     def record(self, publication: str, end: str, whole: bool, rows: list[Any], removed: list[Any]) -> None:

@@ -12,8 +12,6 @@ from .client import Failed, time_of, time_text
 from .history import Count, Progress, Record, Refusal, Subscription, TableRead, View, ViewRead, Window
 from .schema import AGGREGATES, METERS, SITES, STANDING_VIEWS
 
-# How long a subscriber stays for what the last records changed. Whole windows come at most every 30 s.
-CHANGES_S, RESTATED_S = 20, 45
 VIEW_COLUMNS = ["member", *AGGREGATES]
 # The same rows, grouped and sorted on disk. A record that is counted twice fails the HAVING, and is missed.
 SPILLING = ("SET work_mem = '1kB'; SELECT * FROM ({}) AS chosen "
@@ -140,8 +138,7 @@ class Subscriber(Actor):
                 time.sleep(0.2)
 
     def finished(self) -> bool:
-        last_change_due = self.run.load_ended_at + (CHANGES_S if self.emit == "changes" else RESTATED_S)
-        return self.run.given_up.is_set() or (self.end_seen >= 3 and time.time() > last_change_due)
+        return self.run.given_up.is_set() or (self.end_seen >= 3 and time.time() > self.run.changes_due)
 
     def stay_s(self) -> float:
         return self.random.uniform(1, 15) if self.node is None else float("inf")

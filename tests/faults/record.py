@@ -22,6 +22,7 @@ from .schema import (BY_METER, CREATE_SOURCE, CREATE_TABLE, EACH_SECOND, SLIDING
 from .topology import Rewirer
 
 PATIENCE_S = 180
+CHANGE_DELAY_MOST_S = 60   # By promise 3.
 
 
 class Clients:
@@ -73,7 +74,7 @@ class Clients:
     def _read_back(self) -> None:
         for thread in self._load:
             thread.join()
-        self._run.load_ended_at = time.time()
+        self._run.changes_due = time.time() + CHANGE_DELAY_MOST_S
         time.sleep(2)
         sealed = now_ms() - 1000
         self._caller.call_until_done("seal", 0, sealed)

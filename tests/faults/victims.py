@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import struct
 import subprocess
 import time
@@ -10,7 +11,7 @@ from contextlib import suppress
 from itertools import combinations
 from pathlib import Path
 
-from harness.cluster import ROOT, Cluster, Port
+from harness.cluster import ROOT, Cluster, Port, eventually
 
 from .client import Client, Failed
 from .history import Breakdown, Recorder
@@ -27,7 +28,9 @@ def build_shim() -> Path:
     shim = ROOT / f"build/fault-shim-{zlib.crc32(source.read_bytes()):08x}.so"
     if not shim.exists():
         shim.parent.mkdir(exist_ok=True)
-        subprocess.run(["clang-22", "-shared", "-fPIC", "-o", shim, source], check=True)
+        unfinished = shim.with_suffix(f".{os.getpid()}")   # Other tests build and load it at the same time.
+        subprocess.run(["clang-22", "-shared", "-fPIC", "-o", unfinished, source], check=True)
+        unfinished.replace(shim)
     return shim
 
 
@@ -44,6 +47,10 @@ class Victims:
         self._recorder = recorder
         self._fronts = [Port() for _ in self.nodes]
         self._shim = build_shim()
+        for node in self.nodes:
+            # A node may connect before Popen has returned its id here. No cut would then hold that link.
+            node.data.with_suffix(".pid").touch()
+            node.launcher += ["sh", "-c", 'echo $$ > "$0" && exec "$@"', str(node.data.with_suffix(".pid"))]
         self.network = Network([port.number for port in self._fronts],
                                [int(node.address.split(":")[1]) for node in self.nodes], self._pids)
         for number, (node, front) in enumerate(zip(self.nodes, self._fronts)):
@@ -59,7 +66,8 @@ class Victims:
         self.cluster.form(founders=self._founders)
 
     def _pids(self) -> dict[int, int]:
-        return {number: process.pid for number, node in enumerate(self.nodes) if (process := node.process)}
+        return {number: int(pid) for number, node in enumerate(self.nodes)
+                if (pid := node.data.with_suffix(".pid").read_text())}
 
     def _shim_file(self, number: int) -> Path:
         return self.nodes[number].data.with_suffix(".shim")
@@ -105,7 +113,7 @@ class Victims:
         return partitions
 
     def nodes_that_are(self, state: str) -> list[int]:
-        lines = self.cluster.run("status").stdout.splitlines()
+        lines = eventually(lambda: self.cluster.run("status", check=False).stdout).splitlines()
         return [self._number(line.split()[0]) for line in lines if f"up, {state}" in line]
 
     def close(self) -> None:
