@@ -10,10 +10,11 @@ import time
 from pathlib import Path
 
 from .actor import Run
-from .check import check
+from .check import check, check_all_but_readings
 from .client import Client
 from .history import History, Recorder
 from .record import Clients
+from .verdict import Verdict
 
 
 def record(options: argparse.Namespace) -> None:
@@ -52,22 +53,33 @@ def run(options: argparse.Namespace) -> None:
     judge(options)
 
 
+def upgrade(options: argparse.Namespace) -> None:
+    """Upgrade a local cluster with users among faults, and judge its summaries, rights and audit log."""
+    from .local import upgrade_run
+    files, verdict = upgrade_run(options.directory, options.nodes, options.seed, options.seconds), Verdict()
+    check_all_but_readings(History.load(files), verdict)
+    print(verdict)
+    sys.exit(bool(verdict.violations))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(prog="faults", description=__doc__)
     subparsers = parser.add_subparsers(required=True)
     commands = {}
-    for name, action in {"record": record, "nemesis": nemesis, "check": judge, "run": run}.items():
+    actions = {"record": record, "nemesis": nemesis, "check": judge, "run": run, "upgrade": upgrade}
+    for name, action in actions.items():
         commands[name] = subparsers.add_parser(name, help=action.__doc__, description=action.__doc__)
         commands[name].set_defaults(action=action)
-    for name in ("record", "nemesis", "run"):
+    for name in ("record", "nemesis", "run", "upgrade"):
         commands[name].add_argument("--seconds", type=float, default=120)
         commands[name].add_argument("--seed", type=int, default=1)
     for name in ("record", "run"):
         commands[name].add_argument("--rate", type=int, default=500,
                                     help="records a second, beside the 900 of one dense meter")
-    for name in ("nemesis", "run"):
+    for name in ("nemesis", "run", "upgrade"):
         commands[name].add_argument("directory", type=Path, help="new; for data, logs and the history")
         commands[name].add_argument("--nodes", type=int, default=3)
+    for name in ("nemesis", "run"):
         commands[name].add_argument("--only", nargs="+", metavar="FAULT", help="use only these kinds")
         either = commands[name].add_mutually_exclusive_group()
         either.add_argument("--moves", action="store_true",

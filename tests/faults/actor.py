@@ -6,13 +6,18 @@ import math
 import random
 import threading
 import time
-from collections.abc import Iterator, Sequence
+import traceback
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from .client import Client, Failed
-from .history import Recorder, Refusal
+from .history import Breakdown, Recorder, Refusal
+
+PATIENCE_S = 180
+
+T = TypeVar("T")
 
 
 def now_ms() -> int:
@@ -32,6 +37,26 @@ class Run:
     given_up: threading.Event = field(default_factory=threading.Event)    # So do those who insist.
     changes_due: float = math.inf                                         # All have heard the last by then.
     sealed: int | None = None                                             # Subscribers stop on reaching it.
+
+    def patiently(self, work: Callable[[], T]) -> T:
+        timer = threading.Timer(PATIENCE_S, self.given_up.set)
+        timer.start()
+        try:
+            return work()
+        finally:
+            timer.cancel()
+
+    def start(self, actors: Iterable[Callable[[], None]]) -> list[threading.Thread]:
+        threads = [threading.Thread(target=self._act, args=[actor], daemon=True) for actor in actors]
+        for thread in threads:
+            thread.start()
+        return threads
+
+    def _act(self, actor: Callable[[], None]) -> None:
+        try:
+            actor()
+        except Exception:
+            self.recorder.add(Breakdown(time.time(), traceback.format_exc()))
 
 
 class Actor:

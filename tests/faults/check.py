@@ -4,7 +4,8 @@ from __future__ import annotations
 
 from collections import Counter
 
-from . import check_books, check_faults, check_publications, check_records, check_retention, check_windows
+from . import (check_access, check_books, check_faults, check_publications, check_records, check_retention,
+               check_windows)
 from .history import Breakdown, Fault, History, Stored
 from .ledger import Ledger
 from .verdict import Verdict
@@ -13,8 +14,14 @@ CHECKS = [check_records.check_table, check_records.check_outcomes, check_records
           check_records.check_table_reads, check_records.check_counts, check_windows.check_view_reads,
           check_windows.check_subscriptions, check_windows.check_missing_feeds, check_faults.check_outages,
           check_faults.check_isolations, check_faults.check_health, check_retention.check_retention,
-          check_records.check_added_columns, check_records.check_corrections, check_books.check_books,
-          check_publications.check_publications, check_windows.check_joins]
+          check_records.check_added_columns, check_books.check_books, check_publications.check_publications]
+OTHER_CHECKS = [check_records.check_corrections, check_records.check_summaries, check_windows.check_joins,
+                check_access.check_revocations, check_access.check_audit_log, check_faults.check_breakdowns]
+
+
+def check_all_but_readings(history: History, verdict: Verdict) -> None:
+    for each in OTHER_CHECKS:
+        each(history, verdict)
 
 
 def check(history: History, enforce_delay: bool = False) -> Verdict:
@@ -31,6 +38,7 @@ def check(history: History, enforce_delay: bool = False) -> Verdict:
                              f"{dict(sorted(Counter(fault.name for fault in faults).items()))}")
     for each in CHECKS:
         each(ledger, verdict)
+    check_all_but_readings(history, verdict)
     check_faults.check_delays(ledger, verdict, enforce_delay)
     check_faults.check_availability(ledger, verdict, enforce_delay)
     if enforce_delay:

@@ -73,7 +73,10 @@ def check_health(ledger: Ledger, verdict: Verdict) -> None:
         elif write.refused:
             verdict.expect("6: an error says to try again", "57P03" in write.error or "22000" in write.error,
                            write.feed, "on node", write.node, "at", write.end, write.error)
-    for breakdown in ledger.history.all(Breakdown):
+
+
+def check_breakdowns(history: History, verdict: Verdict) -> None:
+    for breakdown in history.all(Breakdown):
         verdict.expect("6: no node ends by itself, and the cluster heals", False, breakdown)
 
 

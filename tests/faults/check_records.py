@@ -6,8 +6,8 @@ import math
 from bisect import bisect_left, bisect_right
 from collections import Counter
 
-from .history import (ALLOWED_LATENESS_MS, MAX_AHEAD_MS, VERSIONS, Correction, Count, NamedWrite, Record,
-                      TableRead)
+from .history import (ALLOWED_LATENESS_MS, MAX_AHEAD_MS, VERSIONS, Correction, Count, History, NamedWrite,
+                      Record, SummarizedRead, TableRead)
 from .ledger import Ledger
 from .verdict import Verdict
 
@@ -53,8 +53,8 @@ def check_outcomes(ledger: Ledger, verdict: Verdict) -> None:
                            write.saved <= write.outcomes.count("stored") - repeats, write)
 
 
-def check_corrections(ledger: Ledger, verdict: Verdict) -> None:
-    for each in ledger.history.all(Correction):
+def check_corrections(history: History, verdict: Verdict) -> None:
+    for each in history.all(Correction):
         verdict.expect("1: an erasure takes all of its key, and no other",
                        not (each.stored or each.shown_elsewhere) if each.erased
                        else each.shown_elsewhere or not each.deleted, each)
@@ -63,6 +63,11 @@ def check_corrections(ledger: Ledger, verdict: Verdict) -> None:
         kept = each.stored == [10 * VERSIONS] or (each.stored == [VERSIONS] and not each.updated)
         verdict.expect("1: no correction is lost, undone or applied twice",
                        not each.stored if each.deleted else kept, each)
+
+
+def check_summaries(history: History, verdict: Verdict) -> None:
+    for read in history.all(SummarizedRead):
+        verdict.expect("5: summaries follow every change", read.shown == read.expected, read)
 
 
 def check_added_columns(ledger: Ledger, verdict: Verdict) -> None:

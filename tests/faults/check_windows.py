@@ -8,7 +8,7 @@ from collections import defaultdict
 from typing import Any
 
 from .check_records import is_future
-from .history import JoinedRead, Progress, Subscription, View, ViewRead, Window
+from .history import History, JoinedRead, Progress, Subscription, View, ViewRead, Window
 from .ledger import Ledger, Rise, window_ends
 from .schema import AGGREGATES
 from .verdict import Verdict
@@ -141,6 +141,6 @@ def check_missing_feeds(ledger: Ledger, verdict: Verdict) -> None:
                        "at", window.at, "names", window.missing_feeds, "of", passed)
 
 
-def check_joins(ledger: Ledger, verdict: Verdict) -> None:
-    for read in ledger.history.all(JoinedRead):
+def check_joins(history: History, verdict: Verdict) -> None:
+    for read in history.all(JoinedRead):
         verdict.expect("3: a joined final follows its dimensions", not read.missing + read.unexpected, read)

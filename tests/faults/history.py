@@ -20,6 +20,7 @@ FEED_TIMEOUT_S = 10
 MAX_AHEAD_MS = 600_000
 RETENTION_MS, RECENT_VIEW_SIZE_MS = 30_000, 5000
 VERSIONS = 3   # Of each corrected record. Its value is its version.
+PASSWORD = "hush"   # Of every user.
 KILLED = "killed"   # The error of a `millrace feed` that was given up.
 
 
@@ -330,6 +331,31 @@ class Correction:
 
 
 @dataclass
+class SummarizedRead:
+    """Totals of records that have summaries, and what their only writer knew them to be."""
+    at: float
+    query: str
+    shown: list[list[int]]
+    expected: list[list[int]]
+
+
+@dataclass
+class Trespass:
+    """A statement of a user whose right to it had been taken away."""
+    at: float
+    node: int
+    revocation: str
+    statement: str
+    status: int   # 0 if no reply came.
+
+
+@dataclass
+class AuditLog:
+    created: dict[str, bool]   # By user, whether the one statement that created it was acknowledged.
+    rows: list[list[Any]]      # The action, object, outcome, count and detail.
+
+
+@dataclass
 class Breakdown:
     """A node ended by itself, or the cluster did not heal."""
     at: float
@@ -339,7 +365,8 @@ class Breakdown:
 KINDS = {kind.__name__: kind for kind in (View, Write, Call, TableRead, Count, ViewRead, Subscription, Window,
                                           Progress, Refusal, Stored, RecentWrite, RecentRead, RollupRead,
                                           RecentFinal, NamedWrite, Transfer, Audit, Fault, Outage, Isolation,
-                                          Breakdown, Correction, Publication, Delivery, JoinedRead)}
+                                          Breakdown, Correction, Publication, Delivery, JoinedRead,
+                                          SummarizedRead, Trespass, AuditLog)}
 E = TypeVar("E")
 
 

@@ -9,11 +9,16 @@ from pathlib import Path
 from harness.cluster import PROGRAM
 
 from .actor import Run
+from .corrections import Corrector
 from .history import Recorder
 from .moves import MOVES, Mover
 from .nemesis import DISK_FAULTS, KINDS, Nemesis
 from .publications import Publisher
 from .record import Clients
+from .rights import Warden
+from .summaries import Historian
+from .topology import Rewirer
+from .upgrades import UPGRADE_KINDS, Upgrader
 from .victims import FOUNDERS, Victims
 
 HISTORY, FAULTS = "history.jsonl", "faults.jsonl"
@@ -48,3 +53,22 @@ def fault_run(directory: Path, size: int, seed: int, seconds: float, rate: int =
         nemesis.run(seconds)
         clients.finish()
     return [directory / HISTORY, directory / FAULTS]
+
+
+def upgrade_run(directory: Path, size: int, seed: int, seconds: float) -> list[Path]:
+    """A rolling upgrade among faults, in a cluster with users and without the table `readings`."""
+    directory.mkdir(parents=True)
+    recorder = Recorder(directory / HISTORY)
+    with closing(Victims(directory.resolve(), size, recorder, moves=False, lose_power=False)) as victims:
+        nemesis = Upgrader(victims, recorder, seed, UPGRADE_KINDS)
+        victims.form()
+        victims.require_logins()
+        run = Run(victims.client, recorder, seed, rate=0)
+        threads = run.start(run.patiently(lambda: [Historian(run, "historian"), Warden(run, "warden"),
+                                                   Corrector(run, "corrector"), Rewirer(run, "rewirer")]))
+        nemesis.run(seconds)
+        nemesis.finalize()
+        run.load_over.set()
+        for thread in threads:
+            run.patiently(thread.join)
+    return [directory / HISTORY]

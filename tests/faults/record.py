@@ -2,9 +2,7 @@
 
 from __future__ import annotations
 
-import threading
 import time
-import traceback
 from collections.abc import Callable, Iterable
 
 from .actor import Run, now_ms
@@ -13,7 +11,7 @@ from .books import CREATE_BOOKS, Bookkeeper
 from .columns import ColumnAdder
 from .corrections import Corrector
 from .feeds import DenseFeed, Feed, FrailFeed, NativeFeed, SqlFeed, UntidyFeed
-from .history import Breakdown, Stored
+from .history import Stored
 from .operators import Caller, Restater, Sealer, ViewMaker
 from .readers import Prober, Reader, Sleeper, Subscriber, record_of
 from .retention import CREATE_RECENT, RecentFeed, RecentReader, RecentSubscriber
@@ -21,7 +19,6 @@ from .schema import (BY_METER, CREATE_SOURCE, CREATE_TABLE, EACH_SECOND, SLIDING
                      create_view)
 from .topology import Rewirer
 
-PATIENCE_S = 180
 CHANGE_DELAY_MOST_S = 60   # By promise 3.
 
 
@@ -37,14 +34,14 @@ class Clients:
             (DenseFeed, "dense")]]
         if run.feed_command:
             feeds.append(NativeFeed(run, "native", run.rate // 5))
-        self._patiently(lambda: self._create(feeds))
-        self._load = self._start([
+        self._run.patiently(lambda: self._create(feeds))
+        self._load = run.start([
             *feeds, ViewMaker(run, "views"), Restater(run, "restater"), Sealer(run, "sealer"),
             RecentFeed(run, "recent_feed"), RecentSubscriber(run, "recent_subscriber"),
             ColumnAdder(run, "columns"), Bookkeeper(run, "bookkeeper"), Corrector(run, "corrector"),
             Rewirer(run, "rewirer"), *([Archivist(run, "archivist")] if run.backups else []),
             *(Reader(run, f"reader_{n}", n) for n in nodes), *(Prober(run, f"prober_{n}", n) for n in nodes)])
-        self._watchers = self._start([
+        self._watchers = run.start([
             *more_watchers,
             *(Subscriber(run, f"on_node_{n}", EACH_SECOND, n) for n in nodes),
             Subscriber(run, "roamer", SLIDING), Subscriber(run, "finals_only", EACH_SECOND, emit="final"),
@@ -57,7 +54,7 @@ class Clients:
     def finish(self) -> None:
         """Ends the load, closes the windows and reads everything back. The faults must be over."""
         self._run.load_over.set()
-        self._patiently(self._read_back)
+        self._run.patiently(self._read_back)
 
     def _create(self, feeds: Iterable[Feed]) -> None:
         self._caller.insist(CREATE_TABLE)
@@ -85,23 +82,3 @@ class Clients:
                                       [(record_of(row), row[4]) for row in aside]))
         for thread in self._watchers:
             thread.join()
-
-    def _patiently(self, work: Callable[[], None]) -> None:
-        timer = threading.Timer(PATIENCE_S, self._run.given_up.set)
-        timer.start()
-        try:
-            work()
-        finally:
-            timer.cancel()
-
-    def _start(self, actors: Iterable[Callable[[], None]]) -> list[threading.Thread]:
-        threads = [threading.Thread(target=self._act, args=[actor], daemon=True) for actor in actors]
-        for thread in threads:
-            thread.start()
-        return threads
-
-    def _act(self, actor: Callable[[], None]) -> None:
-        try:
-            actor()
-        except Exception:
-            self._run.recorder.add(Breakdown(time.time(), traceback.format_exc()))

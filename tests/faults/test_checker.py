@@ -7,16 +7,17 @@ import pytest
 
 from .check import check
 from .check_faults import assured_progress
-from .history import (LATENESS_MS, Audit, Breakdown, Call, Correction, Count, Delivery, Fault, History,
-                      Isolation, JoinedRead, NamedWrite, Outage, Progress, Publication, RecentFinal,
-                      RecentRead, RecentWrite, Record, Refusal, RollupRead, Stored, Subscription, TableRead,
-                      Transfer, View, ViewRead, Window, Write)
+from .history import (LATENESS_MS, PASSWORD, Audit, AuditLog, Breakdown, Call, Correction, Count, Delivery,
+                      Fault, History, Isolation, JoinedRead, NamedWrite, Outage, Progress, Publication,
+                      RecentFinal, RecentRead, RecentWrite, Record, Refusal, RollupRead, Stored, Subscription,
+                      SummarizedRead, TableRead, Transfer, Trespass, View, ViewRead, Window, Write)
 from .schema import aggregate
 
 A, B, C = Record(1, 100_100, 0, 7), Record(2, 100_900, 0, 14), Record(1, 101_000, 0, 21)
 LATE = Record(3, 100_500, 0, 70)
 ROW_A, ROW_AB, ROW_C = [0, 1, 7, 7, 1, 1.0], [0, 2, 21, 7, 2, 3.0], [0, 1, 21, 21, 1, 3.0]
 ROW_RESTATED = [0, 3, 91, 7, 3, 13.0]
+CREATION = ["CREATE ROLE", "ann", "ok", 1, "password"]
 
 
 class Story:
@@ -63,6 +64,9 @@ class Story:
         self.published = Delivery(102.5, "p", 101_000, False, [ROW_AB], [])
         self.next_published = Delivery(102.6, "p", 102_000, False, [ROW_C], [])
         self.republished = Delivery(104.2, "p", 101_000, False, [ROW_RESTATED], [])
+        self.summarized = SummarizedRead(103.0, "SELECT", [[0, 1, 2]], [[0, 1, 2]])
+        self.trespass = Trespass(103.0, 0, "REVOKE", "SELECT", 403)
+        self.log = AuditLog({"ann": True}, [CREATION])
         self.extra: object = None
 
     def violated(self) -> str:
@@ -160,6 +164,11 @@ def test_an_honest_history_passes() -> None:
     ("6: an error says to try again", change("first", error="{'code': 'XX001'}")),
     ("6: millrace feed does not give up", change("first", via="native", error="exit 1: refused")),
     ("6: a write that has its majorities", change("first", error="{'code': '57P03'}")),
+    ("5: summaries follow every change", change("summarized", shown=[[0, 1, 3]])),
+    ("6: a revocation holds on every node", change("trespass", status=200)),
+    ("6: the audit log holds no password", change("log", rows=[[*CREATION[:4], PASSWORD]])),
+    ("6: the audit log tells of a change once", change("log", rows=[CREATION, CREATION])),
+    ("6: the audit log tells of", change("log", rows=[["CREATE ROLE", "ann", "failed", 1, None]])),
     ("6: no node ends by itself", add(Breakdown(101, "node 0 ended"))),
     ("6: the table can be read at the end", drop("stored")),
 ])

@@ -14,7 +14,7 @@ from pathlib import Path
 from harness.cluster import ROOT, Cluster, Port, eventually
 
 from .client import Client, Failed
-from .history import Breakdown, Recorder
+from .history import PASSWORD, Breakdown, Recorder
 from .network import Network
 from .power import OwnDisk
 
@@ -64,6 +64,20 @@ class Victims:
 
     def form(self) -> None:
         self.cluster.form(founders=self._founders)
+
+    def require_logins(self) -> None:
+        """Creates an administrator, as whom `client` and the commands then log in."""
+        nobody, self.client = self.client, Client(self.client.addresses, login=f"boss:{PASSWORD}")
+        self.cluster.command_environment = {"MILLRACE_USER": "boss", "MILLRACE_PASSWORD": PASSWORD}
+
+        def create() -> bool:
+            try:
+                nobody.sql(0, f"CREATE USER boss PASSWORD '{PASSWORD}'")
+            except Failed as error:
+                return error.status == 401   # An earlier try has taken effect.
+            return True
+
+        eventually(create)
 
     def _pids(self) -> dict[int, int]:
         return {number: int(pid) for number, node in enumerate(self.nodes)

@@ -238,6 +238,7 @@ class Cluster:
         """Starts nothing yet. `arguments` go to every node, and `ports`, if any, are their --listen ports."""
         directory.mkdir(exist_ok=True)
         self.directory = directory
+        self.command_environment: dict[str, str] = {}
         self._arguments = [*arguments]
         for option, default in {"--threads": 2, "--memory": "1GiB"}.items():
             if option not in arguments:
@@ -290,6 +291,7 @@ class Cluster:
 
     def run(self, command: str, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
         """Runs a client command against this cluster."""
+        options.setdefault("env", os.environ | self.command_environment)
         return millrace(command, "--cluster", self.addresses, *arguments, **options)
 
     def recover(self, *others: Node, check: bool = True) -> subprocess.CompletedProcess[str]:
