@@ -190,6 +190,25 @@ All 948,124 acknowledged records were stored once, no final was wrong, repeated 
 The same commit passed an hour on five nodes with moves (seed 11): 373 faults, 5.05 million acknowledged records and 16,680 timed finals, of which the slowest took 1.9 s.
 Two fixes to replication came after both runs: see [the simulation](simulation.md).
 
+## False alarms, found by reading
+
+Before 0.5.0 the run was read for ways to fail without a fault in Millrace. None of these had been seen to fail it.
+
+| race | what it would have caused | now |
+|---|---|---|
+| On a fresh checkout, several tests compile the shim into one file at once | A node loads half a library, or none | Each renames its own file into place |
+| Python 3.11's `Path.glob("**")` raises if a directory goes while it walks, and clients drop a table every few seconds | The nemesis ends | `glob.glob`, which skips it |
+| The proxy knew a node by the id that `Popen` returns, and a node can connect before that | The link counts as a command's and is never cut, so an "isolated" node answers | The node's shell writes the id first |
+| A record was stamped with the client's clock and erased milliseconds later, by the cluster's | Its replay is later than the erasure, and rightly not refused | Those records are 5 s old |
+| Subscribers left 20 or 45 s after the load, though changes are promised within 60 s | A restatement counts as missing. In a run that passed, the last one came after 36.8 s | They stay for the 60 s |
+
+## A run of its own for users and upgrades
+
+A first user makes every client log in, and a node that is cut off then refuses logins after 2 s. In the long runs that would hide whether it also refuses stale reads.
+So roles, the audit log, rolling upgrades and summaries got a third run, of a minute, which CI runs beside the two long ones.
+Its checks need no timing: each client is the only writer of what it judges, and a request that it gave up can change nothing later.
+A small table gets summaries only two minutes after its last flush. Erasing a spare key and running `VACUUM` merges it at once.
+
 ## Wrong guesses
 
 - The checker first required every sliding window that holds an acknowledged record to show in a view. A window is
