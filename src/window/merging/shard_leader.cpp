@@ -434,6 +434,8 @@ Task<> ShardLeader::apply_in_turn(Set& set, Edit edit) {
       (kind == Edit::Kind::kSeal && panes.memory_bytes > memory.limit_bytes / 4))
     listener_.on_short_of_memory();
   if (kind == Edit::Kind::kSeal) foretell_size(set, sealed_through);
+  // The merger before may have gone before it could plan by what it had found.
+  if (kind == Edit::Kind::kStart) foretell_size(set, set.holding.sealed.begin);
   if (set.charge.is_excessive() && !panes.list.empty()) shed(set, kind);
 }
 
