@@ -113,7 +113,8 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     const Future<Result<Bytes>> outcome(runtime_);
     const Lane lane = frame.lane == Lane::kApart ? Lane::kApart : Lane::kOrdinary;
     Peer& peer = watch(to);
-    peer.calls.emplace(id, Call{outcome, lane, ticks_, peer.transfer_ticks, time_out(to, id, timeout)});
+    peer.calls.emplace(id, Call{outcome, lane, frame.outlasts_silence, ticks_, peer.transfer_ticks,
+                                time_out(to, id, timeout)});
     const auto forget = while_alive([to, id, lane](Impl& self) { self.abandon(to, id, lane); });
     transmit_as(frame.is_tagged ? cluster_ : 0, to, lane, {id, frame.method, kind}, std::move(frame.bytes));
     co_return co_await outcome;
@@ -193,7 +194,8 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     peer.remembered_until = runtime_.now() + kInterest;
     peer.silent_ticks = peer.unanswered_ticks = 1;
     for (const auto& [id, call] : peer.calls) {
-      call.outcome.set(fail(sqlstate::kUnavailable, "node {} is silent", address));
+      if (!call.outlasts_silence)
+        call.outcome.set(fail(sqlstate::kUnavailable, "node {} is silent", address));
     }
     // Or the calls' next tries would wait behind requests that nobody wants any more.
     if (network_.self().empty() && network_.queued_bytes(address) > kBackloggedBytes)
@@ -248,6 +250,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   struct Call {
     Future<Result<Bytes>> outcome;
     Lane lane;
+    bool outlasts_silence;
     int64_t made_at_tick;
     int64_t transfer_ticks;  // The peer's, when the timer was set.
     Timer timer;

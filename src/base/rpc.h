@@ -11,6 +11,9 @@
 // A request with `static constexpr bool kBetweenClusters` is answered whatever cluster either side belongs
 // to.
 //
+// A request with `static constexpr bool kOutlastsSilence` waits for a silent peer until its timeout. That is
+// for a caller which has nobody else to turn to.
+//
 // Each body names its layout. A node answers in the active one, or in the newest that the caller reads.
 #pragma once
 
@@ -139,6 +142,7 @@ class Rpc {
     Buffer bytes;
     Lane lane = Lane::kOrdinary;
     bool is_tagged = true;
+    bool outlasts_silence = false;
   };
 
   struct Body {
@@ -201,7 +205,8 @@ class Rpc {
 
   template <class Message>
   static Frame frame(const Message& message) {
-    return {method_id(Message::kName), body_of(message), lane_of<Message>(), is_tagged<Message>()};
+    return {method_id(Message::kName), body_of(message), lane_of<Message>(), is_tagged<Message>(),
+            requires { Message::kOutlastsSilence; }};
   }
 
   // Nothing that a stranger sent is decoded.

@@ -115,6 +115,7 @@ struct Describe {
 // A change that an operator makes without SQL.
 struct Administer {
   static constexpr std::string_view kName = "catalog.administer";
+  static constexpr bool kOutlastsSilence = true;
   using Reply = std::monostate;
 
   std::variant<SetNodeState, RemoveNode, CreateTable, AlterTable, CreateReferenceTable, CreateView, AddUsers,
@@ -128,6 +129,7 @@ struct Administer {
 // on from the node's incarnation.
 struct StorePlan {
   static constexpr std::string_view kName = "catalog.store_plan";
+  static constexpr bool kOutlastsSilence = true;
   using Reply = std::monostate;
 
   RecoveryPlan plan;
@@ -136,6 +138,7 @@ struct StorePlan {
 // Throws unless the node has stored the plan of this incarnation, or is part of it already.
 struct ActivatePlan {
   static constexpr std::string_view kName = "catalog.activate_plan";
+  static constexpr bool kOutlastsSilence = true;
   static constexpr bool kBetweenClusters = true;
   using Reply = std::monostate;
 

@@ -107,6 +107,21 @@ TEST_F(RpcTest, SuspicionFollowsAPause) {
   EXPECT_TRUE(world.run_until([&] { return !client.suspects("b:1"); }, 1s));
 }
 
+struct PatientEcho {
+  static constexpr std::string_view kName = Echo::kName;
+  static constexpr bool kOutlastsSilence = true;
+  using Reply = Echo::Reply;
+  Echo echo;
+};
+
+TEST_F(RpcTest, ARequestMayOutlastAPauseUntilItsTimeout) {
+  b.pause();
+  world.schedule(7s, [&] { b.resume(); });
+  EXPECT_FALSE(world.run(client.call("b:1", PatientEcho{{"hello"}}, 4s)));
+  EXPECT_TRUE(client.suspects("b:1"));
+  EXPECT_EQ(world.run(client.call("b:1", PatientEcho{{"again"}}, 4s)).value_or(""), "again");
+}
+
 TEST_F(RpcTest, ALateReplyDoesNotVouchForAPeerThatHasGoneDeaf) {
   const auto call_early = [this]() -> Task<> {
     EXPECT_TRUE(co_await client.call("b:1", Echo{"early", 950ms}, 30s));
