@@ -14,7 +14,7 @@ import psycopg
 import pytest
 
 from harness.cluster import PROGRAM, Cluster, Node, Response, eventually
-from harness.meters import Meters
+from harness.meters import Meters, reading
 from harness.logins import basic
 
 PATH = "/v1/tables/t/records"
@@ -70,6 +70,24 @@ def test_a_revoked_right_saves_nothing(cluster: Cluster) -> None:
     reply = post_after_missing(cluster, "REVOKE INSERT ON t FROM ann", row(1), basic("ann", "pw"), **root)
     assert reply.status == 403
     assert cluster[0].sql("SELECT id FROM t", **root) == [(0,)]
+
+
+def test_statements_that_outlive_a_pause_do_not_make_each_other_stale_across_an_election(
+        cluster: Cluster) -> None:
+    meters = Meters(cluster[2])
+    cluster.await_health()
+    with cluster[2].connect() as connection:
+        cluster[2].pause()
+        connection.pgconn.send_query(f"""
+            CREATE VIEW a AS SELECT 1; COMMIT; SELECT FROM subscribe('{meters.view}') LIMIT 1;
+            CREATE VIEW b AS SELECT 2""".encode())
+        time.sleep(1.5)  # A shorter pause is not noted.
+        cluster[2].resume()
+        eventually(lambda: cluster[1].http("/v1/sql", "TABLE a").status == 200)
+        cluster[0].kill()
+        meters.save(reading(1, 1))
+        assert [result.error_message for result in iter(connection.pgconn.get_result, None)] == [b""] * 4
+    assert cluster[1].sql("TABLE b") == [(2,)]
 
 
 def test_a_running_load_follows_a_new_column(cluster: Cluster) -> None:
@@ -334,7 +352,9 @@ def test_a_repeated_drop_of_a_user_waits_as_long_as_the_first(cluster: Cluster) 
     eventually(lambda: absent.http("/v1/sql", "SELECT 1", basic("ann", "pw")).status == 200)
     absent.pause()
     with ThreadPoolExecutor(1) as pool:
+        began = time.monotonic()
         first = pool.submit(cluster[0].sql, "DROP USER ann", **root)
-        time.sleep(0.3)
+        eventually(lambda: ("ann",) not in cluster[0].sql("SELECT rolname FROM pg_roles", **root))
         cluster[0].sql("DROP USER IF EXISTS ann", **root)
-        first.result(0.3)
+        assert time.monotonic() - began > 2, "the absent node's lease may not have ended"
+        first.result()

@@ -69,7 +69,7 @@ Task<CatalogReplica::Verdict> CatalogReplica::propose(Proposal proposal, Address
   const auto [pending, is_first] = pending_.try_emplace(proposal.id, proposal.expiry.at);
   const Future<Verdict> verdict = pending->second.waiters.emplace_back(rpc_.runtime());
   if (!is_first) co_return co_await verdict;
-  pending->second.origin = std::move(origin);
+  pending->second.origin = origin;
   pending->second.is_statement = is_statement;
   pending->second.judged_at = judged_at;
   Bytes change = to_stored(proposal.change);
@@ -78,7 +78,8 @@ Task<CatalogReplica::Verdict> CatalogReplica::propose(Proposal proposal, Address
     large_changes_.emplace_back(proposal.id, std::move(change));
     large_change_came_.notify();
   } else {
-    const Result<Bytes> logged = co_await group_.propose(to_stored(Command(std::pair(proposal.id, change))));
+    const Result<Bytes> logged =
+        co_await group_.propose(to_stored(Command(Proposed{proposal.id, origin, change})));
     // With a verdict, this keeper may be gone. Without one, the log has refused the proposal at
     // once.
     if (!logged && !verdict.ready()) {
@@ -116,7 +117,8 @@ Task<> CatalogReplica::log_in_pieces(uint64_t id, Bytes change) {
     // Smaller changes overtake it, and one of them may be its sender's second try.
     const Pending& pending = pending_.at(id);
     if (rpc_.runtime().now() >= pending.expiry || is_stale(pending.judged_at, pending.origin) ||
-        !co_await group_.propose(to_stored(Command(Piece{id, index, count, Bytes::copy_of(bytes)})))) {
+        !co_await group_.propose(
+            to_stored(Command(Piece{id, index, count, Bytes::copy_of(bytes), pending.origin})))) {
       pending_.erase(id);
       co_return;
     }
@@ -139,7 +141,11 @@ Bytes CatalogReplica::apply(consensus::LogIndex /*index*/, Bytes command) {
   // What is decoded shares these bytes for as long as the state lives.
   const auto decoded = from_stored<Command>(Bytes::copy_of(command.view()));
   if (const auto* proposal = std::get_if<1>(&decoded)) {
-    apply_proposal(proposal->first, proposal->second);
+    apply_proposal({proposal->first, {}, proposal->second});
+    return {};
+  }
+  if (const auto* proposed = std::get_if<Proposed>(&decoded)) {
+    apply_proposal(*proposed);
     return {};
   }
   if (const auto* piece = std::get_if<Piece>(&decoded)) {
@@ -164,21 +170,21 @@ void CatalogReplica::apply_piece(Piece piece) {
   if (piece.count == 0) return;
   stored_.pieces.push_back(std::move(piece.bytes));
   if (stored_.pieces.size() == piece.count)
-    apply_proposal(piece.id, joined(std::exchange(stored_.pieces, {})));
+    apply_proposal({piece.id, piece.origin, joined(std::exchange(stored_.pieces, {}))});
 }
 
-void CatalogReplica::apply_proposal(uint64_t id, const Bytes& change) {
-  const std::optional<Error> outcome = apply_once(id, change);
-  if (const auto pending = pending_.extract(id)) pending.mapped().answer(outcome);
+void CatalogReplica::apply_proposal(const Proposed& proposed) {
+  const std::optional<Error> outcome = apply_once(proposed);
+  if (const auto pending = pending_.extract(proposed.id)) pending.mapped().answer(outcome);
 }
 
-std::optional<Error> CatalogReplica::apply_once(uint64_t id, const Bytes& change) {
+std::optional<Error> CatalogReplica::apply_once(const Proposed& proposed) {
+  const auto& [id, origin, change] = proposed;
   if (const auto* outcome = outcome_of(id)) return *outcome;
   Result<State> next = replayed(*stored_.state, change);
   if (next) {
-    const auto pending = pending_.find(id);
     if (LastStatements::is_statement(from_stored<Change>(change)))
-      last_statements_.note(next->version, pending == pending_.end() ? Address() : pending->second.origin);
+      last_statements_.note(next->version, origin);
     stored_.state = std::make_shared<State>(std::move(*next));
     copy_.absorb({.after = stored_.state->version - 1, .changes = {change}});
     copy_.advance(stored_.state);

@@ -43,6 +43,13 @@ class CatalogReplica : private consensus::SmallMachine {
     std::vector<Bytes> pieces;  // Of the change that is being logged.
   };
 
+  // Every replica learns its origin, so that a new leader does not take it for another node's second try.
+  struct Proposed {
+    uint64_t id = 0;
+    Address origin;
+    Bytes change;
+  };
+
   // A large change is logged in pieces, one after the other, since heartbeats wait behind an entry on a link.
   // The last one makes it. The first drops what is left of an earlier change, and may do just that.
   struct Piece {
@@ -50,6 +57,7 @@ class CatalogReplica : private consensus::SmallMachine {
     uint32_t index = 0;
     uint32_t count = 0;
     Bytes bytes;
+    Address origin;
   };
 
   // A proposal that this leader has logged and not yet applied.
@@ -67,13 +75,14 @@ class CatalogReplica : private consensus::SmallMachine {
     std::vector<Future<Verdict>> waiters;
   };
 
-  // The first state is logged too, so that the log alone can rebuild a replica.
-  using Command = std::variant<StatePtr, std::pair<uint64_t, Bytes>, Resumption, Precaution, Piece>;
+  // The first state is logged too, so that the log alone can rebuild a replica. Before layout 6 a proposal
+  // was only its id and its change.
+  using Command = std::variant<StatePtr, std::pair<uint64_t, Bytes>, Resumption, Precaution, Piece, Proposed>;
 
   Bytes apply(consensus::LogIndex index, Bytes command) override;
   void apply_piece(Piece piece);
-  void apply_proposal(uint64_t id, const Bytes& change);
-  std::optional<Error> apply_once(uint64_t id, const Bytes& change);
+  void apply_proposal(const Proposed& proposed);
+  std::optional<Error> apply_once(const Proposed& proposed);
   bool is_stale(std::optional<uint64_t> judged_at, const Address& origin) const;
   const std::optional<Error>* outcome_of(uint64_t id) const;
   Bytes save() const override { return to_stored(stored_); }
