@@ -61,6 +61,9 @@ std::optional<consensus::GroupId> Forecast::shed_one(const Address& from) {
     });
     const double outcome = std::max(busy_after(to), nodes_[from].busy_with(-group.moving_work));
     if (busy_after(to) > target_max || outcome >= best_outcome) continue;
+    if (nodes_[from].only_leads_too_much &&
+        nodes_[to].work + group.moving_work > kGainMin * nodes_[from].work)
+      continue;
     best = {id, to};
     best_outcome = outcome;
   }
@@ -128,8 +131,9 @@ Forecast Loads::forecast(const State& state, Instant now) const {
         def == nullptr || def->state != NodeState::kActive)
       continue;
     const bool leads_too_much = node.led > std::max(kGatheredWorkMax, 2 * node.followed);
-    const double busy = std::max(report->second.second.busy_permille / 1e3, leads_too_much ? 1.1 * kBusy : 0);
-    node.busy_per_work = busy / node.work;
+    const double busy = report->second.second.busy_permille / 1e3;
+    node.only_leads_too_much = leads_too_much && busy <= kBusy;
+    node.busy_per_work = std::max(busy, leads_too_much ? 1.1 * kBusy : 0) / node.work;
   }
   return forecast;
 }

@@ -26,6 +26,7 @@ class Forecast {
     double led = 0;   // And just those, and those that it follows.
     double followed = 0;
     std::optional<double> busy_per_work;  // Empty if it is not to be given more.
+    bool only_leads_too_much = false;     // It counts as busy for the sake of a failover alone.
 
     double busy_with(double more_work) const { return busy_per_work.value_or(0) * (work + more_work); }
   };

@@ -116,6 +116,15 @@ TEST_F(LoadsTest, AFastNodeLeadsNoMoreThanCanBeTakenOverInTime) {
   EXPECT_EQ(moves, 4);
 }
 
+TEST_F(LoadsTest, ALonePartitionThatIsTooMuchForAnyNodeStaysWhereItIs) {
+  table.partitions = place_groups(state.nodes, 1, 0);
+  offered = 1;
+  bytes_of_partition = 3e7;
+  for (auto& [node, factor] : slowness) factor = 0.2;
+  run_for(1h);
+  EXPECT_EQ(moves, 0);
+}
+
 TEST_F(LoadsTest, NoLoadMakesLeadersGoBackAndForth) {
   slowness["b"] = 3;
   for (int tenths = 1; tenths < 30; ++tenths) {
