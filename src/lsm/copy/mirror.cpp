@@ -59,6 +59,7 @@ void Mirror::wake() {
 }
 
 void Mirror::keep_following() {
+  last_entry_ = runtime_.now();
   if (scope_.size() == 0) {
     scope_.spawn(follow());
   } else if (runtime_.now() - last_poll_ >= kBusyPollInterval) {
@@ -96,7 +97,10 @@ Task<> Mirror::follow() {
       vain_polls_ = is_worth_waiting ? 0 : vain_polls_ + 1;
       polled_.reset();
     }
-    const Duration pause = fetched_.empty() ? kIdlePollInterval : kUnfinishedPollInterval;
+    // The last flush of a stream comes some time after its last entry.
+    const Duration pause =
+        std::clamp<Duration>(runtime_.now() - last_entry_, kBusyPollInterval,
+                             fetched_.empty() ? kIdlePollInterval : kUnfinishedPollInterval);
     if (!poll_wanted_) co_await woken_.wait_for(jittered(runtime_, pause));
   }
 }

@@ -51,6 +51,7 @@ class Mirror {
   std::set<Address> followers_;
   uint64_t settled_version_ = 0;  // The last that was adopted, or found to be too old.
   Instant last_poll_;
+  Instant last_entry_;
   bool poll_wanted_ = false;
   std::optional<Address> polled_;  // While a poll runs.
   size_t vain_polls_ = 0;          // In a row.

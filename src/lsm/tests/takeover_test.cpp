@@ -101,6 +101,21 @@ TEST(Takeover, IsLeftToWorkersAndCanBeAbandonedAtAnyPoint) {
   EXPECT_EQ(takeover.follower.tree->stats().records, takeover.written.size());
 }
 
+TEST(Takeover, TheOtherFollowerCopiesANewLeadersFlushThoughNoMoreEntriesCome) {
+  sim::World world;
+  Replica heir(world, "a:1", Tuning::tiny());
+  Replica other(world, "b:1", Tuning::tiny());
+  Records records;
+  for (int sensor = 0; sensor < 1000; ++sensor) records.push_back({std::to_string(sensor), kSecond});
+  other.tree->defer(1, to_bytes(batch_of(records)).view());
+  world.run_for(1s);
+  other.source = "a:1";
+  heir.write(records);
+  heir.tree->flush_before(timestamp(10 * kSecond));
+  world.run_for(15s);
+  EXPECT_GT(other.metric("lsm_adoptions_total"), 0);
+}
+
 TEST(Takeover, KeepsEachRowOnceThroughCrashes) {
   for (int seed = 0; seed < 12; ++seed) {
     Takeover takeover(seed);
