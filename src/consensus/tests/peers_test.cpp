@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <thread>
-
 #include "runtime/system_runtime.h"
 #include "sim_runtime/world.h"
 
@@ -80,18 +78,21 @@ TEST_F(PeersTest, ANodeThatStopsWatchingIsNotToldThatItIsUnheard) {
 }
 
 // On real loops, since a simulated one has no turns. The listener counts only time in which it ran itself.
+// They share a thread, so that a busy machine cannot stop just one.
 TEST(LongTurns, HeartbeatsGoOnBetweenTheirCallbacks) {
   SystemRuntime busy({.network = {.listen = "127.0.0.1:0"}});
   SystemRuntime idle({.network = {.listen = "127.0.0.1:0"}});
   Node speaker(busy, idle.network().self());
   Node listener(idle, busy.network().self());
   speaker.watches = listener.watches = true;
-  const std::jthread thread([&] { idle.run(); });
-  busy.run(sleep(busy, 500ms));
+  const auto listen = [&] { idle.run(sleep(idle, 10ms)); };
+  for (int turn = 0; turn < 50; ++turn) {
+    busy.run(sleep(busy, 1ms));
+    listen();
+  }
 
-  for (int callback = 0; callback < 250; ++callback) busy.post([] { std::this_thread::sleep_for(10ms); });
-  busy.run(sleep(busy, 500ms));
-  idle.stop();
+  for (int callback = 0; callback < 250; ++callback) busy.post(listen);
+  busy.run(sleep(busy, 1ms));
   EXPECT_EQ(idle.metrics()["raft_peers_lost_total"], 0);
 }
 
