@@ -81,7 +81,7 @@ def test_a_window_is_revised_and_then_final(node: Node) -> None:
         meters.send(feed="north", progress=at(10))
         final = next_with(messages, status="final")
         assert sorted((row["meter"], row["kw"]) for row in final["rows"]) == [(1, 5), (2, 1)]
-        assert next_with(messages, type="progress", final_through=at(10))["waiting_for"] == ["feed north"]
+        next_with(messages, type="progress", final_through=at(10), waiting_for=["feed north"])
 
 
 def test_a_subscription_starts_where_it_is_told_on_any_node(shared_cluster: Cluster) -> None:

@@ -1,6 +1,8 @@
 """The console in headless Chromium."""
 
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -9,12 +11,13 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.keys import Keys
 
-from harness.cluster import eventually
+from harness.cluster import Port, eventually
 
 MARKUP = "<img src=x onerror=alert(1)>"
 
 
-def open_browser(profile: Path) -> Any:
+@contextmanager
+def open_browser(profile: Path) -> Iterator[Any]:
     options = webdriver.ChromeOptions()
     for flag in ("headless disable-gpu disable-quic no-first-run disable-background-networking disable-sync "
                  f"disable-component-update window-size=1400,1000 user-data-dir={profile}").split():
@@ -24,7 +27,9 @@ def open_browser(profile: Path) -> Any:
         options.add_argument("--no-sandbox")
     options.accept_insecure_certs = True  # A test cluster is its own authority.
     options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
-    return webdriver.Chrome(service=Service("chromedriver"), options=options)
+    port = Port()  # One that Selenium finds free may be taken before the driver listens.
+    with webdriver.Chrome(service=Service("chromedriver", port=port.number), options=options) as browser:
+        yield browser
 
 
 class Page:

@@ -161,6 +161,15 @@ class Node:
         self.restart()
         self.arguments.pop()
 
+    def set_option(self, option: str, value: object) -> None:
+        """One that it has, from its next start."""
+        self.arguments[self.arguments.index(option) + 1] = value
+
+    def await_leading(self, table: str, partitions: int) -> None:
+        """Leadership that has left a busy node stays away for ten minutes, or until the cluster restarts."""
+        led = f"table_name = '{table}' AND role = 'leader' AND node = '{self.address}'"
+        eventually(lambda: self.sql(f"SELECT count(*) FROM millrace.replicas WHERE {led}") == [(partitions,)])
+
     def has_stopped(self) -> bool:
         """Whether it runs, but takes no part in its cluster."""
         return self.metric("millrace_node_stopped") == 1
@@ -318,6 +327,18 @@ class Cluster:
 
     def await_health(self) -> None:
         self.run("status", "--wait", 120)
+
+    def leader(self, table: str, partition: int = 0) -> Node:
+        """Waits out an election. A stall of a second, or a burst of writes, can bring another at any time."""
+        asked = next(node for node in self.nodes if node.process)
+        query = f"""SELECT max(node) FROM millrace.replicas WHERE table_name = '{table}'
+                    AND partition_id = {partition} AND role = 'leader' HAVING count(*) = 1"""
+        [(address,)] = eventually(lambda: asked.sql(query))
+        return next(node for node in self.nodes if node.address == address)
+
+    def elections(self) -> int:
+        """Those that the running nodes have won. Each move of a leader or a merger is one."""
+        return sum(node.metric("millrace_raft_elections_won_total") for node in self.nodes if node.process)
 
     def close(self) -> None:
         """Stops the nodes and deletes their data, and fails if one has crashed. Their logs stay."""

@@ -16,9 +16,8 @@ def test_the_alerts_name_only_metrics_that_a_node_has(cluster: Cluster) -> None:
     def absent() -> set[str]:
         return wanted - names("".join(node.http("/metrics").body.decode() for node in cluster.nodes))
 
-    eventually(lambda: "millrace_table_finals_behind_seconds" not in absent())
-    assert absent() == {"millrace_lsm_damage_found_total", "millrace_log_damaged_total",
-                        "millrace_tls_certificate_seconds_left"}
+    eventually(lambda: absent() == {"millrace_lsm_damage_found_total", "millrace_log_damaged_total",
+                                    "millrace_tls_certificate_seconds_left"})
 
 
 def test_gauges_show_a_held_watermark_and_a_lost_majority(cluster: Cluster) -> None:

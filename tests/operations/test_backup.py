@@ -104,8 +104,9 @@ def test_retention_deletes_nothing_after_a_restore_until_it_is_set_again(
                       "ALTER MATERIALIZED VIEW \"v\" SET (retention = '9 days')"]
     node = target[0]
     node.sql("DROP VIEW v")
-    node.sql("CREATE TABLE later (ts timestamptz PRIMARY KEY) WITH (event_time = ts, retention = '2 s')")
+    node.sql("CREATE TABLE later (ts timestamptz PRIMARY KEY) WITH (event_time = ts)")
     node.sql("INSERT INTO later VALUES (now())")
+    node.sql("ALTER TABLE later SET (retention = '2 s')")
     eventually(lambda: not node.sql("TABLE later"))
     assert node.sql("SELECT id FROM t") == [(1,)]
     [(held_by,)] = node.sql("SELECT retention_held_by FROM millrace.tables WHERE table_name = 't'")
@@ -363,12 +364,12 @@ def fill_and_damage(cluster: Cluster, damaged: list[Node]) -> None:
     cluster[0].sql("""CREATE TABLE a (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))
                       WITH (event_time = 'ts', partitions = 3)""")
     cluster[0].sql("INSERT INTO a SELECT g, to_timestamp(0), md5(g::text) FROM generate_series(1, 200000) g")
+    cluster[0].sql("CALL seal('a', now())")
     eventually(lambda: all(list(node.data.glob(f"tables/*/{each}/*.component"))
                            for node in damaged for each in range(3)), 180)
     cluster.restart()   # The nodes forget what they have read.
-    eventually(lambda: cluster[0].sql(f"""SELECT 1 FROM millrace.replicas
-                                          WHERE role = 'leader' AND node = '{damaged[0].address}'"""))
-    for path in [path for node in damaged for path in node.data.rglob("*.component")]:
+    damaged[0].await_leading("a", 1)
+    for path in [path for node in damaged for path in node.data.glob("tables/*/[0-2]/*.component")]:
         with suppress(FileNotFoundError), path.open("r+b") as file:   # It may have been merged just now.
             file.seek(path.stat().st_size // 2)
             file.write(b"\xff" * 16)

@@ -49,8 +49,10 @@ def bytes_written(cluster: Cluster, directory: Path) -> int:
 def test_a_backup_writes_only_what_is_new(cluster: Cluster, tmp_path: Path) -> None:
     add(cluster[0], 1, 300_000)
     first = bytes_written(cluster, tmp_path)
-    [(stored,)] = cluster[0].sql("SELECT sum(bytes) FROM millrace.replicas WHERE role = 'leader'")
-    assert first < 1.05 * int(stored)
+    # A follower that came to lead before it had copied the files would write its own.
+    copied = "SELECT sum(bytes) FROM millrace.replicas HAVING min(bytes) > 0 AND count(DISTINCT bytes) <= 3"
+    [(stored,)] = eventually(lambda: cluster[0].sql(copied))
+    assert first < 1.05 * int(stored) / 3
     assert bytes_written(cluster, tmp_path) < first / 100
     cluster[1].kill()
     assert bytes_written(cluster, tmp_path) < first / 100
@@ -190,9 +192,7 @@ def test_a_backup_that_was_refused_goes_on_where_it_stopped(cluster: Cluster, bu
 def test_a_backup_outlasts_a_leader_that_dies_in_it(cluster: Cluster, bucket: s3.StandIn) -> None:
     add(cluster[0], 1, 300_000)
     with held_up(bucket, "PUT data/.*/0/.*component", cluster, "backup", URL) as backup:
-        first = cluster[0].sql("SELECT node FROM millrace.replicas "
-                               "WHERE partition_id = 0 AND role = 'leader'")
-        [leader] = [node for node in cluster.nodes if (node.address,) in first]
+        leader = cluster.leader("t")
         leader.kill()
         assert backup.wait() == 0
     cluster.run("restore", URL, "--table", "t", "--as", "u", env=bucket.environment)

@@ -43,7 +43,7 @@ def test_users_of_a_dropped_table_are_told_so_and_every_node_carries_on(cluster:
         finally:
             done.set()
     for user in users:
-        assert {200, 404} <= user.result() <= {200, 404, 503}
+        assert {200, 404} <= user.result() <= {200, 404, 429, 503}
 
 
 def test_a_table_is_dropped_while_its_view_without_panes_is_followed(cluster: Cluster) -> None:

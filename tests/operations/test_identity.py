@@ -24,10 +24,6 @@ def count(node: Node, table: str) -> Any:
     return node.sql(f"SELECT count(*) FROM {table}")[0][0]
 
 
-def set_join(node: Node, addresses: str) -> None:
-    node.arguments[node.arguments.index("--join") + 1] = addresses
-
-
 def form_anew(cluster: Cluster) -> None:
     for node in cluster.nodes:
         node.wipe()
@@ -54,7 +50,7 @@ def test_commands_keep_away_from_a_node_that_went_to_another_cluster(
     cluster.await_health()
     stray = cluster[0]
     stray.wipe()
-    set_join(stray, other.addresses)
+    stray.set_option("--join", other.addresses)
     stray.start()
     eventually(lambda: count(other[0], "millrace.nodes") == 4)
     other.await_health()
@@ -105,7 +101,7 @@ def test_a_node_without_its_catalog_takes_its_replicas_to_no_other_cluster(
         node.kill()
     for name in "catalog", "catalog-replica":
         (cluster[0].data / name).unlink(missing_ok=True)
-    set_join(cluster[0], other.addresses)
+    cluster[0].set_option("--join", other.addresses)
     cluster[0].start()
     eventually(lambda: any(node.metric("millrace_rpc_foreign_messages_total") for node in other.nodes), 20)
     assert count(other[0], "millrace.nodes") == 3

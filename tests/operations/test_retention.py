@@ -9,19 +9,21 @@ from harness.meters import Meters, at, reading
 
 def test_only_present_views_hold_retention(cluster: Cluster) -> None:
     node = cluster[0]
-    meters = Meters(node, ", retention = '2 seconds'", view=False)
+    meters = Meters(node, view=False)
     meters.create_view("yearly", "TUMBLE({table}, ts, INTERVAL '365 days')")
     node.sql(f"INSERT INTO {meters.table} (meter, ts) VALUES (1, now())")
     node.sql(f"CALL seal('{meters.table}', now())")
+    node.sql(f"ALTER TABLE {meters.table} SET (retention = '2 seconds')")
     held_by = "SELECT retention_held_by FROM millrace.tables"
     eventually(lambda: node.sql("SELECT now() - max(ts) > '5 seconds' FROM " + meters.table) == [(True,)])
-    assert node.sql(held_by)[0][0].startswith("view yearly")
+    eventually(lambda: node.sql(f"{held_by} WHERE retention_held_by LIKE 'view yearly%'"))
+    assert meters.count() == 1
 
     cluster[1].sql("DROP MATERIALIZED VIEW yearly")
     with pytest.raises(psycopg.errors.DuplicateTable):
         meters.create_view(meters.table, "TUMBLE({table}, ts, INTERVAL '365 days')")
     eventually(lambda: meters.count() == 0)
-    assert node.sql(held_by) == [(None,)]
+    eventually(lambda: node.sql(held_by) == [(None,)])
 
 
 def test_a_longer_retention_takes_older_records_but_none_that_it_may_have_deleted(cluster: Cluster) -> None:

@@ -4,6 +4,7 @@ import shutil
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
+from glob import glob
 
 import psycopg
 import pytest
@@ -57,21 +58,25 @@ def test_hanging_flushes_on_one_node_stop_no_writes(make_cluster: Callable[..., 
 
 
 def test_a_crash_after_a_flush_in_the_middle_of_a_replay(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = make_cluster(arguments=["--memory", "128MiB"])
-    leader, *heirs = cluster.nodes
-    leader.arguments[leader.arguments.index("--memory") + 1] = "2GiB"
+    cluster = make_cluster(arguments=["--memory", "2GiB"])
     cluster.form()
-    leader.sql("""CREATE TABLE t (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))
-                  WITH (event_time = 'ts', partitions = 1)""")
-    leader.sql("CALL open_feed('t', 'slow')")
-    cluster.await_health()
-    leader.sql("""INSERT INTO t SELECT g, to_timestamp(g % 100), md5(g::text) || repeat('x', 180)
-                  FROM generate_series(1, 600000) g""")
-    # The leader flushes these alone, so its checkpoint leaves all the others to the log.
-    leader.sql("INSERT INTO t SELECT g, to_timestamp(-g), '' FROM generate_series(600001, 900000) g")
-    eventually(lambda: all(node.metric("millrace_lsm_adoptions_total") for node in heirs))
-    leader.kill()
-    eventually(lambda: any(node.metric("millrace_lsm_replay_flushes_total") > 1 for node in heirs))
+    cluster[0].sql("""CREATE TABLE t (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))
+                      WITH (event_time = 'ts', partitions = 1)""")
+    cluster[0].sql("CALL open_feed('t', 'slow')")
+    cluster[0].sql("""INSERT INTO t SELECT g, to_timestamp(g % 100), md5(g::text) || repeat('x', 400)
+                      FROM generate_series(1, 600000) g""")
+    # Whichever node leads flushes these alone, so its checkpoint leaves all the others to the log.
+    cluster[0].sql("INSERT INTO t SELECT g, to_timestamp(-g), '' FROM generate_series(600001, 900000) g")
+    eventually(lambda: all(node.metric("millrace_lsm_flushes_total")
+                           or node.metric("millrace_lsm_adoptions_total") for node in cluster.nodes))
+    for node in cluster.nodes:
+        node.kill()
+    heirs = cluster.nodes[1:]
+    for node in heirs:
+        node.set_option("--memory", "128MiB")
+        node.start()
+    eventually(lambda: any(node.metric("millrace_lsm_replay_flushes_total")
+                           and node.metric("millrace_lsm_flushes_total") for node in heirs))
     for node in heirs:
         node.kill()
     for node in heirs:
@@ -99,15 +104,14 @@ def test_a_scan_leaves_a_node_whose_disk_hangs(make_cluster: Callable[..., Clust
         sound.sql(f"""CREATE TABLE {table} (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))
                       WITH (event_time = 'ts', partitions = 6)""")
     sound.sql("INSERT INTO t SELECT g, to_timestamp(0), md5(g::text) FROM generate_series(1, 200000) g")
+    sound.sql("CALL seal('t', now())")
     eventually(lambda: all(list(hung.data.glob(f"tables/*/{each}/*.component")) for each in range(6)), 180)
     if select.endswith("FROM v"):
-        sound.sql("CALL seal('t', now())")
         sound.sql("""CREATE MATERIALIZED VIEW v AS SELECT window_end, max(note)
                      FROM TUMBLE(t, ts, '10 seconds') GROUP BY 1""")
     expected = sorted(sound.sql(f"SELECT {select}"))
-    hung.restart()   # It forgets what it has read.
-    eventually(lambda: sound.sql(f"""SELECT count(*) FROM millrace.replicas WHERE table_name = 't'
-                                     AND role = 'leader' AND node = '{hung.address}'""") == [(2,)])
+    cluster.restart()   # The nodes forget what they have read.
+    hung.await_leading("t", 2)
     stall.touch()
     with ThreadPoolExecutor() as pool:
         scan = pool.submit(sound.sql, f"SELECT {select}", options="-c statement_timeout=25s")
@@ -143,7 +147,7 @@ def test_a_drop_stops_other_tables_for_a_few_syncs_only(make_cluster: Callable[.
         tally.write_bytes(b"")
     cluster[0].sql("DROP TABLE " + ", ".join(old))
     cluster[0].sql("INSERT INTO live VALUES (0, now())")
-    eventually(lambda: not any(list(folder.glob("*")) for folder in folders))
+    eventually(lambda: not any(glob("*", root_dir=folder) for folder in folders))
     eventually(lambda: not any(list(node.data.glob("trash/*")) for node in cluster.nodes))
     syncs = [tally.stat().st_size for tally in tallies]
     assert all(0 < count <= 10 for count in syncs), syncs

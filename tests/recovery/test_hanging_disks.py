@@ -21,10 +21,8 @@ def test_finals_leave_a_node_whose_disk_hangs(make_cluster: Callable[..., Cluste
     old = [reading(meter, 1, note=md5(str(meter).encode()).hexdigest()) for meter in range(200000)]
     meters.save(*old, feed="live", progress=at(100))
     eventually(lambda: all(list(hung.data.glob(f"tables/*/{each}/*.component")) for each in range(12)), 180)
-    hung.restart()   # It forgets what it has read.
-    eventually(lambda: sound.sql(f"""SELECT count(*) FROM millrace.replicas
-                                     WHERE role = 'leader' AND node = '{hung.address}'
-                                     AND table_name = '{meters.table}'""") == [(4,)])
+    cluster.restart()   # The nodes forget what they have read.
+    hung.await_leading(meters.table, 4)
     meters.create_view(meters.view, "TUMBLE({table}, ts, INTERVAL '10 seconds')")
 
     def is_final(end: int) -> bool:

@@ -16,10 +16,6 @@ from harness.shims import set_disk
 PATIENCE = 10
 
 
-def known(reason: str, is_race: bool = False) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(reason=reason, raises=pytest.fail.Exception, strict=not is_race)
-
-
 @pytest.fixture
 def shimmed(make_cluster: Callable[..., Cluster]) -> Cluster:
     cluster = make_cluster()
@@ -34,11 +30,6 @@ def create(cluster: Cluster) -> Meters:
     meters.save(reading(0, 1))
     cluster.await_health()
     return meters
-
-
-def leader_last(cluster: Cluster) -> list[Node]:
-    [(name,)] = eventually(lambda: cluster[0].sql("SELECT node FROM millrace.replicas WHERE role = 'leader'"))
-    return sorted(cluster.nodes, key=lambda node: node.address == name)
 
 
 def fill(node: Node) -> None:
@@ -79,7 +70,8 @@ def test_writes_go_on_after_a_reboot_beside_a_full_disk(shimmed: Cluster) -> Non
 @pytest.mark.slow
 def test_writes_go_on_after_a_reboot_beside_a_slow_disk(shimmed: Cluster) -> None:
     meters = create(shimmed)
-    slow, meters.node, leader = leader_last(shimmed)
+    leader = shimmed.leader(meters.table)
+    slow, meters.node = (node for node in shimmed.nodes if node is not leader)
     set_disk(slow, sync_ms=3500)
     meters.save(reading(1, 1))
     reboot(leader)

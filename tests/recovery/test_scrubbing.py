@@ -70,7 +70,7 @@ def test_a_disk_that_lacks_files_is_healthy_only_once_it_has_them_again(
         node.await_log_release()
     for node in cluster.nodes:
         node.kill()
-        node.arguments[node.arguments.index("--scrub-every") + 1] = 86400
+        node.set_option("--scrub-every", 86400)
     for path in components(cluster[2]):
         path.unlink()
 

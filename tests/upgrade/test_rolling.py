@@ -101,7 +101,8 @@ def test_after_finalizing_there_is_no_way_back(make_cluster: Callable[..., Clust
     run_next("backup", cluster).check_returncode()
     assert "finalize its upgrade first" in run_next("restore", unfinalized).stderr
     finalize(unfinalized)
-    run_next("restore", unfinalized).check_returncode()
+    restored = run_next("restore", unfinalized)
+    assert restored.returncode == 0, restored.stderr
     assert unfinalized[0].sql("SELECT count(*) FROM t") == [(1,)]
 
     cluster[2].kill()

@@ -71,8 +71,8 @@ def test_a_new_leader_seals_before_it_has_read_all_open_records(cluster: Cluster
     create_costly_view(cluster[0])
     insert(cluster[0], 1, 20)
     insert(cluster[0], 6000, 100)
-    (address,), = cluster[0].sql("SELECT node FROM millrace.replicas WHERE role = 'leader'")
-    leader, *others = sorted(cluster.nodes, key=lambda node: node.address != address)
+    leader = cluster.leader("t")
+    others = [node for node in cluster.nodes if node is not leader]
     leader.kill()
     before = sum(map(cpu_seconds, others))
     reading_all = in_background(others[0], "SELECT * FROM costly")
@@ -150,8 +150,16 @@ def test_a_small_long_view_makes_no_large_one_keep_its_panes_as_long(make_cluste
     sets = """SELECT count(*), count(DISTINCT pane_set) FROM millrace.views
               WHERE view_name LIKE '%feeders' AND pane_set NOT IN ('', 'none')"""
     eventually(lambda: node.sql(sets) == [(2, 1)])
-    node.sql(f"INSERT INTO t SELECT g, to_timestamp(0), g FROM generate_series(1, {feeders}) g")
-    node.sql("CALL seal('t', to_timestamp(10))")
+    node.sql("CALL seal('t', to_timestamp(0))")
+    # A merger judges by the panes that it sees being sealed, so after an election it may need another.
+    for second in range(0, 120, 10):
+        elections = cluster.elections()
+        eventually(lambda: node.sql(f"{sets} AND final_through = to_timestamp({second})")[0][0] == 2)
+        node.sql(f"INSERT INTO t SELECT g, to_timestamp({second}), g FROM generate_series(1, {feeders}) g")
+        node.sql(f"CALL seal('t', to_timestamp({second + 10}))")
+        eventually(lambda: node.sql(sets) == [(2, 2)] or cluster.elections() > elections)
+        if node.sql(sets) == [(2, 2)]:
+            break
     eventually(lambda: node.sql(sets) == [(2, 2)])
     is_small = "SELECT memory_bytes < 100000 FROM millrace.views WHERE view_name = 'few_feeders'"
     eventually(lambda: node.sql(is_small) == [(True,)])
@@ -219,8 +227,7 @@ def test_the_finals_of_a_slow_view_do_not_wait_behind_queries(make_cluster: Make
     create_costly_view(cluster[0])
     insert(cluster[0], 20, 20)
     await_final(cluster[0], 30, seconds=60, view="costly")
-    (address,), = cluster[0].sql("SELECT node FROM millrace.replicas WHERE role = 'leader'")
-    leader, = (node for node in cluster.nodes if node.address == address)
+    leader = cluster.leader("t")
     for _ in range(10):
         in_background(leader, f"SELECT {ENDLESS.format('g')} FROM generate_series(1, 2) g")
     eventually(lambda: thread_names(leader).count("background") >= 9)
