@@ -222,3 +222,16 @@ commands are therefore counted too, and still get only the 256 KiB.
 
 The restarts were a real bug: a full follower wrote a page whenever its leader gave up a segment, for as long as it stayed full. It now declines all but
 the first in a term, and the check allows nothing for them.
+
+## What a seed costs
+
+Forty seeds took 0.1 to 5 CPU-seconds each, 1.3 on average. The profile is flat: the C library's allocator had 14%, the event heap 6%, comparing addresses 4%, and no function of the product 1%.
+Each variant ran the same twelve seeds with the same output, three times, all at once on one core of a busy machine.
+
+| variant | CPU-seconds | kept |
+|---|---|---|
+| As it was | 25.5, 26.1, 20.4 | |
+| With jemalloc, which the program uses too | 22.7, 23.4, 18.8 | Yes |
+| And [a cheaper event queue](patches/simulated-event-queue.patch) | 22.2, 22.8, 18.4 | No: 2% for 60 lines |
+
+More would take fewer simulated seconds or fewer looks by the checks, and so check less.

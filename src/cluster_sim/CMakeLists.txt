@@ -1,3 +1,7 @@
 millrace_layer(cluster_sim TEST_PROCESSES 2 USES millrace_node millrace_publication millrace_sim_runtime)
 add_executable(millrace_simulate main.cpp)
 target_link_libraries(millrace_simulate PRIVATE millrace_cluster_sim)
+if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  find_library(JEMALLOC libjemalloc_pic.a REQUIRED)
+  target_link_libraries(millrace_simulate PRIVATE ${JEMALLOC})
+endif()
