@@ -78,11 +78,7 @@ void Storage::follow(const catalog::State& state) {
     if (!tables_.contains(id)) dropped.insert(id);
   }
   partitions.drop(dropped);
-  std::vector<Address> nodes;
-  for (const catalog::NodeDef& node : state.nodes) {
-    if (node.state != catalog::NodeState::kLost) nodes.push_back(node.address);
-  }
-  partitions.follow_nodes(std::move(nodes));
+  partitions.follow_nodes(window::nodes_that_keep_time(state));
   for (const auto& [id, table] : tables_) partitions.update(table);
   for (const auto& [id, views] : window::demands_of(state)) partitions.follow_views(id, views);
   for (const auto& [id, table] : tables_) {

@@ -117,6 +117,17 @@ TEST_P(MovesTest, AllTheFoundersCanBeDrainedAndRemoved) {
   expect_all_stored(4);
 }
 
+TEST_P(MovesTest, NodesThatAreDrainedAndStoppedAreNotMissedAsClocks) {
+  found_with_records(7);
+  for (size_t node = 3; node < 7; ++node)
+    ASSERT_TRUE(
+        cluster.change(0, catalog::SetNodeState{SimulatedCluster::address(node), NodeState::kDraining}));
+  ASSERT_TRUE(cluster.settle());
+  for (size_t node = 0; node < 7; ++node) cluster.machine(node).kill();
+  for (size_t node = 0; node < 3; ++node) cluster.restart(node);
+  write_more(0);
+}
+
 TEST_P(MovesTest, ADeadNodeIsReplacedAfterTheDelayAndTakesAShareAgainWhenItReturns) {
   found_with_records(6);
   cluster.machine(0).lose_power();

@@ -12,12 +12,12 @@ constexpr Duration kWeighingPeriod = 100ms;
 
 }  // namespace
 
-void NodeReports::hear(const NodeReport& report, Instant now) {
+void NodeReports::hear(const NodeReport& report, Instant now, bool is_extra) {
   if (nodes_.size() <= kFewNodes || now - swept_at_ >= kWeighingPeriod) {
     swept_at_ = now;
     std::erase_if(nodes_, [&](const auto& known) { return now - known.second.heard_at > kReportLifetime; });
   }
-  nodes_[report.node] = {now, report.wall_time, report.remembered_time};
+  nodes_[report.node] = {now, report.wall_time, report.remembered_time, is_extra};
   for (const auto& [shard, through] : report.merged) merged_[shard] = through;
   slowed_.erase(report.node);
   if (!report.slowdowns.empty()) slowed_[report.node] = {now, report.slowdowns};
@@ -57,6 +57,7 @@ std::optional<ClusterTime> NodeReports::weigh_clocks(Instant now, size_t clocks)
   Timestamp remembered = kEndOfTime;
   for (const auto& [address, node] : nodes_) {
     times.push_back(node.wall_time + (now - node.heard_at));
+    if (node.is_extra && clocks >= 3) ++clocks;
     if (node.remembered_time)
       remembered = std::min(remembered, *node.remembered_time + (now - node.heard_at));
   }

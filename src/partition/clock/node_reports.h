@@ -16,7 +16,8 @@ class NodeReports {
   // Every partition is presumed to have a leader at `start`.
   NodeReports(size_t partitions, Instant start) : start_(start), partitions_(partitions, {start, 0}) {}
 
-  void hear(const NodeReport& report, Instant now);
+  // An extra node is not among the clocks that should report. It counts as one more while it does.
+  void hear(const NodeReport& report, Instant now, bool is_extra = false);
   bool has_lately_heard(const Address& node, Instant now) const;
   // Of the whole cluster. They stand in for those of the nodes that report, if they are more.
   void hear_clocks(std::vector<Timestamp> times, Instant now);
@@ -47,6 +48,7 @@ class NodeReports {
     Instant heard_at;
     Timestamp wall_time;
     std::optional<Timestamp> remembered_time;
+    bool is_extra;
   };
   struct Partition {
     Instant led_at;

@@ -28,6 +28,12 @@ Duration cost_of_move(const TableDef& table) {
 
 Duration round_period(const TableDef& table) { return std::max<Duration>(cost_of_move(table), 100ms); }
 
+// In a larger cluster so few of those report that they cannot outvote the others.
+bool is_extra(const Address& node, const ClockPoll& poll) {
+  const std::vector<Address>& nodes = poll.nodes();
+  return !nodes.empty() && nodes.size() <= NodeReports::kFewNodes && std::ranges::count(nodes, node) == 0;
+}
+
 }  // namespace
 
 ClockReplica::ClockReplica(consensus::Host& groups, Router& router, GroupCommit& group_commit,
@@ -295,13 +301,13 @@ Task<FollowClock::Reply> ClockReplica::serve(FollowClock request) {
   term->hear_options(request.report.views);
   term->has_heard_a_voter |= request.report.node != router_.rpc().self() &&
                              std::ranges::count(group_->group().members().voters, request.report.node) > 0;
-  term->node_reports.hear(request.report, runtime_.now());
+  term->node_reports.hear(request.report, runtime_.now(), is_extra(request.report.node, poll_));
   term->timekeeper.hear_of_node(request.report);
   if (request.known_version > committed_.version)
     term->timekeeper.restatements().hear_of_later_reading(request.known_version);
   for (const NodeReport& report : request.passed_on) {
     term->hear_options(report.views);
-    term->node_reports.hear(report, runtime_.now());
+    term->node_reports.hear(report, runtime_.now(), is_extra(report.node, poll_));
     term->timekeeper.hear_of_node(report);
   }
   if (!knew_time || !knew_options) progress_.notify();

@@ -105,6 +105,17 @@ Task<Result<>> tell_clock(partition::Router& router, const catalog::State& state
 
 }  // namespace
 
+std::vector<Address> nodes_that_keep_time(const catalog::State& state) {
+  using catalog::NodeState;
+  std::vector<Address> nodes;
+  for (const catalog::NodeDef& node : state.nodes) {
+    if (node.state == NodeState::kActive ||
+        (node.state == NodeState::kDraining && state.replicas_on(node.address) > 0))
+      nodes.push_back(node.address);
+  }
+  return nodes;
+}
+
 std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::State& state) {
   std::map<partition::TableId, partition::ViewDemands> demands;
   // Only the time that this takes depends on the state of the last call.
@@ -133,7 +144,6 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
     demands[view->table].publications.push_back(
         {publication->id, name, size, publication->from, publication->hold_max});
   }
-  const auto lost = std::ranges::count(state.nodes, catalog::NodeState::kLost, &catalog::NodeDef::state);
   for (const auto& [name, table] : state.tables) {
     demands[table->id].options = table->options;
     demands[table->id].meaning = table->meaning;
@@ -143,7 +153,8 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
         demands[table->id].small_dimensions.push_back(id);
     }
   }
-  for (auto& [table, views] : demands) views.nodes = state.nodes.size() - lost;
+  const size_t nodes = nodes_that_keep_time(state).size();
+  for (auto& [table, views] : demands) views.nodes = nodes;
   return demands;
 }
 

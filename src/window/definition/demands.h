@@ -7,6 +7,9 @@
 
 namespace millrace::window {
 
+// The nodes whose wall clocks make the cluster's: not those that are lost, or drained and empty.
+std::vector<Address> nodes_that_keep_time(const catalog::State& state);
+
 // For every stream table.
 std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::State& state);
 
