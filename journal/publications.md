@@ -88,3 +88,14 @@ The sender waits for the brokers after each batch, so round trips bound the last
 Batches had 256 KiB then, and 100 publications took a node to 340 MiB of 256. A batch now follows its publication's share of the memory.
 
 One bug was planted: a webhook's sender did not record its windows in doubt. No seed in 100 caught it, so that path rests on its cluster test.
+
+## Years of empty windows
+
+Nobody knows which windows had the records that a deletion took, so a publication was given every window of the period. One stray record under one-second windows made that 126 million, and later changes waited behind them.
+
+| option | why not, or why |
+|---|---|
+| Keep the longest stretches that were never sent in the position | A bounded list does not help a view that is sparse throughout, and each change of it must be saved before a window is sent |
+| Tell of each stretch without records at once (chosen) | The walk knows them anyway, and nothing is stored. A webhook gets the `clear` that it must already understand. For Kafka the sender looks up which of those windows the topic has, in what it reads back anyway |
+
+The last 10,000 windows of a period still come one by one, as for any subscriber, so ordinary deletions look as before. The test that waited in vain now takes a second. The simulation's periods are too short to get there, so it was also run with that number set to 1.

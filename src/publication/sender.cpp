@@ -131,6 +131,9 @@ class Sender::Attempt {
     if (event->restatement > cleared_through_) co_await clear_after_losses(*event);
     if (event->type == Event::Type::kWindow) co_await take_window(event);
     if (event->type == Event::Type::kChanged) co_await check_retired(event->window);
+    if (event->type == Event::Type::kEmptied)
+      co_await clear(window::intersection(event->window, {checkpoint_.position().first_end, last_end_ + 1us}),
+                     *event);
     if (event->cursor.empty()) co_return;
     cursor_ = Cursor::parse(event->cursor);
     if (in_doubt_.empty()) co_return;
@@ -151,12 +154,14 @@ class Sender::Attempt {
       co_return;
     const Timestamp first = first_end_to_clear();
     const Timestamp first_sent = std::min(checkpoint_.position().first_end, last_end_ + 1us);
-    for (const TimeRange ends :
-         {TimeRange{first, first_sent}, TimeRange{.begin = std::max(first, last_end_ + 1us)}}) {
-      if (ends.begin >= ends.end) continue;
-      const std::set<Timestamp> left = co_await sink_->clear(ends, next);
-      for (const Timestamp end : left) co_await sink_->add({emptied(end, next), format_});
-    }
+    co_await clear({first, first_sent}, next);
+    co_await clear({.begin = std::max(first, last_end_ + 1us)}, next);
+  }
+
+  Task<> clear(TimeRange ends, const Event& cause) {
+    if (ends.begin >= ends.end) co_return;
+    const std::set<Timestamp> left = co_await sink_->clear(ends, cause);
+    for (const Timestamp end : left) co_await sink_->add({emptied(end, cause), format_});
   }
 
   // Windows that retention has cut into could not be sent again, so they stay as they are.

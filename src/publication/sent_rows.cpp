@@ -119,6 +119,13 @@ std::optional<Messages> Replacement::next() {
   return messages;
 }
 
+std::set<Timestamp> SentRows::windows_in(TimeRange ends) const {
+  std::set<Timestamp> found;
+  for (auto next = windows_.lower_bound(ends.begin); next != windows_.end() && next->first < ends.end; ++next)
+    found.insert(next->first);
+  return found;
+}
+
 void SentRows::add(Timestamp end, std::string_view key, std::string_view digest) {
   if (!knows(end)) return;
   const auto [window, is_new] = windows_.try_emplace(end);

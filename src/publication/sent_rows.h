@@ -4,6 +4,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <set>
 
 #include "base/memory.h"
 #include "base/spill_space.h"
@@ -90,6 +91,8 @@ class SentRows {
 
   TimeRange known() const { return known_; }
   bool knows(Timestamp end) const { return known_.contains(end); }
+  // The known ones that have had messages.
+  std::set<Timestamp> windows_in(TimeRange ends) const;
 
   // Call it first, with the messages that the topic has of its windows, in order for each key. It keeps the
   // earliest windows, and at least one.

@@ -201,9 +201,11 @@ Task<> TopicSink::commit() {
 
 Task<std::set<Timestamp>> TopicSink::clear(TimeRange ends, const window::Event& /*next*/) {
   std::set<Timestamp> found;
-  if (ends.begin > last_end_) co_return found;
-  co_await commit();
-  co_await read_back(ends, &found);
+  for (; ends.begin < std::min(ends.end, last_end_ + 1us); ends.begin = current_->ends.end) {
+    co_await begin_window(ends.begin);
+    found.merge(co_await offload(runtime_, Priority::kRevision,
+                                 [sent = current_->rows, ends] { return sent->windows_in(ends); }));
+  }
   co_return found;
 }
 

@@ -1,5 +1,6 @@
 """A table of meters whose alarms are published."""
 
+from collections.abc import Callable
 from typing import Any
 
 from harness.cluster import Cluster, Node, eventually
@@ -49,6 +50,19 @@ class Alarms(Meters):
     def rows(self) -> Rows:
         return {(at((end - START).total_seconds()), meter): float(kw) for end, meter, kw in self.node.sql(
             f"SELECT window_end, meter, kw FROM {self.view} WHERE window_status IN ('final', 'restated')")}
+
+    def delete_across_years(self, options: str, copy: Callable[[], Rows]) -> None:
+        """Publishes windows that lie years apart, and then deletes records from most of them."""
+        year = 365 * 86_400
+        for years_ago, meters in enumerate([[1], [1, 2], [2], [1], [1]]):
+            self.save(*(reading(meter, -years_ago * year, 10) for meter in meters))
+        self.publish(f"{options}, from = '{at(-5 * year)}'")
+        self.close_window(20, {3: 10})
+        eventually(lambda: len(copy()) == 7)
+        self.node.sql(f"DELETE FROM {self.table} WHERE meter = 1 AND ts > '{at(-2 * year)}'")
+        self.node.sql(f"DELETE FROM {self.table} WHERE ts < '{at(-2 * year)}'")
+        eventually(lambda: sorted(copy()) == [(at(10 - 2 * year), 2), (at(10 - year), 2), (at(20), 3)])
+        self.node.sql(f"DROP PUBLICATION {self.table}")
 
     def status(self, column: str) -> Any:
         query = f"SELECT {column} FROM millrace.publications WHERE publication = '{self.table}'"

@@ -32,9 +32,12 @@ class Published(Alarms):
         self.broker = broker
         broker.create_topic(self.table, PARTITIONS)
 
+    def destination(self) -> str:
+        return f"""connector = 'kafka', connection = 'bootstrap.servers={self.broker.address}',
+                   topic = '{self.table}'"""
+
     def start(self, options: str = "") -> None:
-        self.publish(f"""connector = 'kafka', connection = 'bootstrap.servers={self.broker.address}',
-                         topic = '{self.table}' {options}""")
+        self.publish(f"{self.destination()} {options}")
 
     def messages(self) -> list[tuple[Any, Any, dict[str, bytes]]]:
         """The keys, values and headers that a read_committed consumer gets."""
@@ -199,6 +202,11 @@ def test_changes_before_restate_within_are_sent(shared_cluster: Cluster, broker:
     alarms.save(reading(1, 1, 1), reading(1, 11, 1), reading(2, 11, -1))
     eventually(lambda: alarms.copy() == {(at(20), 1): 11, (at(600), 1): 10})
     alarms.node.sql(f"DROP PUBLICATION {alarms.table}")
+
+
+def test_a_deletion_that_spans_years(shared_cluster: Cluster, broker: TransactionalBroker) -> None:
+    alarms = Published(shared_cluster[0], broker)
+    alarms.delete_across_years(alarms.destination(), alarms.copy)
 
 
 def test_a_group_keeps_its_key_when_its_spelling_changes(shared_cluster: Cluster,

@@ -221,10 +221,7 @@ def test_secrets_stay_hidden_and_a_restore_sends_nothing(make_cluster: Callable[
         assert file.is_dir() or b"hushed" not in file.read_bytes(), file
 
 
-@pytest.mark.parametrize("year, seconds", [(2026, 60), pytest.param(2025, 5, marks=pytest.mark.xfail(
-    reason="gap-1: a publication goes through every empty window of a changed period"))])
-def test_a_change_that_spans_years_of_empty_windows(cluster: Cluster, receiver: Receiver, year: int,
-                                                    seconds: int) -> None:
+def test_a_change_that_spans_years_of_empty_windows(cluster: Cluster, receiver: Receiver) -> None:
     for statement in (
         """CREATE TABLE readings (meter int, ts timestamptz, PRIMARY KEY (meter, ts))
            WITH (event_time = 'ts', partitions = 1, lateness = '1000 days')""",
@@ -240,10 +237,15 @@ def test_a_change_that_spans_years_of_empty_windows(cluster: Cluster, receiver: 
 
     def has_come(of_year: int, cents: int) -> bool:
         row = {"window_start": f"{of_year}-01-01T00:00:00Z", "cents": cents}
-        return any(row in sent["rows"] for post in receiver.posts[:] for sent in post.json()["messages"])
+        return any(row in sent.get("rows", [])
+                   for post in receiver.posts[:] for sent in post.json()["messages"])
 
     eventually(lambda: has_come(2025, 10))
     cluster[0].sql("UPDATE price SET cents = 20")
     within_memory(cluster.nodes, lambda: eventually(lambda: has_come(2021, 20)))
     within_memory(cluster.nodes, lambda: cluster[0].sql("CALL seal('readings', '2026-01-02Z')"))
-    within_memory(cluster.nodes, lambda: eventually(lambda: has_come(year, 20), seconds))
+    within_memory(cluster.nodes, lambda: eventually(lambda: has_come(2025, 20) and has_come(2026, 20)))
+
+
+def test_a_deletion_that_spans_years(shared_cluster: Cluster, receiver: Receiver) -> None:
+    Alarms(shared_cluster[0]).delete_across_years(to(receiver), lambda: copy_at(receiver))

@@ -42,7 +42,8 @@ Emit parse_emit(std::string_view name);
 // One message of a subscription. Subscribers on one node share it.
 struct Event {
   // kChanged says that windows inside a period may have changed, and has none of their rows.
-  enum class Type : uint8_t { kWindow, kProgress, kChanged };
+  // kEmptied, only for one that keeps a copy, says that the windows which end in a period have no rows.
+  enum class Type : uint8_t { kWindow, kProgress, kChanged, kEmptied };
 
   // A window with more rows comes in several events.
   static constexpr size_t kRowsMax = 8192;
@@ -52,7 +53,7 @@ struct Event {
 
   std::optional<uint32_t> restatement;  // Under Emit::kChanges. It never falls in one subscription.
 
-  // kWindow. kChanged has only `window`, which is its period, and `cursor`.
+  // kWindow. kChanged and kEmptied have only `window`, which is the period, and `cursor`.
   TimeRange window;  // As WindowSpec::shown().
   Status status = Status::kFinal;
   uint32_t revision = 0;  // Rises within a window, for one subscription.

@@ -229,6 +229,11 @@ Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
     if (was_sent && (sender_.options().emit != Emit::kChanges || (is_large && !sender_.has_baseline(end))))
       sent_whole_.emplace_back(context_.runtime.now(), TimeRange{end, end + 1us});
   };
+  if (sender_.keeps_copy() && !reduced.empty()) {
+    walk.on_passed = [this, copied = sender_.emptied_in_bulk(reduced.hull())](TimeRange passed) {
+      return sender_.send_emptied(intersection(passed, copied));
+    };
+  }
   walk.on_retired = [this, &walk](TimeRange last) -> Task<> {
     const TimeRange period =
         view_->windows.covered_by({walk.after + 1us, std::min(last.end, walk.through) + 1us});

@@ -44,6 +44,8 @@ Task<> withdraw_after(Timestamp watermark, const Context& context, const View& v
     watermark = std::max(watermark, windows.last_starting_by(cut - 1us).end);
   const Timestamp through = sender.cursor().through;
   if (from >= through || through <= watermark) co_return;
+  co_await sender.send_emptied(
+      sender.emptied_in_bulk({std::max(watermark, sender.cursor().began_after) + 1us, through + 1us}));
   const TimeRange ends = worth_announcing({watermark + 1us, through + 1us}, sender, from);
   for (TimeRange window = windows.first_ending_after(std::min(ends.begin, ends.end) - 1us);
        window.end < ends.end; window = windows.next(window)) {
@@ -83,6 +85,9 @@ Task<> follow_losses(const Context& context, SharedView view, Channel& channel, 
                      {log.done, sender.sends_rows(), worth_announcing(ends, sender, start.from)}};
     walk.send = [&](SharedWindowVersion window_version) -> Task<> {
       co_await sender.send_restated(std::move(window_version));
+    };
+    walk.on_passed = [&sender, copied = sender.emptied_in_bulk(ends)](TimeRange passed) {
+      return sender.send_emptied(intersection(passed, copied));
     };
     walk.on_retired = [](TimeRange) -> Task<> { co_return; };
     while (!co_await walk.run(context.runtime, channel, outbox)) co_await outbox.wait_for_room();

@@ -151,8 +151,12 @@ bool Sender::sends_rows() const {
 }
 
 TimeRange Sender::sent_even_if_empty(TimeRange ends) const {
-  return intersection(ends, {.begin = keeps_copy() ? std::min(*options_.copies_from, earliest_end_)
-                                                   : ends.end - kEmptyWindowsMax * view_->plan.window.slide});
+  ends = intersection(ends, {.begin = ends.end - kEmptyWindowsMax * view_->plan.window.slide});
+  return keeps_copy() ? intersection(ends, {.begin = first_copied()}) : ends;
+}
+
+TimeRange Sender::emptied_in_bulk(TimeRange ends) const {
+  return intersection(ends, {keeps_copy() ? first_copied() : kEndOfTime, sent_even_if_empty(ends).begin});
 }
 
 Task<bool> Sender::send_restated(SharedWindowVersion window_version) {
@@ -215,6 +219,13 @@ Task<> Sender::send_changed(TimeRange period, Timestamp restating_through) {
   restate_through(restating_through);
   sent_.doubt({view_->windows.first_starting_from(period.begin).end, period.end + 1us});
   notify({.type = Event::Type::kChanged, .window = period});
+}
+
+Task<> Sender::send_emptied(TimeRange ends) {
+  if (is_empty(ends) || is_empty(view_->windows.trimmed(ends))) co_return;
+  const Turns::Turn turn = co_await take_turn();
+  sent_.doubt(ends);
+  notify({.type = Event::Type::kEmptied, .window = view_->plan.window.shown(ends)});
 }
 
 Task<> Sender::withdraw(TimeRange window) {

@@ -25,8 +25,10 @@ class Sender {
   bool sends_rows() const;
   bool keeps_copy() const { return options_.copies_from.has_value(); }
   // Nobody knows which windows had the records that a loss or a deletion took. So of those that end in
-  // `ends`, these are sent even if they have none. One that keeps a copy has no rows of the others.
+  // `ends`, these are sent even if they have none.
   TimeRange sent_even_if_empty(TimeRange ends) const;
+  // Those before them of which one that keeps a copy may have rows. They are for send_emptied().
+  TimeRange emptied_in_bulk(TimeRange ends) const;
   const Cursor& cursor() const { return cursor_; }
   // Notified when cursor().through has moved, or a restatement has ended.
   Signal& advanced() { return advanced_; }
@@ -74,6 +76,8 @@ class Sender {
   Task<> send_rows(std::vector<WindowChange> changes);
   // Tells of a period whose rows are not sent. That completes the windows that end by `restating_through`.
   Task<> send_changed(TimeRange period, Timestamp restating_through);
+  // No window that ends in `ends` has rows. The cursor stays.
+  Task<> send_emptied(TimeRange ends);
 
   // After a loss, no window counts as unchanged.
   void forget_windows();
@@ -100,6 +104,7 @@ class Sender {
     uint64_t digest = 0;
   };
 
+  Timestamp first_copied() const { return std::min(*options_.copies_from, earliest_end_); }
   Task<Turns::Turn> take_turn();
   Task<> close_emptied(Timestamp through);
   void advance(Timestamp through);
