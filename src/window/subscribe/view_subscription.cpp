@@ -93,8 +93,13 @@ Task<> ViewSubscription::start() {
     cursor = *after_;
     retained_from = std::max(sender_.retained_from(), std::exchange(cursor.claims_from, kBeginningOfTime));
     const uint32_t claimed = std::max(cursor.restated, cursor.restating);
-    if (claimed > marks.restatements.issued && context_.partitions.clock(view_->table())->in_touch())
-      throw Error(sqlstate::kInvalidParameter, "the cursor is not from view \"{}\"", view_->def->name);
+    if (claimed > marks.restatements.issued && context_.partitions.clock(view_->table())->in_touch()) {
+      // `marks` may be what this node last heard before the clock came back.
+      const partition::ClockReading fresh = co_await partition::read_clock(context_.router, view_->table());
+      if (fresh.marks.restatements.resumptions == marks.restatements.resumptions &&
+          claimed > fresh.marks.restatements.issued)
+        throw Error(sqlstate::kInvalidParameter, "the cursor is not from view \"{}\"", view_->def->name);
+    }
     if (claimed > marks.restatements.done) throw clock_is_behind();
   } else {
     const Timestamp through = from_ ? *from_ : co_await before_newest_final(marks.seal());
