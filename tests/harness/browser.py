@@ -1,8 +1,6 @@
 """The console in headless Chromium."""
 
 import os
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -11,13 +9,12 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.keys import Keys
 
-from harness.cluster import Port, eventually
+from harness.cluster import eventually
 
 MARKUP = "<img src=x onerror=alert(1)>"
 
 
-@contextmanager
-def open_browser(profile: Path) -> Iterator[Any]:
+def open_browser(profile: Path) -> Any:
     options = webdriver.ChromeOptions()
     for flag in ("headless disable-gpu disable-quic no-first-run disable-background-networking disable-sync "
                  f"disable-component-update window-size=1400,1000 user-data-dir={profile}").split():
@@ -27,9 +24,7 @@ def open_browser(profile: Path) -> Iterator[Any]:
         options.add_argument("--no-sandbox")
     options.accept_insecure_certs = True  # A test cluster is its own authority.
     options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
-    port = Port()  # One that Selenium finds free may be taken before the driver listens.
-    with webdriver.Chrome(service=Service("chromedriver", port=port.number), options=options) as browser:
-        yield browser
+    return webdriver.Chrome(service=Service("chromedriver"), options=options)
 
 
 class Page:
