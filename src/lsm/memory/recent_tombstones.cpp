@@ -196,6 +196,8 @@ HiddenInSlice::HiddenInSlice(std::shared_ptr<const TombstoneView> tombstones, co
           {number, row, std::exchange(last_links_[hashes.as<uint32_t>()[row]], links_.size() + 1)});
     }
   }
+  sieve_ = HashSieve(last_links_.size());
+  for (const auto& [hash, link] : last_links_) sieve_.add(hash);
 }
 
 Rows HiddenInSlice::among(const SliceView& slice, size_t begin, size_t end) const {
@@ -213,7 +215,7 @@ Rows HiddenInSlice::with_tombstones(const SliceView& slice, size_t begin, size_t
   for (; begin < end && !links_.empty(); begin = slice.rows.chunk_end(begin)) {
     const Batch keys = slice.rows.read(order_, begin, std::min(end, slice.rows.chunk_end(begin)));
     const Bytes hashes = identity_hashes(keys, consecutive(order_.size()), order_.size() - 1);
-    for (uint32_t row = 0; row < keys.rows; ++row) {
+    for (const uint32_t row : sieve_.sift(hashes.as<uint32_t>())) {
       const auto last = last_links_.find(hashes.as<uint32_t>()[row]);
       if (last == last_links_.end()) continue;
       const Position position = tombstones_->position_of_row(slice.position_of(begin + row));

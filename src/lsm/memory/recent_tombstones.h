@@ -9,6 +9,7 @@
 
 #include "lsm/memory/slice.h"
 #include "lsm/rows/erasures.h"
+#include "lsm/rows/hash_sieve.h"
 #include "lsm/rows/tombstones.h"
 
 namespace millrace::lsm {
@@ -98,6 +99,7 @@ class HiddenInSlice {
   bool has_rules_;
   std::vector<Link> links_;
   boost::unordered_flat_map<uint32_t, uint32_t> last_links_;  // By the key's hash, plus one.
+  HashSieve sieve_;                                           // Of those hashes.
 };
 
 }  // namespace millrace::lsm

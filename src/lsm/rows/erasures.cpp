@@ -1,5 +1,7 @@
 #include "lsm/rows/erasures.h"
 
+#include "lsm/rows/hash_sieve.h"
+
 namespace millrace::lsm {
 
 std::vector<Type> RuleTerms::after(std::vector<Type> types) {
@@ -113,10 +115,7 @@ Rows ErasureRules::among(const ReadColumn& read) const {
   if (empty()) return {};
   const Batch keys = read_keys(read);
   const std::vector<uint64_t> hashes = hash_rows(keys, consecutive(keys.columns.size()));
-  Rows candidates;
-  for (uint32_t row = 0; row < keys.rows; ++row) {
-    if (hashes_.contains(hashes[row])) candidates.push_back(row);
-  }
+  Rows candidates = rows_with_hashes(hashes, hashes_);
   return covered(keys, std::move(candidates), read);
 }
 

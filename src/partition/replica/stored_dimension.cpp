@@ -1,5 +1,6 @@
 #include "partition/replica/stored_dimension.h"
 
+#include "lsm/rows/hash_sieve.h"
 #include "lsm/rows/keys.h"
 #include "partition/table/dimension_index.h"
 
@@ -22,13 +23,7 @@ std::vector<lsm::Bound> SeriesFilter::bounds(uint32_t column) const {
 }
 
 Rows SeriesFilter::pick(const Batch& rows) const {
-  Rows picked;
-  if (rows.rows == 0) return picked;
-  for (uint32_t row = 0; const uint64_t hash : hash_rows(rows, columns_)) {
-    if (hashes_.contains(hash)) picked.push_back(row);
-    ++row;
-  }
-  return picked;
+  return rows.rows == 0 ? Rows() : lsm::rows_with_hashes(hash_rows(rows, columns_), hashes_);
 }
 
 Batch StoredDimension::as_of(const Batch& keys, const Column& times,
