@@ -73,7 +73,11 @@ class BlockSearch {
     const auto times = sought_.times();
     if (std::ranges::none_of(keys, [&](uint32_t key) { return extent.contains(timestamp(times[key])); }))
       return;
-    Batch stored{.columns = {*reader_.read_cached(page, block, order_[0])}, .rows = page.rows[block]};
+    // Scattered keys seldom come back to a block, and caching theirs would push out the indexes.
+    const auto read = [&, is_busy = keys.size() >= kMatchesWorthDecoding](uint32_t column) {
+      return is_busy ? *reader_.read_cached(page, block, column) : reader_.read(page, block, column);
+    };
+    Batch stored{.columns = {read(order_[0])}, .rows = page.rows[block]};
     // The other columns are not read for keys whose first value the block lacks.
     const auto may_be_there = [&](uint32_t key) {
       const size_t row =
@@ -81,8 +85,7 @@ class BlockSearch {
       return row < stored.rows && compare_keys(stored, row, sought_.keys, key) == 0;
     };
     if (std::ranges::none_of(keys, may_be_there)) return;
-    for (const uint32_t column : order_.subspan(1))
-      stored.columns.push_back(*reader_.read_cached(page, block, column));
+    for (const uint32_t column : order_.subspan(1)) stored.columns.push_back(read(column));
 
     // Each side skips ahead in turn: a load of history seeks long runs of keys that all fall into one gap.
     matches_.clear();
