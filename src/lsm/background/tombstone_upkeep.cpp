@@ -28,14 +28,11 @@ Rows erased_among(const TombstoneRun& run, const ErasureRules& rules, const Shap
 
 }  // namespace
 
-bool can_stay_unsaved(const Slice& slice, const SliceView& strays, const Components& records,
-                      const std::shared_ptr<const TombstoneView>& tombstones, const Shape& shape) {
-  if (!tombstones->extent.overlaps(slice.time()) ||
-      tombstones->last_within(slice.time()) < tombstones->position_of_row(slice.first_position()))
-    return true;
-  const auto overlaps = [&](const ComponentPtr& c) { return c->info.extent.overlaps(slice.time()); };
-  return std::ranges::none_of(records, overlaps) &&
-         HiddenInSlice(tombstones, shape, slice.time()).among(strays, 0, strays.size()).empty();
+bool can_stay_unsaved(const Slice& slice, const Components& records, const TombstoneView& tombstones) {
+  return !tombstones.extent.overlaps(slice.time()) ||
+         tombstones.last_within(slice.time()) < tombstones.position_of_row(slice.first_position()) ||
+         std::ranges::none_of(
+             records, [&](const ComponentPtr& c) { return c->info.extent.overlaps(slice.time()); });
 }
 
 size_t drop_hidden(SliceView& slice, const std::shared_ptr<const TombstoneView>& tombstones,

@@ -12,10 +12,9 @@
 namespace millrace::lsm {
 
 // Whether a checkpoint may leave the slice's rows to the log. Its tombstones are then carried. It may not if
-// they can have hidden a row elsewhere: the tree's files alone, as a backup takes them, would have neither
-// that row nor the one that replaced it.
-bool can_stay_unsaved(const Slice& slice, const SliceView& strays, const Components& records,
-                      const std::shared_ptr<const TombstoneView>& tombstones, const Shape& shape);
+// they can have hidden a row of a component: if the log is lost, the files would have neither that row nor
+// the one that replaced it. The strays of the period need no such care, since they share its slice's fate.
+bool can_stay_unsaved(const Slice& slice, const Components& records, const TombstoneView& tombstones);
 
 // Fills in SliceView::dropped, and returns how many those are.
 size_t drop_hidden(SliceView& slice, const std::shared_ptr<const TombstoneView>& tombstones,

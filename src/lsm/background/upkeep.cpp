@@ -208,8 +208,7 @@ Upkeep::FlushPlan Upkeep::plan_flush(bool to_free_memory) const {
     if (slice.committed() == 0 || !tombstones->extent.overlaps(slice.time()) ||
         tombstones->last_within(slice.time()) == 0)
       return false;
-    return tombstones_overflow() ||
-           !can_stay_unsaved(slice, plan.strays, *contents_.store().records(), tombstones, plan.shape);
+    return tombstones_overflow() || !can_stay_unsaved(slice, *contents_.store().records(), *tombstones);
   };
   const size_t bytes_wanted = to_free_memory ? memory.memory_bytes() / 8 + 1 : 0;
   size_t bytes_freed = plan.strays.size() > tuning_.carried_rows_max ? memory.strays().memory_bytes() / 2 : 0;
@@ -362,7 +361,8 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
   strays_carried_ = strays.carried.size();
   strays_settled_before_ = rules.settled_before;
   contents_.memory().release_strays(plan.strays.size(), std::move(strays.carried));
-  for (const SliceView& slice : plan.slices) contents_.memory().release(slice.time, slice.size(), plan.at);
+  for (const SliceView& slice : plan.slices)
+    contents_.memory().release(slice.time, slice.size(), plan.at, slice.time.end <= flush_before_);
   contents_.memory().tombstones().release(plan.checkpoint.through, carried_tombstones);
   if (ends_sweep) contents_.memory().tombstones().end_sweep(plan.checkpoint.sweeps.ended);
   contents_.account_memory();

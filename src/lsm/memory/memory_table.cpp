@@ -288,10 +288,15 @@ void MemoryTable::restore_strays(const Batch& batch) {
   strays_.pack();
 }
 
-void MemoryTable::release(TimeRange time, size_t rows, const Commit& flushed_at) {
+// A settled slice is due at once, so a trickle of late rows would have each flush followed by another.
+void MemoryTable::release(TimeRange time, size_t rows, const Commit& flushed_at, bool is_settled) {
   fill_slices();
   const auto slice = std::ranges::lower_bound(slices_, time.begin, {}, begin_of);
-  if ((*slice)->size() == rows) {
+  const size_t left = (*slice)->size() - rows;
+  if (left == 0) {
+    slices_.erase(slice);
+  } else if (is_settled && left <= tuning_.slice_rows_min / 4) {
+    strays_.absorb(**slice, rows);
     slices_.erase(slice);
   } else {
     (*slice)->retain({}, rows, flushed_at);

@@ -51,9 +51,10 @@ class MemoryTable {
 
   // Adds rows that are committed, but whose positions are not known.
   void restore_strays(const Batch& batch);
-  // After a flush as of `flushed_at`: drops the first `rows` rows of the slice for `time`.
-  void release(TimeRange time, size_t rows, const Commit& flushed_at);
-  // Likewise for the strays, except those in `carried`.
+  // After a flush as of `flushed_at`: drops the first `rows` rows of the slice for `time`. If that
+  // `is_settled` and few others have come meanwhile, those become strays.
+  void release(TimeRange time, size_t rows, const Commit& flushed_at, bool is_settled);
+  // Drops the first `rows` strays, except those in `carried`.
   void release_strays(size_t rows, Rows carried);
 
  private:

@@ -101,6 +101,44 @@ void Slice::retain(Rows rows, size_t rest, const Commit& preceding) {
   pack();
 }
 
+void Slice::absorb(const Slice& other, size_t first) {
+  struct Run {
+    Position position;
+    const PackedRows::View* from;
+    size_t begin;
+    size_t end;
+  };
+  const PackedRows old_rows = std::exchange(rows_, PackedRows(rows_.types(), rows_.chunk_rows()));
+  const PackedRows::View own = old_rows.view(size());
+  const PackedRows::View theirs = other.rows_.view(other.size());
+  const size_t committed = committed_ + other.committed_ - first;
+  std::vector<Run> runs;
+  for (size_t begin = 0; const Mark mark : marks())
+    runs.push_back({mark.position, &own, std::exchange(begin, mark.end), mark.end});
+  for (const Mark mark : other.marks()) {
+    if (mark.end > first) runs.push_back({mark.position, &theirs, std::exchange(first, mark.end), mark.end});
+  }
+  std::ranges::sort(runs, {},
+                    [&](const Run& run) { return std::tuple(run.position, run.from != &own, run.begin); });
+
+  marks_ = {};
+  for (size_t i = 0, end = 0; i < runs.size(); ++i) {
+    end += runs[i].end - runs[i].begin;
+    if (i + 1 == runs.size() || runs[i + 1].position > runs[i].position)
+      marks_.put(Mark{runs[i].position, end});
+  }
+  committed_marks_ = std::ranges::upper_bound(marks(), committed, {}, &Mark::end) - marks().begin();
+  for (auto next = runs.begin(); next != runs.end();) {
+    const Run& run = *next;
+    next = std::find_if(next, runs.end(), [&](const Run& later) { return later.from != run.from; });
+    const Rows rows = consecutive(next[-1].end - run.begin, run.begin);
+    for (const RowSpan part : run.from->by_chunk(rows))
+      rows_.append(run.from->take(part), consecutive(part.size()), committed);
+  }
+  after_removal();
+  pack();
+}
+
 SliceView Slice::view() const {
   invariant(rows_.size() == size_, "a slice is filled in before it is read");
   return {time_, rows_.view(committed_), marks_.share().slice(0, committed_marks_ * sizeof(Mark)),

@@ -72,6 +72,8 @@ class Slice {
   void discard_staged();
   // Keeps `rows`, which ascend and lie before `rest`, and everything from `rest` on.
   void retain(Rows rows, size_t rest, const Commit& preceding);
+  // Takes in the rows of `other` from `first` on, each at its position.
+  void absorb(const Slice& other, size_t first);
   SliceView view() const;
 
   // Call when it has been given `rows` more. Fewer than `trickle` at a time do not count as filling it.

@@ -225,6 +225,39 @@ TEST_F(TreeTest, ATrickleOfLateRowsKeepsNoSliceInMemory) {
   EXPECT_GE(scan(replica.tree->disk_snapshot()).size(), 20'000);
 }
 
+TEST_F(TreeTest, LateRowsThatComeDuringAFlushCauseNoOther) {
+  Replica replica(world, "c:1", {});
+  replica.machine.disk_faults.latency = 50ms;
+  Records all = readings(0, 20'000);
+  replica.write(all);
+  replica.tree->flush_before(timestamp(10 * kSecond));
+  for (int64_t late = 0; late < 200; ++late, world.run_for(50ms)) {
+    const Records some = {{"late", late, 1}, {"later", -1 - late, 1}};
+    replica.write(some);
+    all.insert(all.end(), some.begin(), some.end());
+  }
+  EXPECT_EQ(replica.metric("lsm_flushes_total"), 1);
+  EXPECT_EQ(scan(replica.tree->snapshot()), sorted(all));
+  EXPECT_EQ(scan(replica.tree->snapshot(), {.columns = {0, 1, 2}, .after = 101}).size(), 200);
+}
+
+TEST_F(TreeTest, ACorrectionOfAnEarlyRowLeavesItsOpenSliceInMemory) {
+  Replica replica(world, "c:1", {});
+  replica.write({{"early", 15 * kSecond, 1}});
+  replica.write(readings(0, 20'000));
+  replica.write(readings(10, 20'000));
+  const Record corrected{"early", 15 * kSecond, 2};
+  const Batch key = batch_of({{"early", 15 * kSecond}});
+  replica.tree->correct(4, batch_of({corrected}), {{key.columns[1], key.columns[0], key.columns[2]}, 1});
+  replica.tree->commit(4);
+  replica.tree->flush_before(timestamp(10 * kSecond));
+  world.run_for(5s);
+  EXPECT_EQ(scan(replica.tree->disk_snapshot()), readings(0, 20'000));
+  const Records all = scan(replica.tree->snapshot());
+  EXPECT_EQ(all.size(), 40'001);
+  EXPECT_EQ(all.front(), corrected);
+}
+
 TEST_F(TreeTest, LateRowsThatAreFlushedNeedNoSearchToClearTheNext) {
   Replica replica(world, "c:1", {});
   Records late;
