@@ -49,7 +49,7 @@ Store::Store(lsm::Scheduler& scheduler, const std::vector<std::string>& director
                on_damage),
       aside_(scheduler, directories[1], aside_shape(table), on_damage),
       change_log_(std::move(change_logs)) {
-  adopt(records_.note());
+  adopt(noted_header());
   if (!table.valid_from && !records_.damaged()) discard_unattached_files();
   refresh_dimensions();
 }
@@ -105,33 +105,42 @@ Task<> Store::catch_up() {
   expire_before(records_.cutoff());  // It may have copied a manifest whose cutoff was never logged.
 }
 
+// What an entry does to the header.
+struct Store::Effect {
+  bool is_new;  // Otherwise the entry is being replayed for another tree than that of the records.
+  Bytes note;   // The stored state after it.
+  std::optional<PartitionState> header;  // The same, if that is at hand.
+  LoggedChanges changes;
+};
+
 void Store::commit(lsm::Position position, const Entry& entry, Instant now) {
-  const bool is_new = position > records_.position();
-  records_.commit(position, take_header(position, entry));
+  Effect effect = effect_of(position, entry);
+  records_.commit(position, effect.note);
   aside_.commit_encoded(position, entry.aside.view());
-  conclude(position, entry, true, is_new, now);
+  conclude(position, entry, std::move(effect), true, now);
 }
 
 void Store::follow(lsm::Position position, const Entry& entry, Instant now) {
-  const bool is_new = position > records_.position();
-  records_.defer(position, entry.records.view(), take_header(position, entry));
+  Effect effect = effect_of(position, entry);
+  records_.defer(position, entry.records.view(), effect.note);
   aside_.defer(position, entry.aside.view());
-  conclude(position, entry, false, is_new, now);
+  conclude(position, entry, std::move(effect), false, now);
 }
 
-// Unless the entry `is_new`, it is being replayed for another tree than that of the records.
-void Store::conclude(lsm::Position position, const Entry& entry, bool is_staged, bool is_new, Instant now) {
-  const std::optional<Dimensions> before =
-      !entry.changes.empty() && is_new && knows_dimensions() ? std::optional(dimensions_) : std::nullopt;
+void Store::conclude(lsm::Position position, const Entry& entry, Effect effect, bool is_staged, Instant now) {
+  const std::optional<Dimensions> before = !entry.changes.empty() && effect.is_new && knows_dimensions()
+                                               ? std::optional(dimensions_)
+                                               : std::nullopt;
   const uint32_t last = header_.changes.last();
   const bool had_pending = header_.has_pending();
-  if (!entry.header.empty()) adopt(records_.note());
+  if (!entry.header.empty())
+    adopt(effect.is_new && effect.header ? std::move(*effect.header) : noted_header());
   for (const auto& [id, dimension] : colocated_) dimension->apply(position, entry, is_staged, now);
   refresh_dimensions();
   if (entry.changes.empty()) return;
   if (!before || !knows_dimensions()) return change_log_.clear();
 
-  auto logged = from_bytes<LoggedChanges>(entry.changes);
+  LoggedChanges& logged = effect.changes;
   if (logged.dimension != 0) logged.removed = logged.rows;
   logged.removed_dimensions = logged.dimension != 0
                                   ? dimensions_.with(logged.dimension, before->find(logged.dimension))
@@ -140,28 +149,33 @@ void Store::conclude(lsm::Position position, const Entry& entry, bool is_staged,
   change_log_.add(std::move(logged), now, had_pending ? std::max(last, header_.restated) : last);
 }
 
-// Returns the stored state after `entry`.
-Bytes Store::take_header(lsm::Position position, const Entry& entry) const {
-  if (entry.header.empty()) return records_.note();
+Store::Effect Store::effect_of(lsm::Position position, const Entry& entry) const {
+  const bool is_new = position > records_.position();
+  auto logged = entry.changes.empty() ? LoggedChanges() : from_bytes<LoggedChanges>(entry.changes);
+  if (entry.header.empty()) return {is_new, records_.note(), {}, std::move(logged)};
   // The header is kept, and would pin the whole message.
   if (entry.changes.empty() && header_.changes.entries.empty() && header_.rejoined.entries.empty())
-    return Bytes::copy_of(entry.header.view());
+    return {is_new, Bytes::copy_of(entry.header.view())};
 
   auto header = from_stored<PartitionState>(entry.header);
   header.changes = header_.changes;
   header.rejoined = header_.rejoined;
   if (header.restated > header_.restated) header.changes.renumber(header_.restated, header.restated);
-  if (!entry.changes.empty()) {
-    const auto logged = from_bytes<LoggedChanges>(entry.changes);
-    header.changes.add(header.restated + 1, logged.changes, PartitionState::kChangeLimits);
-    for (const TimeRange times : logged.rejoined) header.rejoined.add(times, position);
-  }
-  return to_stored(header);
+  header.changes.add(header.restated + 1, logged.changes, PartitionState::kChangeLimits);
+  for (const TimeRange times : logged.rejoined) header.rejoined.add(times, position);
+  Effect effect{is_new, to_stored(header), {}, std::move(logged)};
+  // An earlier layout leaves some of it out.
+  if (active_layout() == kLayout) effect.header = std::move(header);
+  return effect;
 }
 
-void Store::adopt(const Bytes& header) {
+PartitionState Store::noted_header() const {
+  return records_.note().empty() ? PartitionState() : from_stored<PartitionState>(records_.note());
+}
+
+void Store::adopt(PartitionState header) {
   const std::pair cutoffs(header_.cutoff, header_.aside_cutoff());
-  header_ = header.empty() ? PartitionState{} : from_stored<PartitionState>(header);
+  header_ = std::move(header);
   header_.cutoff = std::max(header_.cutoff, records_.cutoff());
   if (cutoffs != std::pair(header_.cutoff, header_.aside_cutoff())) expire_before(header_.cutoff);
   follow_attachments();
@@ -256,7 +270,7 @@ Task<> Store::install(consensus::ReceivedSnapshot snapshot) {
   }
   header_ = {};
   change_log_.clear();
-  adopt(records_.note());
+  adopt(noted_header());
   refresh_dimensions();
   // A report of damage is lost on a replica that is being rebuilt already.
   if (damaged()) throw Error(sqlstate::kDamaged, "more damage was found while the snapshot was installed");

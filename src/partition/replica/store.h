@@ -91,9 +91,11 @@ class Store {
   auto trees(this auto& self, const PartitionState& header);
   // By the header that is on disk. A snapshot has their manifests and files, in this order.
   std::vector<const lsm::Tree*> durable_trees() const;
-  Bytes take_header(lsm::Position position, const Entry& entry) const;
-  void conclude(lsm::Position position, const Entry& entry, bool is_staged, bool is_new, Instant now);
-  void adopt(const Bytes& header);
+  struct Effect;
+  Effect effect_of(lsm::Position position, const Entry& entry) const;
+  void conclude(lsm::Position position, const Entry& entry, Effect effect, bool is_staged, Instant now);
+  PartitionState noted_header() const;
+  void adopt(PartitionState header);
 
   void discard_unattached_files();
   void attach(const PartitionState& header);
