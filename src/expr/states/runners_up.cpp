@@ -9,6 +9,7 @@ namespace {
 // If one row in a hundred is taken out, one cell in a million loses all three.
 constexpr size_t kPlaces = 3;
 constexpr int64_t kWorst = INT64_MAX;
+constexpr size_t kSiftedRows = 128;
 
 // It has the count of every key up to its bound. The places in use come first, and the others hold the bound.
 struct Podium {
@@ -16,8 +17,38 @@ struct Podium {
   bool is_in_use(size_t place) const { return place < kPlaces && counts[place] != 0; }
   bool is_blank(size_t place) const { return counts[place] == 0 && keys[place] == kWorst; }
 
-  void add(int64_t key) {
-    if (key <= bound()) add({{key, kWorst, kWorst}, {1}}, 1);
+  // Whether nothing has been taken out of it, so that it simply has the best keys. Nearly all are so.
+  bool is_plain() const {
+    bool holds = true;
+    for (size_t place = 0; place < kPlaces; ++place)
+      holds &= static_cast<int>(counts[place] >= 0) &
+               static_cast<int>((counts[place] == 0) == (keys[place] == kWorst));
+    return holds;
+  }
+
+  // Only if it is plain. Which place a key takes cannot be foreseen, so there is no branch.
+  [[gnu::always_inline]] void insert(int64_t key, int64_t count) {
+    const auto mask = [](bool holds) { return -static_cast<int64_t>(holds); };
+    int64_t is_tied = 0;
+#pragma unroll
+    for (size_t place = 0; place < kPlaces; ++place) {
+      counts[place] += count & mask(keys[place] == key);
+      is_tied |= mask(keys[place] == key);
+    }
+    key ^= (key ^ kWorst) & is_tied;
+#pragma unroll
+    for (size_t place = 0; place < kPlaces; ++place) {
+      const auto [held_key, held_count] = std::pair(keys[place], counts[place]);
+      const bool wins = key < held_key;
+      keys[place] = __builtin_unpredictable(wins) ? key : held_key;
+      counts[place] = __builtin_unpredictable(wins) ? count : held_count;
+      key = __builtin_unpredictable(wins) ? held_key : key;
+      count = __builtin_unpredictable(wins) ? held_count : count;
+    }
+  }
+
+  [[gnu::always_inline]] void add(int64_t key) {
+    key != kWorst&& is_plain() ? insert(key, 1) : add({{key, kWorst, kWorst}, {1}}, 1);
   }
 
   void add(const Podium& other, int64_t sign) {
@@ -25,6 +56,10 @@ struct Podium {
     if (is_blank(0)) {
       *this = other;
       for (int64_t& count : counts) count *= sign;
+      return;
+    }
+    if (sign > 0 && is_plain() && other.is_plain()) {
+      for (size_t place = 0; place < kPlaces; ++place) insert(other.keys[place], other.counts[place]);
       return;
     }
     const int64_t limit = std::min(bound(), other.bound());
@@ -83,7 +118,20 @@ class RunnersUp final : public Cells {
 
   void update(const Batch& inputs, RowSpan groups) override {
     const auto slots = inputs.columns[0].as<Slot>();
-    for_each_value(inputs.columns[0], [&](size_t row) { cells_[groups[row]].add(to_key(slots[row])); });
+    const char* const nulls = null_flags(inputs.columns[0]);
+    Podium* const cells = cells_.data();
+    // The first loop has no branch on a cell, so its misses of the cache overlap.
+    std::array<uint32_t, kSiftedRows> contenders;
+    for (size_t first = 0; first < slots.size(); first += kSiftedRows) {
+      size_t count = 0;
+      for (size_t row = first, end = std::min(first + kSiftedRows, slots.size()); row < end; ++row) {
+        contenders[count] = row;
+        if (nulls == nullptr || nulls[row] == 0)
+          count += to_key(slots[row]) <= cells[groups[row]].bound() ? 1 : 0;
+      }
+      for (const uint32_t row : std::span(contenders).first(count))
+        cells[groups[row]].add(to_key(slots[row]));
+    }
   }
 
   // An extreme says nothing of the values behind it, so it is a bound. Its count may be too low, which can
@@ -124,10 +172,12 @@ class RunnersUp final : public Cells {
   Column values(size_t places, IsNull is_null) const {
     Buffer slots;
     Buffer nulls;
+    Slot* slot = slots.extend<Slot>(size() * places);
+    char* flag = nulls.extend(size() * places);
     for (const Podium& cell : cells_) {
       for (size_t place = 0; place < places; ++place) {
-        slots.put(from_key(cell.keys[place]));
-        nulls.put(is_null(cell, place));
+        *slot++ = from_key(cell.keys[place]);
+        *flag++ = is_null(cell, place) ? 1 : 0;
       }
     }
     const Column all{type_, slots.share()};

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "column/builder.h"
 #include "column/flags.h"
 #include "expr/runners_up.h"
 #include "lsm/rows/keys.h"
@@ -131,6 +132,39 @@ TEST(Removals, LeaveThePanesOfTheRecordsThatRemain) {
     EXPECT_GT(outcomes.subtracted, 1000);
     EXPECT_GT(outcomes.read_again, 1000);
     EXPECT_EQ(outcomes.mended > 0, has_runners_up);
+  }
+}
+
+TEST(Removals, RunnersUpTellTheThreeBestValuesHoweverTheRowsWereDivided) {
+  const expr::State state =
+      expr::runners_up_of({expr::State::Kind::kMin, {expr::column(0, expr::kBigint)}}).value();
+  const auto cell_of = [&](std::span<const int64_t> values) {
+    ColumnBuilder column(expr::kBigint);
+    column.add_null();
+    for (const int64_t value : values) column.add(value);
+    expr::Accumulator cell(state);
+    cell.grow(1);
+    cell.update({{column.view()}, column.size()}, Rows(column.size()));
+    return cell;
+  };
+  for (uint64_t seed = 0; seed < 2000; ++seed) {
+    sim::Random random(seed);
+    const uint64_t spread = 1 + random.below(seed % 2 == 0 ? 5 : 500);
+    expr::Accumulator sum = cell_of({});
+    std::map<int64_t, size_t> counts;
+    for (uint64_t parts = 1 + random.below(4); parts > 0; --parts) {
+      std::vector<int64_t> part(random.below(seed % 3 == 0 ? 400 : 6));
+      for (int64_t& value : part) ++counts[value = INT64_MAX - static_cast<int64_t>(random.below(spread))];
+      sum.merge(cell_of(part));
+    }
+    for (int place = 0; place < 3 && !counts.empty(); ++place, counts.erase(counts.begin())) {
+      const auto [best, count] = *counts.begin();
+      for (size_t left = count; left > 0; --left, sum.subtract(cell_of({&best, 1}))) {
+        const Column told = sum.finish();
+        ASSERT_TRUE(!told.is_null(0) && told.as<int64_t>()[0] == best) << seed;
+      }
+    }
+    ASSERT_TRUE(sum.finish().is_null(0)) << seed;
   }
 }
 
