@@ -13,10 +13,10 @@ namespace {
 // Layers are joined on the event loop.
 constexpr size_t kJoinedRowsMax = 4096;
 constexpr size_t kSharedValuesMax = 1 << 20;
-constexpr size_t kSlotsPerBucket = 2;
-// Nearly every bucket has at most this many slots, which are then searched without a branch.
-constexpr uint32_t kShortBucket = 6;
+// Most buckets have at most this many slots, which are then searched without a branch.
+constexpr uint32_t kShortBucket = 3;
 constexpr size_t kGroupRows = 64;
+constexpr size_t kProbesAhead = 24;
 
 struct [[gnu::packed]] Slot {
   uint64_t word;
@@ -79,7 +79,7 @@ class HashedRows {
   HashedRows(std::vector<uint32_t> key, const Batch& rows, bool keeps_rows)
       : key_(std::move(key)),
         has_exact_words_(key_.size() == 1 || is_one_integer(series_of(rows, key_))),
-        bucket_count_(rows.rows / kSlotsPerBucket + 1),
+        bucket_count_(rows.rows * 3 / 4 + 1),
         starts_(bucket_count_ + 1) {
     Rows columns = lsm::consecutive(rows.columns.size());
     std::erase_if(columns, [&](uint32_t column) {
@@ -113,29 +113,34 @@ class HashedRows {
     return confirm(probes, row, search(start_of(bucket), start_of(bucket + 1), word, time));
   }
 
-  // The same for each probe at its own time. `unsure` gets those that have none, or whose bucket is flagged.
+  // The same for each probe at its own time. `unsure` gets those that have none or another series', or whose
+  // bucket is flagged.
   Rows find_all(const Probes& probes, Rows& unsure) const {
-    Rows found(probes.words.size());
-    std::array<std::pair<uint32_t, uint32_t>, kGroupRows> buckets;
-    // Each loop misses the cache once a probe, and is short, so that many misses overlap.
-    for (size_t first = 0; first < found.size(); first += kGroupRows) {
-      const std::span group = std::span(found).subspan(first, std::min(kGroupRows, found.size() - first));
+    const size_t count = probes.words.size();
+    const uint64_t* const words = probes.words.data();
+    const int64_t* const times = probes.times.data();
+    // It has each probe's bucket at first, and some after the last to look ahead to.
+    Rows found(count + 2 * kProbesAhead);
+    uint32_t* const places = found.data();
+    vectorized([=, this] {
+      for (size_t i = 0; i < count; ++i) places[i] = bucket_of(words[i]);
+    });
+    for (size_t i = 0; i < count; ++i) {
+      __builtin_prefetch(&starts_[places[i + 2 * kProbesAhead]]);
+      const uint32_t soon = places[i + kProbesAhead];
+      __builtin_prefetch(slots_.data() + start_of(soon));
+      __builtin_prefetch(reinterpret_cast<const char*>(slots_.data() + start_of(soon) + kShortBucket) - 1);
+      const uint32_t start = starts_[places[i]].load(std::memory_order_relaxed);
+      places[i] = search(start & ~kFlag, start_of(places[i] + 1), words[i], times[i]);
+      if (places[i] == 0 || start >= kFlag) [[unlikely]]
+        unsure.push_back(i);
+    }
+    found.resize(count);
+    for (size_t first = 0; first < count && !has_exact_words_; first += kGroupRows) {
+      const RowSpan group = RowSpan(found).subspan(first, std::min(kGroupRows, count - first));
+      prefetch_series(group);
       for (size_t i = 0; i < group.size(); ++i) {
-        group[i] = bucket_of(probes.words[first + i]);
-        __builtin_prefetch(&starts_[group[i]]);
-      }
-      for (size_t i = 0; i < group.size(); ++i) {
-        buckets[i] = {starts_[group[i]].load(std::memory_order_relaxed), start_of(group[i] + 1)};
-        __builtin_prefetch(slots_.data() + (buckets[i].first & ~kFlag));
-        __builtin_prefetch(reinterpret_cast<const char*>(slots_.data() + buckets[i].second) - 1);
-      }
-      for (size_t i = 0; i < group.size(); ++i)
-        group[i] = search(buckets[i].first & ~kFlag, buckets[i].second, probes.words[first + i],
-                          probes.times[first + i]);
-      if (!has_exact_words_) prefetch_series(group);
-      for (size_t i = 0; i < group.size(); ++i) {
-        if (!has_exact_words_) group[i] = confirm(probes, first + i, group[i]);
-        if (group[i] == 0 || buckets[i].first >= kFlag) unsure.push_back(first + i);
+        if (confirm(probes, first + i, group[i]) != group[i]) unsure.push_back(first + i);
       }
     }
     return found;
@@ -165,8 +170,7 @@ class HashedRows {
     std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), 1U);
     for (size_t bucket = 0; bucket < ends.size(); ++bucket)
       starts_[bucket].store(ends[bucket], std::memory_order_relaxed);
-    slots_.resize(words.size() + 1);
-    slots_.front().valid_from = INT64_MAX;
+    slots_.resize(1 + words.size() + kShortBucket, {.valid_from = INT64_MAX});
     for (size_t row = 0; row < words.size(); ++row)
       slots_[ends[bucket_of(words[row])]++] = {words[row], times[row], values[row]};
     for (uint32_t bucket = 0; bucket < bucket_count_; ++bucket)
@@ -178,13 +182,15 @@ class HashedRows {
     if (end - begin > kShortBucket) [[unlikely]] {
       const auto bucket = std::span(slots_).subspan(begin, end - begin);
       end = begin + (std::ranges::upper_bound(bucket, std::pair(word, time), {}, order_of) - bucket.begin());
-      begin = end;
+      begin = end - 1;
     }
+    // It does no harm to read on into other buckets, since those have other words.
+    const Slot* const slots = slots_.data() + begin;
     uint32_t found = 0;
+#pragma unroll
     for (uint32_t step = 0; step < kShortBucket; ++step) {
-      const uint32_t at = std::min(begin + step, end - 1);
-      const uint32_t holds = uint32_t{slots_[at].word == word} & uint32_t{slots_[at].valid_from <= time};
-      found = std::max(found, at * holds);
+      const uint64_t differs = (slots[step].word ^ word) | uint64_t{slots[step].valid_from > time};
+      found = __builtin_unpredictable(differs == 0) ? begin + step : found;
     }
     return found;
   }
@@ -238,24 +244,19 @@ class Answers {
     patch->slots.push_back(slot);
   }
 
-  Column read(DimensionColumn wanted) const {
-    const size_t place = std::ranges::find(base_.key(), wanted.number) - base_.key().begin();
-    const bool is_of_series = place < probes_.series.columns.size();
-    if (is_of_series && missing_.empty()) return probes_.series.columns[place];
-
-    ColumnBuilder values(wanted.type);
-    is_of_series ? values.append(probes_.series.columns[place], 0, slots_.size())
-                 : append(base_, slots_, wanted.number, values);
-    if (missing_.empty() && patches_.empty()) return values.view();
-
-    Rows order = lsm::consecutive(slots_.size());
-    for (const Patch& patch : is_of_series ? std::span<const Patch>() : patches_) {
-      for (uint32_t next = values.size(); const uint32_t row : patch.rows) order[row] = next++;
-      append(*patch.source, patch.slots, wanted.number, values);
+  Batch read(std::span<const DimensionColumn> columns) const {
+    const Rows values = base_.values_of(slots_);
+    Rows order;
+    if (!missing_.empty() || !patches_.empty()) order = lsm::consecutive(slots_.size());
+    uint32_t next = slots_.size();
+    for (const Patch& patch : patches_) {
+      for (const uint32_t row : patch.rows) order[row] = next++;
     }
-    for (const uint32_t row : missing_) order[row] = values.size();
-    if (!missing_.empty()) values.add_null();
-    return values.view().take(order);
+    for (const uint32_t row : missing_) order[row] = next;
+    Batch rows{.rows = slots_.size()};
+    rows.columns.reserve(columns.size());
+    for (const DimensionColumn column : columns) rows.columns.push_back(read(column, values, order));
+    return rows;
   }
 
  private:
@@ -265,7 +266,26 @@ class Answers {
     Rows slots;
   };
 
-  static void append(const HashedRows& source, RowSpan slots, uint32_t column, ColumnBuilder& to) {
+  // `order` picks from the base's values, then the patches', and then a NULL. It is empty if the first will
+  // do.
+  Column read(DimensionColumn wanted, RowSpan in_base, RowSpan order) const {
+    const size_t place = std::ranges::find(base_.key(), wanted.number) - base_.key().begin();
+    const bool is_of_series = place < probes_.series.columns.size();
+    if (is_of_series && missing_.empty()) return probes_.series.columns[place];
+
+    ColumnBuilder values(wanted.type);
+    is_of_series ? values.append(probes_.series.columns[place], 0, slots_.size())
+                 : append(base_, slots_, in_base, wanted.number, values);
+    for (const auto& [source, rows, slots] : patches_) {
+      is_of_series ? values.append(probes_.series.columns[place], rows)
+                   : append(*source, slots, source->values_of(slots), wanted.number, values);
+    }
+    if (!missing_.empty()) values.add_null();
+    return order.empty() ? values.view() : values.view().take(order);
+  }
+
+  static void append(const HashedRows& source, RowSpan slots, RowSpan values, uint32_t column,
+                     ColumnBuilder& to) {
     if (column >= source.values().columns.size() || source.values().rows == 0)
       return to.add_nulls(slots.size());
     if (column == source.key().back()) {
@@ -273,7 +293,7 @@ class Answers {
                              [&](uint32_t slot) { return source[slot].valid_from; });
       return;
     }
-    to.append(source.values().columns[column], source.values_of(slots));
+    to.append(source.values().columns[column], values);
   }
 
   const Probes& probes_;
@@ -416,10 +436,7 @@ Batch DimensionIndex::as_of(const Batch& keys, const Column& times,
   };
   std::ranges::for_each(keys.columns, leave_out_nulls);
   leave_out_nulls(times);
-
-  Batch rows{.rows = keys.rows};
-  for (const DimensionColumn column : columns) rows.columns.push_back(answers.read(column));
-  return rows;
+  return answers.read(columns);
 }
 
 }  // namespace millrace::partition

@@ -18,7 +18,7 @@ class DimensionIndex final : public Dimension {
   using Account = std::function<std::shared_ptr<void>(size_t bytes)>;
 
   // What a base takes for each row, if the series is one integer and the other values are much repeated.
-  static constexpr size_t kRowBytesMin = 22;
+  static constexpr size_t kRowBytesMin = 23;
 
   // `key` ends with valid_from. `rows` are in any order. Unless they are few, this is not for the event loop.
   static BasePtr build(std::vector<uint32_t> key, const Batch& rows, const Account& account = nullptr);
