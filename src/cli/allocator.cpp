@@ -29,6 +29,7 @@ constexpr Duration kCheckInterval = 500ms;
 constexpr const char* kPurgeAllArenas = "arena.4096.purge";
 constexpr size_t kReserveBytesMax = 32 << 20;
 constexpr size_t kSmallNodeBytes = 512 << 20;
+constexpr size_t kCachedBytesPerCore = 96 << 20;  // By the threads of all pools.
 constexpr size_t kPageBytes = 4096;
 constexpr int kInLoopArena = 1 << 20;  // MALLOCX_ARENA(0), where every thread begins.
 
@@ -78,6 +79,13 @@ bool is_near_limit(Runtime& runtime, size_t percent) {
   return resident_bytes() >= runtime.memory().limit_bytes() / 100 * percent;
 }
 
+// Emptying them after every job is dear when jobs are short. A large node has room for all that they can
+// hold.
+bool has_room_for_caches(Runtime& runtime) {
+  const size_t bytes = std::max(kSmallNodeBytes, runtime.worker_count() * kCachedBytesPerCore);
+  return resident_bytes() + bytes < runtime.memory().limit_bytes() / 100 * 80;
+}
+
 // How soon a busy node could touch all the memory that it has left.
 Duration time_to_fill(Runtime& runtime) {
   constexpr int64_t kBytesPerMicro = 2000;
@@ -101,7 +109,7 @@ std::jthread keep_within_memory(Runtime& runtime) {
   return std::jthread([&runtime](const std::stop_token& stop) {
     while (mallctl != nullptr && !stop.stop_requested()) {
       std::this_thread::sleep_for(time_to_fill(runtime));
-      memory_is_tight = is_near_limit(runtime, 40);
+      memory_is_tight = is_near_limit(runtime, 40) && !has_room_for_caches(runtime);
       if (!is_near_limit(runtime, 80)) continue;
       ++runtime.metrics()["memory_purges_total"];
       mallctl(kPurgeAllArenas, nullptr, nullptr, nullptr, 0);
