@@ -5,6 +5,7 @@ namespace {
 
 // Less is not worth giving up history for, however short memory is.
 constexpr size_t kThinnedBytesMin = size_t{256} << 10;
+constexpr Duration kLatenessRememberedFor = 1h;
 
 }  // namespace
 
@@ -71,6 +72,16 @@ void MergedPanes::join_patches(const Edit& edit, Timestamp sealed_through) {
     store_.compact(intersection(set_->between_edges(start), {.end = sealed_through}),
                    {.only_like_sizes = true, .in_any_order = true});
   }
+  const Duration lateness = starts.empty() ? 0us : sealed_through - std::min(*starts.begin(), sealed_through);
+  // One change by itself is not worth the copying.
+  note_lateness(starts.empty() ? 0us : std::min(lateness, std::exchange(last_lateness_, lateness)),
+                sealed_through);
+}
+
+void MergedPanes::note_lateness(Duration lateness, Timestamp sealed_through) {
+  if (lateness < lateness_ && sealed_through < lateness_seen_at_ + kLatenessRememberedFor) return;
+  lateness_ = lateness;
+  lateness_seen_at_ = sealed_through;
 }
 
 MergedPanes::Applied MergedPanes::apply(Edit edit, size_t spare_bytes, bool may_renumber) {
@@ -129,8 +140,11 @@ MergedPanes::Applied MergedPanes::apply(Edit edit, size_t spare_bytes, bool may_
   holding_.panes = store_.snapshot();
   holding_.sealed = sealed;
   if (!holding_.awaits_rereading || edit.kind == kStart) holding_.final_through = sealed.end;
+  if (edit.kind == kStart && !holding_.changes.positions.empty() && !is_empty(sealed))
+    note_lateness(std::max<Duration>(needed_once_sealed(*set_, sealed.end) - sealed.begin, 0us), sealed.end);
   if (edit.kind == kStart || has_published)
-    holding_.copied_from = edit.kind == kStart ? sealed.begin : needed_once_sealed(*set_, before.end);
+    holding_.copied_from =
+        edit.kind == kStart ? sealed.begin : needed_once_sealed(*set_, before.end - lateness_);
   holding_.copied_from = std::clamp(holding_.copied_from, sealed.begin, sealed.end);
   if (edit.kind == kRefresh || edit.dropped_from != kEndOfTime) holding_.freshness = edit.freshness;
   if (thins) holding_.thinned_before = std::max(edge, holding_.thinned_before);

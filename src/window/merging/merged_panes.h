@@ -50,6 +50,7 @@ class MergedPanes {
  private:
   Timestamp history_from(size_t spare_bytes) const;
   void join_patches(const Edit& edit, Timestamp sealed_through);
+  void note_lateness(Duration lateness, Timestamp sealed_through);
   bool is_worth_thinning(Timestamp edge, size_t spare_bytes) const;
   void thin_before(Timestamp edge);
 
@@ -57,6 +58,11 @@ class MergedPanes {
   PaneStore store_;
   PaneSnapshot holding_;
   size_t cells_left_by_thinning_ = 0;
+  // How far behind the seal panes have lately changed. Followers copy that much history too. Otherwise each
+  // view would compute those windows from the table, at every change after a failover.
+  Duration lateness_{};
+  Timestamp lateness_seen_at_ = kBeginningOfTime;
+  Duration last_lateness_{};  // Of the last patch.
 };
 
 }  // namespace millrace::window

@@ -382,6 +382,29 @@ TEST_F(LatePanes, AMergerThatTakesOverGetsTheChangesSinceItsCopyFromTheChangeLog
   EXPECT_EQ(costs.at("records_scanned"), 0);
 }
 
+TEST_F(LatePanes, AMergerThatTakesOverHasTheHistoryThatKeepsChanging) {
+  form_for_late(6);
+  const TestView& view = create({.window = {30s, 10s}, .keys = {"meter"}});
+  const Timestamp begin = kStart - 1h;
+  write({}, begin);
+  follow_changes(begin);
+  write_meters(10, {begin, begin + 5min});
+  world->run_for(5s);
+  for (int round = 0; round < 2; ++round, world->run_for(10s)) write_late(20, begin + 1min, 10s);
+  const auto costs = cost_of([&] {
+    const size_t merger = merger_of(view.def);
+    ASSERT_NE(merger, 0);
+    nodes[merger].machine->kill();
+    for (int round = 0; round < 5; ++round) {
+      world->run_for(10s);
+      write_late(20, begin + 4min, 2min);
+    }
+    world->run_for(40s);
+    expect_finals(view, begin);
+  });
+  EXPECT_EQ(costs.at("recomputations"), 0);
+}
+
 TEST_F(LatePanes, ALoadOfHistoryIsNotReadForPanesThatNoFinalNeeds) {
   form_for_late(3);
   const TestView& view = create({.window = {30s, 10s}, .keys = {"meter"}, .restate_within = 1min});
