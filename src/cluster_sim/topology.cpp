@@ -39,6 +39,13 @@ Task<std::optional<std::pair<Table, Table>>> read_tables(Stage& stage, size_t at
   co_return std::pair(*readings, *wiring);
 }
 
+// A view shows open windows only through the first that ends after its last record.
+Timestamp shown_unsealed(const Table& readings) {
+  if (readings.empty()) return Scenario::kFirstEventTime;
+  const int64_t last = std::ranges::max(readings, {}, [](const auto& reading) { return reading[1]; })[1];
+  return std::min(Scenario::kFirstEventTime, Timestamp(1s * (last / kSlideSeconds + 1) * kSlideSeconds));
+}
+
 struct JoinedView {
   std::string_view name;
   std::string_view options;
@@ -121,7 +128,7 @@ Task<> Topology::act(size_t at) {
                     literal(time - 1s * stage_.random.below(8))));
   } else if (choice < 19) {
     if (co_await attempt_sql(stage_, at, fmt::format("CALL seal('metered', {})", literal(time))))
-      sealed_through_ = std::max(sealed_through_, time);
+      sealed_through_ = std::max(sealed_through_, {time});
   } else {
     quiet_until_ = stage_.world.elapsed() + 1s;
     co_await sleep(stage_.nodes.machine(at).runtime(), 300ms);
@@ -149,8 +156,9 @@ Task<> Topology::insert_readings(size_t at) {
 }
 
 Task<bool> Topology::read_back(size_t at) {
-  const Timestamp through = sealed_through_;
+  const std::optional<Timestamp> sealed = sealed_through_;
   const auto before = co_await read_tables(stage_, at);
+  const Timestamp through = sealed.value_or(shown_unsealed(before ? before->first : Table()));
   std::vector<Table> shown;
   for (const JoinedView& view : kViews) {
     const std::optional<Table> rows = co_await read_table(stage_, at, view.select_statement(through));

@@ -28,7 +28,7 @@ class Topology {
 
   Stage& stage_;
   Corrector wiring_;
-  Timestamp sealed_through_ = Scenario::kFirstEventTime;
+  std::optional<Timestamp> sealed_through_;
   Duration quiet_until_{};  // So that a check has a chance.
 };
 
