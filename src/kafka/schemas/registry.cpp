@@ -32,7 +32,8 @@ class Download {
                             .authorities = access_.authorities,
                             .timeout = 10s}));
     simdjson::dom::parser parser;
-    const auto answer = parser.parse(response.body.data(), response.body.size());
+    const std::string body(response.body.view());
+    const auto answer = parser.parse(body);
     int64_t code = 0;
     if (response.status == 404 && answer["error_code"].get(code) == simdjson::SUCCESS &&
         code == kSchemaNotFound)
