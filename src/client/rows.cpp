@@ -52,7 +52,7 @@ bool append_directly(const Value& value, ColumnBuilder& out) {
 }  // namespace
 
 Rows::Rows(const partition::TableDef& table, std::string_view zone)
-    : schema_(table.schema), batch_(types_of(schema_)) {
+    : schema_(table.schema), rules_(table.rules), batch_(types_of(schema_)) {
   if (!zone.empty()) {
     values_.zone = format::parse_load_zone(zone);
   } else if (table.options.zone) {
@@ -71,7 +71,13 @@ void Rows::add(std::span<const Value> record) {
   if (text_bytes > format::kRecordBytesMax) throw Error(sqlstate::kLimitExceeded, "the record is over 1 MiB");
   for (size_t column = 0; column < schema_.size(); ++column) {
     try {
-      append(column, column < record.size() ? record[column] : Value(), batch_[column]);
+      if (column < record.size()) {
+        append(column, record[column], batch_[column]);
+      } else if (const std::optional<Column>& value = rule_of(rules_, column).default_value) {
+        batch_[column].append(*value, 0, 1);
+      } else {
+        append(column, Value(), batch_[column]);
+      }
     } catch (const Error& error) {
       for (size_t done = 0; done < column; ++done) batch_[done].truncate(batch_[done].size() - 1);
       throw Error(error.code(), "column \"{}\": {}", schema_[column].name, error.message());
@@ -87,18 +93,23 @@ Batch Rows::take() {
   return std::exchange(batch_, BatchBuilder(types_of(schema_))).view();
 }
 
+void Rows::parse(size_t column, std::string_view text, ColumnBuilder& out) {
+  const std::optional<uint32_t> length = rules_.empty() ? std::nullopt : rule_of(rules_, column).length_max;
+  parsers_[column].append(length ? fit_length(text, *length) : text, out);
+}
+
 void Rows::append(size_t column, const Value& value, ColumnBuilder& out) {
   if (std::holds_alternative<std::nullptr_t>(value)) {
     if (schema_[column].not_null) throw Error("23502", "it cannot be NULL");
     out.add_null();
   } else if (const auto* text = std::get_if<std::string_view>(&value)) {
-    if (out.type().id != TypeId::kTimestamp) return parsers_[column].append(*text, out);
+    if (out.type().id != TypeId::kTimestamp) return parse(column, *text, out);
     const int64_t time = format::parse_timestamp(*text, values_);
     if (column == needs_offset_ && format::needs_zone(*text, values_)) throw format::MissingZone(*text);
     format::refuse_unclear_time(*text, values_);
     out.add(time);
   } else if (!append_directly(value, out)) {
-    parsers_[column].append(std::visit([](auto held) { return text_of(held); }, value), out);
+    parse(column, std::visit([](auto held) { return text_of(held); }, value), out);
   }
 }
 

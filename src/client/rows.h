@@ -19,9 +19,11 @@ class Rows {
   Batch take();
 
  private:
+  void parse(size_t column, std::string_view text, ColumnBuilder& out);
   void append(size_t column, const Value& value, ColumnBuilder& out);
 
   Schema schema_;
+  ColumnRules rules_;
   std::optional<size_t> needs_offset_;  // The event time, if no zone has been given.
   format::Options values_;
   std::vector<format::ValueParser> parsers_;

@@ -8,6 +8,7 @@
 #include "base/task.h"
 #include "base/time.h"
 #include "column/column.h"
+#include "column/rules.h"
 
 namespace millrace::query {
 
@@ -23,6 +24,7 @@ struct CopyOptions {
   std::string null_text = "\\N";
   // COPY FROM only.
   std::string table;
+  ColumnRules rules;          // Only lengths, by place among the fields.
   std::vector<uint32_t> key;  // Of a stream table, by place among the fields.
   std::optional<size_t> event_time;
   // The session's, or else the table's. Nothing if neither has one.

@@ -105,6 +105,7 @@ format::ReadOptions read_options_for(const partition::TableDef& table, format::O
                                      format::Conventions conventions) {
   if (!conventions.names_zone && table.options.zone) values.zone = format::find_zone(*table.options.zone);
   format::ReadOptions options{.schema = table.schema,
+                              .rules = table.rules,
                               .open_column = table.options.open_column,
                               .key = table.key,
                               .event_time = table.event_time,

@@ -120,6 +120,7 @@ void apply_change(State& state, AlterTable alter) {
     std::ranges::for_each(state.plain_views, check_view);
   }
   table.schema = std::move(alter.table.schema);
+  table.rules = std::move(alter.table.rules);
   table.options = alter.table.options;
   table.is_restoring &= alter.table.is_restoring;
   if (table.rollup && alter.table.rollup) table.rollup->retention = alter.table.rollup->retention;

@@ -105,16 +105,6 @@ struct PlainView {
   std::vector<Author> authors;
 };
 
-// What a column's definition says beyond its Field.
-struct ColumnRule {
-  std::optional<uint32_t> length_max;   // Of a varchar(n), in characters.
-  std::string default_sql;              // As it was written. Empty if there is none.
-  std::optional<Column> default_value;  // Its one row, unless that depends on the session or the time.
-};
-
-// By column. Most have none.
-using ColumnRules = std::map<uint32_t, ColumnRule>;
-
 // A small table without event time, held whole by every node.
 struct ReferenceTable {
   uint32_t id = 0;

@@ -46,5 +46,24 @@ TEST_F(RowsTest, AnEventTimeGoesByTheFeedsZoneAndThenByTheTables) {
   }
 }
 
+TEST_F(RowsTest, ARecordThatEndsEarlyGetsDefaultsAndNoTextIsTooLong) {
+  partition::TableDef ruled = table();
+  ruled.schema[2] = {"code", {TypeId::kText}};
+  ColumnBuilder absent(ruled.schema[2].type);
+  absent.add_string("ok");
+  ruled.rules[2] = {.length_max = 2, .default_value = absent.view()};
+  rows_ = Rows(ruled, "");
+  rows_.add(std::vector<Value>{int64_t{1}, Time()});
+  add(int64_t{2}, "2026-01-01Z", nullptr);
+  add(int64_t{3}, "2026-01-01Z", std::string_view("no  "));
+  EXPECT_THROW(add(int64_t{4}, "2026-01-01Z", std::string_view("yes")), Error);
+  EXPECT_THROW(add(int64_t{4}, "2026-01-01Z", int64_t{100}), Error);
+  const Column codes = rows_.take().columns[2];
+  ASSERT_EQ(codes.size(), 3);
+  EXPECT_EQ(codes.string(0), "ok");
+  EXPECT_TRUE(codes.is_null(1));
+  EXPECT_EQ(codes.string(2), "no");
+}
+
 }  // namespace
 }  // namespace millrace::client

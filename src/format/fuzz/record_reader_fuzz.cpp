@@ -1,5 +1,6 @@
 // Any bytes, in any syntax, must give records or an Error; and the same ones wherever the input is cut.
 
+#include "column/builder.h"
 #include "format/readers/record_reader.h"
 #include "format/writer.h"
 
@@ -45,6 +46,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                            .sources = {{kSchema[1].name, "x"}, {kSchema[1].name, "y"}},
                            .null_words = {"?"},
                            .decimal_comma = (data[0] & 0x40) != 0};
+  }
+  if ((data[0] & 0x20) != 0) {
+    ColumnBuilder absent(kSchema[1].type);
+    absent.add_string("?");
+    options.rules[1] = {.length_max = 3, .default_value = absent.view()};
   }
   const std::string_view input(reinterpret_cast<const char*>(data) + 2, size - 2);
   const auto whole = read(options, input, size);

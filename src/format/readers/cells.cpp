@@ -124,13 +124,33 @@ Cells::Cells(const ReadOptions& options)
       builder_(types_of(options.schema)),
       cells_(block_rows_ * width_) {
   readers_.reserve(width_);
-  for (const Field& field : options.schema) readers_.push_back({ValueParser(field.type, options.values)});
+  for (const Field& field : options.schema)
+    readers_.push_back(
+        {ValueParser(field.type, options.values), rule_of(options.rules, readers_.size()).length_max});
+  write_out_defaults();
   if (!options.event_time || options.values.zone == absl::UTCTimeZone()) return;
   local_times_.emplace(options.values, options.conventions);
   for (size_t column = 0; column < width_; ++column) {
     if (column != options.event_time && options.schema[column].type.id == TypeId::kTimestamp)
       other_time_columns_.push_back(column);
   }
+}
+
+void Cells::write_out_defaults() {
+  std::map<uint32_t, std::pair<size_t, size_t>> places;
+  for (const auto& [column, rule] : options_.rules) {
+    if (!rule.default_value) continue;
+    const std::string text = to_text(*rule.default_value, 0);
+    places[column] = {defaults_.size(), text.size()};
+    defaults_.append(text);
+    defaults_.put('\n');  // So that an empty one has a place too.
+    if (rule.default_value->type.layout() == Layout::kString) default_string_bytes_ += text.size();
+  }
+  absent_.resize(width_);
+  for (const auto& [column, place] : places)
+    absent_[column] = defaults_.view().substr(place.first, place.second);
+  if (default_string_bytes_ > 0)
+    block_rows_ = std::clamp<size_t>(kGrowthBytesMax / default_string_bytes_, 1, block_rows_);
 }
 
 bool Cells::is_null_word(std::string_view text) const {
@@ -171,6 +191,8 @@ void Cells::add_part(size_t part, std::string_view text) {
     return reject(
         Error(kRepeatedField, "field \"{}\" is given twice", options_.conventions.sources[part].field));
   if (!is_null_word(text)) parts_[part] = trim(text);
+  const size_t column = names_.source_columns()[part];
+  if (std::string_view& cell = cells_[rows_ * width_ + column]; !is_given(cell, column)) cell = {};
 }
 
 void Cells::join_parts() {
@@ -230,6 +252,7 @@ void Cells::follow_conventions(size_t column) {
   const bool has_comma = options_.conventions.decimal_comma && is_number(options_.schema[column].type);
   for (size_t row = 0; row < rows_; ++row) {
     std::string_view& cell = cells_[row * width_ + column];
+    if (!is_given(cell, column)) continue;
     if (is_null_word(cell)) cell = {};
     if (!has_comma || find_any(cell, 0, ',', '.') == cell.size()) continue;
     if (const std::optional<std::string> number = with_decimal_point(cell)) {
@@ -277,6 +300,7 @@ void Cells::parse(std::string_view cell, size_t row, size_t column) {
   const Type type = options_.schema[column].type;
   ColumnBuilder& out = builder_[column];
   Reader& reader = readers_[column];
+  if (reader.length_max) cell = fit_length(cell, *reader.length_max);
   if (can_grow(type)) return out.add_string(written_out(cell, row, column));
   if (options_.syntax == Syntax::kCopyBinary) return parse_binary(cell, out);
   if (reader.strings) {
@@ -427,7 +451,7 @@ void Cells::observe_other_times(size_t row, std::optional<int64_t> event_time) {
   const size_t in_step = converted_rows_ + row;
   for (const size_t column : other_time_columns_) {
     const std::string_view text = cells_[row * width_ + column];
-    if (text.data() == nullptr) continue;
+    if (!is_given(text, column)) continue;
     const int64_t time = builder_[column].borrow().as<int64_t>()[in_step];
     const auto series = [&] { return series_of(row); };
     if (event_time) other_times_.note_event_time(column, *event_time, series);
@@ -455,6 +479,7 @@ void Cells::convert_block() {
     convert_column(column);
   }
   if (step_growth_ - growth_before > kGrowthBytesMax) block_rows_ = 1;  // So that steps end in time.
+  step_growth_ += rows_ * default_string_bytes_;
   if (local_times_ && rows_ > 0 && options_.syntax != Syntax::kCopyBinary) observe_local_times();
   for (const auto& [row, fault] : faults_) {
     if (fault.lacks_zone) throw MissingZone(located(row, fault));

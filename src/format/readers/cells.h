@@ -53,11 +53,16 @@ class Cells {
            step_growth_ >= kGrowthBytesMax;
   }
 
-  // The next record's cells, one per column, all NULL. A cell is NULL while its data() is null, and is
+  // Gives each cell its column's default, or NULL.
+  [[gnu::always_inline]] void make_absent(std::span<std::string_view> record) const {
+    std::ranges::copy(absent_, record.begin());
+  }
+
+  // The next record's cells, one per column, all absent. A cell is NULL while its data() is null, and is
   // otherwise padded like a Buffer.
   [[gnu::always_inline]] std::span<std::string_view> begin_record() {
     const auto record = std::span(cells_).subspan(rows_ * width_, width_);
-    std::ranges::fill(record, std::string_view());
+    make_absent(record);
     undeclared_.truncate(0);
     spellings_.clear();
     parts_.clear();
@@ -145,9 +150,15 @@ class Cells {
   // What is known of one column's values.
   struct Reader {
     ValueParser parser;
+    std::optional<uint32_t> length_max;
     std::unique_ptr<KnownStrings> strings;
   };
 
+  void write_out_defaults();
+  // Whether it is neither NULL nor the default.
+  bool is_given(std::string_view cell, size_t column) const {
+    return cell.data() != nullptr && cell.data() != absent_[column].data();
+  }
   void end_unusual_record(std::string_view raw);
   void fill_open_column();
   void join_parts();
@@ -173,6 +184,9 @@ class Cells {
   size_t width_;
   size_t block_rows_;
   std::vector<Reader> readers_;
+  Buffer defaults_;                       // As text.
+  std::vector<std::string_view> absent_;  // The cells of a record without fields.
+  size_t default_string_bytes_ = 0;
   FieldNames names_{options_.schema, options_.conventions};
   std::optional<LocalTimes> local_times_;  // Unless the zone is UTC.
   std::vector<size_t> other_time_columns_;

@@ -101,7 +101,7 @@ class CsvSplitter final : public Splitter {
         text, line_,
         [this, cut] [[gnu::always_inline]] (std::string_view rest, std::span<std::string_view> record) {
           const size_t size = cut(rest, fields_);
-          if (fields_.size() < record.size()) std::ranges::fill(record, std::string_view());
+          if (fields_.size() < record.size()) cells_.make_absent(record);
           for (size_t i = 0; i < fields_.size(); ++i) record[*header_[i].column] = fields_[i];
           return size;
         });
@@ -264,6 +264,7 @@ class CsvSplitter final : public Splitter {
     for (size_t column = 0; column < options_.schema.size(); ++column) {
       const auto& [name, type, not_null] = options_.schema[column];
       if (!not_null || has(&Heading::column, column) || std::ranges::count(sourced, column) > 0) continue;
+      if (rule_of(options_.rules, column).default_value) continue;
       const std::string_view condition = type.id == TypeId::kTimestamp
                                              ? "for each field that has its date or time"
                                              : "if it has another name";
@@ -361,7 +362,7 @@ class CsvSplitter final : public Splitter {
       const Heading& heading = header_[index];
       const std::string_view field = fields_[index];
       if (heading.column) [[likely]] {
-        if (heading.is_text || !is_blank(field)) record[*heading.column] = field;
+        record[*heading.column] = heading.is_text || !is_blank(field) ? field : std::string_view();
       } else {
         add_other(heading, index, field);
       }

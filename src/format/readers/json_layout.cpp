@@ -63,7 +63,7 @@ std::optional<JsonLayout::Member> JsonLayout::member_at(std::string_view piece) 
   const PlainLine line = cut_plain_line(text, ',', '"', pieces_);
   if (line.size == 0 || line.needs_escapes || text[line.size - 1] != '}') return 0;
   pieces_.back().remove_suffix(1);
-  if (members_.size() < record.size()) std::ranges::fill(record, std::string_view());
+  if (members_.size() < record.size()) cells_.make_absent(record);
   size_t quotes = 2 * members_.size();
   for (const std::string_view* piece = pieces_.data(); const Member& member : members_) {
     std::string_view value = *piece++;

@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "column/column.h"
+#include "column/rules.h"
 #include "format/readers/conventions.h"
 #include "format/readers/spellings.h"
 #include "format/readers/spool.h"
@@ -37,7 +38,8 @@ struct Dialect {
 struct ReadOptions {
   Syntax syntax = Syntax::kDetect;
   Dialect dialect;
-  Schema schema;  // For the COPY syntaxes, in the order of the fields.
+  Schema schema;      // For the COPY syntaxes, in the order of the fields.
+  ColumnRules rules;  // Of `schema`. A default is for a field that is absent, and not for one that is NULL.
   // Collects undeclared fields. Without it, they make a record invalid.
   std::optional<size_t> open_column;
   // If the records are a stream table's: the columns of its key, and the event time among them.

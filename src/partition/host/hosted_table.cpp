@@ -354,7 +354,7 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
   const Future<Outcomes> answer(context_.runtime);
   std::vector<RowFrame> frames = RowFrame::all_in(request.frames.view());
   auto write = std::make_shared<Write>(*table(id), std::move(request), std::move(frames), answer);
-  if (!is_trusted) write->check_values();
+  if (!is_trusted) write->check_values(table(id)->rules);
   write->place = std::move(place);
   submit(id, std::exchange(write, nullptr), partitions);
   Outcomes outcomes = co_await answer;

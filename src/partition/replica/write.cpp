@@ -114,11 +114,18 @@ Write::~Write() {
   answer.set(std::move(outcomes));
 }
 
-void Write::check_values() const {
-  if (replacements) std::ranges::for_each(replacements->columns, format::check_values);
+void Write::check_values(const ColumnRules& rules) const {
+  const auto check = [&](const Column& values, uint32_t column) {
+    format::check_values(values);
+    const std::optional<uint32_t> length = rule_of(rules, column).length_max;
+    if (length && aside_as != Outcome::kInvalid && !is_within_length(values, *length))
+      throw too_long_for_varchar(*length);
+  };
+  for (uint32_t column = 0; replacements && column < replacements->columns.size(); ++column)
+    check(replacements->columns[column], column);
   for (uint32_t column = 0; column < types.size(); ++column) {
     if (format::needs_check(types[column]))
-      format::check_values(unpack_frames(rows.frames(), types, {&column, 1}).columns[column]);
+      check(unpack_frames(rows.frames(), types, {&column, 1}).columns[column], column);
   }
 }
 

@@ -25,7 +25,7 @@ struct Write {
   ~Write();
 
   // Throws if a row has a value that its type does not have. Nodes send none.
-  void check_values() const;
+  void check_values(const ColumnRules& rules) const;
 
   Timestamp version_time(uint32_t row) const {
     return version_times.values.empty() ? kBeginningOfTime : timestamp(version_times.as<int64_t>()[row]);

@@ -8,6 +8,7 @@
 #include "base/retired.h"
 #include "base/time.h"
 #include "column/column.h"
+#include "column/rules.h"
 #include "consensus/types.h"
 
 namespace millrace::partition {
@@ -136,6 +137,7 @@ struct TableDef {
   bool gathers_leaders = false;
   // Keys the hashes of erased keys. A restored table has its original's.
   Int128 erasure_secret = 0;
+  ColumnRules rules;  // Each DEFAULT has its value, and came with the table.
 
   // Throws while it is being restored.
   void check_is_whole() const;

@@ -121,6 +121,7 @@ Plan bind_record_changes(Binder& binder, const ChangeSyntax& change, const parti
   Project both =
       before_and_after(level, plan, change.assignments, change.where, table.name, table.schema, table.key);
   plan = finish(level, std::move(plan), std::move(both));
+  if (!change.assignments.empty()) add_length_limits(plan, table.rules, table.schema.size());
   if (change.joined.empty()) return plan;
   Distinct once;
   for (const uint32_t column : table.key) once.keys.push_back(plan.column(column));

@@ -44,9 +44,16 @@ std::optional<Expr> same_in_any_session(const Environment& environment, const st
   }
 }
 
+Expr within_length(const Expr& text, uint32_t length) {
+  const Expr limit = expr::constant(expr::kInteger, static_cast<int32_t>(length));
+  const Expr exceeds = expr::call(">", {expr::call("length", {expr::call("rtrim", {text})}), limit});
+  return expr::call("case", {exceeds, expr::failure(expr::kText, too_long_for_varchar(length)),
+                             expr::call("left", {text, limit})});
+}
+
 }  // namespace
 
-void set_default(const Environment& environment, std::string sql, Type type, catalog::ColumnRule& rule) {
+void set_default(const Environment& environment, std::string sql, Type type, ColumnRule& rule) {
   const Expr value = bind_text({session_of(environment)}, sql, type);
   if (value.value && value.value->size() > kValueBytesMax)
     throw Error(sqlstate::kLimitExceeded, "the value of a DEFAULT can have {} bytes", kValueBytesMax);
@@ -59,30 +66,24 @@ void set_default(const Environment& environment, std::string sql, Type type, cat
 
 Expr bind_default(const Environment& environment, std::string_view table, uint32_t column, Type type) {
   const auto reference = catalog::find(environment.catalog->reference_tables, table);
-  if (!reference || !reference->rules.contains(column)) return expr::null(type);
-  return bind_default(environment, reference->rules.at(column), type);
+  const partition::TablePtr stream = environment.catalog->stream_table(table);
+  if (!reference && !stream) return expr::null(type);
+  return bind_default(environment, rule_of(reference ? reference->rules : stream->rules, column), type);
 }
 
-Expr bind_default(const Environment& environment, const catalog::ColumnRule& rule, Type type) {
+Expr bind_default(const Environment& environment, const ColumnRule& rule, Type type) {
   if (rule.default_value) return expr::constant(*rule.default_value);
   return rule.default_sql.empty() ? expr::null(type)
                                   : bind_text({session_of(environment)}, rule.default_sql, type);
 }
 
-Expr within_length(const Expr& text, uint32_t length) {
-  const Expr limit = expr::constant(expr::kInteger, static_cast<int32_t>(length));
-  const Expr exceeds = expr::call(">", {expr::call("length", {expr::call("rtrim", {text})}), limit});
-  const Error too_long("22001", "value too long for type character varying({})", length);
-  return expr::call("case",
-                    {exceeds, expr::failure(expr::kText, too_long), expr::call("left", {text, limit})});
-}
-
-void add_length_limits(Plan& rows, const catalog::ColumnRules& rules) {
+void add_length_limits(Plan& rows, const ColumnRules& rules, uint32_t first) {
   Project fitted{rows.columns()};
   for (const auto& [column, rule] : rules) {
-    if (rule.length_max) fitted.values[column] = within_length(fitted.values[column], *rule.length_max);
+    if (rule.length_max)
+      fitted.values[first + column] = within_length(rows.column(first + column), *rule.length_max);
   }
-  rows.add(std::move(fitted));
+  if (fitted.values != rows.columns()) rows.add(std::move(fitted));
 }
 
 }  // namespace millrace::query

@@ -132,6 +132,8 @@ Task<ExecutionPtr> copy_in(SessionState& session, Target target, std::vector<uin
   for (uint32_t field = 0; target.stream && field < listed.size(); ++field) {
     if (std::ranges::count(target.stream->key, listed[field]) > 0) options.key.push_back(field);
     if (listed[field] == target.stream->event_time) options.event_time = field;
+    if (const auto length = rule_of(target.rules(), listed[field]).length_max)
+      options.rules[field].length_max = length;
   }
   if (session.settings.has_zone()) {
     options.zone = session.settings.show("TimeZone");

@@ -3,27 +3,12 @@
 #include "column/builder.h"
 #include "expr/evaluator.h"
 #include "expr/group_table.h"
-#include "query/bind/column_rules.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {
 
 constexpr size_t kReferenceBytesMax = size_t{32} << 20;
-
-void fit_lengths(catalog::ReferenceTable& table) {
-  for (const auto& [column, rule] : table.rules) {
-    if (!rule.length_max || table.rows.rows == 0) continue;
-    const Expr text = expr::column(column, expr::kText);
-    const Expr limit = expr::constant(expr::kInteger, static_cast<int32_t>(*rule.length_max));
-    if (expr::Evaluator(expr::call(">", {expr::call("length", {text}), limit})).filter(table.rows).empty())
-      continue;
-    ColumnBuilder fitted(expr::kText);
-    fitted.append(expr::Evaluator(within_length(text, *rule.length_max)).evaluate(table.rows), 0,
-                  table.rows.rows);
-    table.rows.columns[column] = fitted.view();
-  }
-}
 
 void check_constraints(const catalog::ReferenceTable& table) {
   const Batch& rows = table.rows;
@@ -62,7 +47,7 @@ Task<catalog::Step> replacing_rows(Runtime& runtime, catalog::ReferenceTable tab
   table.rows = std::move(rows);
   const auto checked_rows = [table] {
     catalog::ReferenceTable fitted = table;
-    fit_lengths(fitted);
+    fitted.rows = fit_lengths(std::move(fitted.rows), fitted.rules);
     check_constraints(fitted);
     return fitted.rows;
   };

@@ -38,7 +38,7 @@ Modifier inherited(const Plan& plan, uint32_t column) {
   if (const auto* shared = std::get_if<Shared>(&plan.source)) return inherited(*shared->plan, column);
   const auto* opaque = std::get_if<Opaque>(&plan.source);
   if (!opaque || !opaque->reference_table) return {std::holds_alternative<TableScan>(plan.source)};
-  const catalog::ColumnRules& rules = opaque->reference_table->rules;
+  const ColumnRules& rules = opaque->reference_table->rules;
   return {true, rules.contains(column) ? rules.at(column).length_max : std::nullopt};
 }
 

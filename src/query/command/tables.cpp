@@ -101,15 +101,18 @@ struct Columns {
   const Environment& environment;
   std::string_view source;  // Of the statement.
   Schema schema;
-  catalog::ColumnRules rules;
+  ColumnRules rules;
   std::vector<std::string> key_names;
 };
 
-// Most records come from loaders and senders, which know of neither.
-void refuse_on_stream_table(const catalog::ColumnRules& rules) {
-  for (const auto& [column, rule] : rules) {
-    refuse_if(rule.length_max.has_value(), "varchar(n) in a stream table or dimension (use text)");
-    refuse_if(!rule.default_sql.empty(), "DEFAULT in a stream table or dimension");
+void check_defaults(const TableDef& table) {
+  for (const auto& [column, rule] : table.rules) {
+    if (rule.default_sql.empty()) continue;
+    // A record that is sent again must be the same, or it would be a conflict.
+    refuse_if(!rule.default_value,
+              "a DEFAULT that depends on the time or the session, in a stream table or dimension,");
+    refuse_if(column == table.event_time || column == table.options.open_column,
+              "a DEFAULT for the column in event_time, valid_from or open_column");
   }
 }
 
@@ -336,7 +339,9 @@ Task<catalog::Step> altered(SessionState& session, const Environment& environmen
     if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn) {
       Columns added{environment, statement.source()};
       if (add_column(session, table.schema, command, added)) check_stream_column(table.schema.back());
-      refuse_on_stream_table(added.rules);
+      const ColumnRule& rule = rule_of(added.rules, 0);
+      refuse_if(!rule.default_sql.empty(), "adding a column with a DEFAULT to a stream table or dimension");
+      if (rule.length_max) table.rules[table.schema.size() - 1] = rule;
     } else if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions) {
       for (const Option& option : options_with_values(items_of(*command.def))) set_option(table, option);
     } else if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions) {
@@ -345,6 +350,7 @@ Task<catalog::Step> altered(SessionState& session, const Environment& environmen
       refuse_alteration();
     }
   }
+  check_defaults(table);
   catalog::AlterTable alter{table};
   alter.views_checked = co_await check_open_fields(session.engine, environment.catalog, before,
                                                    std::make_shared<TableDef>(std::move(table)));
@@ -392,11 +398,12 @@ Task<std::string> create_table(SessionState& session, Binder& binder, const Stat
   const std::string name = relation_name(*create.relation);
   catalog::Step step;
   if (create.n_options > 0 || create.partspec) {
-    refuse_on_stream_table(columns.rules);
     // Earlier releases made such tables.
     if (!binder.environment.catalog->has_relation(name)) catalog::check_stream_table_name(name);
     step = define_stream_table(*binder.environment.catalog,
-                               {.name = name, .schema = columns.schema, .key = key}, create);
+                               {.name = name, .schema = columns.schema, .key = key, .rules = columns.rules},
+                               create);
+    check_defaults(std::get<catalog::CreateTable>(step).table);
   } else {
     const Batch none = BatchBuilder(types_of(columns.schema)).view();
     step = catalog::CreateReferenceTable{

@@ -2,6 +2,7 @@
 
 #include "column/builder.h"
 #include "expr/rewrite.h"
+#include "query/bind/column_rules.h"
 #include "query/bind/level.h"
 #include "query/exec/operators/pipeline.h"
 #include "query/optimize/optimize.h"
@@ -68,15 +69,17 @@ Transform::Transform(std::string_view select, const std::string& input_name, con
 
   Project records;
   for (const Field& field : table_) {
-    if (field.not_null && std::ranges::count(names, field.name) == 0)
+    const std::optional<Column>& absent = rule_of(table.rules, records.values.size()).default_value;
+    if (field.not_null && !absent && std::ranges::count(names, field.name) == 0)
       throw Error(sqlstate::kInvalidParameter, "the transform must give a column named \"{}\"", field.name);
-    records.values.push_back(expr::null(field.type));
+    records.values.push_back(absent ? expr::constant(*absent) : expr::null(field.type));
   }
   const std::vector<uint32_t> columns = listed_columns(table_, names);
   for (size_t i = 0; i < names.size(); ++i)
     records.values[columns[i]] = expr::assign(std::move(values[i]), table_[columns[i]].type, context);
   plan.add(std::move(records));
   if (!zone) keep_zone_checks_of(table.event_time, plan);
+  add_length_limits(plan, table.rules);
   // A condition on the message alone keeps it from being unnested.
   push_down_filters(plan);
   prune_columns(plan);

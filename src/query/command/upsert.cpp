@@ -4,7 +4,6 @@
 #include "lsm/rows/keys.h"
 #include "partition/replica/find_records.h"
 #include "query/bind/change.h"
-#include "query/bind/column_rules.h"
 #include "query/command/reference_table.h"
 #include "query/command/update.h"
 #include "query/exec/core/stage.h"
@@ -99,7 +98,6 @@ Task<uint64_t> upsert_rows(SessionState& session, const Environment& environment
   session.check_may_change();
   Runtime& runtime = session.engine.runtime();
   const auto table = upsert.target.reference;
-  add_length_limits(upsert.rows, table->rules);  // Keys are compared as they would be stored.
   const Batch rows = co_await Rowset(session, std::move(upsert.rows), upsert.traits).all();
   const Matched matched = co_await offload(runtime, Priority::kScan,
                                            [table, rows] { return match(table->rows, rows, table->key); });

@@ -109,6 +109,8 @@ Command upsert_command(Binder& binder, const PgQuery__InsertStmt& insert, const 
   for (const Right right : update ? std::vector{Right::kUpdate, Right::kRead} : std::vector<Right>())
     binder.environment.require(right, target.id(), insert.relation->relname);
   if (update && lacks_zone) keep_zone_checks_of(target.stream->event_time, *update);
+  add_length_limits(rows, target.rules());  // Keys are compared as they would be stored.
+  if (update) add_length_limits(*update, target.rules(), target.columns().size());
   if (update) flag_repeated_keys(rows, key);
   Upsert upsert{target, std::move(rows), std::move(update), PlanTraits(binder)};
   upsert.traits.needs_all_rows = upsert.update.has_value();

@@ -42,6 +42,7 @@ class StreamWriter : public Writer {
   }
 
   Task<> write(Batch rows) override {
+    rows = fit_lengths(std::move(rows), request_.table()->rules);
     const auto send = [this, rows](Duration /*waited*/) mutable {
       return request_.write(std::move(rows), kWritePatience);
     };
@@ -208,9 +209,9 @@ std::vector<Expr> Target::defaults(const Environment& environment, std::span<con
   for (const Field& field : columns()) {
     const auto column = static_cast<uint32_t>(values.size());
     values.push_back(
-        stream || std::ranges::count(given, column) > 0
+        std::ranges::count(given, column) > 0
             ? expr::null(field.type)
-            : expr::evaluate_constant(bind_default(environment, reference->name, column, field.type)));
+            : expr::evaluate_constant(bind_default(environment, rule_of(rules(), column), field.type)));
   }
   return values;
 }

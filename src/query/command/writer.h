@@ -14,6 +14,7 @@ struct Target {
 
   uint32_t id() const { return stream ? stream->id : reference->id; }
   const Schema& columns() const { return stream ? stream->schema : reference->columns; }
+  const ColumnRules& rules() const { return stream ? stream->rules : reference->rules; }
   // A constant for each column. It is NULL for those that the statement has `given`.
   std::vector<Expr> defaults(const Environment& environment, std::span<const uint32_t> given) const;
 

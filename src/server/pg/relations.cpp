@@ -108,7 +108,8 @@ std::vector<Relation> relations_of(const catalog::State& state, std::span<const 
   };
   for (const auto& [name, table] : state.tables) {
     if (table->rollup) continue;
-    add({oid_of(table->id), "public", name, kTable, table->schema, table->key, options_of(state, *table)},
+    add({oid_of(table->id), "public", name, kTable, table->schema, table->key, options_of(state, *table), "",
+         "", table->rules},
         table->id);
     add({oid_of(table->id) + 2, "public", name + std::string(catalog::kAsideSuffix), kTable,
          partition::aside_schema(*table)},

@@ -18,7 +18,7 @@ struct Relation {
   std::string options;
   std::string definition;
   std::string privileges;  // A line such as "ana=ar/millrace" for each user who has any.
-  catalog::ColumnRules rules;
+  ColumnRules rules;
 
   std::optional<uint32_t> length_of(uint32_t column) const;
   std::optional<std::string> default_of(uint32_t column) const;

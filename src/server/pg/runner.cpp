@@ -100,6 +100,7 @@ Task<> Runner::receive_rows(Execution& copy) {
       {.syntax = syntax_of(given.format),
        .dialect = {given.header, given.delimiter, given.quote, given.escape, given.null_text},
        .schema = copy.columns(),
+       .rules = given.rules,
        .key = given.key,
        .event_time = given.event_time,
        .values = query::format_options(given.zone.value_or("UTC"), session_.show("DateStyle")),

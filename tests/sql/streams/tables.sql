@@ -136,15 +136,17 @@ ALTER TABLE named ADD COLUMN aside_reason text;
 CREATE TABLE keyed (key jsonb, ts timestamptz, PRIMARY KEY (key, ts)) WITH (event_time = 'ts');
 > ERROR 0A000: jsonb in the primary key of a stream table is not supported
 
-CREATE TABLE ruled (ts timestamptz PRIMARY KEY, kw int DEFAULT 0) WITH (event_time = 'ts');
-> ERROR 0A000: DEFAULT in a stream table or dimension is not supported
-CREATE TABLE ruled (ts timestamptz PRIMARY KEY, code varchar(2)) WITH (event_time = 'ts');
-> ERROR 0A000: varchar(n) in a stream table or dimension (use text) is not supported
+CREATE TABLE ruled (ts timestamptz PRIMARY KEY, seen timestamptz DEFAULT now()) WITH (event_time = 'ts');
+> ERROR 0A000: a DEFAULT that depends on the time or the session, in a stream table or dimension, is not supported
+CREATE TABLE ruled (ts timestamptz PRIMARY KEY DEFAULT '2000-01-01Z') WITH (valid_from = 'ts');
+> ERROR 0A000: a DEFAULT for the column in event_time, valid_from or open_column is not supported
+CREATE TABLE ruled (ts timestamptz PRIMARY KEY, x jsonb DEFAULT '{}') WITH (event_time = 'ts', open_column = 'x');
+> ERROR 0A000: a DEFAULT for the column in event_time, valid_from or open_column is not supported
 CREATE TABLE ruled WITH (event_time = 'ts') AS SELECT now() AS ts;
 > ERROR 0A000: CREATE TABLE AS with options (create a stream table, then INSERT into it) is not supported
 CREATE TABLE ruled (ts timestamptz PRIMARY KEY, kw int DEFAULT NULL) WITH (event_time = 'ts', partitions = 1);
 > CREATE TABLE
 ALTER TABLE ruled ADD COLUMN phases int DEFAULT 3;
-> ERROR 0A000: DEFAULT in a stream table or dimension is not supported
+> ERROR 0A000: adding a column with a DEFAULT to a stream table or dimension is not supported
 ALTER TABLE ruled RENAME kw TO load;
 > ERROR 0A000: renaming a column of a stream table or dimension, whose senders go by its name, is not supported
