@@ -31,6 +31,8 @@ std::string name_of(const Node* node) {
       return name_of(node->vacuum_relation->relation);
     case PG_QUERY__NODE__NODE_ROLE_SPEC:
       return name_of(node->role_spec);
+    case PG_QUERY__NODE__NODE_DEF_ELEM:
+      return node->def_elem->defname;
     case PG_QUERY__NODE__NODE_ACCESS_PRIV:
       return node->access_priv->priv_name;
     default:
@@ -85,6 +87,22 @@ std::string role_options(Nodes options, bool adds_members) {
   return fmt::format("{}", fmt::join(words, ", "));
 }
 
+// Such as "add phase; set retention, zone".
+std::string alterations(const PgQuery__AlterTableStmt& alter) {
+  std::vector<std::string> parts;
+  for (const Node* node : MILLRACE_LIST(alter, cmds)) {
+    const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
+    if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn) {
+      parts.push_back(fmt::format("add {}", command.def->column_def->colname));
+    } else if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions) {
+      parts.push_back("set " + listed(items_of(*command.def)));
+    } else if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions) {
+      parts.push_back("reset " + listed(items_of(*command.def)));
+    }
+  }
+  return fmt::format("{}", fmt::join(parts, "; "));
+}
+
 Actions actions_of(const PgQuery__GrantStmt& grant) {
   const std::string_view scope = grant.targtype == PG_QUERY__GRANT_TARGET_TYPE__ACL_TARGET_ALL_IN_SCHEMA
                                      ? " on all tables"
@@ -110,7 +128,7 @@ Actions actions_of(const PgQuery__RenameStmt& rename) {
 
 Actions actions_of(const PgQuery__CallStmt& call) {
   const std::string name = name_of(MILLRACE_LIST(*call.funccall, funcname).back());
-  if (name != "erase" && name != "seal" && name != "restate") return {};
+  if (name != "erase" && name != "seal" && name != "restate" && name != "pause_merges") return {};
   return one(absl::AsciiStrToUpper(name), "");
 }
 
@@ -141,7 +159,7 @@ Actions audited_actions(const Node& statement) {
       return one("CREATE TABLE", name_of(statement.create_stmt->relation));
     case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
       return one(on_kind("ALTER", statement.alter_table_stmt->objtype),
-                 name_of(statement.alter_table_stmt->relation));
+                 name_of(statement.alter_table_stmt->relation), alterations(*statement.alter_table_stmt));
     case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
       return one(on_kind("CREATE", statement.create_table_as_stmt->objtype),
                  name_of(statement.create_table_as_stmt->into->rel));
