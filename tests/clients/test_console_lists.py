@@ -49,6 +49,13 @@ def test_views_are_searched_sorted_and_opened(cluster: Cluster, page: Page) -> N
     assert page.browser.get_log("browser") == []
 
 
+def test_the_page_opens_at_a_table_that_has_a_view(cluster: Cluster, page: Page) -> None:
+    cluster[0].sql("CREATE TABLE a_price (since timestamptz PRIMARY KEY) WITH (valid_from = 'since')")
+    meters = Meters(cluster[0])
+    page.browser.get(meters.node.url)
+    assert eventually(lambda: page.find("#table").get_attribute("value")) == meters.table
+
+
 def test_the_list_of_views_is_sent_only_when_the_catalog_has_changed(cluster: Cluster) -> None:
     node = cluster[0]
 

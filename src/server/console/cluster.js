@@ -107,7 +107,8 @@ export async function showNodes() {
   const partitions = [...groupBy(replicas, 'partition_id').values()];
   leaderless = partitions.filter((some) => !some.some(({role}) => role === 'leader')).length;
   const short = partitions.filter((some) => some.some(({role}) => role === 'down' || role === 'recovering')).length;
-  const summary = `${partitions.length} partitions: ${leaderless} without a leader, ${short} short of a replica.`;
+  const counted = `${partitions.length} partition${partitions.length === 1 ? '' : 's'}`;
+  const summary = `${counted}: ${leaderless} without a leader, ${short} short of a replica.`;
   note($('#partitions'), tableName ? summary : '', leaderless ? 'bad' : '');
 
   const up = nodes.filter(({state}) => isUp(state)).length;

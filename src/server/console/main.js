@@ -38,6 +38,7 @@ function showChoice(byUser) {
   const names = new Set([...tableNames(), ...views.map(({table}) => table)]);
   setChoices($('#table'), [...names].sort());
   if (kept || linked.table) $('#table').value = kept?.table ?? linked.table;
+  else if (!byUser && !shown.table && views.length) $('#table').value = views.map(({table}) => table).sort()[0];
   const table = $('#table').value;
   const whyNone = chosenTable() ? '' : table ? 'You may not read this table.' : absent('table', linked.table);
   showTable(table, whyNone);
@@ -45,7 +46,8 @@ function showChoice(byUser) {
   setChoices($('#view'), views.filter((view) => view.table === table).map(({name}) => name));
   if (kept || linked.view) $('#view').value = kept?.name ?? '';
   const now = {table, view: views.find(({name}) => name === $('#view').value)};
-  showView(now.view, linked.view ? absent('view', linked.view) : `${absent('view')} Make one with CREATE MATERIALIZED VIEW.`);
+  showView(now.view, linked.view ? absent('view', linked.view)
+    : `${absent('view', table && `of ${table}`)} Make one with CREATE MATERIALIZED VIEW.`);
   if (linked.view ? now.view : table) linked = {};
   if (!linked.table && !linked.view) {
     remember('table', table);
