@@ -87,6 +87,17 @@ Plan over_saved_tables(const SessionState& session, Plan plan) {
   return plan;
 }
 
+// Each scan takes a snapshot of its own, so two could see different values of one row.
+void refuse_second_reads(Plan& plan) {
+  std::set<uint32_t> read;
+  for_each_source(plan, [&](const Plan& each) {
+    const auto* scan = std::get_if<TableScan>(&each.source);
+    const auto* view = std::get_if<ViewScan>(&each.source);
+    refuse_if((scan || view) && !read.insert(scan ? scan->table->id : view->view->id).second,
+              "reading a stream table or materialized view twice under REPEATABLE READ");
+  });
+}
+
 // An error does not say whose expression failed, and the view's own may have met a row that it hides.
 Error without_hidden_rows(const Error& error) {
   if (!window::may_quote_a_record(error) || error.is(sqlstate::kNotAllowed)) return error;
@@ -134,7 +145,9 @@ Rowset::Rowset(SessionState& session, Plan plan, PlanTraits traits)
            .catalog = [&session] { return latest_catalog(session.draft); }},
       traits_(std::move(traits)),
       types_(plan.types),
-      plan_(over_saved_tables(session, std::move(plan))) {}
+      plan_(over_saved_tables(session, std::move(plan))) {
+  if (session.settings.show("transaction_isolation") == "repeatable read") refuse_second_reads(*plan_);
+}
 
 // A subscription checks before each delivery, and waits while it cannot.
 Task<> Rowset::check_rights() {

@@ -106,3 +106,17 @@ SELECT g + 2, g + (1 + 1) FROM generate_series(1, 2) g GROUP BY CUBE (1, 2);
 > ERROR 0A000: writing one key of grouping sets in two ways is not supported
 SELECT g AS a, g AS b, grouping(g) FROM generate_series(1, 2) g GROUP BY CUBE (b, a);
 > ERROR 0A000: GROUPING of a value that is a key under two names is not supported
+CREATE TABLE twice (ts timestamptz PRIMARY KEY) WITH (event_time = ts, partitions = 1);
+> CREATE TABLE
+BEGIN ISOLATION LEVEL REPEATABLE READ;
+> BEGIN
+TABLE twice EXCEPT TABLE twice;
+> ERROR 0A000: reading a stream table or materialized view twice under REPEATABLE READ is not supported
+ROLLBACK;
+> ROLLBACK
+BEGIN ISOLATION LEVEL REPEATABLE READ;
+> BEGIN
+WITH once AS MATERIALIZED (TABLE twice) TABLE once EXCEPT TABLE once;
+> SELECT 0
+COMMIT;
+> COMMIT
