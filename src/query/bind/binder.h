@@ -75,12 +75,22 @@ struct Binder {
   bool needs_confirmed_catalog = false;
 };
 
+// What a column's declared type says of its values' size. Its Type cannot: a computed numeric has a precision
+// only for speed, and varchar(n) is text.
+struct Modifier {
+  bool has_precision = false;
+  std::optional<uint32_t> length;
+
+  bool operator==(const Modifier&) const = default;
+};
+
 // A plan, and the names of its columns.
 struct Query {
   Schema columns() const;
 
   Plan plan;
   std::vector<std::string> names;
+  std::vector<Modifier> modifiers;  // May be empty, if no column has one.
 };
 
 Query bind_query(Binder& binder, const Node& select);

@@ -13,7 +13,7 @@ Plan bind_target(Level& level, const ChangeSyntax& change) {
   std::string schema = "public";
   PgQuery__RangeVar own = change.table;
   own.schemaname = schema.data();
-  auto [plan, scope, lookup] = join_items(level, bind_table(level, own), change.joined);
+  auto [plan, scope, lookup] = join_items(level, bind_table(level, own), change.joined, change.where);
   level.scope = std::move(scope);
   return std::move(plan);
 }

@@ -77,9 +77,40 @@ std::optional<Unnest> as_unnest(const Join& join, const Plan& right) {
   return unnest;
 }
 
+std::vector<const Node*> terms_of(const Node* condition) {
+  if (!condition) return {};
+  if (!is(condition, PG_QUERY__NODE__NODE_BOOL_EXPR) ||
+      condition->bool_expr->boolop != PG_QUERY__BOOL_EXPR_TYPE__AND_EXPR)
+    return {condition};
+  std::vector<const Node*> terms;
+  for (const Node* arg : MILLRACE_LIST(*condition->bool_expr, args))
+    std::ranges::copy(terms_of(arg), std::back_inserter(terms));
+  return terms;
+}
+
+// Whether it is made of just the scope's columns, constants, casts, operators and calls.
+bool is_computed_from(const Scope& scope, const Node* node) {
+  const auto holds = [&](const Node* part) { return is_computed_from(scope, part); };
+  if (!node) return true;
+  switch (node->node_case) {
+    case PG_QUERY__NODE__NODE_A_CONST:
+    case PG_QUERY__NODE__NODE_PARAM_REF:
+      return true;
+    case PG_QUERY__NODE__NODE_TYPE_CAST:
+      return holds(node->type_cast->arg);
+    case PG_QUERY__NODE__NODE_A_EXPR:
+      return holds(node->a_expr->lexpr) && holds(node->a_expr->rexpr);
+    case PG_QUERY__NODE__NODE_FUNC_CALL:
+      return std::ranges::all_of(MILLRACE_LIST(*node->func_call, args), holds);
+    default:
+      const Scope::Name* name = scope.find(*node);
+      return name != nullptr && !name->is_hidden;  // A later item could hide it.
+  }
+}
+
 class FromBinder {
  public:
-  explicit FromBinder(Level& level) : level_(level) {}
+  explicit FromBinder(Level& level, const Node* where = nullptr) : level_(level), where_(where) {}
 
   // `before` has the columns of the items to its left, which a lateral item sees.
   Relation item(const Node& node, const Scope& before = {}) {
@@ -92,7 +123,7 @@ class FromBinder {
       case PG_QUERY__NODE__NODE_RANGE_SUBSELECT: {
         Query query =
             bind_select(level_.binder, &level_, *node.range_subselect->subquery->select_stmt).close();
-        return name_relation(std::move(query.plan), "", std::move(query.names), node.range_subselect->alias);
+        return name_relation(std::move(query), "", node.range_subselect->alias);
       }
       case PG_QUERY__NODE__NODE_JOIN_EXPR:
         refuse_if(node.join_expr->alias || node.join_expr->join_using_alias, "an alias for a join");
@@ -128,7 +159,9 @@ class FromBinder {
     } else if (swapped && join.kind == Kind::kRight) {
       join.kind = Kind::kLeft;
     }
-    const bool looks_up = right.lookup && look_up(left.plan, right, join, afterwards != expr::boolean(true));
+    const bool looks_up =
+        right.lookup && look_up(left.plan, right, join, how ? join.condition : known_part_of_where(),
+                                afterwards != expr::boolean(true));
     if (!looks_up && level_.binder.defines_materialized_view) advise_on_join(left, right, kind_of(how));
     if (looks_up) {
       std::ranges::move(right.plan.scalars, std::back_inserter(left.plan.scalars));
@@ -145,12 +178,26 @@ class FromBinder {
   }
 
  private:
-  bool look_up(Plan& left, const Relation& right, const Join& join, bool has_subqueries) {
+  bool look_up(Plan& left, const Relation& right, const Join& join, const Expr& condition,
+               bool has_subqueries) {
     if (!join.correlations.empty() && !right.plan.scalars.empty()) return false;
     Lookup lookup = *right.lookup;
     for (const auto& [parameter, value] : join.correlations)
       lookup.time = substitute(lookup.time, parameter, value);
-    return join_by_lookup(level_, left, std::move(lookup), join.kind, join.condition, has_subqueries);
+    return join_by_lookup(level_, left, std::move(lookup), join.kind, condition, has_subqueries);
+  }
+
+  // The terms that can be tested on the items so far. One that may fail is left out if its guard could be.
+  Expr known_part_of_where() {
+    std::vector<Expr> terms;
+    bool has_all = true;
+    for (const Node* node : terms_of(where_)) {
+      std::optional<Expr> term;
+      if (is_computed_from(level_.scope, node)) term = bind_condition(level_, *node, {"WHERE"});
+      has_all &= term.has_value();
+      if (term && (has_all || !expr::can_fail(*term))) terms.push_back(std::move(*term));
+    }
+    return expr::conjunction(std::move(terms));
   }
 
   // The left side's columns are parameters there, however deep in joins of its own they are named.
@@ -211,6 +258,7 @@ class FromBinder {
       merged.push_back(
           {"", column,
            kind_of(&how) == Kind::kFull ? either : expr::assign(kept, either.type, level_.context())});
+      if (a->modifier == b->modifier && a->value.type == b->value.type) merged.back().modifier = a->modifier;
       for (Scope::Name& name : level_.scope.names) name.needs_table |= name.column == column;
     }
     level_.scope.names.insert(level_.scope.names.begin(), merged.begin(), merged.end());
@@ -218,6 +266,7 @@ class FromBinder {
   }
 
   Level& level_;
+  const Node* where_;
 };
 
 }  // namespace
@@ -236,19 +285,27 @@ const Scope::Name* Scope::find(std::string_view table, std::string_view column) 
   return nullptr;
 }
 
+const Scope::Name* Scope::find(const Node& node) const {
+  if (!is(&node, PG_QUERY__NODE__NODE_COLUMN_REF)) return nullptr;
+  const Nodes fields = MILLRACE_LIST(*node.column_ref, fields);
+  if (is(fields.back(), PG_QUERY__NODE__NODE_A_STAR)) return nullptr;
+  const std::vector<std::string> parts = strings_of(fields);
+  return find(parts.size() > 1 ? parts[parts.size() - 2] : "", parts.back());
+}
+
 bool Scope::has_table(std::string_view table) const {
   return std::ranges::count(names, table, &Name::table) > 0;
 }
 
-Relation bind_from(Level& level, Nodes items) {
+Relation bind_from(Level& level, Nodes items, const Node* where) {
   if (items.empty()) return {Plan(Values{{{}}}, {})};
-  return join_items(level, FromBinder(level).item(*items.front()), items.subspan(1));
+  return join_items(level, FromBinder(level).item(*items.front()), items.subspan(1), where);
 }
 
-Relation join_items(Level& level, Relation first, Nodes items) {
+Relation join_items(Level& level, Relation first, Nodes items, const Node* where) {
   constexpr size_t kItemsMax = 256;
   if (items.size() >= kItemsMax) throw Error(code::kTooComplex, "FROM can have at most {} items", kItemsMax);
-  FromBinder binder(level);
+  FromBinder binder(level, level.binder.defines_materialized_view ? nullptr : where);
   for (const Node* item : items) first = binder.join(std::move(first), *item, nullptr);
   return first;
 }
@@ -271,6 +328,12 @@ Relation name_relation(Plan plan, std::string table, std::vector<std::string> co
   for (uint32_t i = 0; i < columns.size(); ++i)
     scope.names.push_back({table, std::move(columns[i]), plan.column(i)});
   return {std::move(plan), std::move(scope)};
+}
+
+Relation name_relation(Query query, std::string table, const PgQuery__Alias* alias) {
+  Relation rows = name_relation(std::move(query.plan), std::move(table), std::move(query.names), alias);
+  for (size_t i = 0; i < query.modifiers.size(); ++i) rows.scope.names[i].modifier = query.modifiers[i];
+  return rows;
 }
 
 }  // namespace millrace::query

@@ -18,10 +18,12 @@ struct Scope {
     bool needs_table = false;  // As for a column that USING has merged with another.
     bool in_key = false;       // Part of its table's primary key.
     bool is_hidden = false;    // Left out of `*`, and found only if no other column has the name.
+    Modifier modifier;
   };
 
   // Throws if there are several.
   const Name* find(std::string_view table, std::string_view column) const;
+  const Name* find(const Node& node) const;  // Null unless it is just a column's name.
   bool has_table(std::string_view table) const;
 
   std::vector<Name> names;
@@ -46,6 +48,7 @@ struct OpenQuery {
   Plan plan;
   std::vector<Expr> values;
   std::vector<std::string> names;
+  std::vector<Modifier> modifiers;
 };
 
 // Where an expression stands, and so what it may contain.
@@ -122,9 +125,10 @@ OpenQuery bind_select(Binder& binder, Level* outer, const PgQuery__SelectStmt& s
 // `statement` is the one that has the clause.
 void bind_with(Level& level, const PgQuery__WithClause* with, const ProtobufCMessage& statement);
 
-Relation bind_from(Level& level, Nodes items);
+// `where`, if any, is only searched for the keys of AS_OF. The caller still has to apply it.
+Relation bind_from(Level& level, Nodes items, const Node* where);
 // As if `items` followed `first` in a FROM clause.
-Relation join_items(Level& level, Relation first, Nodes items);
+Relation join_items(Level& level, Relation first, Nodes items, const Node* where);
 Relation bind_table(Level& level, const PgQuery__RangeVar& table);
 Relation bind_table_function(Level& level, const PgQuery__RangeFunction& function);
 Plan bind_series(Level& level, Nodes args);
@@ -132,6 +136,7 @@ void rename_columns(std::vector<std::string>& columns, Nodes aliases);
 // Gives a plan's columns their names, as changed by `alias` if there is one.
 Relation name_relation(Plan plan, std::string table, std::vector<std::string> columns,
                        const PgQuery__Alias* alias);
+Relation name_relation(Query query, std::string table, const PgQuery__Alias* alias);
 
 // The value that a column of `owner` has at `level`, which is `owner` or inside it.
 Expr mention(const Level& level, Level& owner, const Expr& column);

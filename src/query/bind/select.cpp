@@ -107,6 +107,14 @@ Query bind_set_operation(Level& level, const Select& select) {
   return {std::move(plan), first.names};
 }
 
+// Of a value that has been bound.
+Modifier modifier_of(const Scope& scope, const Node& value) {
+  if (is(&value, PG_QUERY__NODE__NODE_TYPE_CAST))
+    return {value.type_cast->type_name->n_typmods > 0, length_of(*value.type_cast->type_name)};
+  const Scope::Name* name = scope.find(value);
+  return name ? name->modifier : Modifier();
+}
+
 class SelectBinder {
  public:
   SelectBinder(Binder& binder, Level* outer, const Select& select)
@@ -142,7 +150,7 @@ class SelectBinder {
       plan.add(Limit{bind_count(select_.limit_count, "LIMIT"), bind_count(select_.limit_offset, "OFFSET")});
     }
     add_scalars(level_, plan);
-    return {std::move(plan), std::move(values_), std::move(names_)};
+    return {std::move(plan), std::move(values_), std::move(names_), std::move(modifiers_)};
   }
 
  private:
@@ -159,7 +167,7 @@ class SelectBinder {
     level_.has_grouping_sets =
         std::ranges::any_of(MILLRACE_LIST(select_, group_clause),
                             [](const Node* item) { return is(item, PG_QUERY__NODE__NODE_GROUPING_SET); });
-    Relation from = bind_from(level_, MILLRACE_LIST(select_, from_clause));
+    Relation from = bind_from(level_, MILLRACE_LIST(select_, from_clause), select_.where_clause);
     level_.scope = std::move(from.scope);
     for (const Node* target : MILLRACE_LIST(select_, target_list)) {
       add_target(*target->res_target);
@@ -184,6 +192,7 @@ class SelectBinder {
     syntax_.push_back(target.val);
     values_.push_back(bind_expr(level_, *target.val, {"SELECT", true, true}));
     names_.push_back(*target.name ? target.name : column_name_for(*target.val));
+    modifiers_.push_back(modifier_of(level_.scope, *target.val));
   }
 
   void add_all_columns(std::string_view table) {
@@ -195,6 +204,7 @@ class SelectBinder {
       values_.push_back(mention(level_, *owner, name.value));
       names_.push_back(name.column);
       syntax_.push_back(nullptr);
+      modifiers_.push_back(name.modifier);
     }
   }
 
@@ -341,6 +351,7 @@ class SelectBinder {
   std::vector<Expr> values_;
   std::vector<std::string> names_;
   std::vector<const Node*> syntax_;
+  std::vector<Modifier> modifiers_;
 };
 
 }  // namespace
@@ -358,7 +369,7 @@ Query OpenQuery::close(std::span<const Type> types, const expr::Context& context
 Query OpenQuery::close() && {
   for (Expr& value : values) value = typed(std::move(value));
   plan.add(Project{std::move(values)});
-  return {std::move(plan), std::move(names)};
+  return {std::move(plan), std::move(names), std::move(modifiers)};
 }
 
 }  // namespace millrace::query

@@ -57,14 +57,14 @@ std::shared_ptr<const catalog::State> catalog_within(const PlainView& view, cons
 }
 
 // Binds a stored query under another environment, which leaves no trace in the statement's.
-Plan bind_within(Binder& binder, Environment inner, const Statement& create, const Node& query) {
+Query bind_within(Binder& binder, Environment inner, const Statement& create, const Node& query) {
   binder.note_copy(create.text().size());
   const size_t depth =
       std::exchange(binder.depth_in_views, binder.depth_in_views + create.depth() + kDepthPerView);
   if (binder.depth_in_views > Statement::kDepthMax)
     throw Error(code::kTooComplex, "views are nested more than {} levels of SQL deep", Statement::kDepthMax);
   std::swap(binder.environment, inner);
-  Plan rows = bind_select(binder, nullptr, *query.select_stmt).close().plan;
+  Query rows = bind_select(binder, nullptr, *query.select_stmt).close();
   std::swap(binder.environment, inner);
   binder.depth_in_views = depth;
   return rows;
@@ -131,7 +131,7 @@ PlainView define_plain_view(Binder& binder, const Statement& create) {
   return view;
 }
 
-Plan bind_plain_view(Binder& binder, const PlainView& view) {
+Query bind_plain_view(Binder& binder, const PlainView& view) {
   binder.needs_confirmed_catalog = true;  // It may have been replaced.
   Environment inner = binder.environment;
   inner.catalog_outside_view = inner.whole_catalog();
@@ -139,7 +139,8 @@ Plan bind_plain_view(Binder& binder, const PlainView& view) {
   inner.context.zone = view.zone;
   inner.context.date_order = date_order_in(view.date_style);
   const Statement create = Statement::parse(view.sql).at(0);
-  Plan rows = bind_within(binder, std::move(inner), create, *create.tree().view_stmt->query);
+  auto [rows, names, modifiers] =
+      bind_within(binder, std::move(inner), create, *create.tree().view_stmt->query);
   Project known{rows.columns()};
   known.values.resize(view.columns.size());
   rows.add(std::move(known));
@@ -149,7 +150,10 @@ Plan bind_plain_view(Binder& binder, const PlainView& view) {
     rows.add(Filter{expr::boolean(true), true});
     binder.hides_rows = true;
   }
-  return rows;
+  names.resize(view.columns.size());
+  std::ranges::transform(view.columns, names.begin(), &Field::name);
+  modifiers.resize(names.size());
+  return {std::move(rows), std::move(names), std::move(modifiers)};
 }
 
 Plan bind_materialized_view(Binder& binder, const catalog::Views::Ptr& def) {

@@ -9,7 +9,7 @@ namespace millrace::query {
 // The view has no id yet.
 catalog::PlainView define_plain_view(Binder& binder, const Statement& create);
 // Needs no right on what the view reads.
-Plan bind_plain_view(Binder& binder, const catalog::PlainView& view);
+Query bind_plain_view(Binder& binder, const catalog::PlainView& view);
 
 // A ViewScan, unless only the session that is creating the view knows of it. None of its windows is then
 // final.

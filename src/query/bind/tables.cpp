@@ -27,7 +27,9 @@ Relation named(Plan plan, const std::string& table, const PgQuery__Alias* alias)
   return name_relation(std::move(plan), table, std::move(columns), alias);
 }
 
-void mark_key(Scope& scope, std::span<const uint32_t> key) {
+void mark_columns(Scope& scope, std::span<const uint32_t> key, const ColumnRules& rules) {
+  for (uint32_t column = 0; column < scope.names.size(); ++column)
+    scope.names[column].modifier = {true, rule_of(rules, column).length_max};
   for (const uint32_t column : key) scope.names[column].in_key = true;
 }
 
@@ -41,7 +43,7 @@ Relation scan(Binder& binder, const partition::TablePtr& table, bool aside, cons
   Relation relation =
       named(Plan(TableScan{table, row_range(0, columns.size()), aside}, columns), name, alias);
   if (aside) return relation;
-  mark_key(relation.scope, table->key);
+  mark_columns(relation.scope, table->key, table->rules);
   relation.scope.record_order.push_back(relation.plan.column(table->event_time));
   for (const uint32_t column : table->key) {
     if (column != table->event_time) relation.scope.record_order.push_back(relation.plan.column(column));
@@ -54,8 +56,7 @@ std::optional<Relation> find_with_query(Level& level, const std::string& name, c
     const auto found = owner->with_queries.find(name);
     if (found == owner->with_queries.end()) continue;
     level.binder.note_copy(found->second.plan);
-    Query copy = found->second;
-    return name_relation(std::move(copy.plan), name, std::move(copy.names), alias);
+    return name_relation(found->second, name, alias);
   }
   return std::nullopt;
 }
@@ -76,12 +77,12 @@ std::optional<Relation> find_in_catalog(Binder& binder, const std::string& name,
     binder.environment.require(Right::kRead, table->id, name);
     binder.needs_confirmed_catalog = true;
     Relation rows = named(Plan(reference_rows(table, table->columns.size()), table->columns), name, alias);
-    mark_key(rows.scope, table->key);
+    mark_columns(rows.scope, table->key, table->rules);
     return rows;
   }
   if (const auto view = catalog::find(state.plain_views, name)) {
     binder.environment.require(Right::kRead, view->id, name);
-    return name_relation(bind_plain_view(binder, *view), name, names_of(view->columns), alias);
+    return name_relation(bind_plain_view(binder, *view), name, alias);
   }
   const partition::TablePtr table = state.table_of_aside(name);
   return table ? std::optional(scan(binder, table, true, name, alias)) : std::nullopt;
@@ -216,6 +217,7 @@ Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, co
   Relation windowed = name_relation(std::move(rows.plan), table.back(), std::move(columns), alias);
   for (size_t i = 0; i < rows.scope.names.size(); ++i) {
     Scope::Name& name = windowed.scope.names[i];
+    name.modifier = rows.scope.names[i].modifier;
     name.is_hidden =
         rows.scope.names[i].is_hidden || name.column == "window_start" || name.column == "window_end";
   }

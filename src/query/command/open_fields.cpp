@@ -149,7 +149,7 @@ std::set<std::string> check_views(const Environment& environment, const partitio
     checked.insert(catalog::fingerprint(*view));
     try {
       Binder binder{environment};
-      if (loss.is_read_by(bind_plain_view(binder, *view))) readers.push_back(name);
+      if (loss.is_read_by(bind_plain_view(binder, *view).plan)) readers.push_back(name);
     } catch (const Error&) {
       continue;  // One that cannot run reads nothing.
     }

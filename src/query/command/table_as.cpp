@@ -8,55 +8,6 @@
 namespace millrace::query {
 namespace {
 
-// What a column's type says of its values' size.
-struct Modifier {
-  bool has_precision = false;
-  std::optional<uint32_t> length;
-};
-
-// Those of the table's column that a column of the result is a copy of, if any.
-Modifier inherited(const Plan& plan, uint32_t column) {
-  std::vector<size_t> widths;
-  std::vector<Type> types = types_of(plan.source_columns);
-  for (const Op& op : plan.ops) {
-    widths.push_back(types.size());
-    types = types_after(op, std::move(types));
-  }
-  for (size_t i = plan.ops.size(); i-- > 0;) {
-    const auto* project = std::get_if<Project>(&plan.ops[i]);
-    const auto* aggregate = std::get_if<Aggregate>(&plan.ops[i]);
-    if (project || aggregate) {
-      const std::vector<Expr>& values = project ? project->values : aggregate->keys;
-      if (column >= values.size() || !values[column].is_column()) return {};
-      column = values[column].index;
-    } else if (column >= widths[i]) {
-      const auto* join = std::get_if<Join>(&plan.ops[i]);
-      return join && join->kind <= Join::Kind::kSingle ? inherited(*join->right, column - widths[i])
-                                                       : Modifier();
-    }
-  }
-  if (const auto* shared = std::get_if<Shared>(&plan.source)) return inherited(*shared->plan, column);
-  const auto* opaque = std::get_if<Opaque>(&plan.source);
-  if (!opaque || !opaque->reference_table) return {std::holds_alternative<TableScan>(plan.source)};
-  const ColumnRules& rules = opaque->reference_table->rules;
-  return {true, rules.contains(column) ? rules.at(column).length_max : std::nullopt};
-}
-
-Modifier modifier_of(const PgQuery__SelectStmt& select, const Query& query, uint32_t column) {
-  const bool has_star = select.n_target_list != query.names.size();
-  for (uint32_t i = 0; i < select.n_target_list; ++i) {
-    const PgQuery__ResTarget& target = *select.target_list[i]->res_target;
-    if (is(target.val, PG_QUERY__NODE__NODE_COLUMN_REF)) continue;
-    if (has_star ? query.names[column] != (*target.name ? target.name : column_name_for(*target.val))
-                 : i != column)
-      continue;
-    if (!is(target.val, PG_QUERY__NODE__NODE_TYPE_CAST)) return {};
-    const PgQuery__TypeName& type = *target.val->type_cast->type_name;
-    return {type.n_typmods > 0, length_of(type)};
-  }
-  return inherited(query.plan, column);
-}
-
 catalog::ReferenceTable empty_table(const PgQuery__CreateTableAsStmt& create, const Query& query) {
   std::vector<std::string> names = query.names;
   refuse_if(names.empty(), "a table without columns");
@@ -66,9 +17,7 @@ catalog::ReferenceTable empty_table(const PgQuery__CreateTableAsStmt& create, co
   rename_columns(names, MILLRACE_LIST(*create.into, col_names));
   catalog::ReferenceTable table{.name = relation_name(*create.into->rel)};
   for (uint32_t column = 0; column < names.size(); ++column) {
-    // A computed numeric has a precision only for speed, and that must not round the rows that are added
-    // later.
-    const Modifier modifier = modifier_of(*create.query->select_stmt, query, column);
+    const Modifier modifier = query.modifiers.at(column);
     const Type type = query.plan.types[column];
     table.columns.push_back({names[column], modifier.has_precision ? type : Type{type.id}});
     if (modifier.length && type == expr::kText) table.rules[column].length_max = modifier.length;

@@ -61,7 +61,7 @@ Transform::Transform(std::string_view select, const std::string& input_name, con
   for (const uint32_t column : table.key) table_[column].not_null = true;
   const expr::Context context{
       .zone = zone.value_or("UTC"), .refuses_unclear_times = true, .lacks_zone = !zone};
-  auto [plan, values, names] = bind_over(select, input_name, input, context);
+  auto [plan, values, names, modifiers] = bind_over(select, input_name, input, context);
   refuse_if(!std::holds_alternative<Opaque>(plan.source) || !plan.scalars.empty() ||
                 !std::ranges::all_of(plan.ops, works_row_by_row),
             fmt::format("a transform that does more than compute, filter and unnest the rows of \"{}\"",

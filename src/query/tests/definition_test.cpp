@@ -255,7 +255,7 @@ TEST_F(DefinitionTest, AViewThatAnOlderReleaseStoredMayNameAnotherDatabase) {
   Binder binder{{.catalog = cluster[0].catalog.state()}};
   catalog::PlainView view = *binder.environment.catalog->plain_views.at("p");
   view.sql = "CREATE VIEW p AS SELECT t.id FROM grid.public.t, TUMBLE(grid.public.t, ts, '1 s') w";
-  EXPECT_EQ(bind_plain_view(binder, view).width(), 1);
+  EXPECT_EQ(bind_plain_view(binder, view).plan.width(), 1);
 }
 
 }  // namespace

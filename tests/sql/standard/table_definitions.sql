@@ -223,3 +223,13 @@ INSERT INTO codes VALUES ('x', 0) RETURNING other.*;
 > ERROR 42P01: relation "other" does not exist
 SELECT count(*) FROM codes;
 > 5
+
+-- A precision or length passes through subqueries and views, unless a cast takes it away.
+CREATE TABLE sized (n numeric(4,1), s varchar(2));
+> CREATE TABLE
+CREATE VIEW resized AS SELECT *, n::numeric AS free, s::text AS long, n::numeric(5,2) AS finer, s::varchar(3) AS longer FROM sized;
+> CREATE VIEW
+CREATE TABLE copied AS WITH w AS (SELECT * FROM (TABLE resized) q) SELECT w.* FROM w;
+> ERROR 42P07: relation "copied" already exists
+INSERT INTO copied VALUES (1.234, 'a   ', 1.234, 'abcd', 1.234, 'a   ') RETURNING n, length(s), free, long, finer, length(longer);
+> ERROR 42601: INSERT has more expressions than target columns

@@ -23,6 +23,37 @@ INSERT INTO r VALUES (1, '2025-06-01', 1, '10'), (1, '2025-06-01 00:00:10', 2, '
 > INSERT 0 6
 INSERT INTO plain VALUES (1, '2000-01-01'), (1, '2030-01-01'), (2, NULL), (NULL, '2030-01-01');
 > INSERT 0 4
+-- After a comma, WHERE gives the key.
+EXPLAIN SELECT kw, district FROM r, AS_OF(topology, ts) t, AS_OF(feeders, ts) f WHERE f.feeder = t.feeder AND t.meter = r.meter;
+> On the leaders of 4 of 4 partitions:
+>   Scan r (meter, ts, kw)
+>   Filter: ((meter = meter) AND (meter = meter))
+>   Look up topology (meter, feeder) by (meter) as of ts, inside each partition
+>   Filter: (NOT (topology.meter IS NULL))
+>   Look up feeders (feeder, district) by (if smallint(topology.feeder)) as of ts, in a copy of its rows
+>   Filter: ((NOT (feeders.feeder IS NULL)) AND (feeders.feeder = topology.feeder))
+SELECT kw, district FROM r, AS_OF(topology, ts) t, AS_OF(feeders, ts) f WHERE f.feeder = t.feeder AND t.meter = r.meter ORDER BY 1;
+> 1 | north
+> 2 | south
+> 8 | west
+SELECT kw, district FROM r JOIN AS_OF(topology, ts) t USING (meter) JOIN AS_OF(feeders, ts) f USING (feeder) ORDER BY 1;
+> 1 | north
+> 2 | south
+> 8 | west
+SELECT kw, district FROM r, AS_OF(feeders, ts) WHERE note <> 'x' AND feeder = note::smallint ORDER BY 1;
+> 1 | north
+> 2 | south
+> 16 | north
+SELECT kw, district FROM r, AS_OF(feeders, ts) WHERE note NOT IN (SELECT 'x') AND feeder = note::smallint ORDER BY 1;
+> 1 | north
+> 2 | south
+> 16 | north
+SELECT window_end, sum(kw) FROM TUMBLE(r, ts, '1 minute'), AS_OF(topology, ts) t
+WHERE t.meter = r.meter AND (feeder = 20 OR window_start > ts) GROUP BY 1 ORDER BY 1;
+> 2025-06-01 00:01:00+00 | 2
+> 2025-06-01 00:02:00+00 | 8
+UPDATE r SET kw = kw + t.meter - r.meter FROM AS_OF(topology, ts) t WHERE t.meter = r.meter AND feeder = 20;
+> UPDATE 2
 -- A subquery that gives the key is a lookup too.
 SELECT kw FROM r WHERE NOT EXISTS (SELECT FROM AS_OF(topology, r.ts) t WHERE t.meter = r.meter AND feeder > 10) ORDER BY 1;
 > 1
