@@ -35,7 +35,8 @@ def test_http_and_the_loader(shared_cluster: Cluster) -> None:
     await_contents(shared_cluster, "loaded")
 
 
-@pytest.mark.parametrize("table, options", [("consumed", ""), ("transformed", TRANSFORM)], ids=["json", "sql"])
+@pytest.mark.parametrize("table, options", [("consumed", ""), ("transformed", TRANSFORM)],
+                         ids=["json", "sql"])
 def test_kafka(shared_cluster: Cluster, table: str, options: str) -> None:
     node = shared_cluster[0]
     node.sql(f"CREATE TABLE {table} {COLUMNS}")
