@@ -101,10 +101,11 @@ Task<std::vector<EventPtr>> Outbox::take() {
   account_.settle(std::exchange(taken_, 0));
   const auto awaiting = std::make_shared<bool>();
   awaiting_ = awaiting;
-  while (queue_.empty()) {
-    if (error_) throw Error(*error_);
-    co_await filled_.wait();
-  }
+  while (queue_.empty() && !error_) co_await filled_.wait();
+  // All that share a rendering get it at the same moment.
+  co_await backlog_.pacer().wait(rows_ > 0 || has_spool_ ? Pacer::For::kResults : Pacer::For::kNotices,
+                                 events_bytes_);
+  if (queue_.empty()) throw Error(*error_);
   std::vector<EventPtr> events;
   for (; !queue_.empty() && std::holds_alternative<EventPtr>(queue_.front()); queue_.pop_front()) {
     const Event& event = *events.emplace_back(std::get<EventPtr>(std::move(queue_.front())));

@@ -15,16 +15,22 @@ class Pacer {
 
   explicit Pacer(Runtime& runtime) : runtime_(runtime) {}
 
-  Task<> wait(For what);
+  // Before a subscriber looks for news, and again before it writes so many `bytes`.
+  Task<> wait(For what, size_t bytes = 0);
 
  private:
+  struct Waiter {
+    Future<> admitted;
+    size_t steps;
+  };
+
   void admit_some();
   void await_next_turn();
 
   Runtime& runtime_;
-  std::array<std::deque<Future<>>, 2> waiting_;  // By For.
-  size_t admitted_ = 0;                          // Since it last let the loop turn.
-  Timer timer_;                                  // While any wait.
+  std::array<std::deque<Waiter>, 2> waiting_;  // By For.
+  size_t admitted_ = 0;                        // Steps, since it last let the loop turn.
+  Timer timer_;                                // While any wait.
   Instant waiting_since_;
 };
 

@@ -3,7 +3,7 @@
 #include "window/overload/need.h"
 #include "window/overload/triage.h"
 #include "window/sharing/sharing.h"
-#include "window/subscribe/pacer.h"
+#include "window/subscribe/outbox.h"
 #include "window/tests/cluster.h"
 
 namespace millrace::window {
@@ -141,6 +141,35 @@ TEST_F(Crowds, OfSubscribersLetOthersUseTheLoopAndResultsGoFirst) {
   EXPECT_LT(before_timer, 100);
   ASSERT_EQ(served.size(), 2000);
   EXPECT_EQ(std::count(served.begin(), served.begin() + 1300, Pacer::For::kResults), 1000);
+}
+
+TEST_F(Crowds, ThatShareALargeResultWriteItInManyTurns) {
+  form();
+  Runtime& runtime = router->runtime();
+  Backlog backlog(runtime);
+  const auto event =
+      std::make_shared<Event>(Event{.json = Bytes::copy_of(std::string(size_t{1} << 20, ' '))});
+  std::deque<Outbox> outboxes;
+  size_t written = 0;
+  const auto subscriber = [&](Outbox& outbox) -> Task<> { written += (co_await outbox.take()).size(); };
+  TaskScope tasks;
+  for (int i = 0; i < 100; ++i)
+    tasks.spawn(subscriber(outboxes.emplace_back(runtime, backlog, [] { return true; })));
+  for (Outbox& outbox : outboxes) outbox.add(event);
+  size_t most_in_a_turn = 0;
+  const auto watch = [&]() -> Task<> {
+    while (written < outboxes.size()) {
+      const size_t before = written;
+      const Future<> turned(runtime);
+      const Timer timer = runtime.after(0s, [turned] { turned.set(); });
+      co_await turned;
+      most_in_a_turn = std::max(most_in_a_turn, written - before);
+    }
+  };
+  tasks.spawn(watch());
+  world->run_for(1s);
+  EXPECT_EQ(written, outboxes.size());
+  EXPECT_LT(most_in_a_turn, 10);
 }
 
 class SuspendedViews : public ClusterTest {
