@@ -45,8 +45,13 @@ bool PostQueue::note_scheduled() {
   return std::exchange(scheduled_, true);
 }
 
+// Every turn that leaves work asks for another. If each got its own, a busy loop would poll ever more seldom.
 void PostQueue::schedule() {
-  boost::asio::post(io_, [this] { take_turn([] {}); });
+  if (has_turn_posted_.exchange(true)) return;
+  boost::asio::post(io_, [this] {
+    has_turn_posted_ = false;
+    take_turn([] {});
+  });
 }
 
 void PostQueue::drain() {

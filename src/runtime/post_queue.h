@@ -1,6 +1,7 @@
 // Callbacks for the loop, from any thread.
 #pragma once
 
+#include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <mutex>
 #include <vector>
@@ -51,6 +52,7 @@ class PostQueue {
   std::vector<Callback> last_;
   std::weak_ptr<std::function<bool()>> pulse_;
   std::chrono::steady_clock::time_point pulse_due_;
+  std::atomic<bool> has_turn_posted_ = false;
   std::mutex mutex_;
   std::vector<Callback> waiting_;
   bool scheduled_ = false;

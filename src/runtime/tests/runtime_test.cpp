@@ -4,6 +4,7 @@
 #include <future>
 
 #include "base/async.h"
+#include "runtime/post_queue.h"
 #include "runtime/system_runtime.h"
 #include "runtime/witness.h"
 
@@ -71,6 +72,21 @@ TEST_F(PosixDiskTest, KeepsFilesAndTheWitnessAcrossRestarts) {
 TEST_F(PosixDiskTest, OneDirectoryServesOneNode) {
   const SystemRuntime first(options);
   EXPECT_THROW(SystemRuntime{options}, Error);
+}
+
+TEST(PostQueue, AsksForOneTurnBetweenTwoPollsHoweverManyLeaveWork) {
+  boost::asio::io_context io;
+  PostQueue posts(io);
+  bool is_busy = true;
+  const std::function<void()> work = [&] {
+    std::this_thread::sleep_for(1ms);
+    if (is_busy) posts.add(work);
+  };
+  posts.add(work);
+  for (int event = 0; event < 50; ++event) posts.take_turn([] {});
+  is_busy = false;
+  // Its watch for pauses has a timer too.
+  EXPECT_LT(io.poll(), 25);
 }
 
 }  // namespace
