@@ -293,7 +293,12 @@ class SharedTask::RollUp {
     by_node_.resize(used.size());
     for (const uint32_t cell : used) ++starts_[without_step(cells[cell].first) + 2];
     std::partial_sum(starts_.begin(), starts_.end(), starts_.begin());
-    for (const uint32_t cell : used) by_node_[starts_[without_step(cells[cell].first) + 1]++] = cell;
+    for (const uint32_t cell : used) {
+      const auto [timed_node, group] = cells[cell];
+      by_node_[starts_[without_step(timed_node) + 1]++] = {cell, step_of(timed_node), group};
+    }
+    chosen_room_.resize(used.size());
+    places_room_.resize(used.size());
   }
 
   // Returns how many cells that were.
@@ -330,26 +335,31 @@ class SharedTask::RollUp {
   }
 
  private:
+  struct UsedCell {
+    uint32_t cell;
+    uint32_t step;
+    uint32_t group;
+  };
+
   void choose_cells(const Output& output) {
-    chosen_.resize(by_node_.size());
-    places_.resize(by_node_.size());
     std::vector<uint8_t> is_seen(task_.node_count_);
     const uint32_t* const panes = output.member->panes.data();
     const uint32_t* const first_steps = output.member->first_steps.data();
+    uint32_t* const chosen = chosen_room_.data();
+    Pair* const places = places_room_.data();
     size_t count = 0;
     for (const auto [combination, label] : output.combinations) {
       const uint32_t node = task_.nodes_[combination];
       if (std::exchange(is_seen[node], 1) != 0) continue;
-      for (const uint32_t cell :
-           RowSpan(by_node_).subspan(starts_[node], starts_[node + 1] - starts_[node])) {
-        const auto [timed_node, group] = task_.cells_[cell];
-        chosen_[count] = cell;
-        places_[count] = {with_step(label, first_steps[step_of(timed_node)]), group};
-        count += panes[step_of(timed_node)] != Filler::kNoPane ? 1 : 0;
+      for (const auto [cell, step, group] :
+           std::span(by_node_).subspan(starts_[node], starts_[node + 1] - starts_[node])) {
+        chosen[count] = cell;
+        places[count] = {with_step(label, first_steps[step]), group};
+        count += panes[step] != Filler::kNoPane ? 1 : 0;
       }
     }
-    chosen_.resize(count);
-    places_.resize(count);
+    chosen_ = {chosen, count};
+    places_ = {places, count};
   }
 
   // As Filler::find_cells() takes them, and then the input of a kDistinct branch.
@@ -392,12 +402,14 @@ class SharedTask::RollUp {
   PairNumbers& groups_;
   std::span<const Accumulator> states_;
   Column counts_;
-  Rows by_node_;  // The cells.
-  Rows starts_;   // Of each node there.
+  std::vector<UsedCell> by_node_;
+  Rows starts_;  // Of each node there.
   // The cells that one output wants, and where each goes: its label with the first step of its pane, and its
   // group.
-  Rows chosen_;
-  std::vector<Pair> places_;
+  RowSpan chosen_;
+  std::span<const Pair> places_;
+  Rows chosen_room_;
+  std::vector<Pair> places_room_;
 };
 
 uint64_t SharedTask::roll_up(PairNumbers& scratch) {
