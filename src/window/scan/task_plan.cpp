@@ -13,6 +13,14 @@ constexpr double kSharedCellsMax = 0.4;
 constexpr double kFreelySharedCellsMax = 0.05;
 constexpr size_t kBytesPerOutput = 1024;
 
+Coverage coverage_of(const Bitmap& combinations) {
+  Coverage coverage;
+  const Rows wanted = combinations.rows();
+  if (!wanted.empty()) coverage.extend(wanted.front(), wanted.back());
+  for (const uint32_t combination : wanted) coverage.numbers[combination - coverage.first] = 0;
+  return coverage;
+}
+
 class Planner {
  public:
   Planner(const Buckets& buckets, TaskPlan& plan) : buckets_(buckets), plan_(plan) {
@@ -59,7 +67,7 @@ class Planner {
   using Kind = std::pair<SharedTask::Shape, uint64_t>;
 
   struct Draft {
-    std::optional<Coverage> coverage;  // Of the combinations that the set may want.
+    std::optional<Coverage> coverage;  // Of the combinations that its own branches may want.
     Rows own_branches;
     std::vector<std::pair<Kind, Output>> outputs;
   };
@@ -88,19 +96,28 @@ class Planner {
     const bool can_settle = settle(set.filter, rest.combinations, rest.tests);
     const bool can_share =
         (!set.classifier || (can_settle && settle_classes(set, rest))) && set.can_share_tasks;
-    Coverage& coverage = draft.coverage.emplace();
-    const Rows wanted = rest.combinations.rows();
-    if (wanted.empty()) return true;
-    coverage.extend(wanted.front(), wanted.back());
-    for (const uint32_t combination : wanted) coverage.numbers[combination - coverage.first] = 0;
+    draft.coverage = coverage_of(rest.combinations);
+    if (draft.coverage->numbers.empty()) return true;
     if (!can_share) return false;
 
     for (size_t i = 0; i < buckets_.sorted_by.size(); ++i)
       rest.columns |= static_cast<uint64_t>(std::ranges::count(set.deciders, buckets_.sorted_by[i]))
                       << i % 64;
-    for (uint32_t branch = 0; branch < set.branches.size(); ++branch)
-      (draft_outputs(member, branch, rest, draft) ? member.shared_branches : draft.own_branches)
-          .push_back(branch);
+    Bitmap own;
+    own.assign_none(buckets_.combination_count());
+    for (uint32_t branch = 0; branch < set.branches.size(); ++branch) {
+      if (draft_outputs(member, branch, rest, draft)) {
+        member.shared_branches.push_back(branch);
+        continue;
+      }
+      draft.own_branches.push_back(branch);
+      Bitmap wanted = rest.combinations;
+      const std::span filter = set.branches[branch].filter;
+      if (!filter.empty() && buckets_.settles(filter[0].term)) combinations_.narrow(filter, wanted);
+      own.add(wanted);
+    }
+    draft.coverage = coverage_of(own);
+    if (own.empty()) draft.own_branches.clear();
     return true;
   }
 
