@@ -13,6 +13,14 @@ These were weighed by reading, and only the last was built.
 
 A record's cells start as the defaults' text, where they started as NULL. The load's conventions skip such a cell, or a decimal comma would turn `1.125` into 1125.
 
+**Cost** to a table without rules: none that shows. `millrace feed` of two million readings, into a table with one column more, took these seconds of user time.
+The programs ran alternately on a busy machine.
+
+| | Before | After |
+|---|---|---|
+| CSV | 0.48, 0.52, 0.50 | 0.41, 0.53, 0.53 |
+| NDJSON | 0.55, 0.50, 0.55 | 0.52, 0.55, 0.55 |
+
 **What is refused.**
 
 - `DEFAULT now()` and its kin. A resent record would have another value, and be a `conflict`.
