@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kPatience = 100ms;
 // Looking for a few groups among more records than this, in each partition, takes about a second.
 constexpr uint64_t kSearchedRecordsMax = uint64_t{1} << 25;
+// A value in the filter that picks those groups takes nearly 2 KB, here and again wherever it is compiled.
+constexpr size_t kMemoryPerListedValue = 64 << 10;
 
 std::vector<PackedPane> starting_in(std::span<const PackedPane> panes, TimeRange range) {
   std::vector<PackedPane> some;
@@ -65,18 +67,21 @@ Task<> read_lost_cells(const Context& context, const Pull& asked, Pulled& pulled
   again.terms.purpose = PullTerms::Purpose::kOnce;
   again.terms.level.confirmed = false;
   std::vector<Batch> keys;
+  size_t values_left = context.runtime.memory().limit_bytes() / kMemoryPerListedValue;
   for (size_t set = 0; set < pulled.sets.size(); ++set) {
     ChangesFound& changes = pulled.sets[set].changes;
     if (!asked.terms.is_apart && records_to_search(changes) > kSearchedRecordsMax * partitions.size())
       pulled.sets[set] = {.is_too_much = true, .is_slow = true};
     std::erase_if(changes.removals, [&](const Removal& removal) {
       if (removal.lost.rows == 0) return false;
+      const size_t values = removal.lost.rows * removal.lost.columns.size();
       // A set that was pulled a second time has other snapshots.
-      if (again.terms.as_of.value_or(changes.positions) != changes.positions) {
+      if (again.terms.as_of.value_or(changes.positions) != changes.positions || values > values_left) {
         changes.marked.add(removal.stretch);
         return true;
       }
       again.terms.as_of = changes.positions;
+      values_left -= values;
       again.sets.push_back({asked.sets[set].set, removal.stretch, {}, asked.sets[set].is_unprivileged});
       keys.push_back(removal.lost);
       context.runtime.metrics()["window_cells_read_again_total"] += removal.lost.rows;
