@@ -76,6 +76,8 @@ Task<std::vector<Outcome>> Request::write_invalid(std::vector<std::string> raw_r
   for (const std::string& raw : raw_rows) texts.add_string(format::printable(raw, SIZE_MAX));
   format::Spellings noted;
   for (uint32_t row = 0; row < causes.size(); ++row) noted.of_row[row] = '\n' + causes[row];
+  raw_rows.clear();
+  causes.clear();
   co_return co_await send({{texts.view()}, texts.size()}, Outcome::kInvalid, patience,
                           {.has_unknown_fields = has_unknown_fields}, std::move(noted));
 }

@@ -60,8 +60,8 @@ class Execution {
   virtual std::optional<Instant> deadline() const { return std::nullopt; }
   // Waits while too much is unacknowledged.
   virtual Task<> write(Batch rows);
-  // Sets aside input that could not be parsed. Only under Session::sets_invalid_aside().
-  virtual Task<> write_invalid(std::vector<std::string> raw_rows);
+  // Sets aside input that could not be parsed, with why. Only under Session::sets_invalid_aside().
+  virtual Task<> write_invalid(std::vector<std::string> raw_rows, std::vector<std::string> causes);
   // While the result lives, the client is not taken for silent: its rows are being kept waiting.
   virtual std::shared_ptr<void> note_wait() { return nullptr; }
   // Waits for every row's outcome. Throws unless all are saved, or the session expects rows set aside.

@@ -133,4 +133,11 @@ std::vector<std::string> raw_rows_of(const format::Records& records) {
   return raw_rows;
 }
 
+std::vector<std::string> causes_of(const format::Records& records) {
+  std::vector<std::string> causes;
+  causes.reserve(records.invalid.size());
+  for (const format::InvalidRecord& record : records.invalid) causes.emplace_back(record.cause.message());
+  return causes;
+}
+
 }  // namespace millrace::server

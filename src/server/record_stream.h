@@ -63,5 +63,6 @@ feed::Terms terms_for(const format::ReadOptions& options);
 format::MakeSpoolFile spool_files_of(const query::Service& queries);
 
 std::vector<std::string> raw_rows_of(const format::Records& records);
+std::vector<std::string> causes_of(const format::Records& records);
 
 }  // namespace millrace::server

@@ -41,6 +41,7 @@ class Upload {
   feed::KeyOrder order_{runtime_, *request_.table()};
   OnOutcomes on_outcomes_;
   feed::Tally tally_;
+  Metrics::Value& bytes_of_all_;  // That this process's uploads have in flight.
   Signal retired_;
   std::deque<Running<std::vector<feed::Outcome>>> in_flight_;
 };

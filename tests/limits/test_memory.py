@@ -9,7 +9,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 
 import pytest
 
@@ -72,6 +72,19 @@ def test_senders_that_never_pause(small: Cluster, senders: int, rows: int, note_
         small[0], (HEADER + body for body in bodies(sender, rows, b"x" * note_bytes)), f"feed=f{sender}"))
     assert sum(done) > 0
     assert_within_limit(small)
+
+
+@pytest.mark.parametrize("rows", [next(bodies(0, 4000)), b"x\n" * 1000], ids=["valid", "invalid"])
+def test_senders_whose_rows_are_not_acknowledged(small: Cluster, rows: bytes) -> None:
+    with ExitStack() as stack:
+        senders = [stack.enter_context(closing(http.client.HTTPConnection(small[0].http_address, timeout=120)))
+                   for _ in range(1000)]
+        for node in small.nodes[1:]:
+            node.pause()
+        for sender in senders:
+            sender.request("POST", "/v1/tables/t/records?on_error=aside", HEADER + rows)
+        assert {sender.getresponse().status for sender in senders} <= {429, 503}
+    assert 0 < small[0].metric("millrace_process_resident_peak_bytes") <= LIMIT_BYTES
 
 
 def test_copy_in_large_messages(small: Cluster) -> None:

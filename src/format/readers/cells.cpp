@@ -497,8 +497,9 @@ void Cells::convert_block() {
   kept_earlier_.clear();
 }
 
-// A NULL takes no text, but its column's width in a batch.
+// A NULL takes no text, but its column's width in a batch. And the shortest invalid row has a long cause.
 void Cells::begin_step(size_t text_bytes) {
+  step_invalid_max_ = std::clamp(text_bytes / kInvalidRowBytes, kBlockRowsMax, kStepInvalidMax);
   size_t row_bytes = 0;
   for (const Field& field : options_.schema) row_bytes += field.type.width();
   step_rows_max_ = (kStepCellsMax - 1) / std::max<size_t>(width_, 1) + 1;

@@ -49,7 +49,7 @@ class Cells {
   void begin_step(size_t text_bytes);
   // Bounds the memory of a step, however short the records and however wide the table.
   bool full() const {
-    return size() >= step_rows_max_ || records_.invalid.size() >= kStepInvalidMax ||
+    return size() >= step_rows_max_ || records_.invalid.size() >= step_invalid_max_ ||
            step_growth_ >= kGrowthBytesMax;
   }
 
@@ -129,6 +129,7 @@ class Cells {
  private:
   static constexpr size_t kStepCellsMax = 200'000;
   static constexpr size_t kStepInvalidMax = 2000;
+  static constexpr size_t kInvalidRowBytes = 512;
   static constexpr size_t kNarrowRowBytes = 256;
   // Fewer would be outweighed by what a batch takes for each column.
   static constexpr size_t kWideStepRowsMin = 16;
@@ -199,6 +200,7 @@ class Cells {
   Records records_;
   BatchBuilder builder_;
   size_t step_rows_max_ = 0;
+  size_t step_invalid_max_ = 0;
   size_t converted_rows_ = 0;
   size_t step_growth_ = 0;  // See kGrowthBytesMax.
 

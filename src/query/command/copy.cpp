@@ -102,8 +102,8 @@ class CopyIn : public Execution {
     return in_time(writer_->write(std::move(whole)));
   }
 
-  Task<> write_invalid(std::vector<std::string> raw_rows) override {
-    return in_time(writer_->write_invalid(std::move(raw_rows)));
+  Task<> write_invalid(std::vector<std::string> raw_rows, std::vector<std::string> causes) override {
+    return in_time(writer_->write_invalid(std::move(raw_rows), std::move(causes)));
   }
   std::shared_ptr<void> note_wait() override { return writer_->note_wait(); }
   Task<> finish() override { count_ = co_await in_time(writer_->finish()); }

@@ -121,7 +121,9 @@ const CopyOptions& Execution::copy_options() const { panic("only COPY has option
 Task<std::optional<Batch>> Execution::next() { co_return std::nullopt; }
 Task<> Execution::resume() { co_return; }
 Task<> Execution::write(Batch /*rows*/) { panic("only COPY FROM takes rows"); }
-Task<> Execution::write_invalid(std::vector<std::string> /*raw_rows*/) { panic("only COPY FROM takes rows"); }
+Task<> Execution::write_invalid(std::vector<std::string> /*raw_rows*/, std::vector<std::string> /*causes*/) {
+  panic("only COPY FROM takes rows");
+}
 Task<> Execution::finish() { co_return; }
 
 MemoryPtr memory_for_query(const SessionState& session, bool may_spill) {

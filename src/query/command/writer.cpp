@@ -53,10 +53,12 @@ class StreamWriter : public Writer {
 
   Task<> await_outcomes() override { return wait_for_fewer_than(1); }
 
-  Task<> write_invalid(std::vector<std::string> raw_rows) override {
+  Task<> write_invalid(std::vector<std::string> raw_rows, std::vector<std::string> causes) override {
     size_t bytes = 0;
     for (const std::string& raw : raw_rows) bytes += raw.size();
-    return start(request_.write_invalid(std::move(raw_rows), kWritePatience), bytes);
+    for (const std::string& cause : causes) bytes += cause.size();
+    return start(request_.write_invalid(std::move(raw_rows), kWritePatience, false, std::move(causes)),
+                 bytes);
   }
 
   std::shared_ptr<void> note_wait() override { return request_.note_wait(); }
@@ -168,7 +170,7 @@ class ReferenceWriter : public Writer {
     co_return;
   }
 
-  Task<> write_invalid(std::vector<std::string> raw_rows) override {
+  Task<> write_invalid(std::vector<std::string> raw_rows, std::vector<std::string> /*causes*/) override {
     throw Error(sqlstate::kInvalidText, "a reference table sets nothing aside, and this row is invalid: {}",
                 raw_rows.front());
   }

@@ -29,7 +29,7 @@ class Writer {
 
   // The rows have all of the table's columns. Waits while too much is unacknowledged.
   virtual Task<> write(Batch rows) = 0;
-  virtual Task<> write_invalid(std::vector<std::string> raw_rows) = 0;
+  virtual Task<> write_invalid(std::vector<std::string> raw_rows, std::vector<std::string> causes) = 0;
   // As feed::Request::note_wait().
   virtual std::shared_ptr<void> note_wait() { return nullptr; }
   // Until every row so far has one.

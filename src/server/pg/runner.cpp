@@ -114,7 +114,8 @@ Task<> Runner::receive_rows(Execution& copy) {
   while (std::optional<format::Records> records = co_await next()) {
     if (records->batch.rows > 0 || records->invalid.empty())
       co_await guarded(copy.write(std::move(records->batch)));
-    if (!records->invalid.empty()) co_await guarded(copy.write_invalid(raw_rows_of(*records)));
+    if (!records->invalid.empty())
+      co_await guarded(copy.write_invalid(raw_rows_of(*records), causes_of(*records)));
   }
   co_await guarded(copy.finish());
 }
