@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "window/definition/listed_groups.h"
 #include "window/panes/removal.h"
 
 namespace millrace::window {
@@ -11,8 +12,6 @@ namespace {
 constexpr Duration kPatience = 100ms;
 // Looking for a few groups among more records than this, in each partition, takes about a second.
 constexpr uint64_t kSearchedRecordsMax = uint64_t{1} << 25;
-// A value in the filter that picks those groups takes nearly 2 KB, here and again wherever it is compiled.
-constexpr size_t kMemoryPerListedValue = 64 << 10;
 
 std::vector<PackedPane> starting_in(std::span<const PackedPane> panes, TimeRange range) {
   std::vector<PackedPane> some;
@@ -67,7 +66,7 @@ Task<> read_lost_cells(const Context& context, const Pull& asked, Pulled& pulled
   again.terms.purpose = PullTerms::Purpose::kOnce;
   again.terms.level.confirmed = false;
   std::vector<Batch> keys;
-  size_t values_left = context.runtime.memory().limit_bytes() / kMemoryPerListedValue;
+  size_t values_left = listed_values_max(context.runtime.memory());
   for (size_t set = 0; set < pulled.sets.size(); ++set) {
     ChangesFound& changes = pulled.sets[set].changes;
     if (!asked.terms.is_apart && records_to_search(changes) > kSearchedRecordsMax * partitions.size())

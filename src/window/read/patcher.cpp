@@ -1,6 +1,7 @@
 #include "window/read/patcher.h"
 
 #include "base/stoppable.h"
+#include "window/definition/listed_groups.h"
 #include "window/read/recomputation.h"
 #include "window/sharing/sharing.h"
 
@@ -146,27 +147,29 @@ Task<Patcher::Work> Patcher::find_touched(TimeRange ends) {
                                    return both;
                                  });
   }
-  co_return co_await offload(context_.runtime, Priority::kScan, [sweepers = sweepers_, ends]() mutable {
-    const auto work = std::make_shared<std::vector<Touched>>();
-    for (size_t groups = 0; work->size() < kWindowsAtOnce && groups < Patch::kRowsMax / 4;) {
-      TimeRange window{kEndOfTime, kEndOfTime};
-      for (const StateSweeper& sweeper : *sweepers)
-        window = std::min(window, sweeper.first_in(ends).value_or(window));
-      if (is_empty(window)) break;
-      ends.begin = window.end + 1us;
-      Touched& touched = work->emplace_back(window);
-      try {
-        touched.added = sweepers->front().states_in(window);
-        touched.removed = sweepers->back().states_in(window);
-        touched.keys = distinct_keys(std::array{touched.added.keys, touched.removed.keys});
-        touched.needs_computing = touched.keys.rows > Patch::kRowsMax;
-      } catch (const Error&) {
-        touched.needs_computing = true;
-      }
-      groups += touched.keys.rows;
-    }
-    return work;
-  });
+  const size_t rows_max = std::min(Patch::kRowsMax, listed_values_max(context_.runtime.memory()));
+  co_return co_await offload(
+      context_.runtime, Priority::kScan, [sweepers = sweepers_, ends, rows_max]() mutable {
+        const auto work = std::make_shared<std::vector<Touched>>();
+        for (size_t groups = 0; work->size() < kWindowsAtOnce && groups < rows_max / 4;) {
+          TimeRange window{kEndOfTime, kEndOfTime};
+          for (const StateSweeper& sweeper : *sweepers)
+            window = std::min(window, sweeper.first_in(ends).value_or(window));
+          if (is_empty(window)) break;
+          ends.begin = window.end + 1us;
+          Touched& touched = work->emplace_back(window);
+          try {
+            touched.added = sweepers->front().states_in(window);
+            touched.removed = sweepers->back().states_in(window);
+            touched.keys = distinct_keys(std::array{touched.added.keys, touched.removed.keys});
+            touched.needs_computing = touched.keys.rows > rows_max;
+          } catch (const Error&) {
+            touched.needs_computing = true;
+          }
+          groups += touched.keys.rows;
+        }
+        return work;
+      });
 }
 
 Task<> Patcher::load_saved(Work work) {
