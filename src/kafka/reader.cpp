@@ -50,6 +50,7 @@ Reader::Reader(const Surroundings& surroundings, const catalog::SourceDef& sourc
       connection_(std::move(connection)),
       number_(number),
       queue_bytes_(std::clamp(runtime_.memory().limit_bytes() / 64, size_t{2} << 20, size_t{128} << 20)) {
+  ++runtime_.metrics()["kafka_readers_started_total"];
   tasks_.spawn(run());
 }
 
@@ -504,9 +505,12 @@ Task<> Reader::watch() {
   for (const auto& [partition, end] : ends.offsets) {
     Position& position = positions_.at(partition);
     const std::optional<int64_t>& acknowledged = position.acknowledged;
-    status_.lag = status_.lag && acknowledged
-                      ? std::optional(*status_.lag + std::max<int64_t>(end - *acknowledged, 0))
-                      : std::nullopt;
+    // One that has been stopped since this reader started has acknowledged nothing.
+    const std::optional<int64_t> reached =
+        acknowledged || position.trouble.empty() || !position.trail.fetched() ? acknowledged
+                                                                              : position.trail.next_offset();
+    status_.lag = status_.lag && reached ? std::optional(*status_.lag + std::max<int64_t>(end - *reached, 0))
+                                         : std::nullopt;
     const Duration quiet = runtime_.now() - position.last_message_at;
     position.is_behind = acknowledged < end;
     if (position.is_behind) {

@@ -34,6 +34,7 @@ Service::Service(catalog::Service& catalog, consensus::Host& groups, feed::Clien
       [this](catalog::SourceDef& source, const catalog::State& state) { prepare(source, state, vault_); });
   runtime_.metrics()["kafka_errors_total"] = 0;
   runtime_.metrics()["kafka_losses_total"] = 0;
+  runtime_.metrics()["kafka_readers_started_total"] = 0;
   runtime_.metrics()["kafka_set_aside_total"] = 0;
   runtime_.metrics()["kafka_threads_max"] = surroundings_.handles->threads_max();
   tasks_.spawn(keep_placing());
