@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from .cluster import Node, eventually
+from .files import files_under
 from .meters import START, ndjson
 
 _numbers = itertools.count()
@@ -41,7 +42,7 @@ def record(number: int, seconds: float, kw: int = 1, version: int = 1) -> dict[s
 def files_with(number: int, directories: Iterable[Path]) -> set[Path]:
     """Those that have the meter's key, or its owner's name."""
     found = set()
-    for path in (path for directory in directories for path in directory.rglob("*")):
+    for path in (path for directory in directories for path in files_under(directory)):
         with suppress(FileNotFoundError, IsADirectoryError):
             contents = path.read_bytes()
             if any(text.encode() in contents for text in (meter(number), owner(number))):

@@ -90,6 +90,10 @@ class Meters:
         [(time,)] = self.node.sql(f"SELECT watermark FROM millrace.tables WHERE table_name = '{self.table}'")
         return time and at((time - START).total_seconds())
 
+    def await_watermark(self, time: str) -> None:
+        """An election delays it. This gives up before any hold or feed that is in its way would time out."""
+        eventually(lambda: self.watermark() == time, 20)
+
 
 @contextmanager
 def stream(node: Node, path: str,

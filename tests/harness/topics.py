@@ -1,13 +1,24 @@
 """Kafka topics that feed a table of meters."""
 
 import json
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
 from harness.broker import Broker
 from harness.changing_broker import ChangingBroker
-from harness.cluster import Node, eventually
+from harness.cluster import Cluster, Node, eventually
 from harness.meters import Meters, reading
+
+
+def readers_started(cluster: Cluster) -> int:
+    return sum(node.metric("millrace_kafka_readers_started_total") for node in cluster.nodes)
+
+
+def first_reader(cluster: Cluster, topic: Meters) -> Node:
+    [(address,)] = eventually(lambda: topic.node.sql(f"""SELECT node FROM millrace.subscriptions
+        WHERE subscription = '{topic.table}' AND reader = 0 AND node IS NOT NULL"""))
+    return next(node for node in cluster.nodes if node.address == address)
 
 
 class Topic(Meters):
@@ -31,6 +42,15 @@ class Topic(Meters):
     def readers(self, columns: str) -> list[tuple[Any, ...]]:
         return self.node.sql(f"""SELECT {columns} FROM millrace.subscriptions
                                  WHERE subscription = '{self.table}' ORDER BY reader""")
+
+    @contextmanager
+    def counting(self, cluster: Cluster, columns: str, *expected: tuple[object, ...]) -> Iterator[None]:
+        """The readers that the block starts must come to show that. Only one that an election has started
+        once more, and that counts from zero again, is excused."""
+        before = readers_started(cluster)
+        yield
+        eventually(lambda: self.readers(columns) == [*expected]
+                   or readers_started(cluster) - before > len(expected))
 
     def feeds(self) -> dict[str, str]:
         query = f"SELECT feed, state FROM millrace.feeds WHERE table_name = '{self.table}'"

@@ -11,6 +11,7 @@ import pytest
 
 from harness.broker import Broker
 from harness.cluster import Cluster, Node, eventually
+from harness.files import files_under
 from harness.meters import at, ndjson
 
 _numbers = itertools.count()
@@ -133,9 +134,9 @@ def test_a_dropped_one_leaves_no_files(cluster: Cluster, tmp_path: Path) -> None
     topology = Topology(cluster[0])
     topology.fill(1000)
     cluster.run("backup", tmp_path / "backup")   # It has idle partitions write their files.
-    assert any(any(node.data.glob("tables/*/[0-9].*")) for node in cluster.nodes)
+    assert any(files_under(node.data, "tables/*/[0-9].*") for node in cluster.nodes)
     cluster[0].sql(f"DROP TABLE {topology.table}")
-    eventually(lambda: not any(any(node.data.glob("tables/*/[0-9].*")) for node in cluster.nodes))
+    eventually(lambda: not any(files_under(node.data, "tables/*/[0-9].*") for node in cluster.nodes))
     cluster.restart()
     assert cluster[0].sql(f"SELECT count(*) FROM {topology.readings}") == [(1000,)]
 

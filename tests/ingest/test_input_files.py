@@ -9,6 +9,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
+from harness.files import files_under
 from harness.meters import Meters
 
 # Sends a file with the options given, and returns the error if there is one.
@@ -123,7 +124,7 @@ def test_a_resend_is_a_duplicate_however_its_values_are_held(cluster: Cluster, p
     if place == "disk":
         meters.post("meter,ts\n" + "".join(f"{meter},{NINE}\n" for meter in range(100, 9100)), "text/csv")
         meters.node.sql(f"CALL seal('{meters.table}', '2026-02-03')")
-        eventually(lambda: all(any(node.data.rglob("*.component")) for node in cluster.nodes))
+        eventually(lambda: all(files_under(node.data, "**/*.component") for node in cluster.nodes))
 
     assert meters.post(csv, "text/csv").json()["duplicate"] == 1
     respelt = spelt | {"kwh": "1.50", "volts": -0.0, "span": "24 hours", "a": [1.0, "1"]}

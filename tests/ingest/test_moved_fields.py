@@ -8,6 +8,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
+from harness.files import files_under
 from harness.meters import Meters
 
 NINE = "2026-02-02T09:00:00Z"
@@ -38,10 +39,10 @@ def test_a_resend_is_compared_by_its_conventions(shared_cluster: Cluster, place:
     assert outcomes(meters, row(1)) == ["stored"]
     add_columns(meters)
     if place == "disk":
-        files = set(shared_cluster.directory.rglob("*.component"))
+        files = files_under(shared_cluster.directory, "**/*.component")
         meters.post("meter,ts\n" + "".join(f"{meter},{NINE}\n" for meter in range(100, 9100)), "text/csv")
         meters.node.sql(f"CALL seal('{meters.table}', '2026-02-03')")
-        eventually(lambda: len(set(shared_cluster.directory.rglob("*.component")) - files) >= 3)
+        eventually(lambda: len(files_under(shared_cluster.directory, "**/*.component") - files) >= 3)
     assert outcomes(meters, row(1), row(1, kwh="1,25"), row(1, seen="03.02.2026 11:00"),
                     row(1, seen="02.03.2026 10:00")) == ["stored"] + ["conflict"] * 3
 

@@ -296,9 +296,9 @@ def test_the_watermark_is_not_moved_to_the_later_of_two_times(shared_cluster: Cl
         connection.execute("SET TIME ZONE 'Europe/Berlin'")
         with pytest.raises(psycopg.DataError, match="comes twice"):
             connection.execute(f"CALL seal('{meters.table}', '2025-10-26 02:45')".encode())
-    assert meters.watermark() == "2025-10-26T00:30:00Z"
+    meters.await_watermark("2025-10-26T00:30:00Z")
     meters.send(feed="north", progress="2025-10-26 02:40 Europe/Berlin")
-    assert meters.watermark() == "2025-10-26T00:40:00Z"
+    meters.await_watermark("2025-10-26T00:40:00Z")
 
 
 def test_uploads_of_that_night_do_not_wait_for_one_another(make_cluster: Callable[..., Cluster]) -> None:

@@ -19,6 +19,7 @@ def test_a_batch_whose_reply_was_lost_in_a_failover_counts_once(cluster: Cluster
     meters.node = cluster[1]
     eventually(lambda: meters.send(*records, feed="north", progress=at(10)).status == 200)
     assert meters.count() == 200
+    meters.await_watermark(at(10))
     assert meters.finals() == [(at(10), meter, 10) for meter in range(20)]
 
 
@@ -29,6 +30,7 @@ def test_of_a_half_repeated_batch_exactly_the_new_records_count(shared_cluster: 
     random.Random(1).shuffle(records)
     reply = meters.send(*records, feed="north", progress=at(10)).json()
     assert (reply["saved"], reply["duplicate"]) == (100, 100)
+    meters.await_watermark(at(10))
     assert meters.finals() == [(at(10), meter, 10) for meter in range(20)]
 
 
@@ -48,6 +50,7 @@ def test_an_open_window_remembers_its_records_across_a_crash(cluster: Cluster) -
     assert meters.send(*(reading(1, second) for second in range(5)), feed="north").status == 200
     cluster.restart()
     assert meters.send(reading(1, 5), reading(1, 6), feed="north", progress=at(10)).status == 200
+    meters.await_watermark(at(10))
     assert meters.finals() == [(at(10), 1, 7)]
 
 
@@ -67,6 +70,7 @@ def test_views_made_before_during_and_after_ingest_agree(shared_cluster: Cluster
         meters.create_view("made_during", window)
         ingesting.result()
     meters.send(feed="north", progress=at(100))
+    meters.await_watermark(at(100))
     meters.create_view("made_after", window)
 
     expected = meters.node.sql(f"SELECT *, 'final' FROM ({meters.select(window)}) AS windows ORDER BY 1, 3")

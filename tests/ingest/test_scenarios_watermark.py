@@ -30,6 +30,7 @@ def test_empty_partitions_hold_no_window_but_one_without_a_majority_does(
     cluster.form()
     meters = Meters(cluster[0], partitions=64)
     meters.send(reading(1, 1), reading(1, 11), feed="north", progress=at(10))
+    meters.await_watermark(at(10))
     assert meters.finals() == [(at(10), 1, 1)]
 
     replicas = meters.node.sql("SELECT partition_id, node, records FROM millrace.replicas")
@@ -69,6 +70,7 @@ def test_a_slow_feed_is_not_taken_for_a_silent_one(shared_cluster: Cluster) -> N
             meters.send(reading(2, 500), feed="fast", progress=at(500))
             assert (meters.watermark() or "") <= at(10)
         assert slow.getresponse().status == 200
+    meters.await_watermark(at(10))
     assert meters.finals() == [(at(10), 1, 10)] and meters.aside() == []
 
 
@@ -82,6 +84,7 @@ def test_records_from_wrong_clocks_make_no_others_late(cluster: Cluster) -> None
         eventually(lambda: meters.watermark() == at(second - 5))
         cluster.restart()
     assert meters.send(reading(0, 6), feed="north", progress=at(10)).status == 200
+    meters.await_watermark(at(10))
     assert meters.finals() == [(at(10), meter, 2 if meter == 0 else 1) for meter in range(5)]
     assert meters.aside() == [("future",)]
 
@@ -94,7 +97,7 @@ def test_a_request_of_nothing_but_wrong_clocks_closes_no_window(cluster: Cluster
     meters.send(*(reading(9, 1e6 + second) for second in range(5)), feed=feed)
     with cluster[1].connect(options=f"-c millrace.feed={feed} -c millrace.on_error=aside") as connection:
         connection.execute(f"INSERT INTO {meters.table} SELECT n, '2090-01-01Z' FROM generate_series(1,9) n")
-    assert meters.watermark() == at(-5)
+    meters.await_watermark(at(-5))
     assert meters.send(reading(0, 1), feed=feed).status == 200
 
 

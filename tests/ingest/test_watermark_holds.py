@@ -52,7 +52,7 @@ def test_a_batch_holds_the_watermark_until_it_ends(shared_cluster: Cluster, feed
                 connection.cursor().executemany(insert, [(meter, at(10 * step)) for step in range(101)])
                 eventually(lambda: meters.count() == 101 * (meter + 1), 10)
                 assert meters.watermark() is None
-        assert meters.watermark() is not None
+        eventually(meters.watermark, 20)
     assert meters.aside() == []
 
 
@@ -147,7 +147,8 @@ def test_a_load_of_history_holds_no_live_final(shared_cluster: Cluster, way: str
         eventually(lambda: meters.watermark() == at(500))
 
 
-@pytest.mark.xfail(reason="hold-1: without a watermark, no load counts as history", raises=AssertionError)
+@pytest.mark.xfail(reason="hold-1: without a watermark, no load counts as history", raises=AssertionError,
+                   strict=False)  # The hold of a node that stalls can lapse.
 def test_nor_does_one_that_began_before_the_live_feed(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], FORGIVING)
     with closing(meters.node.connect(autocommit=False)) as connection:
@@ -301,9 +302,9 @@ def test_a_restored_table_waits_for_the_feeds_that_were_open(make_cluster: Calla
     new.run("restore", tmp_path / "backup")
     meters.node = new[0]
     meters.save(reading(1, 500), feed="north", progress=at(500))
-    assert meters.watermark() == at(10)
+    meters.await_watermark(at(10))
     meters.save(reading(2, 20), feed="south", progress=at(400))
-    assert meters.watermark() == at(400)
+    meters.await_watermark(at(400))
 
 
 def test_overlapping_transactions_hold_the_watermark_behind_their_records(shared_cluster: Cluster) -> None:
@@ -330,15 +331,17 @@ def test_the_last_of_a_long_chain_of_writes_may_go_back_in_time(shared_cluster: 
     with meters.node.connect() as one, meters.node.connect() as other:
         one.execute("BEGIN")
         one.execute(insert, [at(100)])
-        for step in range(1, 8):
+        step = 0
+        # Reading it waits for a round of the clock. After an election, it takes further steps.
+        while meters.watermark() is None or step < 7:
+            step += 1
+            assert step < 2000
             other.execute("BEGIN")
             other.execute(insert, [at(100 + step)])
             one.execute("COMMIT")
-            meters.watermark()  # Waits for a round of the clock.
             one, other = other, one
-        assert meters.watermark() is not None
         one.execute(insert, [at(0)])
-    assert (meters.count(), meters.aside()) == (45, [])
+    assert (meters.count(), meters.aside()) == (5 * (step + 2), [])
 
 
 def test_a_transaction_is_shown_to_hold_the_watermark(shared_cluster: Cluster) -> None:
@@ -349,9 +352,9 @@ def test_a_transaction_is_shown_to_hold_the_watermark(shared_cluster: Cluster) -
         connection.execute("BEGIN")
         connection.execute(f"INSERT INTO {meters.table} (meter, ts) VALUES (1, '{at(0)}')".encode())
         meters.send(feed="north", progress=at(50))
-        assert meters.node.sql(holders) == [("(unnamed write or transaction)", "writing")]
+        eventually(lambda: meters.node.sql(holders) == [("(unnamed write or transaction)", "writing")], 20)
         connection.execute("COMMIT")
-        assert meters.node.sql(holders) == [("north", "open")]
+        eventually(lambda: meters.node.sql(holders) == [("north", "open")], 20)
 
 
 @pytest.mark.parametrize("number", range(3))  # One of them leads the clock.
@@ -377,14 +380,14 @@ def test_a_load_that_fails_part_way_does_not_hold_finals(shared_cluster: Cluster
         eventually(lambda: meters.count() == 5)
         load.stdin.write(b"no record\n")
     meters.send(feed="north", progress=at(500))
-    assert meters.watermark() == at(500)
+    meters.await_watermark(at(500))
 
 
 def test_pipes_whose_names_never_return_do_not_hold_finals(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], STRICT)
     for second in (10, 500):
         shared_cluster.run("feed", meters.table, "--name", f"job-{second}", input=readings(second).decode())
-    assert meters.watermark() == at(495)
+    meters.await_watermark(at(495))
 
 
 @pytest.mark.slow

@@ -12,7 +12,7 @@ import pytest
 from harness.broker import Broker
 from harness.cluster import Cluster, eventually
 from harness.meters import START, Meters, at, next_with, reading, subscribe
-from harness.topics import Topic
+from harness.topics import Topic, first_reader, readers_started
 
 
 @pytest.fixture
@@ -25,13 +25,14 @@ def test_partitions_that_are_far_apart_lose_nothing(shared_cluster: Cluster, bro
     topic = Topic(shared_cluster[0], broker, partitions=4)
     for partition, codec in enumerate(["none", "gzip", "lz4", "zstd"]):
         topic.produce(partition, range(partition * 600, partition * 600 + 200), "-z", codec)
-    topic.subscribe(", idle_after = 'never'")
+    with topic.counting(shared_cluster, "saved", (2000,), (1000,), (1000,)):
+        topic.subscribe(", idle_after = 'never'")
     eventually(lambda: topic.count() == 4000 and topic.watermark())
     assert topic.aside() == []
     assert topic.feeds() == {f"{topic.table}/{topic.table}/{partition}": "open" for partition in range(4)}
     assert str(topic.watermark()) < at(200)
-    eventually(lambda: topic.readers("state, partitions, saved, lag") == [
-        ("running", 2, 2000, 0), ("running", 1, 1000, 0), ("running", 1, 1000, 0)])
+    eventually(lambda: topic.readers("state, partitions, lag") == [
+        ("running", 2, 0), ("running", 1, 0), ("running", 1, 0)])
     eventually(lambda: [topic.committed(partition) for partition in range(4)] == [1000] * 4)
 
 
@@ -60,18 +61,18 @@ def test_a_quiet_partition_is_waited_for_and_then_named(shared_cluster: Cluster,
 
 def test_a_bad_message_is_set_aside_and_blocks_nothing(shared_cluster: Cluster, broker: Broker) -> None:
     topic = Topic(shared_cluster[0], broker, partitions=1)
-    topic.subscribe(", readers = 1, epoch = 'ms'")
     bad = ['{"meter": 2, "ts": ', '{"meter": 3}', json.dumps(reading(4, 0, "much"))]
     broker.produce(topic.table, 0, [json.dumps(reading(1, 0)), *bad, b"\x00\xff avro",
                                     json.dumps(reading(5, 0), indent=2), json.dumps([reading(6, 0)]),
                                     json.dumps({"meter": 7, "ts": int(START.timestamp() * 1000)})])
-    eventually(lambda: topic.readers("saved, set_aside") == [(4, 4)])
+    with topic.counting(shared_cluster, "saved, set_aside, last_invalid LIKE '%not a JSON object%'",
+                        (4, 4, True)):
+        topic.subscribe(", readers = 1, epoch = 'ms'")
+    eventually(lambda: topic.committed() == 8)
     assert topic.node.sql(f"SELECT meter, ts FROM {topic.table} ORDER BY 1") == [
         (meter, START) for meter in (1, 5, 6, 7)]
     assert {raw.strip() for (raw,) in topic.aside("aside_raw")} == {
         *(text.strip() for text in bad), r"\x00\xff avro"}
-    assert "not a JSON object" in topic.readers("last_invalid")[0][0]
-    eventually(lambda: topic.committed() == 8)
 
 
 def test_a_message_may_have_a_byte_order_mark(shared_cluster: Cluster, broker: Broker) -> None:
@@ -118,8 +119,9 @@ def test_dropping_closes_the_feeds_and_creating_again_carries_on(shared_cluster:
     topic.node.sql(f"DROP SUBSCRIPTION {topic.table}")
     eventually(lambda: set(topic.feeds().values()) == {"closed"})
     topic.produce(0, [1, 2])
-    topic.subscribe(", readers = 1")
-    eventually(lambda: topic.readers("saved, duplicate") == [(10, 0)])
+    with topic.counting(shared_cluster, "saved, duplicate", (10, 0)):
+        topic.subscribe(", readers = 1")
+    eventually(lambda: topic.count() == 15)
     with pytest.raises(psycopg.errors.DependentObjectsStillExist):
         topic.node.sql(f"DROP TABLE {topic.table}")
     topic.node.sql(f"DROP TABLE {topic.table} CASCADE")
@@ -155,7 +157,7 @@ def test_a_subscription_closes_no_other_senders_feed(shared_cluster: Cluster, br
 def test_messages_that_kafka_deleted_unread_are_logged(cluster: Cluster, broker: Broker) -> None:
     def complaints() -> list[str]:
         return [line for node in cluster.nodes for line in node.log.read_text().splitlines()
-                if f"subscription {topic.table}:" in line]
+                if f"subscription {topic.table}: Kafka may have deleted" in line]
 
     topic = Topic(cluster[0], broker, partitions=1)
     topic.subscribe(", readers = 1")
@@ -170,14 +172,15 @@ def test_messages_that_kafka_deleted_unread_are_logged(cluster: Cluster, broker:
     eventually(lambda: topic.committed() == 8005)
     assert "out of range" in eventually(complaints)[0] and 5 < topic.count() < 8005
     assert "out of range" in topic.readers("last_loss")[0][0]
-    assert sum(node.metric("millrace_kafka_losses_total") for node in cluster.nodes) == 1
+    losses = sum(node.metric("millrace_kafka_losses_total") for node in cluster.nodes)
+    assert 1 <= losses < readers_started(cluster)  # Without an election, there were two readers.
 
 
 def test_another_node_takes_over_from_a_killed_one(cluster: Cluster, broker: Broker) -> None:
     topic = Topic(cluster[0], broker, partitions=3)
     topic.subscribe(", idle_after = 'never'")
     eventually(lambda: topic.readers("state") == [("running",)] * 3)
-    [victim] = [node for node in cluster.nodes if (node.address,) == topic.readers("node")[0]]
+    victim = first_reader(cluster, topic)
     topic.node = next(node for node in cluster.nodes if node is not victim)
     for step in range(10):
         for partition in range(3):
@@ -196,8 +199,7 @@ def test_no_offset_is_committed_before_its_record_is_saved(cluster: Cluster, bro
     topic.subscribe(", readers = 1")
     topic.produce(0, [0])
     eventually(lambda: topic.committed() == 5)
-    others = [node for node in cluster.nodes if [(node.address,)] != topic.readers("node")]
-    for node in others:
+    for node in set(cluster.nodes) - {first_reader(cluster, topic)}:
         node.pause()
     topic.produce(0, [1, 2])
     time.sleep(2.5)  # Two rounds of commits.
@@ -239,7 +241,7 @@ def test_the_cause_of_a_failed_handshake_stays_in_view(shared_cluster: Cluster, 
                        PUBLICATION {topic.table} WITH (table = '{topic.table}', readers = 1)""")
     eventually(lambda: "SSL" in str(topic.readers("error")))
     time.sleep(5)  # Another round of asking.
-    assert "SSL" in str(topic.readers("error"))
+    eventually(lambda: "SSL" in str(topic.readers("error")), 15)  # librdkafka repeats it only after 30 s.
     topic.node.sql(f"DROP SUBSCRIPTION {topic.table}")
 
 

@@ -9,7 +9,7 @@ import pytest
 from harness.broker import Broker
 from harness.cluster import Cluster, eventually
 from harness.meters import at, reading
-from harness.topics import Topic
+from harness.topics import Topic, first_reader
 
 
 @pytest.fixture
@@ -39,10 +39,10 @@ def test_the_feeds_close_though_the_reader_stops_just_after_the_drop(cluster: Cl
         topic.subscribe(", readers = 1")
         topic.produce(0, [0])
         eventually(lambda: topic.committed() == 5)
-        [(address,)] = topic.readers("node")
-        topic.node = next(node for node in cluster.nodes if node.address != address)
+        reader = first_reader(cluster, topic)
+        topic.node = next(node for node in cluster.nodes if node is not reader)
         topic.node.sql(f"DROP SUBSCRIPTION {topic.table}")
-        next(node for node in cluster.nodes if node.address == address).kill()
+        reader.kill()
 
         def are_closed() -> bool:
             with suppress(psycopg.OperationalError):  # The table's clock may be electing its leader.
@@ -99,7 +99,7 @@ def test_an_idle_partition_follows_though_another_broker_is_down(spread: Topic, 
     eventually(lambda: spread.readers("state") == [("failing",)])
     eventually(follows)
     assert (progress()[2], spread.watermark()) == (before, at(5))
-    assert spread.readers("state, lag, error IS NOT NULL") == [("failing", None, True)]
+    eventually(lambda: spread.readers("state, lag, error IS NOT NULL") == [("failing", None, True)])
     spread.broker.place(spread.table, [1, 1, 2], group=spread.table)
     spread.broker.start(2)
     eventually(lambda: spread.watermark() == at(95) and spread.readers("state, lag") == [("running", 0)])

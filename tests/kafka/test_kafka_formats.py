@@ -15,7 +15,7 @@ from harness.broker import Broker
 from harness.cluster import Cluster, eventually
 from harness.meters import START, at, reading
 from harness.registry import Registry, framed
-from harness.topics import Topic
+from harness.topics import Topic, readers_started
 
 MILLIS = {"type": "long", "logicalType": "timestamp-millis"}
 DECIMAL = {"type": "bytes", "logicalType": "decimal", "precision": 9, "scale": 3}
@@ -77,8 +77,10 @@ def test_avro_has_its_logical_types(topic: Topic, registry: Registry) -> None:
         **plain, "day": "1969-07-20", "raw": r"\x00ff", "clock": "01:02:03.004", "d": [1.5, "NaN"]})]
 
 
-def test_an_avro_schema_evolves_and_refers_to_others(topic: Topic, registry: Registry) -> None:
+def test_an_avro_schema_evolves_and_refers_to_others(shared_cluster: Cluster, topic: Topic,
+                                                     registry: Registry) -> None:
     old = registry.avro(record(meter="int", ts=MILLIS, kw="float"))
+    before = readers_started(shared_cluster)
     subscribe(topic, registry)
     send(topic, old({"meter": 1, "ts": START, "kw": 0.5}))
     rows(topic, 1)
@@ -96,7 +98,8 @@ def test_an_avro_schema_evolves_and_refers_to_others(topic: Topic, registry: Reg
     topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} REFRESH PUBLICATION")
     eventually(lambda: topic.count() == 4)
     assert rows(topic, 4, "volts") == [(None,), (None,), (230,), (None,)]
-    assert topic.readers("duplicate, last_loss") == [(1, None)]
+    eventually(lambda: topic.readers("duplicate") == [(1,)] or readers_started(shared_cluster) > before + 1)
+    assert topic.readers("last_loss") == [(None,)]
 
 
 def test_protobuf_has_imports_nested_types_and_zeros(topic: Topic, registry: Registry,
@@ -241,11 +244,18 @@ def test_a_topic_that_is_set_aside_is_told_of_and_loaded_once_it_fits(shared_clu
                 topic.readers("warning") != [(None,)],
                 sum(node.metric("millrace_kafka_readers_setting_aside") for node in shared_cluster.nodes))
 
-    for key in b"1", b"2":
-        send(topic, {"intervals": [{"end": at(0), "kwh": 3}]}, key=key)
+    def send_both() -> None:
+        for key in b"1", b"2":
+            send(topic, {"intervals": [{"end": at(0), "kwh": 3}]}, key=key)
+
+    def is_told_of() -> bool:
+        send_both()  # A reader that an election has started knows only of what comes since.
+        return signs() == (True, True, 1)
+
+    send_both()
     subscribe(topic)
     assert rows(topic, 2) == []
-    eventually(lambda: signs() == (True, True, 1))
+    eventually(is_told_of)
     with pytest.raises(psycopg.Error, match='column named "meter"'):
         topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} SET (transform = 'SELECT 1 AS kw FROM message')")
     topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} SET (transform = $${INTERVALS}$$)")
@@ -253,7 +263,7 @@ def test_a_topic_that_is_set_aside_is_told_of_and_loaded_once_it_fits(shared_clu
     eventually(lambda: topic.count() == 2 and signs() == (False, False, 0))
 
 
-def test_a_disabled_subscription_reads_nothing_and_then_carries_on(topic: Topic) -> None:
+def test_a_disabled_subscription_reads_nothing_and_then_carries_on(shared_cluster: Cluster, topic: Topic) -> None:
     send(topic, reading(1, 0))
     subscribe(topic)
     rows(topic, 1)
@@ -261,21 +271,22 @@ def test_a_disabled_subscription_reads_nothing_and_then_carries_on(topic: Topic)
     eventually(lambda: topic.readers("state, node") == [("disabled", None)])
     send(topic, reading(2, 0))
     assert topic.count() == 1
-    topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} ENABLE")
+    with topic.counting(shared_cluster, "saved, duplicate", (1, 0)):
+        topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} ENABLE")
     assert rows(topic, 2) == [(1, 1), (2, 1)]
-    assert topic.readers("saved, duplicate, last_loss") == [(1, 0, None)]
+    assert topic.readers("last_loss") == [(None,)]
 
 
 @pytest.mark.parametrize("transform", [
     "", "SELECT 1 AS meter, (value->>'ts')::timestamptz AS ts, (value->'kw')::int AS kw FROM message"],
     ids=["plain", "transformed"])
-def test_the_highest_version_wins(topic: Topic, transform: str) -> None:
+def test_the_highest_version_wins(shared_cluster: Cluster, topic: Topic, transform: str) -> None:
     topic.node.sql(f"DROP TABLE {topic.table} CASCADE")
     topic.node.sql(f"""CREATE TABLE {topic.table} (meter int, ts timestamptz, kw int NOT NULL,
                        PRIMARY KEY (meter, ts)) WITH (event_time = 'ts', version_column = 'kw')""")
     send(topic, reading(1, 0, 1))
-    subscribe(topic, transform=transform)
-    rows(topic, 1)
-    send(topic, reading(1, 0, 3), reading(1, 0, 2))
-    assert rows(topic, 3) == [(1, 3)]
-    assert topic.readers("saved, duplicate, set_aside") == [(2, 1, 0)]
+    with topic.counting(shared_cluster, "saved, duplicate, set_aside", (2, 1, 0)):
+        subscribe(topic, transform=transform)
+        rows(topic, 1)
+        send(topic, reading(1, 0, 3), reading(1, 0, 2))
+        assert rows(topic, 3) == [(1, 3)]

@@ -7,12 +7,13 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, Node, eventually
+from harness.files import files_under
 from harness.meters import Meters, reading
 from harness.shims import form_with_shims, set_shims
 
 
 def component_files(node: Node) -> set[Path]:
-    return set(node.data.rglob("*.component"))
+    return files_under(node.data, "**/*.component")
 
 
 @pytest.fixture

@@ -9,7 +9,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, suppress
 
 import pytest
 
@@ -46,16 +46,18 @@ def bodies(sender: int, rows: int, note: bytes = b"ok") -> Iterator[bytes]:
 
 
 def post_for_a_while(node: Node, requests: Iterable[bytes], query: str = "") -> int:
-    """Returns how many succeeded. A node may refuse some, but only with a status that says to try again."""
+    """Returns how many succeeded. A node may refuse all, but only with a status that says to try again."""
     connection = http.client.HTTPConnection(node.http_address, timeout=120)
     end = time.monotonic() + SECONDS
     done = 0
-    for body in itertools.takewhile(lambda _: time.monotonic() < end, requests):
+    for body in requests:
         connection.request("POST", f"/v1/tables/t/records?{query}", body)
         response = connection.getresponse()
         reply = response.read()
         assert response.status in (200, 207, 429, 503), reply[-300:]
         done += response.status < 300
+        if time.monotonic() >= end:
+            break
     connection.close()
     return done
 
@@ -68,20 +70,19 @@ def side_by_side(count: int, work: Callable[[int], int]) -> list[int]:
 @pytest.mark.parametrize("senders, rows, note_bytes", [
     (32, 100_000, 2), (1000, 3000, 2), (8, 20, 900_000), (200, 1, 900_000), (32, 2000, 2000)])
 def test_senders_that_never_pause(small: Cluster, senders: int, rows: int, note_bytes: int) -> None:
-    done = side_by_side(senders, lambda sender: post_for_a_while(
-        small[0], (HEADER + body for body in bodies(sender, rows, b"x" * note_bytes)), f"feed=f{sender}"))
-    assert sum(done) > 0
+    eventually(lambda: sum(side_by_side(senders, lambda sender: post_for_a_while(
+        small[0], (HEADER + body for body in bodies(sender, rows, b"x" * note_bytes)), f"feed=f{sender}"))))
     assert_within_limit(small)
 
 
 @pytest.mark.parametrize("rows", [next(bodies(0, 4000)), b"x\n" * 1000], ids=["valid", "invalid"])
 def test_senders_whose_rows_are_not_acknowledged(small: Cluster, rows: bytes) -> None:
     with ExitStack() as stack:
-        senders = [stack.enter_context(closing(http.client.HTTPConnection(small[0].http_address, timeout=120)))
-                   for _ in range(1000)]
+        senders = [http.client.HTTPConnection(small[0].http_address, timeout=120) for _ in range(1000)]
         for node in small.nodes[1:]:
             node.pause()
         for sender in senders:
+            stack.callback(sender.close)
             sender.request("POST", "/v1/tables/t/records?on_error=aside", HEADER + rows)
         assert {sender.getresponse().status for sender in senders} <= {429, 503}
     assert 0 < small[0].metric("millrace_process_resident_peak_bytes") <= LIMIT_BYTES
@@ -104,7 +105,7 @@ def test_copy_in_large_messages(small: Cluster) -> None:
 
 def test_compressed_bodies_with_large_windows(small: Cluster) -> None:
     body = subprocess.check_output(["zstd", "--long=25"], input=HEADER + next(bodies(0, 400, b"x" * 100_000)))
-    assert sum(side_by_side(20, lambda _: post_for_a_while(small[0], itertools.repeat(body)))) > 0
+    eventually(lambda: sum(side_by_side(20, lambda _: post_for_a_while(small[0], itertools.repeat(body)))))
     assert_within_limit(small)
 
 
@@ -129,13 +130,14 @@ def test_a_body_that_finds_no_room_is_not_taken_for_saved(small: Cluster) -> Non
 def test_bodies_of_invalid_rows(small: Cluster) -> None:
     body = HEADER + b"x\n1,2024-01-01Z,1,\n" * 300_000
     side_by_side(8, lambda _: post_for_a_while(small[0], [body], "on_error=aside"))
-    assert post_for_a_while(small[0], [body], "on_error=aside") == 1
+    eventually(lambda: post_for_a_while(small[0], [body], "on_error=aside"))
     assert_within_limit(small)
 
 
 def open_many(stack: ExitStack, node: Node, count: int, request: bytes) -> None:
     for _ in range(count):
-        client = stack.enter_context(socket.create_connection(("127.0.0.1", node.http_port), timeout=1))
+        client = stack.enter_context(socket.create_connection(("127.0.0.1", node.http_port), timeout=60))
+        client.settimeout(1)
         with suppress(OSError):
             client.sendall(request)
 

@@ -35,10 +35,10 @@ def test_an_operator_sees_which_feed_is_slowed_and_why(make_cluster: Callable[..
     with ThreadPoolExecutor() as pool:
         writers = [pool.submit(flood, writer) for writer in range(4)]
         try:
-            [(feed, cause, node)] = eventually(lambda: meters.node.sql(
-                "SELECT feed, slowed_by, slowed_at FROM millrace.feeds WHERE waiting > interval '0 s'"))
+            causes = "'load', 'earlier writes'" + ", 'finals'" * view
+            [(feed, node)] = eventually(lambda: meters.node.sql(f"""SELECT feed, slowed_at FROM millrace.feeds
+                WHERE waiting > interval '0 s' AND slowed_by IN ({causes})"""))
             assert feed == FEED and node in cluster.addresses
-            assert cause in ("load", "earlier writes") or (view and cause == "finals")
             eventually(lambda: f": {FEED}\n" in cluster.run("status").stdout.partition("Slowed by")[2])
             eventually(lambda: "millrace_feed_waiting_seconds{table=" in metrics())
         finally:
@@ -54,6 +54,7 @@ def test_an_operator_sees_which_feed_is_slowed_and_why(make_cluster: Callable[..
 def test_a_resend_opens_no_feed_and_moves_no_progress(shared_cluster: Cluster, tmp_path: Path) -> None:
     meters = Meters(shared_cluster[0])
     meters.send(reading(1, 0), feed="live", progress=at(10))
+    eventually(meters.finals)
     meters.node.sql(f"CALL close_feed('{meters.table}', 'live')")
     # Enough records, and new enough, that they would move the watermark.
     records = [reading(1, 0), *(reading(meter, 100) for meter in range(10))]

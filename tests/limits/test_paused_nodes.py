@@ -104,13 +104,18 @@ def test_a_statement_that_outlives_a_pause_does_not_undo_its_second_try(cluster:
     sound, paused = cluster[0], cluster[2]
     connection = connect(paused.http_port) if way == "http" else log_in(paused)
     if way == "read before":
-        connection.sendall(query("SELECT count(*) FROM generate_series(1, 200000000); " + script) + TERMINATE)
-        eventually(lambda: sound.sql("SELECT 1 FROM pg_stat_activity WHERE query LIKE 'SELECT count%'"))
+        gate = Meters(sound)
+        gate.save(reading(1, 0), feed="f")
+        final = f"SELECT kw FROM subscribe('{gate.view}', emit => 'final', since => '{at(0)}') LIMIT 1"
+        connection.sendall(query(f"{final}; {script}") + TERMINATE)
+        eventually(lambda: sound.sql("SELECT 1 FROM pg_stat_activity WHERE query LIKE 'SELECT kw%'"))
     with standing_still(paused):
         if way != "read before":
             connection.sendall(post("/v1/sql", script) if way == "http" else query(script) + TERMINATE)
         eventually(lambda: sound.http("/v1/sql", script).status == 200)
         eventually(lambda: sound.http("/v1/sql", f"INSERT INTO u VALUES (1, '{at(0)}')").status == 200)
+        if way == "read before":
+            gate.save(feed="f", progress=at(10))
     if way == "http":
         with connection:
             response = http.client.HTTPResponse(connection)
@@ -283,12 +288,12 @@ def copy_a_long_row(meters: Meters, setting: str) -> None:
 def test_a_copy_that_waits_for_memory_is_not_taken_for_stalled(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(arguments=["--memory", "128MiB"])
     cluster.form()
-    meters = Meters(cluster[0], ", feed_timeout = '1 second'")
+    meters = Meters(cluster[0], ", feed_timeout = '2 seconds'")  # More than one stall can count for.
     meters.save(feed="f", progress=at(0))
     with ThreadPoolExecutor(1) as pool, no_room_for_long_records(meters.node) as keep:
         waiting = pool.submit(copy_a_long_row, meters, "millrace.feed = 'f'")
         eventually(lambda: long_records(meters.node, "refusals_total") or waiting.done())
-        for _ in range(12):
+        for _ in range(16):
             keep()
             meters.save(feed="g", progress=at(30))
     waiting.result()
@@ -305,7 +310,8 @@ def test_a_copy_that_waits_for_memory_obeys_its_timeout_or_a_cancel(make_cluster
         waiting = pool.submit(copy_a_long_row, meters, f"statement_timeout = '{timeout}'")
         eventually(lambda: long_records(meters.node, "refusals_total") or waiting.done())
         if timeout == "0":
-            cluster[1].sql("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE query LIKE 'COPY%'")
+            cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE query LIKE 'COPY%'"
+            eventually(lambda: cluster[1].sql(cancel))
         while not waiting.done():
             keep()
     assert isinstance(waiting.exception(), psycopg.errors.QueryCanceled)

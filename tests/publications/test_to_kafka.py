@@ -97,7 +97,7 @@ def test_rows_their_changes_and_tombstones(shared_cluster: Cluster,
         alarms.alter("enabled = true")
         alarms.await_copy(1)
         eventually(lambda: alarms.status("sent_through") == START + timedelta(seconds=20))
-        assert alarms.status("lag") == timedelta(0)
+        eventually(lambda: alarms.status("lag") == timedelta(0))
         alarms.node.sql(f"DROP PUBLICATION {alarms.table}")
 
 
