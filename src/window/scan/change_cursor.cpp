@@ -69,15 +69,16 @@ struct Share {
 
 // Entries can be a hundred times smaller than their rows are in memory. The count is odd, so that a share's
 // hashes still differ in their low bits.
-size_t count_shares(const LoggedRows& added, const LoggedRows& removed) {
-  constexpr size_t kShareRows = 256 << 10;
+size_t count_shares(const LoggedRows& added, const LoggedRows& removed, size_t node_bytes) {
+  constexpr size_t kShareRowsMax = 256 << 10;
+  constexpr size_t kNodeBytesPerRow = 4 << 10;
   constexpr size_t kSharesMax = 31;
   size_t rows = 0;
   for (const LoggedRows* side : {&added, &removed}) {
     for (const partition::LoggedChanges& entry : side->entries)
       rows += entry.rows.empty() ? 0 : Batch::encoded_rows(entry.rows.view());
   }
-  return std::min(kSharesMax, (rows / kShareRows) | 1);
+  return std::min(kSharesMax, (rows / std::min(kShareRowsMax, node_bytes / kNodeBytesPerRow + 1)) | 1);
 }
 
 // The rows that some entries add, or remove.
@@ -135,10 +136,11 @@ partition::LoggedChanges removals_of(const partition::LoggedChanges& entry) {
       .count = entry.count, .extent = extent, .rows = entry.removed, .dimensions = entry.removed_dimensions};
 }
 
-void cancel_out(LoggedRows& added, LoggedRows& removed, std::span<const uint32_t> key) {
+void cancel_out(LoggedRows& added, LoggedRows& removed, std::span<const uint32_t> key, size_t node_bytes) {
   std::vector<partition::LoggedChanges> net_added;
   std::vector<partition::LoggedChanges> net_removed;
-  for (Share share{key, count_shares(added, removed)}; share.number < share.count; ++share.number) {
+  for (Share share{key, count_shares(added, removed, node_bytes)}; share.number < share.count;
+       ++share.number) {
     expr::GroupTable known(types_of(lsm::project(BatchBuilder(added.types).view(), key)));
     const Side came(added, false, share, known);
     const Side went(removed, true, share, known);

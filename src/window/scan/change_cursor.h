@@ -18,8 +18,8 @@ partition::LoggedChanges removals_of(const partition::LoggedChanges& entry);
 
 // Given the entries that add rows and the removals_of() those that remove some, leaves the `rows` of each
 // with the difference between the first state and the last. A row that came and went in between is in
-// neither.
-void cancel_out(LoggedRows& added, LoggedRows& removed, std::span<const uint32_t> key);
+// neither. The less memory the node has, the more passes that takes.
+void cancel_out(LoggedRows& added, LoggedRows& removed, std::span<const uint32_t> key, size_t node_bytes);
 
 // Gives the inputs of the rows within `time`. The widener must outlive it.
 std::unique_ptr<lsm::Cursor> scan(std::shared_ptr<const LoggedRows> rows, TimeRange time, uint32_t event_time,

@@ -315,7 +315,7 @@ Task<> PaneCache::add_deltas(const PullPanes& request, std::span<const Known> se
     kept_.keep(terms.table, reading.views);
   if (deltas.passes().empty()) co_return;
   try {
-    if (auto netting = deltas.netting())
+    if (auto netting = deltas.netting(context_.runtime.memory().limit_bytes()))
       co_await offload(context_.runtime, terms.priority, std::move(netting));
     co_await scan(terms.table, deltas.passes(), reading.views, terms.priority, terms.is_apart);
   } catch (const Error& error) {

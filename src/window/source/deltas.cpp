@@ -120,14 +120,14 @@ void Deltas::add(const PaneSet& set, const SharedCompiledPaneSet& compiled_set, 
   }
 }
 
-std::function<void()> Deltas::netting() const {
+std::function<void()> Deltas::netting(size_t node_bytes) const {
   std::vector<Logged> correcting;
   for (const auto& [positions, logged] : logged_) {
     if (!logged.removed->entries.empty()) correcting.push_back(logged);
   }
   if (correcting.empty()) return nullptr;
-  return [correcting, key = key_] {
-    for (const Logged& logged : correcting) cancel_out(*logged.rows, *logged.removed, key);
+  return [correcting, key = key_, node_bytes] {
+    for (const Logged& logged : correcting) cancel_out(*logged.rows, *logged.removed, key, node_bytes);
   };
 }
 

@@ -34,7 +34,7 @@ class Deltas {
   void add(const PaneSet& set, const SharedCompiledPaneSet& compiled_set, const PanesWanted& wanted,
            std::span<const SealedAt> sealed, PanesFound& found);
   // Work for a worker, or null. See cancel_out().
-  std::function<void()> netting() const;
+  std::function<void()> netting(size_t node_bytes) const;
   std::vector<Pass*> passes();
   void finish();
 

@@ -31,7 +31,7 @@ std::map<int32_t, int32_t> count_values(const LoggedRows& logged) {
 TEST(Netting, LeavesTheFirstAndLastRowsOfMoreKeysThanOneShareHolds) {
   LoggedRows added{{entry_with(1, 20), entry_with(2, 30)}, types()};
   LoggedRows removed{{entry_with(1, 10), entry_with(2, 20)}, types()};
-  cancel_out(added, removed, Rows{0});
+  cancel_out(added, removed, Rows{0}, size_t{256} << 20);
   EXPECT_EQ(count_values(added), (std::map<int32_t, int32_t>{{30, kKeys}}));
   EXPECT_EQ(count_values(removed), (std::map<int32_t, int32_t>{{10, kKeys}}));
 }
