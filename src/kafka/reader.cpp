@@ -375,7 +375,11 @@ Task<> Reader::note_polled(TopicPartition partition, const Messages& messages) {
     position.trouble.clear();
   }
   if (!messages.stop) co_return;
-  if (messages.stop->is(kOutOfRange)) {
+  // Behind a damaged batch, librdkafka may fetch from a wild offset, and tell of that even after a stop.
+  if (messages.stop->is(kOutOfRange) && !position.trouble.empty() &&
+      co_await is_in_range(partition, position.trail.next_offset())) {
+    position.resumes_at = runtime_.now() + kRetryDelay;
+  } else if (messages.stop->is(kOutOfRange)) {
     co_await note_loss(fmt::format("the offset of {} is out of range, and it is read from its beginning",
                                    feed_of(partition)));
     position.trail = Trail(std::nullopt);

@@ -86,6 +86,7 @@ class Reader {
   Task<Schemas> find_schemas(std::shared_ptr<const Polled> polled);
   Task<> decode_into(Load& load, std::shared_ptr<const Polled> polled, Schemas schemas);
   Task<> start_fetching();
+  Task<bool> is_in_range(TopicPartition partition, int64_t offset);
   Task<> note_polled(TopicPartition partition, const Messages& messages);
   Task<> deliver(Load load);
   Task<> deliver(const Load& load, Parcel parcel);

@@ -26,6 +26,13 @@ Task<std::map<TopicPartition, Digest>> Reader::read_again(Stretches stretches, D
       runtime_, [scout = scout_, stretches, patience] { return scout->read_again(stretches, patience); });
 }
 
+Task<bool> Reader::is_in_range(TopicPartition partition, int64_t offset) {
+  return blocking(runtime_, [consumer = consumer_, partition, offset] {
+    return consumer->first_offsets({partition})[partition] <= offset &&
+           offset <= consumer->end_offsets({partition})[partition];
+  });
+}
+
 // Takes the message before each such offset for its landmark.
 Task<> Reader::find_landmarks() {
   Stretches before;
