@@ -56,6 +56,8 @@ def test_a_reference_table_of_26_mb_is_saved_over_links_of_100_mbit(
     cluster.form()
     cluster[0].sql("CREATE TABLE tariffs (id int PRIMARY KEY, name text)")
     cluster[0].sql("INSERT INTO tariffs SELECT i, md5(i::text) FROM generate_series(1, 650000) i")
+    # Until the table has reached every node, queries wait behind it and may be refused: see core-62.
+    eventually(lambda: cluster[0].http("/v1/sql", "SELECT count(*) FROM tariffs").status == 200)
     assert cluster[0].sql("SELECT count(*) FROM tariffs") == [(650000,)]
 
 
