@@ -308,11 +308,12 @@ def test_a_time_without_a_zone_is_waited_at_until_the_table_has_one(shared_clust
                                                                     broker: Broker) -> None:
     topic = Topic(shared_cluster[0], broker, partitions=1)
     broker.produce(topic.table, 0, ['{"meter": 1, "ts": "2025-07-01 12:00:00"}'])
-    topic.subscribe(", readers = 1")
-    eventually(lambda: "waiting for a zone" in str(topic.readers("error")))
-    assert topic.count() == 0 and topic.aside() == [] and set(topic.feeds().values()) == {"open"}
-    topic.node.sql(f"ALTER TABLE {topic.table} SET (zone = 'Europe/Berlin')")
-    eventually(lambda: topic.readers("state, saved, set_aside") == [("running", 1, 0)])
+    with topic.counting(shared_cluster, "saved, set_aside", (1, 0)):
+        topic.subscribe(", readers = 1")
+        eventually(lambda: "waiting for a zone" in str(topic.readers("error")))
+        assert topic.count() == 0 and topic.aside() == [] and set(topic.feeds().values()) == {"open"}
+        topic.node.sql(f"ALTER TABLE {topic.table} SET (zone = 'Europe/Berlin')")
+    eventually(lambda: topic.readers("state, lag") == [("running", 0)])
     assert topic.node.sql(f"SELECT ts::text FROM {topic.table}") == [("2025-07-01 10:00:00+00",)]
 
 

@@ -1,5 +1,6 @@
 """No message is skipped when a Kafka topic changes under its subscription."""
 
+import time
 from collections.abc import Iterator
 from contextlib import closing
 
@@ -26,6 +27,7 @@ def test_a_log_that_is_replaced_or_cut_short_is_read_again(topic: ChangingTopic,
     topic.subscribe("latest")
     topic.make(old := topic.messages(100))
     topic.await_commit(100)
+    time.sleep(1)  # Until then it counts as busy, so what is read of the new log may make the rest late.
     if not watched:
         topic.unsubscribe()
     topic.make(old[:kept] + topic.messages(new))
