@@ -44,4 +44,4 @@ In one run with 6,001 views on three nodes, in a build without optimization of t
 ## Causes for every way in were taken out again
 
 With a cause in each invalid row from HTTP, eight bodies of 300,000 such rows took a leader of 256 MiB to between 274 and 282, against 154 to 164 without. Its followers rose from 45 to 105.
-What holds that memory was not found. The change is in `patches/causes-of-invalid-rows.patch`, which applies to the commit that took it out.
+They came back once [uploads in flight](uploads-in-flight.md) were bounded.
