@@ -263,7 +263,8 @@ def test_a_topic_that_is_set_aside_is_told_of_and_loaded_once_it_fits(shared_clu
     eventually(lambda: topic.count() == 2 and signs() == (False, False, 0))
 
 
-def test_a_disabled_subscription_reads_nothing_and_then_carries_on(shared_cluster: Cluster, topic: Topic) -> None:
+def test_a_disabled_subscription_reads_nothing_and_then_carries_on(shared_cluster: Cluster,
+                                                                   topic: Topic) -> None:
     send(topic, reading(1, 0))
     subscribe(topic)
     rows(topic, 1)
