@@ -95,8 +95,11 @@ CREATE MATERIALIZED VIEW backdated_counts WITH (retention = 'forever', restate_w
 """
 
 # Since 0.5.0. Each meter uses 1 Wh every ten seconds, for two hours.
-BILLED_METERS, BILLED_TIMES = range(1, 21), 720
-CORRECTED, DELETED, MOVED, PURGED, HIDDEN = 1, 2, 3, 4, 5
+BILLED_METERS, BILLED_TIMES = 100, 720
+CORRECTED, DELETED, MOVED, PURGED, HIDDEN, PURGED_LATER = 1, 2, 3, 4, 5, 7
+LOAD_BILLED = f"""INSERT INTO billed SELECT m, timestamptz '{START}' + t * interval '10 seconds', 1, 1
+  FROM generate_series(1, {BILLED_METERS}) m, generate_series(0, {BILLED_TIMES - 1}) t"""
+# Each VACUUM flushes a load, and the merge of the two has a summary.
 BILLING_SCHEMA = f"""
 CREATE TABLE billed (meter int, ts timestamptz, wh int, version int NOT NULL, PRIMARY KEY (meter, ts))
   WITH (event_time = 'ts', partitions = 1, lateness = '2 days', version_column = 'version');
@@ -105,18 +108,22 @@ CREATE TABLE topology (meter int, since timestamptz, feeder int, PRIMARY KEY (me
 CREATE TABLE feeders (feeder int, since timestamptz, district text, PRIMARY KEY (feeder, since))
   WITH (valid_from = 'since');
 INSERT INTO feeders VALUES (1, '2020-01-01Z', 'north'), (2, '2020-01-01Z', 'south');
-INSERT INTO topology SELECT m, '2020-01-01Z', 1 FROM generate_series(1, {len(BILLED_METERS)}) m;
+INSERT INTO topology SELECT m, '2020-01-01Z', 1 FROM generate_series(1, {BILLED_METERS}) m;
 CREATE MATERIALIZED VIEW district_hours WITH (retention = 'forever') AS
   SELECT window_start, district, sum(wh) AS wh, max(wh) AS peak FROM TUMBLE(billed, ts, '1 hour')
   JOIN AS_OF(topology, ts) USING (meter) JOIN AS_OF(feeders, ts) USING (feeder) GROUP BY 1, 2;
 CREATE MATERIALIZED VIEW district_days WITH (retention = 'forever') AS
   SELECT window_start, district, sum(wh) AS wh, max(peak) AS peak
   FROM TUMBLE(district_hours, window_start, '1 day') GROUP BY 1, 2;
-INSERT INTO billed SELECT m, timestamptz '{START}' + t * interval '10 seconds', 1, 1
-  FROM generate_series(1, {len(BILLED_METERS)}) m, generate_series(0, {BILLED_TIMES - 1}) t;
-CALL seal('billed', '{START + timedelta(days=1)}');
+{LOAD_BILLED} WHERE m % 2 = 0;
 CALL erase('billed', '{{"meter": {PURGED}}}');
 VACUUM billed;
+{LOAD_BILLED} WHERE m % 2 = 1;
+CALL seal('billed', '{START + timedelta(days=1)}');
+CALL erase('billed', '{{"meter": {PURGED_LATER}}}');
+VACUUM billed;
+"""
+BILLING_CHANGES = f"""
 INSERT INTO billed VALUES ({CORRECTED}, '{START}', 101, 2);
 DELETE FROM billed WHERE meter = {DELETED} AND ts = '{START}';
 INSERT INTO topology VALUES ({MOVED}, '{START + timedelta(hours=1)}', 2);
@@ -125,6 +132,7 @@ CREATE TABLE tariffs (name varchar(4) PRIMARY KEY, cents int DEFAULT 30);
 CREATE PUBLICATION bills FOR TABLE district_days
   WITH (connector = 'webhook', url = 'http://127.0.0.1:{NODE_PORTS[0]}/', enabled = false);
 """
+SUMMARISED = "EXPLAIN ANALYZE SELECT meter, sum(wh) FROM billed GROUP BY 1"
 BILLING_ROLE = "CREATE ROLE billing; GRANT SELECT ON district_days TO billing; GRANT billing TO ann"
 
 
@@ -184,7 +192,8 @@ def restate_a_minute(node: Node) -> None:
     node.sql(f"CALL restate('backdated', '{START}', '{SEAL}')")
 
 
-def fill(cluster: Cluster) -> None:
+def fill(cluster: Cluster, await_summary: bool = False) -> None:
+    """A summary takes over two minutes to come."""
     node = cluster[0]
     run_script(node, SCHEMA)
     node.sql("ALTER TABLE readings SET (allowed_lateness = '0')")
@@ -201,6 +210,9 @@ def fill(cluster: Cluster) -> None:
               {"Content-Type": "text/csv"})
     roll_up(node)
     run_script(node, BILLING_SCHEMA)
+    if await_summary:
+        eventually(lambda: ("Summaries used: 0",) not in node.sql(SUMMARISED), 600)
+    run_script(node, BILLING_CHANGES)
     restate_a_minute(node)
     node.sql("CREATE USER root PASSWORD 'his'")
     node.sql("CREATE USER ann PASSWORD 'hers'; GRANT SELECT ON by_site TO ann", **ADMIN)
@@ -252,7 +264,7 @@ def main() -> None:
     if not archive_in(ARCHIVES).exists():
         with tempfile.TemporaryDirectory() as directory, closing(cluster_in(Path(directory))) as cluster:
             cluster.form()
-            fill(cluster)
+            fill(cluster, await_summary=True)
             kill_and_pack(cluster, ARCHIVES)
     with tempfile.TemporaryDirectory() as directory, closing(cluster_in(Path(directory))) as cluster:
         unpack(archive_in(ARCHIVES), cluster.directory)

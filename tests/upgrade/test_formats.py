@@ -95,7 +95,7 @@ def check_billing_since_0_5(node: Node) -> None:
     ask = partial(node.sql, **ADMIN)
     days = "SELECT district, wh, peak FROM district_days ORDER BY 1"
     south = stored.BILLED_TIMES // 2
-    north = (len(stored.BILLED_METERS) - 2) * stored.BILLED_TIMES - 1 - south
+    north = (stored.BILLED_METERS - 3) * stored.BILLED_TIMES - 1 - south
     assert node.sql(days, **READER) == [("north", north + 100, 101), ("south", south, 1)]
     assert ask("SELECT meter, aside_reason FROM billed_aside ORDER BY 1") == [
         (stored.CORRECTED, "replaced"), (stored.DELETED, "deleted")]
@@ -149,7 +149,7 @@ def test_a_stored_cluster_opens_whole(unpacked: Cluster, archive: Path) -> None:
         ask = partial(unpacked[1].sql, **ADMIN)
         assert ask("SELECT publication, state FROM millrace.publications") == [("bills", "disabled")]
         erasures = "SELECT object FROM millrace.audit_log WHERE action = 'ERASE'"
-        eventually(lambda: ask(erasures) == [("billed",)] * 2)
+        eventually(lambda: ask(erasures) == [("billed",)] * 3)
 
 
 def test_so_would_one_that_this_program_stored_and_its_backup(
