@@ -93,7 +93,8 @@ def test_every_way_in(shared_cluster: Cluster, topology: Topology) -> None:
 
 
 def test_the_highest_version_wins(shared_cluster: Cluster) -> None:
-    topology = Topology(shared_cluster[1], options=", version_column = 'feeder'")
+    topology = Topology(shared_cluster[0], options=", version_column = 'feeder'")
+    topology.node = shared_cluster[1]
     assert topology.send((1, LONG_AGO, 2)) == {"saved": 1}
     assert topology.send((1, LONG_AGO, 3)) == {"corrected": 1}
     assert topology.send((1, LONG_AGO, 1), (1, LONG_AGO, 3)) == {"superseded": 1, "duplicate": 1}

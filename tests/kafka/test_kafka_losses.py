@@ -143,6 +143,7 @@ def test_a_topic_that_is_made_anew_without_its_offsets_is_a_loss(topic: Changing
 def test_a_change_is_noticed_before_any_message_was_read(topic: ChangingTopic) -> None:
     topic.make(topic.messages(100))
     topic.subscribe("latest")
+    eventually(lambda: topic.broker.offsets[topic.table, 0][1])  # The checksum, for a reader that takes over.
     topic.make(topic.messages(150))
     await_loss(topic)
     eventually(lambda: topic.count() == 150)

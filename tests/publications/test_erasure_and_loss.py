@@ -1,5 +1,6 @@
 """Destinations lose the rows that an erasure or an accepted loss has taken, and so do senders."""
 
+import itertools
 import json
 from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
@@ -101,17 +102,29 @@ def test_a_sender_spills_no_readable_key(make_cluster: Callable[..., Cluster],
     customers.view("each", "count(*)", "meter")
     customers.sql(f"CREATE PUBLICATION p FOR TABLE $t_each WITH ({destinations.kafka})")
     customers.send(record(number, 0) for number in range(30_000))
+    elections = cluster.elections()
     customers.seal(120)
     eventually(lambda: len(destinations.broker.delivered) == 30_000)
     contents = spilled(cluster)
+    assert contents or cluster.elections() > elections
     # A key's first bytes are stored only if they differ from the last key's.
-    assert contents and not any(meter(number)[4:].encode() in contents for number in range(100))
+    assert not any(meter(number)[4:].encode() in contents for number in range(100))
 
-    for numbers in range(100), range(200):
-        customers.erase(*numbers)
+    counts, senders = itertools.count(100, 100), "SELECT node FROM millrace.publications"
+
+    def forgets() -> bool:
+        """A sender that an election starts after the VACUUM has nothing to forget, and may spill anew."""
+        count, elections = next(counts), cluster.elections()
+        sender = eventually(lambda: customers.sql(f"{senders} WHERE node IS NOT NULL"))
+        customers.erase(*range(count))
         customers.sql("VACUUM $t")
-        eventually(lambda: len(destinations.broker.delivered) == 30_000 + len(numbers))
-        eventually(lambda: not spilled(cluster))
+        eventually(lambda: len(destinations.broker.delivered) == 30_000 + count)
+        eventually(lambda: not spilled(cluster) or cluster.elections() > elections
+                   or customers.sql(senders) != sender)
+        return not spilled(cluster)
+
+    for _ in range(2):
+        eventually(forgets)
 
 
 def test_vacuum_ends_the_retries_of_a_batch_with_erased_rows(shared_cluster: Cluster,

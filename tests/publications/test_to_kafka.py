@@ -166,27 +166,34 @@ def test_finals_go_on_while_the_topic_is_read_for_a_change(shared_cluster: Clust
         released.wait()
         return fetch(request)
 
-    def send_final(end: int) -> None:
-        alarms.close_window(end, {1: 10})
-        eventually(lambda: alarms.status(f"sent_through = '{at(end)}'"))
+    def is_sent(end: int) -> bool:
+        return bool(alarms.status(f"sent_through = '{at(end)}'"))
 
     # Until a sender starts from a cursor that has passed the first window, and so does not know it.
-    for end in range(20, 1000, 10):
+    for end in range(20, 1000, 20):
         broker.answers[FETCH] = version, fetch
         alarms.alter("enabled = false")
         eventually(lambda: alarms.status("state") == "disabled")
+        elections = shared_cluster.elections()
         alarms.alter("enabled = true")
-        send_final(end)
+        alarms.close_window(end, {1: 10})
+        eventually(lambda: is_sent(end))
+        reached.clear()
+        released.clear()
         broker.answers[FETCH], count = (version, stall), len(broker.delivered)
         alarms.save(reading(1, end / 1000, 1))
         eventually(lambda: reached.is_set() or len(broker.delivered) > count)
-        if reached.is_set():
-            break
-    try:
-        assert reached.is_set()
-        send_final(1000)
-    finally:
-        released.set()
+        is_reading = reached.is_set()
+        try:
+            alarms.close_window(end + 10, {1: 10})
+            # A sender that an election starts has to read the topic before it sends anything.
+            eventually(lambda: is_sent(end + 10) or shared_cluster.elections() > elections)
+            if is_reading and is_sent(end + 10):
+                break
+        finally:
+            released.set()
+    else:
+        pytest.fail("no final was sent while the topic was read")
     alarms.await_copy(end // 10 + 1)
     alarms.node.sql(f"DROP PUBLICATION {alarms.table}")
 
