@@ -26,7 +26,7 @@ A second run showed why. Busy nodes gave up partitions, and each then read all i
 
 With 6M meters, `hard` ran beside 0.4.0. Its views took 504 ns against 820, and it gave 539k records per CPU-second against 367k. So it probably misses its aims of 150 ns and twice 0.4.0 too.
 
-| for each record of `mixed`, in `pane_bench` | 600 views | 6,000 |
+| for each record of `mixed`, in `pane_bench`, with over half a million sorted at once | 600 views | 6,000 |
 |---|--:|--:|
 | Tasks' cells that are made | 1.4 | 20 |
 | Those that get a record | 0.95 | 13 |
@@ -34,12 +34,12 @@ With 6M meters, `hard` ran beside 0.4.0. Its views took 504 ns against 820, and 
 
 ## What each change gained
 
-The programs ran at once on one core. Differences under 5% are noise. On two cores that they shared, they differed by a third for no reason of their own, so those runs were dropped.
+The programs ran at once on one core. Differences under 5% are noise. On two shared cores they differed by a third for no reason of their own. The last two rows are mostly from such runs, and rule out only a large gain.
 
 | change | `mixed` | with 6,000 views | `grid` | |
 |---|---|---|---|---|
 | Rolling up clears no arrays for each output | 1% less, twice | 5% less, 5% more | Nothing that repeats | Kept, since it only removes work |
-| A set's own branches skip the buckets that their `FILTER` excludes | 3% less | 3% less | | Kept |
+| A set's own branches skip the buckets that their `FILTER` excludes | 3% less | Up to 3% less | | Kept |
 | [Strays are placed with vectors](patches/vector-strays.patch) | 3% more, 2% less | 4% and 8% less | 11% and 16% more | Taken back |
 | Blocks only for 1,024 cells or for crowded ones | 4% less, and a tenth less memory | 1% less | | Not kept |
 | Four times the room for tasks' cells | | 2% less, for 190 MB | | Not kept |
