@@ -145,8 +145,12 @@ class RunnersUp final : public Cells {
 
   void merge(const Cells& from, const Mapping& mapping, Direction direction) override {
     const std::vector<Podium>& others = static_cast<const RunnersUp&>(from).cells_;
-    mapping.for_each(
-        [&](size_t to, size_t source) { cells_[to].add(others[source], std::to_underlying(direction)); });
+    mapping.for_each([&](size_t to, size_t source) {
+      // As when cells are taken out of a pane.
+      const bool copies = direction == Direction::kAdd && cells_[to].is_blank(0);
+      copies ? void(cells_[to] = others[source])
+             : cells_[to].add(others[source], std::to_underlying(direction));
+    });
   }
 
   // No result depends on it, so it gives no reason to keep a cell.

@@ -55,6 +55,7 @@ class ChangeSweep::Side {
   Side(SharedPanes panes, std::span<const uint32_t> states)
       : panes_(std::move(panes)), slider_(*panes_->set, states) {}
 
+  bool is_of(const Panes& panes) const { return panes_.get() == &panes; }
   size_t group_count() const { return panes_->keys.rows; }
   auto assemble(TimeRange window, std::span<const SharedBinding> views, ResultCpuBudget& budget) {
     slider_.move_to(*panes_, window);
@@ -109,14 +110,21 @@ void ChangeSweep::turn_to(TimeRange first) {
   SharedPanes before = request_.before;
   SharedPanes after = request_.after;
   sides_through_ = request_.whole_through;
+  bool takes_all = true;
   if (first.end > request_.whole_through) {
     const TimeRange last = windows().last_starting_by(first.end - 1us);
     const TimeRange times{first.begin, last.end};
-    Subset subset(after->keys, groups_touched(times), states_);
-    before = std::make_shared<Panes>(subset.of(*request_.before, times));
-    after = std::make_shared<Panes>(subset.of(*request_.after, times));
     sides_through_ = last.end;
+    Rows groups = groups_touched(times);
+    // Cutting out most groups costs more than adding up all.
+    takes_all = 2 * groups.size() > after->keys.rows;
+    if (!takes_all) {
+      Subset subset(after->keys, std::move(groups), states_);
+      before = std::make_shared<Panes>(subset.of(*request_.before, times));
+      after = std::make_shared<Panes>(subset.of(*request_.after, times));
+    }
   }
+  if (takes_all && after_ && after_->is_of(*after)) return;
   before_ = std::make_unique<Side>(std::move(before), states_);
   after_ = std::make_unique<Side>(std::move(after), states_);
 }

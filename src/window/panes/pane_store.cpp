@@ -204,7 +204,11 @@ void PaneStore::rewrite(const Removal& removal, const Pane& removed) {
   const Rows dropped = groups_of(removal.dropped);
   const Rows lost = groups_of(removal.lost);
   const auto is_lost = [&](uint32_t group) { return std::ranges::binary_search(lost, group); };
-  const auto is_dropped = [&](uint32_t group) { return std::ranges::binary_search(dropped, group); };
+  std::vector<bool> drops(groups_.size());
+  for (const uint32_t group : dropped) {
+    if (group != kNoGroup) drops[group] = true;
+  }
+  const auto is_dropped = [&](uint32_t group) -> bool { return drops[group]; };
 
   uint64_t records = -removed.records;
   uint64_t changes = removed.changes;
