@@ -9,6 +9,17 @@ namespace {
 constexpr Duration kRecordingPeriod = 1s;
 // Every erasure has much the same times.
 constexpr ChangeHistory::Limits kErasedWindowsLimits{.changes_per_entry = 1, .changes = 3};
+constexpr size_t kWideInARowMax = 3;
+
+bool is_wide(std::vector<Change> changes) {
+  coalesce(changes);
+  Duration left = 1min;
+  for (const Change& change : changes) {
+    if (change.times.end - left > change.times.begin) return true;
+    left -= change.times.end - change.times.begin;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -150,10 +161,12 @@ void Restatements::follow_partitions(const NodeReports& node_reports, Instant no
 
 void Restatements::issue(Instant now) {
   log().issued = std::max(log().issued, numbers_lost_through_) + 1;
-  next_due_at_ = now + kPeriod;
+  if (now - kPeriod > next_due_at_) wide_in_a_row_ = 0;
+  next_due_at_ = now + (wide_in_a_row_ >= kWideInARowMax ? kWidePeriod : kPeriod);
 }
 
 void Restatements::finish(std::vector<Change> changes) {
+  wide_in_a_row_ = is_wide(changes) ? wide_in_a_row_ + 1 : 0;
   for (const Loss& loss : log().losses_after(log().done)) {
     if (loss.from < kEndOfTime) changes.push_back({{.begin = loss.from}, loss.watermark});
   }

@@ -11,6 +11,9 @@ class Restatements {
  public:
   // While records keep changing, a restatement is issued this often.
   static constexpr Duration kPeriod = 2s;
+  // One costs in proportion to the windows that it touches, however few records each has gained. So they are
+  // further apart while changes keep coming all over the past.
+  static constexpr Duration kWidePeriod = 5s;
   static constexpr size_t kLossesMax = 32;
   static constexpr size_t kResumptionsMax = 8;
 
@@ -60,6 +63,7 @@ class Restatements {
   bool has_gone_back_ = false;
   uint32_t numbers_lost_through_ = 0;  // Of restatements that this clock issued and forgot.
   Instant next_due_at_;
+  size_t wide_in_a_row_ = 0;  // With no pause between them.
 };
 
 }  // namespace millrace::partition

@@ -851,6 +851,29 @@ TEST_F(TimekeeperTest, PendingChangesAreRestatedUnaskedButNotWithoutAPause) {
   EXPECT_THAT(hear(0, 1, true), testing::Pair(2, 1));
 }
 
+TEST_F(TimekeeperTest, RestatementsAreFurtherApartOnlyWhileChangesKeepComingAllOverThePast) {
+  NodeReports node_reports(1, moment_.now);
+  // Of the next restatement, which then changes that much time.
+  const auto wait_for = [&](Duration changed) {
+    const uint32_t done = marks().restatements_done();
+    const Instant began = moment_.now;
+    for (;; pass(1s)) {
+      node_reports.hear({.leads = {0}, .restated = done, .has_pending = true}, moment_.now);
+      keeper_->restatements().follow_partitions(node_reports, moment_.now);
+      if (marks().restatements_issued() > done || moment_.now - began > 1min) break;
+    }
+    finish_restatement({{{at(0), at(0) + changed}, marks().seal()}});
+    return moment_.now - began;
+  };
+  wait_for(1s);
+  for (int round = 0; round < 5; ++round) EXPECT_EQ(wait_for(30s), Restatements::kPeriod);
+  for (int round = 0; round < 4; ++round) EXPECT_EQ(wait_for(10min), Restatements::kPeriod);
+  for (int round = 0; round < 5; ++round) EXPECT_EQ(wait_for(10min), Restatements::kWidePeriod);
+  pass(10s);
+  EXPECT_EQ(wait_for(10min), 0s);
+  EXPECT_EQ(wait_for(10min), Restatements::kPeriod);
+}
+
 TEST_F(TimekeeperTest, SubscribersGetTimeForWindowsThatAreRestatedAsTheyAreAboutToExpire) {
   moment_.options.retention = 100s;
   moment_.views = {1, "load", 10s};
