@@ -22,14 +22,20 @@ std::string joined(const auto& nodes, std::string_view by = " and ") {
   return fmt::to_string(fmt::join(nodes, by));
 }
 
-// What is still so after `patience`. A survivor that is slow to answer one survey is found by a later one. An
-// earlier recovery is given the time to finish. Leaders do not show that it has: the catalog logs the plan
-// only after its election, and a survivor that crashes before it has saved that forgets which nodes were
-// given up.
+// What is still so after `patience`. A survivor that is slow to answer a survey, even the last, is asked
+// again. An earlier recovery is given the time to finish. Leaders do not show that it has: the catalog logs
+// the plan only after its election, and a survivor that crashes before it has saved that forgets which nodes
+// were given up.
 Task<Diagnosis> investigate(Rpc& rpc, std::vector<Address> seeds, Duration patience) {
   Runtime& runtime = rpc.runtime();
-  for (const Instant start = runtime.now();; co_await sleep(runtime, kPollInterval)) {
+  const Instant start = runtime.now();
+  std::set<Address> answered;
+  for (Instant all_answered_at = start;; co_await sleep(runtime, kPollInterval)) {
     Survey surveyed = co_await survey(rpc, seeds);
+    for (const Address& node : std::views::keys(surveyed.nodes)) answered.insert(node);
+    if (surveyed.nodes.size() == answered.size()) all_answered_at = runtime.now();
+    const bool may_have_stalled =
+        surveyed.nodes.size() < answered.size() && runtime.now() - all_answered_at < kCallTimeout;
     // An empty node counts as silent until it has fetched the catalog.
     const bool is_joining = std::ranges::any_of(
         std::views::values(surveyed.nodes), [](const auto& report) { return report.catalog_version == 0; });
@@ -40,7 +46,7 @@ Task<Diagnosis> investigate(Rpc& rpc, std::vector<Address> seeds, Duration patie
         std::ranges::any_of(std::views::values(found.survey.nodes), &Inspect::Reply::is_recovering);
     if (all_lead && !has_plan) co_return found;
     const bool is_under_way = all_lead || found.is_recovering() || (is_joining && !found.all_have_stopped);
-    if (runtime.now() - start >= (is_under_way ? kResumeWait : patience)) co_return found;
+    if (runtime.now() - start >= (is_under_way || may_have_stalled ? kResumeWait : patience)) co_return found;
   }
 }
 

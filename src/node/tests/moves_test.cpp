@@ -187,6 +187,15 @@ TEST_P(MovesTest, MovesOfGroupsThatHaveNoLeaderHoldUpNoOthers) {
   expect_all_stored(0);
 }
 
+TEST_P(MovesTest, RecoveryAsksASurvivorAgainThatStallsAtItsLastSurvey) {
+  found_with_records(4);
+  for (const size_t node : {0, 1}) cluster.machine(node).kill();
+  cluster.world.run_for(5s);
+  cluster.world.schedule(2500ms, [&] { cluster.machine(3).pause(); });
+  cluster.world.schedule(6500ms, [&] { cluster.machine(3).resume(); });
+  EXPECT_EQ(cluster.recover_without({0, 1}), "");
+}
+
 TEST_P(MovesTest, ASurvivorCarriesOnOnceTheLossIsAccepted) {
   found_with_records(3);
   cluster.world.run_for(1s);
