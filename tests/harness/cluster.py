@@ -235,10 +235,25 @@ class Node:
         return psycopg.connect(self.dsn, **options)
 
     def sql(self, statement: str, **options: Any) -> list[tuple[Any, ...]]:
-        """Runs a statement on a new connection. `options` go to connect()."""
-        with self.connect(**options) as connection:
-            cursor = connection.execute(statement.encode())
-            return cursor.fetchall() if cursor.description else []
+        """Runs a statement on a new connection. `options` go to connect().
+
+        By promise 6, a node that has stalled refuses a change of the catalog that follows another node's.
+        That is sent again, once. Any other error is raised.
+        """
+        import psycopg
+
+        def run() -> list[tuple[Any, ...]]:
+            with self.connect(**options) as connection:
+                cursor = connection.execute(statement.encode())
+                return cursor.fetchall() if cursor.description else []
+
+        try:
+            return run()
+        except psycopg.errors.CannotConnectNow as refusal:
+            if "the node stood still with this request" not in str(refusal):
+                raise
+        time.sleep(1.5)  # For a second after a stall, the node takes new requests for old ones.
+        return run()
 
 
 class Cluster:
@@ -339,6 +354,11 @@ class Cluster:
     def elections(self) -> int:
         """Those that the running nodes have won. Each move of a leader or a merger is one."""
         return sum(node.metric("millrace_raft_elections_won_total") for node in self.nodes if node.process)
+
+    def disturbances(self) -> int:
+        """Elections, and the silences of a second that may bring one."""
+        return self.elections() + sum(node.metric("millrace_raft_peers_lost_total")
+                                      for node in self.nodes if node.process)
 
     def close(self) -> None:
         """Stops the nodes and deletes their data, and fails if one has crashed. Their logs stay."""

@@ -36,7 +36,10 @@ def test_a_large_result_outlives_a_node(loaded: Cluster) -> None:
     with loaded[0].connect() as connection:
         connection.execute("DECLARE c CURSOR WITH HOLD FOR SELECT id, repeat(md5(id::text), 4) FROM t")
         connection.execute(f"MOVE {ROWS // 2} c")  # Twice 64 MiB.
-        loaded[1].kill()
+        # Either may lead nothing, or have sent all its share.
+        loaded[1].restart()
+        loaded.await_health()
+        loaded[2].kill()
         assert connection.execute("MOVE ALL c").statusmessage == f"MOVE {ROWS // 2}"
     assert loaded[0].metric("millrace_query_attempts_failed_total") > 0
 
