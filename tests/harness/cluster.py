@@ -143,7 +143,8 @@ class Node:
 
     def assert_alive(self) -> None:
         """Fails if the process has ended without being killed."""
-        assert self.process is None or self.process.poll() is None, self.log.read_text()[-8000:]
+        status = self.process and self.process.poll()
+        assert status is None, f"the node has ended with status {status}:\n{self.log.read_text()[-8000:]}"
 
     def kill(self) -> None:
         if self.process:

@@ -35,10 +35,11 @@ def test_users_of_a_dropped_table_are_told_so_and_every_node_carries_on(cluster:
         users = [pool.submit(use, node, done) for node in cluster.nodes * 3]
         try:
             for node in cluster.nodes * 4:
-                assert node.http("/v1/sql", CREATE).status == 200
+                for statement in CREATE.split(";"):
+                    node.sql(statement)
                 with subscribe(node, view="passing_count") as messages:
                     eventually(lambda: node.sql("SELECT * FROM passing_count"))
-                    assert node.http("/v1/sql", "DROP TABLE passing CASCADE").status == 200
+                    node.sql("DROP TABLE passing CASCADE")
                     assert next_with(messages, type="error")["error"]["code"] == "42P01"
         finally:
             done.set()

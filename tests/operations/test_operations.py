@@ -48,7 +48,7 @@ def test_status_names_what_is_down(cluster: Cluster) -> None:
     fill(cluster[0])
     cluster[0].kill()
     cluster[1].kill()
-    eventually(lambda: "No leader" in cluster.run("status").stdout)
+    eventually(lambda: "No leader" in cluster.run("status", check=False).stdout)
     status = cluster.run("status", "--wait", 1, check=False)
     assert status.returncode == 1
     assert f"Replica on {cluster[0].address} (down)" in status.stdout
