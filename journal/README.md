@@ -18,6 +18,7 @@ Entries use the names that the code had when they were written.
 - [Colocated dimensions](colocated-dimensions.md)
 - [Taking corrected records out of panes](corrections-in-panes.md)
 - [A change should cost what it changes](cost-of-changes.md)
+- [Where the hub's time goes](costs-of-the-hub.md)
 - [What steady late records cost subscribers of whole windows](cost-of-late-records.md)
 - [Late records travel as delta panes](delta-panes.md)
 - [Damage that nobody reads, and disks that take no more](disks.md)
