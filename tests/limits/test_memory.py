@@ -227,17 +227,28 @@ def test_subscribers_that_share_their_filters(make_cluster: Callable[..., Cluste
 
 
 def test_watch_resumes_when_it_is_evicted(small: Cluster) -> None:
+    def is_one_evicted_within(seconds: float) -> bool:
+        deadline = time.monotonic() + seconds
+        while not any(each.metric("millrace_window_subscribers_evicted_total") for each in small.nodes):
+            if time.monotonic() >= deadline:
+                return False
+            time.sleep(0.1)
+        return True
+
     node = small[0]
     create_wide_view(node)
     close_three_large_windows(node)
     with ExitStack() as stack:
         watches = []
-        for reader in range(6):
+        for reader in range(24):
             watches.append(stack.enter_context(subprocess.Popen(
                 [PROGRAM, "watch", "v", "--json", "--finals=3", "--from=2020-01-01",
                  f"--where=id<>-{reader + 1}", "--cluster", node.address], stdout=subprocess.PIPE)))
             stack.callback(watches[-1].kill)
-        eventually(lambda: node.metric("millrace_window_subscribers_evicted_total"))
+            # Six are too many for one node. But if it stalls they spread over the others, and it takes more.
+            if len(watches) % 6 == 0 and is_one_evicted_within(15):
+                break
+        assert is_one_evicted_within(0)
         pool = stack.enter_context(ThreadPoolExecutor(len(watches)))
         outputs = pool.map(lambda watch: watch.communicate(timeout=120)[0], watches)
         assert [output.count(WINDOW_END) for output in outputs] == [3] * len(watches)
