@@ -118,7 +118,7 @@ def test_a_backup_shows_its_progress_and_then_its_outcome(cluster: Cluster, page
     Meters(cluster[0]).save(*(reading(meter, 1) for meter in range(100)))
     page.browser.get(f"{cluster[0].url}/#page=backups")
     page.shows("#listed", "No node has heard of a backup")
-    with held_up(bucket, "PUT .*image", cluster, "backup", URL):
+    with held_up(bucket, "PUT data/.*/0/.*image", cluster, "backup", URL):
         page.shows("#list", "running\t3 of 4")
     page.shows("#list", "succeeded\t4 of 4")
     page.shows("#list", "0001-")

@@ -179,12 +179,13 @@ class Handler(BaseHTTPRequestHandler):
 
 
 @contextmanager
-def held_up(bucket: StandIn, request: str, cluster: Cluster, *arguments: str) -> Iterator[Any]:
-    """Runs a command, whose first request like this gets no answer until the end."""
+def held_up(bucket: StandIn, request: str, cluster: Cluster, *arguments: str,
+            only_first: bool = False) -> Iterator[Any]:
+    """Runs a command, whose requests like this get no answer until the end. A stall makes it repeat one."""
     reached, released = threading.Event(), threading.Event()
 
     def wait(method: str, key: str) -> None:
-        if re.match(request, f"{method} {key}") and not reached.is_set():
+        if re.match(request, f"{method} {key}") and not (reached if only_first else released).is_set():
             reached.set()
             released.wait()
             raise Refusal(0)

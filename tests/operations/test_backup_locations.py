@@ -191,7 +191,7 @@ def test_a_backup_that_was_refused_goes_on_where_it_stopped(cluster: Cluster, bu
 
 def test_a_backup_outlasts_a_leader_that_dies_in_it(cluster: Cluster, bucket: s3.StandIn) -> None:
     add(cluster[0], 1, 300_000)
-    with held_up(bucket, "PUT data/.*/0/.*component", cluster, "backup", URL) as backup:
+    with held_up(bucket, "PUT data/.*/0/.*component", cluster, "backup", URL, only_first=True) as backup:
         leader = cluster.leader("t")
         leader.kill()
         assert backup.wait() == 0
@@ -234,7 +234,7 @@ def test_keep_deletes_only_what_no_backup_needs(cluster: Cluster, bucket: s3.Sta
     node = cluster[0]
     add(node, 1, 100_000)
     # Its files are all there, and no manifest names them.
-    with held_up(bucket, "PUT backups/", cluster, "backup", URL) as slow:
+    with held_up(bucket, "PUT backups/", cluster, "backup", URL, only_first=True) as slow:
         node.sql("DROP TABLE t")
         assert "is running" in keep_one()
         [empty] = names(URL, env=bucket.environment)
