@@ -41,6 +41,10 @@ It was the patcher. Both now list one value for each 32 KiB of `--memory` at mos
 
 Its profile has no one cause. Of 226 MB in use, open panes had 61, slices 51, received messages 23, key filters 18, and encoded panes and flushes most of the rest. It is still open.
 
+## A takeover from a larger node
+
+This test has the least margin: 232 to 273 in 60 runs. It does not count the program, and so fails at about 290. At its peak, slices had 113 MB, one flush 56, and entries on their way from and to the log 55. It was left as it is.
+
 ## What stalls showed of Kafka
 
 Stopping nodes for 0.2 to 0.8 s while the tests ran made a reader record a loss that had not happened, in 6 runs of 80. Behind a damaged batch, librdkafka 2.0.2 fetched from offset 3546085752558985773,
