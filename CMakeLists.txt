@@ -20,7 +20,7 @@ include(cmake/layer.cmake)
 
 # In the order of their dependencies: each layer uses only those before it.
 set(layers base runtime sim_runtime column format expr consensus lsm partition catalog audit feed client window erasure query upgrade
-           backup publication server kafka node cluster_sim grid cli)
+           backup publication server kafka node layouts cluster_sim grid cli)
 foreach(layer IN LISTS layers)
   add_subdirectory(src/${layer})
 endforeach()
