@@ -1,6 +1,8 @@
 """Restatements that have ended leave no cost behind."""
 
-from harness.cluster import Cluster
+import re
+
+from harness.cluster import Cluster, eventually
 
 
 def test_a_seal_sends_no_more_after_many_restatements(cluster: Cluster) -> None:
@@ -14,6 +16,8 @@ def test_a_seal_sends_no_more_after_many_restatements(cluster: Cluster) -> None:
 
     def bytes_per_seal(first: int) -> int:
         """The least of several, since other messages may fall between."""
+        # More is sent unless the node leads all of its three groups.
+        eventually(lambda: re.search(rf"{node.address} +- +up +3 +3 ", cluster.run("status").stdout))
         sent = []
         for second in range(first, first + 20):
             before = bytes_sent()
