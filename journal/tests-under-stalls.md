@@ -13,6 +13,8 @@ Each time another node had been elected, and had flushed where the test expected
 |---|---|--:|--:|
 | Before any fix | 0.3 to 1.5 s | 718 | 13 |
 | After the first four below | 1 to 2.2 s, of commands too | 662 | 10 |
+| After all five | 0.1 to 0.9 s, more often | 664 | 1 |
+| After all five | Every sync, for 2.6 s in each 11 | 664 | 2 |
 
 Each is one run. Six of the 13 came from one stall, and five of the 10 were `recover`.
 
@@ -32,6 +34,7 @@ Each is one run. Six of the 13 came from one stall, and five of the 10 were `rec
 |---|---|
 | Run a failed test again | Rejected. It would have hidden the first three faults above |
 | A longer timeout for failovers in tests | Rejected. The tests would no longer run what users run |
+| Run the cluster tests alone, and not [beside the other checks](layout-and-ci.md) | Chosen. It removes most stalls, and adds at most those tests' ten minutes to CI |
 | Make each test independent of who leads, or have it wait for the leader that it needs | Chosen. The replay test now loads three large nodes, and restarts two of them small |
 | Allow what a failover may bring, but only if the nodes have counted one | Chosen where the promise is conditional, such as an `UPDATE` in doubt |
 | Send a change again that a stalled node has refused because of another node's | Chosen, for that one error, which promise 6 names |
@@ -44,4 +47,4 @@ Giving `chromedriver` one of the tests' own ports, to close a rare race, made a 
 
 ## What is left
 
-A stall of over about 3 s can use up the patience of a write over HTTP, and most tests take a 503 for a failure. A test that changes the catalog through two nodes on its own connections can fail after a stall of 1 s.
+An election in the middle of a write can still fail a test that counts its outcomes. A stall of over about 3 s can use up the patience of a write over HTTP, and most tests take a 503 for a failure. A test that changes the catalog through two nodes on its own connections can fail after a stall of 1 s.
