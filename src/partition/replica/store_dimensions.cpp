@@ -54,10 +54,14 @@ void Store::discard_unattached_files() {
 
 void Store::attach(const PartitionState& header) {
   for (const AttachedDimension& dimension : header.colocated) {
-    std::unique_ptr<ColocatedStore>& held = colocated_[dimension.id];
-    if (!held) held = std::make_unique<ColocatedStore>(scheduler_, directory_, dimension, on_damage_, *this);
-    held->attached = dimension;
-    held->detached_at.reset();
+    // Opening one can fail, and must then leave no empty entry.
+    if (!colocated_.contains(dimension.id)) {
+      colocated_.emplace(dimension.id, std::make_unique<ColocatedStore>(scheduler_, directory_, dimension,
+                                                                        on_damage_, *this));
+    }
+    ColocatedStore& held = *colocated_.at(dimension.id);
+    held.attached = dimension;
+    held.detached_at.reset();
   }
 }
 
