@@ -91,9 +91,9 @@ class Sender::Attempt {
   std::unique_ptr<Sink> make_sink(const std::string& id) {
     Sink::Observer& observer = sender_;
     if (!goes_to_kafka(def_)) {
-      return std::make_unique<WebhookSink>(runtime_, surroundings_.connectors,
-                                           webhook_of(def_, surroundings_.vault),
-                                           WebhookSink::Names{def_.name, id}, checkpoint_, observer);
+      return std::make_unique<WebhookSink>(
+          runtime_, surroundings_.connectors, webhook_of(def_, surroundings_.vault),
+          WebhookSink::Names{def_.name, id}, checkpoint_, *sender_.clock_, observer);
     }
     return std::make_unique<TopicSink>(
         runtime_,

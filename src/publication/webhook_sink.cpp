@@ -47,12 +47,13 @@ Message message_of(const WindowPart& part, size_t first, size_t bytes, uint64_t 
 }  // namespace
 
 WebhookSink::WebhookSink(Runtime& runtime, const Connectors& connectors, WebhookAddress address, Names names,
-                         Checkpoint& checkpoint, Observer& observer)
+                         Checkpoint& checkpoint, const partition::ClockFollower& clock, Observer& observer)
     : runtime_(runtime),
       connectors_(connectors),
       address_(std::move(address)),
       names_(std::move(names)),
       checkpoint_(checkpoint),
+      clock_(clock),
       observer_(observer),
       charge_(runtime.memory()) {}
 
@@ -101,8 +102,9 @@ Task<> WebhookSink::commit() {
   // A batch that only repeats the last, as the first of a new sender usually does, keeps its number and key.
   Position& position = checkpoint_.position();
   if (std::exchange(position.batch_digest, pending_.digest) != pending_.digest) {
-    // By the time of day, so that it rises even if an accepted loss takes the position back.
-    position.batch = std::max<uint64_t>(position.batch + 1, runtime_.wall_time().time_since_epoch() / 1ms);
+    // By the cluster's time, so that it rises even if an accepted loss takes the position back.
+    const Timestamp now = std::max(clock_.time().earliest, Timestamp());
+    position.batch = std::max<uint64_t>(position.batch + 1, now.time_since_epoch() / 1ms);
   }
   co_await checkpoint_.save();
 

@@ -1,6 +1,7 @@
 // Posts windows to a URL in numbered, signed batches, one at a time.
 #pragma once
 
+#include "partition/clock/follower.h"
 #include "publication/checkpoint.h"
 #include "publication/options.h"
 #include "publication/sink.h"
@@ -17,7 +18,7 @@ class WebhookSink final : public Sink {
   };
 
   WebhookSink(Runtime& runtime, const Connectors& connectors, WebhookAddress address, Names names,
-              Checkpoint& checkpoint, Observer& observer);
+              Checkpoint& checkpoint, const partition::ClockFollower& clock, Observer& observer);
 
   Task<std::set<Timestamp>> open(Timestamp through) override;
   Task<> add(WindowPart part) override;
@@ -41,6 +42,7 @@ class WebhookSink final : public Sink {
   WebhookAddress address_;
   Names names_;
   Checkpoint& checkpoint_;
+  const partition::ClockFollower& clock_;
   Observer& observer_;
   Pending pending_;
   MemoryCharge charge_;
