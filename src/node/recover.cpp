@@ -125,6 +125,16 @@ Task<> carry_out(Rpc& rpc, catalog::RecoveryPlan plan) {
   co_await for_each_index(rpc.runtime(), rest, rest, [&](size_t index) { return tell(index + 1, activate); });
 }
 
+// Whether groups are still stuck, and rescuing them would give up no more than `plan` has.
+bool needs_same_rescue(const Diagnosis& found, const catalog::RecoveryPlan& plan) {
+  return !found.stuck.empty() && found.silent.empty() && !found.all_have_stopped &&
+         std::ranges::all_of(found.stuck, [&](const StuckGroup& group) {
+           const auto planned = plan.groups.find(group.id);
+           return planned != plan.groups.end() && planned->second.voters == group.voters &&
+                  group.source <= Source::kDoubtfulLog;
+         });
+}
+
 // So that views agree with their tables when the command returns.
 Task<> await_restatements(Rpc& rpc, const catalog::State& state, const catalog::RecoveryPlan& plan) {
   partition::Router router(rpc, [&](partition::TableId id) { return catalog::find(state.tables, id); });
@@ -181,9 +191,16 @@ Task<int> recover(Rpc& rpc, RecoverOptions options, std::ostream& out) {
   const catalog::RecoveryPlan plan =
       plan_recovery(found, runtime.wall_time(), [&] { return runtime.random(); });
   if (plan.groups.empty()) co_return 1;
-  co_await carry_out(rpc, plan);
-  const std::set<Address>& survivors = plan.incarnations.back().survivors;
-  const Diagnosis after = co_await investigate(rpc, {survivors.begin(), survivors.end()}, kResumeWait);
+  const auto try_plan = [&](catalog::RecoveryPlan next) -> Task<Diagnosis> {
+    co_await carry_out(rpc, next);
+    const std::set<Address>& survivors = next.incarnations.back().survivors;
+    co_return co_await investigate(rpc, {survivors.begin(), survivors.end()}, kResumeWait);
+  };
+  Diagnosis after = co_await try_plan(plan);
+  // A rescue allows one election. A survivor that lacks a snapshot may win that, and can only pass its log
+  // on.
+  if (needs_same_rescue(after, plan) && objection_to(options, after).empty())
+    after = co_await try_plan(plan_recovery(after, runtime.wall_time(), [&] { return runtime.random(); }));
   size_t waiting = 0;
   for (const GroupHealth& group : after.survey.groups) {
     if (group.leader) continue;
