@@ -235,3 +235,20 @@ Each variant ran the same twelve seeds with the same output, three times, all at
 | And [a cheaper event queue](patches/simulated-event-queue.patch) | 22.2, 22.8, 18.4 | No: 2% for 60 lines |
 
 More would take fewer simulated seconds or fewer looks by the checks, and so check less.
+
+## New seeds before 0.5.0
+
+About 36,000 seeds from 1,000,000 ran on five successive commits, and eight failed. Each passed with its fix on code that still failed without it. None has a test of its own.
+
+| seed | cause | fix |
+|---|---|---|
+| 1003222, 1005619, 1005706 | A false alarm: the check expected open windows past a table's last record | It takes no time for sealed before a seal |
+| 1003503 | A good cursor was refused by a reading from before the clock came back | Only a fresh reading refuses one |
+| 1012306 | A crash. A dimension's trees failed to open, and left an empty entry | It is entered once it is open |
+| 1012013 | A webhook kept lost rows. One wrong clock had put its numbers hours ahead, so an accepted loss made them repeat | They go by the cluster's time |
+| 1012027 | `recover` had to be run again. The survivor with the best log lacked a snapshot, won the rescue's one election, and resigned | The command repeats the same rescue once. Leaving given-up nodes out of later elections would touch a safety rule |
+| 1010455 | A change of a view on two other views missed its minute on slow links. The subscription rested 7.5 s after a round of 26 s | [A patch](patches/pause-between-rounds.patch), which came too late for the release |
+
+So did [one for backup-2](patches/restore-outlasts-its-node.patch).
+
+Of the 44 planted bugs that touch no header, seeds 0 to 99 caught 34, and the tests of `consensus` the other ten.
