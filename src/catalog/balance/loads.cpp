@@ -45,12 +45,12 @@ bool Forecast::allows(consensus::GroupId id, const Address& to) {
   return true;
 }
 
-std::optional<consensus::GroupId> Forecast::shed_one(const Address& from) {
+std::optional<consensus::GroupId> Forecast::shed_one(const Address& from, bool with_merger) {
   std::optional<std::pair<consensus::GroupId, Address>> best;
   double best_outcome = nodes_[from].busy_with(0);
   const double target_max = kGainMin * best_outcome;
   for (const auto& [id, group] : groups_) {
-    if (!group.may_leave || group.replicas.front() != from) continue;
+    if (!group.may_leave || group.replicas.front() != from || group.has_merger != with_merger) continue;
     const auto busy_after = [&](const Address& to) {
       return to != from && nodes_[to].busy_per_work ? nodes_[to].busy_with(group.moving_work) : INFINITY;
     };
@@ -78,7 +78,9 @@ std::vector<Relocate> Forecast::relieve() {
   for (const auto& [address, node] : nodes_) {
     if (node.busy_with(0) <= kBusy || node.work < kWorkMin) continue;
     while (node.busy_with(0) > kCalm) {
-      const std::optional<consensus::GroupId> id = shed_one(address);
+      std::optional<consensus::GroupId> id = shed_one(address, false);
+      // A merger takes along work that no forecast knows of, and its successor must pull all open panes.
+      if (!id && node.busy_with(0) > kBusy) id = shed_one(address, true);
       if (!id) break;
       moves[id->table][id->index] = groups_.at(*id).replicas;
     }
@@ -120,6 +122,8 @@ Forecast Loads::forecast(const State& state, Instant now) const {
           (history != table->relocations.end() && !history->second.leaving.empty()))
         continue;
       group.moving_work = (1 - kFollowerWork) * work;
+      group.has_merger =
+          std::ranges::count(table->shards, std::optional(id.index), &partition::ShardDef::home) > 0;
       group.may_leave = stayed >= kStayMin;
       group.may_return = stayed >= kReturnDelay;
     }

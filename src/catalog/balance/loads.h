@@ -36,10 +36,11 @@ class Forecast {
     double moving_work = 0;
     bool may_leave = false;
     bool may_return = false;
+    bool has_merger = false;  // That goes where its leader goes.
   };
 
   void move(Group& group, const Address& to);
-  std::optional<consensus::GroupId> shed_one(const Address& from);
+  std::optional<consensus::GroupId> shed_one(const Address& from, bool with_merger);
 
   std::map<Address, Node> nodes_;
   std::map<consensus::GroupId, Group> groups_;  // Those that take many writes.

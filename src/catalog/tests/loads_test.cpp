@@ -134,6 +134,19 @@ TEST_F(LoadsTest, NoLoadMakesLeadersGoBackAndForth) {
   EXPECT_EQ(moves, 2);
 }
 
+TEST_F(LoadsTest, AMergerIsTheLastToLeaveABusyNode) {
+  table.gathers_leaders = true;
+  table.partitions = place_groups(state.nodes, 6, 0, Leaders::kGathered);
+  table.shards = {{table.partitions[0], 0}};
+  bytes_of_partition = 1e6;
+  run_for(10min);
+  EXPECT_EQ(leads("a"), 2);
+  EXPECT_EQ(table.partitions[0].front(), "a");
+  slowness["a"] = 4;
+  run_for(10min);
+  EXPECT_EQ(leads("a"), 0);
+}
+
 TEST_F(LoadsTest, ANodeThatIsSilentIsGivenNothing) {
   run_for(5s);
   silent = "c";

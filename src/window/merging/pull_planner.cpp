@@ -23,6 +23,10 @@ constexpr Duration kRefreshPeriod = kLivePaneMax;
 constexpr int kRestPerLargeRound = 3;
 // A partition that is without a leader for less than this is no reason for a round.
 constexpr Duration kElectionTime = 2s;
+// A round costs much the same however little has changed, so the more sets there are, the more restatements
+// each round takes in.
+constexpr Duration kRestatingRestPerSet = 10ms;
+constexpr Duration kRestatingRestMax = 5s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kSuspension = 1min;
 // A leader may hear of a pause before this merger does, and of its end later.
@@ -218,6 +222,10 @@ void PullPlanner::ask(ReaderRounds& rounds, RoundId after) {
   if (rounds.begun <= after && !std::exchange(rounds.is_wanted, true)) is_asked_ = true;
 }
 
+void PullPlanner::ask_for_restatement(PaneSetId id) {
+  is_asked_ |= std::exchange(sets_.at(id).restates_from, {}) != Instant();
+}
+
 PullPlanner::Effects PullPlanner::step(const Moment& moment) {
   Effects effects;
   is_asked_ = false;
@@ -311,20 +319,30 @@ void PullPlanner::start_seal(Lane lane, std::span<Progress* const> sets, const M
     const bool is_at_work =
         progress.phase != Phase::kRestoring && progress.sealed_through != kBeginningOfTime;
     if (own == lane && is_at_work && !progress.sealing_by && is_in_step(progress.changes, marks))
-      add_to_seal(progress, marks, pull);
+      add_to_seal(progress, moment, pull, effects);
   }
   start_round(lane, std::move(pull), moment, effects);
 }
 
 // Unless it has nothing to ask for.
-void PullPlanner::add_to_seal(Progress& progress, const partition::ClockState& marks, Pull& pull) const {
+void PullPlanner::add_to_seal(Progress& progress, const Moment& moment, Pull& pull, Effects& effects) const {
+  const partition::ClockState& marks = moment.clock.marks;
   const PaneSet& set = *progress.set;
   const Timestamp from = progress.sealed_through;
   const Timestamp target = std::max(from, progress.sealable_under(marks.seal()));
   const ChangesHeld& changes = progress.changes;
-  if (target == from && changes.restated == marks.restatements_done() && changes.stale.empty() &&
-      !progress.confirmations.is_wanted && (changes.purged >= to_purge_ || changes.restated < to_purge_))
-    return;
+  const bool restates = changes.restated != marks.restatements_done();
+  if (target == from && changes.stale.empty() && !progress.confirmations.is_wanted &&
+      (changes.purged >= to_purge_ || changes.restated < to_purge_)) {
+    if (!restates) return;
+    if (moment.now < progress.restates_from) {
+      effects.wake_at = std::min(effects.wake_at, progress.restates_from);
+      return;
+    }
+  }
+  if (restates)
+    progress.restates_from =
+        moment.now + std::min(kRestatingRestPerSet * std::ssize(sets_), kRestatingRestMax);
   progress.sealing_by = next_round();
   progress.seal_target = target;
   progress.sealing_through = progress.owed.empty() ? seal_end(set, {from, target}, progress.stretches) : from;

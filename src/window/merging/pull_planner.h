@@ -150,6 +150,8 @@ class PullPlanner {
   // changes needs a seal round.
   void ask_for_refresh(PaneSetId id, RoundId round) { ask(sets_.at(id).refreshes, round); }
   void ask_for_changes(PaneSetId id, RoundId round) { ask(sets_.at(id).confirmations, round); }
+  // And one that must count a restatement does not wait until the set's rest is over.
+  void ask_for_restatement(PaneSetId id);
   // Whether those have given step() something new to do.
   bool is_asked() const { return is_asked_; }
   bool was_refreshed_after(PaneSetId id, RoundId round) const {
@@ -216,6 +218,7 @@ class PullPlanner {
     // history would hold up its finals for good.
     TimeRanges owed;
     ReaderRounds confirmations;
+    Instant restates_from;              // Until then, a restatement alone is no reason for a round.
     std::optional<Timestamp> sealable;  // As in SealedStatus.
     Stretches stretches{*set};
     std::optional<RoundId> sealing_by;
@@ -239,7 +242,7 @@ class PullPlanner {
   // `sets` share their lanes.
   void start_rounds(std::span<Progress* const> sets, const Moment& moment, Effects& effects);
   void start_seal(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
-  void add_to_seal(Progress& progress, const partition::ClockState& marks, Pull& pull) const;
+  void add_to_seal(Progress& progress, const Moment& moment, Pull& pull, Effects& effects) const;
   void start_refresh(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
   Instant refresh_due(const Progress& progress, Lane lane, const Moment& moment) const;
   void start_round(Lane lane, Pull pull, const Moment& moment, Effects& effects);

@@ -75,6 +75,7 @@ ShardLeader::ShardLeader(const Context& context, partition::TableId table, Shard
       restating_{context, log_set_, piece_bytes_max_, [this] { wake(); }},
       pages_(context),
       woken_(context.runtime),
+      stepped_(context.runtime),
       progressed_(context.runtime),
       loss_accepted_(context.runtime) {
   ++context.runtime.metrics()["window_tenures_total"];
@@ -118,6 +119,7 @@ void ShardLeader::remove(PaneSetId id) {
 }
 
 void ShardLeader::assign(const std::map<ViewId, ViewInSet>& members) {
+  has_new_members_ |= !members.empty();
   std::set<PaneSetId> touched;
   for (const auto& [id, member] : members) {
     const auto old = members_.extract(id);
@@ -180,7 +182,8 @@ Task<> ShardLeader::run() {
   Timestamp watermark = kBeginningOfTime;
   for (uint32_t restated = 0;;) {
     is_woken_ = false;
-    if (std::exchange(has_new_demand_, false)) follow_demand();
+    const bool has_new_demand = std::exchange(has_new_demand_, false);
+    if (has_new_demand) follow_demand();
     PullPlanner::Effects effects = merger_.step(moment());
     for (Edit& edit : effects.edits) {
       SharedSet set = sets_.at(edit.set);
@@ -201,11 +204,13 @@ Task<> ShardLeader::run() {
     restated = marks().restatements_done();
     watermark = marks().seal();
     pass_over_unserved();
-    follow_suspensions();
+    follow_suspensions(std::exchange(has_new_members_, false) || has_new_demand);
 
     const Instant now = context_.runtime.now();
     pages_.trim();
+    stepped_.notify();
     progressed_.notify();
+    co_await sleep(context_.runtime, kRestPerLook * std::ssize(sets_));
     if (!is_woken_) co_await woken_.wait_until(std::min(effects.wake_at, now + KeptPages::kKeptFor));
   }
 }
@@ -278,7 +283,7 @@ Task<> ShardLeader::confirm_seals() {
     };
     const partition::TablePtr table = catalog::find(context_.catalog.state()->tables, table_);
     if (!table || std::ranges::none_of(unserved(), waits)) {
-      co_await progressed_.wait();
+      co_await stepped_.wait();
       continue;
     }
     try {

@@ -58,12 +58,16 @@ class ShardLeader {
   // As in ShardGroup. Nothing while panes are being restored.
   std::optional<Timestamp> merged_through() const;
   // Whether a subscriber has long waited for a final that needs only work, and not a partition's leader.
-  bool finals_are_late() const;
+  // With many views, the answer may be a moment old.
+  bool finals_are_late();
 
  private:
   // From the watermark. Writes that are slowed from then on leave time to publish within the 5 s that are
   // promised.
   static constexpr Duration kLateAfter = 1500ms;
+  // Whatever looks at every set or view rests this long for each afterwards. So it takes a small part of the
+  // event loop, however many there are and however often the watermark moves.
+  static constexpr Duration kRestPerLook = 40us;
 
   struct Set {
     Set(SharedPaneSet set, Restater::Shared& shared, size_t piece_bytes_max);
@@ -115,7 +119,7 @@ class ShardLeader {
   void give_up(Set& set, const Error& error);
   bool is_current(const Set& set) const;
 
-  void follow_suspensions();
+  void follow_suspensions(bool has_new_views);
   std::string names_of_views(std::span<const PaneSetId> sets) const;
   Duration finals_behind(const View& view, const Set& set) const;
   void measure_finals(const Set& set, Timestamp final_before);
@@ -140,14 +144,18 @@ class ShardLeader {
   std::set<ViewId> without_set_;
   KeptPages pages_;
   Suspensions suspensions_;
-  bool has_paused_sets_ = false;                            // As the result logs say.
+  std::set<PaneSetId> paused_sets_;  // As the result logs say.
+  bool are_finals_late_ = false;
+  Instant lateness_known_until_;
   std::deque<std::pair<Instant, Timestamp>> recent_seals_;  // When each was heard of.
   // Every partition has shown that it has logged this seal. It moves only while some view is unserved.
   Timestamp confirmed_seal_ = kBeginningOfTime;
   bool is_stopped_ = false;
   bool is_woken_ = false;
   bool has_new_demand_ = false;
+  bool has_new_members_ = false;
   Signal woken_;
+  Signal stepped_;
   Signal progressed_;
   Signal loss_accepted_;
   TaskScope tasks_;

@@ -55,11 +55,14 @@ std::optional<Timestamp> ShardLeader::merged_through() const {
   return through;
 }
 
-bool ShardLeader::finals_are_late() const {
+bool ShardLeader::finals_are_late() {
   if (recent_seals_.empty() || !clock_->reading().unavailable.empty()) return false;
   const auto [heard_at, seal] = recent_seals_.front();
-  if (context_.runtime.now() - heard_at < kLateAfter) return false;
-  return std::ranges::any_of(log_set_.outlets(), [&](const auto& followed) {
+  const Instant now = context_.runtime.now();
+  if (now - heard_at < kLateAfter) return false;
+  if (now < lateness_known_until_) return are_finals_late_;
+  lateness_known_until_ = now + kRestPerLook * std::ssize(log_set_.outlets());
+  are_finals_late_ = std::ranges::any_of(log_set_.outlets(), [&](const auto& followed) {
     const auto& [view, outlet] = followed;
     const SharedSet set = set_of(view);
     return set && merger_.phase(set->set->id) == PullPlanner::Phase::kLive &&
@@ -67,6 +70,7 @@ bool ShardLeader::finals_are_late() const {
            is_in_step(set->holding.changes, marks()) && !set->holding.awaits_rereading &&
            outlet->result_log.through() < closed_through(members_.at(view).view->windows, seal);
   });
+  return are_finals_late_;
 }
 
 DescribeShard::Standing ShardLeader::standing_of(const ViewInSet& member) const {
@@ -147,11 +151,11 @@ Task<std::optional<std::set<PaneSetId>>> ShardLeader::answer(Address node, ShedL
   co_return suspensions_.sets();
 }
 
-void ShardLeader::follow_suspensions() {
+void ShardLeader::follow_suspensions(bool has_new_views) {
   const std::string resumed = names_of_views(suspensions_.take_lapsed(context_.runtime.now()));
   if (!resumed.empty() && shard_.index == 0) spdlog::info("resuming views that were suspended: {}", resumed);
   const std::set<PaneSetId> suspended = suspensions_.sets();
-  if (!std::exchange(has_paused_sets_, !suspended.empty()) && suspended.empty()) return;
+  if (std::exchange(paused_sets_, suspended) == suspended && (suspended.empty() || !has_new_views)) return;
   for (const auto& [view, outlet] : log_set_.outlets()) {
     const SharedSet set = set_of(view);
     const bool is_suspended = set && suspended.contains(set->set->id);

@@ -24,9 +24,12 @@ bool has_changes(const ShardRead& read, bool has_pending, PullPlanner& planner,
   }
   const TimeRange times = binding->view->windows.covered_by(request.ends);
   if (holding.awaits_rereading && holding.changes.stale.overlaps(times)) return false;
-  return holding.changes.restated >= request.restated ||
-         std::ranges::none_of(marks.restatements.changes.after(holding.changes.restated, request.restated),
-                              [&](const partition::Change& change) { return change.times.overlaps(times); });
+  if (holding.changes.restated >= request.restated ||
+      std::ranges::none_of(marks.restatements.changes.after(holding.changes.restated, request.restated),
+                           [&](const partition::Change& change) { return change.times.overlaps(times); }))
+    return true;
+  planner.ask_for_restatement(holding.panes->set->id);
+  return false;
 }
 
 }  // namespace

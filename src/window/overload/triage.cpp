@@ -15,6 +15,8 @@ constexpr double kKept = 0.7;
 constexpr double kResumedUpTo = 0.55;
 constexpr int kSecondsBeforeSuspending = 3;
 constexpr Duration kResumeAfter = 10s;
+// Sets that resume together share the scans by which they catch up.
+constexpr Duration kResumeEvery = 5s;
 constexpr Duration kReviseAfter = 20s;
 // Other programs may have had the processors for a while, so this part of the workers is then tried anyway.
 constexpr Duration kDoubtAfter = 5min;
@@ -80,7 +82,7 @@ void Triage::relax(Instant now, std::span<const Load> loads) {
   if (!overloaded_at_) return;
   const Duration calm = (now - *overloaded_at_) / patience_;
   if (calm >= kReviseAfter) has_relaxed_ |= !std::exchange(without_revisions_, {}).empty();
-  if (calm < kResumeAfter || held_.empty()) return;
+  if (calm < kResumeAfter || held_.empty() || now < resumes_from_) return;
   if (calm >= kDoubtAfter)
     affordable_ = std::max(affordable_, kPresumedShare * static_cast<double>(workers_));
   double needed = 0;
@@ -98,7 +100,9 @@ void Triage::relax(Instant now, std::span<const Load> loads) {
     needed += load.needed;
     if (needed > affordable_ && load.needed > 0) held_.insert(load.set);
   }
-  has_relaxed_ |= held_.size() < held.size();
+  if (held_.size() == held.size()) return;
+  has_relaxed_ = true;
+  resumes_from_ = now + kResumeEvery;
 }
 
 }  // namespace millrace::window

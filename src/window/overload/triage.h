@@ -57,6 +57,7 @@ class Triage {
   Overload overload_;
   double affordable_ = 0;  // For all sets together.
   std::optional<Instant> overloaded_at_;
+  Instant resumes_from_;
   bool has_relaxed_ = false;  // Since then.
   int patience_ = 1;          // Multiplies each wait. It doubles whenever relaxing has proved wrong.
 };

@@ -16,6 +16,8 @@ constexpr Duration kFillTime = 1s;
 constexpr Duration kFillGapMin = 500ms;
 // The records are then still in memory, and refreshes every 5 s need no fills between them.
 constexpr Duration kFillGapMax = 5500ms;
+// Part of a scan's time is the same however few its records are, so closer ones would never rest.
+constexpr int kGapPerScan = 3;
 constexpr Duration kTendEvery = 1s;
 // Sealed panes wait this long for the other shards, and for a merger that takes over.
 constexpr Duration kSealedKeptFor = 15s;
@@ -66,9 +68,12 @@ PaneCache::Key PaneCache::key_of(const PullTerms& terms, PaneSetId set) {
 
 Task<PullPanes::Reply> PaneCache::answer(PullPanes request, std::vector<Known> sets) {
   if (request.terms.purpose == Purpose::kRefresh) rest_unwanted(request.terms);
+  // Its age counts from now however long it waits, or each shard that queues here would want a scan of its
+  // own.
+  const Instant asked_at = context_.runtime.now();
   for (int reads = 0; reads < kReadsMax; ++reads) {
     PullPanes::Reply reply;
-    const Reading reading = co_await read(request, reply);
+    const Reading reading{asked_at, co_await read(request, reply)};
     if (reading.views.empty() || !reply.is_consistent) co_return reply;
     std::shared_ptr<void> sealing;
     if (request.terms.purpose == Purpose::kSeal && request.terms.priority == Priority::kPane) {
@@ -106,9 +111,9 @@ void PaneCache::rest_unwanted(const PullTerms& terms) {
   }
 }
 
-Task<PaneCache::Reading> PaneCache::read(const PullPanes& request, PullPanes::Reply& reply) const {
+Task<std::vector<partition::Snapshot>> PaneCache::read(const PullPanes& request,
+                                                       PullPanes::Reply& reply) const {
   const PullTerms& terms = request.terms;
-  const Instant asked_at = context_.runtime.now();
   partition::ReadLevel level = terms.level;
   level.joins = true;
   partition::Views views = co_await context_.partitions.read(terms.table, request.partitions, level);
@@ -124,7 +129,7 @@ Task<PaneCache::Reading> PaneCache::read(const PullPanes& request, PullPanes::Re
   for (const PanesWanted& set : request.sets)
     reply.is_consistent &= !is_ahead_of(set.held.positions, views.served);
   if (terms.as_of) reply.is_consistent &= kept_.go_back(terms.table, *terms.as_of, views.served);
-  co_return {asked_at, std::move(views.served)};
+  co_return std::move(views.served);
 }
 
 // Slow sets have turns of their own, and share the workers.
@@ -189,7 +194,7 @@ std::vector<PaneCache::SharedEntry> PaneCache::choose(const PullTerms& terms, co
   std::vector<SharedEntry>& entries = entries_[key_of(terms, known.set->id)];
   std::ranges::sort(entries, std::greater(), [](const SharedEntry& entry) {
     const LocalPanes& panes = entry->panes;
-    return std::tuple(panes.partitions().size(), entry->is_reading_all() || panes.knows_all(),
+    return std::tuple(entry->is_reading_all() || panes.knows_all(), panes.partitions().size(),
                       panes.sealed_through(), entry->made_at);
   });
   std::vector<PartitionId> left = partitions_of(views);
@@ -254,13 +259,17 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
         if (lacks(*entry, terms, range, reading)) lacking.emplace_back(set, entry);
       }
     }
-    must_wait = std::ranges::any_of(lacking, [&](const auto& one) {
+    const auto is_in_the_way = [&](const auto& one) {
       const Entry& entry = *one.second;
       return entry.is_updating && !(terms.purpose == Purpose::kSeal && terms.priority == Priority::kPane &&
                                     entry.only_adds && !entry.is_overtaken && !entry.is_slow &&
                                     entry.panes.can_overtake(request.sets[one.first].range));
-    });
-    if (must_wait) co_await updated_.wait_for(kSealWaitMax);
+    };
+    const auto busy = std::ranges::find_if(lacking, is_in_the_way);
+    must_wait = busy != lacking.end();
+    // Choosing takes a look at every set, so the end of another set's update is no reason to do it again.
+    const Instant deadline = context_.runtime.now() + kSealWaitMax;
+    while (must_wait && is_in_the_way(*busy) && co_await updated_.wait_until(deadline)) continue;
   }
   if (std::ranges::any_of(lacking,
                           [&](const auto& one) { return one.second->panes.is_ahead_of(reading.views); }))
@@ -491,8 +500,10 @@ void PaneCache::finish(Job job, Instant began_at, Instant scanned_at) {
     entry.seals.emplace_back(now, entry.panes.sealed_through());
   } else {
     const Duration last_gap = std::clamp(now - std::exchange(entry.filled_at, now), kFillGapMin, kFillGapMax);
-    const Duration gap = std::clamp(last_gap * kFillTime.count() / (scanned_at - began_at + 1us).count(),
-                                    kFillGapMin, kFillGapMax);
+    const Duration taken = scanned_at - began_at + 1us;
+    const Duration gap =
+        std::clamp(std::max(last_gap * kFillTime.count() / taken.count(), kGapPerScan * taken), kFillGapMin,
+                   kFillGapMax);
     entry.fill_at = began_at + gap;
     if (gap < 2 * kTendEvery) hurry_until_ = now + 4 * kTendEvery;
     entry.answered_as_of = job.answers_as_of.value_or(entry.answered_as_of);

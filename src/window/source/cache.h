@@ -98,7 +98,7 @@ class PaneCache {
 
   static Key key_of(const PullTerms& terms, PaneSetId set);
   void rest_unwanted(const PullTerms& terms);
-  Task<Reading> read(const PullPanes& request, PullPanes::Reply& reply) const;
+  Task<std::vector<partition::Snapshot>> read(const PullPanes& request, PullPanes::Reply& reply) const;
   Task<> answer_once(const PullPanes& request, std::span<const Known> sets, const Reading& reading,
                      PullPanes::Reply& reply);
   Task<std::optional<std::vector<PanesFound>>> answer_from(const PullPanes& request,

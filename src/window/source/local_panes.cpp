@@ -75,8 +75,8 @@ bool LocalPanes::can_serve(TimeRange range) const {
 }
 
 bool LocalPanes::can_keep_open_before(Timestamp time) const {
-  return knows_all() && sealed_through_ < time && time <= sealed_through_ + 2 * kLivePaneMax &&
-         floor_to(time, kLivePaneMax) == time && is_cut_at(time);
+  return knows_all() && sealed_through_ < time && time <= sealed_through_ + kFineSealSpan &&
+         (floor_to(time, kLivePaneMax) == time || set_->between_edges(time).begin == time) && is_cut_at(time);
 }
 
 bool LocalPanes::is_ahead_of(std::span<const partition::Snapshot> views) const {

@@ -67,5 +67,21 @@ TEST_F(Overtaking, ASealCountsEachRecordOnceWheneverItComes) {
   }
 }
 
+TEST_F(Overtaking, ARefreshThatIsAheadOfAnotherShardsSealMakesItReadNothingAgain) {
+  form();
+  const ModelView model{.window = {5s, 5s}, .keys = {"district"}};
+  set = unshared(compile(std::make_shared<catalog::ViewDef>(model.def("v", table->id)), *table));
+  const Timestamp begin = sim::World::kStart - 1h;
+  const TimeRange range{begin, begin + 35s};
+  write_minute_from(begin);
+  count_now(Purpose::kRefresh, {.begin = begin});
+  world->run(partition::seal(*router, table->id, range.end));
+  const int64_t scanned = metric("window_records_scanned_total");
+  count_now(Purpose::kRefresh, {.begin = range.end});
+  const uint64_t sealed = count_now(Purpose::kSeal, range);
+  EXPECT_EQ(metric("window_records_scanned_total"), scanned);
+  EXPECT_EQ(sealed, count_now(Purpose::kOnce, range));
+}
+
 }  // namespace
 }  // namespace millrace::window

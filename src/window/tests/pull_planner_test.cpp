@@ -157,6 +157,24 @@ TEST_F(Decisions, ARestatementPullsOnlyTheChangesAfterThoseHeld) {
   EXPECT_EQ(next.receipts.size(), 1);
 }
 
+TEST_F(Decisions, ManySetsTakeInRestatementsTogetherUnlessAReaderWaits) {
+  const PaneSetId read = add({10s, 10s}, kStart);
+  for (int slides = 2; slides <= 300; ++slides) add({slides * 10s, 10s}, kStart);
+  const auto restate = [&](uint32_t number) {
+    clock.marks.restatements = {.issued = number, .done = number};
+    const auto rounds = step();
+    return rounds.contains(Lane::kFinals) ? answer(rounds.at(Lane::kFinals), {}).size() : 0;
+  };
+  EXPECT_EQ(restate(1), 300);
+  now += 2s;
+  EXPECT_EQ(restate(2), 0);
+  EXPECT_EQ(merger.step(moment()).wake_at, now + 1s);
+  merger.ask_for_restatement(read);
+  EXPECT_EQ(restate(2), 1);
+  now += 1s;
+  EXPECT_EQ(restate(2), 299);
+}
+
 TEST_F(Decisions, OnlyStaleStretchesThatFinalsNeedAreReadAgainAndNoOtherSetWaits) {
   const PaneSetId longer = add({1min, 10s}, kStart);
   const PaneSetId shorter = add({10s, 10s}, kStart);
