@@ -18,8 +18,10 @@ Entries use the names that the code had when they were written.
 - [Colocated dimensions](colocated-dimensions.md)
 - [Taking corrected records out of panes](corrections-in-panes.md)
 - [A change should cost what it changes](cost-of-changes.md)
-- [Where the hub's time goes](costs-of-the-hub.md)
 - [What steady late records cost subscribers of whole windows](cost-of-late-records.md)
+- [Where the hub's time goes](costs-of-the-hub.md)
+- [Crowds of subscribers on the event loop](crowds-of-subscribers.md)
+- [DEFAULT and varchar(n) in stream tables](defaults-and-lengths-in-stream-tables.md)
 - [Late records travel as delta panes](delta-panes.md)
 - [Damage that nobody reads, and disks that take no more](disks.md)
 - [An erasure is a rule first, and a receipt later](erasure.md)
@@ -47,6 +49,7 @@ Entries use the names that the code had when they were written.
 - [A voter is a node and a lineage](lineages.md)
 - [From socket to log to reply](links-and-beats.md)
 - [Losing a zone, and the busiest node](losing-a-zone.md)
+- [0.5.0 on separate machines](machines-for-0.5.0.md)
 - [Mergers that a failure cannot multiply](mergers.md)
 - [Metrics by table, and the console's lists](metrics-and-console-lists.md)
 - [One event loop a node, with workers beside it](one-loop-and-workers.md)
@@ -54,6 +57,7 @@ Entries use the names that the code had when they were written.
 - [Past the peak](overload.md)
 - [Pacing writes by their flushes](pacing.md)
 - [Calls go around a broken link](partial-cuts.md)
+- [A released layout is pinned as text](pinned-layouts.md)
 - [Reading through postgres_fdw](postgres-fdw.md)
 - [Checking the promises about late records](promise-check-of-late-records.md)
 - [Publications](publications.md)
@@ -95,17 +99,20 @@ Entries use the names that the code had when they were written.
 - [The table clock commits conclusions, not reports](table-clock.md)
 - [string_agg, renaming, defaults and lengths](table-definitions.md)
 - [Taking over on workers](takeover.md)
+- [Tests that fail now and then were provoked with stalls](tests-under-stalls.md)
 - [Planning and carrying thousands of views](thousands-of-views.md)
 - [The cluster's time is an interval](time-as-an-interval.md)
 - [Drops leave tombstones](tombstones.md)
 - [When views outrun the processors](too-many-views.md)
 - [Transactions over the catalog](transactions.md)
 - [Input that can be read in two ways](unclear-input.md)
+- [Memory that nothing counted: uploads in flight, and lists of changed groups](uploads-in-flight.md)
 - [Reading and printing values](value-formats.md)
 - [A view on a view is recomputed from its source's rows](views-on-views.md)
 - [Standing queries](views.md)
 - [What counts against a caller's patience](waiting-for-partitions.md)
 - [Text is cut in runs and read by the vector, and no odd input may lose by the frames](ways-in.md)
+- [What a scan still costs](what-a-scan-still-costs.md)
 - [What cannot be confirmed is refused](what-cannot-be-confirmed.md)
 - [What followers keep](what-followers-keep.md)
 - [What the fixes of 0.4.0 cost](what-the-fixes-cost.md)

@@ -202,3 +202,59 @@ The p99 of 210 to 270 ms did not come back, and its cause is still not shown. Th
 
 A zone cut stopped all acknowledgements for 2.0 s, and the slowest took 3.1 s, against 3.2 before. The simulation had promised 1.45. The cut came too early in a window to try the finals.
 There was no budget left for 320 or 959 machines, or for the peak.
+
+## The figures of 0.3.0 on many machines
+
+### The utility's load
+
+1.5M records/s, 600 views and 400 subscribers. On 80 machines of two cores, commit 9581836 ran just after 0.2.0. These are the first 40 s of each, before any flush or final:
+
+| | 0.3.0 | 0.2.0 |
+|---|--:|--:|
+| Cores, in all (the target is 3) | 8.4 | 12.7 |
+| Acknowledgements: the p99 of a typical 5 s | 89 ms | 108 ms |
+
+With flushes and finals, 0.3.0 took 10.3 cores over the next 70 s, which include the two faults below.
+
+The larger clusters ran earlier commits, which had one relay for a branch and waited longer for a silent one. The first four figures are from the nodes' metrics, over 15 to 20 s before the first flush.
+
+| machines | 320 of one core | 959 of one |
+|---|---|---|
+| Commit | 1d98f14 | 8aae501 |
+| Cores, in all | 16.1 | 46.1 |
+| Cores of the median node, and of the busiest | 0.045, 0.17 | 0.044, 0.19 |
+| Messages that they send a second | 140, 850 | 150, 1,040 |
+| Their memory | 170 MB, 280 MB | 100 MB, 240 MB |
+| Shards | 16 | 32 |
+| Acknowledgements: the p99 of a typical 5 s | 140 ms | 240 ms |
+
+### Faults and growth
+
+All were under that load. The *five faults* are, in turn: a merger lost power, another was paused, a gatherer was killed, the table clock's leader lost power, and a keeper of the catalog, its first leader, was killed.
+
+| event | machines | commit | slowest acknowledgements | worst final, from due |
+|---|---|---|---|---|
+| The first node loses power, and later another is paused | 80 | 9581836 | 1.5 s | 1.8 s |
+| The five faults | 320 | 1d98f14 | 1.8 s | 1.8 s |
+| | 959 | 8aae501 | 1.7 s | 2.1 s |
+| A zone is cut off, about 6 s before a window is due | 80 | 9581836 | 3.1 s, with none at all for 2.0 s | 1.8 s |
+| A zone is cut off shortly before a window is due | 320 | 1d98f14 | 5.5 s | **6.8 s** |
+| 20 machines of one core join; the moves take 20 s | 80 | ee9d03d | 3.1 s | 3.3 s |
+
+In the first three rows, the slowest is one share's worst p99 of any 5 s. The others are the worst of all eight. Finals wait for writes, so a zone that is lost just before a window is due delays it by their wait.
+
+### The peak rate
+
+80 machines of two cores at 8aae501, with 600 views and `--speed` raised:
+
+| offered | result |
+|---|---|
+| 30M records/s for 35 s | All of it is saved, on about 34 cores. Finals come within 1.6 s of the watermark, and 3.1 s of due once the first 15 s are over. In those they take up to 6.2 s |
+| 60M records/s for 60 s | Not held: under half gets through, and finals fall minutes behind while most cores are idle |
+
+### The first bottleneck
+
+| machines | at the utility's load |
+|---|---|
+| 80 | Beats. Each costs every node a sync, five messages and a pass over its 24 replicas, for 75 rows a partition |
+| 320 and more | Messages, and the agents that combine them: the busiest node works four times as much as the median |
