@@ -1,6 +1,12 @@
-"""Other builds of the program, made by changing its file."""
+"""Other builds of the program: the previous release, and those that are made by changing its file."""
 
+import os
 import struct
+from pathlib import Path
+
+from .cluster import ROOT
+
+PREVIOUS = Path(os.environ.get("MILLRACE_PREVIOUS", ROOT / "build/previous/millrace"))
 
 
 def with_india_an_hour_later(program: bytes) -> bytes:

@@ -31,7 +31,7 @@ class LocalService final : public Service {
 }  // namespace
 
 std::unique_ptr<Service> make_local_service(Runtime& runtime, std::vector<Address> nodes) {
-  State state{.cluster = 1, .version = 1, .layout = kLayout};
+  State state{.cluster = 1, .version = 1, .layout = active_layout()};
   for (Address& address : nodes) state.nodes.push_back({.address = std::move(address)});
   return std::make_unique<LocalService>(runtime, std::move(state));
 }

@@ -186,8 +186,8 @@ TEST_F(SharedLogTest, ANewerFormatIsRefused) {
     restart();
     ADD_FAILURE() << "it was opened";
   } catch (const Error& error) {
-    EXPECT_EQ(error.message(),
-              fmt::format("the log has format {}, and this release reads up to {}", kLayout + 1, kLayout));
+    EXPECT_EQ(error.message(), fmt::format("the log has format {}, and this release reads up to {}",
+                                           newest_layout() + 1, newest_layout()));
   }
 }
 

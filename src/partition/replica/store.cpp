@@ -165,7 +165,7 @@ Store::Effect Store::effect_of(lsm::Position position, const Entry& entry) const
   for (const TimeRange times : logged.rejoined) header.rejoined.add(times, position);
   Effect effect{is_new, to_stored(header), {}, std::move(logged)};
   // An earlier layout leaves some of it out.
-  if (active_layout() == kLayout) effect.header = std::move(header);
+  if (active_layout() == newest_layout()) effect.header = std::move(header);
   return effect;
 }
 

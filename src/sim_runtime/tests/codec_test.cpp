@@ -57,7 +57,7 @@ TEST(StoredLayouts, TheNextReleaseCanWriteThisOnes) {
 TEST(StoredLayouts, ALaterLayoutIsRefused) {
   Buffer stored;
   stored.append(kLayoutMark);
-  stored.put(kLayout + 1);
+  stored.put(newest_layout() + 1);
   encode(stored, New{});
   EXPECT_THROW(from_stored<New>(stored.share()), Error);
 }
