@@ -69,6 +69,7 @@ Entries use the names that the code had when they were written.
 - [A request is judged as of the pause that it outlived](requests-and-pauses.md)
 - [Tables that rest](resting-tables.md)
 - [A restore changes nothing that it can keep](restores.md)
+- [A backup stands for the moment at which it began](backups-as-one-moment.md)
 - [What the table clock must take back](retention-and-loss.md)
 - [Retention waits for reports](retention-holds.md)
 - [Taking a right away](rights.md)

@@ -249,6 +249,6 @@ About 36,000 seeds from 1,000,000 ran on five successive commits, and eight fail
 | 1012027 | `recover` had to be run again. The survivor with the best log lacked a snapshot, won the rescue's one election, and resigned | The command repeats the same rescue once. Leaving given-up nodes out of later elections would touch a safety rule |
 | 1010455 | A change of a view on two other views missed its minute on slow links. The subscription rested 7.5 s after a round of 26 s | [A patch](patches/pause-between-rounds.patch), which came too late for the release |
 
-So did [one for backup-2](patches/restore-outlasts-its-node.patch).
+So did one for [backup-2](bugs/backup-2-restore-outlasts-its-node.md), which 0.5.1 has.
 
 Of the 44 planted bugs that touch no header, seeds 0 to 99 caught 34, and the tests of `consensus` the other ten.

@@ -178,6 +178,10 @@ Service::Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partition
 Service::~Service() = default;
 
 std::unique_ptr<Subscription> Service::subscribe(SubscribeRequest request) {
+  for (const ViewPtr& view : request.views) {
+    if (const auto table = catalog::find(impl_->context.catalog.state()->tables, view->table))
+      table->check_is_whole();
+  }
   return std::make_unique<Subscriber>(impl_->context, impl_->channels, impl_->backlog, request);
 }
 

@@ -74,6 +74,7 @@ class StandIn(ThreadingHTTPServer):
         self.environment = environment_for(f"http://{self.port}") | {"AWS_SESSION_TOKEN": TOKEN}
         self.objects: dict[str, tuple[bytes, datetime]] = {}
         self.written: list[tuple[str, int]] = []
+        self.locks_objects = False
         # Gets each request's method and key. It may wait, or raise a Refusal.
         self.before: Callable[[str, str], object] = lambda method, key: None
 
@@ -158,6 +159,9 @@ class Handler(BaseHTTPRequestHandler):
             raise Refusal(403, "SignatureDoesNotMatch")
         if self.headers["x-amz-content-sha256"] != payload:
             raise Refusal(400, "XAmzContentSHA256Mismatch")
+        digest = base64.b64encode(hashlib.md5(body).digest()).decode()
+        if self.command == "PUT" and self.server.locks_objects and self.headers["Content-MD5"] != digest:
+            raise Refusal(400, "InvalidRequest")
 
     def perform(self, path: str, query: dict[str, str], body: bytes) -> bytes:
         bucket, _, key = path[1:].partition("/")

@@ -6,12 +6,12 @@ import subprocess
 from collections.abc import Callable
 from datetime import timedelta
 from pathlib import Path
-from typing import Any
 
 import pytest
 
 from harness import s3
-from harness.cluster import PROGRAM, Cluster, Node, eventually, millrace
+from harness.backups import names
+from harness.cluster import PROGRAM, Cluster, Node, eventually
 from harness.s3 import URL, held_up
 
 
@@ -27,11 +27,6 @@ def held(node: Node, table: str = "t") -> int:
         f"SELECT count(*), max(id), count(DISTINCT id) FILTER (WHERE note = md5(id::text)) FROM {table}")
     assert count == last == right
     return int(count)
-
-
-def names(location: object, **options: Any) -> list[str]:
-    listed = millrace("backup", location, "--list", **options).stdout
-    return [line.split()[0] for line in listed.splitlines()[1:]]
 
 
 def files(directory: Path) -> dict[tuple[Path, int], int]:

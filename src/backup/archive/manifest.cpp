@@ -8,12 +8,23 @@ namespace millrace::backup {
 namespace {
 
 constexpr std::string_view kManifestPrefix = "backups/";
+constexpr std::string_view kReservedPrefix = "begun/";
 
 // Names begin with a count, since the clocks of those who take backups may disagree. Zero for any other name.
 uint64_t number_of(std::string_view name) {
   uint64_t number = 0;
   std::from_chars(name.begin(), name.end(), number);
   return name.ends_with(kDraftSuffix) ? 0 : number;
+}
+
+Task<std::vector<std::string>> names_under(ObjectStore& store, std::string_view prefix) {
+  std::vector<std::string> names;
+  for (const ObjectInfo& object : co_await store.list_all(std::string(prefix))) {
+    if (std::string name = object.key.substr(prefix.size()); number_of(name) > 0)
+      names.push_back(std::move(name));
+  }
+  std::ranges::sort(names, {}, [](std::string_view name) { return std::pair(number_of(name), name); });
+  co_return names;
 }
 
 }  // namespace
@@ -50,22 +61,29 @@ Task<> Archive::claim() const {
   co_await store.put(kMarkerKey, Bytes::copy_of("Backups of Millrace. They share the files under data/.\n"));
 }
 
-Task<std::vector<std::string>> Archive::names() const {
-  std::vector<std::string> names;
-  for (const ObjectInfo& object : co_await store.list_all(std::string(kManifestPrefix))) {
-    if (std::string name = object.key.substr(kManifestPrefix.size()); number_of(name) > 0)
-      names.push_back(std::move(name));
-  }
-  std::ranges::sort(names, {}, [](std::string_view name) { return std::pair(number_of(name), name); });
-  co_return names;
-}
+Task<std::vector<std::string>> Archive::names() const { return names_under(store, kManifestPrefix); }
 
-Task<std::string> Archive::next_name(Timestamp began_at) const {
-  const std::vector<std::string> earlier = co_await names();
-  co_return fmt::format(
-      "{:04}-{}-{:04x}", earlier.empty() ? 1 : number_of(earlier.back()) + 1,
+// Two that draw the same number have both begun before either reads the cluster.
+Task<std::string> Archive::reserve_name(Timestamp began_at) const {
+  uint64_t last = 0;
+  for (const std::string_view prefix :
+       {kReservedPrefix, kManifestPrefix}) {  // As a name passes through them.
+    const std::vector<std::string> taken = co_await names_under(store, prefix);
+    if (!taken.empty()) last = std::max(last, number_of(taken.back()));
+  }
+  const std::string name = fmt::format(
+      "{:04}-{}-{:04x}", last + 1,
       absl::FormatTime("%Y%m%dT%H%M%SZ", absl::FromUnixMicros(micros(began_at)), absl::UTCTimeZone()),
       static_cast<uint16_t>(runtime.random()));
+  co_await store.put(fmt::format("{}{}", kReservedPrefix, name), {});
+  co_return name;
+}
+
+Task<> Archive::release_name(std::string name, bool has_manifest) const {
+  for (const std::string& reserved : co_await names_under(store, kReservedPrefix)) {
+    if (reserved == name || (has_manifest && number_of(reserved) < number_of(name)))
+      co_await store.remove(fmt::format("{}{}", kReservedPrefix, reserved));
+  }
 }
 
 Task<Manifest> Archive::read_manifest(std::string name) const {

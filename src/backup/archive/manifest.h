@@ -48,6 +48,8 @@ struct SavedTable {
   // While these are the same, none of its logs has gone back.
   std::vector<uint64_t> losses;
   std::vector<SavedPartition> partitions;
+  Since<7> since_7;
+  std::map<partition::TableId, uint32_t> saved_restated;  // As `saved_from`, for SavedWindows::restated.
 
   uint64_t total(uint64_t SavedPartition::* count) const;
 };
@@ -79,9 +81,12 @@ class Archive {
 
   // Marks an empty location as one for backups. Throws if it holds anything else.
   Task<> claim() const;
-  // Oldest first.
+  // In the order in which they began. So each has all that any before it was bound to have.
   Task<std::vector<std::string>> names() const;
-  Task<std::string> next_name(Timestamp began_at) const;
+  // One after those of all that have begun. Call it before reading the cluster.
+  Task<std::string> reserve_name(Timestamp began_at) const;
+  // Once its backup has ended. If that has a manifest, the lower names need no reservation either.
+  Task<> release_name(std::string name, bool has_manifest) const;
 
   Task<Manifest> read_manifest(std::string name) const;
   Task<Contents> read_contents(Manifest manifest) const;

@@ -13,14 +13,17 @@ using Report = std::function<void(const std::string&)>;
 
 // The cluster that a command works on.
 struct Session {
+  using IsMade = std::function<bool(const catalog::State&)>;
+
   Rpc& rpc;
   std::vector<Address> seeds;
   Report report;
 
   Runtime& runtime() const { return rpc.runtime(); }
-  Task<> change(catalog::Administer request) const {
-    return catalog::administer(rpc, seeds, std::move(request));
-  }
+  // If its node fails, it is sent again through another, unless the catalog shows that it has been made.
+  Task<> change(catalog::Administer request, IsMade is_made) const;
+  // With all that depends on it.
+  Task<> drop(std::string table, partition::TableId id) const;
   Task<catalog::State> state() const {
     co_return or_throw(co_await catalog::fetch_state(rpc, seeds, 10s, {.whole = true}));
   }
@@ -36,8 +39,8 @@ struct Place {
 // holds a watermark that all its partitions had logged. Returns the backup's name.
 Task<std::string> save(Session session, Place place);
 
-// Removes the backups of the cluster that took `latest`, but for the newest `count`. Then deletes the files
-// that no backup needs, unless a backup or a restore is running there.
+// Removes the backups of the incarnation that took `latest`, but for the newest `count`. Then deletes the
+// files that no backup needs, unless a backup or a restore is running there.
 Task<> keep_newest(Runtime& runtime, ObjectStore& store, std::string latest, size_t count, Report report);
 
 struct RestoreOptions {

@@ -3,9 +3,39 @@
 #include "backup/archive/lease.h"
 #include "backup/archive/manifest.h"
 #include "backup/command/commands.h"
+#include "catalog/model/incarnation.h"
 
 namespace millrace::backup {
 namespace {
+
+// A backup that cannot name its files may need any that is older than its manifest.
+Task<> spare_files_of(const Archive& archive, const std::string& backup, std::vector<ObjectInfo>& objects) {
+  for (const ObjectInfo& manifest : co_await archive.store.list_all(Archive::key_of(""))) {
+    if (manifest.key != Archive::key_of(backup)) continue;
+    std::erase_if(objects,
+                  [&](const ObjectInfo& object) { return object.modified_at <= manifest.modified_at; });
+  }
+}
+
+Task<std::vector<ObjectInfo>> find_unneeded(const Archive& archive, const Report& report) {
+  std::vector<ObjectInfo> objects = co_await archive.store.list_all(kDataPrefix);
+  std::set<std::string> needed;
+  for (const std::string& name : co_await archive.names()) {
+    try {
+      for (const StoredFile& file : co_await archive.files_of(co_await archive.read_manifest(name))) {
+        for (size_t piece = 0; piece < file.pieces(); ++piece) needed.insert(file.key_of(piece));
+      }
+      continue;
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kBadObject)) throw;
+      report(fmt::format("Files that are older than backup {} stay until you delete {}, since {}", name,
+                         Archive::key_of(name), error.message()));
+    }
+    co_await spare_files_of(archive, name, objects);
+  }
+  std::erase_if(objects, [&](const ObjectInfo& object) { return needed.contains(object.key); });
+  co_return objects;
+}
 
 Task<> delete_unneeded(const Archive& archive, Lease& lease, const Report& report) {
   co_await lease.take();
@@ -15,14 +45,7 @@ Task<> delete_unneeded(const Archive& archive, Lease& lease, const Report& repor
         "--keep");
     co_return;
   }
-  std::vector<ObjectInfo> objects = co_await archive.store.list_all(kDataPrefix);
-  std::set<std::string> needed;
-  for (const std::string& name : co_await archive.names()) {
-    for (const StoredFile& file : co_await archive.files_of(co_await archive.read_manifest(name))) {
-      for (size_t piece = 0; piece < file.pieces(); ++piece) needed.insert(file.key_of(piece));
-    }
-  }
-  std::erase_if(objects, [&](const ObjectInfo& object) { return needed.contains(object.key); });
+  const std::vector<ObjectInfo> objects = co_await find_unneeded(archive, report);
   uint64_t bytes = 0;
   co_await lease.while_unbroken(for_each_index(archive.runtime, objects.size(), kCallsAtOnce, [&](size_t i) {
     lease.check_unbroken();
@@ -32,16 +55,43 @@ Task<> delete_unneeded(const Archive& archive, Lease& lease, const Report& repor
   report(fmt::format("Deleted {} that no backup needs", size_as_text(bytes)));
 }
 
+// The cluster that took a backup.
+struct Origin {
+  std::string backup;
+  uint64_t cluster = 0;
+  catalog::Incarnations incarnations;
+};
+
+Task<std::vector<Origin>> read_origins(const Archive& archive, const Report& report) {
+  std::vector<Origin> origins;
+  for (const std::string& name : co_await archive.names()) {
+    try {
+      const auto state =
+          co_await archive.read<catalog::State>((co_await archive.read_manifest(name)).catalog);
+      origins.push_back({name, state.cluster, state.incarnations});
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kBadObject)) throw;
+      report(fmt::format("Backup {} stays, and does not count, since {}", name, error.message()));
+    }
+  }
+  co_return origins;
+}
+
 }  // namespace
 
+// A backup stands in only for those of its own incarnation. A cluster that was formed anew may still be
+// empty, one that was recovered has lost records, and the nodes that it gave up may go on with others.
 Task<> keep_newest(Runtime& runtime, ObjectStore& store, std::string latest, size_t count, Report report) {
   const Archive archive(runtime, store);
-  // Or a cluster that was formed anew, and is still empty, would displace the backups that it is to be given.
-  const uint64_t cluster = (co_await archive.read_manifest(latest)).cluster;
+  const std::vector<Origin> origins = co_await read_origins(archive, report);
+  const auto taker = std::ranges::find(origins, latest, &Origin::backup);
+  if (taker == origins.end()) co_return;  // The --keep of a newer one has removed it.
   std::vector<std::string> own;
-  for (const std::string& name : co_await archive.names()) {
-    if ((co_await archive.read_manifest(name)).cluster == cluster) {
+  for (const auto& [name, cluster, incarnations] : origins) {
+    if (cluster == taker->cluster && catalog::is_same(incarnations, taker->incarnations)) {
       own.push_back(name);
+    } else if (cluster == taker->cluster && catalog::precedes(incarnations, taker->incarnations)) {
+      report(fmt::format("Backup {} stays, since it is from before a recovery", name));
     } else {
       report(fmt::format("Backup {} stays, since it is of another cluster", name));
     }

@@ -4,10 +4,11 @@
 #include "backup/archive/manifest.h"
 #include "backup/command/commands.h"
 #include "feed/client.h"
+#include "partition/host/restore_gate.h"
 
 namespace millrace::backup {
 
-inline constexpr const char* kFeed = "restore";
+inline constexpr const char* kFeed = partition::kRestoreFeed;
 
 // A table that a restore has created.
 class NewTable {

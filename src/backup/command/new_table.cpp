@@ -12,7 +12,17 @@ partition::TablePtr still_there(partition::TablePtr table, const std::string& na
 
 Task<> NewTable::create(partition::TableDef table, size_t partitions) {
   table.is_restoring = true;
-  co_await session_.change({catalog::CreateTable{table, static_cast<uint32_t>(partitions)}});
+  // One of these tells it from another restore's.
+  const auto owner_of = [](const partition::TableDef& def) {
+    return def.rollup               ? def.rollup->view
+           : def.colocate_with != 0 ? def.colocate_with
+                                    : def.options.max_ahead.count();
+  };
+  co_await session_.change({catalog::CreateTable{table, static_cast<uint32_t>(partitions)}},
+                           [&](const catalog::State& state) {
+                             const partition::TablePtr made = catalog::find(state.tables, table.name);
+                             return made && owner_of(*made) == owner_of(table);
+                           });
   def = still_there(catalog::find((co_await session_.state()).tables, table.name), table.name);
 }
 
@@ -27,7 +37,9 @@ Task<> NewTable::alter(std::function<void(partition::TableDef&)> edit) {
     partition::TableDef edited = *def;
     edit(edited);
     try {
-      co_return co_await session_.change({catalog::AlterTable{std::move(edited)}});
+      // One that has been made is refused for its version, and no edit does harm a second time.
+      co_return co_await session_.change({catalog::AlterTable{std::move(edited)}},
+                                         [](const catalog::State&) { return false; });
     } catch (const Error& error) {
       if (!error.is(sqlstate::kChangedMeanwhile)) throw;
     }

@@ -1,12 +1,14 @@
 #include <list>
 
 #include "backup/command/loader.h"
+#include "backup/command/users.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/stacked_views.h"
 #include "partition/clock/client.h"
 #include "upgrade/catalog.h"
 #include "window/definition/demands.h"
 #include "window/definition/marks.h"
+#include "window/definition/stacking.h"
 #include "window/read/records.h"
 
 namespace millrace::backup {
@@ -40,7 +42,9 @@ class TableRestorer {
     timeless.options.retention = timeless.options.idle_advance = timeless.options.feed_timeout = std::nullopt;
     timeless.options.frozen_before.reset();
     // It may have been lowered since a record was saved, and this cluster's clock may be behind.
-    timeless.options.max_ahead = kAheadWhileRestoring;
+    // Its last digits mark the table as this restore's.
+    timeless.options.max_ahead =
+        kAheadWhileRestoring - Duration(static_cast<uint32_t>(session_.runtime().random()));
     co_await table_.create(timeless, original_.partitions.size());
     co_await create_colocated();
 
@@ -69,8 +73,7 @@ class TableRestorer {
   }
 
   Task<> drop() {
-    if (table_.def)
-      co_await session_.change({catalog::DropTable{.name = original_.name, .cascade = true, .id = id()}});
+    if (table_.def) co_await session_.drop(original_.name, id());
   }
 
   // Once the table's senders can be back, since its silence until then says nothing of them.
@@ -98,6 +101,23 @@ class TableRestorer {
     }
   }
 
+  // Saved windows bear the numbers of restatements, and yield only to higher ones. They were copied after the
+  // clock was read, so the numbers go on from the time of day, as they do after a loss.
+  std::optional<uint32_t> restatement_after_saved_windows() const {
+    std::optional<uint32_t> last;
+    for (const auto& [name, table] : contents_.catalog.tables) {
+      if (!table->rollup || contents_.catalog.views.find(table->rollup->view)->table != original_.id)
+        continue;
+      for (const SavedPartition& partition : contents_.tables.at(table->id).partitions)
+        last = std::max(last, {partition.header.fence});
+    }
+    if (!last) return last;
+    for (const SavedPartition& partition : saved_.partitions)
+      last = std::max(*last, partition.header.restated);
+    const uint32_t now = session_.runtime().wall_time().time_since_epoch() / 1s;
+    return 1 + std::max({*last, saved_.changes.last(), now});
+  }
+
   Task<> restore_time() {
     partition::Router& router = table_.router;
     // A window that is not final yet has its first final to come.
@@ -106,6 +126,12 @@ class TableRestorer {
       for (partition::Change& change : entry.changes)
         change.seal = std::min(change.seal, saved_.watermark.value_or(kBeginningOfTime));
     }
+    if (const std::optional<uint32_t> number = restatement_after_saved_windows()) {
+      const Timestamp open = saved_.watermark.value_or(session_.runtime().wall_time());
+      const partition::Change of_no_final{.times = {open, open + 1us}, .seal = kBeginningOfTime};
+      history.add(*number, {&of_no_final, 1}, partition::RestatementLog::kLimits);
+    }
+    restated_ = history.last();
     co_await partition::restore_changes(router, id(), std::move(history));
 
     using Kind = feed::Progress::Kind;
@@ -126,6 +152,7 @@ class TableRestorer {
     }
     // By view, or zero for the table: it has all its rows from this time on.
     std::map<uint32_t, Timestamp> whole_from{{0, saved_.cutoff}};
+    std::list<NewTable> rollups;
     for (const auto& [depth, def] : sources_first) {
       catalog::CreateView create{*def};
       catalog::ViewDef& view = create.view;
@@ -136,20 +163,42 @@ class TableRestorer {
         view.source = id_of(co_await session_.state(), source->name);
         create.source_fingerprint = catalog::fingerprint(*source);
       }
-      co_await session_.change({create});
+      co_await session_.change({create}, [&](const catalog::State& state) {
+        const auto made = catalog::find(state.views, view.name);
+        return made && made->table == view.table;
+      });
       const Timestamp cutoff = whole_from[def->id] = whole_from.at(def->source);
       const partition::TablePtr saved_windows = catalog::saved_windows_of(contents_.catalog, def->id);
       if (!saved_windows) continue;
       view.id = id_of(co_await session_.state(), view.name);
-      whole_from[def->id] = co_await restore_saved_windows(view, *saved_windows, cutoff);
+      whole_from[def->id] =
+          co_await restore_saved_windows(view, *saved_windows, cutoff, rollups.emplace_back(session_));
     }
     co_await window::announce_views(table_.router, co_await session_.state(), id());
+    // Their savers start now. None gets ahead of its source's, so each has heard by then what it need not
+    // save.
+    for (NewTable& rollup : rollups) co_await rollup.alter(mark_whole);
   }
 
-  // Only those that have lost input to `cutoff`. The view saves the others again, and so as the restored
-  // records have them. Returns the time from which it has all its windows.
+  // Totals on top of a roll-up keep the share of a key that has been erased from it, so they cannot be
+  // computed again. Those that end before the result have lost records, were saved, and lack no change.
+  Timestamp end_of_settled_totals(const TableDef& saved_windows, const window::Windows& windows) const {
+    const catalog::ViewDef& view = *contents_.catalog.views.find(saved_windows.rollup->view);
+    const std::optional<Timestamp> through =
+        std::min(contents_.tables.at(saved_windows.id).watermark, saved_.watermark);
+    if (!through || window::places_of_hash_key(contents_.catalog, view)) return kBeginningOfTime;
+    Timestamp end = std::min(*through + 1us, window::first_whole_end(windows, saved_.cutoff));
+    const auto known = saved_.saved_restated.find(saved_windows.id);
+    const Timestamp unsaved =
+        saved_.changes.earliest_after(known == saved_.saved_restated.end() ? 0 : known->second);
+    if (unsaved < end) end = unsaved + 1us;
+    return end;
+  }
+
+  // Only those that have lost input to `cutoff`, and settled totals. The view saves the others again, and so
+  // as the restored records have them. Returns the time from which it has all its windows.
   Task<Timestamp> restore_saved_windows(const catalog::ViewDef& view, const TableDef& original,
-                                        Timestamp cutoff) {
+                                        Timestamp cutoff, NewTable& table) {
     const window::Windows windows(window::window_of(view.plan));
     TimeRange kept{contents_.tables.at(original.id).cutoff, window::first_whole_end(windows, cutoff)};
     partition::Rollup rollup{.view = view.id,
@@ -166,11 +215,16 @@ class TableRestorer {
     }
     TableDef saved_in = window::define_saved_windows(*table_.def, view, rollup, view.id);
     saved_in.options.retention_in_doubt = original.options.retention_in_doubt;
-    NewTable table(session_);
     co_await table.create(std::move(saved_in), original.partitions.size());
-    co_await loader_.load_records(original, table, kept);
+    const Timestamp settled = end_of_settled_totals(original, windows);
+    co_await loader_.load_records(original, table, {kept.begin, std::max(kept.end, settled)});
     co_await partition::expire(table.router, table.def->id, kept.begin);
-    co_await table.alter(mark_whole);
+    if (settled > kept.end) {
+      co_await partition::announce_views(table_.router, id(),
+                                         window::demands_of(co_await session_.state())[id()]);
+      co_await partition::note_saved(table_.router, id(), table.def->id, {restated_, settled - 1us},
+                                     kEndOfTime);
+    }
     if (!rollup.is_restored) co_return cutoff;
     co_return kept.begin == kBeginningOfTime
         ? kept.begin
@@ -184,6 +238,7 @@ class TableRestorer {
   const SavedTable& saved_;
   NewTable table_;
   std::list<NewTable> colocated_;
+  uint32_t restated_ = 0;  // The last restatement that the new table begins with.
 };
 
 // The ids of all relations, by name.
@@ -198,6 +253,13 @@ std::map<std::string, uint32_t> ids_in(const catalog::State& state) {
   return ids;
 }
 
+Task<> restore_reference_table(const Session& session, const catalog::ReferenceTable& table) {
+  return session.change({catalog::CreateReferenceTable{table}}, [&table](const catalog::State& state) {
+    const auto made = catalog::find(state.reference_tables, table.name);
+    return made && to_bytes(made->rows).view() == to_bytes(table.rows).view();
+  });
+}
+
 Task<> restore_plain_views(const Session& session, const catalog::State& original) {
   // A view has more relations under it than any that it reads.
   std::map<size_t, std::vector<catalog::PlainView>> in_order;
@@ -209,7 +271,10 @@ Task<> restore_plain_views(const Session& session, const catalog::State& origina
       view.id = 0;
       for (catalog::PlainView::Source& source : view.sources)
         source.id = ids.at(original.name_of(source.id).value());
-      co_await session.change({catalog::PutPlainView{std::move(view)}});
+      co_await session.change({catalog::PutPlainView{view}}, [&](const catalog::State& state) {
+        const auto made = catalog::find(state.plain_views, view.name);
+        return made && made->sql == view.sql;
+      });
     }
   }
 }
@@ -228,7 +293,10 @@ Task<> restore_sources(const Session& session, const catalog::State& original) {
     source.table = ids.at(catalog::find(original.tables, def->table)->name);
     source.options.erase(SourceDef::kGroup);
     source.options.erase(SourceDef::kOffsetReset);
-    co_await session.change({catalog::CreateSource{std::move(source)}});
+    co_await session.change({catalog::CreateSource{source}}, [&](const catalog::State& state) {
+      const auto made = catalog::find(state.sources, source.name);
+      return made && made->table == source.table;
+    });
     session.report(fmt::format("Subscription {} reads from the beginning; see millrace.subscriptions", name));
   }
   // A copy of a cluster must not page anybody, nor write to the original's topics.
@@ -236,21 +304,13 @@ Task<> restore_sources(const Session& session, const catalog::State& original) {
     session.report(fmt::format("Publication {} is not restored: create it again", name));
 }
 
-// In one change, and last, since a cluster that had no users asks for a login from then on.
-Task<> restore_users(const Session& session, const catalog::State& original) {
-  const auto ids_now = ids_in(co_await session.state());
+std::map<uint32_t, uint32_t> new_ids_of(const catalog::State& original, const catalog::State& present) {
+  const auto ids_now = ids_in(present);
   std::map<uint32_t, uint32_t> new_ids = {{kEveryRelation, kEveryRelation}};
-  for (const auto& [name, id] : ids_in(original)) new_ids[id] = ids_now.at(name);
-
-  catalog::AddUsers add{.all_create_views = original.all_create_views};
-  for (const auto& [name, user] : original.users) {
-    catalog::User& restored = add.users.emplace_back(*user);
-    restored.drop_inherited();
-    for (const auto& [relation, rights] : std::exchange(restored.rights, {})) {
-      if (new_ids.contains(relation)) restored.rights[new_ids[relation]] = rights;
-    }
+  for (const auto& [name, id] : ids_in(original)) {
+    if (ids_now.contains(name)) new_ids[id] = ids_now.at(name);
   }
-  co_await session.change({std::move(add)});
+  return new_ids;
 }
 
 std::string length_as_text(Duration length) {
@@ -317,7 +377,7 @@ Task<> clear_the_way(const Session& session, const catalog::State& original) {
       throw Error(sqlstate::kDuplicateObject, "the cluster already has the subscription \"{}\"", name);
   }
   for (const catalog::DropTable& drop : drops) {
-    co_await session.change({drop});
+    co_await session.drop(drop.name, drop.id);
     session.report(fmt::format("Dropped table {}, which an earlier restore had not finished", drop.name));
   }
 }
@@ -397,11 +457,12 @@ Task<> restore_contents(const Session& session, Contents contents, Loader& loade
   co_await fill_tables(session, tables);
   for (TableRestorer& table : tables) co_await table.open();
   for (const auto& [name, table] : original.reference_tables)
-    co_await session.change({catalog::CreateReferenceTable{*table}});
+    co_await restore_reference_table(session, *table);
   co_await restore_plain_views(session, original);
   co_await restore_sources(session, original);
   for (TableRestorer& table : tables) co_await table.restore_idle_advance();
-  if (!original.users.empty()) co_await restore_users(session, original);
+  if (!original.users.empty())
+    co_await restore_users(session, original, new_ids_of(original, co_await session.state()));
   report_held_retentions(original, session.report);
   session.report(fmt::format(
       "Restored {} tables and {} views",

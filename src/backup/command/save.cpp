@@ -1,6 +1,9 @@
+#include <spdlog/spdlog.h>
+
 #include "backup/archive/lease.h"
 #include "backup/command/dispatcher.h"
 #include "backup/node/status.h"
+#include "catalog/model/stacked_views.h"
 #include "partition/clock/client.h"
 #include "partition/routing/protocol.h"
 #include "window/definition/context.h"
@@ -72,8 +75,10 @@ class TableSaver {
                          restatements.resumed_in(),
                          restatements.losses.empty() ? 0 : restatements.losses.back().number}};
     for (const auto& view : std::views::values(catalog_.views)) {
-      if (const partition::RollupMark* rollup = marks_.rollups.of_view(view->plan_id()))
+      if (const partition::RollupMark* rollup = marks_.rollups.of_view(view->plan_id())) {
         saved_.saved_from[rollup->saved_in] = rollup->from;
+        saved_.saved_restated[rollup->saved_in] = rollup->saved.restated;
+      }
     }
     for (const partition::FeedStatus& feed : co_await partition::list_feeds(router_, table_->id)) {
       if (feed.state == "open") saved_.open_feeds.push_back(feed.feed);
@@ -201,6 +206,18 @@ Task<std::map<partition::TableId, SavedTable>> previous_tables(const Archive& ar
   co_return {};
 }
 
+// A window is saved before any of its input expires. So each table has, by the time that it is copied, all
+// that the copy of its source lacks.
+std::vector<partition::TablePtr> sources_first(const catalog::State& state) {
+  std::multimap<size_t, partition::TablePtr> by_depth;
+  for (const auto& [name, table] : state.tables) {
+    const catalog::Views::Ptr view = table->rollup ? state.views.find(table->rollup->view) : nullptr;
+    by_depth.emplace(view ? 1 + catalog::views_under(state, *view).size() : 0, table);
+  }
+  const auto tables = std::views::values(by_depth);
+  return {tables.begin(), tables.end()};
+}
+
 std::string without_credentials(const Location& location) {
   if (const auto* directory = std::get_if<Directory>(&location)) return directory->path;
   const auto& bucket = std::get<Bucket>(location);
@@ -228,6 +245,7 @@ class Backup {
       failure = error;
       status_.error = error.message();
     }
+    co_await release_name(failure);
     reports.cancel();
     status_.state = failure ? BackupStatus::State::kFailed : BackupStatus::State::kSucceeded;
     co_await report_status();
@@ -236,6 +254,15 @@ class Backup {
   }
 
  private:
+  // One that stays reserved only leaves a gap among the numbers.
+  Task<> release_name(std::optional<Error> failure) {
+    try {
+      if (!name_.empty()) co_await archive_.release_name(name_, !failure);
+    } catch (const Error& error) {
+      spdlog::debug("the name {} stays reserved: {}", name_, error.message());
+    }
+  }
+
   // A backup is as good if no node hears of it.
   Task<> report_status() {
     ++status_.sequence;
@@ -266,7 +293,7 @@ class Backup {
 
   Task<> try_once() {
     co_await hold_lease();
-    const Timestamp began_at = session_.runtime().wall_time();
+    if (name_.empty()) name_ = co_await archive_.reserve_name(status_.began_at);
     Saving saving{session_,
                   status_,
                   {session_, place_, lease_.key()},
@@ -275,7 +302,7 @@ class Backup {
     saving.previous = co_await previous_tables(archive_, state.cluster);
     co_await save_tables(saving);
     const Manifest manifest = co_await archive_.write_contents(
-        {.began_at = began_at, .new_bytes = saving.written_bytes}, saving.contents);
+        {.began_at = status_.began_at, .new_bytes = saving.written_bytes}, saving.contents);
     co_await publish(manifest);
 
     const size_t streams =
@@ -288,11 +315,7 @@ class Backup {
   }
 
   Task<> save_tables(Saving& saving) {
-    // A window is saved before any of its records expires, so those that the records lack are there by then.
-    const auto all = std::views::values(saving.contents.catalog.tables);
-    std::vector<partition::TablePtr> tables(all.begin(), all.end());
-    std::ranges::sort(tables, {},
-                      [](const auto& table) { return std::pair(table->rollup.has_value(), table->name); });
+    const std::vector<partition::TablePtr> tables = sources_first(saving.contents.catalog);
     status_.partitions = status_.partitions_saved = 0;
     for (const partition::TablePtr& table : tables)
       status_.partitions += table->colocate_with == 0 ? table->partitions.size() : 0;
@@ -334,7 +357,6 @@ class Backup {
   Task<> publish(const Manifest& manifest) {
     co_await hold_lease();
     co_await check_files(manifest);
-    name_ = co_await archive_.next_name(manifest.began_at);
     if (lease_.is_unbroken()) co_await archive_.write_manifest(name_, manifest);
     if (lease_.is_unbroken()) co_return;
     co_await archive_.store.remove(Archive::key_of(name_));

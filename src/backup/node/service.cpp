@@ -4,6 +4,7 @@
 #include "backup/node/relay.h"
 #include "catalog/model/change.h"
 #include "consensus/snapshots.h"
+#include "partition/host/disk_watch.h"
 #include "partition/host/hosted_table.h"
 #include "partition/replica/colocated_store.h"
 
@@ -27,12 +28,20 @@ class Service::Impl {
         scheduler_(scheduler),
         open_store_(std::move(open_store)),
         throttle_(runtime_, groups),
-        handlers_{rpc.serve<SavePartition>(std::bind_front(&Impl::save, this)),
-                  rpc.serve<CheckRestored>(std::bind_front(&Impl::check, this)),
-                  rpc.serve<RestorePartition>(std::bind_front(&Impl::restore, this)),
+        handlers_{serve_copy(rpc, &Impl::save), rpc.serve<CheckRestored>(std::bind_front(&Impl::check, this)),
+                  serve_copy(rpc, &Impl::restore),
                   rpc.serve<NextStoreCall>(std::bind_front(&Impl::next_call, this))} {}
 
  private:
+  // A copy may rightly take hours, so its caller cannot tell when to turn to another replica.
+  template <class Request>
+  std::shared_ptr<void> serve_copy(Rpc& rpc, Task<typename Request::Reply> (Impl::*copy)(Request)) {
+    return rpc.serve<Request>([this, copy](Caller /*caller*/, Request request) {
+      const partition::TableId table = request.table;
+      return partition::unless_disk_hangs(runtime_, partitions_, table, (this->*copy)(std::move(request)));
+    });
+  }
+
   Held find(partition::TableId id, partition::PartitionId partition) const {
     const std::shared_ptr<partition::HostedTable> table = partitions_.find(id);
     table->note_use();
@@ -62,7 +71,7 @@ class Service::Impl {
     co_return co_await store->serve(std::move(request));
   }
 
-  Task<SavePartition::Reply> save(Caller /*caller*/, SavePartition request) {
+  Task<SavePartition::Reply> save(SavePartition request) {
     const std::shared_ptr<ObjectStore> store = co_await open(request.access);
     const Held held = find(request.table, request.partition);
     std::optional<partition::Image> image;
@@ -88,7 +97,7 @@ class Service::Impl {
                held.replica->can_restore()};
   }
 
-  Task<std::monostate> restore(Caller /*caller*/, RestorePartition request) {
+  Task<std::monostate> restore(RestorePartition request) {
     const std::shared_ptr<ObjectStore> store = co_await open(request.access);
     const Held held = find(request.table, request.partition);
     const partition::TablePtr table = held.table->table();

@@ -1,5 +1,6 @@
 // A prefix of an S3 bucket as an object store.
 #include <absl/strings/escaping.h>
+#include <openssl/evp.h>
 
 #include "backup/store/s3_reply.h"
 #include "backup/store/system_stores.h"
@@ -21,8 +22,18 @@ bool may_pass(const Result<HttpResponse>& response) {
          (status == 400 && parse_s3_error(response->body.view()).code == "RequestTimeout");
 }
 
-// libcurl 7.88 neither adds this header, which S3 requires, nor hashes what it uploads.
+std::string md5(std::string_view text) {
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  size_t size = 0;
+  if (EVP_Q_digest(nullptr, "MD5", nullptr, text.data(), text.size(), digest.data(), &size) != 1)
+    throw Error(sqlstate::kStoreFailed, "OpenSSL computes no MD5 here, which uploads to S3 need");
+  return {digest.begin(), digest.begin() + size};
+}
+
+// libcurl 7.88 does not hash what it uploads. S3 requires the SHA-256, and with Object Lock the MD5 too.
 HttpRequest with_payload_hash(HttpRequest request) {
+  if (request.body)
+    request.headers.push_back("Content-MD5: " + absl::Base64Escape(md5(request.body->view())));
   const std::string hash = catalog::sha256(request.body.value_or(Bytes()).view());
   request.headers.push_back("x-amz-content-sha256: " + absl::BytesToHexString(hash));
   return request;

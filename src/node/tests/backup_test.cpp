@@ -44,6 +44,46 @@ TEST_F(BackupTest, ARestoreKeepsTheRecordsOfAViewThatAnEarlyReleaseDropped) {
   EXPECT_EQ(table()->options.retention, 25h + table()->options.lateness);
 }
 
+TEST_F(BackupTest, ARestoreOutlastsItsNodeAtEachChangeOfTheCatalog) {
+  cluster.sql("INSERT INTO t VALUES ('2026-01-01Z')");
+  cluster.sql(
+      "CREATE MATERIALIZED VIEW v WITH (retention = '1 year') AS SELECT window_end, count(*) AS n FROM "
+      "TUMBLE(t, ts, '1 minute') GROUP BY 1");
+  cluster.sql("CREATE TABLE r (name text PRIMARY KEY)");
+  cluster.sql("INSERT INTO r VALUES ('a')");
+  cluster.sql("CREATE VIEW p AS SELECT name || n AS both_of_them FROM r, v");
+  const backup::Session session{
+      client(), {SqlCluster::address(1), SqlCluster::address(2)}, [](const std::string& /*line*/) {}};
+  backup::MemoryStore::Objects objects{[&] { return cluster.world.wall_time(); }};
+  backup::MemoryStore store(session.runtime(), objects);
+  cluster.world.run(backup::save(session, {{}, store}));
+
+  for (uint64_t changes = 1;; ++changes) {
+    cluster.sql("DROP TABLE t CASCADE");
+    cluster.sql("DROP TABLE r CASCADE");
+    std::optional<std::string> outcome;
+    const auto restore = [&]() -> Task<> {
+      try {
+        co_await backup::restore(session, {{}, store}, {});
+        outcome = "restored";
+      } catch (const Error& error) {
+        outcome = error.message();
+      }
+    };
+    const uint64_t fatal = cluster[0].catalog.state()->version + changes;
+    TaskScope restoring;
+    restoring.spawn(restore());
+    cluster.world.run_until([&] { return outcome || cluster[0].catalog.state()->version >= fatal; });
+    if (outcome == "restored" && changes > 7) break;
+    cluster.machine(1).kill();
+    cluster.world.run_until([&] { return outcome.has_value(); });
+    ASSERT_EQ(outcome, "restored") << "at change " << changes;
+    EXPECT_THAT(cluster.sql("TABLE p"), testing::ElementsAre("a1"));
+    cluster.restart(1);
+    cluster.world.run_for(10s);
+  }
+}
+
 TEST_F(BackupTest, NodesServeOnlyAnAdministratorOfTheCluster) {
   cluster.sql("CREATE USER tester PASSWORD 'his'");
   query::Session root(cluster[0].queries, cluster.login("tester"));

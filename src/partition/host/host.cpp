@@ -4,6 +4,7 @@
 
 #include "base/handle.h"
 #include "partition/host/hosted_table.h"
+#include "partition/host/restore_gate.h"
 #include "partition/replica/colocated_store.h"
 #include "partition/table/placement.h"
 
@@ -15,13 +16,17 @@ std::optional<Slowdown::Cause> shortage_of(const lsm::Scheduler& scheduler) {
   return scheduler.has_disk_room() ? Slowdown::Cause::kMemory : Slowdown::Cause::kDiskSpace;
 }
 
-// This node may not have heard yet that the restore has ended. A roll-up's own nodes try again by themselves.
-Task<> refuse_while_restoring(Router& router, TableId id) {
-  co_await router.refresh();
-  const TablePtr table = router.table(id);
-  if (table->is_restoring && table->rollup)
-    throw Error(sqlstate::kUnavailable, "{} is being restored", table->name);
-  table->check_is_whole();
+// As Rpc::serve(), for a request about a table.
+template <class Request>
+std::shared_ptr<void> serve_table(const Host& host, Router& router, auto handler) {
+  return router.rpc().serve<Request>(
+      [&host, &router, handler](Caller caller, Request request) -> Task<typename Request::Reply> {
+        const TablePtr table = host.find(request.table)->table();
+        if (table->is_restoring &&
+            !RestoreGate{*table, router.runtime().network().credentials(caller.address) != nullptr}(request))
+          co_await refuse_while_restoring(router, table->id);
+        co_return co_await handler(std::move(caller), std::move(request));
+      });
 }
 
 }  // namespace
@@ -43,7 +48,7 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
       orphan_cleaner_(groups),
       dimension_pool_(std::make_shared<DimensionPool>(router.runtime())) {
   Rpc& rpc = router.rpc();
-  handlers_.push_back(rpc.serve<WriteRows>(std::bind_front(&Host::write, this)));
+  handlers_.push_back(serve_table<WriteRows>(*this, router, std::bind_front(&Host::write, this)));
   handlers_.push_back(
       rpc.serve<CheckLeading>([this](Caller /*caller*/, CheckLeading request) -> Task<Redirects> {
         co_return find(request.table)->not_led(request.table, std::move(request.partitions));
@@ -66,13 +71,13 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
       rpc.serve<ReadHeaders>([this](Caller /*caller*/, ReadHeaders request) -> Task<ReadHeaders::Reply> {
         co_return headers(request);
       }));
-  handlers_.push_back(rpc.serve<RestatePeriod>(
-      [this](Caller /*caller*/, RestatePeriod request) -> Task<RestatePeriod::Reply> {
+  handlers_.push_back(serve_table<RestatePeriod>(
+      *this, router, [this](Caller /*caller*/, RestatePeriod request) -> Task<RestatePeriod::Reply> {
         const std::shared_ptr<HostedTable> table = find(request.table);
         co_return co_await table->restate(std::move(request));
       }));
-  handlers_.push_back(
-      rpc.serve<FindRecords>([this](Caller /*caller*/, FindRecords request) -> Task<FindRecords::Reply> {
+  handlers_.push_back(serve_table<FindRecords>(
+      *this, router, [this](Caller /*caller*/, FindRecords request) -> Task<FindRecords::Reply> {
         const std::shared_ptr<HostedTable> table = find(request.table);
         co_return co_await table->find(std::move(request));
       }));
@@ -82,8 +87,8 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
         if (views.served.empty()) co_return FetchDimension::Reply{std::move(views.redirected)};
         co_return co_await dimension_copies_->serve(request, std::move(views.served.front()));
       }));
-  handlers_.push_back(rpc.serve<ErasureCommand>(
-      [this](Caller /*caller*/, ErasureCommand command) -> Task<ErasureCommand::Reply> {
+  handlers_.push_back(serve_table<ErasureCommand>(
+      *this, router, [this](Caller /*caller*/, ErasureCommand command) -> Task<ErasureCommand::Reply> {
         const std::shared_ptr<HostedTable> table = find(command.table);
         co_return co_await table->answer(std::move(command));
       }));
@@ -101,16 +106,17 @@ Host::~Host() = default;
 template <class Request>
 void Host::serve_clock() {
   using Reply = Request::Reply;
-  handlers_.push_back(router_.rpc().serve<Request>([this](Caller /*caller*/, Request request) -> Task<Reply> {
-    const std::shared_ptr<ClockReplica> clock = find(request.table)->clock_replica();
-    const TableId table = request.table;
-    Reply reply;
-    if (clock) reply = co_await clock->serve(std::move(request));
-    if (reply.answer) co_return reply;
-    find(table)->note_use();
-    reply.whereabouts = find(table)->redirect(kClock).whereabouts;
-    co_return reply;
-  }));
+  handlers_.push_back(
+      serve_table<Request>(*this, router_, [this](Caller /*caller*/, Request request) -> Task<Reply> {
+        const std::shared_ptr<ClockReplica> clock = find(request.table)->clock_replica();
+        const TableId table = request.table;
+        Reply reply;
+        if (clock) reply = co_await clock->serve(std::move(request));
+        if (reply.answer) co_return reply;
+        find(table)->note_use();
+        reply.whereabouts = find(table)->redirect(kClock).whereabouts;
+        co_return reply;
+      }));
 }
 
 std::shared_ptr<HostedTable> Host::find(TableId table) const {
@@ -187,8 +193,6 @@ void Host::drop_strays() {
 
 Task<WriteRows::Reply> Host::write(Caller caller, WriteRows request) {
   const std::shared_ptr<HostedTable> table = find(request.table);
-  if (table->table(request.table)->is_restoring && !request.is_restored)
-    co_await refuse_while_restoring(router_, request.table);
   group_commit_.follow_relay(request.gathered_for);
   const bool is_trusted =
       request.is_restored || router_.runtime().network().credentials(caller.address) == nullptr;

@@ -436,7 +436,7 @@ bool Savers::follow_catalog() {
   if (std::exchange(catalog_version_, state->version) != state->version)
     left_to_this_node_ = left_to_largest_node(*state, context_.rpc.self());
   for (const auto& [name, table] : state->tables) {
-    if (!table->rollup) continue;
+    if (!table->rollup || table->is_restoring) continue;
     are_any = true;
     const SharedView view =
         context_.views.find(ViewId{catalog::find(state->views, table->rollup->view)->plan_id()});

@@ -1,0 +1,42 @@
+"""A restore into a cluster that has users of its own gives and takes none of their rights."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import psycopg
+import pytest
+
+from harness.cluster import Cluster
+
+
+def run(cluster: Cluster, user: str, statement: str) -> list[tuple[Any, ...]]:
+    return cluster[0].sql(statement, user=user, password=user)
+
+
+@pytest.fixture
+def restored(cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> Cluster:
+    original = make_cluster()
+    original.form()
+    for each, user, table in (original, "ann", "theirs"), (cluster, "bob", "ours"):
+        each[0].sql("CREATE USER boss PASSWORD 'boss'")
+        run(each, "boss", f"""CREATE TABLE {table} (id int PRIMARY KEY); INSERT INTO {table} VALUES (1);
+                              CREATE ROLE staff; GRANT SELECT ON {table} TO staff;
+                              CREATE USER {user} PASSWORD '{user}'; GRANT staff TO {user}""")
+    run(original, "boss", "REVOKE CREATE ON SCHEMA public FROM PUBLIC")
+    (tmp_path / "password").write_text("boss")
+    for each, command in (original, "backup"), (cluster, "restore"):
+        each.run(command, tmp_path / "backup", "--user", "boss", "--password-file", tmp_path / "password")
+    return cluster
+
+
+def test_users_keep_the_right_to_create_views(restored: Cluster) -> None:
+    run(restored, "bob", "CREATE VIEW mine AS TABLE ours")
+    assert run(restored, "bob", "TABLE mine") == [(1,)]
+
+
+def test_a_restored_user_does_not_join_another_role_of_the_same_name(restored: Cluster) -> None:
+    for user, granted, other in ("ann", "theirs", "ours"), ("bob", "ours", "theirs"):
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            run(restored, user, f"TABLE {other}")
+        assert run(restored, user, f"TABLE {granted}") == [(1,)]

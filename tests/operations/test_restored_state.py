@@ -1,0 +1,121 @@
+"""A table is closed until its restore ends, and then goes on as its original would."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness import s3
+from harness.cluster import Cluster, eventually
+from harness.erasure import Customers, at, files_with, record
+from harness.programs import PREVIOUS
+from harness.s3 import URL, held_up
+
+
+def expire_before(customers: Customers, seconds: float) -> None:
+    """Returns once the records that are two minutes older have gone."""
+    [(age,)] = customers.sql(f"SELECT now() - timestamptz '{at(seconds)}'")
+    customers.sql(f"ALTER TABLE $t SET (retention = '{age.total_seconds():.0f} seconds')")
+    eventually(lambda: not customers.sql(f"SELECT 1 FROM $t WHERE ts < '{at(seconds - 120)}'"))
+
+
+def test_a_table_refuses_everything_during_its_restore(cluster: Cluster, bucket: s3.StandIn) -> None:
+    def state_progress(feed: str, progress: str) -> int:
+        return node.http(f"/v1/tables/{customers.table}/records?feed={feed}&progress={progress}", "",
+                         {"Content-Type": "application/x-ndjson"}).status
+
+    def outcome_of(statement: str) -> str | None:
+        try:
+            customers.sql(statement)
+        except psycopg.Error as error:
+            return error.sqlstate
+        return "done"
+
+    node = cluster[0]
+    customers = Customers(node, "partitions = 2, allowed_lateness = '0'")
+    customers.view("total", "count(*) AS n")
+    customers.send([record(1, 0)])
+    assert state_progress("busy", at(0).replace("+00:00", "Z")) == state_progress("quiet", "now") == 200
+    cluster.run("backup", URL, env=bucket.environment)
+    customers.sql("DROP TABLE $t CASCADE")
+
+    statements = ["""CALL erase('$t', '{"meter": "a"}')""", "VACUUM $t", "CALL seal('$t', now())",
+                  "CALL open_feed('$t', 'other')", "CALL close_feed('$t', 'busy')",
+                  f"CALL restate('$t', '{at(0)}', now())", "DELETE FROM $t"]
+    with held_up(bucket, "GET data/.*image", cluster, "restore", URL) as restore:
+        assert state_progress("quiet", "now") != 200 and state_progress("restore", "now") != 200
+        assert {each: outcome_of(each) for each in statements} == dict.fromkeys(statements, "55000")
+    assert restore.returncode == 0
+    assert state_progress("quiet", "now") == 200
+    assert customers.send([record(1, 1)]) == {"saved": 1}
+    assert customers.sql("SELECT n, window_status FROM $t_total") == [(2, "provisional")]
+
+
+@pytest.mark.slow
+def test_a_rollup_has_no_subscriber_before_its_saved_windows(cluster: Cluster, bucket: s3.StandIn) -> None:
+    customers = Customers(cluster[0])
+    customers.view("total", "count(*) AS n", options="retention = 'forever'")
+    customers.send([record(1, 0)])
+    customers.expire_all()
+    cluster.run("backup", URL, env=bucket.environment)
+    customers.sql("DROP TABLE $t CASCADE")
+    subscribe = f"SELECT n FROM subscribe('{customers.table}_total', since => '{at(0)}') LIMIT 1"
+    with held_up(bucket, r"GET data/\w+/3/.*image", cluster, "restore", URL):
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+            cluster[0].sql(subscribe, options="-c statement_timeout=3s")
+    assert cluster[0].sql(subscribe) == [(1,)]
+
+
+@pytest.mark.slow
+def test_a_restored_rollup_saves_its_windows_after_a_vacuum(cluster: Cluster, tmp_path: Path) -> None:
+    customers = Customers(cluster[0])
+    customers.view("each", "max(owner) AS owner", "meter", "retention = 'forever'")
+    customers.send(record(number, 0) for number in range(3))
+    customers.seal(600)
+    expire_before(customers, 300)
+    customers.erase(0)
+    customers.sql("VACUUM $t")
+    cluster.run("backup", tmp_path)
+    customers.sql("DROP TABLE $t CASCADE")
+    cluster.run("restore", tmp_path)
+
+    customers.send([record(2, 600)])
+    customers.seal(1200)
+    customers.await_saved("each", 1200)
+    customers.erase(1)
+    customers.sql("VACUUM")
+    assert customers.counts("$t_each") == {2: 2}
+    assert not files_with(1, (node.data / "tables" for node in cluster.nodes))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("previous", [False, True])
+def test_saved_totals_keep_an_erased_share_through_a_restore(make_cluster: Callable[..., Cluster],
+                                                             cluster: Cluster, tmp_path: Path,
+                                                             previous: bool) -> None:
+    original = make_cluster()
+    for node in original.nodes:
+        node.program = PREVIOUS if previous else None
+    original.form()
+    customers = Customers(original[0])
+    customers.view("each", "sum(kw) AS kw", "meter", "retention = 'forever'", "1 minute")
+    customers.sql("""CREATE MATERIALIZED VIEW $t_total WITH (retention = 'forever') AS SELECT window_start,
+                     sum(kw) AS kw FROM TUMBLE($t_each, window_start, '10 minutes') GROUP BY 1""")
+    customers.send([*(record(1, minute * 60) for minute in range(30)), record(2, 0), record(2, 600)])
+    customers.seal(25 * 60)
+    expire_before(customers, 14 * 60)
+    customers.await_saved("total", 20 * 60)
+    customers.erase(2)
+    totals = "SELECT kw FROM $t_total ORDER BY window_start"
+    assert customers.sql(totals) == [(11,), (11,), (10,)]
+    original.run("backup", tmp_path)
+
+    cluster.run("restore", tmp_path)
+    customers.node = cluster[0]
+    assert customers.sql(totals) == [(11,), (11,), (10,)]
+    assert customers.send([record(3, minute * 60, kw=100) for minute in (19, 29)]) == {"saved": 2}
+    customers.seal(30 * 60)
+    customers.await_saved("total", 30 * 60)
+    # One that is computed again may lack the share.
+    assert customers.sql(totals) in [[(11,), (second,), (110,)] for second in (110, 111)]
