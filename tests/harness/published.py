@@ -10,21 +10,24 @@ from harness.receiver import Post, Receiver
 Rows = dict[tuple[str, int], float]  # The load, by the window's end and the meter.
 
 
+def with_message(rows: Rows, message: Any) -> Rows:
+    if message["type"] == "clear":
+        after, before = message["after"] or "0", message["before"] or "9"
+        return {key: kw for key, kw in rows.items() if not after < key[0] < before}
+    end = message["window_end"]
+    removed = {row["meter"] for row in message["removed"]}
+    kept = {key: kw for key, kw in rows.items()
+            if key[0] != end or not (message["whole"] or key[1] in removed)}
+    return kept | {(end, row["meter"]): row["kw"] for row in message["rows"]}
+
+
 def copy_at(receiver: Receiver) -> Rows:
     """What it has if it does as the manual says."""
     rows: Rows = {}
     sequence = 0
     for batch in map(Post.json, list(receiver.posts)):
         for message in batch["messages"] if batch["sequence"] > sequence else []:
-            if message["type"] == "clear":
-                after, before = message["after"] or "0", message["before"] or "9"
-                rows = {key: kw for key, kw in rows.items() if not after < key[0] < before}
-                continue
-            end = message["window_end"]
-            removed = {row["meter"] for row in message["removed"]}
-            rows = {key: kw for key, kw in rows.items()
-                    if key[0] != end or not (message["whole"] or key[1] in removed)}
-            rows |= {(end, row["meter"]): row["kw"] for row in message["rows"]}
+            rows = with_message(rows, message)
         sequence = max(sequence, batch["sequence"])
     return rows
 
