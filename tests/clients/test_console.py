@@ -155,6 +155,30 @@ def test_the_editor_says_what_took_effect_and_shows_a_large_result_at_once(node:
     page.shows("#answer", "x" * 500 + "end")
 
 
+@pytest.mark.parametrize("gesture", ["double click", "key held in the editor", "key held on the button"])
+def test_one_gesture_runs_a_statement_once(shared_cluster: Cluster, page: Page, gesture: str) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    meters.save(reading(1, 0, 60))
+    page.browser.get(meters.node.url)
+    page.search(f"UPDATE {meters.table} SET kw = kw * 10", "#sql")
+    # A click goes to a place, so the button must not move when a panel above it grows.
+    page.browser.execute_script("""document.querySelector('#run').style.cssText =
+                                     'position: fixed; left: 0; top: 0; z-index: 9';
+                                   document.querySelector(arguments[0]).focus()""",
+                                "#sql" if "editor" in gesture else "#run")
+    for count in 1, 2:
+        if gesture == "double click":
+            for step in "mousePressed", "mouseReleased":
+                page.browser.execute_cdp_cmd("Input.dispatchMouseEvent", {
+                    "type": step, "x": 15, "y": 15, "button": "left", "clickCount": count})
+        else:
+            page.browser.execute_cdp_cmd("Input.dispatchKeyEvent", {
+                "type": "keyDown", "key": "Enter", "text": "\r", "windowsVirtualKeyCode": 13,
+                "modifiers": 2 if "editor" in gesture else 0, "autoRepeat": count > 1})
+        page.shows("#outcome", "UPDATE 1")
+    assert meters.node.sql(f"SELECT kw FROM {meters.table}") == [(600,)]
+
+
 def test_a_group_is_found_by_search_or_keys_and_the_address_remembers(node: Node, page: Page) -> None:
     meters = Meters(node, view=False)
     create_view(meters, "window_end AS time, meter, sum(kw) AS kw")

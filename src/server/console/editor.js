@@ -47,8 +47,14 @@ async function run() {
 $('#sql').value = recall('sql') ?? $('#sql').value;
 // An address ends up in the browser's history, where no password belongs.
 $('#sql').oninput = ({target: {value}}) => remember('sql', /password|connection/i.test(value) ? '' : value);
-$('#run').onclick = run;
+// A statement can end within a double click, or while a key is held, and must not run again for that.
+$('#run').onclick = ({detail: clicks}) => {
+  if (clicks <= 1) run();
+};
+$('#run').onkeydown = (event) => {
+  if (event.key === 'Enter' && event.repeat) event.preventDefault();
+};
 $('#stop').onclick = () => running.abort();
 $('#sql').onkeydown = (event) => {
-  if (event.key === 'Enter' && (event.ctrlKey || event.metaKey)) run();
+  if (event.key === 'Enter' && (event.ctrlKey || event.metaKey) && !event.repeat) run();
 };
