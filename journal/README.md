@@ -28,6 +28,7 @@ Entries use the names that the code had when they were written.
 - [Months, a top N, filters and replacing a view](everyday-views.md)
 - [Expressions and aggregate states](expressions.md)
 - [The fault run on real processes](fault-run.md)
+- [A short first final is wrong on any table](holds-on-every-table.md)
 - [Figures from before 0.3.0](figures-of-0.2.0.md)
 - [An upload's first values win](first-values-win.md)
 - [What a flush, a merge and a copy cost](flush-and-merge.md)

@@ -1,6 +1,5 @@
 // millrace feed
 
-#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/stat.h>
@@ -10,9 +9,9 @@
 #include "catalog/replication/remote_table.h"
 #include "cli/client.h"
 #include "cli/command.h"
+#include "cli/load_feed.h"
 #include "cli/tell.h"
 #include "cli/temporary_file.h"
-#include "partition/clock/client.h"
 #include "server/record_stream.h"
 #include "server/upload.h"
 #include "window/export/frozen_windows.h"
@@ -118,6 +117,9 @@ class Feeder {
   // Returns the exit status.
   Task<int> run() {
     co_await table_.open(options_.table);
+    read_under_ = table_.definition();
+    feed_.emplace(feeds_, read_under_,
+                  LoadFeed::Options{options_.name, is_live_, options_.keep_open, options_.resend});
     client_.runtime.on_interrupt([this] { interruption_.spawn(exit_interrupted()); });
     if (::isatty(STDERR_FILENO) != 0) background_.spawn(show_progress());
 
@@ -127,19 +129,15 @@ class Feeder {
     background_.cancel();
     print_summary();
     if (error) {
-      const bool holds = co_await settle_feed_after(*error, all_answered && tally_.stored() == 0);
-      throw Error(error->code(), "{}{}", error->message(), holds ? how_to_release() : "");
+      if (error->is(sqlstate::kUndefinedTable)) throw Error(*error);
+      co_await server::failure_of(feed_->stop(all_answered && tally_.stored() == 0));
+      throw Error(error->code(), "{}{}", error->message(), feed_->how_to_release());
     }
-    // That a live pipe has ended does not say that its sender is done.
-    if (!options_.resend && (always_closes() || (!options_.keep_open && !is_live_)))
-      co_await tell_clock(&Feeder::close_feed);
+    co_await feed_->finish();
     co_return tally_.set_aside() > 0 && options_.on_error != "aside" ? 1 : 0;
   }
 
  private:
-  // What the feed was before this load.
-  enum class Feed : uint8_t { kUntouched, kNew, kKnown, kOpen };
-
   // A stream's requests end this often, so that its progress moves.
   static constexpr Duration kRequestTime = 500ms;
   // The user is told when a live pipe has kept its rows waiting for so long.
@@ -147,63 +145,17 @@ class Feeder {
   static constexpr Duration kWaitToClose = 3s;  // After an interrupt.
   static constexpr uint64_t kCausesMax = 10;
 
-  // Waits for a majority, as records do.
-  Task<> tell_clock(Task<> (Feeder::*action)()) {
-    for (;; co_await sleep(table_.router().runtime(), 100ms)) {
-      try {
-        co_return co_await (this->*action)();
-      } catch (const Error& error) {
-        if (!error.is(sqlstate::kUnavailable)) throw;
-      }
-    }
-  }
-
-  Task<> open_feed() {
-    partition::Router& router = table_.router();
-    // A try that failed may have opened it all the same.
-    if (feed_ == Feed::kUntouched) {
-      const std::string state = co_await partition::feed_state(router, read_under_->id, name_);
-      feed_ = state.empty() ? Feed::kNew : state == "open" ? Feed::kOpen : Feed::kKnown;
-    }
-    if (!options_.name.empty()) co_return co_await partition::open_feed(router, read_under_->id, name_);
-    co_await partition::lease_feed(router, read_under_->id, name_);
-    background_.spawn(partition::keep_lease(router, read_under_->id, name_));
-  }
-
-  Task<> close_feed() { return partition::close_feed(table_.router(), read_under_->id, name_); }
-
-  // The watermark waits only for a name that is known to return.
-  bool always_closes() const {
-    return options_.name.empty() || (is_live_ && feed_ == Feed::kNew && !options_.keep_open);
-  }
-
-  // Returns whether the feed stays open, as it does for a load that is partly in, or may be an earlier run's.
-  Task<bool> settle_feed_after(Error error, bool saved_nothing) {
-    if (feed_ == Feed::kUntouched || error.is(sqlstate::kUndefinedTable)) co_return false;
-    if (!always_closes() && (feed_ == Feed::kOpen || !saved_nothing || options_.keep_open)) co_return true;
-    co_return (co_await server::failure_of(close_feed())).has_value();
-  }
-
-  std::string how_to_release() const {
-    if (options_.name.empty()) return "";  // Its lease runs out.
-    const auto quoted = [](const std::string& text) { return absl::StrReplaceAll(text, {{"'", "''"}}); };
-    return fmt::format(
-        "\nThe feed {} stays open and holds the watermark of {}, so finals wait. To finish the load, send it "
-        "again "
-        "with that --name. To give it up, run in SQL: CALL close_feed('{}', '{}')",
-        options_.name, options_.table, quoted(options_.table), quoted(options_.name));
-  }
-
   // Rows may be in flight, and the cluster may be what the user got tired of waiting for.
   Task<> exit_interrupted() {
-    const auto exit = [this](bool holds) {
+    const auto exit = [this] {
       constexpr int kInterrupted = 130;
       print_summary();
-      tell(stderr, "millrace: interrupted{}\n", holds ? how_to_release() : "");
+      tell(stderr, "millrace: interrupted{}\n", feed_->how_to_release());
       std::_Exit(kInterrupted);
     };
-    const Timer patience = client_.runtime.after(kWaitToClose, [&] { exit(true); });
-    exit(co_await settle_feed_after(Error(sqlstate::kIo, "interrupted"), false));
+    const Timer patience = client_.runtime.after(kWaitToClose, exit);
+    co_await server::failure_of(feed_->interrupt());
+    exit();
   }
 
   // A request that began after an interrupt would open the feed again.
@@ -212,9 +164,7 @@ class Feeder {
   }
 
   Task<> send_all() {
-    read_under_ = table_.definition();
-    partition::check_feed_name(name_);
-    if (!options_.resend) co_await tell_clock(&Feeder::open_feed);
+    co_await feed_->open();
     for (const std::string& file : options_.files) {
       // A named pipe opens only once it has a writer, and the lease must be kept meanwhile.
       const auto open = [file] { return std::make_shared<const Input>(file); };
@@ -239,10 +189,15 @@ class Feeder {
     reading.make_spool_file = [] { return std::make_unique<TemporaryFile>(); };
     server::RecordStream stream(client_.runtime, std::move(reading),
                                 [&](size_t bytes) { return read(input, bytes, endless, stream); });
+    bool has_begun = false;
     while (std::optional<format::Records> records = co_await stream.next()) {
       for (const format::InvalidRecord& invalid : records->invalid) {
         if (++causes_ <= kCausesMax)
           tell(stderr, "{}{}: {}\n", erase_line(), input->name(), invalid.cause.message());
+      }
+      if (records->batch.rows > 0 && !std::exchange(has_begun, true)) {
+        co_await stop_if_interrupted();
+        co_await feed_->begin_input(records->batch);
       }
       if (!upload_) co_await begin_request();
       co_await upload_->add(std::move(*records), feed::Request::kForever);
@@ -277,7 +232,7 @@ class Feeder {
     co_await stop_if_interrupted();
     request_began_ = client_.runtime.now();
     upload_.emplace(client_.runtime,
-                    feeds_.begin(read_under_, name_, server::terms_for(read_options()),
+                    feeds_.begin(read_under_, feed_->name(), server::terms_for(read_options()),
                                  options_.resend ? feed::Purpose::kResend : feed::Purpose::kDeliver),
                     [this](std::span<const Outcome> outcomes) { tally_.add(outcomes); });
   }
@@ -334,14 +289,11 @@ class Feeder {
 
   const Options& options_;
   Client& client_;
-  // Two loads that shared a feed would move its progress, and close it, under each other.
-  std::string name_ =
-      options_.name.empty() ? fmt::format("load-{:016x}", client_.runtime.random()) : options_.name;
   bool is_live_ = is_live(options_);
   catalog::RemoteTable table_{client_.rpc, client_.seeds};
   partition::TablePtr read_under_;
   feed::Client feeds_{table_.router()};
-  Feed feed_ = Feed::kUntouched;
+  std::optional<LoadFeed> feed_;
   std::optional<server::Upload> upload_;
   Instant began_ = client_.runtime.now();
   Instant request_began_;
@@ -391,8 +343,7 @@ const Command kCommand(
       app.add_option(
           "files", options->files,
           "CSV with a header, NDJSON or JSON; plain, gzip or zstd. None, or -, for standard input");
-      app.add_option("--name", options->name,
-                     "The feed's name. Without one, the feed ends with this command");
+      app.add_option("--name", options->name, "The feed's name. By default the load has a feed of its own");
       app.add_option("--format", options->format, "For input that is not what it starts like")
           ->check(CLI::IsMember(kSyntaxes))
           ->capture_default_str();
@@ -402,9 +353,9 @@ const Command kCommand(
           ->capture_default_str();
       app.add_flag("--hold", options->hold,
                    "Hold progress until a pipe ends, as for a file that is not in time order");
-      app.add_flag("--keep-open", options->keep_open,
-                   "Leave the feed open, so that the watermark waits for its next load. A live pipe does if "
-                   "the table knew its name")
+      app.add_flag(
+             "--keep-open", options->keep_open,
+             "Leave the feed open, so that the watermark waits for its next load. A live pipe always does")
           ->needs("--name");
       app.add_flag("--resend", options->resend,
                    "For records that were sent before: open no feed, so that the watermark does not wait")

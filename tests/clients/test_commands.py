@@ -51,8 +51,7 @@ def test_a_mended_file_can_be_sent_whole(meters: Meters, shared_cluster: Cluster
 
 def test_a_failed_load_holds_the_watermark_only_if_partly_in(meters: Meters, shared_cluster: Cluster) -> None:
     def failure(text: str) -> str:
-        failed = shared_cluster.run("feed", meters.table, "--name", "o'clock", "--hold", input=text,
-                                    check=False)
+        failed = shared_cluster.run("feed", meters.table, "--name", "o'clock", input=text, check=False)
         assert failed.returncode == 1
         return failed.stderr
 
@@ -69,7 +68,6 @@ def test_a_failed_load_holds_the_watermark_only_if_partly_in(meters: Meters, sha
 
 def test_an_interrupted_load_names_its_feed(meters: Meters, shared_cluster: Cluster) -> None:
     command = [str(PROGRAM), "feed", meters.table, "--cluster", shared_cluster.addresses, "--name", "north"]
-    command.append("--hold")
     with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as feeder:
         eventually(lambda: feeds(meters) == [("north", "open")])
         feeder.terminate()

@@ -13,6 +13,7 @@ import psycopg
 import pytest
 
 from harness.cluster import PROGRAM, Cluster, eventually
+from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, at, ndjson, reading
 
 # Such a table shows every record that the watermark passes, by setting it aside.
@@ -147,14 +148,15 @@ def test_a_load_of_history_holds_no_live_final(shared_cluster: Cluster, way: str
         eventually(lambda: meters.watermark() == at(500))
 
 
-@pytest.mark.xfail(reason="hold-1: without a watermark, no load counts as history", raises=AssertionError,
-                   strict=False)  # The hold of a node that stalls can lapse.
+# The hold of a node that stalls can lapse.
+@known_issue("hold-1: without a watermark, no load counts as history", repeats=False)
 def test_nor_does_one_that_began_before_the_live_feed(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], FORGIVING)
     with closing(meters.node.connect(autocommit=False)) as connection:
         connection.execute(insert_five(meters, 10))
         meters.save(feed="north", progress=at(500))
-        eventually(lambda: meters.watermark() == at(500), 3)
+        with where_it_shows():
+            eventually(lambda: meters.watermark() == at(500), 3)
 
 
 def test_a_goodbye_is_no_commit(shared_cluster: Cluster) -> None:
@@ -282,9 +284,8 @@ def test_a_named_pipe_is_live(shared_cluster: Cluster, tmp_path: Path) -> None:
 
 def test_a_named_live_feed_is_waited_for_while_its_sender_restarts(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], STRICT)
-    for state in "closed", "open":  # The first time, nothing says that the name will return.
-        shared_cluster.run("feed", meters.table, "--name", "south", input=readings(10).decode())
-        assert feeds(meters) == [("south", state)]
+    shared_cluster.run("feed", meters.table, "--name", "south", input=readings(10).decode())
+    assert feeds(meters) == [("south", "open")]
     meters.send(feed="north", progress=at(500))
     shared_cluster.run("feed", meters.table, "--name", "south", "--hold", input=readings(20).decode())
     assert meters.count() == 10 and feeds(meters) == [("north", "open"), ("south", "closed")]
@@ -325,8 +326,11 @@ def test_overlapping_transactions_hold_the_watermark_behind_their_records(shared
     eventually(lambda: meters.watermark() == at(45))
 
 
-def test_the_last_of_a_long_chain_of_writes_may_go_back_in_time(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], FORGIVING)
+@pytest.mark.parametrize("options", [FORGIVING, pytest.param(STRICT, marks=known_issue(
+    "clients-11: from the fifth of a chain, a write lets the watermark move"))])
+def test_the_last_of_a_long_chain_of_writes_may_go_back_in_time(shared_cluster: Cluster,
+                                                                options: str) -> None:
+    meters = Meters(shared_cluster[0], options)
     insert = f"INSERT INTO {meters.table} (meter, ts) SELECT generate_series(1, 5), %s::timestamptz".encode()
     with meters.node.connect() as one, meters.node.connect() as other:
         one.execute("BEGIN")
@@ -340,7 +344,8 @@ def test_the_last_of_a_long_chain_of_writes_may_go_back_in_time(shared_cluster: 
             other.execute(insert, [at(100 + step)])
             one.execute("COMMIT")
             one, other = other, one
-        one.execute(insert, [at(0)])
+        with where_it_shows(psycopg.DataError):
+            one.execute(insert, [at(0)])
     assert (meters.count(), meters.aside()) == (5 * (step + 2), [])
 
 
@@ -372,22 +377,76 @@ def test_a_stopped_node_does_not_leave_its_transactions_holding(cluster: Cluster
         node.kill()
 
 
-def test_a_load_that_fails_part_way_does_not_hold_finals(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], STRICT)
-    with start_feed(shared_cluster, meters, "--hold") as load:
+def fail_part_way(cluster: Cluster, meters: Meters, second: int) -> None:
+    with start_feed(cluster, meters, "--hold") as load:
         assert load.stdin
-        load.stdin.write(readings(10))
+        load.stdin.write(readings(second))
         eventually(lambda: meters.count() == 5)
         load.stdin.write(b"no record\n")
-    meters.send(feed="north", progress=at(500))
+    assert load.returncode == 1
+
+
+def open_feeds(meters: Meters) -> list[str]:
+    """Without the numbers in the names of loads."""
+    return sorted(str(feed).partition("-")[0] for feed, state in feeds(meters) if state != "closed")
+
+
+@pytest.mark.parametrize("options", [STRICT, FORGIVING])
+def test_finals_wait_for_a_failed_load_until_it_is_sent_whole(shared_cluster: Cluster, options: str) -> None:
+    meters = Meters(shared_cluster[0], options)
+    meters.save(feed="north", progress=at(5))
+    fail_part_way(shared_cluster, meters, 10)
+    meters.save(feed="north", progress=at(500))
+    shared_cluster.run("feed", meters.table, "--hold", input=readings(600).decode())
+    assert meters.watermark() == at(5) and open_feeds(meters) == ["north", "unfinished"]
+    shared_cluster.run("feed", meters.table, "--hold", input=(readings(10) + readings(20)).decode())
     meters.await_watermark(at(500))
+    assert meters.count() == 15 and open_feeds(meters) == ["north"]
 
 
-def test_pipes_whose_names_never_return_do_not_hold_finals(shared_cluster: Cluster) -> None:
+def test_a_final_names_a_failed_load_that_is_not_sent_again(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], STRICT)
+    fail_part_way(shared_cluster, meters, 10)
+    meters.node.sql(f"ALTER TABLE {meters.table} SET (feed_timeout = '1 second')")
+
+    def missing_feeds() -> list[tuple[str, ...]]:
+        meters.save(feed="north", progress=at(500))
+        return meters.node.sql(f"SELECT missing_feeds FROM {meters.view} WHERE window_status = 'final'")
+
+    assert all(str(feed).startswith("unfinished-") for feed, in eventually(missing_feeds))
+
+
+def test_a_failed_load_of_history_holds_no_live_final(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], FORGIVING)
+    meters.save(feed="north", progress=at(100))
+    meters.await_watermark(at(100))
+    fail_part_way(shared_cluster, meters, 10)
+    assert open_feeds(meters) == ["north"]
+
+
+def test_pipes_that_are_loaded_as_files_close_their_named_feeds(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], STRICT)
     for second in (10, 500):
-        shared_cluster.run("feed", meters.table, "--name", f"job-{second}", input=readings(second).decode())
+        shared_cluster.run("feed", meters.table, "--name", f"job-{second}", "--hold",
+                           input=readings(second).decode())
     meters.await_watermark(at(495))
+
+
+@pytest.mark.parametrize("options", [STRICT, FORGIVING])
+def test_a_write_that_begins_while_another_holds_the_watermark_holds_it_there(shared_cluster: Cluster,
+                                                                              options: str) -> None:
+    meters = Meters(shared_cluster[0], options)
+    meters.save(feed="north", progress=at(5))
+    meters.await_watermark(at(5))
+    with meters.node.connect(autocommit=False) as first, meters.node.connect(autocommit=False) as second:
+        first.execute(insert_five(meters, 100))
+        meters.save(feed="north", progress=at(500))
+        second.execute(insert_five(meters, 200))
+        first.commit()
+        meters.save(feed="north", progress=at(600))
+        assert meters.watermark() == at(5)
+        second.execute(insert_five(meters, 10))
+    meters.await_watermark(at(600))
 
 
 @pytest.mark.slow
@@ -426,8 +485,8 @@ def start_load(stack: ExitStack, cluster: Cluster, meters: Meters,
     return load, stack.enter_context(path.open("wb", buffering=0))
 
 
-def test_a_load_that_is_interrupted_beside_another_closes_its_own_feed(shared_cluster: Cluster,
-                                                                       tmp_path: Path) -> None:
+def test_a_load_that_is_interrupted_beside_another_can_be_sent_again(shared_cluster: Cluster,
+                                                                     tmp_path: Path) -> None:
     meters = Meters(shared_cluster[0], STRICT)
     with ExitStack() as stack:
         _, first_rows = start_load(stack, shared_cluster, meters, tmp_path / "export")
@@ -436,9 +495,11 @@ def test_a_load_that_is_interrupted_beside_another_closes_its_own_feed(shared_cl
         eventually(meters.count)
         second.terminate()
         assert second.wait(60) == 130
-        eventually(lambda: sorted(str(state) for _, state in feeds(meters)) == ["closed", "open"], 60)
-        first_rows.write(readings(0))
-    assert {state for _, state in feeds(meters)} == {"closed"}
+        eventually(lambda: open_feeds(meters) == ["load", "unfinished"])
+        first_rows.write(readings(500))
+    assert open_feeds(meters) == ["unfinished"]
+    shared_cluster.run("feed", meters.table, "--hold", input=(readings(0) + readings(1)).decode())
+    assert meters.count() == 15 and open_feeds(meters) == []
 
 
 def test_overlapping_loads_of_one_path_have_a_feed_each(shared_cluster: Cluster, tmp_path: Path) -> None:

@@ -372,9 +372,9 @@ TEST_F(FeedTest, ARequestThatWasKeptWaitingDoesNotUndoALaterClose) {
   Request request = client_->begin(table_, "north", {.arrived_at = arrived_at});
   EXPECT_THAT(world_.run(request.write(batch_of(*table_, all_meters(0)), 4s)), Each(kDuplicate));
   world_.run(request.finish());
-  EXPECT_EQ(world_.run(partition::feed_state(*router_, 1, "north")), "closed");
+  EXPECT_FALSE(world_.run(partition::known_feeds(*router_, 1)).is_unclosed("north"));
   write(all_meters(1));
-  EXPECT_EQ(world_.run(partition::feed_state(*router_, 1, "north")), "open");
+  EXPECT_EQ(world_.run(partition::known_feeds(*router_, 1)).feeds.at(0).state, "open");
 }
 
 TEST_F(FeedTest, ProgressWaitsForEarlierRequests) {

@@ -38,10 +38,20 @@ Task<std::vector<FeedStatus>> list_feeds(Router& router, TableId table) {
   co_return (co_await command(router, table, ClockCommand::Read{})).feeds;
 }
 
-Task<std::string> feed_state(Router& router, TableId table, std::string feed) {
-  const ClockCommand::Answer answer = co_await command(router, table, ClockCommand::Read{Right::kWrite});
-  const auto known = std::ranges::find(answer.feeds, feed, &FeedStatus::feed);
-  co_return known == answer.feeds.end() ? "" : known->state;
+bool KnownFeeds::is_unclosed(std::string_view feed) const {
+  const auto known = std::ranges::find(feeds, feed, &FeedStatus::feed);
+  return known != feeds.end() && known->state != "closed";
+}
+
+bool KnownFeeds::is_waited_for(std::string_view feed) const {
+  const auto known = std::ranges::find(feeds, feed, &FeedStatus::feed);
+  return known != feeds.end() && known->state == "open" &&
+         (known->holds_watermark || known->progress > watermark);
+}
+
+Task<KnownFeeds> known_feeds(Router& router, TableId table) {
+  ClockCommand::Answer answer = co_await command(router, table, ClockCommand::Read{Right::kWrite});
+  co_return KnownFeeds{std::move(answer.feeds), answer.reading.marks.watermark};
 }
 
 Task<> open_feed(Router& router, TableId table, std::string feed) {

@@ -12,8 +12,18 @@ namespace millrace::partition {
 // A reading that includes all progress reported before the call.
 Task<ClockReading> read_clock(Router& router, TableId table);
 Task<std::vector<FeedStatus>> list_feeds(Router& router, TableId table);
-// As in FeedStatus, or empty if the table knows no such feed. It needs only the right to write.
-Task<std::string> feed_state(Router& router, TableId table, std::string feed);
+
+struct KnownFeeds {
+  std::vector<FeedStatus> feeds;
+  std::optional<Timestamp> watermark;
+
+  // Whether it is open or silent.
+  bool is_unclosed(std::string_view feed) const;
+  // Whether it is open, and not loading history.
+  bool is_waited_for(std::string_view feed) const;
+};
+// It needs only the right to write.
+Task<KnownFeeds> known_feeds(Router& router, TableId table);
 
 inline constexpr size_t kFeedNameBytesMax = 200;
 // Throws unless `feed` may name a feed.

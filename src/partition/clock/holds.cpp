@@ -12,6 +12,9 @@ constexpr Duration kPatience = 3s;
 constexpr Duration kLongRequest = 2s;
 constexpr Duration kLongPatience = 30s;
 
+// The depth from which a write gives way.
+constexpr uint64_t kYieldingDepth = 4;
+
 }  // namespace
 
 auto Holds::in_force(bool named) const {
@@ -31,15 +34,20 @@ void Holds::hear(const FeedReport& report, Instant now, std::optional<Timestamp>
     senders_.erase(report.sender);
     return;
   }
+  uint64_t depth = 0;
+  for (const Hold& hold : in_force(false))
+    depth = depth == 0 ? hold.depth + 1 : std::min(depth, hold.depth + 1);
+
   Sender& sender = senders_[report.sender];
   const auto known = std::exchange(sender, {now, kPatience, !report.feed.empty()}).holds;
   for (const uint64_t request : report.running) {
     // A new leader goes by the age, or each failover would begin the timeout again.
     const Duration age = report.ages.contains(request) ? report.ages.at(request) : Duration();
     // It does not know where the feeds were when a write began under the last one.
-    const std::optional<Timestamp> limit = now - age < term_began_at_ ? std::nullopt : progress;
+    const bool yields = depth >= kYieldingDepth && now - age >= term_began_at_;
+    const std::optional<Timestamp> limit = yields ? progress : std::nullopt;
     Hold& hold = sender.holds[request] =
-        known.contains(request) ? known.at(request) : Hold{sender.named ? now : now - age, limit};
+        known.contains(request) ? known.at(request) : Hold{sender.named ? now : now - age, limit, depth};
     if (std::max(age, now - hold.began_at) >= kLongRequest && !report.leaving)
       sender.patience = kLongPatience;
     if (report.renewed_ago.contains(request)) hold.began_at = now - report.renewed_ago.at(request);

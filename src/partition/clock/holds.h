@@ -8,9 +8,9 @@ namespace millrace::partition {
 // For each sender that has a write under way, how long it may go unheard.
 using HoldingSenders = std::map<uint64_t, Duration>;
 
-// A running write keeps the watermark where the feeds were when it began, and behind FeedReport::earliest. So
-// writes that overlap without a break do not stop it. One whose FeedReport::typical is behind it holds
-// nothing.
+// A running write keeps the watermark where it is. Only in a long chain of overlapping writes, which would
+// keep it there for good, does a write let it come to where the feeds were when it began, though not past
+// FeedReport::earliest. One whose FeedReport::typical is behind the watermark holds nothing.
 class Holds {
  public:
   // `senders` are those that the last leader waited for. Each holds the watermark until it reports.
@@ -31,6 +31,8 @@ class Holds {
   struct Hold {
     Instant began_at;
     std::optional<Timestamp> limit;  // Without one, the watermark stays where it is.
+    // 0 if no other write held it when this began, and otherwise one more than the least of theirs.
+    uint64_t depth = 0;
     bool expired = false;
     bool is_behind = false;
   };

@@ -119,6 +119,8 @@ Refusals Watermark::hear(const FeedReport& report, const Moment& moment) {
       refusals.emplace(stated, allowed.error());
     }
   }
+  // The next write may begin before the next round, and so may the one after it.
+  if (was_held_ && report.feed.empty() && holds_.limited(kEndOfTime)) follow_feeds(moment);
   return refusals;
 }
 
@@ -367,6 +369,7 @@ void Watermark::defer_last_median(const std::string& name, const Moment& moment)
 }
 
 void Watermark::follow_feeds(const Moment& moment) {
+  was_held_ = !holds_.limited(kEndOfTime);
   std::optional<Timestamp> watermark;
   if (moment.partitions_available) {
     raise(record_.reached_by_closed, std::exchange(record_.deferred_by_closed, std::nullopt));

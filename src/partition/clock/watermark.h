@@ -68,6 +68,7 @@ class Watermark {
   std::map<std::string, Instant> closed_at_;
   std::map<std::string, Instant> lease_renewed_at_;  // Of the leased feeds that are not closed.
   Holds holds_;
+  bool was_held_ = false;  // A write kept the watermark where it was, when it last followed the feeds.
   bool waits_for_writes_ = false;
   TimeSample last_loaded_;  // The last records of feeds that have closed.
 

@@ -393,7 +393,7 @@ TEST_F(TimekeeperTest, AShortWriteWhoseSenderHasDiedSoonHoldsNothing) {
   EXPECT_EQ(marks().watermark, at(200));
 }
 
-TEST_F(TimekeeperTest, AWriteKeepsTheWatermarkWhereTheFeedsWereWhenItBegan) {
+TEST_F(TimekeeperTest, AWriteThatBeginsWhileAnotherHoldsTheWatermarkHoldsItThere) {
   state("north", 100);
   hear({.sender = 1, .running = {1}});
   state("north", 500);
@@ -401,7 +401,7 @@ TEST_F(TimekeeperTest, AWriteKeepsTheWatermarkWhereTheFeedsWereWhenItBegan) {
   state("north", 900);
   EXPECT_EQ(marks().watermark, at(100));
   hear({.sender = 1});
-  EXPECT_EQ(marks().watermark, at(500));
+  EXPECT_EQ(marks().watermark, at(100));
   hear({.sender = 2});
   EXPECT_EQ(marks().watermark, at(900));
 }
