@@ -120,3 +120,6 @@ Entries use the names that the code had when they were written.
 - [What the fixes of 0.4.0 cost](what-the-fixes-cost.md)
 - [A witness outside the machine](witness-outside.md)
 - [The write path: where a record's time goes](write-path.md)
+- [A table's zone places stored times, and no more](table-zone.md)
+- [An error's code says what happened](truthful-errors.md)
+- [Judging a changed record again](judging-again.md)

@@ -5,6 +5,7 @@
 #include <cctype>
 
 #include "base/exertion.h"
+#include "base/layout.h"
 #include "expr/errors.h"
 #include "expr/evaluator.h"
 #include "expr/resolve.h"
@@ -178,7 +179,9 @@ Expr make_call(std::string function, Type type, std::vector<Expr> args) {
 }
 
 Expr fold(Expr call) {
-  if (call.kind != Expr::Kind::kCall || call.is_call(kUnlessFailing) || call.is_call(kAsOf)) return call;
+  if (call.kind != Expr::Kind::kCall || call.is_call(kUnlessFailing) || call.is_call(kAsOf) ||
+      call.is_call(kLocalTime) || call.is_call(kUseOfZone))
+    return call;
   // The type that a parameter has taken is yet to be read from it.
   if (std::ranges::count(call.args, Expr::Kind::kParameter, &Expr::kind) > 0 && call.args.size() > 1)
     return call;
@@ -210,16 +213,29 @@ Expr call(std::string_view name, std::vector<Expr> args, const Context& context)
   const Overload& overload = choose_overload(name, *overloads, args);
   for (size_t i = 0; i < args.size(); ++i)
     args[i] = convert_to(std::move(args[i]), overload.parameters[i], context);
-  if (context.lacks_zone && overload.zoned && (name == "to_timestamp" || name == "make_timestamptz")) {
-    return with_zone_check(context, [&](const Context& in) {
+  const bool places_local_time =
+      name == "make_timestamptz" || (name == "to_timestamp" && overload.zoned) ||
+      (name == "timezone" && args[0].type == kText && args[1].type == kLocalTimestamp);
+  if (places_local_time || overload.zoned) {
+    const auto read = [&](const Context& in) {
       std::vector<Expr> copies;
       std::ranges::transform(args, std::back_inserter(copies), duplicate);
       return call(name, std::move(copies), in);
-    });
+    };
+    if (auto both = with_two_readings(places_local_time ? kLocalTime : kUseOfZone, context, read))
+      return std::move(*both);
   }
-  if (context.refuses_unclear_times && overload.zoned) {
-    if (name == "make_timestamptz") return cast(call("make_timestamp", std::move(args)), kTimestamp, context);
-    if (name == "to_timestamp") name = "clear to_timestamp";
+  if (context.refuses_unclear_times && places_local_time) {
+    if (name == "to_timestamp") {
+      name = "clear to_timestamp";
+    } else if (overload.zoned) {
+      return cast(call("make_timestamp", std::move(args)), kTimestamp, context);
+    } else if (active_layout() >= 7) {  // Or a node that it is sent to may lack the function.
+      if (name == "timezone") return call("clear timezone", moved(call("zone of", moved(args[0])), args[1]));
+      Expr zone = call("zone or offset of", moved(args.back()));
+      args.pop_back();
+      return call("clear timezone", moved(zone, call("make_timestamp", std::move(args))));
+    }
   }
   if (overload.zoned) args.push_back(text(context.zone));
   Expr resolved = make_call(std::string(name), Type{overload.result}, std::move(args));

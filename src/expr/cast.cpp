@@ -46,16 +46,40 @@ Type common_numeric_type(std::span<const Expr> values) {
   return common.value_or(kNumeric);
 }
 
+Expr both_readings(std::string_view name, Expr first, Expr second) {
+  // Or CURRENT_DATE would be stored by day, and refused around midnight.
+  if (first == second && first.type != kDate) return first;
+  const Type type = first.type;
+  return make_call(std::string(name), type, moved(first, second));
+}
+
+// The second reading of a literal may go unused, so only the first fails at once.
+std::optional<Expr> convert_twice(const Expr& value, Type to, const Context& context) {
+  if ((to == kTimestamp) == (value.type == kTimestamp)) return std::nullopt;
+  bool is_first = true;
+  return with_two_readings(to == kTimestamp ? kLocalTime : kUseOfZone, context, [&](const Context& in) {
+    Expr copy = duplicate(value);
+    copy.untyped &= std::exchange(is_first, false) || !copy.is_constant();
+    return convert(std::move(copy), to, in);
+  });
+}
+
 }  // namespace
 
-Expr with_zone_check(Context context, const std::function<Expr(const Context&)>& read) {
-  context.lacks_zone = false;
-  Expr time = read(context);
-  if (context.zone != "UTC") return time;  // Somebody has chosen it, since it is not the default.
-  context.zone = "<+01>-01";
-  Expr elsewhere = read(context);
-  if (time == elsewhere) return time;
-  return make_call(std::string(kZoneCheck), kTimestamp, moved(time, elsewhere));
+std::optional<Expr> with_two_readings(std::string_view kind, const Context& context,
+                                      const std::function<Expr(const Context&)>& read) {
+  const bool is_marked = context.may_be_stored && (kind == kLocalTime || context.table_zone);
+  // Any other zone than the default has been chosen by somebody.
+  const bool is_checked = context.lacks_zone && kind == kLocalTime && context.zone == "UTC";
+  if (!is_marked && !is_checked) return std::nullopt;
+  Context inner = context;
+  (is_marked ? inner.may_be_stored : inner.lacks_zone) = false;
+  Context other = inner;
+  other.zone = is_marked ? context.table_zone.value_or(context.zone) : "<+01>-01";
+  other.refuses_unclear_times |= is_marked && kind == kLocalTime;
+  inner.lacks_zone = false;
+  Expr first = read(inner);
+  return both_readings(is_marked ? kind : kZoneCheck, std::move(first), read(other));
 }
 
 bool converts_implicitly(Type from, Type to) { return allowed(from, to) == Allowed::kImplicitly; }
@@ -69,8 +93,7 @@ bool widens(Type from, Type to) {
 }
 
 Expr convert(Expr value, Type to, const Context& context) {
-  if (context.lacks_zone && to == kTimestamp && value.type != kTimestamp)
-    return with_zone_check(context, [&](const Context& in) { return convert(duplicate(value), to, in); });
+  if (std::optional<Expr> both = convert_twice(value, to, context)) return std::move(*both);
   const bool untyped = std::exchange(value.untyped, false);
   if (value.type == to) return value;
   if (value.is_null()) return null(to);

@@ -77,6 +77,12 @@ struct Expr {
 
 // A call of two readings of one local time, in different zones. It gives the first, and fails if they differ.
 inline constexpr std::string_view kZoneCheck = "in any zone";
+// Two more such calls, which an INSERT is bound with, since it is not yet known which of its values are
+// stored. The first reading is the session's. See query/plan/stored_times.h. A local time that becomes a
+// timestamptz. The second reading is the one to store.
+inline constexpr std::string_view kLocalTime = "local time";
+// Any other use of the zone, as by date_trunc. The second reading is in the table's zone.
+inline constexpr std::string_view kUseOfZone = "use of zone";
 
 // What a session contributes to the meaning of an expression.
 struct Context {
@@ -89,6 +95,9 @@ struct Context {
   bool refuses_unclear_times = false;
   // Nobody has said what `zone` is, so whatever becomes a timestamptz by it is wrapped in a kZoneCheck.
   bool lacks_zone = false;
+  // Has kLocalTime built, and with a `table_zone` kUseOfZone too.
+  bool may_be_stored = false;
+  std::optional<std::string> table_zone;
 };
 
 Expr column(uint32_t index, Type type);

@@ -15,8 +15,10 @@ Expr fold(Expr call);
 // Converts to exactly `to`, without asking whether SQL allows that here.
 Expr convert(Expr value, Type to, const Context& context = {});
 
-// The time that `read` gives, within a kZoneCheck unless it is known to be the same in any zone.
-Expr with_zone_check(Context context, const std::function<Expr(const Context&)>& read);
+// What `read` gives, within the calls of two readings that the context asks for, unless those are the same.
+// `kind` is kLocalTime or kUseOfZone. Nothing if the context asks for none.
+std::optional<Expr> with_two_readings(std::string_view kind, const Context& context,
+                                      const std::function<Expr(const Context&)>& read);
 
 // Converts to the type with this id. A numeric keeps a fixed scale if it can.
 Expr convert_to(Expr value, TypeId to, const Context& context = {});

@@ -4,7 +4,6 @@
 #include "feed/delivery.h"
 
 namespace millrace::feed {
-namespace {
 
 using partition::Outcome;
 
@@ -25,8 +24,6 @@ EditOutcome edit_outcome_of(Outcome outcome, bool is_in_doubt) {
       return EditOutcome::kStale;
   }
 }
-
-}  // namespace
 
 Task<Edited> edit(partition::Router& router, partition::TablePtr table, Edits edits, Instant deadline) {
   check_records(*table, edits.expected);

@@ -23,6 +23,8 @@ enum class EditOutcome : uint8_t {
   kUnknown,        // It may have been applied, or may yet be.
 };
 
+EditOutcome edit_outcome_of(partition::Outcome outcome, bool is_in_doubt = false);
+
 struct Edited {
   std::vector<EditOutcome> outcomes;
   // If set, some are kNotApplied because a partition takes only edits of this epoch.

@@ -194,13 +194,26 @@ Task<ExecutionPtr> run_prepare(SessionState& session, Statement statement) {
 }
 
 // See Prepared::takes_table_zone.
-Column argument_of(Binder& binder, const Node& node, Type type) try {
-  return expr::repeat(*binder.constant(node, type, "EXECUTE"));
-} catch (const format::MissingZone&) {
-  Binder in_utc{binder.environment};
-  in_utc.environment.context.lacks_zone = false;
-  const Expr value = *in_utc.constant(node, type, "EXECUTE");
-  return expr::repeat(type == expr::kTimestamp ? expr::cast(value, expr::kLocalTimestamp) : value);
+Column argument_of(Binder& binder, const Node& node, Type type, bool awaits_zone) {
+  const Expr value = *binder.constant(node, type, "EXECUTE");
+  if (!awaits_zone || type != expr::kTimestamp) return expr::repeat(value);
+  const auto read_in = [&](std::string zone, bool lacks_zone) {
+    Binder other{binder.environment};
+    other.environment.context.zone = std::move(zone);
+    other.environment.context.lacks_zone = lacks_zone;
+    return *other.constant(node, type, "EXECUTE");
+  };
+  try {
+    read_in("UTC", true);
+    return expr::repeat(value);
+  } catch (const format::MissingZone&) {
+    const Expr in_utc = read_in("UTC", false);
+    const Expr local = expr::cast(in_utc, expr::kLocalTimestamp);
+    // LOCALTIMESTAMP and CURRENT_DATE depend on the zone themselves.
+    const bool is_given =
+        in_utc != read_in("<+01>-01", false) && expr::cast(local, type, binder.environment.context) == value;
+    return expr::repeat(is_given ? local : value);
+  }
 }
 
 Task<ExecutionPtr> run_execute(SessionState& session, Statement statement) {
@@ -213,14 +226,13 @@ Task<ExecutionPtr> run_execute(SessionState& session, Statement statement) {
     throw Error(code::kSyntax, "wrong number of parameters for prepared statement \"{}\"", execute.name);
   }
   if (prepared.statement.text().empty()) co_return completed("EXECUTE");
-  environment.context.lacks_zone = prepared.takes_table_zone && !session.settings.has_zone();
   const auto evaluate = [environment, statement, types = prepared.parameter_types,
-                         stored = prepared.stored_parameters] {
+                         stored = prepared.stored_parameters, awaits_zone = prepared.takes_table_zone] {
     Binder binder{environment};
     std::vector<Column> values;
     for (const Node* node : MILLRACE_LIST(*statement.tree().execute_stmt, params)) {
       binder.environment.context.refuses_unclear_times = stored.contains(values.size());
-      values.push_back(argument_of(binder, *node, types[values.size()]));
+      values.push_back(argument_of(binder, *node, types[values.size()], awaits_zone));
     }
     return values;
   };
@@ -265,7 +277,8 @@ Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets s
       co_return co_await bind_and_run(session, prepared, sets);
     } catch (const Error& error) {
       if (!error.is(sqlstate::kChangedMeanwhile) || !session.draft.empty() ||
-          session.engine.catalog.state() == before || contention.is_over())
+          session.effects.has_statement_written() || session.engine.catalog.state() == before ||
+          contention.is_over())
         throw;
     }
   }
@@ -397,7 +410,6 @@ std::vector<Error> Session::take_warnings() {
   return warnings;
 }
 void Session::check_login() const { state_->check_login(); }
-bool Session::has_zone() const { return state_->settings.has_zone(); }
 
 std::string Session::show(std::string_view name) const { return state_->settings.show(name); }
 bool Session::sets_invalid_aside() const { return state_->settings.expects_aside(); }
@@ -408,7 +420,7 @@ void Session::set(std::string_view name, std::string_view value, bool as_default
 
 std::map<std::string, std::string> Session::take_changed_settings() {
   std::map<std::string, std::string> changed;
-  for (const auto& [name, value] : state_->settings.all(true)) {
+  for (const auto& [name, value] : state_->settings.reported()) {
     const auto [reported, is_new] = state_->reported_settings.emplace(name, value);
     if (is_new || std::exchange(reported->second, value) != value) changed.emplace(name, value);
   }

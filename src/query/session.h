@@ -36,8 +36,8 @@ struct Prepared {
   std::vector<uint32_t> declared_oids;  // For the wire protocol's own use.
   bool inserts_records = false;
   std::set<size_t> stored_parameters;  // From 0. An unclear time in these is refused: see expr::Context.
-  // While the session has no zone, the table's counts. So a timestamptz parameter that has no offset is to be
-  // given as a timestamp without time zone.
+  // The statement places local times itself, perhaps in its table's zone. So a timestamptz parameter that has
+  // no offset is to be given as a timestamp without time zone.
   bool takes_table_zone = false;
 };
 
@@ -83,8 +83,7 @@ class Session {
   void note_failure();
   // Likewise, and before that. It tells the audit log.
   void audit_failure(const Error& error);
-  // Call before that. A group that must not be repeated fails with 40003, where a retry would else be
-  // invited.
+  // Call before that. An error that would hide changes of records, or invite a harmful retry, becomes 40003.
   Error as_told(const Error& error) const;
   // A statement that has failed or was cancelled may still have changes of records on their way. Await this
   // before telling its error, so that what the client then reads is all that it changed.
@@ -150,8 +149,6 @@ class Session {
   // The settings that PostgreSQL reports in ParameterStatus, such as TimeZone, that changed since the last
   // call. At first, all of them.
   std::map<std::string, std::string> take_changed_settings();
-  // Whether TimeZone has been set, or was in the startup packet.
-  bool has_zone() const;
   // Whether millrace.on_error is 'aside'.
   bool sets_invalid_aside() const;
 

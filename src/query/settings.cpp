@@ -19,6 +19,10 @@
 namespace millrace::query {
 namespace {
 
+// The zone of a session that has stated none. Drivers know it for UTC, and a pooler can tell it from a stated
+// UTC.
+constexpr std::string_view kUnstatedZone = "Etc/Universal";
+
 // Gives the value as SHOW prints it, or nothing if it is not valid.
 using Check = std::optional<std::string> (*)(std::string_view value);
 
@@ -181,7 +185,7 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"standard_conforming_strings", "on", [](std::string_view text) { return one_of(text, {"on"}); }, true},
     {"statement_timeout", "0", amount<kMilliseconds>},
     {"synchronous_commit", "on", commit_level},
-    {"TimeZone", "UTC", zone, true},
+    {"TimeZone", kUnstatedZone, zone, true},
     {"transaction_isolation", "read committed", isolation_of_one_transaction},
     {"transaction_read_only", "off", on_or_off},
     {"work_mem", "0", amount<kKilobytes>},
@@ -223,7 +227,14 @@ void Settings::reset(std::string_view name) { values_.erase(spelling(name)); }
 
 bool Settings::has(std::string_view name) const { return find_definition(name) != nullptr; }
 
+bool Settings::has_zone() const { return value_of("TimeZone") != kUnstatedZone; }
+
 std::string Settings::show(std::string_view name) const {
+  std::string value = value_of(name);
+  return value == kUnstatedZone && spelling(name) == "TimeZone" ? "UTC" : std::move(value);
+}
+
+std::string Settings::value_of(std::string_view name) const {
   const Definition& definition = definition_of(name);
   for (const auto* layer : {&values_, &defaults_}) {
     if (const auto found = layer->find(std::string(definition.name)); found != layer->end())
@@ -232,10 +243,16 @@ std::string Settings::show(std::string_view name) const {
   return std::string(definition.initial);
 }
 
-std::map<std::string, std::string> Settings::all(bool only_reported) const {
+std::map<std::string, std::string> Settings::all() const {
+  std::map<std::string, std::string> settings;
+  for (const Definition& definition : kDefinitions) settings.emplace(definition.name, show(definition.name));
+  return settings;
+}
+
+std::map<std::string, std::string> Settings::reported() const {
   std::map<std::string, std::string> settings;
   for (const Definition& definition : kDefinitions) {
-    if (definition.reported || !only_reported) settings.emplace(definition.name, show(definition.name));
+    if (definition.reported) settings.emplace(definition.name, value_of(definition.name));
   }
   return settings;
 }

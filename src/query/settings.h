@@ -20,12 +20,14 @@ class Settings {
 
   bool has(std::string_view name) const;
   std::string show(std::string_view name) const;
-  // By the names that PostgreSQL spells them with. `only_reported` keeps those that clients are told of.
-  std::map<std::string, std::string> all(bool only_reported = false) const;
+  // By the names that PostgreSQL spells them with.
+  std::map<std::string, std::string> all() const;
+  // Those that clients are told of. Setting them to these values restores them exactly, as a pooler does.
+  std::map<std::string, std::string> reported() const;
   static std::string spelling(std::string_view name);
 
   // Whether the client has said what its zone is, even if that is UTC.
-  bool has_zone() const { return values_.contains("TimeZone") || defaults_.contains("TimeZone"); }
+  bool has_zone() const;
   bool allows_incomplete() const { return show("millrace.allow_incomplete") == "on"; }
   bool expects_aside() const { return show("millrace.on_error") == "aside"; }
   bool resends() const { return show("millrace.resend") == "on"; }
@@ -34,6 +36,8 @@ class Settings {
   std::optional<size_t> size_in_bytes(std::string_view name) const;
 
  private:
+  std::string value_of(std::string_view name) const;
+
   std::map<std::string, std::string> values_;
   std::map<std::string, std::string> defaults_;
 };

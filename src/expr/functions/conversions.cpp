@@ -268,6 +268,9 @@ void add_conversions(Registry& registry) {
     };
   });
   registry.add_generic("clear time", clear_time);
+  // These are left only in what is evaluated while it is bound, such as the arguments of TUMBLE.
+  for (const std::string_view name : {kLocalTime, kUseOfZone})
+    registry.add_generic(std::string(name), [](const Expr& call) { return relabelling(call.type); });
   define(registry, std::string(kZoneCheck), [](Timestamp in_utc, Timestamp elsewhere) {
     if (in_utc == elsewhere) return in_utc;
     const format::MissingZone missing(

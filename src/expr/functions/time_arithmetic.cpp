@@ -2,6 +2,7 @@
 #include "expr/functions/calendar.h"
 #include "expr/functions/time_steps.h"
 #include "expr/resolve.h"
+#include "format/readers/local_times.h"
 #include "format/scan.h"
 
 namespace millrace::expr {
@@ -214,6 +215,10 @@ void add_zone_conversions(Registry& registry) {
   take_zone_argument(
       define(registry, "timezone", [](const Zone& zone, LocalTimestamp time) { return zone.instant(time); }),
       0);
+  define(registry, "clear timezone", [](const Zone& zone, LocalTimestamp time) {
+    format::refuse_unclear_time(absl::FromUnixMicros(micros(time)), zone.rules());
+    return zone.instant(time);
+  });
   define(registry, "timezone", [](Interval offset, Timestamp time) {
     return checked_local(Int128{micros(time)} + offset_micros(offset));
   });

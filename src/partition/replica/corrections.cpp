@@ -134,7 +134,7 @@ class Decider {
 
   // Either row may be missing.
   Outcome change(const Candidate& candidate, RowAt from, RowAt to) {
-    if (const std::optional<Outcome> refusal = limits_.refusal(*candidate.write, candidate.number))
+    if (const std::optional<Outcome> refusal = limits_.refusal(candidate.write->to_judge(candidate.number)))
       return *refusal;
     if (!change_.is_made()) change_.before = from;
     change_.after = to;

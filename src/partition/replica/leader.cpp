@@ -157,33 +157,20 @@ void Leader::request_beat() {
   if (!std::exchange(beat_requested_, true)) context_.group_commit.at_next_beat(on_beat_);
 }
 
-Timestamp Leader::expired_before(Timestamp now) const {
-  // A window is saved however old it is, since its records may outlast the retention.
-  if (context_.table->rollup) return header_.cutoff;
-  const ClockState& marks = context_.clock->reading().marks;
-  return std::max({header_.cutoff, marks.rollups.frozen_before(marks.cutoff, context_.window_ends),
-                   header_.retention ? now - *header_.retention : kBeginningOfTime});
-}
-
 Limits Leader::limits_at(ClusterTime time) const {
-  const TableOptions& options = context_.table->options;
-  const bool is_limited = options.allowed_lateness && header_.seal > kBeginningOfTime;
-  const Duration ahead = options.max_ahead + 1us;
-  if (context_.table->valid_from) {
-    const Limits facts = through_ != nullptr ? through_->limits_at(time)
-                                             : Limits{{}, context_.closed_before, kBeginningOfTime};
-    return {kBeginningOfTime,      facts.frozen_before, facts.late_before,
-            time.earliest + ahead, time.latest + ahead, true};
-  }
-  return {expired_before(time.earliest), options.frozen_before.value_or(kBeginningOfTime),
-          is_limited ? header_.seal - *options.allowed_lateness : kBeginningOfTime, time.earliest + ahead,
-          time.latest + ahead};
+  const TableDef& table = *context_.table;
+  if (!table.valid_from)
+    return Limits::of_table(table, header_, context_.clock->reading().marks, context_.window_ends, time);
+  return Limits::of_dimension(
+      table,
+      through_ != nullptr ? through_->limits_at(time) : Limits{.frozen_before = context_.closed_before},
+      time);
 }
 
 Timestamp Leader::unchanged_before() const {
   const uint32_t known = context_.clock->reading().marks.restatements_done();
   Timestamp before = std::min(store_.header().changes.holds_from_after(known),
-                              expired_before(context_.clock->time().earliest));
+                              limits_at(context_.clock->time()).expired_before);
   for (const Proposal& proposal : proposals_) before = std::min(before, proposal.earliest_change);
   return std::min(before, colocated_->pending_from());
 }
@@ -362,7 +349,7 @@ Bytes Leader::admit(consensus::LogIndex index, std::span<const Part> parts, cons
     }
     if (part.searched)
       undecided.split_off([&](uint32_t row) { return write.verdicts[row] != Verdict::kAbsent; });
-    const lsm::AdmitRules rules{write.replacements ? lsm::kNoTime : limits.open_time(write),
+    const lsm::AdmitRules rules{write.replacements ? lsm::kNoTime : limits.open_time(write.restated),
                                 part.searched ? part.searched : part.sifted};
     offers.push_back({&write.rows, part.frame, undecided.rows, rules, write.verdicts});
   }
@@ -383,7 +370,7 @@ bool Leader::decide(const Part& part, const Limits& limits) {
       return Outcome::kSaved;
     if (verdict == Verdict::kSame) return Outcome::kDuplicate;
     all_kept = false;
-    return verdict == Verdict::kDifferent ? Outcome::kConflict : limits.refusal(write, row).value();
+    return verdict == Verdict::kDifferent ? Outcome::kConflict : limits.refusal(write.to_judge(row)).value();
   };
   const Verdict* const verdicts = write.verdicts.data();
   for (const uint32_t row : rows) outcomes[row] = outcome(verdicts[row], row);

@@ -107,7 +107,6 @@ class Leader {
   void follow_clock_as_colocated();
   void follow_retention(const ClockState& marks);
   void request_beat();
-  Timestamp expired_before(Timestamp now) const;
   Limits limits_at(ClusterTime time) const;
   void propose();
   void propose_rows(std::vector<Part> parts, ClusterTime time);

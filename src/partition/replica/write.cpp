@@ -168,13 +168,4 @@ lsm::Probe probe_of(std::span<const Part> parts, std::span<const Type> types) {
   return {few.view(), readings_of(parts)};
 }
 
-std::optional<Outcome> Limits::refusal(const Write& write, uint32_t row) const {
-  const Timestamp time = timestamp(write.rows.times()[row]);
-  if (time < expired_before) return Outcome::kExpired;
-  if (const Timestamp latest = std::max(is_of_dimension ? kBeginningOfTime : time, write.version_time(row));
-      latest >= saved_before)
-    return latest < future_from ? Outcome::kUnacknowledged : Outcome::kFuture;
-  return time < open_time(write).begin ? std::optional(Outcome::kLate) : std::nullopt;
-}
-
 }  // namespace millrace::partition

@@ -3,6 +3,7 @@
 
 #include "base/async.h"
 #include "lsm/rows/arrival.h"
+#include "partition/replica/limits.h"
 #include "partition/routing/protocol.h"
 
 namespace millrace::partition {
@@ -29,6 +30,9 @@ struct Write {
 
   Timestamp version_time(uint32_t row) const {
     return version_times.values.empty() ? kBeginningOfTime : timestamp(version_times.as<int64_t>()[row]);
+  }
+  Limits::Record to_judge(uint32_t row) const {
+    return {timestamp(rows.times()[row]), version_time(row), replacements.has_value(), restated};
   }
 
   lsm::Arrival rows;
@@ -94,25 +98,6 @@ struct Part {
 
 // The parts' rows, in order, with columns of these types.
 lsm::Probe probe_of(std::span<const Part> parts, std::span<const Type> types);
-
-// What the rows of one entry are judged against.
-struct Limits {
-  // The times whose records a write may add or change.
-  TimeRange open_time(const Write& write) const {
-    return {std::max({expired_before, frozen_before, write.restated ? kBeginningOfTime : late_before}),
-            is_of_dimension ? kEndOfTime : saved_before};
-  }
-  // Why a record may not be added or changed, if so.
-  std::optional<Outcome> refusal(const Write& write, uint32_t row) const;
-
-  Timestamp expired_before;
-  Timestamp frozen_before;
-  Timestamp late_before;
-  // Records from the one to the other may or may not be from the future, and are left for a retry.
-  Timestamp saved_before;
-  Timestamp future_from;
-  bool is_of_dimension = false;  // Then only a version can be from the future.
-};
 
 // Outcomes that rest on an entry. Unless keep() says that it was committed, they are taken back.
 class PendingOutcomes {

@@ -115,18 +115,21 @@ Plan bind_row_changes(Binder& binder, const ChangeSyntax& change) {
   return finish(level, std::move(plan), std::move(changed));
 }
 
-Plan bind_record_changes(Binder& binder, const ChangeSyntax& change, const partition::TableDef& table) {
+RecordChanges bind_record_changes(Binder& binder, const ChangeSyntax& change,
+                                  const partition::TableDef& table) {
   Level level{.binder = binder};
   Plan plan = bind_target(level, change);
   Project both =
       before_and_after(level, plan, change.assignments, change.where, table.name, table.schema, table.key);
+  const size_t joining_ops = plan.ops.size();
+  const Rows joined = joined_columns(plan, both, table.schema.size());
+  for (const uint32_t column : joined) both.values.push_back(plan.column(column));
   plan = finish(level, std::move(plan), std::move(both));
   if (!change.assignments.empty()) add_length_limits(plan, table.rules, table.schema.size());
-  if (change.joined.empty()) return plan;
   Distinct once;
   for (const uint32_t column : table.key) once.keys.push_back(plan.column(column));
-  plan.add(std::move(once));
-  return plan;
+  if (!change.joined.empty()) plan.add(std::move(once));
+  return {std::move(plan), joining_ops, joined};
 }
 
 std::optional<Plan> bind_on_conflict(Binder& binder, const PgQuery__InsertStmt& insert, KeyedTable table) {

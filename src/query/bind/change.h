@@ -2,6 +2,7 @@
 #pragma once
 
 #include "query/bind/binder.h"
+#include "query/bind/recheck.h"
 
 namespace millrace::query {
 
@@ -18,9 +19,8 @@ struct ChangeSyntax {
 // A reference table's rows as the statement leaves them, then whether each met the WHERE clause.
 Plan bind_row_changes(Binder& binder, const ChangeSyntax& change);
 
-// Each record of a stream table that the statement changes, once: its columns, and then the same as an UPDATE
-// leaves them.
-Plan bind_record_changes(Binder& binder, const ChangeSyntax& change, const partition::TableDef& table);
+RecordChanges bind_record_changes(Binder& binder, const ChangeSyntax& change,
+                                  const partition::TableDef& table);
 
 // The table that an INSERT writes to.
 struct KeyedTable {

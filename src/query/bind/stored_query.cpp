@@ -137,6 +137,7 @@ Query bind_plain_view(Binder& binder, const PlainView& view) {
   inner.catalog_outside_view = inner.whole_catalog();
   inner.catalog = catalog_within(view, *inner.catalog_outside_view);
   inner.context.zone = view.zone;
+  inner.context.table_zone.reset();
   inner.context.date_order = date_order_in(view.date_style);
   const Statement create = Statement::parse(view.sql).at(0);
   auto [rows, names, modifiers] =

@@ -4,6 +4,7 @@
 #include "feed/transaction.h"
 #include "query/bind/binder.h"
 #include "query/command/activity.h"
+#include "query/command/record_effects.h"
 #include "query/command/session_audit.h"
 #include "query/command/transaction_state.h"
 #include "query/exec/streams/stream.h"
@@ -76,8 +77,6 @@ struct Session::State {
   void check_may_change() const;
   // Records have been saved, or may be. From here on, ROLLBACK fails.
   void note_write();
-  // Clients repeat a request after some errors. Where `must_not_repeat`, those become 40003.
-  Error without_false_invitation(const Error& error) const;
   bool in_transaction() const { return block || grouping; }
   // Call as each statement starts, or is prepared.
   void note_statement();
@@ -111,9 +110,7 @@ struct Session::State {
   Portals* portals = nullptr;
   uint64_t cursors_declared = 0;
   uint64_t commits = 0;  // See Session::commits().
-  uint64_t writes = 0;   // Calls of note_write().
-  // The statement, or the group of them, has changed records that a second run could change again.
-  bool must_not_repeat = false;
+  RecordEffects effects;
   // Of the tables that the transaction has written to. See hold_watermark().
   std::map<partition::TableId, feed::Transaction> holds;
   std::vector<Error> warnings;

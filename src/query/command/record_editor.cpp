@@ -7,7 +7,9 @@
 #include "partition/clock/closed_time.h"
 #include "partition/routing/protocol.h"
 #include "query/command/writer.h"
+#include "query/deadline.h"
 #include "query/parse/errors.h"
+#include "window/definition/demands.h"
 
 namespace millrace::query {
 namespace {
@@ -18,6 +20,14 @@ constexpr size_t kBatchRowsMax = 4096;
 constexpr size_t kBatchBytesMax = size_t{2} << 20;
 constexpr size_t kBatchesInFlight = 8;
 constexpr Duration kPatienceMax = 2min;
+constexpr Duration kClockPatience = 2s;
+
+// The leaders of earlier releases refuse them.
+bool edits_pass_max_ahead() { return active_layout() >= 7; }
+
+bool has_times_as_versions(const partition::TableDef& table) {
+  return table.options.version_column && table.schema[*table.options.version_column].type == expr::kTimestamp;
+}
 
 using EditResult = std::expected<feed::Edited, std::exception_ptr>;
 
@@ -73,56 +83,80 @@ Batch RecordEditor::part_of(const Batch& changes, size_t part) const {
   return {{columns.begin(), columns.end()}, changes.rows};
 }
 
-Task<KeptRows> RecordEditor::plan(Plan changes, PlanTraits traits) {
-  const Limits limits = co_await read_limits();
-  Rowset rows(session_, std::move(changes), std::move(traits));
+Task<KeptRows> RecordEditor::plan(Rowset& changes) {
+  limits_ = co_await read_limits();
   KeptRows kept(session_);
-  while (std::optional<Batch> batch = co_await rows.next()) {
+  while (std::optional<Batch> batch = co_await changes.next()) {
     // An upsert that changes nothing is a resend, which closed time does not refuse.
     if (kind_ == Kind::kUpsert) batch = without_unchanged(*batch);
-    check_open(*batch, limits);
-    if (kind_ != Kind::kDelete) {
-      partition::check_records(*table_, part_of(*batch, 1));
-      check_versions(*batch, limits);
-    }
+    if (kind_ != Kind::kDelete) partition::check_records(*table_, part_of(*batch, 1));
+    check_limits(part_of(*batch, kind_ == Kind::kDelete ? 0 : 1), true);
+    if (kind_ != Kind::kDelete) check_versions(*batch);
     if (kind_ == Kind::kUpdate) batch = without_unchanged(*batch);
     co_await kept.add(std::move(*batch));
   }
   co_return kept;
 }
 
-Task<RecordEditor::Limits> RecordEditor::read_limits() const {
+Task<partition::Limits> RecordEditor::read_limits() const {
+  using partition::Limits;
   partition::Router& router = session_.engine.router();
+  const CatalogPtr catalog = session_.engine.catalog.state();
   const partition::TableOptions& options = table_->options;
-  std::vector<partition::TablePtr> closing =
-      catalog::closing_tables(*session_.engine.catalog.state(), table_);
-  Limits limits{co_await partition::closed_before(router, std::move(closing))};
-  const bool versions_are_times =
-      options.version_column && table_->schema[*options.version_column].type == expr::kTimestamp;
-  if (!options.retention && !versions_are_times) co_return limits;
-  const partition::ClockReading clock =
-      co_await partition::read_clock(router, table_->colocate_with != 0 ? table_->colocate_with : table_->id);
-  if (options.retention && clock.time.is_sure())
-    limits.closed_before = std::max(limits.closed_before, clock.time.earliest - *options.retention);
-  if (versions_are_times && clock.time.is_sure())
-    limits.versions_through = clock.time.latest + options.max_ahead;
+  const partition::WindowEnds window_ends = window::window_ends_of(*catalog, table_->id);
+  const bool needs_clock = options.retention || options.allowed_lateness || !window_ends.of_view.empty() ||
+                           has_times_as_versions(*table_);
+  Task<partition::ClockReading> reading =
+      partition::read_clock(router, table_->colocate_with != 0 ? table_->colocate_with : table_->id);
+  partition::ClockReading clock;
+  if (needs_clock) {
+    clock = co_await reading;
+  } else if (kind_ == Kind::kUpsert || !edits_pass_max_ahead()) {
+    // Only max_ahead is at stake, which is not worth failing for while the partitions answer.
+    try {
+      clock = co_await within(router.runtime(), router.runtime().now() + kClockPatience, std::move(reading));
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kCancelled) && !error.is(sqlstate::kUnavailable)) throw;
+    }
+  }
+
+  Limits limits;
+  if (table_->valid_from) {
+    const Timestamp closed =
+        co_await partition::closed_before(router, catalog::closing_tables(*catalog, table_));
+    limits = Limits::of_dimension(*table_, {.frozen_before = closed}, clock.time);
+  } else {
+    // What the partitions have logged, or are about to.
+    const partition::PartitionState header{
+        .seal = clock.marks.seal(), .cutoff = clock.marks.cutoff, .retention = options.retention};
+    limits = Limits::of_table(*table_, header, clock.marks, window_ends, clock.time);
+  }
+  limits.saved_before = limits.future_from;  // What is in doubt is left to the leaders.
   co_return limits;
 }
 
-void RecordEditor::check_open(const Batch& changes, const Limits& limits) const {
-  const auto is_closed = [&](int64_t time) { return timestamp(time) < limits.closed_before; };
-  if (std::ranges::any_of(changes.columns[table_->event_time].as<int64_t>(), is_closed))
-    throw refusal(EditOutcome::kClosed);
+void RecordEditor::check_limits(const Batch& records, bool are_edited) const {
+  const auto times = records.columns[table_->event_time].as<int64_t>();
+  const bool has_versions = kind_ != Kind::kDelete && has_times_as_versions(*table_);
+  partition::Limits::Record record{.is_edited = are_edited && edits_pass_max_ahead()};
+  for (size_t row = 0; row < records.rows; ++row) {
+    record.time = timestamp(times[row]);
+    if (has_versions)
+      record.version = timestamp(records.columns[*table_->options.version_column].as<int64_t>()[row]);
+    if (const auto outcome = limits_.refusal(record)) throw refusal(feed::edit_outcome_of(*outcome));
+  }
 }
 
-void RecordEditor::check_versions(const Batch& changes, const Limits& limits) const {
+void RecordEditor::check_new(const Batch& records) const {
+  if (!session_.settings.expects_aside()) check_limits(records, false);
+}
+
+void RecordEditor::check_versions(const Batch& changes) const {
   if (!table_->options.version_column) return;
   const Column& before = changes.columns[*table_->options.version_column];
   const Column& after = changes.columns[table_->schema.size() + *table_->options.version_column];
   for (size_t row = 0; row < changes.rows; ++row) {
     if (compare_values(after, row, before, row) <= 0) throw refusal(EditOutcome::kOldVersion);
-    if (after.type == expr::kTimestamp && timestamp(after.as<int64_t>()[row]) > limits.versions_through)
-      throw refusal(EditOutcome::kFutureVersion);
   }
 }
 

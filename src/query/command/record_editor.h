@@ -8,6 +8,7 @@
 
 #include "column/builder.h"
 #include "feed/edit.h"
+#include "partition/replica/limits.h"
 #include "query/command/rowset.h"
 #include "query/exec/core/page.h"
 
@@ -38,28 +39,29 @@ class RecordEditor {
 
   RecordEditor(SessionState& session, partition::TablePtr table, Kind kind)
       : session_(session), table_(std::move(table)), kind_(kind) {}
+  RecordEditor(const RecordEditor&) = delete;
+  ~RecordEditor() {
+    if (sent_ > 0) session_.note_write();
+  }
 
   // Runs a plan of changes to its end. Throws if any of them is not allowed.
-  Task<KeptRows> plan(Plan changes, PlanTraits traits);
+  Task<KeptRows> plan(Rowset& changes);
+  // While that runs. Throws if any of an upsert's new records would be set aside, unless the session expects
+  // that.
+  void check_new(const Batch& records) const;
   // Gives back those whose records somebody else has changed since.
   Task<KeptRows> apply(KeptRows changes);
 
   // Of the records that are now as the statement wants them.
   uint64_t count() const { return count_; }
-  bool may_have_changed_any() const { return sent_ > 0; }
 
   // The table's columns, from the `part`-th time that a change has them.
   Batch part_of(const Batch& changes, size_t part) const;
 
  private:
-  struct Limits {
-    Timestamp closed_before = kBeginningOfTime;
-    Timestamp versions_through = kEndOfTime;
-  };
-
-  Task<Limits> read_limits() const;
-  void check_open(const Batch& changes, const Limits& limits) const;
-  void check_versions(const Batch& changes, const Limits& limits) const;
+  Task<partition::Limits> read_limits() const;
+  void check_limits(const Batch& records, bool are_edited) const;
+  void check_versions(const Batch& changes) const;
   Batch without_unchanged(const Batch& changes);
   Error refusal(feed::EditOutcome outcome) const;
   Instant next_deadline();
@@ -69,6 +71,7 @@ class RecordEditor {
   SessionState& session_;
   partition::TablePtr table_;
   Kind kind_;
+  partition::Limits limits_;
   std::optional<Instant> first_sent_at_;
   uint64_t count_ = 0;
   Timestamp earliest_change_ = kEndOfTime;  // As in feed::Request.

@@ -149,6 +149,7 @@ Rowset::Rowset(SessionState& session, Plan plan, PlanTraits traits)
       types_(plan.types),
       plan_(over_saved_tables(session, std::move(plan))) {
   if (session.settings.show("transaction_isolation") == "repeatable read") refuse_second_reads(*plan_);
+  for (const partition::TableId table : tables_read(*plan_)) session.effects.note_read(table);
 }
 
 // A subscription checks before each delivery, and waits while it cannot.

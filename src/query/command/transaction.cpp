@@ -64,8 +64,9 @@ std::string roll_back(SessionState& session) {
   session.audit.roll_back();
   session.close_cursors_since(end_transaction(session));
   session.holds.clear();
-  if (block && block->writes > 0) throw cannot_undo();
-  return "ROLLBACK";
+  if (!block || block->writes == 0) return "ROLLBACK";
+  session.effects.end_transaction();  // This error tells of them.
+  throw cannot_undo();
 }
 
 Task<> commit_transaction(SessionState& session) {
@@ -157,7 +158,7 @@ void SessionState::check_not_aborted(const Node& statement) const {
 }
 
 void SessionState::note_statement() {
-  must_not_repeat &= grouping;
+  in_transaction() ? effects.end_statement() : effects.end_transaction();
   statement_began = text_arrived.value_or(engine.runtime().wall_time());
   if (current && std::exchange(current->begins_anew, false)) current->began = statement_began;
   if (current && in_transaction()) return;
@@ -196,17 +197,8 @@ void SessionState::check_may_change() const {
 }
 
 void SessionState::note_write() {
-  ++writes;
+  effects.note_write();
   if (block) ++block->writes;
-}
-
-Error SessionState::without_false_invitation(const Error& error) const {
-  const bool invites = error.is(sqlstate::kUnavailable) || error.is(sqlstate::kChangedMeanwhile) ||
-                       error.code().starts_with("53");
-  if (!must_not_repeat || !invites) return error;
-  return {code::kCompletionUnknown,
-          "{}. Some records may have been changed, so look at them before repeating the statement",
-          error.message().substr(0, error.message().find("; it is safe to"))};
 }
 
 SessionState::SettingsAfter& SessionState::save_settings() {
@@ -258,10 +250,13 @@ uint64_t Session::commits() const { return state_->commits; }
 
 void Session::note_input(Instant arrived_at) { state_->input_arrived_at = arrived_at; }
 
-void Session::group_statements() { state_->must_not_repeat &= std::exchange(state_->grouping, true); }
+void Session::group_statements() {
+  if (!state_->in_transaction()) state_->effects.end_transaction();
+  state_->grouping = true;
+}
 
 Error Session::as_told(const Error& error) const {
-  return state_->grouping ? state_->without_false_invitation(error) : error;
+  return state_->effects.as_told(error, state_->block.has_value());
 }
 
 void Session::group_statements_of_text() {
@@ -272,12 +267,10 @@ void Session::group_statements_of_text() {
 Task<> Session::commit_group() {
   state_->grouping = false;
   state_->text_arrived.reset();
+  state_->effects.end_statement();
   if (state_->block) co_return;
-  try {
-    co_await commit_transaction(*state_);
-  } catch (const Error& error) {
-    throw state_->without_false_invitation(error);
-  }
+  co_await commit_transaction(*state_);
+  state_->effects.end_transaction();
 }
 
 void Session::prolong_group() {
@@ -296,7 +289,9 @@ void Session::note_failure() {
     const bool goes_on = block->writes > 0 && state_->draft.empty() && block->health != Health::kAborted;
     block->health = goes_on ? Health::kImpaired : Health::kAborted;
     if (!std::exchange(block->fails_for_aside, false)) block->is_whole = false;
+    state_->effects.end_statement();
   } else {
+    state_->effects.end_transaction();
     state_->close_cursors_since(end_transaction(*state_));
     roll_back_settings(*state_);
     state_->holds.clear();

@@ -7,7 +7,7 @@
 #include "query/exec/operators/pipeline.h"
 #include "query/optimize/optimize.h"
 #include "query/parse/errors.h"
-#include "query/plan/zone_checks.h"
+#include "query/plan/stored_times.h"
 
 namespace millrace::query {
 namespace {
@@ -59,8 +59,10 @@ Transform::Transform(std::string_view select, const std::string& input_name, con
                      const partition::TableDef& table, const std::optional<std::string>& zone)
     : table_(table.schema) {
   for (const uint32_t column : table.key) table_[column].not_null = true;
-  const expr::Context context{
-      .zone = zone.value_or("UTC"), .refuses_unclear_times = true, .lacks_zone = !zone};
+  const expr::Context context{.zone = zone.value_or("UTC"),
+                              .refuses_unclear_times = true,
+                              .lacks_zone = !zone,
+                              .may_be_stored = !zone};
   auto [plan, values, names, modifiers] = bind_over(select, input_name, input, context);
   refuse_if(!std::holds_alternative<Opaque>(plan.source) || !plan.scalars.empty() ||
                 !std::ranges::all_of(plan.ops, works_row_by_row),
@@ -78,7 +80,7 @@ Transform::Transform(std::string_view select, const std::string& input_name, con
   for (size_t i = 0; i < names.size(); ++i)
     records.values[columns[i]] = expr::assign(std::move(values[i]), table_[columns[i]].type, context);
   plan.add(std::move(records));
-  if (!zone) keep_zone_checks_of(table.event_time, plan);
+  if (!zone) place_stored_times(plan, table.event_time, context);
   add_length_limits(plan, table.rules);
   // A condition on the message alone keeps it from being unnested.
   push_down_filters(plan);

@@ -6,12 +6,8 @@
 
 namespace millrace::query {
 
-// How often the plan reads a table's records, or those set aside, or one of its views.
-size_t count_reads(Plan& plan, partition::TableId table);
-
-// Runs the `work` of a statement that uses `editor`, and has the session note what that has changed. Unless
-// it `repeats_safely`, no error after a change invites a retry.
-Task<> run_edits(SessionState& session, const RecordEditor& editor, bool repeats_safely, Task<> work);
+// If this fails or is cancelled, the session waits for the rows that are on their way.
+Task<> insert_all(SessionState& session, std::shared_ptr<Writer> writer, KeptRows& rows);
 
 // INSERT ... ON CONFLICT. `update` is as bind_on_conflict() gives it.
 struct Upsert {

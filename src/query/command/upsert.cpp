@@ -118,8 +118,9 @@ Task<uint64_t> upsert_rows(SessionState& session, const Environment& environment
 // Looks up the keys of `rows`, gives the conflicts, and leaves the other rows in `fresh`.
 class Conflicts : public Stream {
  public:
-  Conflicts(partition::Router& router, partition::TablePtr table, KeptRows& rows, KeptRows& fresh)
-      : router_(router), table_(std::move(table)), rows_(rows), fresh_(fresh) {}
+  Conflicts(partition::Router& router, partition::TablePtr table, const RecordEditor& editor, KeptRows& rows,
+            KeptRows& fresh)
+      : router_(router), table_(std::move(table)), editor_(editor), rows_(rows), fresh_(fresh) {}
 
   Task<std::optional<Batch>> next() override {
     while (const std::optional<Batch> rows = co_await rows_.take()) {
@@ -128,6 +129,7 @@ class Conflicts : public Stream {
       const Batch keys = records.take(KeyIndex(records.slice(0, 0), table_->key).add(records));
       Matched matched =
           match(co_await find_records(router_, table_, keys, kWritePatience), *rows, table_->key);
+      editor_.check_new(matched.fresh);
       co_await fresh_.add(std::move(matched.fresh));
       if (matched.conflicts.rows > 0) co_return std::move(matched.conflicts);
     }
@@ -137,6 +139,7 @@ class Conflicts : public Stream {
  private:
   partition::Router& router_;
   partition::TablePtr table_;
+  const RecordEditor& editor_;
   KeptRows& rows_;
   KeptRows& fresh_;
 };
@@ -147,24 +150,10 @@ Task<> see_out(std::shared_ptr<Writer> writer, Signal& ended) {
   ended.notify();
 }
 
-// If this fails or is cancelled, the session waits for the rows that are on their way.
-Task<> insert_all(SessionState& session, std::shared_ptr<Writer> writer, KeptRows& fresh) {
-  bool is_under_way = false;
-  const auto handing_over = on_release([&] {
-    if (!is_under_way) return;
-    session.note_write();
-    session.edits.spawn(see_out(writer, session.edit_ended));
-  });
-  while (std::optional<Batch> batch = co_await fresh.take()) {
-    is_under_way = true;
-    co_await writer->write(std::move(*batch));
-  }
-  co_await writer->await_outcomes();
-  is_under_way = false;
-}
-
 // A row whose key somebody changes meanwhile starts again in the next round.
-Task<> upsert_records(SessionState& session, const Upsert& upsert, RecordEditor& editor, uint64_t& inserted) {
+Task<uint64_t> upsert_records(SessionState& session, const Upsert& upsert) {
+  session.effects.describe_statement({.repeats_safely = false, .is_load = false});
+  RecordEditor editor(session, upsert.target.stream, RecordEditor::Kind::kUpsert);
   const auto shared_rows = std::make_shared<KeptRows>(session);  // The writer may outlast the statement.
   KeptRows& rows = *shared_rows;
   // It holds the watermark from here on, as any INSERT does while its query runs.
@@ -177,17 +166,33 @@ Task<> upsert_records(SessionState& session, const Upsert& upsert, RecordEditor&
   while (!rows.empty()) {
     KeptRows fresh(session);
     Plan update = reading(*upsert.update, [&](Run& /*run*/) {
-      return std::make_unique<Conflicts>(session.engine.router(), upsert.target.stream, rows, fresh);
+      return std::make_unique<Conflicts>(session.engine.router(), upsert.target.stream, editor, rows, fresh);
     });
-    KeptRows stale = co_await editor.apply(co_await editor.plan(std::move(update), upsert.traits));
+    Rowset updates(session, std::move(update), upsert.traits);
+    KeptRows stale = co_await editor.apply(co_await editor.plan(updates));
     while (const std::optional<Batch> changes = co_await stale.take())
       co_await rows.add(flagged_as_last(editor.part_of(*changes, 2)));
     co_await insert_all(session, writer, fresh);
   }
-  inserted = co_await writer->finish();
+  co_return editor.count() + co_await writer->finish();
 }
 
 }  // namespace
+
+Task<> insert_all(SessionState& session, std::shared_ptr<Writer> writer, KeptRows& rows) {
+  bool is_under_way = false;
+  const auto handing_over = on_release([&] {
+    if (!is_under_way) return;
+    session.note_write();
+    session.edits.spawn(see_out(writer, session.edit_ended));
+  });
+  while (std::optional<Batch> batch = co_await rows.take()) {
+    is_under_way = true;
+    co_await writer->write(std::move(*batch));
+  }
+  co_await writer->await_outcomes();
+  is_under_way = false;
+}
 
 Task<uint64_t> run_upsert(SessionState& session, const Environment& environment, Upsert upsert) {
   Target& target = upsert.target;
@@ -198,10 +203,7 @@ Task<uint64_t> run_upsert(SessionState& session, const Environment& environment,
                                    [](Batch /*met*/) -> Task<> { co_return; });
   }
   target.stream = co_await ready_for_records(session, target.stream);
-  RecordEditor editor(session, target.stream, RecordEditor::Kind::kUpsert);
-  uint64_t inserted = 0;
-  co_await run_edits(session, editor, false, upsert_records(session, upsert, editor, inserted));
-  co_return inserted + editor.count();
+  co_return co_await upsert_records(session, upsert);
 }
 
 }  // namespace millrace::query

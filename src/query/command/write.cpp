@@ -7,10 +7,9 @@
 #include "query/bind/column_rules.h"
 #include "query/command/erase.h"
 #include "query/command/update.h"
-#include "query/exec/core/page.h"
 #include "query/exec/streams/sources.h"
 #include "query/parse/errors.h"
-#include "query/plan/zone_checks.h"
+#include "query/plan/stored_times.h"
 
 namespace millrace::query {
 namespace {
@@ -56,6 +55,8 @@ std::optional<Batch> parameters_as_rows(const Environment& environment, const Pg
       given.append(set[parameter], 0, 1);
     }
     expr::Context context = environment.context;
+    context.zone = context.table_zone.value_or(context.zone);
+    context.may_be_stored = false;
     context.lacks_zone = context.lacks_zone && columns[i] == target.stream->event_time;
     const Expr converted = expr::assign(expr::column(0, given.type()), table[columns[i]].type, context);
     rows.columns[columns[i]] = expr::Evaluator(converted).evaluate({{given.view()}, rows.rows});
@@ -82,33 +83,36 @@ void note_listed_parameters(const PgQuery__SelectStmt& select, std::set<size_t>&
   }
 }
 
-// A statement that writes to a table runs in that table's zone, unless the session has one of its own.
-void take_zone_of(const partition::TableDef& table, Environment& environment) {
-  if (!environment.settings.has_zone() && table.options.zone) environment.context.zone = *table.options.zone;
+// See query/plan/stored_times.h.
+void prepare_to_place_times(const partition::TableDef& table, Environment& environment) {
+  expr::Context& context = environment.context;
+  const std::optional<std::string> stated =
+      environment.settings.has_zone() ? context.zone : table.options.zone;
+  context.may_be_stored = true;
+  if (stated != context.zone) context.table_zone = stated;
+  // Another zone does not reach into a plain view, which keeps its creator's: by default, UTC.
+  context.lacks_zone = stated != "UTC";
 }
 
-// Converts the parameters that have waited for the zone: see Prepared::takes_table_zone. Those that are
-// `listed` are stored as they are.
-void place_local_parameters(Environment& environment, const std::set<size_t>& listed = {}) {
+// Converts the parameters that have waited for the zone: see Prepared::takes_table_zone.
+void place_local_parameters(Environment& environment) {
   if (!environment.parameters) return;
   for (size_t i = 0; i < environment.parameter_types.size(); ++i) {
     Expr& value = (*environment.parameters)[i];
     if (value.type != expr::kLocalTimestamp || environment.parameter_types[i] != expr::kTimestamp) continue;
-    expr::Context context = environment.context;
-    context.refuses_unclear_times |= listed.contains(i);
-    value = expr::cast(std::move(value), expr::kTimestamp, context);
+    value = expr::cast(std::move(value), expr::kTimestamp, environment.context);
   }
 }
 
 Command upsert_command(Binder& binder, const PgQuery__InsertStmt& insert, const Target& target, Plan rows) {
   const std::vector<uint32_t>& key = target.stream ? target.stream->key : target.reference->key;
-  const bool lacks_zone = std::exchange(binder.environment.context.lacks_zone, false);
   std::optional<Plan> update =
       bind_on_conflict(binder, insert, {target.columns(), key, target.stream != nullptr});
   // The update reads the stored rows.
   for (const Right right : update ? std::vector{Right::kUpdate, Right::kRead} : std::vector<Right>())
     binder.environment.require(right, target.id(), insert.relation->relname);
-  if (update && lacks_zone) keep_zone_checks_of(target.stream->event_time, *update);
+  if (const expr::Context& context = binder.environment.context; update && context.may_be_stored)
+    place_stored_times(*update, target.stream->event_time, context);
   add_length_limits(rows, target.rules());  // Keys are compared as they would be stored.
   if (update) add_length_limits(*update, target.rules(), target.columns().size());
   if (update) flag_repeated_keys(rows, key);
@@ -252,7 +256,8 @@ partition::TablePtr bind_called_table(Binder& binder, const Expr& name, Right ri
   if (!name.is_null()) {
     table = stream_table(*binder.environment.catalog, *name.value);
     binder.environment.require(right, table->id, table->name);
-    take_zone_of(*table, binder.environment);
+    if (!binder.environment.settings.has_zone() && table->options.zone)
+      binder.environment.context.zone = *table->options.zone;
   }
   place_local_parameters(binder.environment);
   return table;
@@ -276,20 +281,24 @@ Command erase_command(Binder& binder, Nodes given) {
 
 Task<uint64_t> insert_rows(SessionState& session, Target target, Plan plan, PlanTraits traits,
                            TakeConflicts take_conflicts) {
-  Runtime& runtime = session.engine.runtime();
   // Each scan takes its snapshot when it starts, and again after a failure. So none may start after a write.
-  const bool reads_first = target.stream && count_reads(plan, target.stream->id) > 0;
+  const std::multiset<partition::TableId> sources = tables_read(plan);
+  const bool reads_first =
+      target.stream && (sources.contains(target.stream->id) || (take_conflicts && !traits.endless));
   Rowset rows(session, std::move(plan), traits);
-  const std::unique_ptr<Writer> writer = co_await open_writer(session, target, std::move(take_conflicts));
-  Pages pages;
-  while (std::optional<Batch> batch = co_await rows.next()) {
-    if (reads_first) {
-      pages.push_back(co_await keep(runtime, rows.run().memory, std::move(*batch)));
-    } else {
-      co_await writer->write(std::move(*batch));
+  const std::shared_ptr<Writer> writer = co_await open_writer(session, target, std::move(take_conflicts));
+  if (target.stream && !sources.empty() && session.effects.has_read(target.stream->id))
+    session.effects.describe_statement({.repeats_safely = false, .is_load = false});
+  if (reads_first) {
+    KeptRows all(session);
+    while (std::optional<Batch> batch = co_await rows.next()) {
+      partition::check_records(*target.stream, *batch);
+      co_await all.add(std::move(*batch));
     }
+    co_await insert_all(session, writer, all);
+  } else {
+    while (std::optional<Batch> batch = co_await rows.next()) co_await writer->write(std::move(*batch));
   }
-  for (PagePtr& page : pages) co_await writer->write(co_await read(runtime, std::move(page)));
   co_return co_await writer->finish();
 }
 
@@ -298,22 +307,18 @@ Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
   Environment& environment = binder.environment;
   std::set<size_t> listed;
   if (target.stream) {
-    take_zone_of(*target.stream, environment);
-    // Another zone does not reach into a plain view, which keeps its creator's: by default, UTC.
-    const bool states_utc =
-        environment.context.zone == "UTC" && (environment.settings.has_zone() || target.stream->options.zone);
-    environment.context.lacks_zone = environment.parameters && !states_utc;
+    if (environment.parameters) prepare_to_place_times(*target.stream, environment);
     if (insert.select_stmt) note_listed_parameters(*insert.select_stmt->select_stmt, listed);
   }
   expr::Context storing = environment.context;
   storing.refuses_unclear_times = target.stream != nullptr;
-  // Drivers add casts to the values that they list. In a query, a cast is the user's own choice.
+  // This has all their parameters checked as they are parsed, since drivers add casts to them.
   if (insert.select_stmt && insert.select_stmt->select_stmt->n_values_lists > 0)
     environment.context = storing;
   const auto bind_rows = [&] {
-    place_local_parameters(environment, listed);
+    place_local_parameters(environment);
     Plan plan = bind_insert(binder, insert, target.columns(), storing);
-    if (storing.lacks_zone) keep_zone_checks_of(target.stream->event_time, plan);
+    if (storing.may_be_stored) place_stored_times(plan, target.stream->event_time, storing);
     return plan;
   };
   Plan plan = bind_rows();

@@ -60,6 +60,18 @@ void for_each_expr(Plan& plan, const ExprVisitor& visit) {
   for_each_subplan(plan, [&](Plan& inner) { for_each_expr(inner, visit); });
 }
 
+std::multiset<partition::TableId> tables_read(Plan& plan) {
+  std::multiset<partition::TableId> tables;
+  for_each_source(plan, [&](const Plan& each) {
+    if (const auto* scan = std::get_if<TableScan>(&each.source)) tables.insert(scan->table->id);
+    if (const auto* scan = std::get_if<ViewScan>(&each.source)) {
+      tables.insert(scan->view->table);
+      tables.insert(scan->view->dimensions.begin(), scan->view->dimensions.end());
+    }
+  });
+  return tables;
+}
+
 partition::TableId colocated_with(const Lookup& lookup) {
   // There is another source if the session's transaction has created or altered the dimension.
   const auto* scan = std::get_if<TableScan>(&lookup.table->source);

@@ -88,6 +88,9 @@ void for_each_source(Plan& plan, const std::function<void(Plan&)>& visit);
 // Visits every expression of `plan` and of the plans inside it.
 void for_each_expr(Plan& plan, const ExprVisitor& visit);
 
+// Each stream table, as often as the plan reads its records, or those set aside, or one of its views.
+std::multiset<partition::TableId> tables_read(Plan& plan);
+
 // The table that a lookup's dimension is colocated with, or zero. Only for the coordinator, as is the next.
 partition::TableId colocated_with(const Lookup& lookup);
 // Whether all of the dimension is read before the input, and goes wherever the lookup runs.

@@ -277,9 +277,13 @@ Task<> Conversation::bind(Message message) {
                                                  declared_oid(bound.prepared, index), options));
       if (types[index].id != TypeId::kTimestamp || formats.binary(index)) continue;
       if (bound.prepared.stored_parameters.contains(index)) format::refuse_unclear_time(value, options);
-      // It has been read as UTC, so its number is the time on the wall.
-      if (bound.prepared.takes_table_zone && !session_.has_zone() && format::needs_zone(value, options))
-        bound.parameters.back().type = {TypeId::kLocalTimestamp};
+      if (!bound.prepared.takes_table_zone || !format::needs_zone(value, options)) continue;
+      // Read as UTC, its number is the time on the wall.
+      format::Options in_utc = options;
+      in_utc.zone = absl::UTCTimeZone();
+      bound.parameters.back() =
+          parse_parameter(value, false, types[index], declared_oid(bound.prepared, index), in_utc);
+      bound.parameters.back().type = {TypeId::kLocalTimestamp};
     }
   }
   std::vector<int16_t> result_codes = read_list<int16_t>(message);

@@ -116,6 +116,15 @@ std::vector<Address> nodes_that_keep_time(const catalog::State& state) {
   return nodes;
 }
 
+partition::WindowEnds window_ends_of(const catalog::State& state, partition::TableId table) {
+  partition::WindowEnds ends;
+  for (const auto& [name, saved] : state.tables) {
+    const auto view = saved->rollup ? catalog::find(state.views, saved->rollup->view) : nullptr;
+    if (view && view->table == table) add_window_ends(ends, *view);
+  }
+  return ends;
+}
+
 std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::State& state) {
   std::map<partition::TableId, partition::ViewDemands> demands;
   // Only the time that this takes depends on the state of the last call.

@@ -12,6 +12,8 @@ std::vector<Address> nodes_that_keep_time(const catalog::State& state);
 
 // For every stream table.
 std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::State& state);
+// That part of one table's.
+partition::WindowEnds window_ends_of(const catalog::State& state, partition::TableId table);
 
 // The ViewDef::former_size of a view that replaces `old`.
 Duration former_size_after(const catalog::ViewDef& old);

@@ -143,6 +143,7 @@ class PlanStream : public Stream {
       plan_.scalars.erase(plan_.scalars.begin());
       const Expr value = co_await value_of(std::move(*scalar.plan));
       substitute(plan_, scalar.parameter, value);
+      run_.scalars[scalar.parameter] = value;
     }
   }
 

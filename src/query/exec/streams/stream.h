@@ -31,6 +31,7 @@ struct Run {
   Statistics statistics;
   std::map<uint32_t, std::shared_ptr<SharedRows>> shared;  // By Shared::number.
   Duration waited_for_turn{};                              // For its present one.
+  std::map<uint32_t, Expr> scalars;  // What each Plan::Scalar has last given, by its parameter.
 };
 
 // Lives on the event loop, and leaves real work to the workers.
