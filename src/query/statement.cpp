@@ -201,6 +201,23 @@ std::vector<Statement> Statement::parse(std::string_view sql) {
 
 bool Statement::is_select() const { return is(tree_, PG_QUERY__NODE__NODE_SELECT_STMT); }
 
+bool Statement::may_undo_later_work() const {
+  switch (tree_->node_case) {
+    case PG_QUERY__NODE__NODE_SELECT_STMT:
+    case PG_QUERY__NODE__NODE_COPY_STMT:
+    case PG_QUERY__NODE__NODE_VARIABLE_SET_STMT:
+    case PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT:
+    case PG_QUERY__NODE__NODE_TRANSACTION_STMT:  // A late commit conflicts with what it would undo.
+      return false;
+    case PG_QUERY__NODE__NODE_INSERT_STMT: {
+      const PgQuery__OnConflictClause* const conflict = tree_->insert_stmt->on_conflict_clause;
+      return conflict != nullptr && conflict->action == PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_UPDATE;
+    }
+    default:
+      return true;
+  }
+}
+
 bool Statement::replaces_materialized_view() const {
   const size_t begin = text_.data() - script_->text.data();
   const auto next = std::ranges::lower_bound(script_->replacements, begin);

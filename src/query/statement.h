@@ -26,6 +26,8 @@ class Statement {
   std::string_view text() const { return text_; }
   const PgQuery__Node& tree() const { return *tree_; }
   bool is_select() const;
+  // False if it only reads, adds rows or concerns its session, and so does no harm if it runs late.
+  bool may_undo_later_work() const;
   // Whether it says CREATE OR REPLACE MATERIALIZED VIEW, which its tree has as a plain CREATE.
   bool replaces_materialized_view() const;
   // A statement inside this one, as in PREPARE.

@@ -96,6 +96,22 @@ def test_a_statement_given_up_at_the_end_of_a_pause_is_dropped(meters: Meters) -
         assert b"closed meanwhile" in rest_of(session)
 
 
+@pytest.mark.parametrize("way", ["http", "sql", "sql with its login"])
+def test_a_statement_that_arrives_with_its_close_is_dropped(meters: Meters, way: str) -> None:
+    """As from a link that stalled until its client had given up."""
+    node, drop = meters.node, f"DROP TABLE {meters.table} CASCADE"
+    meters.save(reading(1, 0))
+    if way == "http":
+        connection, request = connect(node.http_port), post("/v1/sql", drop)
+    elif way == "sql":
+        connection, request = log_in(node), query(drop) + TERMINATE
+    else:
+        connection, request = connect(node.sql_port), STARTUP + query(drop)
+    connection.sendall(request, socket.MSG_MORE)
+    assert b"closed meanwhile" in rest_of(half_close(connection, b""))
+    assert meters.count() == 1
+
+
 @pytest.mark.parametrize("way", ["http", "sql", "read before"])
 def test_a_statement_that_outlives_a_pause_does_not_undo_its_second_try(cluster: Cluster, way: str) -> None:
     """The client's close never reaches the node."""

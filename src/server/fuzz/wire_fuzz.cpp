@@ -15,7 +15,8 @@ class ScriptedSocket final : public Socket {
   ScriptedSocket(std::string_view input, size_t packet_bytes) : input_(input), packet_bytes_(packet_bytes) {}
 
   Channel channel() const override { return {.from_loopback = true}; }
-  bool hung_up() override { return true; }
+  // Not at once, or most kinds of statement would be refused.
+  bool hung_up() override { return ++polls_ > 8; }
   bool has_sent_within(Duration) override { return true; }
   Instant input_arrived_at() const override { return {}; }
   void refuse_if_given_up() override {}
@@ -45,6 +46,7 @@ class ScriptedSocket final : public Socket {
   std::string_view input_;
   size_t packet_bytes_;
   size_t writes_ = 0;
+  size_t polls_ = 0;
   std::string written_;
 };
 

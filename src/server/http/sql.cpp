@@ -6,6 +6,7 @@
 #include "query/parse/errors.h"
 #include "query/session.h"
 #include "server/encode_rows.h"
+#include "server/given_up.h"
 #include "server/http/body_writer.h"
 #include "server/http/call.h"
 #include "server/input_charge.h"
@@ -113,6 +114,7 @@ class SqlCall {
   }
 
   Task<std::unique_ptr<Execution>> start(query::Statement statement) {
+    refuse_if_given_up(statement, call_.connection.socket());
     auto execution = co_await watched(session_.execute(std::move(statement)));
     if (execution->kind() == Execution::Kind::kCopyIn) {
       throw Error(sqlstate::kUnsupported,

@@ -3,6 +3,7 @@
 #include "format/parse.h"
 #include "format/readers/local_times.h"
 #include "query/parse/errors.h"
+#include "server/given_up.h"
 #include "server/parse_sql.h"
 #include "server/pg/catalog_dialect.h"
 #include "server/pg/types.h"
@@ -208,6 +209,7 @@ Task<> Conversation::run_simple(std::string_view sql) {
   if (statements.empty()) wire_.send('I');
   if (statements.size() > 1) session_.group_statements_of_text();
   for (const query::Statement& statement : statements) {
+    refuse_if_given_up(statement, wire_.socket());
     Portal portal{.execution = co_await runner_.guarded(session_.execute(statement))};
     // A client takes the last tag for success.
     const bool is_done = portal.execution->kind() == query::Execution::Kind::kCommand ||
@@ -346,6 +348,7 @@ Task<> Conversation::execute(Message message) {
     if (running->execution) {
       co_await runner_.guarded(running->execution->resume());
     } else {
+      refuse_if_given_up(running->prepared.statement, wire_.socket());
       running->execution =
           co_await runner_.guarded(session_.execute(running->prepared, std::move(running->parameters)));
     }
