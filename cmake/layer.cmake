@@ -1,6 +1,9 @@
 add_custom_target(tests)
 add_custom_target(check_order)
 
+add_library(unit_test_main OBJECT ${CMAKE_SOURCE_DIR}/src/unit_test_main.cpp)
+target_link_libraries(unit_test_main PUBLIC millrace_base GTest::gmock)
+
 # Has the build fail if a source below `prefix` includes what comes later in the given order.
 function(millrace_order name prefix)
   list(JOIN ARGN "," order)
@@ -29,8 +32,8 @@ function(millrace_layer name)
   target_precompile_headers(millrace_${name} REUSE_FROM source_headers)
 
   if(tests)
-    add_executable(${name}_test ${tests} ${CMAKE_SOURCE_DIR}/src/unit_test_main.cpp)
-    target_link_libraries(${name}_test PRIVATE millrace_${name} ${ARG_TEST_USES} GTest::gmock)
+    add_executable(${name}_test ${tests})
+    target_link_libraries(${name}_test PRIVATE millrace_${name} ${ARG_TEST_USES} unit_test_main)
     target_precompile_headers(${name}_test REUSE_FROM test_headers)
     add_dependencies(tests ${name}_test)
     if(NOT ARG_TEST_PROCESSES)
