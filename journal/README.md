@@ -115,6 +115,7 @@ Entries use the names that the code had when they were written.
 - [What counts against a caller's patience](waiting-for-partitions.md)
 - [Text is cut in runs and read by the vector, and no odd input may lose by the frames](ways-in.md)
 - [What a scan still costs](what-a-scan-still-costs.md)
+- [The boundary of retention](retention-boundary.md)
 - [What cannot be confirmed is refused](what-cannot-be-confirmed.md)
 - [What followers keep](what-followers-keep.md)
 - [What the fixes of 0.4.0 cost](what-the-fixes-cost.md)

@@ -242,18 +242,27 @@ class Feeder {
     co_await upload_->finish({});
     const Timestamp earliest = upload_->earliest_change();
     upload_.reset();
-    if (earliest < earliest_change_) co_await warn_of_frozen_windows(earliest_change_ = earliest);
+    if (earliest == kEndOfTime) co_return;
+    const std::string warning = co_await warning_of_frozen_windows(earliest);
+    if (!warning.empty() && std::exchange(last_warning_, warning) != warning)
+      tell(stderr, "{}warning: {}\n", erase_line(), warning);
   }
 
-  Task<> warn_of_frozen_windows(Timestamp since) {
+  Task<std::string> warning_of_frozen_windows(Timestamp since) {
+    const window::WarnOfFrozenWindows request{read_under_->id, since};
     Result<catalog::State> fetched = co_await catalog::fetch_state(client_.rpc, client_.seeds);
-    if (!fetched) co_return;
-    const auto state = std::make_shared<const catalog::State>(std::move(*fetched));
-    partition::Router router(client_.rpc,
-                             [state](partition::TableId id) { return catalog::find(state->tables, id); });
-    const std::string warning =
-        co_await window::warning_of_frozen_windows(router, state, read_under_->id, since);
-    if (!warning.empty()) tell(stderr, "{}warning: {}\n", erase_line(), warning);
+    if (fetched && fetched->layout < 7) {
+      const auto state = std::make_shared<const catalog::State>(std::move(*fetched));
+      partition::Router router(client_.rpc,
+                               [state](partition::TableId id) { return catalog::find(state->tables, id); });
+      co_return co_await window::warning_of_frozen_windows(router, state, request.dimension, since);
+    }
+    for (const Address& node : client_.seeds) {
+      if (Result<std::string> warning = co_await client_.rpc.call(node, request, 1min))
+        co_return std::move(*warning);
+    }
+    co_return "no node could tell whether the change reaches back to saved windows whose records have "
+              "expired";
   }
 
   uint64_t handled() const { return tally_.accepted() + tally_.set_aside(); }
@@ -303,7 +312,7 @@ class Feeder {
   uint64_t read_bytes_ = 0;
   uint64_t causes_ = 0;
   feed::Tally tally_;
-  Timestamp earliest_change_ = kEndOfTime;
+  std::string last_warning_;
   TaskScope background_;
   TaskScope interruption_;
 };

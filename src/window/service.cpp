@@ -4,6 +4,7 @@
 #include "catalog/model/stacked_views.h"
 #include "window/definition/marks.h"
 #include "window/export/compaction.h"
+#include "window/export/frozen_windows.h"
 #include "window/merging/shard_host.h"
 #include "window/overload/governor.h"
 #include "window/read/verify.h"
@@ -115,6 +116,10 @@ class Service::Impl {
         rpc.serve<ReadWindows>(handler),
         rpc.serve<ReadHeads>(saved),
         rpc.serve<ReadSavedRows>(saved),
+        rpc.serve<WarnOfFrozenWindows>([this](const Caller&, WarnOfFrozenWindows request) {
+          return warning_of_frozen_windows(context.router, context.catalog.state(), request.dimension,
+                                           request.since);
+        }),
         rpc.listen<Nudge>([this](const Address& node, const Nudge& message) { nudge(node, message.role); }),
         partitions.yield_to_finals([this](partition::TableId table) {
           return pane_server.holds_up_finals(table) || shards.finals_are_late(table);

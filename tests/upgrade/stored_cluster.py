@@ -174,10 +174,8 @@ def roll_up(node: Node) -> None:
         noon = START + timedelta(days=day, hours=12)
         node.sql(f"INSERT INTO energy SELECT g, '{noon}', g FROM generate_series(1, {meters}) g")
     node.sql(f"CALL seal('energy', '{ENERGY_SEAL}')")
-    # A long retention is looked at only every ten seconds, and each election can cost it such a step.
-    node.sql("ALTER TABLE energy SET (retention = '20 seconds')")
-    eventually(lambda: node.sql("SELECT count(*) FROM energy") == [(0,)])
     node.sql("ALTER TABLE energy SET (retention = '1 day')")
+    eventually(lambda: node.sql("SELECT count(*) FROM energy") == [(0,)])
 
 
 def backdate(node: Node, minutes: range, second: int, **login: str) -> None:

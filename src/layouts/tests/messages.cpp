@@ -27,6 +27,7 @@
 #include "query/system_view_messages.h"
 #include "server/remote.h"
 #include "window/export/compaction_messages.h"
+#include "window/export/frozen_windows.h"
 #include "window/merging/protocol.h"
 #include "window/merging/purge.h"
 #include "window/read/saved_scans.h"
@@ -65,11 +66,11 @@ void add_messages(Description& description) {
                            query::FragmentStarted, query::DeliverPage, query::HoldShards, query::FetchShard,
                            query::RunShard, query::ListReplicas>();
   description.add_messages<server::WatchRequest, server::VerifyRequest>();
-  description.add_messages<window::RewriteWindows, window::ListNeededRows, window::DropOtherRows,
-                           window::Follow, window::Nudge, window::ReadWindows, window::ReadPage,
-                           window::GetLayout, window::CopyPanes, window::ShedLoad, window::DescribeShard,
-                           window::PurgePanes, window::ReadHeads, window::ReadSavedRows, window::PullPanes,
-                           window::GatherPanes, window::SurveyRecords, window::GatherSurveys>();
+  description.add_messages<
+      window::RewriteWindows, window::ListNeededRows, window::DropOtherRows, window::Follow, window::Nudge,
+      window::ReadWindows, window::ReadPage, window::GetLayout, window::CopyPanes, window::ShedLoad,
+      window::DescribeShard, window::PurgePanes, window::ReadHeads, window::ReadSavedRows, window::PullPanes,
+      window::GatherPanes, window::SurveyRecords, window::GatherSurveys, window::WarnOfFrozenWindows>();
 }
 
 }  // namespace millrace::layouts

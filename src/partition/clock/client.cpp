@@ -110,6 +110,16 @@ Task<> note_erased_windows(Router& router, TableId table, TimeRange times) {
   co_await command(router, table, ClockCommand::NoteErasedWindows{times});
 }
 
+Task<ClockReading> hold_records(Router& router, TableId table, uint64_t holder, std::string reason,
+                                Timestamp from) {
+  co_return (co_await command(router, table, ClockCommand::HoldRecords{holder, std::move(reason), from}))
+      .reading;
+}
+
+Task<ClockReading> release_records(Router& router, TableId table, uint64_t holder, Timestamp from) {
+  co_return (co_await command(router, table, ClockCommand::ReleaseRecords{holder, from})).reading;
+}
+
 Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows saved, Timestamp from) {
   co_await command(router, table, ClockCommand::NoteSaved{saved_in, saved, from});
 }

@@ -53,6 +53,14 @@ Task<> restore_absences(Router& router, TableId table, std::vector<Absence> abse
 // Moves the retention cutoff by hand: older records go, and views stop answering for their windows.
 Task<> expire(Router& router, TableId table, Timestamp before);
 
+// For RetentionHold. Both need layout 7.
+Task<ClockReading> hold_records(Router& router, TableId table, uint64_t holder, std::string reason,
+                                Timestamp from);
+// Even without a hold, the records from the reading's retained_from() then stay until the roll-ups have saved
+// every change that the partitions had logged before the call.
+Task<ClockReading> release_records(Router& router, TableId table, uint64_t holder = 0,
+                                   Timestamp from = kEndOfTime);
+
 // Lets retention take the records of the windows that a roll-up has saved.
 Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows saved, Timestamp from);
 // Lets retention take the saved windows that end before `before`, since their records could not give them

@@ -25,6 +25,8 @@ void NodeReports::hear(const NodeReport& report, Instant now, bool is_extra) {
     if (id >= partitions_.size()) continue;
     partitions_[id] = {now, std::max(partitions_[id].restated, report.restated), report.seal,
                        report.unchanged_before, report.has_pending};
+    if (!report.has_pending && report.views.options && report.views.options->allowed_lateness == 0s)
+      partitions_[id].without_late_records = report.epoch;
   }
   if (report.leads.empty()) return;
   if (!changed_.contains(report.restated))
@@ -107,6 +109,10 @@ Timestamp NodeReports::unchanged_before() const {
 }
 
 bool NodeReports::has_pending() const { return std::ranges::any_of(partitions_, &Partition::has_pending); }
+
+std::optional<Epoch> NodeReports::without_late_records() const {
+  return std::ranges::min(partitions_, {}, &Partition::without_late_records).without_late_records;
+}
 
 std::vector<Slowdown> NodeReports::slowdowns(Instant now) const {
   std::map<std::string, Slowdown> by_feed;

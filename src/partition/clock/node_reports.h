@@ -36,6 +36,8 @@ class NodeReports {
   Timestamp unchanged_before() const;
   // Whether some partition has changes that no restatement has numbered.
   bool has_pending() const;
+  // The earliest epoch that a partition has, if none saves late records or has pending changes.
+  std::optional<Epoch> without_late_records() const;
   // The last restatement that every partition is known to have logged.
   uint32_t restated_by_all() const;
   // If every partition has logged the restatement with this number, what it changed.
@@ -56,6 +58,7 @@ class NodeReports {
     Timestamp seal = kBeginningOfTime;
     Timestamp unchanged_before = kBeginningOfTime;
     bool has_pending = false;
+    std::optional<Epoch> without_late_records;
   };
   struct Slowed {
     Instant heard_at;

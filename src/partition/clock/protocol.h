@@ -217,9 +217,24 @@ struct ClockCommand {
   struct NoteErasedWindows {
     TimeRange times;
   };
-  using Action = std::variant<Read, OpenFeed, CloseFeed, RetireFeeds, FollowViews, Seal, Restate, Expire,
-                              Lose, NoteSaved, NoteOutlived, RestoreAbsences, RestoreChanges, Recall,
-                              ClaimPublication, NotePublished, NoteErasedWindows>;
+  // Takes or renews a RetentionHold, from ClockState::retained_from() at the latest.
+  struct HoldRecords {
+    static constexpr Duration kLease = 1min;
+
+    uint64_t holder;
+    std::string reason;
+    Timestamp from = kEndOfTime;
+  };
+  // Ends that, if there is one. The records stay until the roll-ups have saved what the partitions have
+  // logged.
+  struct ReleaseRecords {
+    uint64_t holder = 0;
+    Timestamp from = kEndOfTime;
+  };
+  using Action =
+      std::variant<Read, OpenFeed, CloseFeed, RetireFeeds, FollowViews, Seal, Restate, Expire, Lose,
+                   NoteSaved, NoteOutlived, RestoreAbsences, RestoreChanges, Recall, ClaimPublication,
+                   NotePublished, NoteErasedWindows, HoldRecords, ReleaseRecords>;
 
   struct Answer {
     ClockReading reading;

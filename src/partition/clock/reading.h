@@ -54,7 +54,8 @@ struct ClockState {
   // Whether the watermark makes records late: true from the first view or CALL seal.
   bool sealing = false;
   // Records before this have been deleted. It moves only to just past the newest of them, so that a longer
-  // retention can take any record which is not perhaps a resend of one of those.
+  // retention can take any record which is not perhaps a resend of one of those. It goes on to the end of a
+  // stacked view's window, before retention takes the saved windows in that.
   Timestamp cutoff = kBeginningOfTime;
   std::vector<Absence> absences;
   RestatementLog restatements;
@@ -67,6 +68,14 @@ struct ClockState {
 
   RollupMarks rollups;
 
+  Since<7> since_7;
+  // Records before this are due, and wait only for the changes and holds that came before they were.
+  Timestamp waiting_before = kBeginningOfTime;
+  // Every partition sets late records aside, and restatements have numbered all that they saved before.
+  bool late_records_are_restated = false;
+
+  // A change that is restated by now reaches every saved window that has its records from here on.
+  Timestamp retained_from() const { return std::max(cutoff, waiting_before); }
   // What partitions log as their seal.
   Timestamp seal() const { return sealing ? watermark.value_or(kBeginningOfTime) : kBeginningOfTime; }
   uint32_t restatements_issued() const { return restatements.issued; }

@@ -19,6 +19,10 @@ ClockRecord ClockRecord::from_saved(Bytes saved) {
   return record;
 }
 
+uint32_t ClockRecord::awaited_restatement() const {
+  return change_holds.empty() ? 0 : std::ranges::max(std::views::values(change_holds));
+}
+
 bool ClockRecord::is_open(const std::string& feed) const {
   if (feed.empty()) return unnamed.has_value();
   const auto known = feeds.find(feed);

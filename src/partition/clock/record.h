@@ -17,6 +17,19 @@ struct ViewHold {
   bool operator==(const ViewHold&) const = default;
 };
 
+// See RetentionHold.
+struct StatementHold {
+  std::string reason;
+  Timestamp from = kEndOfTime;
+  Timestamp lapses_at = kEndOfTime;  // By the cluster's time.
+
+  bool operator==(const StatementHold&) const = default;
+};
+
+// The values that something has lately had, and how long ago it first had each. Oldest first.
+template <class T>
+using RecentValues = std::vector<std::pair<T, Duration>>;
+
 // All that a table clock replicates. Each log entry replaces it whole.
 struct ClockRecord {
   enum class FeedState : uint8_t { kOpen, kSilent, kClosed };
@@ -68,8 +81,7 @@ struct ClockRecord {
   Since<6> since_6;
   // What `reached_by_closed` rises to, once no partition is missing.
   std::optional<Timestamp> deferred_by_closed;
-  // How far the mergers have lately said that they are, and how long ago. Oldest first.
-  std::vector<std::pair<Timestamp, Duration>> published;
+  RecentValues<Timestamp> published;  // How far the mergers have said that they are.
   std::vector<ViewHold> shortened;
   // Up to 0.2.0 a table kept records for the longest view that it ever had. Its user may rely on those, so it
   // goes on for as long as it has the retention that it was first seen with.
@@ -80,8 +92,17 @@ struct ClockRecord {
   PublicationMarks publications;
   std::vector<Change> erased_windows;  // For the RestatementLog, when a restatement is next done.
 
+  Since<7> since_7;
+  RecentValues<uint32_t> restated;                    // The last restatement that was done.
+  std::map<uint64_t, StatementHold> statement_holds;  // By their holders.
+  // The records from each time on stay until the roll-ups have saved that restatement.
+  std::map<Timestamp, uint32_t> change_holds;
+  std::optional<Timestamp> deleted_before;  // Just past the newest deleted record, if the cutoff is further.
+
   static ClockRecord from_saved(Bytes saved);
 
+  // The last of `change_holds`, or zero.
+  uint32_t awaited_restatement() const;
   bool is_open(const std::string& feed) const;
   bool holds_watermark(const Feed& feed) const { return feed.counts() && feed.progress <= marks.watermark; }
   std::vector<FeedStatus> feed_status() const;
@@ -102,7 +123,8 @@ struct Moment {
   consensus::Term last_loss = 0;            // In which the clock's own group gave replicas up.
   bool saves_windows = false;               // The table is a roll-up's.
   bool catalog_is_confirmed = true;         // Since this node began to lead the clock.
-  Timestamp unchanged_before = kEndOfTime;  // See NodeReports.
+  Timestamp unchanged_before = kEndOfTime;  // See NodeReports, also for the next.
+  std::optional<Epoch> without_late_records;
 
   bool knows_time() const { return cluster_time > kBeginningOfTime; }
 };

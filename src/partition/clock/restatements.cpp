@@ -40,6 +40,12 @@ void Restatements::advance(const Moment& moment) {
     record_.has_new_meaning = true;
   }
   if (std::exchange(record_.last_loss, moment.last_loss) != moment.last_loss) add_precaution(moment);
+  ClockState& marks = record_.marks;
+  if (moment.options.allowed_lateness != 0s) {
+    marks.late_records_are_restated = false;
+  } else if (moment.without_late_records >= marks.retention_epoch && log().done == log().issued) {
+    marks.late_records_are_restated = active_layout() >= 7;
+  }
 }
 
 void Restatements::hear_of_node(const NodeReport& report) {
@@ -50,6 +56,8 @@ void Restatements::hear_of_node(const NodeReport& report) {
       landmarks_.raise(report.last_seal > marks.seal() ? report.last_seal : kBeginningOfTime,
                        report.last_restated > marks.restatements_issued() ? report.last_restated : 0);
   hear_of_logs(report.logs);
+  if (!report.leads.empty() && report.views.options && report.views.options->allowed_lateness != 0s)
+    record_.marks.late_records_are_restated = false;
 }
 
 void Restatements::record_soon(std::span<const Leading> logs) {
@@ -144,8 +152,8 @@ bool Restatements::is_taking_precaution() const {
 
 bool Restatements::can_go_on(const NodeReports& node_reports, Instant now) const {
   if (log().done < log().issued) return node_reports.restated_by_all() >= log().issued;
-  return now >= next_due_at_ &&
-         (node_reports.has_pending() || record_.has_new_meaning || !record_.erased_windows.empty());
+  return now >= next_due_at_ && (node_reports.has_pending() || record_.awaited_restatement() > log().issued ||
+                                 record_.has_new_meaning || !record_.erased_windows.empty());
 }
 
 void Restatements::follow_partitions(const NodeReports& node_reports, Instant now) {

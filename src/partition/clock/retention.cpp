@@ -8,6 +8,8 @@ namespace {
 // Subscribers leave no trace in the cluster, so nothing says when all have had a final. They get this long
 // after the mergers, not counting the time in which a partition is missing.
 constexpr Duration kPublishingTime = 20s;
+constexpr Duration kStepMin = 1s;
+constexpr Duration kStepMax = 10s;
 
 // Where the records begin that the roll-ups may need, to save restated windows. Those may be waiting for the
 // room that earlier records take.
@@ -32,32 +34,32 @@ uint32_t last_change_in_the_way(const ClockState& marks, Timestamp due) {
   return last;
 }
 
+// Notes that `step` has passed and that the value is now `latest`. Returns the value of kPublishingTime ago.
+template <class T>
+std::optional<T> published_value(RecentValues<T>& lately, T latest, Duration step) {
+  for (Duration& age : std::views::values(lately)) age += step;
+  if (lately.empty() || (latest > lately.back().first && lately.back().second > 0s))
+    lately.emplace_back(latest, 0s);
+  while (lately.size() > 1 && lately[1].second >= kPublishingTime) lately.erase(lately.begin());
+  // Or an idle table's record would change with every step.
+  lately.front().second = std::min(lately.front().second, kPublishingTime);
+  return lately.front().second == kPublishingTime ? std::optional(lately.front().first) : std::nullopt;
+}
+
 }  // namespace
 
 Retention::Retention(ClockRecord& record, Instant now)
-    : record_(record),
-      expired_at_(now),
-      time_(record.believed_time, now),
-      restatements_seen_(record_.marks.restatements_done()) {}
+    : record_(record), cutoff_(record), began_at_(now), expired_at_(now), time_(record.believed_time, now) {}
 
 void Retention::hear_of_node(const NodeReport& report) {
   follow_views(report.views);
   ClockState& marks = record_.marks;
   // A partition's is ahead only if this clock has lost its last states. The records are gone all the same.
-  raise_cutoff(report.cutoff, report.views);
+  cutoff_.raise(report.cutoff, report.views);
   // Its retention may be too short. With the newest catalog an epoch is lower only after an accepted loss.
   if (report.epoch < marks.retention_epoch && report.views.catalog_version < record_.catalog_version) return;
   marks.retention_epoch = report.epoch;
-  raise_cutoff(std::min(report.expiring_end, marks.expiring_before), report.views);
-}
-
-void Retention::raise_cutoff(Timestamp cutoff, const ViewDemands& views) {
-  ClockState& marks = record_.marks;
-  if (cutoff <= marks.cutoff) return;
-  marks.cutoff = cutoff;
-  // An open window of a view on a roll-up may have begun long before.
-  std::erase_if(marks.absences,
-                [&](const Absence& absence) { return absence.through < cutoff - views.size_on_rollups; });
+  cutoff_.delete_before(std::min(report.expiring_end, marks.expiring_before), report.views);
 }
 
 void Retention::follow_views(const ViewDemands& views) {
@@ -121,6 +123,7 @@ std::string Retention::held_by(const Moment& moment) const {
   if (!moment.knows_time()) return "too few nodes to tell the time";
   if (time_.at(moment) < moment.cluster_time) return "a leap of the cluster's clock";
   if (record_.dropped_size > 0s) return "a view that 0.2.0 or earlier dropped, until it is changed";
+  if (std::string holder = cutoff_.held_by(); !holder.empty()) return holder;
   if (record_.longest_view.empty()) return {};
   if (!holding_publication_.empty())
     return fmt::format("publication {}, which is behind", holding_publication_);
@@ -129,7 +132,7 @@ std::string Retention::held_by(const Moment& moment) const {
   const RollupMarks& rollups = record_.marks.rollups;
   if (const RollupMark* behind = rollups.behind(last_change_in_the_way(record_.marks, due),
                                                 watermark >= due ? due : kBeginningOfTime))
-    return fmt::format("view {}, which has yet to save its windows", behind->name);
+    return behind->as_holder();
   if (former_size() > record_.window_size_max && watermark < due + former_size())
     return "a view whose windows were lately made shorter";
   if (watermark >= due && moment.merged_through < due) return "a view whose finals are behind";
@@ -147,27 +150,18 @@ std::string Retention::held_by(const Moment& moment) const {
 
 // A watermark whose finals the subscribers have had time to get. `step` has passed since the last call.
 Timestamp Retention::published_through(const Moment& moment, Duration step) {
-  auto& lately = record_.published;
-  for (Duration& age : std::views::values(lately)) age += moment.partitions_available ? step : 0s;
   Timestamp through = std::min(record_.marks.watermark.value_or(kBeginningOfTime), moment.merged_through);
   // A partition on a full disk has a leader, and still may log no seal.
   if (moment.sealed_through < record_.marks.seal()) through = std::min(through, moment.sealed_through);
-  if (lately.empty() || (through > lately.back().first && lately.back().second > 0s))
-    lately.emplace_back(through, 0s);
-  while (lately.size() > 1 && lately[1].second >= kPublishingTime) lately.erase(lately.begin());
-  // Or an idle table's record would change with every step.
-  lately.front().second = std::min(lately.front().second, kPublishingTime);
-  return lately.front().second == kPublishingTime ? lately.front().first : kBeginningOfTime;
+  return published_value(record_.published, through, step).value_or(kBeginningOfTime);
 }
 
-// The earliest time whose restated windows there has not been time to publish. Call it once a step.
-Timestamp Retention::lately_restated_from(const Moment& moment) {
-  const RestatementLog& log = record_.marks.restatements;
-  if (restatements_seen_ < log.done)
-    lately_restated_.emplace_back(moment.now,
-                                  log.changes.holds_from_after(std::exchange(restatements_seen_, log.done)));
-  std::erase_if(lately_restated_, [&](const auto& one) { return moment.now - one.first >= kPublishingTime; });
-  return lately_restated_.empty() ? kEndOfTime : std::ranges::min(std::views::values(lately_restated_));
+// Likewise the earliest time whose restated windows they have not had time to get.
+Timestamp Retention::lately_restated_from(Duration step) {
+  const ChangeHistory& changes = record_.marks.restatements.changes;
+  RecentValues<uint32_t>& lately = active_layout() >= 7 ? record_.restated : unlogged_restated_;
+  if (lately.empty()) lately.emplace_back(changes.last(), kPublishingTime);
+  return changes.holds_from_after(published_value(lately, changes.last(), step).value_or(0));
 }
 
 void Retention::advance(const Moment& moment) {
@@ -185,23 +179,29 @@ void Retention::advance(const Moment& moment) {
   // Which windows are restated, and which stay as they were, goes by the present cutoff.
   if (record_.has_new_meaning) due = std::min(due, marks.cutoff);
   if (due < marks.expiring_before) marks.expiring_before = std::max(floor_to(due, 1s), kBeginningOfTime);
+  cutoff_.review(moment);
 
   // A newer catalog than this node has may have lengthened the retention.
   if (!retention || moment.views.catalog_version < record_.catalog_version) return;
   // So may one that this clock has lost all word of, with its replicas' disks.
   if (!moment.catalog_is_confirmed) return;
+  if (moment.knows_time()) cutoff_.advance(moment, time_.at(moment));
+  // A leader's first steps are short, so that it logs some progress however soon it is replaced.
   const Duration step = moment.now - expired_at_;
-  if (step < std::clamp<Duration>(*retention / 20, 1s, 10s)) return;
+  const bool is_new_leader = expired_at_ - began_at_ < kStepMax;
+  if (step < (is_new_leader ? kStepMin : std::clamp(*retention / 20, kStepMin, kStepMax))) return;
   expired_at_ = moment.now;
 
   if (const Duration size = std::max(record_.window_size_max, record_.dropped_size); size > 0s) {
-    const Timestamp published = published_through(moment, std::min<Duration>(step, kPublishingTime / 2));
+    const Duration counted = moment.partitions_available ? std::min(step, kStepMax) : 0s;
+    const Timestamp published = published_through(moment, counted);
     for (ViewHold& hold : record_.shortened) {
       if (published >= hold.until) hold.until = kBeginningOfTime;
     }
-    due = std::min(due, std::min(published, lately_restated_from(moment)) - std::max(size, former_size()));
+    due = std::min(due, std::min(published, lately_restated_from(counted)) - std::max(size, former_size()));
   } else {
     record_.published.clear();
+    record_.restated.clear();
   }
   PublicationMarks::Hold hold =
       record_.publications.limit_retention(marks.expiring_before, due, *retention, marks.restatements);

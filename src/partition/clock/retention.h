@@ -3,7 +3,7 @@
 #pragma once
 
 #include "partition/clock/confirmed_time.h"
-#include "partition/clock/record.h"
+#include "partition/clock/cutoff.h"
 
 namespace millrace::partition {
 
@@ -36,20 +36,24 @@ class Retention {
   void apply(const ClockCommand::NotePublished& command, const Moment& /*moment*/) {
     record_.publications.note(command.id, command.progress);
   }
+  void apply(const ClockCommand::HoldRecords& command, const Moment& /*moment*/) { cutoff_.apply(command); }
+  void apply(const ClockCommand::ReleaseRecords& command, const Moment& /*moment*/) {
+    cutoff_.apply(command);
+  }
 
  private:
-  void raise_cutoff(Timestamp cutoff, const ViewDemands& views);
   void follow_shortened(const std::vector<ShortenedView>& views);
   void review_dropped_view(const Moment& moment);
   Duration former_size() const;
   Timestamp published_through(const Moment& moment, Duration step);
-  Timestamp lately_restated_from(const Moment& moment);
+  Timestamp lately_restated_from(Duration step);
 
   ClockRecord& record_;
+  Cutoff cutoff_;
+  Instant began_at_;
   Instant expired_at_;
   ConfirmedTime time_;
-  uint32_t restatements_seen_;
-  std::vector<std::pair<Instant, Timestamp>> lately_restated_;
+  RecentValues<uint32_t> unlogged_restated_;  // Stands in for the record's until layout 7 is active.
   std::string holding_publication_;
 };
 

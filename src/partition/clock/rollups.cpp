@@ -12,6 +12,10 @@ auto needing_records(const std::vector<RollupMark>& all) {
 
 }  // namespace
 
+std::string RollupMark::as_holder() const {
+  return fmt::format("view {}, which has yet to save its windows", name);
+}
+
 const RollupMark* RollupMarks::of_view(uint32_t view) const {
   const auto found = std::ranges::find(all_, view, &RollupMark::view);
   return found == all_.end() ? nullptr : &*found;
@@ -45,14 +49,29 @@ Timestamp RollupMarks::needed_from(Timestamp due) const {
 
 Timestamp RollupMarks::frozen_before(Timestamp cutoff, const WindowEnds& ends) const {
   Timestamp before = kBeginningOfTime;
-  for (const RollupMark& rollup : needing_records(all_)) {
-    if (rollup.from >= cutoff) continue;
-    const auto known = ends.of_view.find(rollup.view);
-    before = std::max(before, known != ends.of_view.end()
-                                  ? known->second(rollup, cutoff)
-                                  : std::min(cutoff + rollup.window_size, rollup.saved.through));
-  }
+  for (const RollupMark& rollup : all_) before = std::max(before, frozen_before(rollup, cutoff, ends));
   return before;
+}
+
+Timestamp RollupMarks::frozen_before(const RollupMark& rollup, Timestamp cutoff,
+                                     const WindowEnds& ends) const {
+  if (!rollup.needs_records) {
+    // It lacks only what expired before its source became a roll-up.
+    const auto stack = std::ranges::find(ends.stacks, rollup.view, &WindowEnds::Stack::view);
+    const RollupMark* source = stack == ends.stacks.end() ? nullptr : of_view(stack->source);
+    if (source == nullptr || source->from == kEndOfTime) return kBeginningOfTime;
+    cutoff = std::min(cutoff, source->from);
+  }
+  if (rollup.from >= cutoff) return kBeginningOfTime;
+  const auto known = ends.of_view.find(rollup.view);
+  return known != ends.of_view.end() ? known->second(rollup, cutoff)
+                                     : std::min(cutoff + rollup.window_size, rollup.saved.through);
+}
+
+uint32_t RollupMarks::restated_by_all() const {
+  uint32_t restated = UINT32_MAX;
+  for (const RollupMark& rollup : needing_records(all_)) restated = std::min(restated, rollup.saved.restated);
+  return restated;
 }
 
 const RollupMark* RollupMarks::behind(uint32_t restated, Timestamp through) const {

@@ -31,13 +31,24 @@ struct RollupMark {
   // Otherwise it is computed from another roll-up's windows, and only its saver can tell `from`.
   bool needs_records = true;
 
+  // For ClockReading::retention_held_by.
+  std::string as_holder() const;
   bool operator==(const RollupMark&) const = default;
 };
 
 // Where the roll-ups' windows end. Each node makes its own, so it is not encoded.
 struct WindowEnds {
+  // A view that is stacked on a roll-up.
+  struct Stack {
+    uint32_t view;    // The id of its plan.
+    uint32_t source;  // That of the nearest roll-up under it.
+    Duration source_retention;
+    std::function<Timestamp(Timestamp cutoff)> last_cut_end;  // Of the last window that starts before that.
+  };
+
   // By the id of a view's plan: the end of the last saved window that a cutoff cuts into, if any does.
   std::map<uint32_t, std::function<Timestamp(const RollupMark&, Timestamp cutoff)>> of_view;
+  std::vector<Stack> stacks;
 
   void encode(Buffer& /*out*/) const {}
   static WindowEnds decode(Reader& /*in*/) { return {}; }
@@ -52,14 +63,18 @@ class RollupMarks {
   void follow(std::vector<RollupMark> wanted, Timestamp cutoff);
   void note_saved(TableId saved_in, SavedWindows saved, Timestamp from);
 
+  // The time before which a new record might belong to a saved window that has lost others to `cutoff`, and
+  // so cannot be computed again.
+  Timestamp frozen_before(Timestamp cutoff, const WindowEnds& ends) const;
+  Timestamp frozen_before(const RollupMark& rollup, Timestamp cutoff, const WindowEnds& ends) const;
+
   // The rest go by the roll-ups that need records.
 
   // The time from which records are needed, if those before `due` are past retention. A window's records
   // stay until it is saved and the last of them is due, so a record that the table takes always counts.
   Timestamp needed_from(Timestamp due) const;
-  // The time before which a new record might belong to a saved window that has lost others to `cutoff`, and
-  // so cannot be computed again.
-  Timestamp frozen_before(Timestamp cutoff, const WindowEnds& ends) const;
+  // The last restatement that all have saved.
+  uint32_t restated_by_all() const;
   // One that has yet to save the windows that end by `through`, or what restatement `restated` changed.
   const RollupMark* behind(uint32_t restated, Timestamp through = kBeginningOfTime) const;
   const RollupMark* longest() const;

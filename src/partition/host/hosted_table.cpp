@@ -112,7 +112,7 @@ void HostedTable::update(TablePtr table) {
 
 void HostedTable::follow_views(ViewDemands views) {
   context_.window_size = views.window_size;
-  context_.window_ends = std::exchange(views.window_ends, {});
+  context_.window_ends = {std::exchange(views.window_ends.of_view, {}), views.window_ends.stacks};
   context_.saves_windows_of = views.saves_windows_of;
   views_ = std::move(views);
   if (!views_.longest_view.empty()) note_use();
@@ -244,7 +244,7 @@ NodeReport HostedTable::describe() const {
     if (header.restated > 0)
       std::ranges::copy(header.changes.after(header.restated - 1, header.restated),
                         std::back_inserter(report.changed));
-    report.has_pending |= header.has_pending();
+    report.has_pending |= header.has_pending() || replica->leader()->has_uncommitted_changes();
     report.unchanged_before = std::min(report.unchanged_before, replica->leader()->unchanged_before());
     report.cutoff = std::max(report.cutoff, header.cutoff);
     report.seal = std::min(report.seal, header.seal);

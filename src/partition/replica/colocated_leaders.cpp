@@ -169,11 +169,12 @@ void ColocatedLeaders::log_rejoin(Led& led, const RejoinSearch& search) {
   const std::optional<Batch> records = search.records();
   Metrics& metrics = partition_.context_.runtime.metrics();
   LateRows late(partition_.header_.seal);
+  const Timestamp expired_before = partition_.limits_at(partition_.context_.clock->time()).expired_before;
   if (records) {
-    late.add_rejoined(led.id, *records, partition_.context_.table->event_time);
+    late.add_rejoined(led.id, *records, partition_.context_.table->event_time, expired_before);
     metrics["dimension_records_rejoined_total"] += records->rows;
   } else if (!lsm::is_empty(search.extent())) {
-    late.add_rejoined(led.id, search.extent());
+    late.add_rejoined(led.id, search.extent(), expired_before);
     ++metrics["dimension_periods_rejoined_total"];
   }
   // An entry's changes are of one dimension, or else of records.

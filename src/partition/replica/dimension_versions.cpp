@@ -56,7 +56,7 @@ std::vector<TimeRange> DimensionVersions::changed_times(TableId dimension, const
   return {{.begin = from}};
 }
 
-void DimensionVersions::mark_differences(LoggedChanges& logged, Timestamp cutoff) {
+void DimensionVersions::mark_differences(LoggedChanges& logged, Timestamp cutoff, Timestamp expired_before) {
   if (differences_.empty()) return;
   constexpr size_t kRangesMax = PartitionState::kChangeLimits.changes_per_entry;
   if (logged.changes.empty() && differing_.size() == 1) logged.dimension = *differing_.begin();
@@ -68,7 +68,8 @@ void DimensionVersions::mark_differences(LoggedChanges& logged, Timestamp cutoff
                            std::min(difference.times.end, logged.seal)};
     if (lsm::is_empty(sealed)) continue;
     logged.marked.push_back(sealed);
-    logged.changes.push_back({.times = sealed, .seal = logged.seal, .removes = true});
+    logged.changes.push_back(
+        {.times = sealed, .seal = logged.seal, .removes = true, .expired_before = expired_before});
   }
   coalesce(logged.changes, kRangesMax);
 }

@@ -22,9 +22,9 @@ class DimensionVersions {
               std::vector<DimensionVersion>& versions, consensus::LogIndex next);
   // The versions are logged once this is committed.
   consensus::LogIndex logged_at() const { return taken_.empty() ? 0 : taken_.back().from; }
-  // Whether the next entry must have changes, and adds them to those.
+  // Whether the next entry must have changes, and adds them to those. `expired_before` is as in Change.
   bool has_differences() const { return !differences_.empty(); }
-  void mark_differences(LoggedChanges& logged, Timestamp cutoff);
+  void mark_differences(LoggedChanges& logged, Timestamp cutoff, Timestamp expired_before);
 
   // Gives a snapshot the versions that are logged in it.
   void add_to(Snapshot& snapshot) const;

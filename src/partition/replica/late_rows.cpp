@@ -76,8 +76,10 @@ void LateRows::add(const Part& part) {
   }
 }
 
-void LateRows::add_rejoined(TableId dimension, const Batch& records, uint32_t event_time) {
+void LateRows::add_rejoined(TableId dimension, const Batch& records, uint32_t event_time,
+                            Timestamp expired_before) {
   if (records.rows == 0) return;
+  expired_before_ = expired_before;
   const Column& times = records.columns[event_time];
   // Open panes are read again for these, so theirs are not joined with the others.
   std::vector<TimeRange> ranges = ranges_of(times_in(times, {.end = seal_}), kMarkedMax);
@@ -86,7 +88,10 @@ void LateRows::add_rejoined(TableId dimension, const Batch& records, uint32_t ev
                event_time};
 }
 
-void LateRows::add_rejoined(TableId dimension, TimeRange times) { rejoined_ = {dimension, {times}}; }
+void LateRows::add_rejoined(TableId dimension, TimeRange times, Timestamp expired_before) {
+  expired_before_ = expired_before;
+  rejoined_ = {dimension, {times}};
+}
 
 // Each replica takes the rows for the removed ones too.
 LoggedChanges LateRows::logged_rejoin(uint64_t count, Timestamp kept_from) const {
@@ -106,7 +111,10 @@ LoggedChanges LateRows::logged_rejoin(uint64_t count, Timestamp kept_from) const
     logged.marked = {lsm::intersection(ranges.front(), {.end = seal_})};
     logged.changes = {{logged.marked.front(), seal_}};
   }
-  for (Change& change : logged.changes) change.removes = true;
+  for (Change& change : logged.changes) {
+    change.removes = true;
+    change.expired_before = expired_before_;
+  }
   return logged;
 }
 
@@ -126,7 +134,7 @@ void LateRows::add_erased(Batch removed, uint32_t event_time, std::span<const Ti
 }
 
 Timestamp LateRows::earliest() const {
-  if (rejoined_) return rejoined_->times.front().begin;
+  if (rejoined_) return std::max(rejoined_->times.front().begin, expired_before_);
   Timestamp time = marked_.empty() ? kEndOfTime : marked_.front().begin;
   for (const Row& row : rows_) time = std::min(time, row.time);
   return std::max(time, expired_before_);

@@ -15,9 +15,10 @@ class LateRows {
   // Both have all the table's columns, and must outlive this.
   void add(const Batch& added, const Batch& removed, uint32_t event_time);
   // Or else, for an entry of its own, the records that a change of a dimension touches, sealed or not.
-  void add_rejoined(TableId dimension, const Batch& records, uint32_t event_time);
+  // `expired_before` is as in Change.
+  void add_rejoined(TableId dimension, const Batch& records, uint32_t event_time, Timestamp expired_before);
   // Likewise, if it may touch any in `times`.
-  void add_rejoined(TableId dimension, TimeRange times);
+  void add_rejoined(TableId dimension, TimeRange times, Timestamp expired_before);
   // Once at most. Of other erased rows it has only the times. None before `cutoff` counts, and
   // `expired_before` is as in Change.
   void add_erased(Batch removed, uint32_t event_time, std::span<const TimeRange> marked, Timestamp cutoff,

@@ -172,7 +172,12 @@ Timestamp Leader::unchanged_before() const {
   Timestamp before = std::min(store_.header().changes.holds_from_after(known),
                               limits_at(context_.clock->time()).expired_before);
   for (const Proposal& proposal : proposals_) before = std::min(before, proposal.earliest_change);
-  return std::min(before, colocated_->pending_from());
+  return before;
+}
+
+bool Leader::has_uncommitted_changes() const {
+  return std::ranges::any_of(proposals_,
+                             [&](const Proposal& one) { return one.earliest_change < header_.seal; });
 }
 
 std::optional<consensus::LogIndex> Leader::follow_small_dimensions() {
@@ -206,7 +211,8 @@ Bytes Leader::note_changes(const LateRows& late) {
     logged.changes.push_back({.times = *doubted, .seal = doubted->end, .removes = true});
     coalesce(logged.changes, PartitionState::kChangeLimits.changes_per_entry);
   }
-  small_dimensions_.mark_differences(logged, header_.cutoff);
+  small_dimensions_.mark_differences(logged, header_.cutoff,
+                                     limits_at(context_.clock->time()).expired_before);
   return to_bytes(logged);
 }
 

@@ -92,6 +92,7 @@ class Leader {
   consensus::LogIndex last_proposed() const { return proposals_.empty() ? 0 : proposals_.back().index; }
   // As in NodeReport.
   Timestamp unchanged_before() const;
+  bool has_uncommitted_changes() const;
 
  private:
   friend class ColocatedLeaders;

@@ -66,6 +66,9 @@ class Router {
   Instant note_failure(TableId table, PartitionId partition);
   void note_success(TableId table, PartitionId partition) { outages_.erase({table, partition}); }
 
+  // For a request that nobody waits for. It ends with the router.
+  void spawn(Task<> request) { inquiries_.spawn(std::move(request)); }
+
  private:
   struct Outage {
     Instant began;

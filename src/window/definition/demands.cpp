@@ -1,5 +1,6 @@
 #include "window/definition/demands.h"
 
+#include "catalog/model/rollups.h"
 #include "catalog/model/stacked_views.h"
 #include "partition/clock/client.h"
 #include "partition/table/dimension.h"
@@ -17,6 +18,22 @@ Duration window_size_of(const catalog::ViewDef& view) {
   }
 }
 
+using Stacks = std::vector<partition::WindowEnds::Stack>;
+
+void add_stack(Stacks& stacks, const catalog::State& state, const catalog::ViewDef& view,
+               const catalog::ViewDef& source) {
+  const std::optional<Duration> retention =
+      catalog::saved_windows_of(state, source.id)->options.deletes_after();
+  try {
+    stacks.push_back({view.plan_id(), source.plan_id(), retention.value_or(kEndOfTime - Timestamp()),
+                      [windows = Windows(window_of(view.plan))](Timestamp cutoff) {
+                        return windows.last_starting_by(cutoff - 1us).end;
+                      }});
+  } catch (const Error&) {
+    return;  // Its source then keeps all its windows.
+  }
+}
+
 // It reads the plans of just the views that have changed.
 class WindowSizes {
  public:
@@ -31,9 +48,12 @@ class WindowSizes {
     known_ = state.views;
     // Their sources can become roll-ups at any time.
     sizes_on_rollups_.clear();
+    stacks_.clear();
     for (const auto& [id, view] : stacked_) {
       add(view);
-      if (!catalog::rollup_under(state, *view)) continue;
+      const catalog::Views::Ptr source = catalog::rollup_under(state, *view);
+      if (!source) continue;
+      add_stack(stacks_[view->table], state, *view, *source);
       remove(*view);
       Duration& size = sizes_on_rollups_[view->table];
       size = std::max(size, window_size_of(*view));
@@ -41,6 +61,7 @@ class WindowSizes {
   }
 
   const std::map<partition::TableId, Duration>& sizes_on_rollups() const { return sizes_on_rollups_; }
+  const std::map<partition::TableId, Stacks>& stacks() const { return stacks_; }
 
   partition::ViewDemands demands_on(partition::TableId table, uint64_t catalog_version) const {
     const auto longest = longest_first_.lower_bound({table, Duration::min(), "", 0});
@@ -73,6 +94,7 @@ class WindowSizes {
   catalog::Views known_;
   std::map<uint32_t, catalog::Views::Ptr> stacked_;
   std::map<partition::TableId, Duration> sizes_on_rollups_;
+  std::map<partition::TableId, Stacks> stacks_;
   // These two have the views that need records.
   std::set<Entry> longest_first_;
   std::map<std::pair<partition::TableId, uint32_t>, catalog::Views::Ptr> shortened_;
@@ -133,6 +155,7 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
   for (const auto& [name, table] : state.tables)
     demands[table->id] = sizes.demands_on(table->id, state.version);
   for (const auto& [table, size] : sizes.sizes_on_rollups()) demands[table].size_on_rollups = size;
+  for (const auto& [table, stacks] : sizes.stacks()) demands[table].window_ends.stacks = stacks;
   for (const auto& [name, table] : state.tables) {
     if (!table->rollup) continue;
     const auto view = catalog::find(state.views, table->rollup->view);

@@ -57,6 +57,26 @@ bool is_saver(const Context& context, const partition::TableDef& saved_in, const
          });
 }
 
+// The first and last windows of each absence among those that end in `ends`, by their ends. They are saved
+// even if they are empty, so that a stacked window which has rows elsewhere names the feed once the clock
+// cannot.
+std::map<Timestamp, TimeRange> edges_of_absences(const Windows& windows, TimeRange ends,
+                                                 const ClockState& marks) {
+  std::map<Timestamp, TimeRange> edges;
+  for (const partition::Absence& absence : marks.absences) {
+    const TimeRange lacking = windows.trimmed(
+        intersection(ends, ends_altered_by({{absence.after, absence.through}, kUsableTime.end}, windows)));
+    if (is_empty(lacking)) continue;
+    if (absence.after > kUsableTime.begin) edges[lacking.begin] = windows.last_ending_by(lacking.begin);
+    edges[lacking.end - 1us] = windows.last_ending_by(lacking.end - 1us);
+  }
+  return edges;
+}
+
+Head empty_head(TimeRange window, Status status, const ClockState& marks) {
+  return {window.begin, status, std::nullopt, marks.missing_feeds(window)};
+}
+
 }  // namespace
 
 class Savers::Saver {
@@ -201,11 +221,17 @@ class Savers::Saver {
       WindowWriter writer(context_, feeds_, view_, saved_in_, marks.restatements.done);
       const std::unique_ptr<WindowReader> reader = reader_of(ends, marks);
       const Instant report_at = context_.runtime.now() + kReportEvery;
+      std::map<Timestamp, TimeRange> empty = edges_of_absences(view_->windows, ends, marks);
       while (const SharedWindowVersion window_version = co_await reader->next_of_any_size()) {
         co_await writer.add(window_version, restated);
+        empty.erase(window_version->result.window.end);
         if (context_.runtime.now() < report_at || reader->has_window_version()) continue;
         next.through = window_version->result.window.end;
         break;
+      }
+      for (const auto& [end, window] : empty) {
+        if (end <= next.through)
+          co_await writer.add_head(head_number(restated), end, empty_head(window, Status::kFinal, marks));
       }
       co_await writer.finish(next.through);
       // An earlier try may have saved one that has been emptied since.
@@ -374,8 +400,9 @@ class Savers::Saver {
         const SavedReader::Stretch stretch = co_await reader.list(saved_in_, ends, next.restated);
         for (const auto& [record, head] : stretch.windows) {
           if (record.restated() < next.restated)
-            co_await writer.add_head(head_number(next.restated) - 1, record.window_end,
-                                     {head.window_start, Status::kRestated});
+            co_await writer.add_head(
+                head_number(next.restated) - 1, record.window_end,
+                empty_head({head.window_start, record.window_end}, Status::kRestated, marks));
         }
         ends = intersection(stretch.rest, {.begin = reader.cutoff()});
       }

@@ -21,8 +21,8 @@ SourceHold::SourceHold(const catalog::State& state, uint32_t rollup) : catalog_v
 Timestamp SourceHold::needed_from(const partition::ClockState& marks) const {
   Timestamp from = kEndOfTime;
   for (const auto& [plan_id, windows] : dependents_) {
-    // The table's retention waits for pending changes, and for subscribers.
-    Timestamp settled = std::max(marks.cutoff, marks.expiring_before);
+    // It waits for pending changes and for subscribers, and no longer retention takes it back.
+    Timestamp settled = marks.cutoff;
     if (const partition::RollupMark* rollup = marks.rollups.of_view(plan_id)) {
       const partition::SavedWindows& saved = rollup->saved;
       settled = std::min({settled, saved.through, marks.restatements.changes.earliest_after(saved.restated)});

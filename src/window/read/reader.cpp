@@ -178,15 +178,15 @@ Task<> WindowReader::read_marks() {
 }
 
 // Only a partition knows of the late records that it has acknowledged since the last restatement. If the
-// table saves none, one that does not answer can be done without.
+// table saves none, and all from before are restated, one that does not answer can be done without.
 Task<> WindowReader::find_pending() {
   const partition::TablePtr table = context_.router.table(view_->table());
-  const bool saves_late_records = table->options.allowed_lateness != 0s;
+  const bool needs_all = table->options.allowed_lateness != 0s || !clock_.marks.late_records_are_restated;
   const uint32_t done = clock_.marks.restatements.done;
   const Survey found =
-      co_await survey_changes(context_, table->id, done, saves_late_records ? kWatchPatience : kWatchInterval,
+      co_await survey_changes(context_, table->id, done, needs_all ? kWatchPatience : kWatchInterval,
                               demands_.required ? demands_.required->watermark : kBeginningOfTime);
-  if (saves_late_records && !found.missing.empty()) {
+  if (needs_all && !found.missing.empty()) {
     left_out_ = partition::unreachable(*table, found.missing);
     if (!request_.allow_incomplete) throw Error(*left_out_);
   }

@@ -133,7 +133,7 @@ Task<SurveyRecords::Reply> PaneServer::answer(SurveyRecords request) const {
 
 Task<GatherSurveys::Reply> PaneServer::answer(GatherSurveys request) const {
   check_known(context_, request.survey.table);
-  const Survey found = co_await survey_leaders(context_, std::move(request.survey), request.patience);
+  const Survey found = co_await survey_leaders(context_.router, std::move(request.survey), request.patience);
   GatherSurveys::Reply reply{.extent = found.extent,
                              .cutoff = found.cutoff,
                              .seal = found.seal,

@@ -34,20 +34,19 @@ Task<std::shared_ptr<const Survey>> survey_as_encoded(const Context& context, st
 
 }  // namespace
 
-Task<Survey> survey_leaders(const Context& context, SurveyRecords request, Duration patience) {
+Task<Survey> survey_leaders(partition::Router& router, SurveyRecords request, Duration patience) {
   Survey found;
   const auto attempt = [&](Address node, std::vector<PartitionId> some) {
-    return add_answer(context.rpc.call(std::move(node), narrowed(request, std::move(some)), kSurveyTimeMax),
+    return add_answer(router.rpc().call(std::move(node), narrowed(request, std::move(some)), kSurveyTimeMax),
                       found);
   };
-  found.missing =
-      co_await partition::scatter(context.router, request.table, request.partitions, patience, attempt);
+  found.missing = co_await partition::scatter(router, request.table, request.partitions, patience, attempt);
   co_return found;
 }
 
 Task<Survey> survey(const Context& context, SurveyRecords request, Duration patience) {
   if (context.router.branches(*context.router.table(request.table)).is_flat())
-    co_return co_await survey_leaders(context, std::move(request), patience);
+    co_return co_await survey_leaders(context.router, std::move(request), patience);
   Survey found;
   const auto attempt = [&](Address node, std::vector<PartitionId> some) {
     const GatherSurveys message{narrowed(request, std::move(some)), std::min(patience / 2, kGatherPatience)};

@@ -23,6 +23,6 @@ Task<Survey> survey_changes(const Context& context, partition::TableId table, ui
 // restatement. It may wait for one that is under way first.
 Task<Survey> shared_survey(const Context& context, SurveyRecords request, Duration patience);
 // Straight from the leaders, for a node that gathers for another.
-Task<Survey> survey_leaders(const Context& context, SurveyRecords request, Duration patience);
+Task<Survey> survey_leaders(partition::Router& router, SurveyRecords request, Duration patience);
 
 }  // namespace millrace::window

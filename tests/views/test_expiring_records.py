@@ -1,0 +1,162 @@
+"""Roll-ups stay right while retention takes their records."""
+
+import itertools
+import re
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from datetime import datetime, timedelta, timezone
+
+import psycopg
+import pytest
+
+from harness.cluster import Cluster, Node, eventually
+from harness.meters import Meters, at, reading
+
+pytestmark = pytest.mark.slow   # Subscribers get 20 s before a table's first records expire.
+
+DAY = timedelta(days=1)
+EPOCH = datetime.fromtimestamp(0, timezone.utc)
+# The start of a window of ten days, over a month ago.
+FIRST = EPOCH + ((datetime.now(timezone.utc) - EPOCH) // (10 * DAY) - 4) * 10 * DAY
+
+
+class Readings(Meters):
+    def __init__(self, node: Node) -> None:
+        super().__init__(node, ", allowed_lateness = 'forever'", view=False, partitions=2)
+
+    def add_view(self, name: str, source: str, size: str, retention: str = "", where: str = "true") -> None:
+        source = f"{self.table}_{source}, window_start" if source else f"{self.table}, ts"
+        options = retention and f"WITH (retention = '{retention}')"
+        self.node.sql(f"""CREATE MATERIALIZED VIEW {self.table}_{name} {options} AS
+                          SELECT window_start, sum(kw) AS kw FROM TUMBLE({source}, '{size}')
+                          WHERE {where} GROUP BY 1""")
+
+    def load(self, hours: range, meter: int = 0, **parameters: str) -> int:
+        """Returns how many were saved."""
+        times = (FIRST + timedelta(hours=hour) for hour in hours)
+        records = [{"meter": meter, "ts": time.isoformat(), "kw": 1} for time in times]
+        before = self.count()
+        eventually(lambda: self.send(*records, on_error="aside", **parameters).status in (200, 207))
+        return self.count() - before
+
+    def keep(self, retention: str) -> None:
+        self.node.sql(f"CALL seal('{self.table}', now())")
+        self.node.sql(f"ALTER TABLE {self.table} SET (retention = '{retention}')")
+
+    def first_window(self, view: str, columns: str = "kw") -> list[tuple[object, ...]]:
+        return self.node.sql(f"SELECT {columns} FROM {self.table}_{view} WHERE window_start = '{FIRST}'")
+
+
+@pytest.mark.parametrize("hours_kept", ["3 days", "5 years", ""])
+def test_a_backfill_is_refused_or_reaches_a_stacked_rollup(shared_cluster: Cluster, hours_kept: str) -> None:
+    readings = Readings(shared_cluster[0])
+    readings.load(range(12))
+    readings.add_view("hourly", "", "1 hour", hours_kept)
+    readings.add_view("daily", "hourly", "1 day", "5 years")
+    readings.keep("2 days")
+    eventually(lambda: readings.count() == 0)
+    if hours_kept == "3 days":
+        eventually(lambda: not readings.first_window("hourly"))
+    elif not hours_kept:
+        readings.node.sql(f"ALTER MATERIALIZED VIEW {readings.table}_hourly SET (retention = '5 years')")
+
+    readings.keep("100 days")
+    saved = readings.load(range(12, 24))
+    assert readings.first_window("daily") == [(12 + saved,)]
+    assert saved == (12 if hours_kept == "5 years" else 0)
+    assert readings.load(range(24, 48)) == 24
+
+
+@pytest.mark.parametrize("is_colocated", [False, True])
+def test_records_expire_under_constant_changes_that_reach_them_or_warn(shared_cluster: Cluster,
+                                                                       is_colocated: bool) -> None:
+    readings = Readings(shared_cluster[0])
+    node, table, meters = readings.node, readings.table, 200
+    colocation = f", colocate_with = '{table}'" if is_colocated else ""
+    node.sql(f"""CREATE TABLE {table}_homes (meter bigint, since timestamptz, moved bool,
+                 PRIMARY KEY (meter, since)) WITH (valid_from = 'since' {colocation})""")
+    node.sql(f"INSERT INTO {table}_homes SELECT m, '2020-01-01Z', false FROM generate_series(1, {meters}) m")
+    node.sql(f"""INSERT INTO {table} (meter, ts) SELECT m, timestamptz '{FIRST}' + d * interval '24 hours'
+                 FROM generate_series(1, {meters}) m, generate_series(0, 2) d""")
+    node.sql(f"""CREATE MATERIALIZED VIEW {table}_daily WITH (retention = '5 years') AS
+                 SELECT window_end, meter, moved, count(*) FROM TUMBLE({table}, ts, '1 day') r
+                 JOIN AS_OF({table}_homes, r.ts) h USING (meter) GROUP BY 1, 2, 3""")
+    readings.keep("2 days")
+
+    warnings: dict[int, str] = {}
+    with node.connect() as connection:
+        connection.add_notice_handler(lambda notice: warnings.update({meter: notice.message_primary or ""}))
+        for meter in range(1, meters + 1):
+            connection.execute(f"UPDATE {table}_homes SET moved = true WHERE meter = {meter}".encode())
+            if readings.count() == 0:
+                break
+            time.sleep(0.2)
+    assert readings.count() == 0
+    for missed, end in node.sql(f"SELECT meter, window_end FROM {table}_daily "
+                                f"WHERE meter <= {meter} AND NOT moved"):
+        named = map(datetime.fromisoformat, re.findall(r"up to ([^,]+)", warnings[missed]))
+        assert "perhaps some" in warnings[missed] or end <= max(named)
+
+
+def test_a_stacked_window_names_a_feed_whose_absence_left_no_rows(shared_cluster: Cluster) -> None:
+    readings = Readings(shared_cluster[0])
+    readings.add_view("daily", "", "1 day", "5 years", "meter = 0")
+    readings.add_view("period", "daily", "10 days")
+    readings.load(range(96), feed="north", progress=(FIRST + 4 * DAY).isoformat())
+    eventually(lambda: readings.first_window("daily", "window_status") == [("final",)])
+    readings.node.sql(f"CALL seal('{readings.table}', '{FIRST + 6 * DAY}')")
+    readings.load(range(144, 720), feed="north", progress=(FIRST + 30 * DAY).isoformat())
+    readings.node.sql(f"CALL close_feed('{readings.table}', 'north')")
+    readings.keep("2 days")
+    [before] = readings.first_window("period", "kw, missing_feeds")
+    assert before[0] == 192 and "north" in str(before[1])
+
+    eventually(lambda: readings.count() == 0)
+    readings.add_view("later", "daily", "10 days", "9 years")
+    for view in "period", "later":
+        assert readings.first_window(view, "kw, missing_feeds") == [before]
+
+
+def test_no_read_lacks_a_late_record_from_before_lateness_ended(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(5)
+    cluster.form()
+    readings = Meters(cluster[0], ", allowed_lateness = 'forever'", view=False, partitions=10)
+    table = readings.table
+    # A revision would fetch the record from a leader that is left alone.
+    readings.node.sql(f"CREATE MATERIALIZED VIEW {readings.view} WITH (revise_every = '1 minute') AS "
+                      + readings.select("TUMBLE({table}, ts, '1 minute')"))
+    holders: dict[int, set[str]] = {}
+    for partition, address in readings.node.sql("SELECT partition_id, node FROM millrace.replicas"):
+        holders.setdefault(partition, set()).add(address)
+    needed = [holders[0], {node.address for node in cluster.nodes[:3]}]   # The clock's and the catalog's.
+    shards = "SELECT merger, followers FROM millrace.shards WHERE merger <> ''"
+    needed += [{merger, *followers.split(",")}
+               for merger, followers in eventually(lambda: readings.node.sql(shards))]
+    doomed = next(set(pair) for nodes in holders.values() for pair in itertools.combinations(nodes, 2)
+                  if not any(set(pair) <= group for group in needed))
+    node = next(node for node in cluster.nodes if node.address not in doomed)
+    total = f"SELECT sum(kw) FROM {readings.view} WHERE window_end = '{at(60)}'"
+    filled = "SELECT partition_id, max(records) FROM millrace.replicas GROUP BY 1 HAVING max(records) > 0"
+    for meter in itertools.count(1):   # Until one is of a partition that will lose its majority.
+        readings.save(reading(meter, 2))
+        eventually(lambda: sum(records for _, records in node.sql(filled)) == meter)
+        if any(doomed <= holders[partition] for partition, _ in node.sql(filled)):
+            break
+    node.sql(f"CALL seal('{table}', '{at(60)}')")
+    eventually(lambda: node.sql(f"SELECT 1 FROM millrace.views WHERE final_through >= '{at(60)}'"))
+    assert node.sql(total) == [(meter,)]
+    time.sleep(2)   # Or the mergers, which are still busy, may come across the record.
+    readings.save(reading(meter, 1))
+    for other in cluster.nodes:
+        if other.address in doomed:
+            other.kill()
+
+    def is_altered() -> bool:
+        with suppress(psycopg.OperationalError):   # It fails once the change is made, too.
+            node.sql(f"ALTER TABLE {table} SET (allowed_lateness = '0')")
+        return bool(node.sql("SELECT 1 FROM millrace.tables WHERE allowed_lateness = '0'"))
+
+    eventually(is_altered)
+    with suppress(psycopg.errors.CannotConnectNow):
+        assert node.sql(total) == [(meter + 1,)]
