@@ -71,6 +71,7 @@ Entries use the names that the code had when they were written.
 - [Tables that rest](resting-tables.md)
 - [A restore changes nothing that it can keep](restores.md)
 - [A backup stands for the moment at which it began](backups-as-one-moment.md)
+- [Receipts outlive their table](receipts-outlive-tables.md)
 - [What the table clock must take back](retention-and-loss.md)
 - [Retention waits for reports](retention-holds.md)
 - [Taking a right away](rights.md)

@@ -11,6 +11,7 @@
 #include "format/zone_rules.h"
 #include "query/parse/syntax.h"
 #include "query/statement.h"
+#include "upgrade/early_zone_rules.h"
 #include "window/definition/old_plans.h"
 #include "window/read/records.h"
 
@@ -128,8 +129,9 @@ void add_columns_of_saved_rows(catalog::State& state) {
 }
 
 void follow_zone_rules(catalog::State& state) {
+  if (state.zone_rules.id == 0) state.zone_rules = early_zone_rules();
   const catalog::ZoneRules old = std::exchange(state.zone_rules, catalog::ZoneRules::of_this_program());
-  if (old.id == 0 || old.id == state.zone_rules.id) return;
+  if (old.id == state.zone_rules.id) return;
   const auto is_new = [&](uint32_t digest) { return std::ranges::count(*old.digests, digest) == 0; };
   for (const auto& [name, view] : state.views) {
     const std::optional<ViewPlan> plan = window::try_parse_plan(view->plan);

@@ -14,8 +14,7 @@ void give_todays_meanings(catalog::State& state);
 // Likewise. Gives each roll-up's table the columns of its rows. Its saver then converts the old windows.
 void add_columns_of_saved_rows(catalog::State& state);
 
-// For a state whose time zones' rules may not be this program's. Rules that it has not recorded are taken
-// to be the same.
+// For a state whose time zones' rules may not be this program's.
 void follow_zone_rules(catalog::State& state);
 
 // Release 0.3.0 could commit a roll-up without its retention. Only the operator knows whether that was reset

@@ -119,3 +119,17 @@ def test_saved_totals_keep_an_erased_share_through_a_restore(make_cluster: Calla
     customers.await_saved("total", 30 * 60)
     # One that is computed again may lack the share.
     assert customers.sql(totals) in [[(11,), (second,), (110,)] for second in (110, 111)]
+
+
+def test_a_restore_that_may_only_read_says_that_it_has_no_lease(cluster: Cluster, bucket: s3.StandIn) -> None:
+    def refuse_writes(method: str, key: str) -> None:
+        if method != "GET":
+            raise s3.Refusal(403, "AccessDenied")
+
+    customers = Customers(cluster[0])
+    customers.send([record(1, 0)])
+    cluster.run("backup", URL, env=bucket.environment)
+    customers.sql("DROP TABLE $t")
+    bucket.before = refuse_writes
+    assert "no lease" in cluster.run("restore", URL, env=bucket.environment).stdout
+    assert customers.counts() == {1: 1}

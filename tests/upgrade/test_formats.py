@@ -18,7 +18,7 @@ import stored_cluster as stored
 import stored_move
 import stored_struck
 from harness.checksum import crc32c
-from harness.cluster import Cluster, Node, eventually, millrace
+from harness.cluster import PROGRAM, Cluster, Node, eventually, millrace
 from harness.logins import basic
 from stored_cluster import ADMIN, READER, Row
 
@@ -150,6 +150,19 @@ def test_a_stored_cluster_opens_whole(unpacked: Cluster, archive: Path) -> None:
         assert ask("SELECT publication, state FROM millrace.publications") == [("bills", "disabled")]
         erasures = "SELECT object FROM millrace.audit_log WHERE action = 'ERASE'"
         eventually(lambda: ask(erasures) == [("billed",)] * 3)
+
+
+def test_newer_rules_for_a_zone_restate_the_views_of_0_4(tmp_path: Path) -> None:
+    rebuilt = tmp_path / "millrace"
+    rebuilt.write_bytes(PROGRAM.read_bytes().replace(b"\nCET-1CEST,M3.5.0,", b"\nCET-1CEST,M3.4.0,"))
+    rebuilt.chmod(0o700)
+    stored.unpack(stored.ARCHIVES / "0.4.0.tar.xz", tmp_path)
+    with closing(stored.cluster_in(tmp_path)) as cluster:
+        for node in cluster.nodes:
+            node.program = rebuilt
+        stored.resume(cluster)
+        rebuilt.unlink()
+        eventually(lambda: ("restated",) in node.sql("SELECT window_status FROM monthly_top", **ADMIN), 20)
 
 
 def test_so_would_one_that_this_program_stored_and_its_backup(

@@ -11,6 +11,23 @@ Bytes sealed(std::string_view key, Buffer contents) {
   return contents.share();
 }
 
+Reader archived_reader(Bytes bytes) {
+  Reader in(std::move(bytes));
+  if (in.view(kLayoutMark.size()) != kLayoutMark)
+    throw Error(sqlstate::kBadObject, "a backup's file names no layout");
+  const auto layout = in.get<uint32_t>();
+  check_layout(layout);
+  return Reader(in.bytes(in.remaining()), layout);
+}
+
+Bytes to_archived(const Batch& rows) {
+  Buffer out;
+  out.append(kLayoutMark);
+  out.put(kLayout);
+  encode(out, rows);
+  return out.share();
+}
+
 Task<Bytes> read_object(Runtime& runtime, ObjectStore& store, std::string key) {
   const std::optional<Bytes> object = co_await store.get(key);
   if (!object) throw Error(sqlstate::kBadObject, "the backup's object {} is missing", key);

@@ -5,6 +5,7 @@
 
 #include "backup/store/object_store.h"
 #include "base/codec.h"
+#include "column/column.h"
 
 namespace millrace::backup {
 
@@ -25,6 +26,22 @@ struct StoredFile {
 // An object ends in a checksum of its key and contents.
 inline constexpr size_t kTrailerBytes = sizeof(uint32_t);
 Bytes sealed(std::string_view key, Buffer contents);
+
+// A location has the backups of clusters with any layout. So these are as from_stored() and to_stored(), but
+// leave the process's own layout out of it.
+Reader archived_reader(Bytes bytes);
+template <class T>
+T from_archived(Bytes bytes) {
+  Reader in = archived_reader(std::move(bytes));
+  return decode<T>(in);
+}
+// In the layout that every cluster reads.
+Bytes to_archived(const Batch& rows);
+
+// Whether it says that a backup is damaged, or of a later release.
+inline bool is_unreadable(const Error& error) {
+  return error.is(sqlstate::kBadObject) || error.is(sqlstate::kUnsupported);
+}
 
 // These throw kBadObject, and name the object.
 Task<Bytes> read_object(Runtime& runtime, ObjectStore& store, std::string key);

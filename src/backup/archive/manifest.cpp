@@ -87,7 +87,7 @@ Task<> Archive::release_name(std::string name, bool has_manifest) const {
 }
 
 Task<Manifest> Archive::read_manifest(std::string name) const {
-  co_return from_stored<Manifest>(co_await read_object(runtime, store, key_of(name)));
+  co_return from_archived<Manifest>(co_await read_object(runtime, store, key_of(name)));
 }
 
 Task<Contents> Archive::read_contents(Manifest manifest) const {

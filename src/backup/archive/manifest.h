@@ -99,7 +99,7 @@ class Archive {
 
   template <class T>
   Task<T> read(StoredFile file) const {
-    co_return from_stored<T>(co_await read_file(runtime, store, std::move(file)));
+    co_return from_archived<T>(co_await read_file(runtime, store, std::move(file)));
   }
 
   Runtime& runtime;

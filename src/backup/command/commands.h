@@ -24,9 +24,8 @@ struct Session {
   Task<> change(catalog::Administer request, IsMade is_made) const;
   // With all that depends on it.
   Task<> drop(std::string table, partition::TableId id) const;
-  Task<catalog::State> state() const {
-    co_return or_throw(co_await catalog::fetch_state(rpc, seeds, 10s, {.whole = true}));
-  }
+  // This process writes the cluster's layout from then on.
+  Task<catalog::State> state() const;
 };
 
 // A location, and this process's way to it.

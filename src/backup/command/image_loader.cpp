@@ -122,17 +122,26 @@ Task<> restore_named(const Session& session, const Place& place, Lease& lease, R
   bool has_lease = true;
   try {
     co_await lease.take();
-  } catch (const Error&) {
-    has_lease = false;  // The location may be read-only. If a file is deleted meanwhile, the restore fails.
+  } catch (const Error& error) {
+    has_lease = false;  // The location may be read-only.
+    session.report(fmt::format(
+        "The restore fails if a --keep removes this backup meanwhile, since it can leave no lease: {}",
+        error.message()));
   }
   if (has_lease) co_await lease.await_rivals();
   const Archive archive(session.runtime(), place.store);
   const Contents contents = co_await archive.read_contents(co_await archive.read_manifest(options.backup));
+  if (const uint32_t layout = (co_await session.state()).layout; contents.catalog.layout > layout) {
+    throw Error(sqlstate::kUnsupported,
+                "the backup has layout {}, and the cluster {}; finalize its upgrade first",
+                contents.catalog.layout, layout);
+  }
   session.report(fmt::format("Restoring backup {}", options.backup));
+  Contents wanted = narrowed(contents, options, session.report);
   LaterBackups later(contents);
-  co_await later.read(archive, options.backup, session.report);
+  co_await later.read(session, archive, options.backup, wanted.catalog);
   ImageLoader loader(session, place, options.backup, contents, later);
-  co_await restore_contents(session, narrowed(contents, options, session.report), loader);
+  co_await restore_contents(session, std::move(wanted), loader);
 }
 
 }  // namespace

@@ -27,7 +27,7 @@ Task<std::vector<ObjectInfo>> find_unneeded(const Archive& archive, const Report
       }
       continue;
     } catch (const Error& error) {
-      if (!error.is(sqlstate::kBadObject)) throw;
+      if (!is_unreadable(error)) throw;
       report(fmt::format("Files that are older than backup {} stay until you delete {}, since {}", name,
                          Archive::key_of(name), error.message()));
     }
@@ -70,7 +70,7 @@ Task<std::vector<Origin>> read_origins(const Archive& archive, const Report& rep
           co_await archive.read<catalog::State>((co_await archive.read_manifest(name)).catalog);
       origins.push_back({name, state.cluster, state.incarnations});
     } catch (const Error& error) {
-      if (!error.is(sqlstate::kBadObject)) throw;
+      if (!is_unreadable(error)) throw;
       report(fmt::format("Backup {} stays, and does not count, since {}", name, error.message()));
     }
   }

@@ -4,45 +4,14 @@
 #include "window/read/old_pages.h"
 
 namespace millrace::backup {
-namespace {
 
-// What a table of `cluster` has become. It keeps its id when it is renamed, and its name when it is restored.
-// After both, any table with its secret may be it.
-std::vector<partition::TableId> successors(const partition::TableDef& table, uint64_t cluster,
-                                           const catalog::State& later) {
-  if (later.cluster == cluster && catalog::find(later.tables, table.id)) {
-    const partition::TablePtr namesake = catalog::find(later.tables, table.name);
-    if (!namesake || namesake->erasure_secret != table.erasure_secret) return {table.id};
-    return {table.id, namesake->id};
-  }
-  std::vector<partition::TableId> ids;
-  for (const auto& [name, other] : later.tables) {
-    if (other->erasure_secret != table.erasure_secret) continue;
-    if (name == table.name) return {other->id};
-    if (!other->rollup && other->colocate_with == 0) ids.push_back(other->id);
-  }
-  return ids;
-}
-
-}  // namespace
-
-Task<> LaterBackups::read(const Archive& archive, std::string backup, Report report) {
-  const std::vector<std::string> names = co_await archive.names();
-  for (auto name = names.rbegin(); name != names.rend() && *name != backup; ++name) {
-    try {
-      const Contents later = co_await archive.read_contents(co_await archive.read_manifest(*name));
-      for (const partition::TablePtr& table : std::views::values(contents_.catalog.tables)) {
-        for (const partition::TableId id : successors(*table, contents_.catalog.cluster, later.catalog)) {
-          if (const auto saved = later.tables.find(id); saved != later.tables.end())
-            tables_[table->id].try_emplace({later.catalog.cluster, id}, saved->second);
-        }
-      }
-    } catch (const Error& error) {
-      if (!error.is(sqlstate::kBadObject)) throw;
-      report(fmt::format("Erasures that only backup {} knows of must be repeated, since {}", *name,
-                         error.message()));
-    }
-  }
+Task<> LaterBackups::read(const Session& session, const Archive& archive, std::string backup,
+                          const catalog::State& wanted) {
+  std::vector<partition::TablePtr> tables;
+  for (const auto& [name, table] : wanted.tables)
+    tables.push_back(catalog::find(contents_.catalog.tables, table->id));
+  tables_ = co_await find_known_erasures(session, archive, std::move(backup), contents_.catalog.cluster,
+                                         std::move(tables));
 }
 
 LaterErasures LaterBackups::erasures_in(const partition::TableDef& table,
@@ -60,15 +29,17 @@ LaterErasures LaterBackups::erasures_in(const partition::TableDef& table,
     source = view.table;
   }
   erasures.secret = catalog::find(state.tables, source)->erasure_secret;
-  const auto add = [&](const SavedTable& saved, std::vector<StoredFile>& files) {
-    for (partition::PartitionId id = 0; id < saved.partitions.size(); ++id) {
-      const std::optional<StoredFile>& file = saved.partitions[id].receipts;
-      if (file && (table.rollup || id == partition)) files.push_back(*file);
-    }
-  };
-  add(contents_.tables.at(source), erasures.applied);
-  if (const auto later = tables_.find(source); later != tables_.end()) {
-    for (const SavedTable& saved : std::views::values(later->second)) add(saved, erasures.receipts);
+  const auto concerns = [&](partition::PartitionId id) { return table.rollup || id == partition; };
+  const std::vector<SavedPartition>& own = contents_.tables.at(source).partitions;
+  for (partition::PartitionId id = 0; id < own.size(); ++id) {
+    if (own[id].receipts && concerns(id)) erasures.applied.push_back(*own[id].receipts);
+  }
+  if (!tables_.contains(source)) return erasures;
+  for (const auto& [id, file] : tables_.at(source).files) {
+    if (concerns(id)) erasures.receipts.push_back(file);
+  }
+  for (const auto& [id, receipts] : tables_.at(source).given) {
+    if (concerns(id)) erasures.given.push_back(receipts);
   }
   return erasures;
 }

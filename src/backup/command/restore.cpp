@@ -354,12 +354,6 @@ void keep_for_dropped_views(Contents& contents, const Report& report) {
 // Drops what an interrupted restore has left of the same tables, unless other names are in the way too.
 Task<> clear_the_way(const Session& session, const catalog::State& original) {
   catalog::State present = co_await session.state();
-  // Reading the manifest has activated its layout in this process.
-  if (active_layout() > present.layout) {
-    throw Error(sqlstate::kUnsupported,
-                "the backup has layout {}, and the cluster {}; finalize its upgrade first", active_layout(),
-                present.layout);
-  }
   std::vector<catalog::DropTable> drops;
   for (const auto& [name, table] : auto(present.tables)) {
     if (!table->is_restoring || table->rollup || !present.tables.contains(name) ||

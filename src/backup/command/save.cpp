@@ -200,7 +200,7 @@ Task<std::map<partition::TableId, SavedTable>> previous_tables(const Archive& ar
       if (manifest.cluster == cluster)
         co_return co_await archive.read<decltype(Contents::tables)>(manifest.tables);
     } catch (const Error& error) {
-      if (!error.is(sqlstate::kBadObject)) throw;
+      if (!is_unreadable(error)) throw;
     }
   }
   co_return {};
@@ -301,6 +301,7 @@ class Backup {
     const catalog::State& state = saving.contents.catalog;
     saving.previous = co_await previous_tables(archive_, state.cluster);
     co_await save_tables(saving);
+    co_await check_layout_kept(state);
     const Manifest manifest = co_await archive_.write_contents(
         {.began_at = status_.began_at, .new_bytes = saving.written_bytes}, saving.contents);
     co_await publish(manifest);
@@ -331,6 +332,14 @@ class Backup {
                                   saved.total(&SavedPartition::records),
                                   saved.total(&SavedPartition::set_aside)));
     }
+  }
+
+  // Or the nodes' files would have a later layout than the catalog and the headers.
+  Task<> check_layout_kept(const catalog::State& state) {
+    if (state.layout >= newest_layout()) co_return;
+    const Result<catalog::State> present = co_await catalog::fetch_state(session_.rpc, session_.seeds);
+    if (present && present->layout > state.layout)
+      throw Error(sqlstate::kChangedMeanwhile, "the cluster's upgrade has been finalized");
   }
 
   Task<> hold_lease() {

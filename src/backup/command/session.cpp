@@ -8,6 +8,12 @@ constexpr Duration kRetryPause = 200ms;
 
 }  // namespace
 
+Task<catalog::State> Session::state() const {
+  catalog::State state = or_throw(co_await catalog::fetch_state(rpc, seeds, 10s, {.whole = true}));
+  activate_layout(state.layout);
+  co_return state;
+}
+
 Task<> Session::change(catalog::Administer request, IsMade is_made) const {
   const Instant deadline = runtime().now() + kPatience;
   for (bool is_in_doubt = false;; co_await sleep(runtime(), kRetryPause)) {

@@ -8,7 +8,7 @@ namespace {
 template <class Document>
 bool decodes(const Bytes& bytes) {
   try {
-    from_stored<Document>(bytes);
+    backup::from_archived<Document>(bytes);
   } catch (const Error&) {
     return false;
   }

@@ -88,14 +88,16 @@ Batch receipts_to_apply(std::span<const Bytes> applied, std::span<const Bytes> l
 
 Task<Batch> read_receipts(const Archive& archive, LaterErasures erasures) {
   std::vector<StoredFile> names = erasures.receipts;
-  if (!names.empty()) names.insert(names.end(), erasures.applied.begin(), erasures.applied.end());
+  if (!names.empty() || !erasures.given.empty())
+    names.insert(names.end(), erasures.applied.begin(), erasures.applied.end());
   std::vector<Bytes> files(names.size());
   co_await for_each_index(archive.runtime, names.size(), kCallsAtOnce, [&](size_t i) -> Task<> {
     files[i] = co_await read_file(archive.runtime, archive.store, names[i]);
   });
   co_return co_await offload(archive.runtime, Priority::kScan, [files = std::move(files), erasures] {
-    const size_t later = erasures.receipts.size();
-    return receipts_to_apply(std::span(files).subspan(later), std::span(files).first(later), erasures);
+    std::vector<Bytes> later(files.begin(), files.begin() + std::ssize(erasures.receipts));
+    for (const Batch& receipts : erasures.given) later.push_back(to_archived(receipts));
+    return receipts_to_apply(std::span(files).subspan(erasures.receipts.size()), later, erasures);
   });
 }
 

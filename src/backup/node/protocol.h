@@ -68,6 +68,8 @@ struct LaterErasures {
   // If the table has saved windows, and the receipts are of their records.
   std::optional<window::WindowSpec> window;
   Rows old_columns;  // Of the key, in windows that are not converted yet. Empty if there can be none.
+  Since<7> since_7;
+  std::vector<Batch> given;  // Further receipts, which are in no file.
 };
 
 // Has a replica fetch an image and give it to its partition, if it can. The table must be one that is being

@@ -72,7 +72,7 @@ Task<SavePartition::Reply> upload(const CopyContext& context, partition::Replica
   const Bytes receipts =
       co_await offload(archive.runtime, Priority::kScan, [tree = std::move(image.erasures)] {
         const Batch all = lsm::receipts_of(tree);
-        return all.rows > 0 ? to_stored(all) : Bytes();
+        return all.rows > 0 ? to_archived(all) : Bytes();
       });
   if (!receipts.empty()) saved.receipts = co_await folder.write("receipts", receipts);
   if (request.previous && co_await can_reuse(archive, folder, *request.previous, image)) {

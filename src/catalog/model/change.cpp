@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "catalog/model/colocation.h"
+#include "catalog/model/dropped_receipts.h"
 #include "catalog/model/given_up.h"
 #include "catalog/model/logins.h"
 #include "catalog/model/placement.h"
@@ -180,6 +181,7 @@ void apply_change(State& state, const DropTable& drop) {
   const uint32_t id = stream ? stream.mapped()->id : reference.mapped()->id;
   check_same(drop.name, id, drop.id);
   drop_dependents(state, id, "table " + drop.name, drop.cascade);
+  if (drop.receipts) keep_receipts(state, *drop.receipts);
 }
 
 void check_table(const State& state, uint32_t id) {

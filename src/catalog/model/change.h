@@ -66,6 +66,8 @@ struct DropTable {
   bool cascade = false;
   Since<2> since_2;
   uint32_t id = 0;  // If given, the name must still be this table's.
+  Since<7> since_7;
+  std::optional<TableReceipts> receipts;  // The node that proposes it adds them.
 };
 
 struct CreateView {

@@ -103,6 +103,8 @@ struct PlainView {
   std::string date_style;
   Since<3> since_3;
   std::vector<Author> authors;
+  Since<7> since_7;
+  uint32_t layout = 0;  // The newest of the program that defined it, or zero if that is not known.
 };
 
 // A small table without event time, held whole by every node.
@@ -265,6 +267,15 @@ struct Tombstone {
   std::set<partition::TableId> fenced;  // Those that remain, and whose epoch rose.
 };
 
+// What a restore must know of a table's erasures. See lsm/rows/receipts.h.
+struct TableReceipts {
+  partition::TableId table = 0;
+  std::string name;
+  Int128 erasure_secret = 0;
+  std::map<partition::PartitionId, Batch> by_partition;  // Those that have any.
+  bool is_complete = true;
+};
+
 // The rules for time zones by which the views' results were last computed.
 struct ZoneRules {
   static ZoneRules of_this_program();
@@ -303,6 +314,8 @@ struct State {
   ZoneRules zone_rules;
   ByName<PublicationDef> publications;
   bool all_create_views = true;  // PUBLIC has CREATE on the schema.
+  Since<7> since_7;
+  std::vector<std::shared_ptr<const TableReceipts>> dropped_receipts;  // In the order of the drops.
 
   // Whether it needs upgrade::converted(). New rules for time zones wait until all nodes have them.
   bool needs_conversion() const;

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/access/visible.h"
+#include "catalog/replication/joining.h"
 #include "catalog/replication/loss_announcer.h"
+#include "catalog/replication/receipts.h"
 
 namespace millrace::catalog {
 namespace {
@@ -79,6 +81,9 @@ void ReplicatedService::start(Observer observer) {
         co_await wrap_command_(caller, request, administer(request));
         co_return {};
       }));
+  handlers_.push_back(rpc_.serve<CollectReceipts>([this](Caller /*caller*/, CollectReceipts request) {
+    return collect_receipts(router_, router_.table(request.table));
+  }));
   serve<CheckMembers>();
   serve<Inquire>();
   serve<Found>();
@@ -235,6 +240,7 @@ Task<Result<>> ReplicatedService::change_for_request(Change change, Instant aske
   if (state_->cluster == 0) co_return fail(sqlstate::kUnavailable, "this node belongs to no cluster yet");
   const Result<> is_free = co_await tombstones_.await_named(names_given_by(change));
   if (!is_free) co_return is_free;
+  co_await add_receipts(router_, state_, change);
   const StatePtr before = state_;
   const Result<> made = co_await consult(Proposal{runtime_.random(), change}, patience_for(change), asked_at);
   if (!made) co_return made;
@@ -291,6 +297,10 @@ Task<Result<>> ReplicatedService::consult(std::optional<Proposal> proposal, Dura
     const bool was_empty = copy_.newest()->cluster == 0;
     const Address asked = leader_.empty() ? next_to_ask() : leader_;
     if (asked.empty() || (was_empty && (tries >= kJoinTries || runtime_.now() < founding_until_))) break;
+    if (!tracker_.has_cluster() && !co_await may_join_through(rpc_, asked, options_.join)) {
+      leader_.clear();
+      continue;
+    }
     if (asked_at < runtime_.last_pause().ended) proposal->judged_at = versions_.at(asked_at);
     // Machines' clocks run at slightly different rates.
     if (proposal)

@@ -13,12 +13,15 @@ namespace millrace::query {
 
 inline constexpr uint32_t kParametersMax = 65535;
 
+class FormerColumns;
+
 // All that the meaning of a statement depends on.
 struct Environment {
   std::shared_ptr<const catalog::State> catalog;  // With the changes of the session's transaction.
   // Inside a plain view, `catalog` has only what that view reads, and this is the session's.
   std::shared_ptr<const catalog::State> catalog_outside_view;
   const std::vector<VirtualTable>* virtual_tables = nullptr;
+  FormerColumns* former_columns = nullptr;  // Only inside a plain view.
   std::string user;
   int32_t pid = 0;
   Settings settings;

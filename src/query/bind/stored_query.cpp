@@ -1,5 +1,7 @@
 #include "query/bind/stored_query.h"
 
+#include "base/handle.h"
+#include "query/bind/former_columns.h"
 #include "query/bind/level.h"
 #include "query/bind/stacked_windows.h"
 #include "query/bind/view_joins.h"
@@ -64,10 +66,35 @@ Query bind_within(Binder& binder, Environment inner, const Statement& create, co
   if (binder.depth_in_views > Statement::kDepthMax)
     throw Error(code::kTooComplex, "views are nested more than {} levels of SQL deep", Statement::kDepthMax);
   std::swap(binder.environment, inner);
-  Query rows = bind_select(binder, nullptr, *query.select_stmt).close();
-  std::swap(binder.environment, inner);
-  binder.depth_in_views = depth;
-  return rows;
+  const auto within = on_release([&] {
+    std::swap(binder.environment, inner);
+    binder.depth_in_views = depth;
+  });
+  return bind_select(binder, nullptr, *query.select_stmt).close();
+}
+
+// A view that does not say which release defined it is taken for one of the earliest that gives it its
+// columns.
+Query bind_as_defined(Binder& binder, Environment inner, const PlainView& view) {
+  const Statement create = Statement::parse(view.sql).at(0);
+  const auto bind_with = [&](FormerColumns& columns) {
+    inner.former_columns = &columns;
+    return bind_within(binder, inner, create, *create.tree().view_stmt->query);
+  };
+  const auto kind = [](const Field& column) { return column.type.id; };
+  for (const uint32_t layout : FormerColumns::kUnnamedLayouts) {
+    if (view.layout != 0) break;
+    FormerColumns guess(layout);
+    try {
+      Query rows = bind_with(guess);
+      if (!guess.have_mattered() || std::ranges::equal(rows.columns(), view.columns, {}, kind, kind))
+        return rows;
+    } catch (const Error&) {
+      if (!guess.have_mattered()) throw;
+    }
+  }
+  FormerColumns known(view.layout != 0 ? view.layout : newest_layout());
+  return bind_with(known);
 }
 
 void add_top(Plan& groups, const ViewPlan& view) {
@@ -118,7 +145,8 @@ PlainView define_plain_view(Binder& binder, const Statement& create) {
                  .sql = std::string(create.text()),
                  .columns = query.columns(),
                  .zone = environment.context.zone,
-                 .date_style = environment.settings.show("DateStyle")};
+                 .date_style = environment.settings.show("DateStyle"),
+                 .layout = newest_layout()};
   for (const auto& [id, name] : environment.relations_used) {
     // Once stored, it would take the bare name for this source.
     refuse_if(environment.bare_system_names.contains(name),
@@ -139,9 +167,7 @@ Query bind_plain_view(Binder& binder, const PlainView& view) {
   inner.context.zone = view.zone;
   inner.context.table_zone.reset();
   inner.context.date_order = date_order_in(view.date_style);
-  const Statement create = Statement::parse(view.sql).at(0);
-  auto [rows, names, modifiers] =
-      bind_within(binder, std::move(inner), create, *create.tree().view_stmt->query);
+  auto [rows, names, modifiers] = bind_as_defined(binder, std::move(inner), view);
   Project known{rows.columns()};
   known.values.resize(view.columns.size());
   rows.add(std::move(known));

@@ -4,6 +4,7 @@
 #include "expr/types.h"
 #include "format/zone.h"
 #include "query/bind/as_of.h"
+#include "query/bind/former_columns.h"
 #include "query/bind/level.h"
 #include "query/bind/stacked_windows.h"
 #include "query/bind/stored_query.h"
@@ -39,7 +40,9 @@ Relation scan(Binder& binder, const partition::TablePtr& table, bool aside, cons
   binder.environment.require(Right::kRead, table->id, table->name);
   table->check_is_whole();
   binder.reads_records = true;
-  const Schema columns = aside ? partition::aside_schema(*table) : table->schema;
+  Schema columns = aside ? partition::aside_schema(*table) : table->schema;
+  if (FormerColumns* former = binder.environment.former_columns; aside && former != nullptr)
+    former->narrow_aside(columns);
   Relation relation =
       named(Plan(TableScan{table, row_range(0, columns.size()), aside}, columns), name, alias);
   if (aside) return relation;
@@ -95,7 +98,9 @@ std::optional<Relation> find_virtual(const Environment& environment, std::string
     if (schema.empty()) environment.bare_system_names.insert(name);
     const auto open = [rows = table.rows, viewer = Viewer{environment.user, environment.whole_catalog()}](
                           Run&) { return open_rows([rows, viewer] { return rows(viewer); }); };
-    return named(Plan(Opaque{table.schema + "." + name, open}, table.columns), name, alias);
+    Query all{Plan(Opaque{table.schema + "." + name, open}, table.columns), names_of(table.columns)};
+    if (environment.former_columns != nullptr) environment.former_columns->narrow(table, all);
+    return name_relation(std::move(all), name, alias);
   }
   return std::nullopt;
 }

@@ -1,0 +1,26 @@
+#include "catalog/model/dropped_receipts.h"
+
+#include <ranges>
+
+namespace millrace::catalog {
+
+TableReceipts fitted(TableReceipts receipts, size_t& room) {
+  for (auto& [partition, some] : std::exchange(receipts.by_partition, {})) {
+    receipts.is_complete &= some.rows <= room;
+    if (some.rows > room) continue;
+    room -= some.rows;
+    receipts.by_partition[partition] = std::move(some);
+  }
+  return receipts;
+}
+
+void keep_receipts(State& state, TableReceipts receipts) {
+  if (receipts.is_complete && receipts.by_partition.empty()) return;
+  auto& all = state.dropped_receipts;
+  if (all.size() == kDroppedTablesMax) all.erase(all.begin());
+  all.push_back(std::make_shared<const TableReceipts>(std::move(receipts)));
+  for (size_t room = kDroppedReceiptsMax; auto& kept : std::views::reverse(all))
+    kept = std::make_shared<const TableReceipts>(fitted(*kept, room));
+}
+
+}  // namespace millrace::catalog

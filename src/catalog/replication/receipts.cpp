@@ -1,0 +1,49 @@
+#include "catalog/replication/receipts.h"
+
+#include "catalog/model/dropped_receipts.h"
+#include "partition/routing/erasure.h"
+
+namespace millrace::catalog {
+namespace {
+
+using partition::ErasureCommand;
+
+constexpr Duration kPatience = 5s;
+
+}  // namespace
+
+Task<TableReceipts> collect_receipts(partition::Router& router, partition::TablePtr table) {
+  TableReceipts all{table->id, table->name, table->erasure_secret};
+  size_t unanswered = table->partitions.size();
+  const Future<> ended(router.runtime());
+  const auto ask = [&](partition::PartitionId partition) -> Task<> {
+    try {
+      const ErasureCommand read{table->id, partition, ErasureCommand::Read{UINT32_MAX}};
+      Batch receipts = (co_await send(router, read, kPatience)).receipts;
+      if (receipts.rows > 0) all.by_partition[partition] = std::move(receipts);
+    } catch (const Error&) {
+      all.is_complete = false;
+    }
+    if (--unanswered == 0) ended.set();
+  };
+  TaskScope asking;
+  for (const partition::PartitionId partition : table->partition_ids()) asking.spawn(ask(partition));
+  const Timer timer = router.runtime().after(kPatience, [ended] { ended.set(); });  // A disk may hang.
+  co_await ended;
+  all.is_complete &= unanswered == 0;
+  co_return all;
+}
+
+Task<> add_receipts(partition::Router& router, std::shared_ptr<const State> state, Change& change) {
+  // A restore's own drops come alone, and are of tables that have taken no erasure.
+  auto* together = std::get_if<Together>(&change);
+  if (active_layout() < 7 || together == nullptr) co_return;
+  for (size_t room = kDroppedReceiptsMax; Step& step : together->steps) {
+    auto* drop = std::get_if<DropTable>(&step);
+    const partition::TablePtr table = drop != nullptr ? find(state->tables, drop->id) : nullptr;
+    if (table && !table->rollup && !table->valid_from && !table->is_restoring)
+      drop->receipts = fitted(co_await collect_receipts(router, table), room);
+  }
+}
+
+}  // namespace millrace::catalog

@@ -1,0 +1,22 @@
+#include "catalog/model/dropped_receipts.h"
+
+#include <gtest/gtest.h>
+
+namespace millrace::catalog {
+namespace {
+
+TEST(DroppedReceiptsTest, TheOldestMakeRoomAndAreMarkedAsIncomplete) {
+  const Batch third{.rows = kDroppedReceiptsMax / 3};
+  State state;
+  keep_receipts(state, {.table = 1});
+  for (const partition::TableId table : {2, 3})
+    keep_receipts(state, {.table = table, .by_partition = {{0, third}, {1, third}}});
+  ASSERT_EQ(state.dropped_receipts.size(), 2);
+  EXPECT_EQ(state.dropped_receipts[0]->by_partition.size(), 1);
+  EXPECT_FALSE(state.dropped_receipts[0]->is_complete);
+  EXPECT_EQ(state.dropped_receipts[1]->by_partition.size(), 2);
+  EXPECT_TRUE(state.dropped_receipts[1]->is_complete);
+}
+
+}  // namespace
+}  // namespace millrace::catalog

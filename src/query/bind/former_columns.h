@@ -1,0 +1,30 @@
+// The columns that the system's own relations had in an earlier release. A stored view goes on seeing just
+// those, or a `*` in it would move its later columns.
+#pragma once
+
+#include "query/bind/binder.h"
+
+namespace millrace::query {
+
+class FormerColumns {
+ public:
+  // The newest layouts of 0.3.0, which brought plain views, of 0.4.0 and of 0.5.0. Their views do not name
+  // it.
+  static constexpr std::array<uint32_t, 3> kUnnamedLayouts{2, 5, 6};
+
+  explicit FormerColumns(uint32_t layout) : layout_(layout) {}
+
+  // Given an aside_schema().
+  void narrow_aside(Schema& columns);
+  // Given all of the table's columns.
+  void narrow(const VirtualTable& table, Query& rows);
+
+  // Whether either has changed anything.
+  bool have_mattered() const { return have_mattered_; }
+
+ private:
+  uint32_t layout_;
+  bool have_mattered_ = false;
+};
+
+}  // namespace millrace::query

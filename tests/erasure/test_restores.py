@@ -1,0 +1,86 @@
+"""A restore applies every erasure that its location or its cluster knows of."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from harness.backups import names
+from harness.cluster import Cluster
+from harness.erasure import Customers, record
+
+
+@pytest.fixture
+def customers(cluster: Cluster, tmp_path: Path) -> Customers:
+    """There is a backup of meters 1 to 3, and 2 has been erased since."""
+    customers = Customers(cluster[0])
+    customers.send(record(number, 0) for number in (1, 2, 3))
+    cluster.run("backup", tmp_path)
+    customers.erase(2)
+    return customers
+
+
+def test_the_next_backup_tells_of_erasures_in_a_table_that_was_dropped(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], customers: Customers, tmp_path: Path) -> None:
+    customers.sql("VACUUM $t")
+    customers.erase(3)
+    customers.sql("DROP TABLE $t")
+    cluster.restart()
+    cluster.run("backup", tmp_path)
+    other = make_cluster()
+    other.form()
+    assert "repeated" not in other.run("restore", tmp_path, "--backup", names(tmp_path)[0]).stdout
+    customers.node = other[0]
+    assert customers.counts() == {1: 1}
+    assert customers.send([record(2, 0)]) == {"erased": 1}
+
+
+def test_a_cluster_applies_its_own_erasures_that_no_backup_has(cluster: Cluster, customers: Customers,
+                                                               tmp_path: Path) -> None:
+    cluster.run("restore", tmp_path, "--table", customers.table, "--as", "copy")
+    assert customers.counts("copy") == {1: 1, 3: 1}
+    customers.erase(3)
+    customers.sql("DROP TABLE $t, copy")
+    cluster.run("restore", tmp_path)
+    assert customers.counts() == {1: 1}
+
+
+def test_a_backup_after_a_loss_hides_no_erasure(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster, other = make_cluster(), make_cluster()
+    cluster.form()
+    other.form()
+    customers = Customers(cluster[1])
+    customers.send(record(number, 0) for number in (1, 2))
+    cluster.run("backup", tmp_path)
+    cluster[0].kill()
+    customers.erase(2)
+    cluster.run("backup", tmp_path)
+    for node in cluster.nodes:
+        node.kill()
+    cluster[0].start()
+    cluster.recover()
+    cluster.run("backup", tmp_path)
+
+    customers.node = other[0]
+    first, _, last = names(tmp_path)
+    for name in first, last:
+        other.run("restore", tmp_path, "--backup", name, "--table", customers.table, "--as", name)
+        assert 2 not in customers.counts(f'"{name}"')
+    assert customers.counts(f'"{first}"') == {1: 1}
+
+
+def test_another_backups_missing_receipts_are_reported(cluster: Cluster, make_cluster: Callable[..., Cluster],
+                                                       customers: Customers, tmp_path: Path) -> None:
+    cluster.run("backup", tmp_path)
+    sound = set(tmp_path.rglob("*.receipts.0"))
+    customers.erase(*range(3, 20))
+    cluster.run("backup", tmp_path)
+    for path in set(tmp_path.rglob("*.receipts.0")) - sound:
+        path.unlink()
+    other = make_cluster()
+    other.form()
+    first, _, last = names(tmp_path)
+    said = other.run("restore", tmp_path, "--backup", first).stdout
+    assert f"only backup {last} knows of must be repeated" in said
+    customers.node = other[0]
+    assert customers.counts() == {1: 1, 3: 1}
