@@ -125,3 +125,4 @@ Entries use the names that the code had when they were written.
 - [A table's zone places stored times, and no more](table-zone.md)
 - [An error's code says what happened](truthful-errors.md)
 - [Judging a changed record again](judging-again.md)
+- [An edit has an identity](edit-identities.md)

@@ -16,7 +16,7 @@ using partition::Redirects;
 using partition::WriteRows;
 
 // Small enough that a leader's loop is never busy with one message for long.
-constexpr size_t kPieceRowsMax = 128 << 10;
+constexpr size_t kPieceRowsMax = WriteRows::kIdsMax;
 constexpr size_t kPieceBytesMax = WriteRows::kBytesMax / 8 * 3;
 constexpr size_t kLikelyValueBytes = 3;
 // Fewer rows cost hardly more to send again than to ask first whether they have found their leader.
@@ -71,20 +71,27 @@ std::optional<Timestamp> typical_time(const partition::TableDef& table, const Sh
 Task<> deliver_piece(partition::Router& router, const partition::TableDef& table, const Shipment& write,
                      Instant deadline, Route route, std::span<Outcome> outcomes, Delivery& whole) {
   const std::vector<PartitionId> partition_of_row = partitions_of(table, write.rows, write.unparsed());
-  if (route == Route::kCheapest &&
+  std::optional<partition::WriteId> id;
+  if ((write.replacements || !write.on_conflict.sets_aside) && !write.aside_as && active_layout() >= 7)
+    id = router.take_write_id();
+  if (route == Route::kCheapest && !id &&
       co_await send_through_relays(router, table, write, partition_of_row, deadline, outcomes, whole))
     co_return;
   const auto is_answered = [&](uint32_t row) { return outcomes[row] != Outcome::kUnacknowledged; };
   const RowsByPartition rows_of(partition_of_row, table.partitions.size());
+  const Instant began = router.runtime().now();
+  std::set<PartitionId> in_doubt;
+  const auto is_remembered = [&] {
+    return id && router.runtime().now() < began + partition::WriteId::kRepeatableFor;
+  };
   const auto is_given_up = [&](PartitionId partition) {
-    return write.replacements && whole.in_doubt.contains(partition);
+    return write.replacements && in_doubt.contains(partition) && !is_remembered();
   };
   std::vector<PartitionId> used = table.partition_ids();
   std::erase_if(used,
                 [&](PartitionId partition) { return std::ranges::all_of(rows_of[partition], is_answered); });
 
   FrameWriter writer(write.rows);
-  const Instant began = router.runtime().now();
   const std::optional<Timestamp> event_time = typical_time(table, write);
   // Puts the rows in the order of the request.
   const auto request_for = [&](std::span<const PartitionId> partitions, Rows& rows) {
@@ -101,6 +108,7 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
                       .on_conflict = write.on_conflict,
                       .revives_through = write.revives_through,
                       .fencing_token = write.fencing_token};
+    if (id) request.ids = {*id};
     Buffer frames;
     size_t count = 0;
     for (const PartitionId partition : partitions) count += rows_of[partition].size();
@@ -112,6 +120,10 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
       if (rows.size() == first) continue;
       writer.write(RowSpan(rows).subspan(first), frames);
       request.partitions.push_back(partition);
+      request.is_repeat |= in_doubt.contains(partition);
+      for (uint32_t number = 0; id && number < rows_of[partition].size(); ++number) {
+        if (!is_answered(rows_of[partition][number])) request.ids->numbers.push_back(number);
+      }
     }
     request.frames = frames.share();
     request.feeds = write.feeds.take(rows);
@@ -125,10 +137,12 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
     auto call = router.rpc().call(std::move(node), request_for(partitions, rows), timeout());
     Result<WriteRows::Reply> reply = co_await call;
     if (!reply) {
-      whole.in_doubt.insert(partitions.begin(), partitions.end());
+      in_doubt.insert(partitions.begin(), partitions.end());
       co_return std::unexpected(reply.error());
     }
-    whole.note(reply->deleted_through, reply->in_doubt);
+    if (std::ranges::any_of(partitions, is_given_up)) co_return Redirects();  // It may have been forgotten.
+    in_doubt.merge(reply->in_doubt);
+    whole.note(reply->deleted_through, {});
     if (reply->outcomes.size() != rows.size())
       co_return fail(sqlstate::kProtocolViolation, "a reply lacks rows");
     for (size_t i = 0; i < rows.size(); ++i) outcomes[rows[i]] = reply->outcomes[i];
@@ -160,6 +174,11 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
                   : send(std::move(node), std::move(partitions));
   };
   co_await scatter(router, table.id, std::move(used), deadline - router.runtime().now(), std::cref(attempt));
+  std::erase_if(in_doubt, [&](PartitionId partition) {
+    return is_remembered() && std::ranges::all_of(rows_of[partition], is_answered);
+  });
+  whole.note({}, in_doubt);
+  if (id) router.give_back(*id);
 }
 
 Task<> deliver_in_pieces(partition::Router& router, const partition::TableDef& table, Shipment write,

@@ -41,8 +41,9 @@ struct Delivery {
 };
 
 // Sends each node its share of `write`, and sends again whatever is unacknowledged, until `deadline`. Of two
-// rows with one key, the earlier reaches its leader first. Edits are not sent again to a partition that is in
-// doubt.
+// rows with one key, the earlier reaches its leader first. Writes whose outcomes would
+// differ the second time get a partition::WriteId. Without one, edits are not sent again to a partition that
+// is in doubt.
 Task<Delivery> deliver(partition::Router& router, partition::TablePtr table, Shipment write, Instant deadline,
                        Route route);
 

@@ -31,7 +31,7 @@ struct Edited {
   std::optional<partition::Epoch> epoch_needed;
 };
 
-// Sends an edit again only if it surely was not applied. If it throws, any of them may have been.
+// Each takes effect at most once, however often it has to be sent. If it throws, any of them may have been.
 Task<Edited> edit(partition::Router& router, partition::TablePtr table, Edits edits, Instant deadline);
 
 }  // namespace millrace::feed

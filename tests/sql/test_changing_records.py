@@ -11,11 +11,10 @@ import pytest
 
 from harness.cluster import Cluster, eventually
 from harness.meters import Meters, at, next_with, reading, subscribe
-from harness.postgres import Connection, ask, running_postgres
+from harness.postgres import ask, running_postgres
 
 COLUMNS = "id int, ts timestamptz, kw int, grp text, PRIMARY KEY (id, ts)"
 AGGREGATES = "count(*), sum(kw), min(kw), max(kw), count(DISTINCT kw) AS kinds"
-INTERRUPTED = ("40003", "57P03")  # What a change may get if its leader stalls for a second.
 SAVES_LATE = ", allowed_lateness = 'forever'"
 
 
@@ -45,13 +44,6 @@ def random_statement(rng: Random) -> str:
         f"DELETE FROM r WHERE {condition}"])
 
 
-def copy_table(source: Connection, target: Connection) -> None:
-    [(rows,)] = source.execute("SELECT string_agg(format('(%s, %L, %L, %L)', id, ts, kw, grp), ', ') FROM r")
-    eventually(lambda: not ask(target, "DELETE FROM r").error)
-    insert = f"INSERT INTO r VALUES {rows} ON CONFLICT DO NOTHING"
-    eventually(lambda: not rows or not ask(target, insert).error)
-
-
 @pytest.mark.parametrize("seed", range(2))
 def test_random_changes_leave_what_they_leave_in_postgres(cluster: Cluster, seed: int) -> None:
     rng = Random(seed)
@@ -68,13 +60,9 @@ def test_random_changes_leave_what_they_leave_in_postgres(cluster: Cluster, seed
         ours.execute(f"CALL seal('r', '{at(80)}')")
         reads = ["TABLE r ORDER BY 1, 2", f"""SELECT window_end, grp, count, sum, min, max, kinds FROM v
                                               WHERE window_end > '{at(0)}' ORDER BY 1, 2"""]
-        disturbances = cluster.disturbances()
         for step in range(150):
             statement = random_statement(rng)
-            while (actual := ask(ours, statement)).error in INTERRUPTED:
-                eventually(lambda: cluster.disturbances() > disturbances)
-                copy_table(theirs, ours)
-            expected = ask(theirs, statement)
+            expected, actual = ask(theirs, statement), ask(ours, statement)
             outcomes = {answer.error or answer.message for answer in (expected, actual)}
             assert len(outcomes) == 1 or outcomes == {"21000", "22012"}, statement  # Either may come first.
             tags[expected.error or statement[:6]] += not expected.message.endswith(" 0")
@@ -91,26 +79,15 @@ def increments(meters: Meters) -> list[str]:
 
 def test_no_increment_is_lost_among_concurrent_ones(cluster: Cluster) -> None:
     meters = Meters(cluster[0], SAVES_LATE)
-    assert meters.count() == 0
-    disturbances = cluster.disturbances()
-    errors = []
-
-    def is_made(connection: Connection, statement: str) -> bool:
-        answer = ask(connection, statement)
-        errors.append(answer.error)
-        assert answer.error in INTERRUPTED or answer.message in ("UPDATE 8", "INSERT 0 8")
-        return not answer.error
 
     def add(worker: int) -> None:
         with cluster[worker % 3].connect() as connection:
             for statement in reversed(increments(meters) * 10):
-                eventually(lambda: is_made(connection, statement))
+                assert connection.execute(statement).rowcount == 8
 
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(add, range(4)))
-    assert not any(errors) or cluster.disturbances() > disturbances
-    [(least, most, count)] = cluster[0].sql(f"SELECT min(kw), max(kw), count(*) FROM {meters.table}")
-    assert count == 8 and 80 <= least <= most <= 80 + errors.count("40003")
+    assert cluster[0].sql(f"SELECT kw, count(*) FROM {meters.table} GROUP BY 1") == [(80, 8)]
 
 
 def test_an_error_that_invites_a_retry_has_changed_nothing(cluster: Cluster) -> None:

@@ -223,6 +223,9 @@ Rows MemoryTable::look_up(const Probe& probe, std::span<const uint32_t> hashes, 
     };
     if (is_visible_in(slice_at(timestamp(times[row]))) || is_visible_in(&strays_)) {
       writer.note_held(row, record.as_batch(shape_.types), 0, tombstone.position);
+      writer.note_tombstone(row, tombstone);
+      if (probe.judges_versions() && tombstone.position == 0)
+        others.push_back(row);  // The disk may have one.
       continue;
     }
     others.push_back(row);

@@ -41,8 +41,8 @@ class MemoryTable {
   // Corrects the verdicts of rows whose key is held, stages those that remain kInserted, and returns them as
   // they are to be logged.
   Bytes admit(Position position, Offered& offered, Instant now);
-  // Brings the findings up to date with what is in memory, staged or not. Returns the rows whose keys have no
-  // visible row here. `hashes` are their identity_hashes().
+  // Brings the findings up to date with what is in memory, staged or not. Returns the rows whose findings the
+  // disk may add to. `hashes` are their identity_hashes().
   Rows look_up(const Probe& probe, std::span<const uint32_t> hashes, std::span<Finding> findings);
   // The rest are as in Tree. `rows` ascend.
   void append(Position position, const Batch& batch, RowSpan rows, Instant now);

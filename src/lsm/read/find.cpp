@@ -267,7 +267,7 @@ Rows keys_in_range(const Batch& keys, const ComponentInfo& info) {
 
 // A row that was replaced needs no tombstone here, unless the new row is still in memory. Then so is that.
 void apply_tombstones(const Tombstones& tombstones, const Batch& keys, std::span<const Finding> findings,
-                      FindingWriter& writer) {
+                      bool wants_versions, FindingWriter& writer) {
   std::vector<TombstoneReader> deleted;
   for (const ComponentPtr& file : *tombstones.stored) {
     if (file->info.kind == ComponentKind::kDeletedKeys) deleted.emplace_back(file);
@@ -276,7 +276,7 @@ void apply_tombstones(const Tombstones& tombstones, const Batch& keys, std::span
   for (size_t row = 0; row < keys.rows; ++row) {
     const KeyRange key = KeyRange::of({&keys, row});
     if (findings[row].verdict == Verdict::kUnknown ||
-        tombstones.recent->last_within(key.time) <= findings[row].position)
+        (!wants_versions && tombstones.recent->last_within(key.time) <= findings[row].position))
       continue;
     Tombstone latest;
     for (const TombstoneRun& run : tombstones.recent->runs) run.visit(key, keep_latest(latest));
@@ -311,7 +311,7 @@ std::vector<Finding> Snapshot::find(const Probe& probe) const {
       Search(component, order, sought, std::move(in_doubt)).run();
     }
   }
-  apply_tombstones(state_->tombstones, keys, findings, writer);
+  apply_tombstones(state_->tombstones, keys, findings, probe.judges_versions(), writer);
   return findings;
 }
 

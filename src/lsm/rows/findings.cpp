@@ -35,10 +35,13 @@ void FindingWriter::note_held(size_t row, const Batch& stored, size_t stored_row
 
 void FindingWriter::note_tombstone(size_t row, const Tombstone& tombstone) {
   Finding& finding = findings_[row];
+  if (tombstone.position > finding.last_tombstone) {
+    finding.last_tombstone = tombstone.position;
+    finding.deleted_version = tombstone.deleted_version.value_or(INT64_MIN);
+  }
   if (tombstone.position <= finding.position) return;
   finding.verdict = Verdict::kHidden;
   finding.position = tombstone.position;
-  finding.deleted_version = tombstone.deleted_version.value_or(0);
 }
 
 }  // namespace millrace::lsm

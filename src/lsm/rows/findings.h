@@ -16,7 +16,7 @@ class FindingWriter {
 
   // The key of the probe's `row` is held with these values.
   void note_held(size_t row, const Batch& stored, size_t stored_row, Position tombstones_applied);
-  // It counts only if it is later than what is known.
+  // It hides the row only if it is later than what is known.
   void note_tombstone(size_t row, const Tombstone& tombstone);
 
  private:

@@ -75,6 +75,8 @@ struct Probe {
   // more is kUnknown.
   bool wants_stored = false;
   bool compares = true;  // If not, only the keys matter, and each that is held is kDifferent.
+
+  bool judges_versions() const { return wants_stored && compares; }
 };
 
 // What is known of a row's key.
@@ -84,10 +86,11 @@ struct Finding {
   uint32_t stored_row = 0;
   std::shared_ptr<const Batch> stored;
   uint64_t searched = 0;  // As in AdmitRules.
-  // For kHidden, these are the tombstone's. For a row that is held, no tombstone up to this position hides
-  // it.
+  // For kHidden, the tombstone's. For a row that is held, no tombstone up to this position hides it.
   Position position = 0;
-  int64_t deleted_version = 0;
+  // Of the key's last tombstone. For a row that is held, only if the probe judges versions.
+  Position last_tombstone = 0;
+  int64_t deleted_version = INT64_MIN;
 };
 
 }  // namespace millrace::lsm

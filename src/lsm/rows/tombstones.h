@@ -1,5 +1,6 @@
 // A tombstone hides the rows of one key that were logged before it. One log entry either replaces a key's
 // row, with a tombstone and a new row, or deletes it, with a tombstone that remembers the row's version.
+// Later ones carry that version on, until the key has a row with one as high.
 //
 // Tombstones are rows themselves: a period of event time, the key's sort columns, a position, and the
 // version, which is NULL unless the key was deleted. The period comes first so that a component's tombstones

@@ -268,7 +268,7 @@ LateRecords read_late_records(const TableDef& table, const Snapshot& view, TimeR
     }
   }
   const Batch late = found.view().take(in_order());
-  return {records_in(late), late.columns[kFeed], late.columns[kRaw], until};
+  return {records_in(late), late.columns[kFeed], late.columns[kRaw], until, late.columns[kAt]};
 }
 
 TimeRange widened_to_late_records(const TableDef& table, const Snapshot& view, TimeRange period) {

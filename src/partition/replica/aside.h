@@ -73,6 +73,7 @@ struct LateRecords {
   Column feeds;
   Column matchings;
   Timestamp rest_from;  // The aside_at from which there may be more, or kEndOfTime.
+  Column arrivals;      // Their aside_at.
 };
 
 // The records as `table` would have read them. `matchings` are as in LateRecords.

@@ -59,8 +59,10 @@ class Decider {
     if (change_.after.batch != nullptr) append(change_.after, added_);
     if (change_.before.batch != nullptr) {
       append(change_.before, removed_);
-      change_.after.batch != nullptr ? deleted_versions_.add_null()
-                                     : deleted_versions_.add(change_.deleted_version);
+      // A key's last tombstone remembers that, for as long as no row has a version as high.
+      const bool remembers =
+          change_.after.batch == nullptr || change_.deleted_version > version_of(table_, change_.after);
+      remembers ? deleted_versions_.add(change_.deleted_version) : deleted_versions_.add_null();
     }
     change_ = {};
   }
@@ -79,7 +81,7 @@ class Decider {
 
     RowAt before;
     RowAt after;
-    int64_t deleted_version = 0;
+    int64_t deleted_version = INT64_MIN;  // As in lsm::Finding.
   };
 
   static void append(RowAt record, BatchBuilder& to) { to.append(*record.batch, record.row, record.row + 1); }
@@ -113,13 +115,20 @@ class Decider {
     if (!table_.options.version_column || !on_conflict.sets_aside) return Outcome::kConflict;
     const auto order = version_of(table_, candidate.values) <=> version_of(table_, held);
     if (std::is_lt(order)) return Outcome::kSuperseded;
+    // A lower version was inserted after the deletion, and this is a replay of what was deleted.
+    const bool may_revive = on_conflict.revives && !candidate.write->restated;
+    if (!may_revive && !passes_deletions(candidate)) return Outcome::kConflict;
     return std::is_gt(order) && on_conflict.corrects ? change(candidate, held, candidate.values)
                                                      : Outcome::kConflict;
   }
 
+  bool passes_deletions(const Candidate& candidate) const {
+    return version_of(table_, candidate.values) >
+           std::max(change_.deleted_version, candidate.finding->deleted_version);
+  }
+
   bool revives(const Candidate& candidate) const {
-    const int64_t deleted = change_.is_made() ? change_.deleted_version : candidate.finding->deleted_version;
-    if (version_of(table_, candidate.values) > deleted) return true;
+    if (passes_deletions(candidate)) return true;
     const Deletions& known = candidate.write->revives_through;
     const auto through = known.find(candidate.partition);
     return !change_.is_made() && through != known.end() && candidate.finding->position <= through->second;
@@ -139,7 +148,8 @@ class Decider {
     if (!change_.is_made()) change_.before = from;
     change_.after = to;
     if (from.batch == nullptr) return Outcome::kSaved;
-    change_.deleted_version = version_of(table_, from);
+    change_.deleted_version = std::max({change_.deleted_version, candidate.finding->deleted_version,
+                                        to.batch == nullptr ? version_of(table_, from) : INT64_MIN});
     aside_.add_former(*from.batch, from.row, to.batch != nullptr ? Outcome::kReplaced : Outcome::kDeleted,
                       candidate.write->feeds[candidate.number]);
     return Outcome::kCorrected;
@@ -191,7 +201,7 @@ void CorrectionQueue::drop_if(const std::function<bool(const Part&)>& test) {
 }
 
 Corrections CorrectionQueue::decide(const TableDef& table, lsm::Tree& records, const Limits& limits,
-                                    AsideWriter& aside) {
+                                    const WriteMemory& memory, AsideWriter& aside) {
   std::vector<Part> parts;
   std::vector<lsm::Finding> findings;
   for (size_t bytes = 0; !waiting_.empty() && findings.size() < kRowsMax && bytes < kBytesMax;
@@ -221,8 +231,10 @@ Corrections CorrectionQueue::decide(const TableDef& table, lsm::Tree& records, c
   const Batch keys = lsm::project(probe.rows, table.key);
   const Rows order = lsm::sorted_by(probe.rows, table.key);
   for (size_t i = 0; i < order.size(); ++i) {
-    if (const Candidate& candidate = candidates[order[i]]; candidate.finding->verdict != Verdict::kUnknown)
-      candidate.write->outcomes.of_rows[candidate.number] = decider.decide(candidate);
+    if (const Candidate& candidate = candidates[order[i]]; candidate.finding->verdict != Verdict::kUnknown) {
+      const std::optional<Outcome> earlier = memory.earlier_outcome(*candidate.write, candidate.number);
+      candidate.write->outcomes.of_rows[candidate.number] = earlier ? *earlier : decider.decide(candidate);
+    }
     if (i + 1 == order.size() || lsm::compare_keys(keys, order[i], keys, order[i + 1]) != 0)
       decider.end_key();
   }

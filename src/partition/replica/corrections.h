@@ -6,7 +6,7 @@
 
 #include "lsm/tree.h"
 #include "partition/replica/aside.h"
-#include "partition/replica/write.h"
+#include "partition/replica/write_memory.h"
 
 namespace millrace::partition {
 
@@ -32,7 +32,8 @@ class CorrectionQueue {
 
   // Takes the oldest rows, as many as the event loop can decide in a few milliseconds. The values that they
   // replace or delete go to `aside`. Stage the result before anything else.
-  Corrections decide(const TableDef& table, lsm::Tree& records, const Limits& limits, AsideWriter& aside);
+  Corrections decide(const TableDef& table, lsm::Tree& records, const Limits& limits,
+                     const WriteMemory& memory, AsideWriter& aside);
 
  private:
   struct Waiting {

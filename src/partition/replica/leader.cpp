@@ -263,6 +263,13 @@ void Leader::propose_rows(std::vector<Part> parts, ClusterTime time) {
     if (part.rows.empty()) continue;
     if (!decide(part, limits)) set_aside(part, aside ? *aside : aside.emplace(start_aside(time)));
     late.add(part);
+    // A repeat has met its own rows.
+    for (const uint32_t row : part.write->ids ? part.rows : std::span<uint32_t>()) {
+      Outcome& outcome = part.write->outcomes.of_rows[row];
+      if (outcome != Outcome::kSaved)
+        outcome = write_memory_.earlier_outcome(*part.write, row).value_or(outcome);
+    }
+    header_changed_ |= write_memory_.note(part);
     proposal.pending_outcome_sets.emplace_back(std::move(part));
   }
   if (aside && !aside->empty()) proposal.entry.aside = to_bytes(aside->finish());
@@ -272,11 +279,13 @@ void Leader::propose_rows(std::vector<Part> parts, ClusterTime time) {
 void Leader::propose_corrections(ClusterTime time) {
   Proposal proposal{group_.next_index()};
   AsideWriter aside = start_aside(time);
-  Corrections corrections = corrections_.decide(*context_.table, store_.records(), limits_at(time), aside);
+  Corrections corrections =
+      corrections_.decide(*context_.table, store_.records(), limits_at(time), write_memory_, aside);
   const Bytes records = store_.records().correct(proposal.index, corrections.added, corrections.hidden);
   for (Part& part : corrections.undecided) search_later(std::move(part));
   for (Part& part : corrections.decided) {
     set_aside(part, aside);
+    header_changed_ |= write_memory_.note(part);
     proposal.pending_outcome_sets.emplace_back(std::move(part));
   }
   if (!aside.empty()) proposal.entry.aside = to_bytes(aside.finish());
@@ -309,6 +318,7 @@ void Leader::log_entry(Proposal proposal, const Bytes& records, const LateRows& 
   Entry& entry = proposal.entry;
   entry.changes = note_changes(late);
   proposal.earliest_change = late.earliest();
+  if (header_changed_) write_memory_.forget_old();
   if (std::exchange(header_changed_, false) || !entry.aside.empty()) entry.header = to_stored(header_);
   Entry whole = entry;
   whole.records = records;

@@ -137,6 +137,7 @@ class Leader {
   std::vector<Part> waiting_;
   std::vector<Part> unsearched_;
   CorrectionQueue corrections_;
+  WriteMemory write_memory_{context_.runtime, header_.applied_writes};
   bool searching_ = false;
   std::optional<std::pair<std::function<void(DraftEntry&)>, Future<>>> to_draft_;
   std::deque<Proposal> proposals_;

@@ -20,25 +20,34 @@ struct Target {
   TableContext& context;
   PartitionId partition;
   Leader& leader;
+  const Snapshot& view;  // That the late records are read from.
 };
 
-Task<> save(Target target, Batch late, Column matchings, std::string feed) {
+// What becomes of a record whose key was deleted.
+enum class IfDeleted : uint8_t { kReturn, kRevive, kSetAside };
+
+Task<Rows> submit(Target target, const LateRecords& late, Rows rows, std::string feed, IfDeleted if_deleted) {
   Runtime& runtime = target.context.runtime;
-  for (Rows rows = lsm::consecutive(late.rows); !rows.empty();) {
+  Rows deleted;
+  while (!rows.empty()) {
     // The table may gain a column at any time, and then takes no rows from before its epoch.
     const TablePtr table = target.context.table;
-    Batch records = late;
+    Batch records = late.records.take(rows);
     if (table->options.column_of_fields()) {
-      records = co_await offload(runtime, Priority::kScan,
-                                 [=] { return with_fields_moved(*table, late, matchings); });
+      records =
+          co_await offload(runtime, Priority::kScan, [table, records, matchings = late.matchings.take(rows)] {
+            return with_fields_moved(*table, records, matchings);
+          });
     }
     Buffer frame;
-    FrameWriter(records).write(rows, frame);
+    FrameWriter(records).write(lsm::consecutive(rows.size()), frame);
     WriteRows request{.feeds = {{feed}},
                       .types = types_of(records),
                       .frames = frame.share(),
                       .partitions = {target.partition},
-                      .epoch = table->epoch};
+                      .epoch = table->epoch,
+                      .on_conflict = {.revives = if_deleted != IfDeleted::kSetAside}};
+    if (if_deleted == IfDeleted::kRevive) request.revives_through[target.partition] = target.view.position;
     const Future<Outcomes> answer(runtime);
     auto write = std::make_shared<Write>(*target.context.table, std::move(request),
                                          RowFrame::all_in(frame.view()), answer);
@@ -48,10 +57,37 @@ Task<> save(Target target, Batch late, Column matchings, std::string feed) {
     Rows unanswered;
     for (size_t i = 0; i < rows.size(); ++i) {
       if (outcomes[i] == Outcome::kUnacknowledged) unanswered.push_back(rows[i]);
+      if (outcomes[i] == Outcome::kDeleted) deleted.push_back(rows[i]);
     }
     rows = std::move(unanswered);
     if (!rows.empty()) co_await sleep(runtime, kRetryPause);
   }
+  std::ranges::sort(deleted);
+  co_return deleted;
+}
+
+// For each of the records, whether it came after its key's last deletion. Only an INSERT or COPY of a deleted
+// key is late, and a feed's is a conflict. So those are the ones that bring their keys back.
+std::vector<bool> follow_deletions(const TableDef& table, const Snapshot& view, const LateRecords& late) {
+  const std::vector<uint64_t> keys = hash_rows(late.records, table.key);
+  std::unordered_map<uint64_t, int64_t> deleted_at;
+  for (const uint64_t key : keys) deleted_at[key] = INT64_MIN;
+  const Schema columns = aside_schema(table);
+  for (AsideReader reader(table, view); const std::optional<Batch> rows = reader.next();) {
+    if (rows->rows == 0) continue;
+    const Column& reasons = rows->columns[*find_field(columns, "aside_reason")];
+    const auto times = rows->columns[*find_field(columns, "aside_at")].as<int64_t>();
+    const std::vector<uint64_t> hashes = hash_rows(*rows, table.key);
+    for (size_t row = 0; row < rows->rows; ++row) {
+      const auto last = deleted_at.find(hashes[row]);
+      if (last != deleted_at.end() && reasons.string(row) == name_of(Outcome::kDeleted))
+        last->second = std::max(last->second, times[row]);
+    }
+  }
+  std::vector<bool> follows(keys.size());
+  for (size_t row = 0; row < keys.size(); ++row)
+    follows[row] = late.arrivals.as<int64_t>()[row] > deleted_at[keys[row]];
+  return follows;
 }
 
 // Writes that have no key in common, by feed. A write is of one feed, so that a record which loses to an
@@ -78,11 +114,27 @@ std::vector<Wave> in_waves(const TableDef& table, const LateRecords& late) {
 Task<> save(Target target, LateRecords late) {
   Runtime& runtime = target.context.runtime;
   const auto plan = [table = target.context.table, late] { return in_waves(*table, late); };
+  std::vector<bool> follows;
   for (const Wave& wave : co_await offload(runtime, Priority::kScan, plan)) {
     const std::vector<std::pair<std::string, Rows>> writes(wave.begin(), wave.end());
-    co_await for_each_index(runtime, writes.size(), kWritesAtOnce, [&](size_t i) {
-      const auto& [feed, rows] = writes[i];
-      return save(target, late.records.take(rows), late.matchings.take(rows), feed);
+    std::vector<Rows> deleted(writes.size());
+    co_await for_each_index(runtime, writes.size(), kWritesAtOnce, [&](size_t i) -> Task<> {
+      deleted[i] = co_await submit(target, late, writes[i].second, writes[i].first, IfDeleted::kReturn);
+    });
+    if (std::ranges::all_of(deleted, &Rows::empty)) continue;
+    if (follows.empty()) {
+      const auto judge = [table = target.context.table, view = target.view, late] {
+        return follow_deletions(*table, view, late);
+      };
+      follows = co_await offload(runtime, Priority::kScan, judge);
+    }
+    co_await for_each_index(runtime, writes.size(), kWritesAtOnce, [&](size_t i) -> Task<> {
+      Rows later;
+      Rows earlier;
+      for (const uint32_t row : deleted[i]) (follows[row] ? later : earlier).push_back(row);
+      std::ranges::copy(co_await submit(target, late, later, writes[i].first, IfDeleted::kRevive),
+                        std::back_inserter(earlier));
+      co_await submit(target, late, earlier, writes[i].first, IfDeleted::kSetAside);
     });
   }
 }
@@ -105,7 +157,7 @@ Task<> restate_partition(TableContext& context, PartitionId partition, Leader& l
     });
     from = late.rest_from;
     has_moved |= late.records.rows > 0;
-    co_await save({context, partition, leader}, std::move(late));
+    co_await save({context, partition, leader, view}, std::move(late));
   }
 
   // So that it takes the place of the earlier ones, or the header would grow with each.

@@ -87,6 +87,8 @@ Write::Write(const TableDef& table, WriteRows request, std::vector<RowFrame> fra
       revives_through(std::move(request.revives_through)),
       replacements(std::move(request.replacements)),
       fencing_token(request.fencing_token),
+      ids(std::move(request.ids)),
+      is_repeat(request.is_repeat),
       // A client's right was checked by this node's catalog.
       epoch(std::min(request.epoch.value_or(table.epoch), table.epoch)),
       entry_bytes_per_row(aside_bytes_per_row(table)),
@@ -100,6 +102,10 @@ Write::Write(const TableDef& table, WriteRows request, std::vector<RowFrame> fra
   spellings.check(rows.size());
   std::ranges::for_each(feeds.names, check_feed_name);
   require(feeds.covers(rows.size()), "a row lacks its feed");
+  const auto is_in_range = [](uint32_t number) { return number < WriteRows::kIdsMax; };
+  require(!ids || (!aside_as && ids->numbers.size() == rows.size() &&
+                   std::ranges::all_of(ids->numbers, is_in_range)),
+          "a row lacks its number");
   version_times = version_times_of(table, *this);
   if (!rows.times().empty()) earliest = timestamp(frame_of(rows.times()).low);
 }

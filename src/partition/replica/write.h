@@ -39,13 +39,15 @@ struct Write {
   std::vector<Type> types;
   FeedNames feeds;
   format::Spellings spellings;
-  // These six are as in WriteRows.
+  // These eight are as in WriteRows.
   std::optional<Outcome> aside_as;
   std::vector<PartitionId> partitions;
   OnConflict on_conflict;
   Deletions revives_through;
   std::optional<Batch> replacements;
   std::optional<uint32_t> fencing_token;
+  std::optional<RowIds> ids;
+  bool is_repeat;
   Column version_times;             // Of the rows, if the table's versions are times.
   Epoch epoch;                      // The oldest under which it was parsed or authorised.
   bool restated = false;            // By CALL restate, so allowed_lateness does not keep them out.

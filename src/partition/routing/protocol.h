@@ -22,7 +22,8 @@ struct OnConflict {
 // For each of some partitions, the position of a tombstone.
 using Deletions = std::map<PartitionId, lsm::Position>;
 
-// Rows for any of the partitions that one node leads. Sending them again is safe, unless they are edits.
+// Rows for any of the partitions that one node leads. Sending them again is safe, unless they are edits
+// without `ids`.
 struct WriteRows {
   struct Reply {
     std::vector<Outcome> outcomes;  // One for each row.
@@ -36,6 +37,7 @@ struct WriteRows {
   static constexpr std::string_view kName = "partition.write";
   static constexpr Lane kLane = Lane::kUrgent;
   static constexpr size_t kBytesMax = 32 << 20;  // That it may add to log entries, if every row is set aside.
+  static constexpr size_t kIdsMax = 128 << 10;   // Numbers of rows are below this.
   static constexpr std::string_view kFenced = "40001";
 
   TableId table;
@@ -65,9 +67,14 @@ struct WriteRows {
   // If a partition has logged a higher fence, it saves no row, and the request fails with kFenced.
   std::optional<uint32_t> fencing_token;
 
+  Since<7> since_7;
+  std::optional<RowIds> ids;
+  bool is_repeat = false;  // An earlier request with those may have taken effect.
+
   bool unparsed() const { return aside_as == Outcome::kInvalid; }
   Permission permission() const {
-    return {is_restored || replacements || (aside_as && !unparsed()) ? Right::kAdmin : Right::kWrite, table};
+    return {is_restored || replacements || ids || (aside_as && !unparsed()) ? Right::kAdmin : Right::kWrite,
+            table};
   }
 };
 

@@ -20,6 +20,13 @@ constexpr size_t kStrangersAskedMax = 6;
 
 }  // namespace
 
+WriteId Router::take_write_id() {
+  if (free_lanes_.empty()) return {runtime().random(), 1};
+  const WriteId last = free_lanes_.back();
+  free_lanes_.pop_back();
+  return {last.lane, last.sequence + 1};
+}
+
 TablePtr Router::table(TableId id) const {
   TablePtr table = lookup_(id);
   if (!table) throw Error(sqlstate::kUndefinedTable, "the table has been dropped");

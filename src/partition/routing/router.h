@@ -7,6 +7,7 @@
 
 #include "base/rpc.h"
 #include "partition/routing/branches.h"
+#include "partition/routing/write_id.h"
 
 namespace millrace::partition {
 
@@ -69,6 +70,10 @@ class Router {
   // For a request that nobody waits for. It ends with the router.
   void spawn(Task<> request) { inquiries_.spawn(std::move(request)); }
 
+  // For a new write. Give it back when that has ended.
+  WriteId take_write_id();
+  void give_back(WriteId id) { free_lanes_.push_back(id); }
+
  private:
   struct Outage {
     Instant began;
@@ -95,6 +100,7 @@ class Router {
   Nodes nodes_;
   std::map<TableId, std::vector<Guess>> guesses_;  // By partition, then the clock's and the shards'.
   std::map<TableId, Branches> branches_;
+  std::vector<WriteId> free_lanes_;
   std::map<std::pair<TableId, PartitionId>, Outage> outages_;
   Instant outages_swept_at_;
   std::set<Address> inquired_after_;

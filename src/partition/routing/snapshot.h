@@ -68,6 +68,9 @@ struct PartitionState {
   std::vector<DimensionVersion> small_dimensions;
   RejoinHistory rejoined;  // Derived, like `changes`.
 
+  Since<7> since_7;
+  AppliedWrites applied_writes;
+
   bool has_pending() const { return changes.earliest_after(restated) < kEndOfTime; }
   // As `cutoff`, for the rows set aside, by their aside_at.
   Timestamp aside_cutoff() const { return std::max(cutoff, expiring_before); }
