@@ -12,6 +12,7 @@ import pytest
 
 from harness.cluster import Cluster, Node, eventually
 from harness.meters import Meters, at, reading
+from harness.shims import form_with_shims, set_shims
 
 pytestmark = pytest.mark.slow   # Subscribers get 20 s before a table's first records expire.
 
@@ -160,3 +161,23 @@ def test_no_read_lacks_a_late_record_from_before_lateness_ended(make_cluster: Ca
     eventually(is_altered)
     with suppress(psycopg.errors.CannotConnectNow):
         assert node.sql(total) == [(meter + 1,)]
+
+
+def test_rows_set_aside_under_slow_clocks_stay_for_the_retention(
+        make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    form_with_shims(cluster)
+    readings = Meters(cluster[0], view=False, partitions=1)
+    readings.save(reading(1, -10 * 86_400), reading(1, 0), progress=at(1))
+    readings.await_watermark(at(1))
+    set_shims(cluster.nodes, "clock_shift_s", -8 * 86_400)
+    seconds = itertools.count(2)
+    eventually(lambda: readings.send(reading(1, next(seconds)), on_error="aside").status == 207)
+    set_shims(cluster.nodes, "clock_shift_s", 0)
+    eventually(lambda: readings.send(reading(1, next(seconds)), on_error="aside").status == 200)
+    aside = readings.aside("ts")
+
+    readings.node.sql(f"ALTER TABLE {readings.table} SET (retention = '7 days')")
+    eventually(lambda: readings.send(reading(1, next(seconds))) and
+               not readings.node.sql(f"SELECT 1 FROM {readings.table} WHERE ts < '{at(0)}'"))
+    assert readings.aside("ts") == aside

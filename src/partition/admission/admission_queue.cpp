@@ -34,6 +34,8 @@ Task<AdmissionQueue::Place> AdmissionQueue::admit(Request request, std::function
     if (auto invited = invitations_.extract({request.feed, request.working_bytes}))
       co_return std::move(invited.mapped().place);
   }
+  if (request.frees_disk && shortage_() == Cause::kDiskSpace && working_bytes_ < working_bytes_max() / 2)
+    co_return begin_work(request);
   const uint64_t number = ++last_number_;
   Place place;
   const Future<> answered(runtime_);

@@ -28,7 +28,8 @@ class AdmissionQueue {
     std::optional<Timestamp> time;  // As in FeedScheduler.
     size_t waiting_bytes = 0;
     size_t working_bytes = 0;
-    Duration age{};  // Since its sender first tried.
+    Duration age{};           // Since its sender first tried.
+    bool frees_disk = false;  // Retention waits for it, so it does not wait for disk space.
   };
 
   // While it `is_stuck`, a shortage of memory will not end by itself.

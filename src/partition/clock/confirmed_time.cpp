@@ -5,6 +5,7 @@ namespace {
 
 // More than a failover and the record's rounding can lose.
 constexpr Duration kLeapMin = 10min;
+constexpr Duration kLeapBelievedAfter = 10min;
 
 }  // namespace
 
@@ -32,6 +33,12 @@ void ConfirmedTime::advance(const Moment& moment) {
 
 std::optional<Timestamp> ConfirmedTime::to_record() const {
   return time_.transform([](Timestamp time) { return floor_to(time, 1min); });
+}
+
+void SteadyTime::advance(const Moment& moment) {
+  if (at(moment) == moment.cluster_time) agreed_at_ = moment.now;
+  if (moment.now - agreed_at_ >= kLeapBelievedAfter) time_ = {std::nullopt, moment.now};
+  time_.advance(moment);
 }
 
 }  // namespace millrace::partition

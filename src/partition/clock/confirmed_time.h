@@ -1,4 +1,4 @@
-// The time by which retention deletes.
+// The times by which retention deletes and the watermark moves, which do not leap with the cluster's.
 #pragma once
 
 #include "partition/clock/record.h"
@@ -27,6 +27,19 @@ class ConfirmedTime {
   std::optional<Timestamp> time_;  // At `at_`.
   Instant at_;
   Timestamp newest_saved_ = kBeginningOfTime;  // Since `at_`.
+};
+
+// The time by which the watermark moves without records. It could not move back after a leap that was a
+// mistake, so this follows one only as far as saved records do, or once it has lasted ten minutes.
+class SteadyTime {
+ public:
+  void hear(const FeedReport& report) { time_.hear(report); }
+  void advance(const Moment& moment);
+  Timestamp at(const Moment& moment) const { return time_.at(moment); }
+
+ private:
+  ConfirmedTime time_{std::nullopt, {}};  // It begins anew in each term, so that an outage delays no final.
+  Instant agreed_at_;                     // With the cluster's time.
 };
 
 }  // namespace millrace::partition

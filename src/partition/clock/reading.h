@@ -102,6 +102,8 @@ struct ClockReading {
   // Only for those who asked, and not for followers: each feed's longest wait at any node, the longest first.
   std::vector<Slowdown> slowdowns;
   bool rests = false;  // Only for followers: nothing changes until they are sent WakeFollower.
+  Since<7> since_7;
+  Timestamp confirmed_time = kEndOfTime;  // What retention goes by. See ConfirmedTime.
 };
 
 struct FeedStatus {

@@ -271,6 +271,7 @@ ClockReading ClockReplica::reading(const Moment& moment) const {
     if (reading.holding_feeds.size() == kHoldingFeedsNamed) break;
   }
   reading.retention_held_by = term_->timekeeper.retention_held_by(moment);
+  reading.confirmed_time = term_->timekeeper.confirmed_time(moment);
   reading.kept_for_dropped_view = committed_.dropped_size;
   if (!moment.partitions_available) reading.unavailable = term_->node_reports.unavailable(moment.now);
   return reading;

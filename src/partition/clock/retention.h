@@ -17,6 +17,7 @@ class Retention {
   void follow_views(const ViewDemands& views);
   void advance(const Moment& moment);
   std::string held_by(const Moment& moment) const;
+  Timestamp confirmed_time(const Moment& moment) const { return time_.at(moment); }
 
   void apply(const ClockCommand::FollowViews& command, const Moment& /*moment*/) {
     follow_views(command.views);

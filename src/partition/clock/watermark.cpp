@@ -57,6 +57,7 @@ Watermark::Watermark(ClockRecord& record, Instant now)
 }
 
 void Watermark::advance(const Moment& moment) {
+  present_.advance(moment);
   holds_.expire(moment.now, moment.options.feed_timeout);
   record_.holding_senders = holds_.senders();
   end_leases(moment.now);
@@ -68,6 +69,7 @@ void Watermark::advance(const Moment& moment) {
 }
 
 Refusals Watermark::hear(const FeedReport& report, const Moment& moment) {
+  present_.hear(report);
   if (const auto lease = lease_renewed_at_.find(report.feed); lease != lease_renewed_at_.end())
     lease->second = moment.now;
   // The sender was only paused or cut off.
@@ -107,7 +109,7 @@ Refusals Watermark::hear(const FeedReport& report, const Moment& moment) {
   }
   if (moment.knows_time()) raise(record_.event_time, std::min(report.event_time, {moment.cluster_time}));
   if (report.caught_up_ago && moment.knows_time()) {
-    const Timestamp arrival = moment.cluster_time - std::max(*report.caught_up_ago, Duration::zero());
+    const Timestamp arrival = present_.at(moment) - std::max(*report.caught_up_ago, Duration::zero());
     raise_progress(report.feed, arrival - moment.options.lateness, report.incomplete_through);
     raise(record_.event_time, arrival);
   }
@@ -378,7 +380,7 @@ void Watermark::follow_feeds(const Moment& moment) {
     const std::optional<Duration> idle_advance = moment.options.idle_advance;
     if (idle_advance && moment.knows_time() && moment.now - delivered_at_ >= *idle_advance &&
         !holds_.any_named()) {
-      watermark = floor_to(moment.cluster_time - moment.options.lateness, 500ms);
+      watermark = floor_to(present_.at(moment) - moment.options.lateness, 500ms);
     }
   }
   raise(watermark, least_progress());

@@ -4,7 +4,7 @@
 #include <deque>
 #include <set>
 
-#include "partition/clock/record.h"
+#include "partition/clock/confirmed_time.h"
 
 namespace millrace::partition {
 
@@ -62,6 +62,7 @@ class Watermark {
   std::optional<Timestamp> least_progress() const;
 
   ClockRecord& record_;
+  SteadyTime present_;
   Instant holds_renewed_at_;
   std::map<std::string, Activity> activity_;
   std::set<std::string> with_new_times_;

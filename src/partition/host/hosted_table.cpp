@@ -398,7 +398,7 @@ Task<AdmissionQueue::Place> HostedTable::await_turn(WriteRows& request, const Ad
   const size_t row_bytes = kWriteBytesPerRow + width - std::min(width, kNarrowRowBytes);
   return context_.admission_queue.admit(
       {std::move(feed), is_awaited ? request.event_time : std::nullopt, bytes, bytes + rows * row_bytes,
-       std::clamp<Duration>(request.age, 0s, 24h)},
+       std::clamp<Duration>(request.age, 0s, 24h), written.rollup.has_value()},
       [&request] { request = {}; });
 }
 

@@ -226,9 +226,12 @@ void Leader::propose() {
   // positions for ones that they hold, so entries without rows fill the gap.
   const bool in_gap = group_.next_index() <= store_.seen_through();
   if (in_gap) amend([](PartitionState& /*unchanged*/) {});
+  // Saved windows go on until the log is full, since no record can expire and make room before they are in.
+  const bool has_room =
+      context_.scheduler.has_room() || (context_.table->rollup && context_.scheduler.has_memory_to_spare());
   // What is acknowledged must be on two disks, also after a recovery.
-  const bool can_take = !in_gap && context_.scheduler.has_room() && group_.has_room() && !group_.is_alone() &&
-                        time.is_known() && (through_ == nullptr || !through_->is_pending(context_.table->id));
+  const bool can_take = !in_gap && has_room && group_.has_room() && !group_.is_alone() && time.is_known() &&
+                        (through_ == nullptr || !through_->is_pending(context_.table->id));
 
   // In an entry of their own, so that views which do not join can skip it.
   if (small_dimensions_.has_differences() && !group_.is_exhausted()) propose_rows({}, time);
@@ -308,8 +311,11 @@ void Leader::propose_draft(ClusterTime time) {
   log_entry({.index = draft.position, .entry = draft.entry, .committed = committed}, records, draft.late);
 }
 
+// The watermark shows how late it has already been, if the clocks have since been set back.
 AsideWriter Leader::start_aside(ClusterTime time) {
-  return {*context_.table, std::max(time.earliest, header_.aside_cutoff()), header_.last_aside_at};
+  const Timestamp watermark = context_.clock->reading().marks.watermark.value_or(kBeginningOfTime);
+  return {*context_.table, std::max({time.earliest, watermark, header_.aside_cutoff()}),
+          header_.last_aside_at};
 }
 
 // Even if every row is a duplicate there is an entry, so that only a majority can answer.

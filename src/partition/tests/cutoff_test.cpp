@@ -141,5 +141,16 @@ TEST_F(CutoffTest, ItPassesOneStackedWindowOnceThatIsPastItsSourcesRetention) {
   EXPECT_EQ(marks().cutoff, at(10'800));
 }
 
+TEST_F(CutoffTest, TheWatermarkFollowsALeapOfTheClocksOnlyIfItLasts) {
+  moment_.options.idle_advance = 1s;
+  wait(1min);
+  moment_.cluster_time += 24h;
+  keeper_->hear({.feed = "north", .opens = true, .active = true, .caught_up_ago = 0s}, moment_);
+  wait(9min);
+  EXPECT_EQ(marks().watermark, kSeal + 10min - moment_.options.lateness);
+  wait(2min);
+  EXPECT_EQ(marks().watermark, moment_.cluster_time - moment_.options.lateness);
+}
+
 }  // namespace
 }  // namespace millrace::partition

@@ -185,6 +185,15 @@ class Savers::Saver {
     if (is_empty(unfolded_)) folded_ = folding_;
   }
 
+  // Only records confirm a leap of the clocks, and not the windows that the leap itself has closed. This runs
+  // ahead in coarse steps, since each costs a report.
+  Timestamp surely_due_before() const {
+    constexpr Duration kStep = 5min;
+    const std::optional<Duration> retention = context_.router.table(saved_in_)->options.retention;
+    const Timestamp now = context_.partitions.clock(view_->table())->reading().confirmed_time;
+    return retention ? std::max(floor_to(now, kStep) + 2 * kStep - *retention, kBeginningOfTime) : kEndOfTime;
+  }
+
   // It is repeated now and then, since that clock too may lose it.
   Task<> report_outlived(const ClockState& marks) {
     if (const auto state = context_.catalog.state(); state->version != hold_.catalog_version()) {
@@ -192,8 +201,8 @@ class Savers::Saver {
       // That clock may have heard of this catalog first, and passed over the last report.
       repeat_outlived_at_ = std::min(repeat_outlived_at_, context_.runtime.now() + kReportEvery);
     }
-    const Timestamp before = std::min(first_whole_end(view_->windows, input_cutoff(context_, *view_, marks)),
-                                      hold_.needed_from(marks));
+    const Timestamp before = std::min({first_whole_end(view_->windows, input_cutoff(context_, *view_, marks)),
+                                       hold_.needed_from(marks), surely_due_before()});
     if (before == outlived_before_ && context_.runtime.now() < repeat_outlived_at_) co_return;
     co_await partition::note_outlived(context_.router, saved_in_, before, hold_.catalog_version());
     outlived_before_ = before;

@@ -45,12 +45,16 @@ std::optional<Timestamp> ShardLeader::merged_through() const {
     if (!set) continue;
     const PullPlanner::Phase phase = merger_.phase(set->set->id);
     if (phase == PullPlanner::Phase::kRestoring) return std::nullopt;
-    // A suspended set may never get further, and would keep the records for good.
-    if (phase == PullPlanner::Phase::kSuspended || phase == PullPlanner::Phase::kPaused ||
-        set->holding.final_through == kBeginningOfTime)
-      continue;
-    through =
-        std::min(through, member.view->windows.first_ending_after(set->holding.final_through).end - 1us);
+    if (phase == PullPlanner::Phase::kSuspended) continue;  // Its subscribers compute their finals in time.
+    Timestamp final_through = set->holding.final_through;
+    if (phase == PullPlanner::Phase::kPaused) {
+      // It may never get further, so it keeps records only while subscribers wait for their finals.
+      const auto outlet = log_set_.outlets().find(id);
+      if (outlet == log_set_.outlets().end() || outlet->second->subscribers() == 0) continue;
+      final_through = outlet->second->result_log.through();
+    }
+    if (final_through > kBeginningOfTime)
+      through = std::min(through, member.view->windows.first_ending_after(final_through).end - 1us);
   }
   return through;
 }

@@ -1,4 +1,5 @@
 // What is given up when views need more processors than there are.
+#include "partition/clock/client.h"
 #include "window/merging/protocol.h"
 #include "window/overload/need.h"
 #include "window/overload/triage.h"
@@ -230,6 +231,17 @@ TEST_F(SuspendedViews, CostNothingAndThenGoOnWhereTheyWere) {
     EXPECT_THAT(waiting_for(view), testing::Not(testing::Contains("processors")));
   }
   EXPECT_EQ(metric("window_recomputations_total"), recomputations);
+}
+
+TEST_F(SuspendedViews, KeepTheRecordsOfFinalsThatSubscribersWaitFor) {
+  partition::TableDef shorter = *catalog::find(catalog->state()->tables, table->id);
+  shorter.options.retention = 30s;
+  or_throw(world->run(catalog->change(catalog::AlterTable{shorter})));
+  feed_without_it_for(3min);
+  const Timestamp resumed_at = world->wall_time();
+  feed_for(90s);
+  expect_finals(views[1]);
+  EXPECT_GT(world->run(partition::read_clock(*router, table->id)).marks.cutoff, resumed_at);
 }
 
 TEST_F(SuspendedViews, AreRightAfterLateRecordsAndAFailover) {

@@ -182,6 +182,36 @@ TEST_F(Rollups, NoRecordExpiresWhileWindowsCannotBeSaved) {
   expect_all(view);
 }
 
+TEST_F(Rollups, WindowsAreSavedAndRecordsExpireWhileDisksAreTooFullForWrites) {
+  form(3, 1, {.retention = 30s});
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"district"}});
+  keep(view);
+  feed_for(20s);
+  for (const Node& node : nodes)
+    node.machine->disk_faults.capacity_bytes = node.machine->volume().used_bytes() + (220 << 20);
+  world->run_for(1min);
+  world->run(partition::seal(*router, table->id, world->wall_time()));
+  world->run_for(1min);
+  EXPECT_GT(clock().marks.cutoff, std::ranges::max(records, {}, &Record::time).time);
+  expect_all(view);
+}
+
+TEST_F(Rollups, TheWindowsThatALeapOfTheClocksClosesDoNotConfirmIt) {
+  partition::TableOptions options{.retention = 24h};
+  options.idle_advance = 10s;
+  form(3, 1, options);
+  const TestView& view = create({.window = {12h, 1h}});
+  keep(view, 24h);
+  write(std::vector<Record>{{1, world->wall_time() - 23h}}, {});
+  feed_for(30s);
+  world->run(partition::expire(*router, table->id, world->wall_time() - 22h));
+  const TimeRange ends{.end = world->wall_time() + 13h};
+  for (const Node& node : nodes) node.machine->clock_offset = 24h;
+  world->run_for(12min);
+  ASSERT_GT(watermark(), ends.end);
+  EXPECT_EQ(finals(0, view, {.ends = ends}), view.model.results(records, ends));
+}
+
 TEST_F(Rollups, LargeWindowsAreSavedAndReadInPages) {
   constexpr int64_t kMeters = 60'000;
   form(3, 1, {.retention = 1min}, size_t{64} << 20);
