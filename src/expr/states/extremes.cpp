@@ -77,8 +77,7 @@ class Extremes final : public Cells {
   void flag_changes(const Cells& from, const Mapping& mapping, uint8_t* flags) const override {
     const auto& other = static_cast<const Extremes&>(from);
     mapping.for_each([&](size_t to, size_t source) {
-      const bool saw_none = !other.saw_none_.empty() && other.saw_none_[source] != 0;
-      *flags++ |= other.keys_[source] < keys_[to] || saw_none ? 1 : 0;
+      *flags++ |= other.keys_[source] < keys_[to] || (!has_value(to) && other.has_value(source)) ? 1 : 0;
     });
   }
 
@@ -109,6 +108,10 @@ class Extremes final : public Cells {
   static Slot from_key(Key key) {
     if constexpr (std::is_same_v<Slot, double>) return std::bit_cast<double>(ordered_bits(key));
     return static_cast<Slot>(key);
+  }
+
+  bool has_value(size_t group) const {
+    return keys_[group] != kNone || (!saw_none_.empty() && saw_none_[group] != 0);
   }
 
   bool has_value_like_none(const Column& column) const {
