@@ -34,6 +34,9 @@ class Transfer {
     set_security();
     set_limits();
     const CURLcode code = curl_easy_perform(curl_);
+    long status = 0;
+    curl_easy_getinfo(curl_, CURLINFO_RESPONSE_CODE, &status);
+    if (!request_.needs_body && status >= 200) return HttpResponse{static_cast<int>(status)};
     if (code == CURLE_WRITE_ERROR)
       return fail(sqlstate::kLimitExceeded, "the response is over {} bytes", request_.response_bytes_max);
     if (code != CURLE_OK) {
@@ -42,8 +45,6 @@ class Transfer {
       return fail(is_lasting ? sqlstate::kInvalidParameter : sqlstate::kUnavailable, "{}",
                   error_[0] != '\0' ? error_.data() : curl_easy_strerror(code));
     }
-    long status = 0;
-    curl_easy_getinfo(curl_, CURLINFO_RESPONSE_CODE, &status);
     return HttpResponse{static_cast<int>(status), received_.share()};
   }
 

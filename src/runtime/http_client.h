@@ -25,6 +25,7 @@ struct HttpRequest {
   Duration silence_max = 30s;
   std::optional<Duration> timeout;  // For the whole request.
   size_t response_bytes_max = size_t{16} << 20;
+  bool needs_body = true;  // If not, a status is a whole response, however its body ends.
 };
 
 struct HttpResponse {
