@@ -36,6 +36,11 @@ inline uint32_t last_loss(uint32_t restated, const partition::ClockState& marks)
   return last;
 }
 
+// The restatement that followed the last erasure, or zero.
+inline uint32_t last_erasure(const partition::ClockState& marks) {
+  return marks.restatements.erased_windows.last();
+}
+
 // Whether panes with that many restatements can give finals. Nobody knows what a loss takes until it is done.
 inline bool is_in_step(uint32_t restated, const partition::ClockState& marks) {
   return restated == marks.restatements_done() && !marks.restatements.has_unfinished_loss();

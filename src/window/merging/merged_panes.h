@@ -24,6 +24,7 @@ struct PaneSnapshot : SealedStatus {
   std::optional<Freshness> freshness;
   Timestamp thinned_before = kBeginningOfTime;  // As in SealedState.
   bool is_newly_thinned = false;
+  uint32_t last_erasure = 0;  // Only for revisions. As in PullPlanner::Round.
 };
 
 // Use it on one thread at a time, and not on the event loop.

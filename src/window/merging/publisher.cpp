@@ -39,6 +39,36 @@ std::vector<SharedBinding> bindings_of(std::span<const Served* const> views) {
   return bindings;
 }
 
+// Of `ends`, the newest windows that have records, and those that may have lost all that they were given out
+// with. The logs give up the older ones.
+std::set<Timestamp> choose_revised(const Panes& panes, TimeRange ends, std::span<const Served> views) {
+  const Windows& windows = view_of(views[0]).windows;
+  const size_t count =
+      std::clamp(kRevisedGroupsMax / (panes.keys.rows + 1), kRevisedWindowsMin, kRevisedWindowsMax);
+  std::set<Timestamp> chosen;
+  for (TimeRange left = ends;
+       const std::optional<TimeRange> window = last_with_records(panes, windows, left);) {
+    if (chosen.size() == count) {
+      for (const Served& view : views) view.outlet->result_log.stop_revising_before(left.end);
+      ends.begin = left.end;
+      break;
+    }
+    chosen.insert(left.end = window->end);
+  }
+  bool has_unknown = false;
+  for (const Served& view : views) {
+    has_unknown |= std::exchange(view.outlet->has_unknown_revisions, false);
+    for (const Timestamp end : std::views::keys(view.outlet->result_log.provisional())) {
+      if (end >= ends.begin) chosen.insert(end);
+    }
+  }
+  TimeRange window = windows.last_ending_by(ends.end - 1us);
+  for (size_t i = 0; has_unknown && i < count && window.end >= ends.begin;
+       ++i, window = windows.previous(window))
+    chosen.insert(window.end);
+  return chosen;
+}
+
 }  // namespace
 
 bool pass_over(ResultLog& result_log, const Windows& windows, const partition::ClockState& marks) {
@@ -250,24 +280,14 @@ Task<> Publisher::revise(const PaneSnapshot& holding, Timestamp event_time, bool
                          const Revision& revision,
                          std::vector<std::pair<const Served*, SharedWindowVersion>>& window_versions) {
   const Windows& windows = view_of(revision.views[0]).windows;
-  TimeRange ends{std::max(holding.sealed.end, holding.unheld_through(windows)) + 1us,
-                 windows.first_ending_after(event_time).end + 1us};
-  std::vector<TimeRange> newest_first;
-  const size_t count =
-      std::clamp(kRevisedGroupsMax / (holding.panes->keys.rows + 1), kRevisedWindowsMin, kRevisedWindowsMax);
-  while (const std::optional<TimeRange> window = last_with_records(*holding.panes, windows, ends)) {
-    if (newest_first.size() == count) {
-      for (const Served& view : revision.views) view.outlet->result_log.stop_revising_before(ends.end);
-      break;
-    }
-    newest_first.push_back(*window);
-    ends.end = window->end;
-  }
-
+  const TimeRange ends{std::max(holding.sealed.end, holding.unheld_through(windows)) + 1us,
+                       windows.first_ending_after(event_time).end + 1us};
   std::set<const Served*> too_large;
-  for (const TimeRange window : std::views::reverse(newest_first)) {
+  for (const Timestamp end : choose_revised(*holding.panes, ends, revision.views)) {
+    const TimeRange window = windows.last_ending_by(end);
     Basis basis = holding.basis_of(window);
-    basis.restated = holding.changes.last_loss;  // Or each restatement would have every open window revised.
+    // Or each restatement would have every open window revised.
+    basis.restated = std::max(holding.changes.last_loss, holding.last_erasure);
     basis.is_whole = is_whole;
     std::vector<const Served*> stale = those(revision.views, [&](const ResultLog& result_log) {
       const auto last = result_log.provisional().find(window.end);

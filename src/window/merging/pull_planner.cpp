@@ -366,6 +366,8 @@ Instant PullPlanner::refresh_due(const Progress& progress, Lane lane, const Mome
   Instant due = Instant::max();
   if (!is_behind(progress.set->id, marks.seal())) {
     due = progress.refreshes.is_wanted ? moment.now : std::max(progress.demand.revise_at, revises_from_);
+    if (progress.demand.revise_at != Instant::max() && progress.last_erasure != last_erasure(marks))
+      due = moment.now;
     if (progress.sealed_through != kBeginningOfTime) due = std::min(due, progress.refresh_at);
   }
   // A partition that is lost or back changes the status of every window, which should not wait its turn.
@@ -393,6 +395,7 @@ void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, cons
     pull.sets.push_back(
         {progress.set, {.begin = progress.frontier()}, progress.receipts, progress.is_unprivileged});
     pull.terms.age_max = std::min(pull.terms.age_max, progress.demand.revise_every / 4);
+    if (progress.last_erasure != last_erasure(moment.clock.marks)) pull.terms.age_max = 0us;
     if (!progress.refreshes.begin(next_round())) continue;
     pull.terms.level.confirmed = true;
     pull.terms.age_max = 0us;
@@ -409,7 +412,9 @@ void PullPlanner::start_round(Lane lane, Pull pull, const Moment& moment, Effect
   if (pull.sets.empty()) return;
   last_round_ = next_round();
   pull.terms.is_apart = is_slow(pull.sets[0].set->id);
-  lane_of(effects.rounds.emplace_back(last_round_, lane, moment.now, std::move(pull))).is_busy = true;
+  lane_of(effects.rounds.emplace_back(last_round_, lane, moment.now, std::move(pull),
+                                      last_erasure(moment.clock.marks)))
+      .is_busy = true;
 }
 
 PullPlanner::LaneState& PullPlanner::lane_of(const Round& round) {
@@ -531,6 +536,7 @@ std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round&
 
   if (progress.phase == Phase::kCaughtUp) progress.phase = Phase::kLive;
   progress.refresh_at = moment.cadence.after(round.started, kRefreshPeriod / 2, kRefreshPeriod);
+  progress.last_erasure = round.last_erasure;
   progress.refreshes.absorb(round.id);
   if (progress.refreshes.absorbed == round.id)
     progress.lacked_changes = lacks_any(progress.changes, found.changes.positions);

@@ -102,6 +102,7 @@ class PullPlanner {
     Lane lane;
     Instant started;
     Pull pull;
+    uint32_t last_erasure = 0;  // The open panes of a refresh lack what that took.
   };
 
   struct Effects {
@@ -232,6 +233,7 @@ class PullPlanner {
     bool lacked_changes = false;  // At the last of those.
     Instant refresh_at;           // Even if nobody wants revisions.
     Instant refresh_from;
+    uint32_t last_erasure = 0;  // Of the last refresh.
   };
 
   void ask(ReaderRounds& rounds, RoundId after);

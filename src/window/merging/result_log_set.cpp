@@ -46,6 +46,8 @@ SharedOutlet ResultLogSet::follow(const Address& node, const Seen& seen, Instant
     outlet = std::make_shared<Outlet>(
         ResultLog(seen.through, seen.restated, seen.last_loss, context_.runtime.random() / 2),
         Signal(context_.runtime));
+  if (seen.provisional.value_or(0) != 0 && outlet->result_log.is_foreign(seen))
+    outlet->has_unknown_revisions = true;
   if (tasks_.size() == 0) tasks_.spawn(tend());
   const Outlet::Audience audience{seen.subscribers, seen.provisional.has_value(), seen.wants_changes, until};
   const auto [place, is_new] = outlet->audiences.try_emplace(node, audience);
@@ -148,6 +150,7 @@ bool ResultLogSet::keep_in_bounds(size_t bytes) {
   for (const auto& [size, outlet] : by_size) {
     ++context_.runtime.metrics()["window_revisions_paused_total"];
     outlet->crowded_until = context_.runtime.now() + kCrowdedFor;
+    outlet->has_unknown_revisions = true;
     outlet->result_log.drop_provisional();
     charge_.set(bytes -= size - outlet->result_log.memory_bytes());
     if (!charge_.is_excessive()) break;

@@ -29,6 +29,9 @@ struct Outlet {
   // had.
   Timestamp failed_through = kBeginningOfTime;
   uint64_t last_comparison = 0;
+  // Followers may have provisional windows that the log lacks, from another merger or from before it was
+  // crowded.
+  bool has_unknown_revisions = false;
 };
 
 using SharedOutlet = std::shared_ptr<Outlet>;

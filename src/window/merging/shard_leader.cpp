@@ -530,12 +530,13 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
   const bool is_whole = merger_.missing().empty();
   const bool revises = !merger_.drops_revisions(context_.runtime.now());
   const auto is_due = [&](const Served& view) {
-    const auto is_incomplete = [](const auto& window_version) {
-      return !window_version.second->basis.is_whole;
+    const auto is_outdated = [&](const auto& window_version) {
+      const Basis& basis = window_version.second->basis;
+      return (is_whole && !basis.is_whole) || basis.restated < round.last_erasure;
     };
     return view.outlet->wants_revisions() &&
            ((revises && Cadence::has_come(view.outlet->revise_at, round.started)) ||
-            (is_whole && std::ranges::any_of(view.outlet->result_log.provisional(), is_incomplete)));
+            std::ranges::any_of(view.outlet->result_log.provisional(), is_outdated));
   };
   Turns::Turn edit_turn = co_await set->edits.take();
   co_await apply_in_turn(*set, std::move(edit));
@@ -543,7 +544,8 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
   std::erase_if(due, std::not_fn(is_due));
   if (due.empty() || !is_current(*set) || merger_.is_crowded(set->set->id, context_.runtime.now())) co_return;
 
-  const PaneSnapshot holding = set->holding;
+  PaneSnapshot holding = set->holding;
+  holding.last_erasure = round.last_erasure;
   // A revision can be skipped. A final or a read cannot, and the limit on the set bounds what it takes.
   const size_t bytes = assembly_bytes(*holding.panes, due);
   if (!context_.memory->has_room_for(bytes)) {
