@@ -126,3 +126,4 @@ Entries use the names that the code had when they were written.
 - [An error's code says what happened](truthful-errors.md)
 - [Judging a changed record again](judging-again.md)
 - [An edit has an identity](edit-identities.md)
+- [What receivers hold](what-receivers-hold.md)

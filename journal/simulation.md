@@ -247,7 +247,7 @@ About 36,000 seeds from 1,000,000 ran on five successive commits, and eight fail
 | 1012306 | A crash. A dimension's trees failed to open, and left an empty entry | It is entered once it is open |
 | 1012013 | A webhook kept lost rows. One wrong clock had put its numbers hours ahead, so an accepted loss made them repeat | They go by the cluster's time |
 | 1012027 | `recover` had to be run again. The survivor with the best log lacked a snapshot, won the rescue's one election, and resigned | The command repeats the same rescue once. Leaving given-up nodes out of later elections would touch a safety rule |
-| 1010455 | A change of a view on two other views missed its minute on slow links. The subscription rested 7.5 s after a round of 26 s | [A patch](patches/pause-between-rounds.patch), which came too late for the release |
+| 1010455 | A change of a view on two other views missed its minute on slow links. The subscription rested 7.5 s after a round of 26 s | [Mended after the release](bugs/late-5-pauses-between-rounds.md) |
 
 So did one for [backup-2](bugs/backup-2-restore-outlasts-its-node.md), which 0.5.1 has.
 

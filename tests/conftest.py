@@ -1,11 +1,12 @@
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import Any
 
 import pytest
 
 from harness.cluster import Cluster
+from harness.published import Destinations
 from harness.s3 import StandIn
 
 
@@ -50,3 +51,9 @@ def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster
 def bucket() -> Iterator[StandIn]:
     with StandIn() as server:
         yield server
+
+
+@pytest.fixture
+def destinations() -> Iterator[Destinations]:
+    with closing(Destinations()) as made:
+        yield made

@@ -89,6 +89,9 @@ void Subscriber::take(const window::Event& event) {
   if (event.type == window::Event::Type::kChanged) {
     // All windows are within restate_within, so their rows must follow unless retention takes them.
     changed_periods_.push_back(event.window);
+    for (const Timestamp end : std::views::keys(had_here_)) {
+      if (event.window.begin < end && end <= event.window.end) read_again_.insert(end);
+    }
     ++stage_.counters["periods_changed"];
     if (!event.cursor.empty()) cursor_ = event.cursor;
     return;
@@ -144,8 +147,8 @@ void Subscriber::take_restated(Timestamp end, WindowRows rows) {
   if (end > final_through_) return take_final(end, std::move(rows));
   const Duration now = stage_.world.elapsed();
   if (const auto had = had_here_.find(end); had != had_here_.end() && emit_ != Emit::kChanges) {
-    require(rows != latest_[end], "the window of {} ending at {} came again unchanged", view_.name,
-            show(end));
+    require(read_again_.erase(end) > 0 || rows != latest_[end],
+            "the window of {} ending at {} came again unchanged", view_.name, show(end));
     // A stall or a pause may have held up the earlier message.
     const Duration steady_since = std::max(reading_since_, stage_.sound_since[*reading_on_].value_or(now));
     if (const std::optional<Duration> before = had->second; before && *before - 1s > steady_since) {

@@ -46,6 +46,8 @@ class Subscriber {
   // The closed windows that have come since it last resumed, and when each was last restated.
   std::map<Timestamp, std::optional<Duration>> had_here_;
   std::vector<TimeRange> changed_periods_;
+  // Told to have changed since their last message, so that a subscriber may have any version of them.
+  std::set<Timestamp> read_again_;
   std::vector<Sighting> sightings_;
 };
 

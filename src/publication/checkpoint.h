@@ -16,6 +16,8 @@ struct Position {
   std::set<Timestamp> in_doubt;
   uint64_t batch = 0;
   uint64_t batch_digest = 0;
+  Since<7> since_7;
+  uint64_t incarnations = 0;  // How many the cluster had had by that batch.
 
   bool operator==(const Position&) const = default;
 };

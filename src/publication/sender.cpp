@@ -4,6 +4,7 @@
 
 #include "format/print.h"
 #include "partition/host/host.h"
+#include "publication/sequence.h"
 #include "publication/topic_sink.h"
 #include "publication/webhook_sink.h"
 #include "window/definition/cursor.h"
@@ -45,6 +46,7 @@ class Sender::Attempt {
     co_await checkpoint_.claim();
     sender_.status_.claim = checkpoint_.mark().progress.claim;
     cursor_ = first_cursor(state->cluster);
+    co_await allow_for_loss();
     cleared_through_ = cursor_.restated;
     note_delivered();
 
@@ -85,15 +87,54 @@ class Sender::Attempt {
     // The destination may have later restatements than the one that was under way, and must not go back.
     cursor.restating = 0;
     cursor.restating_through = kBeginningOfTime;
+    // So that a change brings its window whole, which takes away the keys that 0.5.0 may have sent.
+    if (format_->has_former_keys() && window::kUsableTime.contains(cursor.through))
+      cursor.former_rows_through = std::max(cursor.former_rows_through, cursor.through);
     return cursor;
+  }
+
+  // A loss of the table's clock takes the cursor back, perhaps to windows that were sent and have since
+  // expired. Retention passes a window within the publication's hold only once that has been sent.
+  Task<> allow_for_loss() {
+    partition::ClockFollower& clock = *sender_.clock_;
+    const partition::RestatementLog log =
+        (co_await partition::read_clock(surroundings_.router, sender_.table_)).marks.restatements;
+    if (std::ranges::none_of(log.losses_after(cursor_.restated), &partition::Loss::is_precaution)) co_return;
+    co_await hear_through(log.losses.back().number);
+    const Timestamp now = co_await latest_time();
+    const Timestamp cutoff = clock.reading().marks.cutoff;
+    const std::optional<Duration> kept = retention();
+    if (checkpoint_.position().cursor.empty() ||
+        (kept && cutoff > now - *kept - checkpoint_.mark().demand.hold(*kept)))
+      cursor_.claims_from = std::max(cursor_.claims_from, cutoff);
+  }
+
+  Task<> hear_through(uint32_t restated) {
+    partition::ClockFollower& clock = *sender_.clock_;
+    while (clock.reading().marks.restatements.done < restated) co_await clock.changed().wait();
+  }
+
+  Task<Timestamp> latest_time() {
+    partition::ClockFollower& clock = *sender_.clock_;
+    while (!clock.time().is_known() || clock.time().latest == kEndOfTime)
+      co_await clock.changed().wait_for(1s);
+    co_return clock.time().latest;
+  }
+
+  std::optional<Duration> retention() const {
+    return surroundings_.router.table(sender_.table_)->options.retention;
   }
 
   std::unique_ptr<Sink> make_sink(const std::string& id) {
     Sink::Observer& observer = sender_;
     if (!goes_to_kafka(def_)) {
-      return std::make_unique<WebhookSink>(
-          runtime_, surroundings_.connectors, webhook_of(def_, surroundings_.vault),
-          WebhookSink::Names{def_.name, id}, checkpoint_, *sender_.clock_, observer);
+      const auto advance = [this] {
+        advance_sequence(checkpoint_.position(), def_.created_at,
+                         surroundings_.catalog.state()->incarnations.size(), sender_.clock_->time().earliest);
+      };
+      return std::make_unique<WebhookSink>(runtime_, surroundings_.connectors,
+                                           webhook_of(def_, surroundings_.vault),
+                                           WebhookSink::Names{def_.name, id}, checkpoint_, advance, observer);
     }
     return std::make_unique<TopicSink>(
         runtime_,
@@ -147,15 +188,17 @@ class Sender::Attempt {
   // A loss may take the position back, so the destination may have windows before the first and after the
   // last that are known to be sent. The subscription gives those between them again.
   Task<> clear_after_losses(const Event& next) {
-    partition::ClockFollower& clock = *sender_.clock_;
     const uint32_t restated = next.restatement.value();
-    while (clock.reading().marks.restatements.done < restated) co_await clock.changed().wait();
-    if (window::last_loss(restated, clock.reading().marks) <= std::exchange(cleared_through_, restated))
+    co_await hear_through(restated);
+    if (window::last_loss(restated, sender_.clock_->reading().marks) <=
+        std::exchange(cleared_through_, restated))
       co_return;
-    const Timestamp first = first_end_to_clear();
+    const Timestamp first = first_end_to_clear(co_await latest_time());
     const Timestamp first_sent = std::min(checkpoint_.position().first_end, last_end_ + 1us);
     co_await clear({first, first_sent}, next);
-    co_await clear({.begin = std::max(first, last_end_ + 1us)}, next);
+    // Those in doubt that are open again may never be passed by the cursor.
+    const Timestamp closed = std::max(format_->shown(sender_.clock_->reading().marks.seal()), through());
+    co_await clear({.begin = std::max(first, std::min(last_end_, closed) + 1us)}, next);
   }
 
   Task<> clear(TimeRange ends, const Event& cause) {
@@ -165,14 +208,13 @@ class Sender::Attempt {
   }
 
   // Windows that retention has cut into could not be sent again, so they stay as they are.
-  Timestamp first_end_to_clear() {
+  Timestamp first_end_to_clear(Timestamp now) {
     const partition::ClockState& marks = sender_.clock_->reading().marks;
     Timestamp cut = std::max({marks.cutoff, marks.expiring_before, def_.retained_from});
     // A clock that has lost the whole position may have lost the cutoff too.
-    if (const std::optional<Duration> retention =
-            surroundings_.router.table(sender_.table_)->options.retention;
-        retention && marks.cutoff == kBeginningOfTime && checkpoint_.position().first_end == kEndOfTime)
-      cut = std::max(cut, runtime_.wall_time() - *retention);
+    if (const std::optional<Duration> kept = retention();
+        kept && marks.cutoff == kBeginningOfTime && checkpoint_.position().first_end == kEndOfTime)
+      cut = std::max(cut, now - *kept);
     const Timestamp last_cut = cut > window::kUsableTime.begin
                                    ? format_->windows().last_starting_by(cut - 1us).end
                                    : kBeginningOfTime;

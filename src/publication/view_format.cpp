@@ -9,11 +9,14 @@
 namespace millrace::publication {
 
 ViewFormat::ViewFormat(window::ViewPtr view, const window::ViewPlan& plan)
-    : view_(std::move(view)), windows_(plan.window), rows_(format::RowWriter::json_objects(view_->columns)) {
+    : view_(std::move(view)), windows_(plan.window), rows_(view_->columns, plan) {
   for (const uint32_t column : window::published_keys(*view_)) {
     const Field& field = view_->columns[column];
-    key_.push_back({fmt::format(",{}:", format::to_json_string(field.name)), column,
-                    format::ValueWriter(field.type, format::Style::kJson), expr::is_spelled(field.type)});
+    const bool is_taken = field.name == "window_start" || field.name == "window_end";
+    has_renamed_key_ |= is_taken;
+    key_.push_back(
+        {fmt::format(",{}:", format::to_json_string((is_taken ? "millrace.group." : "") + field.name)),
+         column, format::ValueWriter(field.type, format::Style::kJson), expr::is_spelled(field.type)});
   }
 }
 
@@ -34,6 +37,7 @@ void ViewFormat::write_key(Buffer& out, std::string_view bounds, const Batch& ro
     out.truncate(begin);
     out.append(value);
   }
+  rows_.write_json_nulls(out, rows, row);
   out.put('}');
 }
 

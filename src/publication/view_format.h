@@ -1,8 +1,7 @@
 // A view's rows as publications write them.
 #pragma once
 
-#include "format/writer.h"
-#include "window/definition/plan.h"
+#include "window/definition/json_rows.h"
 #include "window/service.h"
 
 namespace millrace::publication {
@@ -22,6 +21,8 @@ class ViewFormat {
   void write_row(Buffer& out, const Batch& rows, size_t row) const { rows_.write_row(out, rows, row); }
   // A JSON object of `bounds` and the row's group. One group always has the same text.
   void write_key(Buffer& out, std::string_view bounds, const Batch& rows, size_t row) const;
+  // Whether 0.5.0 gave some groups other keys, which were ambiguous.
+  bool has_former_keys() const { return has_renamed_key_ || rows_.has_jsonb_key(); }
 
  private:
   struct KeyPart {
@@ -35,7 +36,8 @@ class ViewFormat {
 
   window::ViewPtr view_;
   window::Windows windows_;
-  format::RowWriter rows_;
+  window::JsonRows rows_;
+  bool has_renamed_key_ = false;
   std::vector<KeyPart> key_;
 };
 

@@ -47,13 +47,13 @@ Message message_of(const WindowPart& part, size_t first, size_t bytes, uint64_t 
 }  // namespace
 
 WebhookSink::WebhookSink(Runtime& runtime, const Connectors& connectors, WebhookAddress address, Names names,
-                         Checkpoint& checkpoint, const partition::ClockFollower& clock, Observer& observer)
+                         Checkpoint& checkpoint, std::function<void()> advance, Observer& observer)
     : runtime_(runtime),
       connectors_(connectors),
       address_(std::move(address)),
       names_(std::move(names)),
       checkpoint_(checkpoint),
-      clock_(clock),
+      advance_(std::move(advance)),
       observer_(observer),
       charge_(runtime.memory()) {}
 
@@ -101,11 +101,7 @@ Task<> WebhookSink::commit() {
   if (pending_.messages.empty()) co_return;
   // A batch that only repeats the last, as the first of a new sender usually does, keeps its number and key.
   Position& position = checkpoint_.position();
-  if (std::exchange(position.batch_digest, pending_.digest) != pending_.digest) {
-    // By the cluster's time, so that it rises even if an accepted loss takes the position back.
-    const Timestamp now = std::max(clock_.time().earliest, Timestamp());
-    position.batch = std::max<uint64_t>(position.batch + 1, now.time_since_epoch() / 1ms);
-  }
+  if (std::exchange(position.batch_digest, pending_.digest) != pending_.digest) advance_();
   co_await checkpoint_.save();
 
   const std::string key = fmt::format("{}-{}", names_.id, position.batch);
@@ -133,7 +129,8 @@ Task<Result<>> WebhookSink::post(std::string key, Bytes body) {
       .body = body,
       .authorities = address_.authorities,
       .timeout = kRequestTimeMax,
-      .response_bytes_max = kResponseBytesMax};
+      .response_bytes_max = kResponseBytesMax,
+      .needs_body = false};
   if (!address_.key.empty()) {
     const std::string signature =
         co_await offload(runtime_, Priority::kRevision, [secret = address_.key, key, seconds, body] {

@@ -1,7 +1,6 @@
 // Posts windows to a URL in numbered, signed batches, one at a time.
 #pragma once
 
-#include "partition/clock/follower.h"
 #include "publication/checkpoint.h"
 #include "publication/options.h"
 #include "publication/sink.h"
@@ -17,8 +16,9 @@ class WebhookSink final : public Sink {
     std::string id;  // Unique among all clusters.
   };
 
+  // `advance` gives the checkpoint's position the number of the next batch.
   WebhookSink(Runtime& runtime, const Connectors& connectors, WebhookAddress address, Names names,
-              Checkpoint& checkpoint, const partition::ClockFollower& clock, Observer& observer);
+              Checkpoint& checkpoint, std::function<void()> advance, Observer& observer);
 
   Task<std::set<Timestamp>> open(Timestamp through) override;
   Task<> add(WindowPart part) override;
@@ -42,7 +42,7 @@ class WebhookSink final : public Sink {
   WebhookAddress address_;
   Names names_;
   Checkpoint& checkpoint_;
-  const partition::ClockFollower& clock_;
+  std::function<void()> advance_;
   Observer& observer_;
   Pending pending_;
   MemoryCharge charge_;

@@ -1,19 +1,24 @@
 """A table of meters whose alarms are published."""
 
+import json
 from collections.abc import Callable
+from datetime import datetime
 from typing import Any
 
 from harness.cluster import Cluster, Node, eventually
 from harness.meters import START, Meters, at, reading
 from harness.receiver import Post, Receiver
+from harness.transactional_broker import TransactionalBroker
 
 Rows = dict[tuple[str, int], float]  # The load, by the window's end and the meter.
 
 
 def with_message(rows: Rows, message: Any) -> Rows:
     if message["type"] == "clear":
-        after, before = message["after"] or "0", message["before"] or "9"
-        return {key: kw for key, kw in rows.items() if not after < key[0] < before}
+        time = datetime.fromisoformat
+        after = time(message["after"] or "0001-01-01T00:00Z")
+        before = time(message["before"] or "9999-01-01T00:00Z")
+        return {key: kw for key, kw in rows.items() if not after < time(key[0]) < before}
     end = message["window_end"]
     removed = {row["meter"] for row in message["removed"]}
     kept = {key: kw for key, kw in rows.items()
@@ -35,8 +40,8 @@ def copy_at(receiver: Receiver) -> Rows:
 class Alarms(Meters):
     """Its view has the meters whose load is 10 or more. The publication has the table's name."""
 
-    def __init__(self, node: Node, options: str = "") -> None:
-        super().__init__(node, f", allowed_lateness = 'forever' {options}")
+    def __init__(self, node: Node, options: str = "", partitions: int = 4) -> None:
+        super().__init__(node, f", allowed_lateness = 'forever' {options}", partitions=partitions)
 
     def select(self, window: str) -> str:
         return super().select(window) + " HAVING sum(kw) >= 10"
@@ -76,3 +81,31 @@ class Alarms(Meters):
         address = eventually(lambda: self.status("node"))
         self.node = next(node for node in cluster.nodes if node.address != address)
         return next(node for node in cluster.nodes if node.address == address)
+
+
+class Destinations:
+    def __init__(self) -> None:
+        self.broker, self.receiver = TransactionalBroker(), Receiver()
+        self.broker.create_topic("t", 2)
+        self.kafka = f"connector = kafka, connection = 'bootstrap.servers={self.broker.address}', topic = t"
+        self.webhook = f"connector = webhook, url = '{self.receiver.url}'"
+
+    def publish(self, alarms: Alarms) -> None:
+        alarms.publish(self.webhook)
+        alarms.node.sql(f"CREATE PUBLICATION {alarms.view} FOR TABLE {alarms.view} WITH ({self.kafka})")
+
+    def in_topic(self) -> Rows:
+        latest = {message.key: message.value for message in list(self.broker.delivered)}
+        rows = map(json.loads, filter(None, latest.values()))
+        return {(row["window_end"], row["meter"]): row["kw"] for row in rows}
+
+    def await_rows(self, rows: Rows) -> None:
+        try:
+            eventually(lambda: self.in_topic() == rows == copy_at(self.receiver))
+        except AssertionError as error:
+            error.add_note(f"wanted {rows}\ntopic {self.in_topic()}\nwebhook {copy_at(self.receiver)}")
+            raise
+
+    def close(self) -> None:
+        self.broker.close()
+        self.receiver.close()

@@ -25,6 +25,7 @@ class Receiver(ThreadingHTTPServer):
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.posts: list[Post] = []
         self.answer = answer  # Gives the status. It may wait.
+        self.body = b""       # Of each answer.
         threading.Thread(target=self.serve_forever, args=[0.05]).start()
 
     def close(self) -> None:
@@ -49,8 +50,9 @@ class Handler(BaseHTTPRequestHandler):
         self.server.posts.append(post)
         self.send_response(self.server.answer(post))
         self.send_header("Location", f"{self.server.url}/elsewhere")
-        self.send_header("Content-Length", "0")
+        self.send_header("Content-Length", str(len(self.server.body)))
         self.end_headers()
+        self.wfile.write(self.server.body)
 
     def log_message(self, format: str, *arguments: object) -> None:
         pass

@@ -1,9 +1,8 @@
 """Destinations lose the rows that an erasure or an accepted loss has taken, and so do senders."""
 
 import itertools
-import json
-from collections.abc import Callable, Iterator
-from contextlib import closing, suppress
+from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -11,40 +10,7 @@ import pytest
 from harness.cluster import Cluster, eventually
 from harness.erasure import Customers, meter, record
 from harness.meters import at
-from harness.published import Alarms, Rows, copy_at
-from harness.receiver import Receiver
-from harness.transactional_broker import TransactionalBroker
-
-
-class Destinations:
-    def __init__(self) -> None:
-        self.broker, self.receiver = TransactionalBroker(), Receiver()
-        self.broker.create_topic("t", 2)
-        self.kafka = f"connector = kafka, connection = 'bootstrap.servers={self.broker.address}', topic = t"
-        self.webhook = f"connector = webhook, url = '{self.receiver.url}'"
-
-    def publish(self, alarms: Alarms) -> None:
-        alarms.publish(self.webhook)
-        alarms.node.sql(f"CREATE PUBLICATION {alarms.view} FOR TABLE {alarms.view} WITH ({self.kafka})")
-
-    def in_topic(self) -> Rows:
-        latest = {message.key: message.value for message in list(self.broker.delivered)}
-        rows = map(json.loads, filter(None, latest.values()))
-        return {(row["window_end"], row["meter"]): row["kw"] for row in rows}
-
-    def await_rows(self, rows: Rows) -> None:
-        eventually(lambda: self.in_topic() == rows)
-        eventually(lambda: copy_at(self.receiver) == rows)
-
-    def close(self) -> None:
-        self.broker.close()
-        self.receiver.close()
-
-
-@pytest.fixture
-def destinations() -> Iterator[Destinations]:
-    with closing(Destinations()) as made:
-        yield made
+from harness.published import Alarms, Destinations
 
 
 @pytest.mark.slow

@@ -249,3 +249,12 @@ def test_a_change_that_spans_years_of_empty_windows(cluster: Cluster, receiver: 
 
 def test_a_deletion_that_spans_years(shared_cluster: Cluster, receiver: Receiver) -> None:
     Alarms(shared_cluster[0]).delete_across_years(to(receiver), lambda: copy_at(receiver))
+
+
+def test_a_long_answer_counts_by_its_status(shared_cluster: Cluster, receiver: Receiver) -> None:
+    alarms, receiver.body = Alarms(shared_cluster[0]), bytes(2 << 20)
+    alarms.publish(to(receiver))
+    for end in 10, 20:
+        alarms.close_window(end, {1: 10})
+        eventually(lambda: (at(end), 1) in copy_at(receiver))
+    alarms.node.sql(f"DROP PUBLICATION {alarms.table}")

@@ -292,7 +292,6 @@ def test_a_window_that_waits_for_its_thirty_seconds_holds_back_no_other(meters: 
         assert at(20) in [next(messages).get("window_end") for _ in range(6)]
 
 
-@pytest.mark.xfail(reason="late-2: a node has no digest of a window that it has patched", strict=False)
 def test_a_failover_brings_no_unchanged_window(cluster: Cluster) -> None:
     meters = fill(Meters(cluster[0], FOREVER))
     [(address,)] = eventually(lambda: cluster[0].sql("SELECT merger FROM millrace.views WHERE merger <> ''"))

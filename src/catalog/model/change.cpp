@@ -209,6 +209,7 @@ void apply_change(State& state, CreateView create) {
   // One that is restored may have had these.
   create.view.replacement = 0;
   create.view.former_size = 0s;
+  create.view.former_windows = {};
   add_relation(state, state.views, std::move(create.view));
 }
 
@@ -250,6 +251,8 @@ void apply_change(State& state, ReplaceView replace) {
   check_source(state, view, replace.source_fingerprint);
   check_columns_kept(*old, view, std::equal_to());
   check_dimensions(state, view);
+  if (!view.former_windows.empty() && !is_draft_id(view.replacement))
+    check_same(view.name, old->plan_id(), view.plan_id());
   view.replacement = state.next_id++;
   put(state.views, std::move(view));
 }

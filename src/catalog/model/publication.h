@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "base/codec.h"
 #include "base/time.h"
 
 namespace millrace::catalog {
@@ -29,6 +30,8 @@ struct PublicationDef {
   // Of its destination. See docs/internals/formats/catalog.md.
   std::map<std::string, std::string> options;
   std::map<std::string, Secret> secrets;  // They never leave the nodes.
+  Since<7> since_7;
+  Timestamp created_at;
 };
 
 }  // namespace millrace::catalog

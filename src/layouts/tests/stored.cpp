@@ -19,6 +19,7 @@
 #include "publication/checkpoint.h"
 #include "query/plan/fragment.h"
 #include "runtime/hello.h"
+#include "window/definition/former_edges.h"
 #include "window/definition/plan.h"
 #include "window/merging/pane_files.h"
 #include "window/read/records.h"
@@ -43,7 +44,7 @@ void add_stored(Description& description) {
                  window::PackedPane, window::WindowResult, window::Basis, window::Piece, window::Head>();
   description.add_types<query::Fragment>();
   description.add_types<backup::Manifest, backup::Contents, backup::ObjectInfo>();
-  description.add_types<publication::Position>();
+  description.add_types<publication::Position, window::FormerWindows>();
   description.add_variant<consensus::Record>("consensus::Record");
   description.add_variant<catalog::Change>("catalog::Change");
   description.add_variant<catalog::CatalogReplica::Command>("catalog::CatalogReplica::Command");

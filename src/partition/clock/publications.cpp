@@ -16,6 +16,10 @@ PublicationMark& known(std::map<uint32_t, PublicationMark>& marks, uint32_t id) 
 
 }  // namespace
 
+Duration PublicationDemand::hold(Duration retention) const {
+  return hold_max.value_or(std::min(retention, kDefaultHoldMax));
+}
+
 void PublicationMarks::follow(const std::vector<PublicationDemand>& demands, const RestatementLog& log) {
   std::map<uint32_t, PublicationMark> before = std::exchange(by_id, {});
   for (const PublicationDemand& demand : demands) {
@@ -46,7 +50,7 @@ PublicationMarks::Hold PublicationMarks::limit_retention(Timestamp reached, Time
     const Timestamp for_finals = std::max(mark.progress.needed_from, demand.from - demand.window_size);
     const Timestamp for_changes =
         std::max(log.changes.holds_from_after(mark.progress.restated), demand.from) - demand.window_size;
-    const Timestamp limit = due - demand.hold_max.value_or(std::min(retention, kDefaultHoldMax));
+    const Timestamp limit = due - demand.hold(retention);
     if (limit > std::max(for_changes, reached)) mark.overtaken_through = log.done;
     if (demand.window_size == 0s) continue;
     if (const Timestamp from = std::max(std::min(for_finals, for_changes), limit); from < hold.from)

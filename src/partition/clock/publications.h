@@ -11,6 +11,9 @@ inline constexpr std::string_view kClaimedByAnother = "55000";
 
 // What the catalog says of one.
 struct PublicationDemand {
+  // How much longer than `retention` it can keep records.
+  Duration hold(Duration retention) const;
+
   uint32_t id = 0;
   std::string name;
   Duration window_size{};             // Zero for a view on a roll-up, whose windows need no records.

@@ -45,9 +45,11 @@ Task<> set_beginning(Engine& engine, PublicationDef& def, const catalog::ViewDef
                 "from cannot go back before {}; to send windows again, create another publication",
                 format::to_rfc3339(micros(def.from - window::window_of(view.plan).lag())));
   }
-  partition::ClockState marks;
-  if (!catalog::is_draft_id(view.table))
-    marks = (co_await partition::read_clock(engine.router(), view.table)).marks;
+  partition::ClockReading clock;
+  if (!catalog::is_draft_id(view.table)) clock = co_await partition::read_clock(engine.router(), view.table);
+  const partition::ClockState& marks = clock.marks;
+  if (def.id == 0 && active_layout() >= 7)
+    def.created_at = clock.time.is_known() ? clock.time.earliest : engine.router().runtime().wall_time();
   def.from = from.value_or(marks.watermark.value_or(kBeginningOfTime));
   def.retained_from = std::max(marks.cutoff, marks.expiring_before);
 }

@@ -10,6 +10,7 @@
 #include "query/command/retention.h"
 #include "query/parse/errors.h"
 #include "window/definition/demands.h"
+#include "window/definition/former_edges.h"
 
 namespace millrace::query {
 namespace {
@@ -197,7 +198,7 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
     steps = with_owner(environment, catalog::CreateView{.view = view, .source_fingerprint = bound_to});
   } else if (!repeats_fixed_view(*environment.catalog, view)) {
     view.authors = authors_of_replacement(environment, view.id);
-    view.former_size = window::former_size_after(*environment.catalog->views.at(view.name));
+    window::note_replaced(view, *environment.catalog->views.at(view.name));
     check_publications_of(*environment.catalog, view);
     steps.emplace_back(catalog::ReplaceView{.view = view, .source_fingerprint = bound_to});
   } else {

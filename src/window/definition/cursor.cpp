@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "base/error.h"
+#include "window/definition/end_set.h"
 
 namespace millrace::window {
 namespace {
@@ -26,9 +27,15 @@ bool read_time(std::string_view text, Timestamp& time) {
 }
 
 bool read_origin(std::string_view text, Cursor& cursor) {
-  const size_t dot = text.find('.');
-  return read_number(text.substr(0, dot), cursor.cluster, 16) &&
-         (dot == std::string_view::npos || read_number(text.substr(dot + 1), cursor.clock_term, 16));
+  const std::vector<std::string> parts = absl::StrSplit(std::string(text.substr(0, 100)), '.');
+  if (!read_number(parts[0], cursor.cluster, 16) ||
+      (parts.size() > 1 && !read_number(parts[1], cursor.clock_term, 16)))
+    return false;
+  return parts.size() <= 2 || (parts.size() == 5 && read_number(parts[2], cursor.replacement) &&
+                               read_time(parts[3], cursor.former_rows_through) &&
+                               read_time(parts[4], cursor.former_edges_through) &&
+                               cursor.former_edges_through <= cursor.former_rows_through &&
+                               cursor.former_rows_through <= std::min(cursor.through, kUsableTime.end) + 1us);
 }
 
 bool read_suffix(std::string_view text, Cursor& cursor) {
@@ -74,7 +81,11 @@ std::string Cursor::to_string() const {
     text += fmt::format(".{}.{}", time_text(restating_through), time_text(claims_from));
   if (restating != 0) text += fmt::format(".{}", restating);
   text += fmt::format("_{:x}", cluster);
-  if (clock_term != 0) text += fmt::format(".{:x}", clock_term);
+  const bool tells_of_query = replacement != 0 || former_rows_through != kBeginningOfTime;
+  if (clock_term != 0 || tells_of_query) text += fmt::format(".{:x}", clock_term);
+  if (tells_of_query)
+    text += fmt::format(".{}.{}.{}", replacement, time_text(former_rows_through),
+                        time_text(former_edges_through));
   return began_after == kBeginningOfTime ? text : text + suffix_for(began_after, chose_beginning);
 }
 

@@ -34,6 +34,11 @@ struct Cursor {
   // It asked to begin there, and so wants no rows of earlier windows. This too is at the end.
   bool chose_beginning = false;
 
+  uint32_t replacement = 0;  // The view's, when the cursor was given.
+  // The subscriber's windows that end by these may be of a replaced query, and of one with other windows.
+  Timestamp former_rows_through = kBeginningOfTime;
+  Timestamp former_edges_through = kBeginningOfTime;
+
   static std::string suffix_for(Timestamp began_after, bool chose_beginning);
 
   auto operator<=>(const Cursor&) const = default;

@@ -38,7 +38,7 @@ inline uint32_t last_loss(uint32_t restated, const partition::ClockState& marks)
 
 // The restatement that followed the last erasure, or zero.
 inline uint32_t last_erasure(const partition::ClockState& marks) {
-  return marks.restatements.erased_windows.last();
+  return active_layout() >= 7 ? marks.restatements.erased_windows.last() : 0;
 }
 
 // Whether panes with that many restatements can give finals. Nobody knows what a loss takes until it is done.

@@ -142,7 +142,7 @@ View::View(std::shared_ptr<const catalog::ViewDef> def_in, ViewPlan plan_in, con
       windows(plan.window),
       outputs(plan.outputs),
       output_columns(columns_of(plan.outputs)),
-      json(format::RowWriter::json_objects(def->columns)) {
+      json(def->columns, plan) {
   for_each_input(plan, [&](const Expr& input) {
     const std::set<uint32_t> used = expr::columns_used(input);
     depends_on_window |= !used.empty() && *used.rbegin() >= plan.table_columns;

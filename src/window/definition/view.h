@@ -5,7 +5,7 @@
 
 #include "catalog/model/state.h"
 #include "expr/evaluator.h"
-#include "format/writer.h"
+#include "window/definition/json_rows.h"
 #include "window/definition/ranking.h"
 
 namespace millrace::window {
@@ -62,7 +62,7 @@ struct View {
   expr::Projection outputs;
   std::vector<uint32_t> having_columns;
   std::vector<uint32_t> output_columns;
-  format::RowWriter json;
+  JsonRows json;
 };
 
 using SharedView = std::shared_ptr<const View>;

@@ -21,7 +21,28 @@ ChangeFollower::ChangeFollower(const Context& context, SharedView view, Channel&
       outbox_(outbox),
       sender_(sender),
       start_(start) {
+  const ResultLog& result_log = channel.result_log();
+  ahead_through_ = std::max(result_log.skipped_through(),
+                            start.exact_after > 0 ? sender.cursor().through : kBeginningOfTime);
+  if (result_log.through() <= ahead_through_ && ahead_through_ > kUsableTime.begin) {
+    ahead_until_ = UINT32_MAX;
+    tasks_.spawn(await_mergers());
+  }
   tasks_.spawn(run());
+  if (!sender.keeps_copy()) tasks_.spawn(announce_overdue());
+}
+
+// A merger that seals a window with a late record in it sees no change there.
+Task<> ChangeFollower::await_mergers() {
+  while (channel_.result_log().through() <= ahead_through_) co_await channel_.changed().wait();
+  for (;; co_await sleep(context_.runtime, kRetryDelay)) {
+    try {
+      ahead_until_ = (co_await context_.clock_reads->get(view_->table())).marks.restatements.issued + 1;
+      co_return;
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kUnavailable)) co_return outbox_.fail(error);
+    }
+  }
 }
 
 Task<> ChangeFollower::run() {
@@ -41,7 +62,8 @@ Task<> ChangeFollower::follow_next() {
   const Instant now = context_.runtime.now();
   const bool is_any_due = next_due() <= now;
   std::optional<Restatement> restatement = next_restatement();
-  if (!restatement && !is_any_due) {
+  const EndSet seam = sender_.cursor().restating == 0 ? to_exchange({}) : EndSet();
+  if (!restatement && !is_any_due && seam.empty()) {
     if (waiting_.empty()) {
       co_await channel_.restated().wait();
     } else {
@@ -49,7 +71,7 @@ Task<> ChangeFollower::follow_next() {
     }
     co_return co_await outbox_.backlog().pacer().wait(Pacer::For::kNotices);
   }
-  if (!restatement) restatement = {.number = followed(), .place = place_};
+  if (!restatement) restatement = {.number = followed(), .exchanged = seam, .place = place_};
   while (sender_.cursor().through < restatement->finals_through) co_await sender_.advanced().wait();
   while (!sent_whole_.empty() && now - sent_whole_.front().first >= kWholePeriod) sent_whole_.pop_front();
 
@@ -57,13 +79,17 @@ Task<> ChangeFollower::follow_next() {
   if (sender_.options().emit != Emit::kChanges && sender_.cursor().restating == 0) {
     leave_waiting(*restatement);
     begun_ = restatement;
-  } else if (const Instant due = next_due(restatement->to_read); due != Instant::max()) {
+  } else if (const Instant due =
+                 next_due(restatement->to_read.within({sender_.cursor().restating_through + 1us}));
+             due != Instant::max()) {
     restatement.reset();
     co_return co_await sleep(context_.runtime, std::max<Duration>(due - context_.runtime.now(), 0us));
   }
   const bool was_busy = !waiting_.empty() && !restatement->to_read.empty();
+  const Instant next_round_at = context_.runtime.now() + kBusyRoundsEvery;
   co_await send(std::move(*restatement));
-  if (was_busy) co_await sleep(context_.runtime, kBusyRoundsEvery);
+  if (was_busy)
+    co_await sleep(context_.runtime, std::max<Duration>(next_round_at - context_.runtime.now(), 0us));
 }
 
 void ChangeFollower::note_restated(Timestamp end) {
@@ -85,7 +111,8 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
 
   const Timestamp covered_after =
       follows_rows && cursor.restated >= std::max(start_.exact_after, result_log.exact_after())
-          ? result_log.covered_after()
+          ? std::max({result_log.covered_after(), sender_.unsure_through(),
+                      cursor.restated < ahead_until_ ? ahead_through_ : kBeginningOfTime})
           : kEndOfTime;
   // Its options can change while its results stay.
   const SharedView current = context_.views.find(view_->id());
@@ -108,6 +135,7 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
   };
   const EndSet recent = take_changes(marks.restatements.changes);
   next.to_read = recent.within({.end = covered_after + 1us});
+  next.exchanged = to_exchange(marks.restatements.changes.after(followed(), next.number));
   if (marks.restatements.erased_windows.last() > followed() &&
       shows_erasable_windows(*context_.catalog.state(), *view_->def)) {
     const EndSet erased = take_changes(marks.restatements.erased_windows);
@@ -164,6 +192,10 @@ Instant ChangeFollower::next_due() const {
 Task<> ChangeFollower::send(Restatement restatement) {
   const bool moves_cursor = restatement.completes() > sender_.cursor().restated;
   if (moves_cursor) sender_.begin_restatement(restatement.completes());
+  if (!sender_.keeps_copy() && sender_.cursor().restating_through == kBeginningOfTime) {
+    co_await sender_.announce_exchange(restatement.exchanged, kBeginningOfTime + 1us);
+    if (begun_) begun_->exchanged = {};
+  }
   const TimeRange left{std::max(sender_.cursor().restating_through, restatement.sent_through) + 1us,
                        sender_.cursor().through + 1us};
   for (const auto& [end, changes] : restatement.rows) {
@@ -171,9 +203,11 @@ Task<> ChangeFollower::send(Restatement restatement) {
         std::ranges::any_of(changes, &WindowChange::must_be_read))
       restatement.to_read.add_windows({end, end + 1us}, view_->windows);
   }
-  const EndSet to_read = restatement.to_read.within(left);
+  EndSet to_read = restatement.to_read.within(left);
   std::erase_if(restatement.rows,
                 [&](const auto& rows) { return !left.contains(rows.first) || to_read.contains(rows.first); });
+  if (sender_.keeps_copy())
+    to_read = (co_await sender_.begin_exchange(restatement.exchanged, to_read)).within({left.begin});
 
   if (const EndSet announced = restatement.announced.within(left);
       !announced.empty() && !is_empty(view_->windows.trimmed(announced.hull()))) {
@@ -188,6 +222,7 @@ Task<> ChangeFollower::send(Restatement restatement) {
     co_await send_read(ends, restatement.number);
   }
   co_await send_rows_before(kEndOfTime, restatement);
+  if (sender_.keeps_copy()) sender_.end_exchange(restatement.exchanged);
   if (moves_cursor) sender_.end_restatement();
   followed_ = restatement.number;
   waiting_ = std::move(restatement.waiting);
@@ -198,20 +233,23 @@ Task<> ChangeFollower::send(Restatement restatement) {
 Task<> ChangeFollower::send_rows_before(Timestamp end, Restatement& restatement) {
   for (auto& rows = restatement.rows; !rows.empty() && rows.begin()->first < end; rows.erase(rows.begin())) {
     co_await outbox_.wait_for_room();
-    co_await sender_.send_rows(rows.begin()->second);
+    const auto& [first, changes] = *rows.begin();
+    if (!co_await sender_.send_rows(changes)) co_await send_read({first, first + 1us}, restatement.number);
   }
 }
 
 Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
-  if (is_empty(view_->windows.trimmed(ends))) co_return;
+  const Cursor& cursor = sender_.cursor();
+  if (is_empty(view_->windows.trimmed(ends)) && ends.begin > cursor.former_edges_through) co_return;
   const partition::RestatementLog& log = channel_.marks().restatements;
-  std::vector<partition::Change> changes = log.changes.after(sender_.cursor().restated, number);
-  std::ranges::copy(log.erased_windows.after(sender_.cursor().restated, number), std::back_inserter(changes));
+  std::vector<partition::Change> changes = log.changes.after(cursor.restated, number);
+  std::ranges::copy(log.erased_windows.after(cursor.restated, number), std::back_inserter(changes));
   // A new record too can take rows from a stacked view's source.
   if (!view_->is_stacked())
     std::erase_if(changes, [](const partition::Change& change) { return !change.removes; });
   EndSet reduced;
   reduced.add(changes, view_->windows);
+  reduced.add({cursor.former_edges_through + 1us, cursor.former_rows_through + 1us});
   reduced = reduced.within(ends);
   History::Terms terms{number, sender_.sends_rows()};
   if (!reduced.empty()) {
@@ -229,9 +267,11 @@ Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
     if (was_sent && (sender_.options().emit != Emit::kChanges || (is_large && !sender_.has_baseline(end))))
       sent_whole_.emplace_back(context_.runtime.now(), TimeRange{end, end + 1us});
   };
-  if (sender_.keeps_copy() && !reduced.empty()) {
-    walk.on_passed = [this, copied = sender_.emptied_in_bulk(reduced.hull())](TimeRange passed) {
-      return sender_.send_emptied(intersection(passed, copied));
+  if (sender_.keeps_copy()) {
+    const TimeRange copied =
+        reduced.empty() ? TimeRange{kEndOfTime, kEndOfTime} : sender_.emptied_in_bulk(reduced.hull());
+    walk.on_passed = [this, copied](TimeRange passed, bool is_followed) {
+      return sender_.pass_over(passed, is_followed, copied);
     };
   }
   walk.on_retired = [this, &walk](TimeRange last) -> Task<> {
@@ -253,18 +293,30 @@ TimeRange ChangeFollower::period_of(const EndSet& ends) const {
   return view_->windows.covered_by(ends.hull());
 }
 
-void ChangeFollower::announce_overdue() {
-  if (sender_.keeps_copy()) return;
-  const partition::RestatementLog& log = channel_.marks().restatements;
-  const Instant now = context_.runtime.now();
-  const uint32_t told = std::max(announced_, sender_.cursor().restated);
-  while (!untold_.empty() && untold_.front().second <= told) untold_.pop_front();
-  if (log.done > (untold_.empty() ? told : untold_.back().second)) untold_.emplace_back(now, log.done);
-  if (untold_.empty() || now - untold_.front().first < kAnnounceAfter) return;
-  EndSet altered;
-  altered.add(log.changes.after(told), view_->windows);
-  if (!altered.empty()) sender_.notify({.type = Event::Type::kChanged, .window = period_of(altered)});
-  announced_ = log.done;
+Task<> ChangeFollower::announce_overdue() {
+  std::deque<std::pair<Instant, uint32_t>> untold;  // The restatements that it has heard of, and when.
+  for (uint32_t told = 0;;) {
+    const partition::RestatementLog& log = channel_.marks().restatements;
+    const Instant now = context_.runtime.now();
+    told = std::max(told, sender_.cursor().restated);
+    while (!untold.empty() && untold.front().second <= told) untold.pop_front();
+    if (log.done > (untold.empty() ? told : untold.back().second)) untold.emplace_back(now, log.done);
+    if (untold.empty()) {
+      co_await channel_.restated().wait();
+    } else if (now < untold.front().first + kAnnounceAfter) {
+      co_await channel_.restated().wait_until(untold.front().first + kAnnounceAfter);
+    } else {
+      const std::vector<partition::Change> changes = log.changes.after(told);
+      EndSet altered;
+      altered.add(changes, view_->windows);
+      if (shows_erasable_windows(*context_.catalog.state(), *view_->def))
+        altered.add(log.erased_windows.after(told), view_->windows);
+      told = log.done;
+      if (!altered.empty()) co_await sender_.send_changed(period_of(altered), kBeginningOfTime);
+      co_await sender_.announce_exchange(to_exchange(changes), kBeginningOfTime);
+      co_await outbox_.wait_for_room();
+    }
+  }
 }
 
 }  // namespace millrace::window

@@ -30,8 +30,6 @@ class ChangeFollower {
 
   // The subscription is about to send this window as restated by itself, which counts for kWholePeriod.
   void note_restated(Timestamp end);
-  // Call every second or two, but not within a window.
-  void announce_overdue();
 
  private:
   // Changed windows that wait for their kWholePeriod to pass, by the last restatement that they surely have.
@@ -46,6 +44,7 @@ class ChangeFollower {
     Timestamp finals_through = kBeginningOfTime;  // These must be sent first.
     EndSet announced;                             // They are before restate_within, or a chosen beginning.
     EndSet to_read;
+    EndSet exchanged;                           // See Sender::to_exchange().
     Timestamp sent_through = kBeginningOfTime;  // By a try that failed. The cursor may not have moved.
     Waiting waiting;
     std::map<Timestamp, std::vector<WindowChange>> rows;  // By end.
@@ -53,7 +52,12 @@ class ChangeFollower {
   };
 
   Task<> run();
+  Task<> await_mergers();
+  Task<> announce_overdue();
   Task<> follow_next();
+  EndSet to_exchange(std::span<const partition::Change> changes) const {
+    return sender_.to_exchange(changes, start_.began_after, start_.chose_beginning);
+  }
   std::optional<Restatement> next_restatement() const;
   uint32_t followed() const { return std::max(followed_, sender_.cursor().restated); }
   void leave_waiting(Restatement& restatement) const;
@@ -76,8 +80,10 @@ class ChangeFollower {
   std::optional<Restatement> begun_;  // If it sends whole windows, and has not ended.
   // When, and which ends, were read to be sent whole. Of the last kWholePeriod.
   std::deque<std::pair<Instant, TimeRange>> sent_whole_;
-  std::deque<std::pair<Instant, uint32_t>> untold_;  // The restatements that it has heard of, and when.
-  uint32_t announced_ = 0;
+  // The subscriber may have had windows that end by this before the mergers sealed them. Their row changes
+  // hold for those only after that restatement.
+  Timestamp ahead_through_;
+  uint32_t ahead_until_ = 0;
   TaskScope tasks_;
 };
 

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kHeartbeat = 1500ms;
 // Revisions that this node computes by itself leave most of its time to other work.
 constexpr int kRestPerRevision = 2;
+// After an erasure they are due within this, whatever their period.
+constexpr Duration kErasureCheck = 1s;
 // Subscribers that have lost one node come back to another at about the same time.
 constexpr Duration kHistoryKeptFor = 5s;
 // Mergers keep the finals of the last seconds, which span this much event time while a backlog drains.
@@ -119,13 +121,18 @@ Task<> Channel::revise_here() {
     return (current ? current : view_)->revise_every();
   };
   Instant began = context_.runtime.now();
+  uint32_t erased = 0;  // As of the last revisions.
   for (bool is_first = true;; is_first = false) {
     const Instant since = context_.runtime.now();
     const Duration rest = kRestPerRevision * (since - began);
-    while (
-        co_await context_.catalog.changes().wait_until(since + (is_first ? 100ms : std::max(period(), rest))))
-      continue;
+    const auto due = [&] {
+      return since +
+             (is_first ? 100ms : std::max(erased == last_erasure(marks()) ? period() : kErasureCheck, rest));
+    };
+    while (context_.runtime.now() < due())
+      co_await context_.catalog.changes().wait_until(std::min(due(), context_.runtime.now() + kErasureCheck));
     began = context_.runtime.now();
+    const uint32_t erasure = last_erasure(marks());
     if (subscribers_[Emit::kAll] == 0) continue;
     WindowReader reader(context_, view_,
                         {view_->def, {.begin = result_log.through() + 1us}, true, false, true});
@@ -139,11 +146,13 @@ Task<> Channel::revise_here() {
         const std::optional<Error>& error = window_version->result.error;
         if (error && error->is(sqlstate::kOutOfMemory)) throw Error(*error);
         newest.push_back(std::make_shared<WindowVersion>(
-            window_version->result, Basis{.is_whole = window_version->result.status != Status::kIncomplete}));
+            window_version->result,
+            Basis{.restated = erasure, .is_whole = window_version->result.status != Status::kIncomplete}));
       }
     } catch (const Error&) {
       continue;
     }
+    erased = erasure;
     if (newest.size() == kRevisedWindowsMax)
       result_log.stop_revising_before(newest.back()->result.window.end);
     for (const auto& [end, before] : result_log.provisional()) {
@@ -152,7 +161,7 @@ Task<> Channel::revise_here() {
         const bool is_whole = !reader.is_incomplete();
         newest.push_back(std::make_shared<WindowVersion>(
             WindowResult{before->result.window, is_whole ? Status::kProvisional : Status::kIncomplete},
-            Basis{.is_whole = is_whole}));
+            Basis{.restated = erasure, .is_whole = is_whole}));
       }
     }
     for (SharedWindowVersion& window_version : newest) result_log.revise(std::move(window_version));

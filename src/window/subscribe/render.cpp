@@ -119,7 +119,7 @@ class JsonLine {
     out_.append("]");
   }
 
-  void rows(std::string_view name, const format::RowWriter& writer, const Batch& batch) {
+  void rows(std::string_view name, const JsonRows& writer, const Batch& batch) {
     field(name).append("[");
     if (batch.rows > 0) {
       // The first row tells how much room to make, which saves growing the buffer step by step.
@@ -198,6 +198,11 @@ WindowResult without(WindowResult result, const WindowResult& other) {
   return result;
 }
 
+// `result`, with `rows` in place of the groups that `change` has.
+WindowResult patched(const WindowResult& result, const WindowChange& change, const WindowResult& rows) {
+  return united({rows, without(without(result, change.before->result), change.after->result)});
+}
+
 // One change that has the effect of all, on whichever of their versions the subscriber has. Its `before` has
 // only the groups that leave.
 WindowChange sum_of(std::span<const WindowChange> changes, const std::optional<expr::Evaluator>& filter) {
@@ -208,7 +213,7 @@ WindowChange sum_of(std::span<const WindowChange> changes, const std::optional<e
     if (after.error) return change;
     WindowResult gone = without(passing(change.before->result, filter), after);
     gone.error.reset();
-    changed = united({after, without(without(changed, change.before->result), change.after->result)});
+    changed = patched(changed, change, after);
     removed = united({gone, without(without(removed, gone), after)});
   }
   return {changed.window, std::make_shared<WindowVersion>(std::move(removed)),
@@ -255,6 +260,11 @@ uint64_t make_events(const View& view, const std::optional<expr::Evaluator>& fil
     const WindowChange sum = sum_of(delivery.changes, filter);
     delivery.window_version = sum.after;
     if (delivery.previous) delivery.previous = sum.before;
+  }
+  if (!delivery.patches.empty()) {
+    const WindowChange sum = sum_of(delivery.patches, std::nullopt);
+    delivery.previous =
+        std::make_shared<WindowVersion>(patched(delivery.previous->result, sum, sum.after->result));
   }
   WindowResult result = passing(delivery.window_version->result, filter);
   if (delivery.is_restated && result.status == Status::kFinal) result.status = Status::kRestated;

@@ -21,6 +21,7 @@ struct Delivery {
   std::optional<uint64_t> known_digest;  // Of what the subscriber has. If it is the same, nothing is sent.
   std::vector<WindowChange> changes;     // If the window has several, their sum is sent in place of the last.
   std::optional<uint32_t> restatement;   // As in Event.
+  std::vector<WindowChange> patches;     // That the subscriber has applied to `previous`.
 
   bool is_spooled = false;
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "window/definition/stacking.h"
+
 namespace millrace::window {
 namespace {
 
@@ -10,6 +12,9 @@ constexpr Duration kReadingPatience = 100ms;
 constexpr int64_t kWindowsRememberedMax = 4096;
 constexpr int64_t kWindowsRememberedBeyond = 64;
 constexpr int kEmptyWindowsMax = 10'000;
+constexpr size_t kPatchesMax = 256;
+// No period begins earlier, since clients could not parse it.
+constexpr Timestamp kYearOne = std::chrono::sys_days(std::chrono::year(1) / 1 / 1);
 
 SharedWindowVersion empty_window(TimeRange window, Status status) {
   return std::make_shared<WindowVersion>(WindowResult{window, status});
@@ -34,11 +39,29 @@ void Sender::begin(SharedView view, Channel& channel, Cursor cursor, Timestamp r
   view_ = std::move(view);
   clock_ = context_.partitions.clock(view_->table());
   renderer_ = channel.renderer(outbox_.backlog(), view_, options_.filter);
+  former_ = FormerEdges(*view_);
   cursor_ = cursor;
+  if (!is_resumed) cursor_.replacement = view_->def->replacement;
+  follow_replacement();
   retained_from_ = retained_from;
   if (is_resumed && !given_through_) given_through_ = cursor.through;
   restatement_ = std::max(cursor.restated, cursor.restating);
   forget_windows();
+}
+
+void Sender::follow_replacement() {
+  const uint32_t had = std::exchange(cursor_.replacement, view_->def->replacement);
+  if (!former_.differ_since(0)) cursor_.former_edges_through = kBeginningOfTime;
+  const auto is_edge = [this](Timestamp time) { return view_->windows.last_ending_by(time).end == time; };
+  // Their rows have been withdrawn, and they will have no finals.
+  std::erase_if(provisional_, [&](const auto& revised) { return !is_edge(revised.first); });
+  if (had == cursor_.replacement || !kUsableTime.contains(cursor_.through)) return;
+  // Subscribers know a window by its end as that is shown, and only the new ones may be closed on the right.
+  const Timestamp through = cursor_.through + (is_edge(cursor_.through) ? 0us : view_->plan.window.lag());
+  cursor_.former_rows_through = std::max(cursor_.former_rows_through, through);
+  if (!former_.differ_since(had)) return;
+  cursor_.former_edges_through = cursor_.former_rows_through;
+  cursor_.restating_through = kBeginningOfTime;
 }
 
 void Sender::forget_windows() {
@@ -70,6 +93,11 @@ Cursor Sender::as_given(Cursor cursor) const {
   if (retained_from_ > kUsableTime.begin &&
       cursor.through < view_->windows.last_starting_by(retained_from_ - 1us).end)
     cursor.claims_from = retained_from_;
+  // A node of 0.5.0 would refuse these. Whoever resumes without them has all its windows doubted.
+  if (active_layout() < 7) {
+    cursor.replacement = 0;
+    cursor.former_rows_through = cursor.former_edges_through = kBeginningOfTime;
+  }
   return cursor;
 }
 
@@ -162,17 +190,23 @@ TimeRange Sender::emptied_in_bulk(TimeRange ends) const {
 Task<bool> Sender::send_restated(SharedWindowVersion window_version) {
   const Timestamp end = window_version->result.window.end;
   if (options_.before_change) co_await options_.before_change(end);
-  const SentWindow had = sent_.find(end);
   bool differs = true;
-  if (window_version->is_paged() && had.digest)
-    differs = co_await digest_of_pages(window_version) != had.digest;
+  if (window_version->is_paged() && sent_.find(end).digest) {
+    const uint64_t digest = co_await digest_of_pages(window_version);
+    differs = digest != sent_.find(end).digest;
+  }
   if (differs) {
     const Turns::Turn turn = co_await take_turn();
+    const SentWindow had = sent_.find(end);  // Only now, since a notice may have come meanwhile.
     Delivery delivery = delivery_of(window_version, had.revision + 1, after_restated(end));
     delivery.is_restated = true;
     if (!window_version->is_paged()) {
       delivery.known_digest = had.digest;
-      if (had.baseline) delivery.previous = *had.baseline;
+      if (had.has_baseline()) {
+        delivery.previous = *had.baseline;
+        for (const auto& [before, after] : had.patches)
+          delivery.patches.push_back({window_version->result.window, *before, *after});
+      }
     }
     differs = co_await send_closed(std::move(delivery), Priority::kScan);
   }
@@ -180,25 +214,24 @@ Task<bool> Sender::send_restated(SharedWindowVersion window_version) {
   co_return differs;
 }
 
-bool Sender::has_baseline(Timestamp end) const {
-  const Baselines::Baseline baseline = sent_.find(end).baseline;
-  return baseline && *baseline;
-}
+bool Sender::has_baseline(Timestamp end) const { return sent_.find(end).has_baseline(); }
 
 // The mergers may repeat a change that the subscriber has, which is harmless only if rows show their groups.
-// A window from before the subscription resumed may have failed by its filter, or be of a replaced query.
+// A window from before the subscription resumed may have failed by its filter.
 bool Sender::can_take_rows(Timestamp end, Timestamp began_after) const {
   const SentWindow had = sent_.find(end);
-  if (!sends_rows() || !shows_groups(view_->plan) || had.state == SentWindow::State::kInDoubt) return false;
-  return had.state == SentWindow::State::kSent ||
-         (end > began_after && !options_.filter && view_->def->replacement == 0);
+  if (!sends_rows() || !shows_groups(view_->plan) || had.state == SentWindow::State::kInDoubt ||
+      end <= unsure_through())
+    return false;
+  return had.state == SentWindow::State::kSent || (end > began_after && !options_.filter);
 }
 
-Task<> Sender::send_rows(std::vector<WindowChange> changes) {
+Task<bool> Sender::send_rows(std::vector<WindowChange> changes) {
   const Timestamp end = changes.back().window.end;
   if (options_.before_change) co_await options_.before_change(end);
   const Turns::Turn turn = co_await take_turn();
   const SentWindow had = sent_.find(end);
+  if (had.state == SentWindow::State::kInDoubt) co_return false;
   Delivery delivery = delivery_of(changes.back().after, had.revision + 1, after_restated(end));
   delivery.is_restated = true;
   // The rows that differ from none are all that there are, so a window's first message is whole.
@@ -207,25 +240,96 @@ Task<> Sender::send_rows(std::vector<WindowChange> changes) {
   } else {
     delivery.previous = changes.back().before;
   }
-  if (changes.size() > 1) delivery.changes = std::move(changes);
+  if (changes.size() > 1) delivery.changes = changes;
   const Posted posted = co_await post(delivery, Priority::kRevision);
-  if (posted.reach != Posted::Reach::kNothing)
-    sent_.note({.end = end, .revision = delivery.revision, .state = state_after(posted.has_failed)});
+  if (posted.reach != Posted::Reach::kNothing) {
+    SentWindow sent{.end = end, .revision = delivery.revision, .state = state_after(posted.has_failed)};
+    if (!posted.has_failed && (had.revision == 0 || had.has_baseline()) && had.patches.size() < kPatchesMax) {
+      Baselines& baselines = outbox_.backlog().baselines();
+      sent.baseline =
+          had.revision == 0 ? baselines.keep(empty_window(changes[0].window, Status::kFinal)) : had.baseline;
+      sent.patches = had.patches;
+      for (const WindowChange& change : changes)
+        sent.patches.emplace_back(baselines.keep(change.before), baselines.keep(change.after));
+    }
+    sent_.note(std::move(sent));
+  }
   restate_through(end);
+  co_return true;
 }
 
 Task<> Sender::send_changed(TimeRange period, Timestamp restating_through) {
   const Turns::Turn turn = co_await take_turn();
   restate_through(restating_through);
-  sent_.doubt({view_->windows.first_starting_from(period.begin).end, period.end + 1us});
+  notify_changed(period);
+}
+
+void Sender::notify_changed(TimeRange period) {
+  sent_.doubt({period.begin + 1us, period.end + 1us});
+  if (period.end > kYearOne) period.begin = std::max(period.begin, kYearOne + view_->plan.window.lag());
   notify({.type = Event::Type::kChanged, .window = period});
 }
 
 Task<> Sender::send_emptied(TimeRange ends) {
   if (is_empty(ends) || is_empty(view_->windows.trimmed(ends))) co_return;
   const Turns::Turn turn = co_await take_turn();
+  notify_emptied(ends);
+}
+
+void Sender::notify_emptied(TimeRange ends, bool last_follows) {
+  if (is_empty(ends)) return;
   sent_.doubt(ends);
-  notify({.type = Event::Type::kEmptied, .window = view_->plan.window.shown(ends)});
+  notify({.type = Event::Type::kEmptied, .window = view_->plan.window.shown(ends), .whole = last_follows});
+}
+
+Task<> Sender::pass_over(TimeRange ends, bool is_followed, TimeRange in_bulk) {
+  const TimeRange former{.end = cursor_.former_edges_through + 1us};
+  if (keeps_copy() && ends.begin < former.end) {
+    const bool last_follows = is_followed && former.contains(ends.end);
+    const Turns::Turn turn = co_await take_turn();
+    notify_emptied(last_follows ? TimeRange{ends.begin, ends.end + 1us} : intersection(ends, former),
+                   last_follows);
+    ends.begin = former.end;
+  }
+  co_await send_emptied(intersection(ends, in_bulk));
+}
+
+EndSet Sender::to_exchange(std::span<const partition::Change> changes, Timestamp began_after,
+                           bool chose_beginning) const {
+  const Timestamp through = cursor_.former_edges_through;
+  if (through <= kUsableTime.begin) return {};
+  EndSet ends;
+  ends.add(intersection(former_.seam_at(through), {.begin = began_after + 1us}));
+  for (const partition::Change& change : changes) ends.add(former_.altered_by(change));
+  return ends.within({(chose_beginning ? began_after : kBeginningOfTime) + 1us, through + 1us});
+}
+
+Task<> Sender::announce_exchange(EndSet exchanged, Timestamp restating_through) {
+  if (exchanged.empty()) co_return;
+  const Turns::Turn turn = co_await take_turn();
+  restate_through(restating_through);
+  end_exchange(exchanged);
+  notify_changed(former_.covered_by(exchanged.hull()));
+}
+
+Task<EndSet> Sender::begin_exchange(EndSet exchanged, EndSet altered) {
+  if (exchanged.empty()) co_return altered;
+  const Turns::Turn turn = co_await take_turn();
+  const Timestamp cut = former_.cut_by(input_cutoff(context_, *view_, clock_->reading().marks));
+  if (const EndSet retired = exchanged.within({.end = cut + 1us}); !retired.empty())
+    notify_changed(former_.covered_by(retired.hull()));
+  altered = altered.within({.begin = cursor_.former_edges_through + 1us});
+  exchanged = exchanged.within({.begin = cut + 1us});
+  for (const TimeRange ends : exchanged.ranges()) {
+    altered.add(intersection(ends, {.end = cursor_.through + 1us}));
+    notify_emptied(intersection(ends, {.begin = cursor_.through + 1us}));
+  }
+  co_return altered;
+}
+
+void Sender::end_exchange(const EndSet& exchanged) {
+  Timestamp& through = cursor_.former_edges_through;
+  if (exchanged.contains(through)) through = exchanged.stretch_around(through).begin - 1us;
 }
 
 Task<> Sender::withdraw(TimeRange window) {
@@ -235,9 +339,14 @@ Task<> Sender::withdraw(TimeRange window) {
                        Priority::kScan);
 }
 
-void Sender::go_back_to(Timestamp through) {
+Task<> Sender::go_back_to(Timestamp through) {
+  const Turns::Turn turn = co_await take_turn();
+  const TimeRange former{std::max(through, kUsableTime.begin) + 1us, cursor_.former_edges_through + 1us};
   cursor_.through = through;
+  cursor_.former_rows_through = std::min(cursor_.former_rows_through, through);
+  cursor_.former_edges_through = std::min(cursor_.former_edges_through, through);
   if (given_through_) given_through_ = std::min(*given_through_, through);
+  if (!is_empty(former)) keeps_copy() ? notify_emptied(former) : notify_changed(former_.covered_by(former));
 }
 
 void Sender::notify(Event event) {
@@ -326,10 +435,10 @@ Task<Sender::Posted> Sender::post(Delivery delivery, Priority priority, bool mor
   co_return posted;
 }
 
-Task<bool> Sender::send_revision(const ResultLog& result_log) {
+Task<bool> Sender::send_revision(const ResultLog& result_log, uint32_t last_erasure) {
   for (const auto& [end, latest] : result_log.provisional()) {
     const SharedWindowVersion window_version = latest;  // The result log may change meanwhile.
-    if (end <= cursor_.through) continue;
+    if (end <= cursor_.through || window_version->basis.restated < last_erasure) continue;
     Revised& revised = provisional_[end];
     if (revised.window_version == window_version) continue;
     const Turns::Turn turn = co_await take_turn();

@@ -1,6 +1,7 @@
 // Puts one view's windows into one subscriber's outbox, and so knows what that subscriber has.
 #pragma once
 
+#include "window/definition/former_edges.h"
 #include "window/subscribe/channel.h"
 #include "window/subscribe/outbox.h"
 #include "window/subscribe/sent_windows.h"
@@ -27,7 +28,7 @@ class Sender {
   // Nobody knows which windows had the records that a loss or a deletion took. So of those that end in
   // `ends`, these are sent even if they have none.
   TimeRange sent_even_if_empty(TimeRange ends) const;
-  // Those before them of which one that keeps a copy may have rows. They are for send_emptied().
+  // Those before them of which one that keeps a copy may have rows. They are for pass_over().
   TimeRange emptied_in_bulk(TimeRange ends) const;
   const Cursor& cursor() const { return cursor_; }
   // Notified when cursor().through has moved, or a restatement has ended.
@@ -39,6 +40,8 @@ class Sender {
   std::optional<Timestamp> given_through() const { return given_through_; }
   // Of the windows that it has sent.
   Timestamp earliest_end() const { return earliest_end_; }
+  // It may have any version of the windows that end by this, so the mergers cannot tell whether they differ.
+  Timestamp unsure_through() const { return std::max(sent_.doubted_through(), cursor_.former_rows_through); }
   // No other message of this view may be added meanwhile.
   bool is_within_window() const { return is_within_window_; }
 
@@ -55,7 +58,8 @@ class Sender {
   Task<> renew_cursor(Status status);
 
   // Sends the first provisional window that the subscriber has an older version of. False if there is none.
-  Task<bool> send_revision(const ResultLog& result_log);
+  // It passes over those from before the erasure with that number.
+  Task<bool> send_revision(const ResultLog& result_log, uint32_t last_erasure);
   // Removes all the provisional rows that it has.
   Task<> withdraw_revisions();
 
@@ -72,22 +76,34 @@ class Sender {
   bool has_baseline(Timestamp end) const;
   // Whether the subscriber has a version of that window to which rows can be added.
   bool can_take_rows(Timestamp end, Timestamp began_after) const;
-  // All of one window, in order. They make one message.
-  Task<> send_rows(std::vector<WindowChange> changes);
+  // All of one window, in order. They make one message. False if the window has come into doubt meanwhile.
+  Task<bool> send_rows(std::vector<WindowChange> changes);
   // Tells of a period whose rows are not sent. That completes the windows that end by `restating_through`.
   Task<> send_changed(TimeRange period, Timestamp restating_through);
   // No window that ends in `ends` has rows. The cursor stays.
   Task<> send_emptied(TimeRange ends);
+  // For HistoryWalk::on_passed. Empties those `in_bulk`, and any of a replaced query that a copy may have.
+  Task<> pass_over(TimeRange ends, bool is_followed, TimeRange in_bulk);
+
+  // Where windows with a replaced query's edges must give way to present ones: around these changes, and
+  // where the two kinds overlap.
+  EndSet to_exchange(std::span<const partition::Change> changes, Timestamp began_after,
+                     bool chose_beginning) const;
+  // For one that keeps no copy. That completes the windows that end by `restating_through`.
+  Task<> announce_exchange(EndSet exchanged, Timestamp restating_through);
+  // For one that does: gives the windows to send in place of `altered`. Call end_exchange() after them.
+  Task<EndSet> begin_exchange(EndSet exchanged, EndSet altered);
+  void end_exchange(const EndSet& exchanged);
 
   // After a loss, no window counts as unchanged.
   void forget_windows();
   // Empties a window whose final is void.
   Task<> withdraw(TimeRange window);
   // The windows that end after `through` will have finals again.
-  void go_back_to(Timestamp through);
+  Task<> go_back_to(Timestamp through);
 
-  // Adds a message that has no rows at once, with the cursor as it is. Not within a window.
-  void notify(Event event);
+  // Adds it at once, with the cursor as it is. Not within a window.
+  void send_progress(Event progress) { notify(std::move(progress)); }
 
  private:
   struct Revised {
@@ -106,6 +122,10 @@ class Sender {
 
   Timestamp first_copied() const { return std::min(*options_.copies_from, earliest_end_); }
   Task<Turns::Turn> take_turn();
+  void follow_replacement();
+  void notify(Event event);
+  void notify_changed(TimeRange period);
+  void notify_emptied(TimeRange ends, bool last_follows = false);
   Task<> close_emptied(Timestamp through);
   void advance(Timestamp through);
   Delivery delivery_of(SharedWindowVersion window_version, uint32_t revision, const Cursor& next) const;
@@ -123,6 +143,7 @@ class Sender {
   SharedView view_;
   std::shared_ptr<partition::ClockFollower> clock_;
   std::shared_ptr<Renderer> renderer_;
+  FormerEdges former_;
   Cursor cursor_;
   Signal advanced_;
   Timestamp retained_from_ = kBeginningOfTime;

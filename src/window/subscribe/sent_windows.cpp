@@ -2,6 +2,13 @@
 
 namespace millrace::window {
 
+bool SentWindow::has_baseline() const {
+  const auto is_kept = [](const Baselines::Baseline& one) { return one && *one; };
+  return is_kept(baseline) && std::ranges::all_of(patches, [&](const auto& patch) {
+           return is_kept(patch.first) && is_kept(patch.second);
+         });
+}
+
 void SentWindows::begin(Timestamp through, size_t count_max) {
   while (!windows_.empty()) forget_oldest();
   complete_after_ = through;

@@ -14,11 +14,16 @@ struct SentWindow {
     kInDoubt,  // It has failed, or has changed without its rows being sent. So it must next come whole.
   };
 
+  // Whether the baseline and its patches are all still kept.
+  bool has_baseline() const;
+
   Timestamp end;
   uint32_t revision = 0;  // Of its last message, or one that is no lower. Zero if it has had none.
   State state = State::kSent;
   std::optional<uint64_t> digest;  // Of its rows, if that is known. See digest_of().
   Baselines::Baseline baseline;
+  // The `before` and `after` of each WindowChange that has been sent on top of the baseline.
+  std::vector<std::pair<Baselines::Baseline, Baselines::Baseline>> patches;
 };
 
 class SentWindows {
@@ -31,6 +36,7 @@ class SentWindows {
   void note(SentWindow window);
   // The subscriber was told that these have changed, so it may have any version of them.
   void doubt(TimeRange ends);
+  Timestamp doubted_through() const { return doubted_through_; }
 
  private:
   void forget_oldest();

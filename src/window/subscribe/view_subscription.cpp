@@ -34,6 +34,10 @@ std::vector<std::string> waiting_for(const partition::ClockFollower& clock, cons
 
 Error clock_is_behind() { return {sqlstate::kUnavailable, "the table's clock is behind"}; }
 
+Error foreign_cursor(const View& view) {
+  return {sqlstate::kInvalidParameter, "the cursor is not from view \"{}\"", view.def->name};
+}
+
 }  // namespace
 
 ViewSubscription::ViewSubscription(const Context& context, Channels& channels, Outbox& outbox,
@@ -75,6 +79,12 @@ Task<> ViewSubscription::run() {
 Task<> ViewSubscription::start() {
   partition::ClockState marks = (co_await latest_clock_reading(context_, view_->table())).marks;
   if (after_) {
+    if (after_->replacement > view_->def->replacement) {
+      or_throw(co_await context_.catalog.sync());
+      if (context_.views.successor_of(*view_))
+        throw Error(sqlstate::kUnavailable, "the view has been replaced");
+      throw foreign_cursor(*view_);
+    }
     const partition::Sighting seen{after_->clock_term, after_->through,
                                    std::max(after_->restated, after_->restating)};
     if (marks.restatements.has_forgotten(seen)) {
@@ -98,7 +108,7 @@ Task<> ViewSubscription::start() {
       const partition::ClockReading fresh = co_await partition::read_clock(context_.router, view_->table());
       if (fresh.marks.restatements.resumptions == marks.restatements.resumptions &&
           claimed > fresh.marks.restatements.issued)
-        throw Error(sqlstate::kInvalidParameter, "the cursor is not from view \"{}\"", view_->def->name);
+        throw foreign_cursor(*view_);
     }
     if (claimed > marks.restatements.done) throw clock_is_behind();
   } else {
@@ -136,6 +146,7 @@ Task<Timestamp> ViewSubscription::before_newest_final(Timestamp watermark) {
 void ViewSubscription::begin_following(const partition::ClockState& marks) {
   const Cursor& cursor = sender_.cursor();
   last_loss_ = last_loss(cursor.restated, marks);
+  last_erasure_ = last_erasure(marks);
   if (last_loss(marks.restatements.done, marks) > cursor.restated) {
     stage_ = Stage::kMending;
     return;
@@ -204,7 +215,8 @@ Task<bool> ViewSubscription::step() {
       co_await sender_.renew_cursor(was_reported ? Status::kRestated : Status::kFinal);
       co_return true;
     }
-    co_return sender_.options().emit == Emit::kAll&& co_await sender_.send_revision(result_log);
+    co_return sender_.options().emit ==
+        Emit::kAll&& co_await sender_.send_revision(result_log, last_erasure_);
   }
   const Timestamp live_from = std::clamp(history_through_, result_log.from(), result_log.through());
   if (through < live_from) {
@@ -269,7 +281,8 @@ bool ViewSubscription::needs_new_cursor() const {
   const std::optional<Timestamp> given = sender_.given_through();
   const Timestamp through = sender_.cursor().through;
   if (!given || through > channel_->result_log().through() ||
-      closed_through(view_->windows, through) <= std::max(*given, began_after_))
+      closed_through(view_->windows, through) <=
+          std::max({*given, began_after_, sender_.cursor().former_rows_through}))
     return false;
   const std::shared_ptr<const catalog::State> state = context_.catalog.state();
   const partition::TablePtr table = catalog::find(state->tables, view_->table());
@@ -303,7 +316,6 @@ void ViewSubscription::report_progress() {
       progress.restatement = after_ ? std::max(after_->restated, after_->restating) : 0;
     return outbox_.add(render_notice(std::move(progress), sender_.options().json));
   }
-  if (changes_) changes_->announce_overdue();
   if (needs_new_cursor()) channel_->changed().notify();
   reported_through_ = sender_.cursor().through;
   const Timestamp closed = closed_through_ = std::max(closed_through_, channel_->result_log().through());
@@ -311,7 +323,7 @@ void ViewSubscription::report_progress() {
   if (through != kBeginningOfTime) progress.final_through = through - view_->plan.window.lag();
   // This node may hear from the merger before it does from the clock.
   if (closed != kBeginningOfTime) progress.watermark = std::max(progress.watermark.value_or(closed), closed);
-  sender_.notify(std::move(progress));
+  sender_.send_progress(std::move(progress));
 }
 
 }  // namespace millrace::window

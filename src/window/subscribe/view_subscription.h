@@ -59,6 +59,7 @@ class ViewSubscription {
   Sender sender_;
   std::optional<Timestamp> replaced_from_;  // The start of the next window of the query that it is leaving.
   uint32_t last_loss_ = 0;                  // That it has followed. A result log that lacks it is of no use.
+  uint32_t last_erasure_ = 0;               // Before it began to follow.
   // The result log's finals that end by this may lack a change that the cursor claims, or have lost their
   // pages.
   Timestamp history_through_ = kBeginningOfTime;

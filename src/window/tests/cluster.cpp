@@ -1,8 +1,10 @@
 #include "window/tests/cluster.h"
 
+#include "feed/edit.h"
 #include "feed/relay.h"
 #include "partition/clock/client.h"
 #include "window/definition/demands.h"
+#include "window/definition/former_edges.h"
 #include "window/sharing/sharing.h"
 
 namespace millrace::window {
@@ -166,6 +168,26 @@ ViewPtr ClusterTest::create(const catalog::ViewDef& def) {
 const ClusterTest::TestView& ClusterTest::create(ModelView model) {
   const ViewPtr def = create(model.def(fmt::format("v{}", views.size()), table->id));
   return views.emplace_back(std::move(model), def);
+}
+
+ViewPtr ClusterTest::replace(const TestView& view, const ModelView& model) {
+  catalog::ViewDef def = model.def(view.def->name, table->id);
+  def.id = view.def->id;
+  note_replaced(def, *catalog::find(catalog->state()->views, def.id));
+  or_throw(world->run(catalog->change(catalog::Together{{catalog::ReplaceView{def}}})));
+  world->run(announce_views(*router, *catalog->state(), table->id));
+  return catalog::find(catalog->state()->views, def.id);
+}
+
+// Only this changes the record, so a stale edit was applied before.
+void ClusterTest::edit(size_t place, const std::optional<Record>& replacement) {
+  feed::Edits edits{batch_of(std::array{records[place]})};
+  if (replacement) edits.replacements = batch_of(std::array{*replacement});
+  while (world->run(feed::edit(*router, table, edits, router->runtime().now() + 50s)).outcomes[0] >
+         feed::EditOutcome::kStale) {
+  }
+  records[place] = replacement.value_or(records.back());
+  if (!replacement) records.pop_back();
 }
 
 size_t ClusterTest::merger_of(const ViewPtr& view) {

@@ -57,10 +57,13 @@ class ClusterTest : public testing::Test {
 
   const TestView& create(ModelView model);
   ViewPtr create(const catalog::ViewDef& def);
+  ViewPtr replace(const TestView& view, const ModelView& model);
   size_t merger_of(const ViewPtr& view);
 
   // Adds those that are saved to `records`.
   void write(std::span<const Record> some, std::optional<Timestamp> progress);
+  // Deletes the one at that place in `records`, if there is no `replacement`.
+  void edit(size_t place, const std::optional<Record>& replacement);
   // A feed that is up to 8 s out of order, in real time.
   void feed_for(Duration duration, size_t records_per_second = 20);
   Timestamp watermark();

@@ -46,15 +46,6 @@ class Deliveries : public ClusterTest {
     EXPECT_FALSE(subscription_error);
   }
 
-  ViewPtr replace(const TestView& view, const ModelView& model) {
-    catalog::ViewDef def = model.def(view.def->name, table->id);
-    def.id = view.def->id;
-    def.former_size = former_size_after(*view.def);
-    or_throw(world->run(catalog->change(catalog::Together{{catalog::ReplaceView{def}}})));
-    world->run(announce_views(*router, *catalog->state(), table->id));
-    return catalog::find(catalog->state()->views, def.id);
-  }
-
   // The cursor of the first event that has one.
   std::string first_cursor(SubscribeRequest request) {
     const std::unique_ptr<Subscription> subscription = nodes[0].windows->subscribe(std::move(request));
@@ -65,6 +56,19 @@ class Deliveries : public ClusterTest {
     }
   }
 };
+
+TEST_F(Deliveries, AnOpenWindowOfAReplacedViewGetsNoFinal) {
+  form();
+  const TestView& view = create({.window = {15s, 15s}});
+  subscribe(0, {.views = {view.def}, .from = kHour});
+  write(std::vector<Record>{{1, kHour + 1s}}, kHour + 2s);
+  ASSERT_TRUE(world->run_until([&] { return !told[view.def->id].open().empty(); }));
+  const ModelView shorter{.window = {10s, 10s}};
+  replace(view, shorter);
+  world->run_for(5s);
+  write({}, kHour + 30s);
+  expect_finals({shorter, view.def});
+}
 
 TEST_F(Deliveries, ACursorFromBeforeTheFirstWatermarkSkipsNoFinal) {
   form();

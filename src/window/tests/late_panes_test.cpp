@@ -35,18 +35,6 @@ class LatePanes : public ClusterTest {
     write(late, {});
   }
 
-  // Deletes the record, if there is no `replacement`. Only this changes it, so a stale edit was applied
-  // before.
-  void edit(size_t place, const std::optional<Record>& replacement) {
-    feed::Edits edits{batch_of(std::array{records[place]})};
-    if (replacement) edits.replacements = batch_of(std::array{*replacement});
-    while (world->run(feed::edit(*router, table, edits, router->runtime().now() + 50s)).outcomes[0] >
-           feed::EditOutcome::kStale) {
-    }
-    records[place] = replacement.value_or(records.back());
-    if (!replacement) records.pop_back();
-  }
-
   void correct_some(size_t count, Timestamp from) {
     sim::Random& random = world->random();
     for (size_t tries = 0; count > 0 && tries < 1000 && !records.empty(); ++tries) {

@@ -60,6 +60,12 @@ class LateSubscribers : public ClusterTest {
     return {compare("district", "=", "1"),
             [](const Record& record, TimeRange) { return record.district == 1; }};
   }
+
+  Task<> await_release() {
+    while (is_held) co_await sleep(nodes[0].machine->runtime(), 100ms);
+  }
+
+  bool is_held = false;
 };
 
 TEST_F(LateSubscribers, AChangedWindowComesWholeAndNoOtherDoes) {
@@ -333,6 +339,76 @@ TEST_F(LateSubscribers, AChangeWhoseRowsCannotBeHadIsAnnouncedFirst) {
   world->heal();
   world->run_for(20s);
   expect_finals(view);
+}
+
+TEST_P(LateSubscribersOf, AChangeThatIsTakenBackAfterItsNoticeBringsTheWindowWhole) {
+  const TestView& view = create({.window = {10s, 10s}});
+  follow_a_minute(view, GetParam(), {.before_change = [this](Timestamp) { return await_release(); }});
+  is_held = true;
+  write_late({{1, kHour + 1s}, {1, kHour + 41s}}, ChangeFollower::kAnnounceAfter + 10s);
+  ASSERT_THAT(told[view.def->id].changed, ElementsAre(TimeRange{kHour, kHour + 50s}));
+  edit(records.size() - 1, std::nullopt);
+  world->run_for(5s);
+  is_held = false;
+  world->run_for(20s);
+  EXPECT_THAT(news_as_text(view), testing::Contains("50 whole: 3|6|3|"));
+}
+
+TEST_F(LateSubscribers, ALongRoundOfChangesIsFollowedByNoPause) {
+  const TestView& view = create({.window = {10s, 10s}});
+  follow_a_minute(view, Emit::kFinal, {.before_change = [this](Timestamp) { return await_release(); }});
+  write_late({{1, kHour + 1s}}, 3s);
+  write_late({{2, kHour + 1s}}, 3s);
+  is_held = true;
+  write_late({{1, kHour + 21s}}, 10s);
+  write_late({{1, kHour + 41s}}, 3s);
+  news(view);
+  is_held = false;
+  world->run_for(2s);
+  EXPECT_THAT(news_as_text(view), ElementsAre(testing::StartsWith("30"), testing::StartsWith("50")));
+}
+
+class LateSubscribersWithAFailedRead : public LateSubscribers {
+ protected:
+  SubscribeRequest failing_once_at(Timestamp failing) {
+    return {.emit = Emit::kFinal,
+            .before_change = [this, failing](Timestamp end) { return fail_once(end == failing); }};
+  }
+
+  Task<> fail_once(bool is_due) {
+    if (is_due && !std::exchange(has_failed, true)) throw Error(sqlstate::kUnavailable, "no majority");
+    co_return;
+  }
+
+  bool has_failed = false;
+};
+
+TEST_F(LateSubscribersWithAFailedRead, ARoundGoesOnBehindItsLastWindow) {
+  const TestView& view = create({.window = {10s, 10s}});
+  SubscribeRequest request = failing_once_at(kHour + 50s);
+  std::vector<Timestamp> tried;
+  request.before_change = [&, fail = request.before_change](Timestamp end) {
+    return fail(tried.emplace_back(end));
+  };
+  follow_a_minute(view, Emit::kFinal, request);
+  // While this window waits, the cursor stands still.
+  write_late({{1, kHour + 1s}}, 3s);
+  write_late({{2, kHour + 1s}}, 3s);
+  write_late({{1, kHour + 21s}, {1, kHour + 41s}}, 5s);
+  EXPECT_THAT(tried, ElementsAre(kHour + 10s, kHour + 30s, kHour + 50s, kHour + 50s));
+}
+
+TEST_F(LateSubscribersWithAFailedRead, AResumedRestatementDoesNotWaitForTheWindowsThatItHasSent) {
+  const TestView& view = create({.window = {10s, 10s}});
+  follow_a_minute(view, Emit::kFinal);
+  nodes[0].machine->kill();
+  write_late({{1, kHour + 21s}, {1, kHour + 41s}});
+  SubscribeRequest request = failing_once_at(kHour + 50s);
+  request.views = {view.def};
+  request.after = {told[view.def->id].cursor};
+  subscribe(1, request);
+  world->run_for(5s);
+  EXPECT_THAT(news_as_text(view), ElementsAre(testing::StartsWith("30"), testing::StartsWith("50")));
 }
 
 }  // namespace

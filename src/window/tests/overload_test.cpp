@@ -213,6 +213,29 @@ class SuspendedViews : public ClusterTest {
   size_t other = 0;
 };
 
+TEST_F(SuspendedViews, TellANewSubscriberOfLateRecordsInFinalsThatItGotFromTheTable) {
+  const TestView& view = views[1];
+  const Timestamp from = floor_to(watermark(), 10s) + 10s;
+  feed_without_it_for(45s);
+  const std::unique_ptr<Subscription> later =
+      nodes[merger].windows->subscribe({.views = {view.def}, .emit = Emit::kChanges, .from = from});
+  Told subscriber;
+  const auto listen = [&]() -> Task<> {
+    while (true) {
+      for (const EventPtr& event : co_await later->next()) subscriber.take(*event, view.model.keys.size());
+    }
+  };
+  TaskScope listening;
+  listening.spawn(listen());
+  feed_without_it_for(5s);
+  ASSERT_GE(subscriber.final_through, from + 10s);
+  write(std::array{Record{1, from + 5s + 1us, 1, "day", 7}}, {});
+  feed_without_it_for(5s);
+  feed_for(40s);
+  world->run_for(5s);
+  EXPECT_EQ(subscriber.closed(), view.model.results(records, {from + 1us, subscriber.final_through + 1us}));
+}
+
 TEST_F(SuspendedViews, CostNothingAndThenGoOnWhereTheyWere) {
   feed_without_it_for(5s);
   const int64_t recomputations = metric("window_recomputations_total");

@@ -1,5 +1,6 @@
 // What readers and subscribers get, against a naive recomputation.
 #include "partition/clock/client.h"
+#include "window/definition/cursor.h"
 #include "window/tests/cluster.h"
 
 namespace millrace::window {
@@ -512,6 +513,29 @@ TEST_F(Results, BadCursorsAreRefused) {
   const TestView& view = create({.window = {10s, 10s}});
   for (const char* cursor : {"", "x", "2.1.", "2.9223372036854775807.0", "3.5.0", "2.5.0.1.1.1"}) {
     EXPECT_THROW(nodes[0].windows->subscribe({.views = {view.def}, .after = {cursor}}), Error) << cursor;
+  }
+}
+
+TEST(Cursors, ThatAreDamagedAreRefusedOrMeanWhatTheySay) {
+  const Cursor whole{.view = 2,
+                     .through = kStart,
+                     .cluster = 7,
+                     .began_after = kStart - 1h,
+                     .replacement = 9,
+                     .former_rows_through = kStart - 1s,
+                     .former_edges_through = kStart - 2s};
+  ASSERT_EQ(Cursor::parse(whole.to_string()), whole);
+  sim::Random random(1);
+  for (int round = 0; round < 20'000; ++round) {
+    std::string text = whole.to_string();
+    text.replace(random.below(text.size()), random.below(20), random.below(3), "09f-._~"[random.below(7)]);
+    try {
+      const Cursor cursor = Cursor::parse(text);
+      EXPECT_LE(cursor.former_edges_through, cursor.through + 1us) << text;
+      EXPECT_EQ(Cursor::parse(cursor.to_string()), cursor) << text;
+    } catch (const Error& error) {
+      EXPECT_TRUE(error.is(sqlstate::kInvalidParameter)) << text;
+    }
   }
 }
 
