@@ -16,3 +16,6 @@ is marked as incomplete, and a restore then says that its erasures must be repea
 An erasure that runs at the same time as its table's drop may fall between the collection and the commit.
 
 Reading every backup's receipts was the first plan. A year of daily backups would then have each partition load 365 files, where the last has all that the others have.
+
+At first the earlier backups of other clusters counted too. An erasure in a staging copy then took the key from every later restore of the original, which still had it.
+A copy's later backups must count, since nothing tells a copy from the original's successor.

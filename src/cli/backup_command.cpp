@@ -74,8 +74,8 @@ int run_backup(const Options& options) {
   StoreClient client(options.client, location_of(options));
   SystemRuntime& runtime = client.runtime;
   if (options.list) return runtime.run(print_backups({runtime, *client.store})) ? EXIT_SUCCESS : EXIT_FAILURE;
-  const std::string name = runtime.run(backup::save(client.session, client.place));
-  if (options.keep > 0) runtime.run(backup::keep_newest(runtime, *client.store, name, options.keep, report));
+  const backup::Taken taken = runtime.run(backup::save(client.session, client.place));
+  if (options.keep > 0) runtime.run(backup::keep_newest(runtime, *client.store, taken, options.keep, report));
   return EXIT_SUCCESS;
 }
 

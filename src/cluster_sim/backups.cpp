@@ -18,8 +18,8 @@ Task<> Backups::run() {
     co_await sleep(runtime, stage_.random.between(1s, stage_.scenario.duration / 3));
     co_await insist("backups", [&] -> Task<> {
       began_ = stage_.model.now();
-      const std::string name = co_await backup::save(session(), place);
-      co_await backup::keep_newest(runtime, store_, name, 1, session().report);
+      const backup::Taken taken = co_await backup::save(session(), place);
+      co_await backup::keep_newest(runtime, store_, taken, 1, session().report);
     });
   }
   co_await insist("restores", [&] -> Task<> {

@@ -8,6 +8,7 @@ import pytest
 from harness.backups import names
 from harness.cluster import Cluster
 from harness.erasure import Customers, record
+from harness.known import known_issue, where_it_shows
 
 
 @pytest.fixture
@@ -69,6 +70,20 @@ def test_a_backup_after_a_loss_hides_no_erasure(make_cluster: Callable[..., Clus
     assert customers.counts(f'"{first}"') == {1: 1}
 
 
+def test_an_erasure_in_a_copy_spares_the_originals_later_backups(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], customers: Customers, tmp_path: Path) -> None:
+    staging = make_cluster()
+    staging.form()
+    staging.run("restore", tmp_path)
+    customers.node = staging[0]
+    customers.erase(1)
+    staging.run("backup", tmp_path)
+    cluster.run("backup", tmp_path)
+    cluster.run("restore", tmp_path, "--table", customers.table, "--as", "copy")
+    customers.node = cluster[0]
+    assert customers.counts("copy") == {1: 1, 3: 1}
+
+
 def test_another_backups_missing_receipts_are_reported(cluster: Cluster, make_cluster: Callable[..., Cluster],
                                                        customers: Customers, tmp_path: Path) -> None:
     cluster.run("backup", tmp_path)
@@ -84,3 +99,14 @@ def test_another_backups_missing_receipts_are_reported(cluster: Cluster, make_cl
     assert f"only backup {last} knows of must be repeated" in said
     customers.node = other[0]
     assert customers.counts() == {1: 1, 3: 1}
+
+
+@known_issue("N14: another cluster restores a key whose erasure no backup has followed")
+def test_another_cluster_lacks_a_key_that_was_erased_after_the_last_backup(
+        make_cluster: Callable[..., Cluster], customers: Customers, tmp_path: Path) -> None:
+    other = make_cluster()
+    other.form()
+    other.run("restore", tmp_path)
+    customers.node = other[0]
+    with where_it_shows():
+        assert 2 not in customers.counts()

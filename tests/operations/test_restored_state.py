@@ -7,6 +7,7 @@ import psycopg
 import pytest
 
 from harness import s3
+from harness.backups import names
 from harness.cluster import Cluster, eventually
 from harness.erasure import Customers, at, files_with, record
 from harness.programs import PREVIOUS
@@ -42,7 +43,8 @@ def test_a_table_refuses_everything_during_its_restore(cluster: Cluster, bucket:
 
     statements = ["""CALL erase('$t', '{"meter": "a"}')""", "VACUUM $t", "CALL seal('$t', now())",
                   "CALL open_feed('$t', 'other')", "CALL close_feed('$t', 'busy')",
-                  f"CALL restate('$t', '{at(0)}', now())", "DELETE FROM $t"]
+                  f"CALL restate('$t', '{at(0)}', now())", "DELETE FROM $t",
+                  "ALTER TABLE $t SET (retention = '1 year')"]
     with held_up(bucket, "GET data/.*image", cluster, "restore", URL) as restore:
         assert state_progress("quiet", "now") != 200 and state_progress("restore", "now") != 200
         assert {each: outcome_of(each) for each in statements} == dict.fromkeys(statements, "55000")
@@ -133,3 +135,37 @@ def test_a_restore_that_may_only_read_says_that_it_has_no_lease(cluster: Cluster
     bucket.before = refuse_writes
     assert "no lease" in cluster.run("restore", URL, env=bucket.environment).stdout
     assert customers.counts() == {1: 1}
+
+
+def test_a_restore_needs_room_for_its_partitions(cluster: Cluster, make_cluster: Callable[..., Cluster],
+                                                 tmp_path: Path) -> None:
+    columns = ", ".join(f"c{number} int" for number in range(900))
+    cluster[0].sql(f"""CREATE TABLE t (ts timestamptz, {columns}, PRIMARY KEY (c0, ts))
+                       WITH (event_time = ts, partitions = 120)""")
+    cluster.run("backup", tmp_path)
+    small = make_cluster(arguments=["--memory", "128MiB"])
+    small.form()
+    assert "a fifth of the --memory" in small.run("restore", tmp_path, check=False).stderr
+    assert small[0].sql("SELECT table_name FROM millrace.tables") == []
+
+
+def test_keep_spares_the_backup_of_an_interrupted_restore(cluster: Cluster, bucket: s3.StandIn) -> None:
+    customers = Customers(cluster[0])
+    customers.send([record(1, 0)])
+    cluster.run("backup", URL, env=bucket.environment)
+    customers.sql("DROP TABLE $t")
+    with held_up(bucket, "GET data/.*image", cluster, "restore", URL) as restore:
+        restore.kill()
+    for lease in bucket.keys("leases/"):
+        del bucket.objects[lease]
+    cluster.run("backup", URL, "--keep", 1, env=bucket.environment)
+    first = names(URL, env=bucket.environment)[0]
+    cluster.run("restore", URL, "--backup", first, env=bucket.environment)
+    assert customers.counts() == {1: 1}
+
+
+def test_a_new_name_leaves_room_for_that_of_the_records_set_aside(cluster: Cluster, tmp_path: Path) -> None:
+    table = Customers(cluster[0]).table
+    cluster.run("backup", tmp_path)
+    refused = cluster.run("restore", tmp_path, "--table", table, "--as", "x" * 58, check=False)
+    assert "at most 57 bytes" in refused.stderr

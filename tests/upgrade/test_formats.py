@@ -205,11 +205,26 @@ def test_a_restore_applies_later_erasures_to_windows_of_0_4(make_cluster: Callab
     cluster[0].sql(f"CALL erase('energy', '{keys}')")
     cluster.run("backup", location)
 
-    cluster[0].sql("DROP TABLE energy CASCADE")
-    cluster.run("restore", location, "--backup", first.name)
-    assert cluster[0].sql(f"SELECT count(*), count(*) FILTER (WHERE meter IN (2, {last})) FROM daily") == [
-        (sum(stored.METERS_BY_DAY) - 3, 0)]
-    assert cluster[0].sql("SELECT meter FROM monthly_top") == [(last - 1,)]
+    counts = f"SELECT count(*), count(*) FILTER (WHERE meter IN (2, {last})) FROM daily"
+    for backup in (location, "--backup", first.name), (tmp_path / "backup", "--table", "energy"):
+        cluster[0].sql("DROP TABLE energy CASCADE")
+        cluster.run("restore", *backup)
+        assert cluster[0].sql(counts) == [(sum(stored.METERS_BY_DAY) - 3, 0)]
+        assert cluster[0].sql("SELECT meter FROM monthly_top") == [(last - 1,)]
+
+
+def test_an_upgraded_cluster_applies_its_erasures_to_a_backup_of_0_4(tmp_path: Path) -> None:
+    for folder in stored.ARCHIVES, stored.BACKUPS:
+        stored.unpack(folder / "0.4.0.tar.xz", tmp_path)
+    with closing(stored.cluster_in(tmp_path)) as cluster:
+        stored.resume(cluster)
+        eventually(lambda: cluster[0].sql("SELECT count(release) FROM millrace.nodes", **ADMIN) == [(3,)])
+        stored.run_as_admin(cluster, "upgrade", "--finalize")
+        ask = partial(cluster[0].sql, **ADMIN)
+        ask(f"CALL erase('readings', '{json.dumps([{'id': stored.LATE[0]}, {'id': stored.RECORDS[5][0]}])}')")
+        stored.run_as_admin(cluster, "restore", tmp_path / "backup", "--table", "readings", "--as", "copy")
+        for rows in "SELECT id, ts FROM {} ORDER BY 1, 2", "SELECT id, ts FROM {}_aside ORDER BY 1, 2":
+            assert ask(rows.format("copy")) == ask(rows.format("readings"))
 
 
 @pytest.mark.parametrize("archive", sorted(stored_move.ARCHIVES.glob("*.tar.xz")), ids=lambda path: path.name)

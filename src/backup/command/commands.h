@@ -34,13 +34,18 @@ struct Place {
   ObjectStore& store;
 };
 
+struct Taken {
+  std::string name;
+  bool is_whole = true;  // Otherwise it leaves out tables that are being restored.
+};
+
 // The backup holds every change acknowledged before the call, and perhaps later ones. For each table it also
-// holds a watermark that all its partitions had logged. Returns the backup's name.
-Task<std::string> save(Session session, Place place);
+// holds a watermark that all its partitions had logged.
+Task<Taken> save(Session session, Place place);
 
 // Removes the backups of the incarnation that took `latest`, but for the newest `count`. Then deletes the
 // files that no backup needs, unless a backup or a restore is running there.
-Task<> keep_newest(Runtime& runtime, ObjectStore& store, std::string latest, size_t count, Report report);
+Task<> keep_newest(Runtime& runtime, ObjectStore& store, Taken latest, size_t count, Report report);
 
 struct RestoreOptions {
   std::string backup;    // The newest, if it is empty.

@@ -10,7 +10,6 @@ namespace {
 using partition::TableDef;
 
 constexpr Duration kPollInterval = 50ms;
-constexpr Duration kRefreshInterval = 5s;
 constexpr Duration kCheckTimeout = 5s;
 // For a majority of a partition's replicas to have it, beyond the time that copying takes at the lowest rate.
 constexpr Duration kPatience = 5min;
@@ -62,10 +61,10 @@ class ImageLoader final : public Loader {
  private:
   // One replica fetches the image, and the others copy it from there.
   Task<> load(NewTable& table, RestorePartition request) {
-    Instant deadline =
-        runtime_.now() + kPatience + std::chrono::seconds(request.saved.bytes / kBytesPerSecondMin);
+    const Duration patience = kPatience + std::chrono::seconds(request.saved.bytes / kBytesPerSecondMin);
+    Instant deadline = runtime_.now() + patience;
     Instant had_hope_at = runtime_.now();
-    for (Instant refreshed_at = runtime_.now();; co_await sleep(runtime_, kPollInterval)) {
+    for (;; co_await sleep(runtime_, kPollInterval)) {
       const Progress progress = co_await check(table.def, request.partition);
       if (progress.restored > 0 || progress.willing || progress.answering < progress.replicas)
         had_hope_at = runtime_.now();
@@ -77,23 +76,15 @@ class ImageLoader final : public Loader {
                     "only {} of the {} replicas of partition {} of {} have taken it; run the restore again",
                     progress.restored, progress.replicas, request.partition, table.def->name);
       } else if (progress.restored == 0 && progress.willing) {
+        const Instant asked_at = runtime_.now();
         const auto done = co_await dispatcher_.call(*progress.willing, request);
+        deadline += runtime_.now() - asked_at;  // The store may be as slow as it likes.
         had_hope_at = runtime_.now();
         if (!done && !done.error().is(sqlstate::kUnavailable))
           throw Error(done.error().code(), "{} (table {}, on node {})", done.error().message(),
                       table.def->name, *progress.willing);
       }
-      if (runtime_.now() - refreshed_at < kRefreshInterval) continue;
-      co_await follow_moves(table);
-      refreshed_at = runtime_.now();
-    }
-  }
-
-  static Task<> follow_moves(NewTable& table) {
-    try {
-      co_await table.refresh();
-    } catch (const Error& error) {
-      if (!error.is(sqlstate::kUnavailable)) throw;
+      co_await table.follow_moves();
     }
   }
 
@@ -139,7 +130,7 @@ Task<> restore_named(const Session& session, const Place& place, Lease& lease, R
   session.report(fmt::format("Restoring backup {}", options.backup));
   Contents wanted = narrowed(contents, options, session.report);
   LaterBackups later(contents);
-  co_await later.read(session, archive, options.backup, wanted.catalog);
+  co_await later.read(session, &archive, options.backup, wanted.catalog);
   ImageLoader loader(session, place, options.backup, contents, later);
   co_await restore_contents(session, std::move(wanted), loader);
 }

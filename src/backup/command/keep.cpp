@@ -81,10 +81,12 @@ Task<std::vector<Origin>> read_origins(const Archive& archive, const Report& rep
 
 // A backup stands in only for those of its own incarnation. A cluster that was formed anew may still be
 // empty, one that was recovered has lost records, and the nodes that it gave up may go on with others.
-Task<> keep_newest(Runtime& runtime, ObjectStore& store, std::string latest, size_t count, Report report) {
+Task<> keep_newest(Runtime& runtime, ObjectStore& store, Taken latest, size_t count, Report report) {
+  if (!latest.is_whole)
+    co_return report("No backup is removed, since only earlier ones have the tables that were left out");
   const Archive archive(runtime, store);
   const std::vector<Origin> origins = co_await read_origins(archive, report);
-  const auto taker = std::ranges::find(origins, latest, &Origin::backup);
+  const auto taker = std::ranges::find(origins, latest.name, &Origin::backup);
   if (taker == origins.end()) co_return;  // The --keep of a newer one has removed it.
   std::vector<std::string> own;
   for (const auto& [name, cluster, incarnations] : origins) {

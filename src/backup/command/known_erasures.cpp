@@ -80,11 +80,11 @@ class Search {
     }
   }
 
-  Task<KnownReceipts> finish(const Archive& archive, const Report& report) const {
+  Task<KnownReceipts> finish(const Archive* archive, const Report& report) const {
     KnownReceipts known;
     for (const auto& [log, receipts] : given_) known.given.emplace(log.second, receipts);
     for (const auto& [log, versions] : files_) {
-      if (const std::optional<StoredFile> file = co_await last_sound(archive, versions, report))
+      if (const std::optional<StoredFile> file = co_await last_sound(*archive, versions, report))
         known.files.emplace(log.second, *file);
     }
     if (!std::ranges::all_of(std::views::values(is_complete_), std::identity())) {
@@ -126,17 +126,22 @@ class Search {
 
 }  // namespace
 
-// A backup that began earlier may have read a partition later, or before a loss. So all of them count.
-Task<std::map<TableId, KnownReceipts>> find_known_erasures(const Session& session, const Archive& archive,
+// A backup that began earlier may have read a partition later, or before a loss. So it counts too, unless it
+// is of another cluster: the table has then gone on beside that one's copy.
+Task<std::map<TableId, KnownReceipts>> find_known_erasures(const Session& session, const Archive* archive,
                                                            std::string name, uint64_t cluster,
                                                            std::vector<partition::TablePtr> tables) {
   std::vector<Search> searches;
   for (const partition::TablePtr& table : tables) {
     if (!table->rollup && !table->valid_from) searches.emplace_back(table, cluster);
   }
-  for (const std::string& backup : co_await archive.names()) {
+  std::vector<std::string> backups;
+  if (archive != nullptr) backups = co_await archive->names();
+  for (bool is_later = false; const std::string& backup : backups) {
     try {
-      const Contents contents = co_await archive.read_contents(co_await archive.read_manifest(backup));
+      const Contents contents = co_await archive->read_contents(co_await archive->read_manifest(backup));
+      is_later |= backup == name;
+      if (!is_later && contents.catalog.cluster != cluster) continue;
       for (Search& search : searches) {
         search.add_dropped(contents.catalog);
         if (backup != name) search.add_files(backup, contents);

@@ -13,8 +13,9 @@ struct KnownReceipts {
 };
 
 // By the ids of `tables`, which are among those of the backup `name`. What cannot be read is reported.
+// `archive` is null for a backup of 0.4.0 or earlier, which stands alone.
 Task<std::map<partition::TableId, KnownReceipts>> find_known_erasures(
-    const Session& session, const Archive& archive, std::string name, uint64_t cluster,
+    const Session& session, const Archive* archive, std::string name, uint64_t cluster,
     std::vector<partition::TablePtr> tables);
 
 }  // namespace millrace::backup

@@ -5,7 +5,7 @@
 
 namespace millrace::backup {
 
-Task<> LaterBackups::read(const Session& session, const Archive& archive, std::string backup,
+Task<> LaterBackups::read(const Session& session, const Archive* archive, std::string backup,
                           const catalog::State& wanted) {
   std::vector<partition::TablePtr> tables;
   for (const auto& [name, table] : wanted.tables)

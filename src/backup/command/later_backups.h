@@ -12,7 +12,7 @@ class LaterBackups {
   explicit LaterBackups(const Contents& contents) : contents_(contents) {}
 
   // For the tables that `wanted` has, under any name.
-  Task<> read(const Session& session, const Archive& archive, std::string backup,
+  Task<> read(const Session& session, const Archive* archive, std::string backup,
               const catalog::State& wanted);
 
   LaterErasures erasures_in(const partition::TableDef& table, partition::PartitionId partition) const;

@@ -20,6 +20,8 @@ class NewTable {
   Task<> create(partition::TableDef table, size_t partitions);
   // Throws if it has been dropped.
   Task<> refresh();
+  // Likewise, but it asks only now and then, for less, and does without an answer.
+  Task<> follow_moves();
   Task<> alter(std::function<void(partition::TableDef&)> edit);
 
   partition::TablePtr def;  // Null until it is created.
@@ -30,6 +32,7 @@ class NewTable {
 
  private:
   const Session& session_;
+  Instant next_look_at_;
 };
 
 // In each call, `original` is the table as the backup's catalog has it.

@@ -3,6 +3,8 @@
 namespace millrace::backup {
 namespace {
 
+constexpr Duration kLookPeriod = 5s;
+
 partition::TablePtr still_there(partition::TablePtr table, const std::string& name) {
   if (!table) throw Error(sqlstate::kUndefinedTable, "table {} was dropped during the restore", name);
   return table;
@@ -29,6 +31,15 @@ Task<> NewTable::create(partition::TableDef table, size_t partitions) {
 Task<> NewTable::refresh() {
   const catalog::State state = co_await session_.state();
   def = still_there(catalog::find(state.tables, def->id), def->name);
+}
+
+Task<> NewTable::follow_moves() {
+  if (session_.runtime().now() < next_look_at_) co_return;
+  next_look_at_ = session_.runtime().now() + kLookPeriod;
+  const Result<catalog::State> state = co_await catalog::fetch_state(session_.rpc, session_.seeds);
+  if (!state || state->next_id <= def->id) co_return;
+  const partition::TablePtr present = still_there(catalog::find(state->tables, def->id), def->name);
+  if (present->version > def->version) def = present;
 }
 
 Task<> NewTable::alter(std::function<void(partition::TableDef&)> edit) {

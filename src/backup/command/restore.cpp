@@ -58,11 +58,11 @@ class TableRestorer {
     });
 
     const uint64_t set_aside = co_await loader_.load_aside(original_, table_);
+    co_await partition::close_feed(table_.router, id(), kFeed);
     // Or the first sender to come back would make the others' backlogs late.
     co_await for_each_index(session_.runtime(), saved_.open_feeds.size(), kFeedsAtOnce, [this](size_t index) {
       return partition::open_feed(table_.router, id(), saved_.open_feeds[index]);
     });
-    co_await partition::close_feed(table_.router, id(), kFeed);
     session_.report(
         fmt::format("Table {}: {} records, and {} set aside", original_.name, records, set_aside));
   }
@@ -80,10 +80,12 @@ class TableRestorer {
   Task<> restore_idle_advance() {
     if (!original_.options.idle_advance) co_return;
     co_await table_.refresh();
-    feed::Request last_word = table_.feeds.begin(table_.def, kFeed);  // The silence is counted from this.
+    // The table may have no room for another feed, and its own may have any name.
+    const std::string name = saved_.open_feeds.empty() ? kFeed : saved_.open_feeds.front();
+    feed::Request last_word = table_.feeds.begin(table_.def, name);  // The silence is counted from this.
     co_await last_word.finish({feed::Progress::Kind::kUnchanged});
     co_await table_.alter([&](TableDef& table) { table.options = original_.options; });
-    co_await partition::close_feed(table_.router, id(), kFeed);
+    if (saved_.open_feeds.empty()) co_await partition::close_feed(table_.router, id(), kFeed);
   }
 
  private:
@@ -416,6 +418,9 @@ Contents narrowed(Contents contents, const RestoreOptions& options, const Report
     throw Error(sqlstate::kInvalidParameter, "\"{}\" is stored with \"{}\", and can only be restored with it",
                 table->name, all.name_of(table->colocate_with).value());
   }
+  if (constexpr size_t kBytesMax = catalog::kSqlNameBytesMax - catalog::kAsideSuffix.size();
+      options.new_name.size() > kBytesMax)
+    throw Error(sqlstate::kInvalidParameter, "a stream table's name has at most {} bytes", kBytesMax);
   catalog::put(contents.catalog.tables, renamed(*table));
   if (!contents.catalog.tables.contains(table->name)) return contents;  // Its views' queries name it.
   for (const auto& [name, dimension] : all.tables) {

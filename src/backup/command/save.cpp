@@ -81,7 +81,7 @@ class TableSaver {
       }
     }
     for (const partition::FeedStatus& feed : co_await partition::list_feeds(router_, table_->id)) {
-      if (feed.state == "open") saved_.open_feeds.push_back(feed.feed);
+      if (feed.state == "open" && !feed.is_leased) saved_.open_feeds.push_back(feed.feed);
     }
   }
 
@@ -232,7 +232,7 @@ class Backup {
         archive_(session.runtime(), place.store),
         lease_(session.runtime(), place.store, Lease::Kind::kUse) {}
 
-  Task<std::string> run() {
+  Task<Taken> run() {
     nodes_ = (co_await session_.state()).nodes;  // Nothing is written for one who may not take a backup.
     TaskScope reports;
     reports.spawn(keep_reporting());
@@ -250,7 +250,7 @@ class Backup {
     status_.state = failure ? BackupStatus::State::kFailed : BackupStatus::State::kSucceeded;
     co_await report_status();
     if (failure) throw Error(*failure);
-    co_return name_;
+    co_return Taken{name_, is_whole_};
   }
 
  private:
@@ -294,11 +294,11 @@ class Backup {
   Task<> try_once() {
     co_await hold_lease();
     if (name_.empty()) name_ = co_await archive_.reserve_name(status_.began_at);
-    Saving saving{session_,
-                  status_,
-                  {session_, place_, lease_.key()},
-                  {without_unfinished(co_await session_.state(), session_.report)}};
+    const catalog::State present = co_await session_.state();
+    Saving saving{
+        session_, status_, {session_, place_, lease_.key()}, {without_unfinished(present, session_.report)}};
     const catalog::State& state = saving.contents.catalog;
+    is_whole_ = state.tables.size() == present.tables.size();
     saving.previous = co_await previous_tables(archive_, state.cluster);
     co_await save_tables(saving);
     co_await check_layout_kept(state);
@@ -377,6 +377,7 @@ class Backup {
   Archive archive_;
   Lease lease_;
   std::string name_;
+  bool is_whole_ = true;
   std::vector<catalog::NodeDef> nodes_;
   Instant started_ = session_.runtime().now();
   BackupStatus status_{.id = session_.runtime().random(),
@@ -386,7 +387,7 @@ class Backup {
 
 }  // namespace
 
-Task<std::string> save(Session session, Place place) {
+Task<Taken> save(Session session, Place place) {
   Backup backup(session, place);
   co_return co_await backup.run();
 }

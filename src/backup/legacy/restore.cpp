@@ -1,8 +1,13 @@
 #include "backup/legacy/restore.h"
 
+#include "backup/command/later_backups.h"
 #include "backup/command/loader.h"
 #include "backup/legacy/chunks.h"
+#include "backup/node/later_erasures.h"
 #include "column/flags.h"
+#include "lsm/rows/keys.h"
+#include "upgrade/catalog.h"
+#include "window/read/old_pages.h"
 
 namespace millrace::backup::legacy {
 namespace {
@@ -49,10 +54,24 @@ Task<> send_aside(const TableDef& table, feed::Request& request, const Batch& ba
     throw Error(sqlstate::kUnavailable, "records set aside in table {} are unacknowledged", table.name);
 }
 
+Batch without_erased(Batch rows, const TableDef& table, const lsm::ErasedKeys& erased,
+                     const LaterErasures& erasures) {
+  if (erasures.given.empty()) return rows;
+  if (table.rollup) {
+    rows.columns[window::SavedColumn::kHead] = window::heads_without_old_rows(
+        rows, erasures.old_columns, std::bind_front(&lsm::ErasedKeys::among, &erased));
+    return rows;
+  }
+  const Rows gone = erased.among(lsm::project(rows, table.hash_key), rows.columns[table.event_time]);
+  if (gone.empty()) return rows;
+  return rows.take(rows_where(rows.rows, [&](size_t row) { return !std::ranges::binary_search(gone, row); }));
+}
+
 // Sends the rows as any feed would.
 class RowLoader final : public Loader {
  public:
-  RowLoader(Runtime& runtime, const Manifest& manifest) : runtime_(runtime), manifest_(manifest) {}
+  RowLoader(Runtime& runtime, const Manifest& manifest, const LaterBackups& later)
+      : runtime_(runtime), manifest_(manifest), later_(later) {}
 
   Task<uint64_t> load_records(const TableDef& original, NewTable& table, TimeRange kept) override {
     feed::Request request = table.feeds.begin(table.def, original.rollup ? "" : kFeed, {.is_restored = true});
@@ -83,18 +102,26 @@ class RowLoader final : public Loader {
  private:
   Task<> each_batch(const TableDef& table, bool aside, const Visit& send) {
     const std::vector<SavedPartition>& saved = manifest_.tables.at(table.id).partitions;
-    co_await for_each_index(runtime_, saved.size(), kPartitionsAtOnce, [&](size_t partition) {
-      return aside ? read_aside(runtime_, table, partition, saved[partition].aside, send)
-                   : read_records(runtime_, table, partition, saved[partition].records, send);
+    co_await for_each_index(runtime_, saved.size(), kPartitionsAtOnce, [&](size_t partition) -> Task<> {
+      const LaterErasures erasures = later_.erasures_in(table, partition);
+      lsm::ErasedKeys erased(erasures.secret);
+      for (const Batch& receipts : erasures.given)
+        erased.add(receipts_to_apply({}, std::array{to_archived(receipts)}, erasures));
+      const Visit send_rest = [&](const Batch& rows) -> Task<> {
+        co_await send(without_erased(rows, table, erased, erasures));
+      };
+      co_await (aside ? read_aside(runtime_, table, partition, saved[partition].aside, send_rest)
+                      : read_records(runtime_, table, partition, saved[partition].records, send_rest));
     });
   }
 
   Runtime& runtime_;
   const Manifest& manifest_;
+  const LaterBackups& later_;
 };
 
 Contents contents_of(const Manifest& manifest) {
-  Contents contents{manifest.catalog};
+  Contents contents{upgrade::converted(manifest.catalog)};
   for (const auto& [id, table] : manifest.tables) {
     contents.tables[id] = {.watermark = table.watermark,
                            .sealing = table.sealing,
@@ -105,6 +132,20 @@ Contents contents_of(const Manifest& manifest) {
   for (const auto& [id, size] : manifest.dropped_views.window_sizes)
     contents.tables[id].kept_for_dropped_view = size;
   return contents;
+}
+
+// The conversion draws them from the nodes' lineages, which may have changed before the cluster's own.
+void take_erasure_secrets(catalog::State& original, const catalog::State& present) {
+  if (original.cluster != present.cluster) return;
+  for (const auto& [name, old] : auto(original.tables)) {
+    TableDef table = *old;
+    if (const auto same = catalog::find(present.tables, table.id))
+      table.erasure_secret = same->erasure_secret;
+    for (const auto& dropped : present.dropped_receipts) {
+      if (dropped->table == table.id) table.erasure_secret = dropped->erasure_secret;
+    }
+    catalog::put(original.tables, std::move(table));
+  }
 }
 
 // A backup from before 0.4.0 does not name its open feeds. So one stands in for them, or the first sender to
@@ -131,9 +172,13 @@ Task<> restore(Session session, RestoreOptions options) {
       read_document(session.runtime().disk(), kManifestPath, kFormatVersion);
   if (!document) throw Error(sqlstate::kInvalidParameter, "the directory holds no finished backup");
   const auto manifest = from_stored<Manifest>(*document);
-  Contents contents = narrowed(contents_of(manifest), options, session.report);
+  Contents all = contents_of(manifest);
+  take_erasure_secrets(all.catalog, co_await session.state());
+  Contents contents = narrowed(all, options, session.report);
   if (stored_reader(*document).layout() < 3) add_unknown_feeds(contents, session.report);
-  RowLoader loader(session.runtime(), manifest);
+  LaterBackups later(all);
+  co_await later.read(session, nullptr, "", contents.catalog);
+  RowLoader loader(session.runtime(), manifest, later);
   co_await restore_contents(session, std::move(contents), loader);
 }
 

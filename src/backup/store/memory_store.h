@@ -7,12 +7,13 @@
 
 namespace millrace::backup {
 
-// Each process has its own, and all share the objects. A call takes some milliseconds.
+// Each process has its own, and all share the objects.
 class MemoryStore final : public ObjectStore {
  public:
   struct Objects {
     std::function<Timestamp()> clock;
     std::map<std::string, std::pair<Bytes, Timestamp>> by_key;
+    Duration latency = 10ms;
   };
 
   MemoryStore(Runtime& runtime, Objects& objects) : runtime_(runtime), objects_(objects) {}
@@ -43,7 +44,7 @@ class MemoryStore final : public ObjectStore {
   }
 
  private:
-  Task<> travel() { return sleep(runtime_, jittered(runtime_, 10ms)); }
+  Task<> travel() { return sleep(runtime_, jittered(runtime_, objects_.latency)); }
 
   Runtime& runtime_;
   Objects& objects_;

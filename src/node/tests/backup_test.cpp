@@ -31,7 +31,7 @@ TEST_F(BackupTest, ARestoreKeepsTheRecordsOfAViewThatAnEarlyReleaseDropped) {
   const backup::Session session{client(), {SqlCluster::address(0)}, [](const std::string& /*line*/) {}};
   backup::MemoryStore::Objects objects{[&] { return cluster.world.wall_time(); }};
   backup::MemoryStore store(session.runtime(), objects);
-  const std::string name = cluster.world.run(backup::save(session, {{}, store}));
+  const std::string name = cluster.world.run(backup::save(session, {{}, store})).name;
 
   const backup::Archive archive(session.runtime(), store);
   backup::Contents contents =

@@ -112,6 +112,8 @@ struct FeedStatus {
   std::optional<Timestamp> progress;
   bool holds_watermark = false;
   std::optional<Slowdown> slowdown;
+  Since<7> since_7;
+  bool is_leased = false;  // It ends with its sender.
 };
 
 }  // namespace millrace::partition

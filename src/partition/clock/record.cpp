@@ -36,6 +36,7 @@ std::vector<FeedStatus> ClockRecord::feed_status() const {
   for (const auto& [name, feed] : feeds) {
     status.push_back(
         {name, std::string(kStates[static_cast<size_t>(feed.state)]), feed.progress, holds_watermark(feed)});
+    status.back().is_leased = feed.is_leased;
   }
   return status;
 }

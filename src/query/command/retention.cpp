@@ -70,6 +70,7 @@ catalog::Step give_retention(const Environment& environment, const catalog::View
                              const Option& option) {
   const catalog::State& state = *environment.catalog;
   const partition::TablePtr source = administered_table(environment, view);
+  source->check_is_whole();
   const partition::Rollup rollup{view.id != 0 ? view.id : catalog::next_draft_id(state),
                                  retention_of(option)};
   const partition::TablePtr saved = catalog::saved_windows_of(state, view.id);

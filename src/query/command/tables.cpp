@@ -333,6 +333,7 @@ bool add_column(SessionState& session, Schema& schema, const PgQuery__AlterTable
 
 Task<catalog::Step> altered(SessionState& session, const Environment& environment, partition::TablePtr before,
                             const Statement& statement) {
+  before->check_is_whole();
   TableDef table = *before;
   for (const Node* node : MILLRACE_LIST(*statement.tree().alter_table_stmt, cmds)) {
     const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
