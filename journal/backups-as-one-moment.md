@@ -28,3 +28,4 @@ a day's totals lost ([upkeep-4](bugs/upkeep-4-backup-misses-a-day.md)), and an e
 
 **Closing a table.** Its restore must state progress, seal and open feeds while nobody else may. A mark on each request would need layout 7. So the gate goes by what a restore is already:
 a client, with the feed `restore`. Another client can therefore open a named feed early, which only makes finals wait for it.
+A first version knew a client by its credentials, and so refused every restore with `--secret-file`, which presents none.

@@ -8,6 +8,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster
+from harness.logins import new_secret
 
 
 def run(cluster: Cluster, user: str, statement: str) -> list[tuple[Any, ...]]:
@@ -40,3 +41,16 @@ def test_a_restored_user_does_not_join_another_role_of_the_same_name(restored: C
         with pytest.raises(psycopg.errors.InsufficientPrivilege):
             run(restored, user, f"TABLE {other}")
         assert run(restored, user, f"TABLE {granted}") == [(1,)]
+
+
+def test_the_secret_stands_in_for_an_administrator(make_cluster: Callable[..., Cluster],
+                                                   tmp_path: Path) -> None:
+    secret = ["--secret-file", new_secret(tmp_path / "secret")]
+    (tmp_path / "password").write_text("admin")
+    cluster = make_cluster(arguments=secret)
+    cluster.form(*secret, "--admin-password-file", tmp_path / "password")
+    run(cluster, "admin", "CREATE TABLE t (ts timestamptz PRIMARY KEY) WITH (event_time = ts)")
+    run(cluster, "admin", "INSERT INTO t VALUES (now()); CALL open_feed('t', 'f')")
+    cluster.run("backup", tmp_path / "backup", *secret)
+    cluster.run("restore", tmp_path / "backup", "--table", "t", "--as", "u", *secret)
+    assert run(cluster, "admin", "SELECT count(*) FROM u") == [(1,)]

@@ -83,9 +83,10 @@ def test_keep_passes_over_a_damaged_backup_and_spares_its_files(cluster: Cluster
     customers.send([record(0, 0)])
     cluster.run("backup", tmp_path)
     [manifest] = tmp_path.glob("backups/*")
-    whole, status = manifest.read_bytes(), manifest.stat()
+    whole = manifest.read_bytes()
     manifest.write_bytes(whole[:-1])
-    os.utime(manifest, ns=(status.st_atime_ns, status.st_mtime_ns))
+    for path in tmp_path.rglob("*"):
+        os.utime(path, (1, 1))   # Files of the same second as the manifest are spared too.
     for number in 1, 2:
         customers.send([record(number, 0)])
         said = cluster.run("backup", tmp_path, "--keep", 1).stdout

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/client_event.h"
 #include "base/handle.h"
 #include "partition/host/hosted_table.h"
 #include "partition/host/restore_gate.h"
@@ -16,6 +17,11 @@ std::optional<Slowdown::Cause> shortage_of(const lsm::Scheduler& scheduler) {
   return scheduler.has_disk_room() ? Slowdown::Cause::kMemory : Slowdown::Cause::kDiskSpace;
 }
 
+// One that has the cluster's secret presents no credentials.
+bool is_client(const Network& network, const Address& peer) {
+  return network.credentials(peer) != nullptr || !host_of_client(peer).empty();
+}
+
 // As Rpc::serve(), for a request about a table.
 template <class Request>
 std::shared_ptr<void> serve_table(const Host& host, Router& router, auto handler) {
@@ -23,7 +29,7 @@ std::shared_ptr<void> serve_table(const Host& host, Router& router, auto handler
       [&host, &router, handler](Caller caller, Request request) -> Task<typename Request::Reply> {
         const TablePtr table = host.find(request.table)->table();
         if (table->is_restoring &&
-            !RestoreGate{*table, router.runtime().network().credentials(caller.address) != nullptr}(request))
+            !RestoreGate{*table, is_client(router.runtime().network(), caller.address)}(request))
           co_await refuse_while_restoring(router, table->id);
         co_return co_await handler(std::move(caller), std::move(request));
       });
