@@ -25,6 +25,7 @@ Entries use the names that the code had when they were written.
 - [Late records travel as delta panes](delta-panes.md)
 - [Damage that nobody reads, and disks that take no more](disks.md)
 - [An erasure is a rule first, and a receipt later](erasure.md)
+- [An erasure takes its place among the changes](erasure-in-order.md)
 - [Months, a top N, filters and replacing a view](everyday-views.md)
 - [Expressions and aggregate states](expressions.md)
 - [The fault run on real processes](fault-run.md)

@@ -177,7 +177,6 @@ Task<> Corrector::erase(size_t at) {
   const auto id = static_cast<int32_t>(2 * stage_.random.below(kKeys / 2));
   History& key = keys_[id];
   key.may_be_erased = true;
-  // Without a time, it covers a record that is ahead only if that is stored.
   const bool needs_time = key.reached.version <= key.last_deleted || stage_.random.chance(0.3);
   const std::string before =
       needs_time ? ", before => " + literal(Scenario::kFirstEventTime + 1s * (id + 1)) : "";

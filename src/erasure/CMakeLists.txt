@@ -1,1 +1,1 @@
-millrace_layer(erasure USES millrace_window millrace_catalog millrace_partition)
+millrace_layer(erasure USES millrace_window millrace_catalog millrace_partition TEST_USES millrace_sim_runtime)

@@ -21,13 +21,22 @@ std::vector<partition::TablePtr> colocated_with(const catalog::State& state, par
   return dimensions;
 }
 
-Task<Timestamp> present_time(Context context, partition::TableId table) {
+std::vector<partition::TablePtr> family_of(const catalog::State& state, const partition::TablePtr& table) {
+  std::vector<partition::TablePtr> family = colocated_with(state, table->id);
+  for (const Rollup& rollup : rollups_of(state, table->id)) family.push_back(rollup.saved_in);
+  family.push_back(table);
+  return family;
+}
+
+Task<PresentTime> present_time(Context context, partition::TableId table) {
   const Instant asked_at = context.runtime().now();
-  const partition::ClusterTime time = (co_await partition::read_clock(context.router, table)).time;
+  const partition::ClockReading clock = co_await partition::read_clock(context.router, table);
+  const partition::ClusterTime time = clock.time;
   if (!time.is_sure()) throw Error(sqlstate::kUnavailable, "too few nodes are up to tell the time");
   const Duration slack = context.runtime().now() - asked_at + partition::ClusterTime::kAgreement;
   const Timestamp own = context.runtime().wall_time();
-  co_return time.earliest - slack <= own&& own <= time.latest + slack ? own : time.earliest;
+  const Timestamp now = time.earliest - slack <= own && own <= time.latest + slack ? own : time.earliest;
+  co_return {now, clock.confirmed_time < time.earliest - slack ? clock.confirmed_time : now};
 }
 
 }  // namespace millrace::erasure

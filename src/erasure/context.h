@@ -26,7 +26,15 @@ std::vector<Rollup> rollups_of(const catalog::State& state, partition::TableId t
 
 std::vector<partition::TablePtr> colocated_with(const catalog::State& state, partition::TableId table);
 
-// This node's own, as far as the cluster's allows. Throws kUnavailable if that is not known.
-Task<Timestamp> present_time(Context context, partition::TableId table);
+// The table, its colocated dimensions and the tables of its roll-ups.
+std::vector<partition::TablePtr> family_of(const catalog::State& state, const partition::TablePtr& table);
+
+struct PresentTime {
+  Timestamp by_clocks;  // This node's own, as far as the cluster's allows.
+  Timestamp confirmed;  // The same, unless the clocks have leapt ahead and no record has confirmed that.
+};
+
+// Throws kUnavailable if the cluster's is not known.
+Task<PresentTime> present_time(Context context, partition::TableId table);
 
 }  // namespace millrace::erasure

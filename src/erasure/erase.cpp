@@ -1,9 +1,15 @@
 #include "erasure/erase.h"
 
+#include <fmt/ranges.h>
+
+#include <list>
+
+#include "format/print.h"
 #include "lsm/rows/keys.h"
 #include "partition/clock/client.h"
-#include "window/definition/end_set.h"
+#include "partition/clock/retention_hold.h"
 #include "window/definition/marks.h"
+#include "window/definition/stacking.h"
 #include "window/export/compaction.h"
 
 namespace millrace::erasure {
@@ -11,6 +17,7 @@ namespace {
 
 using partition::ErasureCommand;
 using partition::TableDef;
+using Erase = ErasureCommand::Erase;
 
 constexpr size_t kChunkBytesMax = 1 << 20;
 
@@ -22,92 +29,256 @@ Batch distinct(const Batch& keys) {
   return keys.take(rows);
 }
 
-// Saved windows are not partitioned by the key.
-Task<> erase_in(Context context, const TableDef& table, const ErasureCommand::Erase& all) {
-  std::vector<Rows> rows_of(table.partitions.size(), table.rollup ? lsm::consecutive(all.keys.rows) : Rows());
-  if (!table.rollup) {
+// As in ErasureCommand::Answer.
+struct Found {
+  Timestamp earliest = kEndOfTime;
+  uint64_t rows = 0;
+};
+
+// Sends each partition an Action with its keys, and then `others`. Saved windows and invalid rows are not
+// partitioned by the key.
+template <class Action>
+Task<Found> send_keys(Context context, const TableDef& table, Erase all, auto... others) {
+  constexpr bool kIsOfInvalid = std::is_same_v<Action, ErasureCommand::EraseInvalid>;
+  const bool goes_everywhere = kIsOfInvalid || table.rollup;
+  const Rows all_rows = lsm::consecutive(all.keys.rows);
+  std::vector<Rows> rows_of(table.partitions.size());
+  if (!goes_everywhere) {
     for (uint32_t row = 0; const uint64_t hash : hash_rows(all.keys, lsm::consecutive(all.columns.size())))
       rows_of[table.partition_of(hash)].push_back(row++);
   }
+  Found found;
   co_await for_each_index(
       context.runtime(), rows_of.size(), kPartitionsAtOnce, [&](partition::PartitionId partition) -> Task<> {
-        for (RowSpan left = rows_of[partition]; !left.empty();) {
+        for (RowSpan left = goes_everywhere ? all_rows : rows_of[partition]; !left.empty();) {
+          const size_t count_max = kIsOfInvalid ? left.size() : std::min(left.size(), Erase::kKeysMax);
           size_t count = 0;
-          for (size_t bytes = 0;
-               count < std::min(left.size(), ErasureCommand::Erase::kKeysMax) && bytes < kChunkBytesMax;)
+          for (size_t bytes = 0; count < count_max && bytes < kChunkBytesMax;)
             bytes += lsm::bytes_of_row(all.keys, left[count++]);
-          ErasureCommand::Erase some = all;
+          Erase some = all;
           some.keys = all.keys.take(left.first(count));
           left = left.subspan(count);
-          co_await send(context.router, ErasureCommand{table.id, partition, std::move(some)});
+          const ErasureCommand::Answer answer = co_await send(
+              context.router, ErasureCommand{table.id, partition, Action{std::move(some), others...}});
+          found = {std::min(found.earliest, answer.earliest), found.rows + answer.rows};
         }
       });
+  co_return found;
 }
 
-// The windows that end before this cannot be restated, or their records may go before they are.
-Timestamp first_restated_end(const window::Windows& windows, const TableDef& table, Timestamp cutoff,
-                             Timestamp now) {
-  const std::optional<Duration> retention = table.options.deletes_after();
-  return std::max(window::first_whole_end(windows, cutoff),
-                  retention ? now - *retention + 1us : kBeginningOfTime);
-}
+std::string as_text(Timestamp time) { return format::to_rfc3339(micros(time)); }
+
+// One call. The table's retention stands still meanwhile, so each saved window is judged once: either it has
+// all its records and is restated, or the keys' rows are blanked in it.
+class Erasure {
+ public:
+  Erasure(Context context, partition::TablePtr table, Erase erase)
+      : context_(context), router_(context.router), table_(std::move(table)), erase_(std::move(erase)) {}
+
+  Task<std::vector<std::string>> run() {
+    const std::vector<Rollup> rollups = rollups_of(*state_, table_->id);
+    if (!rollups.empty()) judge_by(co_await hold(table_->id));
+    for (const Rollup& rollup : rollups) co_await check_cut(rollup);
+
+    const Found records = co_await send_keys<Erase>(context_, *table_, erase_);
+    state_ = context_.catalog.state();
+    for (const partition::TablePtr& dimension : colocated_with(*state_, table_->id))
+      co_await send_keys<Erase>(context_, *dimension,
+                                {erase_.keys, erase_.before, erase_.made_at, dimension->hash_key});
+    co_await erase_invalid();
+    if (!state_->views.has_any_of(table_->id)) co_return warnings_;
+
+    co_await follow_in_views();
+    const bool was_held = co_await release();
+    if (!was_held && !rollups_of(*state_, table_->id).empty()) co_await judge_again();
+    warn_of_frozen(records.earliest);
+    if (!unchanged_.empty()) {
+      warnings_.push_back(fmt::format("saved windows whose records have expired stay as they are, in: {}",
+                                      fmt::join(unchanged_, ", ")));
+    }
+    co_return warnings_;
+  }
+
+ private:
+  Task<partition::ClockState> hold(partition::TableId table) {
+    return holds_.emplace_back(router_, table, "an erasure").take();
+  }
+
+  // Whether retention has stood still.
+  Task<bool> release() {
+    if (!recomputed_.empty()) {
+      const uint32_t done = (co_await partition::read_clock(router_, table_->id)).marks.restatements_done();
+      for (const partition::TableId saved_in : recomputed_)
+        co_await window::await_rewriting(router_, context_.catalog, saved_in, {.saved = done});
+    }
+    bool has_lasted = !holds_.empty();
+    for (partition::RetentionHold& one : holds_) has_lasted &= co_await one.release();
+    co_return has_lasted;
+  }
+
+  void judge_by(partition::ClockState marks) {
+    marks_ = std::move(marks);
+    restated_from_ = marks_.retained_from();
+    // A clock of 0.5.0 keeps no record for an erasure once it is due.
+    if (const std::optional<Duration> retention = table_->options.deletes_after();
+        retention && active_layout() < 7)
+      restated_from_ = std::max(restated_from_, erase_.made_at - *retention);
+  }
+
+  Task<> judge_again() {
+    const Timestamp judged_by = restated_from_;
+    judge_by((co_await partition::read_clock(router_, table_->id)).marks);
+    if (restated_from_ == judged_by) co_return;
+    for (const auto& [view, saved_in] : rollups_of(*state_, table_->id)) {
+      if (!window::is_empty(cut_ends(*view, marks_.retained_from()))) unchanged_.insert(view->name);
+    }
+    co_await follow_in_views();
+  }
+
+  Erase of_saved(Rows columns, Timestamp ends_before) const {
+    return {erase_.keys, ends_before, erase_.made_at, std::move(columns), window::SavedColumn::kFirstOfRow};
+  }
+
+  // Of the windows that `before` cuts in two, those that start before `from`.
+  TimeRange cut_ends(const catalog::ViewDef& view, Timestamp from) const {
+    from = std::min(from, erase_.before);
+    if (from <= window::kUsableTime.begin) return lsm::kNoTime;
+    const window::Windows windows(window::window_of(view.plan));
+    return windows.trimmed({erase_.before + 1us, window::first_whole_end(windows, from)});
+  }
+
+  // The view's windows that start from this time on can be computed. It keeps that so.
+  Task<Timestamp> hold_input(const catalog::ViewDef& view) {
+    const catalog::Views::Ptr source = state_->views.find(view.source);
+    if (!source) co_return marks_.retained_from();
+    const Timestamp computed_from = co_await hold_input(*source);
+    const partition::RollupMark* rollup = marks_.rollups.of_view(source->plan_id());
+    if (rollup == nullptr) co_return computed_from;
+    const Timestamp first_end = (co_await hold(rollup->saved_in)).retained_from();
+    const window::Windows windows(window::window_of(source->plan));
+    co_return std::min(computed_from, window::saved_from(windows, *rollup, first_end));
+  }
+
+  // A row of a window that is cut has a share that must stay, so it has to be computed again.
+  Task<> check_cut(const Rollup& rollup) {
+    const auto& [view, saved_in] = rollup;
+    const std::optional<Rows> columns = window::saved_columns_of_hash_key(*state_, *view);
+    const TimeRange without_records = cut_ends(*view, marks_.retained_from());
+    if (!columns || window::is_empty(without_records) || without_records.begin > marks_.seal()) co_return;
+    const TimeRange ends = cut_ends(*view, co_await hold_input(*view));
+    if (ends != without_records) recomputed_.push_back(saved_in->id);
+    if (window::is_empty(ends)) co_return;
+
+    const Timestamp first_kept = co_await window::first_saved_end(router_, saved_in->id);
+    Timestamp end = std::max(ends.begin, first_kept);
+    if (end < ends.end && active_layout() >= 7) {
+      end = (co_await send_keys<ErasureCommand::Find>(context_, *saved_in, of_saved(*columns, ends.end),
+                                                      TimeRange{end, ends.end}))
+                .earliest;
+    }
+    if (end >= ends.end) co_return;
+    const TimeRange cut = window::Windows(window::window_of(view->plan)).last_ending_by(end);
+    throw Error(
+        sqlstate::kInvalidParameter,
+        R"("before" cuts the window of "{}" from {} to {}, whose records have expired, so its rows cannot be divided; )"
+        R"(nothing was erased: choose a time that cuts no such window, or leave "before" out)",
+        view->name, as_text(cut.begin), as_text(cut.end));
+  }
+
+  Task<> erase_invalid() {
+    if (active_layout() < 7) co_return;
+    const uint64_t rows = (co_await send_keys<ErasureCommand::EraseInvalid>(context_, *table_, erase_)).rows;
+    if (rows == 0) co_return;
+    warnings_.push_back(
+        fmt::format("invalid rows whose text mentions an erased key were erased too: {}", rows));
+  }
+
+  // A roll-up that is created meanwhile may have copied rows before they were blanked.
+  Task<> follow_in_views() {
+    TimeRange erased{kEndOfTime, std::min(restated_from_, erase_.before)};
+    for (std::set<partition::TableId> seen; erased.end > window::kUsableTime.begin;) {
+      std::vector<Rollup> rollups = rollups_of(*state_, table_->id);
+      std::erase_if(rollups, [&](const Rollup& rollup) { return !seen.insert(rollup.saved_in->id).second; });
+      if (rollups.empty()) break;
+      co_await for_each_index(context_.runtime(), rollups.size(), kPartitionsAtOnce, [&](size_t i) -> Task<> {
+        const Timestamp first = co_await blank(rollups[i]);
+        erased.begin = std::min(erased.begin, first);
+      });
+      std::ignore = co_await context_.catalog.sync();
+      state_ = context_.catalog.state();
+    }
+    if (!window::is_empty(erased) || active_layout() >= 7) {
+      const TimeRange cut = window::is_empty(erased) ? erased : TimeRange{erase_.before - 1us, erase_.before};
+      co_await partition::note_erased_windows(router_, table_->id, erased, is_cutting_ ? cut : lsm::kNoTime);
+    }
+    co_await partition::await_restatement(router_, table_->id);
+  }
+
+  // Returns the start of its first saved window, or kEndOfTime if it is not grouped by the key.
+  Task<Timestamp> blank(const Rollup& rollup) {
+    const auto& [view, saved_in] = rollup;
+    const window::Windows windows(window::window_of(view->plan));
+    const std::optional<Rows> columns = window::saved_columns_of_hash_key(*state_, *view);
+    if (columns) {
+      is_cutting_ |= !window::is_empty(cut_ends(*view, restated_from_));
+      if (saved_in->rollup->had_pages)
+        co_await window::await_rewriting(router_, context_.catalog, saved_in->id, {});
+      const Timestamp ends_before =
+          std::min(erase_.before + 1us, window::first_whole_end(windows, restated_from_));
+      co_await send_keys<Erase>(context_, *saved_in, of_saved(*columns, ends_before));
+    }
+    const Timestamp end = co_await window::first_saved_end(router_, saved_in->id);
+    const Timestamp start = end == kEndOfTime ? end : windows.last_ending_by(end).begin;
+    if (!columns && start < std::min(restated_from_, erase_.before)) unchanged_.insert(view->name);
+    co_return columns ? start : kEndOfTime;
+  }
+
+  void warn_of_frozen(Timestamp earliest) {
+    const Timestamp frozen_before = table_->options.frozen_before.value_or(kBeginningOfTime);
+    if (earliest >= frozen_before) return;
+    std::set<std::string> names;
+    for (const auto& [name, view] : state_->views) {
+      if (view->table == table_->id) names.insert(name);
+    }
+    warnings_.push_back(
+        fmt::format("frozen totals {}before {} lose the erased records, in: {}",
+                    earliest > kBeginningOfTime ? fmt::format("from {} and ", as_text(earliest)) : "",
+                    as_text(std::min(frozen_before, erase_.before)), fmt::join(names, ", ")));
+  }
+
+  Context context_;
+  partition::Router& router_;
+  partition::TablePtr table_;
+  Erase erase_;
+  std::shared_ptr<const catalog::State> state_ = context_.catalog.state();
+  std::list<partition::RetentionHold> holds_;
+  partition::ClockState marks_;
+  Timestamp restated_from_ = kBeginningOfTime;  // Saved windows that start earlier do not follow the records.
+  bool is_cutting_ = false;                     // One of those, in a roll-up by the key.
+  std::vector<partition::TableId>
+      recomputed_;  // The roll-ups that need their sources' saved windows for that.
+  std::set<std::string> unchanged_;
+  std::vector<std::string> warnings_;
+};
 
 }  // namespace
 
 Task<std::vector<std::string>> erase(Context context, partition::TablePtr table, Batch keys,
                                      std::optional<Timestamp> before) {
-  const Timestamp now = co_await present_time(context, table->id);
-  if (before > now + table->options.max_ahead)
+  const auto [by_clocks, now] = co_await present_time(context, table->id);
+  if (before > by_clocks + table->options.max_ahead)
     throw Error(sqlstate::kInvalidParameter, "\"before\" is further ahead than the table's max_ahead");
   if (keys.rows == 0) co_return {};
-  const ErasureCommand::Erase of_records{
-      co_await offload(context.runtime(), Priority::kScan, [keys] { return distinct(keys); }),
-      before.value_or(now), before == now ? now + 1us : now, table->hash_key};
-  co_await erase_in(context, *table, of_records);
-
-  const std::shared_ptr<const catalog::State> state = context.catalog.state();
-  for (const partition::TablePtr& dimension : colocated_with(*state, table->id))
-    co_await erase_in(context, *dimension,
-                      {of_records.keys, of_records.before, of_records.made_at, dimension->hash_key});
-  const std::vector<Rollup> rollups = rollups_of(*state, table->id);
-  // A reader of such a table's views does without a partition that is slow to say what has changed.
-  if (table->options.allowed_lateness == 0s && state->views.has_any_of(table->id))
-    co_await partition::await_restatement(context.router, table->id);
-  if (rollups.empty()) co_return {};
-
-  const partition::ClockReading clock = co_await partition::read_clock(context.router, table->id);
-  const partition::ClockState& marks = clock.marks;
-  std::vector<std::string> unchanged;
-  window::EndSet without_records;  // The last moments of the windows that no restatement tells of.
-  co_await for_each_index(context.runtime(), rollups.size(), kPartitionsAtOnce, [&](size_t i) -> Task<> {
-    const auto& [view, saved_in] = rollups[i];
-    const window::Windows windows(window::window_of(view->plan));
-    const std::optional<Rows> columns = window::saved_columns_of_hash_key(*state, *view);
-    const partition::RollupMark* mark = marks.rollups.of_view(view->plan_id());
-    if (!columns) {
-      if (mark != nullptr && mark->from < std::min(marks.cutoff, of_records.before))
-        unchanged.push_back(view->name);
-      co_return;
-    }
-    // A row that also counts later records is left to the restatement, if there can be one.
-    const Timestamp restated_from =
-        std::min(first_restated_end(windows, *table, marks.cutoff, std::max(now, clock.time.earliest)),
-                 mark != nullptr ? mark->saved.through + 1us : kBeginningOfTime);
-    const Timestamp ends_before =
-        std::max(of_records.before + 1us,
-                 std::min(window::first_end_after_erased(windows, of_records.before), restated_from));
-    if (saved_in->rollup->had_pages)
-      co_await window::await_rewriting(context.router, context.catalog, saved_in->id, {});
-    co_await erase_in(context, *saved_in,
-                      {of_records.keys, ends_before, now, *columns, window::SavedColumn::kFirstOfRow});
-    const TimeRange ends{co_await window::first_saved_end(context.router, saved_in->id),
-                         std::min(ends_before, restated_from)};
-    if (ends.begin < ends.end) without_records.add({ends.begin - 1us, ends.end - 1us});
-  });
-  if (!without_records.empty())
-    co_await partition::note_erased_windows(context.router, table->id, without_records.hull());
-  std::ranges::sort(unchanged);
-  co_return unchanged;
+  Erasure erasure(context, table,
+                  {co_await offload(context.runtime(), Priority::kScan, [keys] { return distinct(keys); }),
+                   before.value_or(now), before == now ? now + 1us : now, table->hash_key});
+  std::vector<std::string> warnings = co_await erasure.run();
+  if (!before && now < by_clocks) {
+    warnings.push_back(fmt::format(
+        "after a leap of the cluster's clock, only records before {} are refused if they come again",
+        as_text(now)));
+  }
+  co_return warnings;
 }
 
 }  // namespace millrace::erasure

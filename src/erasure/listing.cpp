@@ -19,25 +19,46 @@ struct TableRules {
   std::string name;
   std::vector<std::optional<ErasureCommand::Answer>> partitions;
   std::string waiting_for;
+  // An erasure also has rules in the table's other partitions, its dimensions and its roll-ups. The oldest of
+  // all those that await a sweep, and a purge.
+  Timestamp hidden_since = kEndOfTime;
+  Timestamp purging_since = kEndOfTime;
 };
+
+// Whether a restore has brought it replaced rows, which may have the values of any erased record.
+bool is_as_restored(const partition::TableDef& table, const partition::ErasureProgress& progress) {
+  return table.rollup && progress.purged_through == 0;
+}
 
 Task<TableRules> read_rules(Context context, partition::TablePtr table) {
   const size_t count = table->partitions.size();
   TableRules rules{table->name, decltype(TableRules::partitions)(count)};
-  bool is_purged = true;
-  co_await for_each_index(context.runtime(), count, count, [&](partition::PartitionId partition) -> Task<> {
-    const ErasureCommand read{table->id, partition,
-                              ErasureCommand::Read{static_cast<uint32_t>(kRulesMax / count + 1)}};
+  std::vector<std::pair<partition::TablePtr, partition::PartitionId>> groups;
+  for (const partition::TablePtr& member : family_of(*context.catalog.state(), table)) {
+    for (const partition::PartitionId partition : member->partition_ids())
+      groups.emplace_back(member, partition);
+  }
+  IsPurging question{table->id};
+  co_await for_each_index(context.runtime(), groups.size(), groups.size(), [&](size_t i) -> Task<> {
+    const auto& [member, partition] = groups[i];
+    const auto receipts_max = static_cast<uint32_t>(member == table ? kRulesMax / count + 1 : 0);
     try {
-      const auto& answer =
-          rules.partitions[partition].emplace(co_await send(context.router, read, kPatience));
-      is_purged &= answer.progress.last_rule <= answer.progress.purged_through;
+      ErasureCommand::Answer answer =
+          co_await send(context.router,
+                        ErasureCommand{member->id, partition, ErasureCommand::Read{receipts_max}}, kPatience);
+      const partition::ErasureProgress progress = answer.progress;
+      if (member == table) rules.partitions[partition] = std::move(answer);
+      if (progress.purged_through > 0) question.purged[{member->id, partition}] = progress.purged_through;
+      if (progress.is_purged()) co_return;
+      Timestamp& since = progress.last_rule <= progress.last_sweep ? rules.purging_since : rules.hidden_since;
+      since = std::min(since, is_as_restored(*member, progress) ? kBeginningOfTime : progress.unpurged_since);
     } catch (const Error& error) {
       if (!error.is(sqlstate::kUnavailable) && !error.is(sqlstate::kUndefinedTable)) throw;
     }
   });
-  if (!is_purged)
-    rules.waiting_for = fmt::format("{}", fmt::join(co_await awaited_nodes(context, table->id), ","));
+  if (!question.purged.empty() || std::min(rules.hidden_since, rules.purging_since) < kEndOfTime)
+    rules.waiting_for =
+        fmt::format("{}", fmt::join(co_await awaited_nodes(context, std::move(question)), ","));
   co_return rules;
 }
 
@@ -53,15 +74,20 @@ void add_rules(const TableRules& table, int32_t partition, BatchBuilder& rows) {
     for (const Listed column : {kKeyHash, kBefore, kErasedAt}) rows[column].add_null();
     return add("unavailable", "");
   }
-  const auto& [progress, receipts] = *answer;
+  const partition::ErasureProgress& progress = answer->progress;
+  const Batch& receipts = answer->receipts;
   for (size_t row = 0; row < receipts.rows; ++row) {
     const lsm::RuleTerms rule = lsm::RuleTerms::of(receipts, row);
     rows[kKeyHash].append(receipts.columns.front(), row, row + 1);
     rows[kBefore].add(micros(rule.times.end));
     rows[kErasedAt].add(micros(rule.made_at));
-    rule.position <= progress.purged_through
-        ? add("purged", "")
-        : add(rule.position <= progress.last_sweep ? "purging" : "hidden", table.waiting_for);
+    if (rule.position > progress.last_sweep || rule.made_at >= table.hidden_since) {
+      add("hidden", table.waiting_for);
+    } else {
+      const bool is_purged = rule.position <= progress.purged_through && rule.made_at < table.purging_since &&
+                             table.waiting_for.empty();
+      add(is_purged ? "purged" : "purging", table.waiting_for);
+    }
   }
 }
 

@@ -35,11 +35,15 @@ struct PurgeLog {
   using Reply = bool;
 };
 
+// A node remembers no purge from before its start, since its disk may have gone back. So it first repeats
+// that of any sweep in `purged` which it has not seen through.
 struct IsPurging {
   static constexpr std::string_view kName = "erasure.is_purging";
   using Reply = bool;
 
   partition::TableId table;
+  Since<7> since_7;
+  Sweeps purged;
 };
 
 // To the leader of the table's clock, which then runs one unless it does already.

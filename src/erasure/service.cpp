@@ -2,9 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "consensus/snapshots.h"
+#include "erasure/old_files.h"
 #include "erasure/protocol.h"
 #include "erasure/vacuum.h"
+#include "partition/clock/client.h"
 #include "partition/host/hosted_table.h"
 #include "window/merging/purge.h"
 
@@ -18,48 +19,6 @@ constexpr Duration kForgottenAfter = 1min;
 constexpr Duration kLogPurgePeriod = 12h;
 constexpr Duration kPauseMin = 20ms;
 constexpr Duration kPauseMax = 2s;
-
-// Those of their colocated dimensions too.
-std::vector<std::string> list_trees(Disk& disk, const std::set<TableId>& tables) {
-  std::vector<std::string> directories;
-  for (const TableId table : tables) {
-    const std::string parent = partition::directory_of(table);
-    for (const std::string& tree : disk.list(parent)) {
-      if (std::isdigit(tree.front()) != 0) directories.push_back(fmt::format("{}/{}", parent, tree));
-    }
-  }
-  return directories;
-}
-
-// All that is, or once was, a component of one of the tables.
-std::set<std::string> list_components(Disk& disk, const std::set<TableId>& tables) {
-  std::set<std::string> paths;
-  const auto add = [&](std::string_view directory, const auto& is_wanted) {
-    for (const std::string& name : disk.list(std::string(directory))) {
-      if (is_wanted(name)) paths.insert(fmt::format("{}/{}", directory, name));
-    }
-  };
-  for (const TableId table : tables) {
-    add(consensus::Snapshots::kStagingDirectory,
-        [prefix = fmt::format("{}-", table)](std::string_view name) { return name.starts_with(prefix); });
-  }
-  for (const std::string& tree : list_trees(disk, tables))
-    add(tree, [](std::string_view name) { return name.ends_with(".component"); });
-  add(lsm::Storage::kTrash, [](std::string_view /*any*/) { return true; });
-  return paths;
-}
-
-// A file that has gone may only have moved to the trash, with its tree.
-std::set<std::string> remains_of(Disk& disk, std::set<std::string> paths) {
-  bool may_have_moved = false;
-  std::erase_if(paths, [&](const std::string& path) {
-    if (disk.exists(path)) return false;
-    may_have_moved |= !path.starts_with(lsm::Storage::kTrash);
-    return true;
-  });
-  if (may_have_moved) paths.merge(list_components(disk, {}));
-  return paths;
-}
 
 // What one VACUUM has this node do.
 class NodePurge {
@@ -76,6 +35,7 @@ class NodePurge {
   }
 
   TableId table() const { return request_.table; }
+  const Sweeps& sweeps() const { return request_.sweeps; }
   bool is_done() const { return is_done_; }
   bool is_forgotten() const { return runtime_.now() - asked_at_ > kForgottenAfter; }
 
@@ -193,11 +153,8 @@ class Service::Impl {
     Rpc& rpc = context.router.rpc();
     handlers_ = {
         rpc.serve<Purge>([this](Caller /*caller*/, Purge request) { return answer(std::move(request)); }),
-        rpc.serve<IsPurging>([this](Caller /*caller*/, IsPurging request) -> Task<bool> {
-          co_return std::ranges::any_of(std::views::values(purges_), [&](const auto& purge) {
-            return purge->table() == request.table && !purge->is_done() && !purge->is_forgotten();
-          });
-        }),
+        rpc.serve<IsPurging>(
+            [this](Caller /*caller*/, IsPurging request) { return answer(std::move(request)); }),
         rpc.serve<PurgeLog>([this](Caller /*caller*/, PurgeLog /*request*/) -> Task<bool> {
           or_throw(co_await context_.catalog.sync());
           co_await groups_.purge_log();
@@ -221,23 +178,73 @@ class Service::Impl {
     std::shared_ptr<NodePurge>& known = purges_[request.token];
     if (!known) known = std::make_shared<NodePurge>(context_, groups_, std::move(request));
     const std::shared_ptr<NodePurge> purge = known;
-    co_return co_await purge->answer();
+    if (!co_await purge->answer()) co_return false;
+    for (const auto& [group, sweep] : purge->sweeps()) purged_[group] = std::max(purged_[group], sweep);
+    co_return true;
+  }
+
+  Task<bool> answer(IsPurging request) {
+    if (!co_await repeat_purge(request.table, std::move(request.purged))) co_return true;
+    co_return std::ranges::any_of(std::views::values(purges_), [&](const auto& purge) {
+      return purge->table() == request.table && !purge->is_done() && !purge->is_forgotten();
+    });
+  }
+
+  // True once this node has seen those sweeps through since its start.
+  Task<bool> repeat_purge(TableId table, Sweeps sweeps) {
+    if (std::ranges::all_of(sweeps, [&](const auto& sweep) { return purged_[sweep.first] >= sweep.second; }))
+      co_return true;
+    Purge purge{checksum(to_bytes(sweeps).view()), table, std::move(sweeps)};
+    if (!purges_.contains(purge.token) && context_.catalog.state()->views.has_any_of(table))
+      purge.restated = (co_await partition::read_clock(context_.router, table)).marks.restatements_done();
+    co_return co_await answer(std::move(purge));
+  }
+
+  // Nobody need ask for that.
+  Task<> repeat_purges(std::map<TableId, Sweeps> all) {
+    for (const auto& [table, sweeps] : all) {
+      try {
+        while (!co_await repeat_purge(table, sweeps)) co_await sleep(context_.runtime(), kPauseMin);
+      } catch (const Error& error) {
+        spdlog::debug("cannot look for erased records for now: {}", error.message());
+      }
+    }
   }
 
   Task<> review_regularly() {
-    for (;;) {
-      co_await sleep(context_.runtime(), std::min<Duration>(vacuum_after() / 4, 1min));
+    const Duration period = std::min<Duration>(vacuum_after() / 4, 1min);
+    for (Duration pause = std::min<Duration>(period, 1s);; pause = std::min(pause + pause / 4, period)) {
+      co_await sleep(context_.runtime(), pause);
       std::erase_if(purges_, [](const auto& purge) { return purge.second->is_forgotten(); });
       std::erase_if(vacuums_, [](const auto& running) { return running.second.task.size() == 0; });
-      const std::shared_ptr<const catalog::State> state = context_.catalog.state();
-      for (const auto& [name, table] : state->tables) {
-        if (table->is_restoring || !is_due(*table)) continue;
-        TableId source = table->colocate_with != 0 ? table->colocate_with : table->id;
-        if (table->rollup) source = catalog::find(state->views, table->rollup->view)->table;
-        partition::Router& router = context_.router;
-        router.rpc().send(router.leader(*router.table(source), partition::kClock), VacuumIsDue{source});
-      }
+      review_replicas();
     }
+  }
+
+  // Followers ask for a VACUUM too, so one wrong clock cannot put it off.
+  void review_replicas() {
+    const std::shared_ptr<const catalog::State> state = context_.catalog.state();
+    std::erase_if(purged_,
+                  [&](const auto& sweep) { return !catalog::find(state->tables, sweep.first.first); });
+    const Timestamp due = context_.runtime().wall_time() - vacuum_after();
+    std::map<TableId, Sweeps> purged;
+    for (const auto& [name, table] : state->tables) {
+      if (table->is_restoring) continue;
+      TableId source = table->colocate_with != 0 ? table->colocate_with : table->id;
+      if (table->rollup) source = catalog::find(state->views, table->rollup->view)->table;
+      bool is_due = false;
+      for (const auto& [partition, replica] : context_.partitions.find(table->id)->replicas()) {
+        const partition::Store* const store = replica->store_of(*table);
+        if (store == nullptr) continue;
+        const partition::ErasureProgress& progress = store->header().erasures;
+        is_due |= progress.unpurged_since < due || needs_mending(*table, progress);
+        if (progress.purged_through > 0) purged[source][{table->id, partition}] = progress.purged_through;
+      }
+      partition::Router& router = context_.router;
+      if (is_due)
+        router.rpc().send(router.leader(*router.table(source), partition::kClock), VacuumIsDue{source});
+    }
+    if (repeating_.size() == 0) repeating_.spawn(repeat_purges(std::move(purged)));
   }
 
   // See PurgeLog.
@@ -250,16 +257,6 @@ class Service::Impl {
         spdlog::warn("cannot purge the log: {}", error.message());
       }
     }
-  }
-
-  // Followers ask too, so one wrong clock cannot put it off.
-  bool is_due(const partition::TableDef& table) const {
-    const Timestamp due = context_.runtime().wall_time() - vacuum_after();
-    return std::ranges::any_of(std::views::values(context_.partitions.find(table.id)->replicas()),
-                               [&](const auto& replica) {
-                                 const partition::Store* const store = replica->store_of(table);
-                                 return store != nullptr && store->header().erasures.unpurged_since < due;
-                               });
   }
 
   // One that waits for a node begins again now and then, so that the others sweep later erasures in time.
@@ -283,7 +280,9 @@ class Service::Impl {
   Context context_;
   consensus::Host& groups_;
   std::map<uint64_t, std::shared_ptr<NodePurge>> purges_;  // By token.
+  Sweeps purged_;                                          // Since this node began.
   std::map<TableId, Running> vacuums_;
+  TaskScope repeating_;
   std::vector<std::shared_ptr<void>> handlers_;
   TaskScope tasks_;
 };

@@ -23,7 +23,7 @@ class Vacuum {
 
   Task<bool> run() {
     const TableId table = purge_.table;
-    const Timestamp began_at = co_await present_time(context_, table);
+    const Timestamp began_at = (co_await present_time(context_, table)).confirmed;
     co_await sweep(table, false);
     const std::shared_ptr<const catalog::State> state = context_.catalog.state();
     for (const partition::TablePtr& dimension : colocated_with(*state, table))
@@ -31,27 +31,57 @@ class Vacuum {
     // Even without new rules of the table's, its roll-ups may have some.
     bool has_rules = !purge_.sweeps.empty();
     const std::vector<Rollup> rollups = rollups_of(*state, table);
-    for (const Rollup& rollup : rollups)
-      has_rules = has_rules || !(co_await unpurged_in(rollup.saved_in->id)).empty();
-    if (!has_rules) co_return false;
-
-    if (state->views.has_any_of(table)) purge_.restated = co_await restate();
-    co_await compact(rollups);
-    while (!co_await purge_nodes()) co_await sleep(context_.runtime(), kPollPause);
-    const std::vector<Sweeps::value_type> all(purge_.sweeps.begin(), purge_.sweeps.end());
-    co_await for_each_index(context_.runtime(), all.size(), kPartitionsAtOnce, [&](size_t i) -> Task<> {
-      const auto& [group, sweep] = all[i];
-      if (exists(group.first))
-        co_await send(router_,
-                      ErasureCommand{group.first, group.second, ErasureCommand::NotePurged{sweep, began_at}});
-    });
-    ++context_.runtime().metrics()["vacuums_total"];
-    co_return true;
+    for (const Rollup& rollup : rollups) has_rules |= !(co_await unpurged_in(rollup.saved_in->id)).empty();
+    if (has_rules) co_await purge(rollups, began_at);
+    co_await mend(rollups);
+    co_return has_rules;
   }
 
  private:
   bool exists(TableId table) const {
     return catalog::find(context_.catalog.state()->tables, table) != nullptr;
+  }
+
+  Task<> purge(std::span<const Rollup> rollups, Timestamp began_at) {
+    if (context_.catalog.state()->views.has_any_of(purge_.table)) purge_.restated = co_await restate();
+    co_await compact(rollups);
+    while (!co_await purge_nodes()) co_await sleep(context_.runtime(), kPollPause);
+    const std::vector<Sweeps::value_type> all(purge_.sweeps.begin(), purge_.sweeps.end());
+    co_await for_each_index(context_.runtime(), all.size(), kPartitionsAtOnce, [&](size_t i) -> Task<> {
+      const auto& [group, sweep] = all[i];
+      if (!exists(group.first)) co_return;
+      const auto command = [&](ErasureCommand::Action action) {
+        return send(router_, ErasureCommand{group.first, group.second, std::move(action)});
+      };
+      // A rule of saved windows lapses when it is purged, which only one from before the fence may.
+      lsm::Position through = sweep;
+      if (const lsm::Position fenced = at_start_[group].last_rule;
+          router_.table(group.first)->rollup &&
+          (co_await command(ErasureCommand::Read{})).progress.last_rule > fenced)
+        through = fenced;
+      co_await command(ErasureCommand::NotePurged{through, began_at});
+    });
+    ++context_.runtime().metrics()["vacuums_total"];
+  }
+
+  // See ErasureProgress::exact_through. Those rules have lapsed by now, so the rows can be saved again.
+  Task<> mend(std::span<const Rollup> rollups) {
+    std::vector<ErasureCommand> notes;
+    TimeRange times{kEndOfTime, kEndOfTime};
+    for (const auto& [view, saved_in] : rollups) {
+      for (const PartitionId partition : saved_in->partition_ids()) {
+        const partition::ErasureProgress progress = at_start_[{saved_in->id, partition}];
+        if (!needs_mending(*saved_in, progress)) continue;
+        notes.push_back(
+            {saved_in->id, partition, ErasureCommand::NotePurged{.exact_through = progress.last_rule}});
+        times.begin = std::min(times.begin, co_await window::first_saved_end(router_, saved_in->id) - 1us);
+      }
+    }
+    if (notes.empty()) co_return;
+    times.end = (co_await partition::read_clock(router_, purge_.table)).marks.seal();
+    co_await partition::note_erased_windows(router_, purge_.table, times, times);
+    co_await restate();
+    for (ErasureCommand& note : notes) co_await send(router_, std::move(note));
   }
 
   Task<std::vector<PartitionId>> unpurged_in(TableId table) {
@@ -60,8 +90,8 @@ class Vacuum {
                             [&](PartitionId partition) -> Task<> {
                               const auto answer = co_await send(
                                   router_, ErasureCommand{table, partition, ErasureCommand::Read{}});
-                              if (answer.progress.last_rule > answer.progress.purged_through)
-                                found.push_back(partition);
+                              at_start_[{table, partition}] = answer.progress;
+                              if (!answer.progress.is_purged()) found.push_back(partition);
                             });
     co_return found;
   }
@@ -117,9 +147,14 @@ class Vacuum {
   Context context_;
   partition::Router& router_;
   Purge purge_;
+  std::map<Sweeps::key_type, partition::ErasureProgress> at_start_;
 };
 
 }  // namespace
+
+bool needs_mending(const partition::TableDef& table, const partition::ErasureProgress& progress) {
+  return table.rollup && progress.exact_through < progress.last_rule && active_layout() >= 7;
+}
 
 Task<bool> vacuum(Context context, TableId table) {
   for (;;) {
@@ -148,17 +183,17 @@ Task<> vacuum(Context context, std::set<TableId> tables) {
       });
 }
 
-Task<std::vector<Address>> awaited_nodes(Context context, TableId table) {
+Task<std::vector<Address>> awaited_nodes(Context context, IsPurging question) {
   const std::shared_ptr<const catalog::State> state = context.catalog.state();
   std::vector<Address> awaited;
-  co_await for_each_index(
-      context.runtime(), state->nodes.size(), state->nodes.size(), [&](size_t i) -> Task<> {
-        const catalog::NodeDef& node = state->nodes[i];
-        if (node.is_given_up) co_return;
-        const Result<bool> is_purging =
-            co_await context.router.rpc().call(node.address, IsPurging{table}, kAnswerTimeMax);
-        if (is_purging.value_or(true)) awaited.push_back(node.address);
-      });
+  co_await for_each_index(context.runtime(), state->nodes.size(), state->nodes.size(),
+                          [&](size_t i) -> Task<> {
+                            const catalog::NodeDef& node = state->nodes[i];
+                            if (node.is_given_up) co_return;
+                            const Result<bool> is_purging =
+                                co_await context.router.rpc().call(node.address, question, kAnswerTimeMax);
+                            if (is_purging.value_or(true)) awaited.push_back(node.address);
+                          });
   std::ranges::sort(awaited);
   co_return awaited;
 }

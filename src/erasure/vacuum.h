@@ -2,6 +2,7 @@
 #pragma once
 
 #include "erasure/context.h"
+#include "erasure/protocol.h"
 
 namespace millrace::erasure {
 
@@ -12,7 +13,10 @@ Task<bool> vacuum(Context context, partition::TableId table);
 // The statement. Even if the tables have nothing to purge, the nodes that are up purge their logs.
 Task<> vacuum(Context context, std::set<partition::TableId> tables);
 
+// Whether a VACUUM has saved windows to mend, which an erasure of 0.5.0 may have spoiled.
+bool needs_mending(const partition::TableDef& table, const partition::ErasureProgress& progress);
+
 // The nodes that a VACUUM of the table is waiting for, or would be.
-Task<std::vector<Address>> awaited_nodes(Context context, partition::TableId table);
+Task<std::vector<Address>> awaited_nodes(Context context, IsPurging question);
 
 }  // namespace millrace::erasure

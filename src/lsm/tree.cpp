@@ -215,8 +215,13 @@ void Tree::look_up(const Probe& probe, std::span<Finding> findings) {
       findings[row].verdict = Verdict::kUnknown;
   }
   const ErasureRules& rules = *contents.memory().tombstones().view()->rules;
-  for (const uint32_t row : rules.among([&](uint32_t column) { return probe.rows.columns[column]; }))
-    findings[row] = {};
+  if (rules.empty()) return;
+  const auto read = [&](uint32_t column) { return probe.rows.columns[column]; };
+  for (const uint32_t row : rules.among(read)) findings[row] = {};
+  for (size_t row = 0; const Position erased_at : rules.whole_erasures_of(read)) {
+    if (Finding& finding = findings[row++]; finding.last_tombstone < erased_at)
+      finding.deleted_version = kNoVersion;
+  }
 }
 
 Bytes Tree::correct(Position position, const Batch& added, const Batch& hidden) {

@@ -10,10 +10,8 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster
-from harness.erasure import Customers, at, meter, owner, record
+from harness.erasure import KEPT, Customers, at, meter, owner, record
 from harness.meters import ndjson, next_with, subscribe
-
-KEPT = "retention = '10 years'"
 
 
 def three_meters(cluster: Cluster, options: str = "partitions = 2") -> Customers:
@@ -68,9 +66,9 @@ def test_without_a_time_stored_rows_ahead_go_and_new_ones_are_saved(shared_clust
     customers.send([ahead])
     customers.erase(1)
     assert customers.counts() == {2: 12, 3: 12}
-    assert customers.send([ahead, never_sent]) == {"erased": 2}
-    assert customers.send([from_now(1), from_now(1, minutes=2)]) == {"saved": 2}
-    assert customers.counts()[1] == 2
+    assert customers.send([never_sent]) == {"erased": 1}
+    assert customers.send([from_now(1), from_now(1, minutes=2), ahead]) == {"saved": 3}
+    assert customers.counts()[1] == 3
 
 
 @pytest.mark.parametrize("options", ["partitions = 2", "allowed_lateness = '0'"])
@@ -110,13 +108,12 @@ def test_saved_windows_lose_the_key_after_its_records_have_expired(
 
     [warning] = customers.erase(1)
     assert warning.endswith(f": {customers.table}_total")
-    customers.erase(2, before=130)
+    customers.erase(2, before=240)
 
     def check() -> None:
         assert customers.counts("$t_each", "sum(n)") == {2: 4, 3: 12}
         assert customers.sql(f"SELECT 1 FROM $t_each WHERE owner = '{owner(1)}' OR meter IS NULL") == []
-        # The row that `before` cuts in two is gone until its window is computed again.
-        assert customers.counts("$t_hourly", "sum(n)") in ({3: 12}, {2: 4, 3: 12})
+        assert customers.counts("$t_hourly", "sum(n)") == {2: 4, 3: 12}
         assert customers.sql("SELECT sum(n) FROM $t_total") == [(36,)]
 
     check()

@@ -8,11 +8,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.erasure import Customers, at, files_with, meter, record
-
-
-def traces(number: int, cluster: Cluster) -> set[Path]:
-    return files_with(number, (node.data for node in cluster.nodes))
+from harness.erasure import Customers, at, files_with, meter, record, traces
 
 
 def test_no_byte_is_left_even_on_a_node_that_was_down(cluster: Cluster, tmp_path: Path) -> None:
@@ -181,7 +177,9 @@ def test_a_restored_rollup_loses_its_replaced_rows_of_an_erased_key(
     target.run("restore", tmp_path, "--backup", first)
     customers.node = target[0]
     assert customers.counts("$t_owners", "sum(n)") == {2: 1}
+    assert customers.states() == [("hidden", None)]
     customers.sql("VACUUM $t")
+    assert customers.states() == [("purged", None)]
     assert traces(1, target) == set()
 
 
@@ -190,9 +188,11 @@ def test_a_colocated_dimension_forgets_the_key_too(shared_cluster: Cluster, tmp_
     customers.sql("""CREATE TABLE $t_owners (name text, id text, since timestamptz, PRIMARY KEY (id, since))
                      WITH (valid_from = 'since', colocate_with = '$t')""")
     starts = {"first": "1970-01-01Z", "second": at(100), "next": "2200-01-01Z"}
-    load = "INSERT INTO $t_owners VALUES " + ", ".join(
-        f"('{name}', '{meter(number)}', '{since}')"
-        for number in range(11, 15) for name, since in starts.items())
+    rows = {(number, name): f"('{name}', '{meter(number)}', '{since}')"
+            for number in range(11, 15) for name, since in starts.items()}
+    load = "INSERT INTO $t_owners VALUES " + ", ".join(rows.values())
+    del rows[11, "next"]  # After its erasure, it would be a new row.
+    replay = "INSERT INTO $t_owners VALUES " + ", ".join(rows.values())
     customers.sql(load)
     customers.sql("DELETE FROM $t_owners WHERE name = 'first'")
     customers.sql(load)
@@ -214,7 +214,7 @@ def test_a_colocated_dimension_forgets_the_key_too(shared_cluster: Cluster, tmp_
             assert customers.sql("SELECT id FROM $t_owners_aside") == [(meter(14),)]
             assert customers.sql("SELECT sum(n) FROM $t_joined GROUP BY since ORDER BY since") == [
                 (1,), (4,), (1,)]
-            customers.sql(load)
+            customers.sql(replay)
 
     check()
     customers.sql("VACUUM $t")

@@ -3,16 +3,19 @@
 import hashlib
 import itertools
 import json
+import subprocess
 from collections.abc import Iterable
 from contextlib import suppress
 from datetime import timedelta
 from pathlib import Path
 from typing import Any
 
-from .cluster import Node, eventually
+from .cluster import Cluster, Node, Response, eventually
 from .files import files_under
 from .meters import START, ndjson
+from .programs import PREVIOUS
 
+KEPT = "retention = '10 years'"
 _numbers = itertools.count()
 
 
@@ -50,6 +53,26 @@ def files_with(number: int, directories: Iterable[Path]) -> set[Path]:
     return found
 
 
+def traces(number: int, cluster: Cluster) -> set[Path]:
+    return files_with(number, (node.data for node in cluster.nodes))
+
+
+def previous_release(cluster: Cluster) -> Cluster:
+    """Forms it of that release's nodes."""
+    for node in cluster.nodes:
+        node.program = PREVIOUS
+        node.start()
+    subprocess.run([PREVIOUS, "init", cluster.addresses], cwd=cluster.directory, check=True)
+    return cluster
+
+
+def upgrade(cluster: Cluster) -> None:
+    for node in cluster.nodes:
+        node.program = None
+    cluster.restart()
+    eventually(lambda: cluster.run("upgrade", "--finalize", check=False).returncode == 0)
+
+
 class Customers:
     def __init__(self, node: Node, options: str = "partitions = 2") -> None:
         self.node = node
@@ -63,15 +86,29 @@ class Customers:
         return self.node.sql(statement.replace("$t", self.table))
 
     def view(self, name: str, columns: str, keys: str = "", options: str = "",
-             size: str = "2 minutes") -> None:
+             size: str = "2 minutes", of: str = "$t, ts") -> None:
         self.sql(f"""CREATE MATERIALIZED VIEW $t_{name} {options and f"WITH ({options})"} AS
-                     SELECT window_start, {keys and f"{keys},"} {columns} FROM TUMBLE($t, ts, '{size}')
+                     SELECT window_start, {keys and f"{keys},"} {columns} FROM TUMBLE({of}, '{size}')
                      GROUP BY window_start {keys and f", {keys}"}""")
 
-    def send(self, records: Iterable[object]) -> dict[str, int]:
+    def stack(self, name: str, source: str, keys: str = "", options: str = "",
+              size: str = "6 minutes") -> None:
+        """A view that adds up the column `n` of another."""
+        self.view(name, "sum(n) AS n", keys, options, size, f"$t_{source}, window_start")
+
+    def dimension(self, name: str) -> None:
+        self.sql(f"""CREATE TABLE $t_{name} (meter text, since timestamptz, owner text, version int NOT NULL,
+                                             PRIMARY KEY (meter, since))
+                     WITH (valid_from = 'since', colocate_with = '$t', version_column = 'version')""")
+
+    def post(self, records: Iterable[object], suffix: str = "") -> Response:
+        """To the table whose name has that suffix."""
+        return self.node.http(f"/v1/tables/{self.table}{suffix}/records?on_error=aside&resend=true",
+                              ndjson(records), {"Content-Type": "application/x-ndjson"})
+
+    def send(self, records: Iterable[object], suffix: str = "") -> dict[str, int]:
         """How many had each outcome."""
-        response = self.node.http(f"/v1/tables/{self.table}/records?on_error=aside&resend=true",
-                                  ndjson(records), {"Content-Type": "application/x-ndjson"})
+        response = self.post(records, suffix)
         assert response.status in (200, 207), response.body
         reply = response.json()
         return {name: count for name, count in (reply | {"aside": len(reply["aside"])}).items() if count}

@@ -110,17 +110,19 @@ def test_saved_totals_keep_an_erased_share_through_a_restore(make_cluster: Calla
     customers.await_saved("total", 20 * 60)
     customers.erase(2)
     totals = "SELECT kw FROM $t_total ORDER BY window_start"
-    assert customers.sql(totals) == [(11,), (11,), (10,)]
+    # The second still has some of its records, so since 0.5.1 it follows the erasure.
+    saved = [(11,), (11 if previous else 10,), (10,)]
+    assert customers.sql(totals) == saved
     original.run("backup", tmp_path)
 
     cluster.run("restore", tmp_path)
     customers.node = cluster[0]
-    assert customers.sql(totals) == [(11,), (11,), (10,)]
+    assert customers.sql(totals) == saved
     assert customers.send([record(3, minute * 60, kw=100) for minute in (19, 29)]) == {"saved": 2}
     customers.seal(30 * 60)
     customers.await_saved("total", 30 * 60)
     # One that is computed again may lack the share.
-    assert customers.sql(totals) in [[(11,), (second,), (110,)] for second in (110, 111)]
+    assert customers.sql(totals) in [[(11,), (second,), (110,)] for second in (110, 100 + saved[1][0])]
 
 
 def test_a_restore_that_may_only_read_says_that_it_has_no_lease(cluster: Cluster, bucket: s3.StandIn) -> None:

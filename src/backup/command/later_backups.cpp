@@ -7,6 +7,7 @@ namespace millrace::backup {
 
 Task<> LaterBackups::read(const Session& session, const Archive* archive, std::string backup,
                           const catalog::State& wanted) {
+  began_at_ = (co_await archive.read_manifest(backup)).began_at;
   std::vector<partition::TablePtr> tables;
   for (const auto& [name, table] : wanted.tables)
     tables.push_back(catalog::find(contents_.catalog.tables, table->id));
@@ -29,6 +30,11 @@ LaterErasures LaterBackups::erasures_in(const partition::TableDef& table,
     source = view.table;
   }
   erasures.secret = catalog::find(state.tables, source)->erasure_secret;
+  erasures.began_at = began_at_;
+  for (const auto& [name, dimension] : state.tables) {
+    if (dimension->colocate_with == table.id && dimension->options.version_column)
+      erasures.version_columns[dimension->id] = *dimension->options.version_column;
+  }
   const auto concerns = [&](partition::PartitionId id) { return table.rollup || id == partition; };
   const std::vector<SavedPartition>& own = contents_.tables.at(source).partitions;
   for (partition::PartitionId id = 0; id < own.size(); ++id) {

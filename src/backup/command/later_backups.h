@@ -19,6 +19,7 @@ class LaterBackups {
 
  private:
   const Contents& contents_;
+  Timestamp began_at_;  // Their backup.
   std::map<partition::TableId, KnownReceipts> tables_;
 };
 

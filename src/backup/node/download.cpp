@@ -40,7 +40,7 @@ class Download {
     co_await replay(*whole, image, request.saved.header);
     const Batch receipts = co_await read_receipts(context_.archive, request.erasures);
     if (!request.only) {
-      co_await erase(*whole, receipts);
+      co_await erase(*whole, receipts, request.erasures);
       co_return co_await finish(*whole);
     }
 
@@ -113,37 +113,46 @@ class Download {
     store.records().set_log(nullptr);
   }
 
-  Task<> erase(partition::Store& whole, Batch receipts) {
-    co_await erase_in(whole, table_, receipts);
+  Task<> erase(partition::Store& whole, Batch receipts, const LaterErasures& erasures) {
+    co_await erase_in(whole, table_, receipts, erasures.began_at);
     for (const partition::AttachedDimension& attached : std::vector(whole.header().colocated)) {
       const auto dimension = std::make_shared<partition::TableDef>(partition::table_of(attached));
       dimension->colocate_with = table_->id;
       dimension->erasure_secret = table_->erasure_secret;
+      if (const auto version = erasures.version_columns.find(attached.id);
+          version != erasures.version_columns.end())
+        dimension->options.version_column = version->second;
       // It may have gained columns since it was attached.
       for (const Type type :
            whole.of(*dimension)->records().shape().types | std::views::drop(attached.types.size()))
         dimension->schema.push_back({.type = type});
-      co_await erase_in(whole, dimension, receipts);
+      receipts = co_await offload(runtime_, Priority::kScan,
+                                  std::bind_front(receipts_for_dimension, whole.records().disk_snapshot(),
+                                                  whole.of(*dimension)->records().disk_snapshot()));
+      co_await erase_in(whole, dimension, receipts, erasures.began_at);
     }
   }
 
   // It also sweeps the image's own rules, so no erased byte reaches the table.
-  Task<> erase_in(partition::Store& whole, partition::TablePtr table, Batch receipts) {
+  Task<> erase_in(partition::Store& whole, partition::TablePtr table, Batch receipts, Timestamp began_at) {
     partition::Store& store = *whole.of(*table);
     if (receipts.rows == 0 && lsm::rules_of(store.records().disk_snapshot()).empty() &&
         lsm::rules_of(store.aside().disk_snapshot()).empty())
       co_return;
-    const ErasingEntries all = co_await offload(
-        runtime_, Priority::kScan,
-        [receipts, table, image = store.view(0)] { return entries_for(receipts, *table, image); });
-    for (const Entry& entry : all.entries) {
-      whole.follow(whole.records().position() + 1,
-                   &store == &whole ? entry : Entry{.dimension = table->id, .nested = to_bytes(entry)},
-                   runtime_.now());
+    ErasingEntries all;
+    while (!all.unmatched) {
+      all = co_await offload(runtime_, Priority::kScan, [receipts, table, began_at, image = store.view(0)] {
+        return entries_for(receipts, *table, image, began_at);
+      });
+      for (const Entry& entry : all.entries) {
+        whole.follow(whole.records().position() + 1,
+                     &store == &whole ? entry : Entry{.dimension = table->id, .nested = to_bytes(entry)},
+                     runtime_.now());
+      }
+      co_await whole.catch_up();
     }
-    co_await whole.catch_up();
     while (!store.finish_sweep(whole.records().position())) co_await await_flushes(store);
-    co_await store.records().add_receipts(all.unmatched);
+    co_await store.records().add_receipts(*all.unmatched);
   }
 
   Task<> copy_records(lsm::Snapshot from, const RestorePartition& request, Batch receipts,

@@ -5,7 +5,7 @@
 #include "lsm/rows/logged_rows.h"
 #include "partition/replica/aside.h"
 #include "partition/replica/erasure_plan.h"
-#include "window/export/compaction.h"
+#include "window/definition/erasures.h"
 #include "window/read/old_pages.h"
 
 namespace millrace::backup {
@@ -57,26 +57,56 @@ class RuleFinder {
   BatchBuilder rules_;
 };
 
+// Those rules need no key.
+lsm::Erasure of_invalid_rows(const Batch& receipts, const partition::TableDef& table) {
+  const Batch terms = receipts.take(
+      rows_where(receipts.rows, [&](size_t row) { return RuleTerms::of(receipts, row).names_arrivals(); }));
+  Batch rules{.rows = terms.rows};
+  for (const uint32_t column : table.hash_key)
+    rules.columns.push_back(Column::all_null(table.schema[column].type, terms.rows));
+  std::ranges::copy(terms.columns | std::views::drop(1), std::back_inserter(rules.columns));
+  return {terms.rows,
+          {TimeRange()},
+          {partition::in_aside(table, partition::erasure_shape(table, table.hash_key)), rules}};
+}
+
+// With the errors of failed windows as an erasure leaves them.
+Column heads_without_values(const Batch& records, Timestamp erased_before) {
+  using window::SavedColumn;
+  const Column& stored = records.columns[SavedColumn::kHead];
+  ColumnBuilder heads(stored.type);
+  for (size_t row = 0; row < records.rows; ++row) {
+    window::Head head;
+    if (records.columns[SavedColumn::kNumber].as<int64_t>()[row] >= window::kFirstHeadNumber &&
+        records.columns[SavedColumn::kPage].as<int32_t>()[row] == 0)
+      head = from_stored<window::Head>(Bytes::copy_of(stored.string(row)));
+    if (head.error && head.window_start < erased_before) {
+      head.error = window::without_values(*head.error);
+      heads.add_string(to_stored(head).view());
+    } else {
+      heads.add_string(stored.string(row));
+    }
+  }
+  return heads.view();
+}
+
 }  // namespace
 
 Batch receipts_to_apply(std::span<const Bytes> applied, std::span<const Bytes> later,
                         const LaterErasures& erasures) {
   lsm::ErasedKeys known(erasures.secret);
   for (const Bytes& file : applied) known.add(from_stored<Batch>(file));
-  const std::optional<window::Windows> windows(erasures.window);
+  const bool is_for_windows = erasures.window.has_value();
   BatchBuilder found(lsm::receipt_shape().types);
   for (const Bytes& file : later) {
     const auto receipts = from_stored<Batch>(file);
     for (size_t row = 0; row < receipts.rows; ++row) {
       RuleTerms terms = RuleTerms::of(receipts, row);
       const bool is_known = known.has(receipts, row);
-      if (windows ? terms.times.begin > kBeginningOfTime : is_known) continue;
+      if (is_for_windows ? terms.times.begin > kBeginningOfTime : is_known) continue;
       // An erasure reaches the records first, so the backup may have its receipt and still have the windows.
-      // But one that also counts later records may be restated already, and must stay.
-      if (windows) {
-        terms.times.end =
-            is_known ? terms.times.end + 1us : window::first_end_after_erased(*windows, terms.times.end);
-      }
+      // One that also counts later records must stay. The restore computes it again, as the erasure did.
+      if (is_for_windows) terms.times.end += 1us;
       terms.position = 0;
       found[0].append(receipts.columns[0], row, row + 1);
       terms.add_to(found, 1);
@@ -101,8 +131,13 @@ Task<Batch> read_receipts(const Archive& archive, LaterErasures erasures) {
   });
 }
 
+Batch receipts_for_dimension(const lsm::Snapshot& table, const lsm::Snapshot& dimension) {
+  return receipts_to_apply(std::array{to_stored(lsm::receipts_of(dimension))},
+                           std::array{to_stored(lsm::receipts_of(table))}, {});
+}
+
 ErasingEntries entries_for(const Batch& receipts, const partition::TableDef& table,
-                           const partition::Snapshot& image) {
+                           const partition::Snapshot& image, Timestamp began_at) {
   std::vector<Type> key_types;
   key_types.reserve(table.hash_key.size());
   for (const uint32_t column : table.hash_key) key_types.push_back(table.schema[column].type);
@@ -115,6 +150,14 @@ ErasingEntries entries_for(const Batch& receipts, const partition::TableDef& tab
   finder.search(image.aside, partition::in_aside(table, shape).key);
 
   const lsm::ErasureRules rules(shape, finder.rules());
+  // If the backup is the later one, it lacks the erasure by a loss or is of another cluster.
+  const Rows since = rows_where(
+      rules.rows().rows, [&](size_t row) { return RuleTerms::of(rules.rows(), row).made_at >= began_at; });
+  const partition::LaterRows later(table, image.records, {shape, rules.rows().take(since)});
+  if (later.rows.rows > 0)
+    return {{{.records =
+                  lsm::encode_corrections(BatchBuilder(types_of(table.schema)).view(), later.tombstones)}}};
+
   ErasingEntries all{.unmatched = finder.unmatched()};
   lsm::Erasure erasure{.rules = rules};
   if (table.valid_from) {
@@ -127,6 +170,8 @@ ErasingEntries entries_for(const Batch& receipts, const partition::TableDef& tab
     lsm::for_each_covered(image.records, rules, std::ranges::max(table.key) + 1,
                           [&](const Batch& rows) { erasure.rows += rows.rows; });
   }
+  if (const lsm::Erasure invalid = of_invalid_rows(own, table); !invalid.rules.empty())
+    all.entries.push_back({.aside = lsm::encode_erasure(invalid)});
   erasure.begins_sweep = true;
   all.entries.push_back({.records = lsm::encode_erasure(erasure),
                          .aside = lsm::encode_erasure(partition::in_aside(table, erasure, kEndOfTime))});
@@ -139,6 +184,7 @@ Batch blanked(Batch records, const lsm::ErasedKeys& erased, const LaterErasures&
       erased.among(lsm::project(records, erasures.columns), records.columns[window::SavedColumn::kWindowEnd]);
   for (Column& column : std::span(records.columns).subspan(window::SavedColumn::kFirstOfRow))
     column = lsm::with_nulls_at(std::move(column), rows);
+  records.columns[window::SavedColumn::kHead] = heads_without_values(records, erased.end());
   if (!erasures.old_columns.empty()) {
     records.columns[window::SavedColumn::kHead] = window::heads_without_old_rows(
         records, erasures.old_columns, std::bind_front(&lsm::ErasedKeys::among, &erased));

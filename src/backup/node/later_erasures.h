@@ -13,14 +13,20 @@ Batch receipts_to_apply(std::span<const Bytes> applied, std::span<const Bytes> l
                         const LaterErasures& erasures);
 Task<Batch> read_receipts(const Archive& archive, LaterErasures erasures);
 
+// Those of a table that its colocated dimension lacks: the later ones, once they are applied to the table,
+// and any whose erasure was under way during the backup. It is for a worker.
+Batch receipts_for_dimension(const lsm::Snapshot& table, const lsm::Snapshot& dimension);
+
 struct ErasingEntries {
-  std::vector<partition::Entry> entries;  // The last also begins a sweep.
-  Batch unmatched;                        // The receipts of the keys that the image lacks.
+  std::vector<partition::Entry> entries;
+  // The receipts of the keys that the image lacks. Nothing if more entries must follow these. Otherwise the
+  // last begins a sweep.
+  std::optional<Batch> unmatched;
 };
 
-// For a worker. The receipts for a colocated dimension are those of its table.
+// For a worker. The receipts for a colocated dimension are those of its table. `began_at` is the backup's.
 ErasingEntries entries_for(const Batch& receipts, const partition::TableDef& table,
-                           const partition::Snapshot& image);
+                           const partition::Snapshot& image, Timestamp began_at);
 
 // Records of a roll-up's table, with those blank that `erased` covers.
 Batch blanked(Batch records, const lsm::ErasedKeys& erased, const LaterErasures& erasures);

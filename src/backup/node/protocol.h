@@ -70,6 +70,10 @@ struct LaterErasures {
   Rows old_columns;  // Of the key, in windows that are not converted yet. Empty if there can be none.
   Since<7> since_7;
   std::vector<Batch> given;  // Further receipts, which are in no file.
+  // The backup. An erasure without `before` that was made since takes all the key's rows, whatever their
+  // times.
+  Timestamp began_at = kEndOfTime;
+  std::map<partition::TableId, uint32_t> version_columns;  // Of the colocated dimensions.
 };
 
 // Has a replica fetch an image and give it to its partition, if it can. The table must be one that is being

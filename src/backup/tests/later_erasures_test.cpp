@@ -41,8 +41,9 @@ Rows blanked_windows(Timestamp before, bool backup_has_receipt) {
   return erased.among(keys, windows[1].view());
 }
 
-TEST(LaterErasures, TakeEveryWindowThatCountsAnErasedRecord) {
-  EXPECT_THAT(blanked_windows(Timestamp(90s), false), ElementsAre(0, 1));
+TEST(LaterErasures, SpareAWindowThatAlsoCountsLaterRecords) {
+  EXPECT_THAT(blanked_windows(Timestamp(90s), false), ElementsAre(0));
+  EXPECT_THAT(blanked_windows(Timestamp(2min), false), ElementsAre(0, 1));
 }
 
 TEST(LaterErasures, FinishOneThatWasUnderWayDuringTheBackup) {

@@ -28,18 +28,33 @@ bool Upkeep::sweeps_components() const {
          checkpoint.earlier_positions + checkpoint.durable.position >= sweeps().begun;
 }
 
+bool Upkeep::is_unswept(const Component& component) const {
+  return std::max(component.info.tombstones_applied, component.passed_by_sweep.load()) < sweeps().begun;
+}
+
+ComponentPtr Upkeep::next_records_to_sweep() const {
+  const Tombstones tombstones = contents_.tombstones();
+  for (const ComponentPtr& component : *contents_.store().records()) {
+    if (is_unswept(*component) && tombstones.may_hide(component->info)) return component;
+  }
+  return nullptr;
+}
+
+Position Upkeep::records_swept() const {
+  return sweeps_components() && !next_records_to_sweep() ? sweeps().begun : 0;
+}
+
+Position Upkeep::applied_to_tombstones(const Checkpoint& checkpoint, Position swept) const {
+  const Position through = checkpoint.earlier_positions + checkpoint.through;
+  return sweeps().is_running() && swept < sweeps().begun ? std::min(through, sweeps().begun - 1) : through;
+}
+
 Components Upkeep::next_to_sweep() const {
   if (!sweeps_components()) return {};
+  if (const ComponentPtr records = next_records_to_sweep()) return {records};
   const Store& store = contents_.store();
-  const Tombstones tombstones = contents_.tombstones();
-  const auto is_older = [begun = sweeps().begun](const Component& component) {
-    return std::max(component.info.tombstones_applied, component.passed_by_sweep.load()) < begun;
-  };
-  for (const ComponentPtr& component : *store.records()) {
-    if (is_older(*component) && tombstones.may_hide(component->info)) return {component};
-  }
   for (const ComponentPtr& component : *store.tombstones()) {
-    if (is_older(*component)) return {component};
+    if (is_unswept(*component)) return {component};
   }
   return store.receipts()->size() >= kReceiptComponentsMax ? *store.receipts() : Components();
 }

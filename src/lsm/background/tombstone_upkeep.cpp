@@ -1,5 +1,6 @@
 #include "lsm/background/tombstone_upkeep.h"
 
+#include "column/flags.h"
 #include "lsm/rows/arrival.h"
 
 namespace millrace::lsm {
@@ -18,12 +19,18 @@ Batch copy_of(const Batch& batch, RowSpan rows) {
   return copy.view();
 }
 
-// A rule hides their rows too, and they would keep its key.
-Rows erased_among(const TombstoneRun& run, const ErasureRules& rules, const Shape& records) {
-  if (rules.blanks()) return {};
+// Their rows are hidden by a rule or gone, and they would keep its key.
+Rows erased_among(const TombstoneRun& run, const ErasureRules& rules, Position swept, const Shape& records) {
+  if (rules.blanks() || rules.empty()) return {};
   const std::vector<uint32_t> order = records.order();
-  return rules.among(
-      [&](uint32_t column) { return run.keys()[std::ranges::find(order, column) - order.begin()]; });
+  const auto read = [&](uint32_t column) {
+    return run.keys()[std::ranges::find(order, column) - order.begin()];
+  };
+  if (swept == 0) return rules.among(read);
+  const std::vector<Position> erased_at = rules.whole_erasures_of(read);
+  return union_of(rules.among(read), rows_where(run.size(), [&](size_t row) {
+                    return run.positions()[row] < std::min(erased_at[row], swept);
+                  }));
 }
 
 }  // namespace
@@ -43,7 +50,7 @@ size_t drop_hidden(SliceView& slice, const std::shared_ptr<const TombstoneView>&
 
 TombstoneSplit split_tombstones(const TombstoneView& tombstones, std::span<const UnsavedSlice> unsaved,
                                 const SliceView& strays, RowSpan carried_strays, const Shape& shape,
-                                const NeededTombstones& needed, size_t few) {
+                                const NeededTombstones& needed, Position swept, size_t few) {
   boost::unordered_flat_set<uint32_t> of_strays;
   if (!carried_strays.empty()) {
     const Bytes hashes = identity_hashes(strays.rows.take(carried_strays), shape.key, shape.time);
@@ -52,7 +59,7 @@ TombstoneSplit split_tombstones(const TombstoneView& tombstones, std::span<const
   const TombstoneRun all = TombstoneRun::merged(tombstones.runs);
   const Bytes hashes = all.hashes();
   const Rows unneeded = needed.others_among(all);
-  const Rows erased = erased_among(all, *tombstones.rules, shape);
+  const Rows erased = erased_among(all, *tombstones.rules, swept, shape);
   Rows carried;
   Rows replaced;
   Rows deleted;
@@ -106,15 +113,16 @@ Rows NeededTombstones::others_among(const TombstoneRun& run, TimeRange extent) c
   return others;
 }
 
-Merge::Dropped unneeded_tombstones(NeededTombstones needed, const Checkpoint& checkpoint, Shape records) {
-  return
-      [needed = std::move(needed), rules = TombstoneView::of(checkpoint).rules, records = std::move(records)](
-          const ComponentInfo& input, std::span<const EncodedColumn> columns, const Batch& keys) {
-        Batch rows{.rows = keys.rows};
-        for (const EncodedColumn& column : columns) rows.columns.push_back(column.slice(0, keys.rows));
-        const TombstoneRun run(std::move(rows));
-        return union_of(needed.others_among(run, input.extent), erased_among(run, *rules, records));
-      };
+Merge::Dropped unneeded_tombstones(NeededTombstones needed, Position swept, const Checkpoint& checkpoint,
+                                   Shape records) {
+  return [needed = std::move(needed), swept, rules = TombstoneView::of(checkpoint).rules,
+          records = std::move(records)](const ComponentInfo& input, std::span<const EncodedColumn> columns,
+                                        const Batch& keys) {
+    Batch rows{.rows = keys.rows};
+    for (const EncodedColumn& column : columns) rows.columns.push_back(column.slice(0, keys.rows));
+    const TombstoneRun run(std::move(rows));
+    return union_of(needed.others_among(run, input.extent), erased_among(run, *rules, swept, records));
+  };
 }
 
 Merge::Dropped hidden_rows(const Checkpoint& checkpoint, std::shared_ptr<const Components> stored) {

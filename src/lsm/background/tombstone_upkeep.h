@@ -3,7 +3,8 @@
 // A flush leaves out the rows in memory that are hidden, and saves the tombstones in components of their own.
 // A merge leaves out the hidden rows of its inputs. A tombstone goes once every component of its time has
 // applied it, unless it must remember a deleted key.
-// It goes at once if an erasure rule covers it.
+// It goes at once if an erasure rule covers it. Those of a wholly erased key's later times go once a sweep
+// has taken their rows out of every component: `swept` is the position of that sweep, or else zero.
 #pragma once
 
 #include "lsm/background/merge.h"
@@ -49,10 +50,11 @@ struct TombstoneSplit {
 // at most `few`. `carried_strays` are rows of `strays`.
 TombstoneSplit split_tombstones(const TombstoneView& tombstones, std::span<const UnsavedSlice> unsaved,
                                 const SliceView& strays, RowSpan carried_strays, const Shape& shape,
-                                const NeededTombstones& needed, size_t few);
+                                const NeededTombstones& needed, Position swept, size_t few);
 
 // For a merge of tombstones.
-Merge::Dropped unneeded_tombstones(NeededTombstones needed, const Checkpoint& checkpoint, Shape records);
+Merge::Dropped unneeded_tombstones(NeededTombstones needed, Position swept, const Checkpoint& checkpoint,
+                                   Shape records);
 // For a merge of records. It applies only the tombstones that are saved, with the rows that replace them.
 Merge::Dropped hidden_rows(const Checkpoint& checkpoint, std::shared_ptr<const Components> stored);
 

@@ -284,18 +284,20 @@ Task<> Upkeep::drop_hidden_rows(FlushPlan& plan, Store::Edit& edit) {
   });
 }
 
-Task<Batch> Upkeep::save_tombstones(FlushPlan& plan, Rows carried_strays, Store::Edit& edit) {
+Task<Batch> Upkeep::save_tombstones(FlushPlan& plan, Rows carried_strays, Position swept, Store::Edit& edit) {
   plan.checkpoint.tombstones_logged = plan.tombstones->logged;
   plan.checkpoint.last_tombstones = plan.tombstones->last;
   if (plan.tombstones->runs.empty()) co_return {};
   const Store& store = contents_.store();
   const NeededTombstones needed(*store.records(), edit.cutoff);
-  const auto [split, carried] = co_await offload(runtime_, Priority::kFlush, [plan, carried_strays, needed] {
-    TombstoneSplit split = split_tombstones(*plan.tombstones, plan.checkpoint.unsaved, plan.strays,
-                                            carried_strays, plan.shape, needed, plan.carried_rows_max / 4);
-    Bytes carried = split.carried.rows > 0 ? to_bytes(split.carried) : Bytes();
-    return std::pair(std::move(split), std::move(carried));
-  });
+  const auto [split, carried] =
+      co_await offload(runtime_, Priority::kFlush, [plan, carried_strays, needed, swept] {
+        TombstoneSplit split =
+            split_tombstones(*plan.tombstones, plan.checkpoint.unsaved, plan.strays, carried_strays,
+                             plan.shape, needed, swept, plan.carried_rows_max / 4);
+        Bytes carried = split.carried.rows > 0 ? to_bytes(split.carried) : Bytes();
+        return std::pair(std::move(split), std::move(carried));
+      });
   plan.checkpoint.carried_tombstones = carried;
   for (const auto& [kind, rows] : {std::pair(ComponentKind::kReplacedKeys, split.replaced),
                                    std::pair(ComponentKind::kDeletedKeys, split.deleted)}) {
@@ -303,7 +305,7 @@ Task<Batch> Upkeep::save_tombstones(FlushPlan& plan, Rows carried_strays, Store:
     auto output =
         store.new_component(store.generation() + 1, std::ranges::max(TombstoneRun(rows).positions()), false);
     output->info.kind = kind;
-    output->info.tombstones_applied = plan.checkpoint.earlier_positions + plan.checkpoint.through;
+    output->info.tombstones_applied = applied_to_tombstones(plan.checkpoint, swept);
     auto writer = std::make_shared<ComponentWriter>(std::move(output), tombstone_shape(plan.shape));
     edit.added.push_back(co_await offload(runtime_, Priority::kFlush, [writer, rows] {
       writer->add(RowSource::of(rows));
@@ -332,6 +334,7 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
   plan.tombstones = contents_.memory().tombstones().view();
   plan.checkpoint.earlier_positions = plan.tombstones->earlier_positions;
   const bool ends_sweep = can_end_sweep();
+  const Position swept = records_swept();
   // Rows are blanked only on their way into a component.
   if (sweeps().is_running() && plan.tombstones->rules->blanks()) plan.carried_rows_max = 0;
   Store::Edit edit{.cutoff = contents_.cutoff()};
@@ -351,7 +354,7 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
     note_flush_step();
   }
   const Components records = edit.added;
-  const TombstoneRun carried_tombstones(co_await save_tombstones(plan, strays.carried, edit));
+  const TombstoneRun carried_tombstones(co_await save_tombstones(plan, strays.carried, swept, edit));
   co_await save_rules(plan.tombstones, ends_sweep, plan.checkpoint, edit);
   plan.checkpoint.carried = strays.carried_bytes;
   plan.checkpoint.unflushed_rows += strays.carried.size();
@@ -500,9 +503,11 @@ std::shared_ptr<Merge> Upkeep::start_merge(const Components& inputs, Timestamp c
   if (output->info.kind == ComponentKind::kReceipts)
     return std::make_shared<Merge>(inputs, std::move(output), receipt_shape(), kBeginningOfTime);
   if (output->info.kind != ComponentKind::kRecords) {
+    const Position swept = records_swept();
+    output->info.tombstones_applied = applied_to_tombstones(store.checkpoint(), swept);
     return std::make_shared<Merge>(
         inputs, std::move(output), tombstone_shape(shape), kBeginningOfTime,
-        unneeded_tombstones({*store.records(), cutoff}, store.checkpoint(), shape));
+        unneeded_tombstones({*store.records(), cutoff}, swept, store.checkpoint(), shape));
   }
   return std::make_shared<Merge>(inputs, std::move(output), shape, cutoff,
                                  hidden_rows(store.checkpoint(), store.tombstones()));

@@ -69,7 +69,7 @@ class Upkeep final : public Scheduler::Member {
   Task<ComponentPtr> write(FlushPart part, const FlushPlan& plan);
   Task<> drop_hidden_rows(FlushPlan& plan, Store::Edit& edit);
   // Returns those that are carried.
-  Task<Batch> save_tombstones(FlushPlan& plan, Rows carried_strays, Store::Edit& edit);
+  Task<Batch> save_tombstones(FlushPlan& plan, Rows carried_strays, Position swept, Store::Edit& edit);
   Task<> run_flush(bool to_free_memory);
   void note_flush_step();
   void note_flush(const FlushPlan& plan, const Components& written);
@@ -85,6 +85,13 @@ class Upkeep final : public Scheduler::Member {
   const Sweeps& sweeps() const;
   void persist_for_sweep();
   bool sweeps_components() const;
+  bool is_unswept(const Component& component) const;
+  ComponentPtr next_records_to_sweep() const;
+  // The position of the running sweep, once no component of records is left to it. Otherwise zero.
+  Position records_swept() const;
+  // ComponentInfo::tombstones_applied for new tombstones, so that a sweep which `swept` lacks comes back to
+  // them.
+  Position applied_to_tombstones(const Checkpoint& checkpoint, Position swept) const;
   // The inputs of one merge, or none.
   Components next_to_sweep() const;
   bool can_end_sweep() const;

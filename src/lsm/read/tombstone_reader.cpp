@@ -86,14 +86,15 @@ Rows HiddenInComponent::erased_in(ComponentReader& reader, const Shape& shape, c
   if (!rules.may_cover(extent, applied_)) return {};
   const uint32_t first_column = rules.shape().key.front();
   if (first_column >= page.zones.columns.size()) return {};
+  const auto read = [&](uint32_t column) {
+    return reader.open(page, block, column, shape.types[column]).slice(0, page.rows[block]);
+  };
+  if (rules.names_arrivals(extent)) return rules.among(read);
   const auto [first, end] = rules.between(page.zones.columns[first_column].slice(2 * block, 2 * block + 2));
   auto unapplied = std::views::iota(first, end) | std::views::filter([&](size_t rule) {
                      return RuleTerms::of(rules.rows(), rule).position > applied_;
                    });
   if (unapplied.empty()) return {};
-  const auto read = [&](uint32_t column) {
-    return reader.open(page, block, column, shape.types[column]).slice(0, page.rows[block]);
-  };
   return first_column == shape.order().front()
              ? rules.among_sorted(read, Rows(unapplied.begin(), unapplied.end()))
              : rules.among(read);

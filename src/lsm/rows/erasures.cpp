@@ -1,5 +1,6 @@
 #include "lsm/rows/erasures.h"
 
+#include "column/flags.h"
 #include "lsm/rows/hash_sieve.h"
 
 namespace millrace::lsm {
@@ -34,9 +35,15 @@ ErasureRules::ErasureRules(ErasureShape shape, const Batch& rows) : shape_(std::
   for (const uint64_t hash : hash_rows(keys_, key)) hashes_.insert(hash);
   for (size_t row = 0; row < rows_.rows; ++row) {
     const RuleTerms rule = RuleTerms::of(rows_, row);
-    extent_ = hull(extent_, shape_.arrival ? TimeRange{.end = rule.made_at} : rule.times);
+    if (rule.names_arrivals() && !shape_.arrival) continue;
+    if (rule.names_arrivals()) arrivals_.push_back(rule.times);
+    extent_ =
+        hull(extent_, shape_.arrival && !rule.names_arrivals() ? TimeRange{.end = rule.made_at} : rule.times);
     last_position_ = std::max(last_position_, rule.position);
   }
+  std::ranges::sort(arrivals_);
+  for (size_t i = 1; i < arrivals_.size(); ++i)
+    arrivals_[i].end = std::max(arrivals_[i].end, arrivals_[i - 1].end);
 }
 
 void ErasureRules::encode(Buffer& out) const {
@@ -102,7 +109,8 @@ Rows ErasureRules::covered(const Batch& keys, Rows candidates, const ReadColumn&
     for (size_t rule = first_of(keys, row); rule < keys_.rows && compare_keys(keys_, rule, keys, row) == 0;
          ++rule) {
       const RuleTerms terms = RuleTerms::of(rows_, rule);
-      if (terms.times.contains(std::min(timestamp(times.as<int64_t>()[row]), kEndOfTime - 1us)) &&
+      if (!terms.names_arrivals() &&
+          terms.times.contains(std::min(timestamp(times.as<int64_t>()[row]), kEndOfTime - 1us)) &&
           (!shape_.arrival || timestamp(arrivals.as<int64_t>()[row]) < terms.made_at))
         return false;
     }
@@ -116,7 +124,31 @@ Rows ErasureRules::among(const ReadColumn& read) const {
   const Batch keys = read_keys(read);
   const std::vector<uint64_t> hashes = hash_rows(keys, consecutive(keys.columns.size()));
   Rows candidates = rows_with_hashes(hashes, hashes_);
-  return covered(keys, std::move(candidates), read);
+  Rows rows = covered(keys, std::move(candidates), read);
+  if (arrivals_.empty()) return rows;
+  const Column arrivals = read(shape_.arrival.value());
+  return union_of(std::move(rows), rows_where(keys.rows, [&](size_t row) {
+                    const Timestamp time = timestamp(arrivals.as<int64_t>()[row]);
+                    return names_arrivals({time, time + 1us});
+                  }));
+}
+
+bool ErasureRules::names_arrivals(TimeRange extent) const {
+  const auto next = std::ranges::upper_bound(arrivals_, extent.begin, {}, &TimeRange::end);
+  return next != arrivals_.end() && next->begin < extent.end;
+}
+
+std::vector<Position> ErasureRules::whole_erasures_of(const ReadColumn& read) const {
+  const Batch keys = read_keys(read);
+  std::vector<Position> positions(keys.rows);
+  for (const uint32_t row : rows_with_hashes(hash_rows(keys, consecutive(keys.columns.size())), hashes_)) {
+    for (size_t rule = first_of(keys, row); rule < keys_.rows && compare_keys(keys_, rule, keys, row) == 0;
+         ++rule) {
+      if (const RuleTerms terms = RuleTerms::of(rows_, rule); terms.is_whole())
+        positions[row] = std::max(positions[row], terms.position);
+    }
+  }
+  return positions;
 }
 
 Rows ErasureRules::among_sorted(const ReadColumn& read, RowSpan rules) const {

@@ -24,6 +24,13 @@ struct RuleTerms {
   void add_to(BatchBuilder& rules, size_t first) const;
   void add_with_key(BatchBuilder& rules, const Batch& keys, size_t row) const;
 
+  // Whether it is of an erasure without `before`, which also deletes the key's later rows that are stored.
+  bool is_whole() const { return times == TimeRange{.end = made_at}; }
+  // For a tree with ErasureShape::arrival: covers all rows that arrived at these times, whatever their keys.
+  // In any other tree it covers nothing, and only leaves its receipt.
+  static RuleTerms for_arrivals(TimeRange times) { return {times, kBeginningOfTime}; }
+  bool names_arrivals() const { return made_at == kBeginningOfTime; }
+
   TimeRange times;
   Timestamp made_at;
   Position position = 0;  // As a tombstone's. Zero until it is logged.
@@ -62,6 +69,11 @@ class ErasureRules {
   // The first rule of a key, or where that would be.
   size_t first_of(const Batch& keys, size_t row) const;
 
+  // Of the last whole erasure of each row's key, or zero. There must be a rule.
+  std::vector<Position> whole_erasures_of(const ReadColumn& read) const;
+  // Whether a rule from RuleTerms::for_arrivals() overlaps `extent`.
+  bool names_arrivals(TimeRange extent) const;
+
   // The rows that rules cover, in order.
   Rows among(const ReadColumn& read) const;
   // Likewise, for rows that are sorted by the first key column, and only those rules.
@@ -77,6 +89,7 @@ class ErasureRules {
   Batch rows_;
   Batch keys_;
   boost::unordered_flat_set<uint64_t> hashes_;
+  std::vector<TimeRange> arrivals_;  // Sorted, and each ends no earlier than those before it.
   TimeRange extent_ = kNoTime;
   Position last_position_ = 0;
 };

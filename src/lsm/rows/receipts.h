@@ -23,7 +23,9 @@ class ErasedKeys {
  public:
   explicit ErasedKeys(Int128 secret) : secret_(secret) {}
 
+  void set_secret(Int128 secret) { secret_ = secret; }
   void add(const Batch& receipts);
+  bool empty() const { return tags_.empty(); }
   // Whether it has been given just that one.
   bool has(const Batch& receipts, size_t row) const;
   size_t memory_bytes() const;

@@ -29,6 +29,9 @@ struct KeyRange {
   std::optional<KeyAt> last;  // Unbounded if missing.
 };
 
+// That of a deleted row which is not to be remembered, so that any row of its key is saved.
+inline constexpr int64_t kNoVersion = INT64_MIN;
+
 struct Tombstone {
   Position position = 0;                   // Zero stands for none.
   std::optional<int64_t> deleted_version;  // Zero if records have no versions.

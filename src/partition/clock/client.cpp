@@ -106,8 +106,8 @@ Task<> expire(Router& router, TableId table, Timestamp before) {
   co_await command(router, table, ClockCommand::Expire{before});
 }
 
-Task<> note_erased_windows(Router& router, TableId table, TimeRange times) {
-  co_await command(router, table, ClockCommand::NoteErasedWindows{times});
+Task<> note_erased_windows(Router& router, TableId table, TimeRange times, TimeRange cut) {
+  co_await command(router, table, ClockCommand::NoteErasedWindows{.times = times, .cut = cut});
 }
 
 Task<ClockReading> hold_records(Router& router, TableId table, uint64_t holder, std::string reason,

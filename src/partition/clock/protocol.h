@@ -213,9 +213,11 @@ struct ClockCommand {
     uint32_t id;
     PublicationProgress progress;
   };
-  // See RestatementLog::erased_windows.
+  // Follows an erasure. See RestatementLog::erased_windows and cut_windows. Since layout 7 both may be empty.
   struct NoteErasedWindows {
     TimeRange times;
+    Since<7> since_7;
+    TimeRange cut{kEndOfTime, kEndOfTime};
   };
   // Takes or renews a RetentionHold, from ClockState::retained_from() at the latest.
   struct HoldRecords {

@@ -93,6 +93,7 @@ struct ClockRecord {
   std::vector<Change> erased_windows;  // For the RestatementLog, when a restatement is next done.
 
   Since<7> since_7;
+  std::vector<Change> cut_windows;                    // As `erased_windows`.
   RecentValues<uint32_t> restated;                    // The last restatement that was done.
   std::map<uint64_t, StatementHold> statement_holds;  // By their holders.
   // The records from each time on stay until the roll-ups have saved that restatement.

@@ -20,13 +20,17 @@ bool RestatementLog::has_forgotten(const Sighting& sighting) const {
 RestatementLog RestatementLog::decode(Reader& in) {
   using millrace::decode;
   if (in.layout() < 6) return decode_listed_restatements(in);
-  return {decode<uint32_t>(in),
-          decode<uint32_t>(in),
-          decode<ChangeHistory>(in),
-          decode<std::vector<Loss>>(in),
-          decode<std::vector<Resumption>>(in),
-          decode<uint32_t>(in),
-          decode<ChangeHistory>(in)};
+  RestatementLog log{decode<uint32_t>(in),
+                     decode<uint32_t>(in),
+                     decode<ChangeHistory>(in),
+                     decode<std::vector<Loss>>(in),
+                     decode<std::vector<Resumption>>(in),
+                     decode<uint32_t>(in),
+                     decode<ChangeHistory>(in)};
+  if (in.layout() < 7) return log;
+  log.cut_windows = decode<ChangeHistory>(in);
+  log.last_erasure = decode<uint32_t>(in);
+  return log;
 }
 
 }  // namespace millrace::partition

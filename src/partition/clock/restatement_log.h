@@ -63,9 +63,14 @@ struct RestatementLog {
   std::vector<Resumption> resumptions;  // The last few, oldest first.
   // The last with changes that no partition has logged, as by an earlier release or for a new meaning.
   uint32_t last_unlogged = 0;
-  // Erasures have taken rows from the saved windows of these times. Their records are gone, so nothing is
-  // computed or saved again, and only subscribers follow this.
+  // Erasures have taken rows from the saved windows of these times. Their records are gone, so `changes`
+  // lacks them. See window/definition/erasures.h for the views that follow this.
   ChangeHistory erased_windows;
+  Since<7> since_7;
+  // Likewise, of the times at which roll-ups by the key must be computed again, since a row there has a share
+  // that stays.
+  ChangeHistory cut_windows;
+  uint32_t last_erasure = 0;  // A result with this restatement has every erasure. It may be yet to come.
 };
 
 }  // namespace millrace::partition

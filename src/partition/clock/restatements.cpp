@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kRecordingPeriod = 1s;
 // Every erasure has much the same times.
 constexpr ChangeHistory::Limits kErasedWindowsLimits{.changes_per_entry = 1, .changes = 3};
+constexpr ChangeHistory::Limits kCutWindowsLimits{.changes_per_entry = 4, .changes = 16};
 constexpr size_t kWideInARowMax = 3;
 
 bool is_wide(std::vector<Change> changes) {
@@ -110,8 +111,14 @@ void Restatements::apply(const ClockCommand::Recall& command, const Moment& /*mo
 }
 
 void Restatements::apply(const ClockCommand::NoteErasedWindows& command, const Moment& /*moment*/) {
-  record_.erased_windows.push_back({command.times, record_.marks.seal()});
-  coalesce(record_.erased_windows, 1);
+  const auto add = [&](TimeRange times, std::vector<Change>& changes, ChangeHistory::Limits limits) {
+    if (times.begin < times.end) changes.push_back({times, record_.marks.seal()});
+    coalesce(changes, limits.changes_per_entry);
+  };
+  add(command.times, record_.erased_windows, kErasedWindowsLimits);
+  if (active_layout() < 7) return;
+  add(command.cut, record_.cut_windows, kCutWindowsLimits);
+  log().last_erasure = log().issued + 1;
 }
 
 void Restatements::add_precaution(const Moment& moment) {
@@ -152,8 +159,9 @@ bool Restatements::is_taking_precaution() const {
 
 bool Restatements::can_go_on(const NodeReports& node_reports, Instant now) const {
   if (log().done < log().issued) return node_reports.restated_by_all() >= log().issued;
-  return now >= next_due_at_ && (node_reports.has_pending() || record_.awaited_restatement() > log().issued ||
-                                 record_.has_new_meaning || !record_.erased_windows.empty());
+  return now >= next_due_at_ &&
+         (node_reports.has_pending() || record_.awaited_restatement() > log().issued ||
+          record_.has_new_meaning || !record_.erased_windows.empty() || log().done < log().last_erasure);
 }
 
 void Restatements::follow_partitions(const NodeReports& node_reports, Instant now) {
@@ -186,6 +194,7 @@ void Restatements::finish(std::vector<Change> changes) {
   log().changes.add(log().issued, changes, RestatementLog::kLimits,
                     std::max(marks.cutoff, marks.expiring_before));
   log().erased_windows.add(log().issued, std::exchange(record_.erased_windows, {}), kErasedWindowsLimits);
+  log().cut_windows.add(log().issued, std::exchange(record_.cut_windows, {}), kCutWindowsLimits);
   log().done = log().issued;
   if (!partitions_lost_ && !has_gone_back_) record_.landmarks = landmarks_;
 }

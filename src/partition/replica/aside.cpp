@@ -8,6 +8,7 @@
 
 #include "format/printable.h"
 #include "format/scan.h"
+#include "lsm/erasure.h"
 #include "lsm/rows/keys.h"
 
 namespace millrace::partition {
@@ -240,6 +241,22 @@ std::optional<Batch> AsideReader::next() {
   const auto [texts, causes] = raw_texts_and_causes_in(*stored);
   arranged.columns.insert(arranged.columns.end(), {texts, causes});
   return arranged.take(shown);
+}
+
+void for_each_invalid(const lsm::Snapshot& aside,
+                      const std::function<void(Timestamp, std::string_view, std::string_view)>& visit) {
+  ColumnBuilder invalid({TypeId::kText});
+  invalid.add_string(name_of(Outcome::kInvalid));
+  const lsm::ScanSpec spec{{}, lsm::consecutive(kFirstOfTable), {{kReason, invalid.view(), invalid.view()}}};
+  for (const auto& cursor : lsm::with_expired(aside).scan(spec)) {
+    while (const std::optional<Batch> stored = cursor->next()) {
+      const auto [texts, causes] = raw_texts_and_causes_in(*stored);
+      for (size_t row = 0; row < stored->rows; ++row) {
+        if (!texts.is_null(row))
+          visit(time_at(*stored, kAt, row), texts.string(row), causes.is_null(row) ? "" : causes.string(row));
+      }
+    }
+  }
 }
 
 LateRecords read_late_records(const TableDef& table, const Snapshot& view, TimeRange period, Timestamp from,

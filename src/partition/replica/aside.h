@@ -67,6 +67,11 @@ class AsideReader : public lsm::Cursor {
   bool knows_repeats_ = false;
 };
 
+// Visits the invalid rows of a tree of set-aside rows, expired ones too. It is for a worker.
+void for_each_invalid(
+    const lsm::Snapshot& aside,
+    const std::function<void(Timestamp aside_at, std::string_view raw, std::string_view cause)>& visit);
+
 // Some of a period's late records, in order of arrival. One that was sent twice is there twice.
 struct LateRecords {
   Batch records;

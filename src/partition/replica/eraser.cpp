@@ -2,9 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "column/flags.h"
 #include "lsm/erasure.h"
 #include "lsm/rows/logged_rows.h"
-#include "partition/replica/leader.h"
+#include "partition/replica/colocated_leaders.h"
+#include "partition/replica/colocated_store.h"
 
 namespace millrace::partition {
 namespace {
@@ -13,7 +15,8 @@ namespace {
 constexpr size_t kRulesMax = 128 << 10;
 
 Batch latest_receipts(const lsm::Snapshot& records, size_t count_max) {
-  const Batch all = lsm::receipts_of(records);
+  Batch all = lsm::receipts_of(records);
+  if (count_max == ErasureCommand::Read::kAll) return all;
   Rows rows = sorted_rows(all, std::array{SortKey{lsm::receipt_shape().time, true}});
   std::erase_if(rows,
                 [&](uint32_t row) { return lsm::RuleTerms::of(all, row).times.begin > kBeginningOfTime; });
@@ -21,40 +24,109 @@ Batch latest_receipts(const lsm::Snapshot& records, size_t count_max) {
   return all.take(rows);
 }
 
+// Of the rules that have no beginning.
+Batch receipts_through(const lsm::Snapshot& records, lsm::Position position) {
+  const Batch all = lsm::receipts_of(records);
+  return all.take(rows_where(all.rows, [&](size_t row) {
+    const lsm::RuleTerms rule = lsm::RuleTerms::of(all, row);
+    return rule.position <= position && rule.times.begin == kBeginningOfTime;
+  }));
+}
+
+// The keys that a leader refuses, and those that must wait.
+std::pair<lsm::ErasedKeys, lsm::ErasedKeys> in_force(const TableDef& table, const lsm::Snapshot& records,
+                                                     lsm::Position purged_through) {
+  const Batch receipts = lsm::receipts_of(records);
+  Rows erased;
+  Rows lapsing;
+  for (uint32_t row = 0; row < receipts.rows; ++row) {
+    const lsm::RuleTerms rule = lsm::RuleTerms::of(receipts, row);
+    if (rule.names_arrivals()) continue;
+    const bool lies_ahead = rule.times.begin > kBeginningOfTime;
+    if (rule.position > purged_through || (!lies_ahead && !table.rollup))
+      (lies_ahead ? lapsing : erased).push_back(row);
+  }
+  std::pair both(lsm::ErasedKeys{table.erasure_secret}, lsm::ErasedKeys{table.erasure_secret});
+  both.first.add(receipts.take(erased));
+  both.second.add(receipts.take(lapsing));
+  return both;
+}
+
 }  // namespace
 
-Eraser::Eraser(TableContext& context, Leader& leader, Store& store)
+Eraser::Eraser(TableContext& context, Leader& leader, Store& store, const ColocatedLeaders* through)
     : context_(context),
       leader_(leader),
       store_(store),
-      columns_(lsm::rules_of(store.records().disk_snapshot()).shape().key),
+      columns_(context.table->rollup ? lsm::rules_of(store.records().disk_snapshot()).shape().key
+                                     : context.table->hash_key),
       erased_(context.table->erasure_secret),
       erasing_(erased_),
+      lapsing_(erased_),
+      of_table_(through != nullptr ? &through->store() : nullptr),
       charge_(context.runtime.memory()),
       turn_(context.runtime, 1) {
-  if (!columns_.empty()) tasks_.spawn(read_receipts());
+  if (of_table_ != nullptr || !lsm::rules_of(store.records().disk_snapshot()).shape().key.empty())
+    tasks_.spawn(begin());
 }
 
-Task<> Eraser::read_receipts() {
+Task<> Eraser::begin() {
   waiting_.emplace();
   const Semaphore::Permit turn = co_await turn_.acquire();
-  for (;; co_await sleep(context_.runtime, 100ms)) {
-    try {
-      erased_ = co_await offload(context_.runtime, Priority::kIntake,
-                                 [keys = erased_, records = store_.records().disk_snapshot()] mutable {
-                                   keys.add(lsm::receipts_of(records));
-                                   return std::move(keys);
-                                 });
-      break;
-    } catch (const Error& error) {
-      spdlog::warn("cannot read which keys {} has erased: {}", context_.table->name, error.message());
-      waiting_.emplace();
-    }
-  }
-  charge_.set(erased_.memory_bytes());
+  co_await read_receipts();
+  PartitionState mended = store_.header();
+  mend_header(mended);
+  if (mended != store_.header()) leader_.amend([this](PartitionState& header) { mend_header(header); });
   std::vector<Part> parts = std::move(waiting_.value());
   waiting_.reset();
   for (Part& part : parts) leader_.submit(std::move(part));
+}
+
+void Eraser::mend_header(PartitionState& header) const {
+  ErasureProgress& progress = header.erasures;
+  // 0.5.0 forgot a colocated dimension's header when it installed a snapshot.
+  if (of_table_ != nullptr) {
+    if (const std::optional<TimeRange> set_aside = lsm::with_expired(store_.aside().snapshot()).extent())
+      header.last_aside_at = std::max(header.last_aside_at, set_aside->end - 1us);
+    if (progress.is_purged() &&
+        (!lsm::rules_of(store_.records().disk_snapshot()).empty() || !lapsing_.empty())) {
+      progress.last_rule = store_.records().position();
+      progress.unpurged_since = kBeginningOfTime;
+    }
+  }
+  // That makes a VACUUM due.
+  if (!lapsing_.empty()) progress.unpurged_since = kBeginningOfTime;
+}
+
+Task<> Eraser::read_receipts() {
+  for (;; co_await sleep(context_.runtime, 100ms)) {
+    std::function<Batch()> inherited;
+    if (const ColocatedStore* own = of_table_ != nullptr ? of_table_->colocated(context_.table->id) : nullptr)
+      inherited =
+          std::bind_front(receipts_through, of_table_->records().disk_snapshot(), own->attached.attached_at);
+    try {
+      std::tie(erased_, lapsing_) =
+          co_await offload(context_.runtime, Priority::kIntake,
+                           [table = context_.table, records = store_.records().disk_snapshot(),
+                            purged = store_.header().erasures.purged_through, inherited] {
+                             auto keys = in_force(*table, records, purged);
+                             if (inherited) keys.first.add(inherited());
+                             return keys;
+                           });
+      break;
+    } catch (const Error& error) {
+      spdlog::warn("cannot read which keys {} has erased: {}", context_.table->name, error.message());
+      if (waiting_) waiting_->clear();
+    }
+  }
+  follow_secret();
+  charge_.set(erased_.memory_bytes());
+}
+
+// A table from before 0.5.0 gets its secret while it has leaders.
+void Eraser::follow_secret() {
+  for (lsm::ErasedKeys* keys : {&erased_, &erasing_, &lapsing_})
+    keys->set_secret(context_.table->erasure_secret);
 }
 
 Rows Eraser::covered(const lsm::ErasedKeys& keys, const Part& part) const {
@@ -92,9 +164,11 @@ void Eraser::screen(Part& part) {
     if (rows.empty()) return Part();
     return part.split_off([&](uint32_t row) { return std::ranges::binary_search(rows, row); });
   };
+  follow_secret();
   for (const uint32_t row : take(covered(erased_, part)).rows)
     part.write->outcomes.of_rows[row] = partition::Outcome::kErased;
   take(covered(erasing_, part));
+  take(covered(lapsing_, part));
 }
 
 Future<Eraser::Outcome> Eraser::start(ErasureCommand::Action action) {
@@ -106,23 +180,18 @@ Future<Eraser::Outcome> Eraser::start(ErasureCommand::Action action) {
 Task<> Eraser::run(ErasureCommand::Action action, Future<Outcome> outcome) {
   const auto otherwise = on_release([outcome] { outcome.set(std::nullopt); });
   try {
-    Batch receipts;
-    if (const auto* read = std::get_if<ErasureCommand::Read>(&action);
-        read != nullptr && read->receipts_max > 0) {
-      receipts = co_await offload(
-          context_.runtime, Priority::kScan,
-          std::bind_front(latest_receipts, store_.records().disk_snapshot(), read->receipts_max));
-    }
+    Answer answer;
     co_await std::visit(
-        [this]<class Kind>(Kind kind) -> Task<> {
-          if constexpr (!std::is_same_v<Kind, ErasureCommand::Read>) {
-            const Semaphore::Permit turn = co_await turn_.acquire();
-            co_await carry_out(std::move(kind));
-          }
-          co_return;
+        [this, &answer]<class Kind>(Kind kind) -> Task<> {
+          std::optional<Semaphore::Permit> turn;
+          if constexpr (!std::is_same_v<Kind, ErasureCommand::Read> &&
+                        !std::is_same_v<Kind, ErasureCommand::Find>)
+            turn.emplace(co_await turn_.acquire());
+          co_await carry_out(std::move(kind), answer);
         },
         std::move(action));
-    outcome.set(ErasureCommand::Answer{store_.header().erasures, std::move(receipts)});
+    answer.progress = store_.header().erasures;
+    outcome.set(std::move(answer));
   } catch (const Error& error) {
     // Another replica may be able to read its files.
     if (!error.is(sqlstate::kDamaged) && !error.is(sqlstate::kIo)) outcome.set(std::unexpected(error));
@@ -133,9 +202,51 @@ Task<> Eraser::log(std::function<void(DraftEntry&)> fill) { co_await leader_.pro
 
 bool Eraser::is_sweeping() const { return store_.records().is_sweeping() || store_.aside().is_sweeping(); }
 
-Task<> Eraser::carry_out(ErasureCommand::Erase erase) {
+Task<> Eraser::carry_out(ErasureCommand::Read read, Answer& answer) const {
+  if (read.receipts_max == 0) co_return;
+  answer.receipts =
+      co_await offload(context_.runtime, Priority::kScan,
+                       std::bind_front(latest_receipts, store_.records().disk_snapshot(), read.receipts_max));
+}
+
+Task<> Eraser::carry_out(ErasureCommand::Find find, Answer& answer) const {
+  answer.earliest = co_await offload(
+      context_.runtime, Priority::kScan,
+      [table = context_.table, find, records = store_.records().snapshot()] {
+        Timestamp earliest = kEndOfTime;
+        lsm::for_each_covered(
+            records, rules_for(*table, find.of, find.times), table->schema.size(), [&](const Batch& rows) {
+              earliest = std::min(earliest, lsm::extent_of(rows.columns[table->event_time]).begin);
+            });
+        return earliest;
+      });
+}
+
+Task<> Eraser::carry_out(ErasureCommand::EraseInvalid invalid, Answer& answer) {
+  for (uint64_t rows = kInvalidRowsMax; rows == kInvalidRowsMax; answer.rows += rows) {
+    const lsm::Erasure erasure =
+        co_await offload(context_.runtime, Priority::kScan,
+                         [table = context_.table, keys = invalid.of.keys, aside = store_.aside().snapshot()] {
+                           return plan_for_invalid(*table, aside, keys);
+                         });
+    rows = erasure.rows;
+    if (rows == 0) break;
+    co_await log([&](DraftEntry& draft) {
+      const TableDef& table = *context_.table;
+      draft.entry.aside = lsm::encode_erasure(erasure);
+      // Their receipts let a restore find the rows.
+      draft.entry.records = store_.records().erase(
+          draft.position, {.rules = {erasure_shape(table, table.hash_key), erasure.rules.rows()}});
+      note_rule(draft, invalid.of.made_at);
+    });
+  }
+}
+
+Task<> Eraser::carry_out(ErasureCommand::Erase erase, Answer& answer) {
+  follow_secret();
   const TablePtr table = context_.table;
-  const Batch receipts = lsm::receipts_for(rules_for(*table, erase, {.end = erase.before}));
+  const lsm::ErasureRules rules = rules_for(*table, erase, {.end = erase.before});
+  const Batch receipts = lsm::receipts_for(rules);
   // A request that comes again must spare what has been saved since.
   if (std::ranges::all_of(lsm::consecutive(receipts.rows),
                           [&](size_t row) { return erased_.has(receipts, row); }))
@@ -150,18 +261,38 @@ Task<> Eraser::carry_out(ErasureCommand::Erase erase) {
   const auto until_done = on_release([&] { erasing_ = lsm::ErasedKeys(table->erasure_secret); });
   if (leader_.last_proposed() != 0 || table->colocate_with != 0) co_await log([](DraftEntry& /*empty*/) {});
 
+  answer.earliest = erase.is_whole() && !table->rollup ? co_await delete_later_rows(rules) : kEndOfTime;
   ErasurePlan plan = co_await offload(
       context_.runtime, Priority::kScan,
       [table, erase, records = store_.records().snapshot(), needed_from = leader_.needed_by_views_from()] {
         return plan_erasure(*table, records, erase, needed_from);
       });
   if (plan.restarted.rows > 0) co_await add_rows(plan.restarted);
-  const lsm::ErasureRules rules = plan.records.rules;
+  answer.rows = plan.records.rows;
+  if (!plan.records.touched.empty()) answer.earliest = plan.records.touched.front().begin;
   co_await log([&](DraftEntry& draft) { add_to(draft, erase, std::move(plan)); });
-  erased_.add(lsm::receipts_for(rules));
+  erased_.add(receipts);
   charge_.set(erased_.memory_bytes());
   if (!table->rollup && !table->valid_from)
     context_.runtime.metrics()["keys_erased_total"] += static_cast<int64_t>(erase.keys.rows);
+}
+
+Task<Timestamp> Eraser::delete_later_rows(lsm::ErasureRules rules) {
+  for (Timestamp earliest = kEndOfTime;;) {
+    const TablePtr table = context_.table;
+    const LaterRows later = co_await offload(
+        context_.runtime, Priority::kScan,
+        [table, rules, records = store_.records().snapshot()] { return LaterRows(*table, records, rules); });
+    if (later.rows.rows == 0) co_return earliest;
+    earliest = std::min(earliest, lsm::extent_of(later.rows.columns[table->event_time]).begin);
+    co_await log([&](DraftEntry& draft) {
+      lsm::Tree& records = store_.records();
+      draft.entry.records =
+          records.correct(draft.position, BatchBuilder(records.shape().types).view(), later.tombstones);
+      draft.late.add_erased(later.rows, table->event_time, {}, draft.header.cutoff,
+                            draft.limits.expired_before);
+    });
+  }
 }
 
 Task<> Eraser::add_rows(Batch rows) {
@@ -182,12 +313,18 @@ void Eraser::add_to(DraftEntry& draft, const ErasureCommand::Erase& erase, Erasu
   draft.entry.records = store_.records().erase(draft.position, std::move(plan.records));
   draft.late.add_erased(std::move(plan.removed), table.event_time, plan.marked, draft.header.cutoff,
                         draft.limits.expired_before);
-  ErasureProgress& progress = draft.header.erasures;
-  progress.last_rule = draft.position;
-  progress.unpurged_since = std::min(progress.unpurged_since, erase.made_at);
+  note_rule(draft, erase.made_at);
 }
 
-Task<> Eraser::carry_out(ErasureCommand::Sweep /*sweep*/) {
+void Eraser::note_rule(DraftEntry& draft, Timestamp made_at) const {
+  ErasureProgress& progress = draft.header.erasures;
+  if (context_.table->rollup && active_layout() >= 7 && progress.exact_through >= progress.last_rule)
+    progress.exact_through = draft.position;
+  progress.last_rule = draft.position;
+  progress.unpurged_since = std::min(progress.unpurged_since, made_at);
+}
+
+Task<> Eraser::carry_out(ErasureCommand::Sweep /*sweep*/, Answer& /*answer*/) {
   if (is_sweeping()) throw Error(sqlstate::kBusy, "an earlier sweep is still running");
   co_await log([this](DraftEntry& draft) {
     draft.entry.aside = draft.entry.records = store_.records().erase(draft.position, {.begins_sweep = true});
@@ -195,16 +332,18 @@ Task<> Eraser::carry_out(ErasureCommand::Sweep /*sweep*/) {
   });
 }
 
-Task<> Eraser::carry_out(ErasureCommand::NotePurged purged) {
-  return log([purged](DraftEntry& draft) {
+Task<> Eraser::carry_out(ErasureCommand::NotePurged purged, Answer& /*answer*/) {
+  co_await log([purged](DraftEntry& draft) {
     ErasureProgress& progress = draft.header.erasures;
+    progress.exact_through = std::max(progress.exact_through, purged.exact_through);
     if (purged.sweep <= progress.purged_through || purged.sweep > progress.last_sweep) return;
     progress.purged_through = purged.sweep;
     progress.unpurged_since = progress.last_rule > purged.sweep ? purged.at : kEndOfTime;
   });
+  if (context_.table->rollup || !lapsing_.empty()) co_await read_receipts();
 }
 
-Task<> Eraser::carry_out(ErasureCommand::Drop drop) {
+Task<> Eraser::carry_out(ErasureCommand::Drop drop, Answer& /*answer*/) {
   drop.keys.columns.push_back(Column::all_null({TypeId::kBigint}, drop.keys.rows));
   return log([this, drop](DraftEntry& draft) {
     lsm::Tree& records = store_.records();

@@ -3,6 +3,9 @@
 // An erasure first reads its keys' records, so that views can subtract them. Until it is committed, rows that
 // it may cover are left unacknowledged. So no such row is logged after that reading, and none is called
 // erased by a rule that could yet be lost.
+//
+// Only a rule for the records before some time holds for ever. Any other lapses once a VACUUM has purged it:
+// that of saved windows, and one that 0.5.0 made for rows which lay ahead of its erasure.
 #pragma once
 
 #include "base/semaphore.h"
@@ -12,6 +15,7 @@
 
 namespace millrace::partition {
 
+class ColocatedLeaders;
 class Leader;
 class Store;
 struct DraftEntry;
@@ -22,7 +26,8 @@ class Eraser {
   // Nothing if the leader's term has ended first.
   using Outcome = Result<std::optional<ErasureCommand::Answer>>;
 
-  Eraser(TableContext& context, Leader& leader, Store& store);
+  // A colocated dimension, which has `through`, also refuses what its table had erased before it came.
+  Eraser(TableContext& context, Leader& leader, Store& store, const ColocatedLeaders* through);
 
   // Answers the rows of a new part that are erased, or are being, and takes them out of it. While the
   // receipts are being read it takes all, and submits them again later.
@@ -37,15 +42,26 @@ class Eraser {
   Future<Outcome> start(ErasureCommand::Action action);
 
  private:
+  using Answer = ErasureCommand::Answer;
+
+  Task<> begin();
+  void mend_header(PartitionState& header) const;
   Task<> read_receipts();
+  void follow_secret();
   // Of the part's whole frame, in order.
   Rows covered(const lsm::ErasedKeys& keys, const Part& part) const;
 
   Task<> run(ErasureCommand::Action action, Future<Outcome> outcome);
-  Task<> carry_out(ErasureCommand::Erase erase);
-  Task<> carry_out(ErasureCommand::Sweep sweep);
-  Task<> carry_out(ErasureCommand::NotePurged purged);
-  Task<> carry_out(ErasureCommand::Drop drop);
+  Task<> carry_out(ErasureCommand::Erase erase, Answer& answer);
+  Task<> carry_out(ErasureCommand::Sweep sweep, Answer& answer);
+  Task<> carry_out(ErasureCommand::NotePurged purged, Answer& answer);
+  Task<> carry_out(ErasureCommand::Drop drop, Answer& answer);
+  Task<> carry_out(ErasureCommand::Read read, Answer& answer) const;
+  Task<> carry_out(ErasureCommand::Find find, Answer& answer) const;
+  Task<> carry_out(ErasureCommand::EraseInvalid invalid, Answer& answer);
+  // Returns the earliest of their times.
+  Task<Timestamp> delete_later_rows(lsm::ErasureRules rules);
+  void note_rule(DraftEntry& draft, Timestamp made_at) const;
   bool is_sweeping() const;
   // Their keys are absent.
   Task<> add_rows(Batch rows);
@@ -59,7 +75,9 @@ class Eraser {
   std::vector<uint32_t> columns_;  // Of the keys.
   lsm::ErasedKeys erased_;
   lsm::ErasedKeys erasing_;
-  Instant began_at_ = Instant::min();         // The last erasure.
+  lsm::ErasedKeys lapsing_;            // Their rows are not erased, but some replica may still hide them.
+  const Store* of_table_;              // If this is a colocated dimension.
+  Instant began_at_ = Instant::min();  // The last erasure.
   std::optional<std::vector<Part>> waiting_;  // While the receipts are being read.
   MemoryCharge charge_;
   Semaphore turn_;

@@ -1,7 +1,10 @@
 #include "partition/replica/erasure_plan.h"
 
+#include "column/flags.h"
 #include "lsm/erasure.h"
+#include "lsm/rows/tombstones.h"
 #include "partition/replica/aside.h"
+#include "partition/replica/mentions.h"
 
 namespace millrace::partition {
 namespace {
@@ -11,7 +14,7 @@ constexpr size_t kRemovedRowsMax = 64 << 10;
 constexpr size_t kRemovedBytesMax = 8 << 20;
 constexpr size_t kTouchedMax = 64;
 constexpr size_t kMarkedMax = 8;
-constexpr size_t kLaterRulesMax = 16;  // For one key.
+constexpr size_t kLaterRowsMax = 8 << 10;
 
 // Covers any number of times with a few ranges.
 class TimeCover {
@@ -77,10 +80,21 @@ lsm::ErasureRules timeless(const lsm::ErasureRules& rules) {
 // What is known of one key of a dimension.
 struct DimensionKey {
   Timestamp before = kBeginningOfTime;
-  std::optional<Timestamp> wholly_erased_at;
+  Timestamp wholly_erased_at = kBeginningOfTime;
   std::optional<uint32_t> row_in_force;
-  TimeCover later;
 };
+
+// A row that starts again only stands in for the next customer's, so any version of that must replace it.
+Column lowest_versions(const Column& versions) {
+  const int lowest = versions.type.id == TypeId::kTimestamp ? 0 : -1;
+  ColumnBuilder lowered(versions.type);
+  for (size_t row = 0; row < versions.size(); ++row) {
+    versions.type.layout() == Layout::kInt64
+        ? lowered.add(std::min<int64_t>(versions.as<int64_t>()[row], lowest))
+        : lowered.add(std::min<int32_t>(versions.as<int32_t>()[row], lowest));
+  }
+  return lowered.view();
+}
 
 }  // namespace
 
@@ -93,6 +107,24 @@ lsm::ErasureRules rules_for(const TableDef& table, const ErasureCommand::Erase& 
           rule_rows(erase.keys, {times, erase.made_at})};
 }
 
+LaterRows::LaterRows(const TableDef& table, const lsm::Snapshot& stored, const lsm::ErasureRules& rules) {
+  BatchBuilder beyond(types_of(rules.rows()));
+  for (size_t rule = 0; rule < rules.rows().rows; ++rule) {
+    if (const lsm::RuleTerms terms = lsm::RuleTerms::of(rules.rows(), rule); terms.is_whole())
+      lsm::RuleTerms{{.begin = terms.made_at}, terms.made_at}.add_with_key(beyond, rules.keys(), rule);
+  }
+  BatchBuilder found(types_of(table.schema));
+  lsm::for_each_covered(stored, {rules.shape(), beyond.view()}, table.schema.size(), [&](const Batch& some) {
+    if (found.size() < kLaterRowsMax && (found.size() == 0 || found.memory_bytes() < kRemovedBytesMax))
+      found.append(some);
+  });
+  rows = found.view();
+  tombstones = lsm::project(rows, lsm::Shape{.key = table.key, .time = table.event_time}.order());
+  ColumnBuilder versions({TypeId::kBigint});
+  for (size_t row = 0; row < rows.rows; ++row) versions.add(lsm::kNoVersion);
+  tombstones.columns.push_back(versions.view());
+}
+
 ErasurePlan plan_erasure(const TableDef& table, const lsm::Snapshot& records,
                          const ErasureCommand::Erase& erase, Timestamp needed_from) {
   const TimeRange earlier{.end = erase.before};
@@ -100,34 +132,21 @@ ErasurePlan plan_erasure(const TableDef& table, const lsm::Snapshot& records,
   if (erase.blanked_from) return {{.touched = {earlier}, .rules = rules_for(table, erase, earlier)}};
 
   const std::vector<Type> types = types_of(table.schema);
-  const lsm::ErasureRules sought = rules_for(table, erase, erase.is_whole() ? TimeRange() : earlier);
-  ErasurePlan plan;
+  ErasurePlan plan{{.rules = rules_for(table, erase, earlier)}};
   TimeCover touched;
   TimeCover marked;
   RemovedRows needed(types, table.event_time, marked);
   RemovedRows older(types, table.event_time, marked);
   const bool needs_rows = needed_from < kEndOfTime;
   if (!needs_rows) older.give_up();
-  std::map<size_t, TimeCover> later;  // By key.
   const size_t columns = needs_rows ? types.size() : std::ranges::max(table.key) + 1;
-  lsm::for_each_covered(records, sought, columns, [&](const Batch& rows) {
+  lsm::for_each_covered(records, plan.records.rules, columns, [&](const Batch& rows) {
     const Column& times = rows.columns[table.event_time];
     plan.records.rows += rows.rows;
     touched.add(times);
     needed.add(rows, {.begin = needed_from});
     older.add(rows, {.end = needed_from});
-    const Batch keys = lsm::project(rows, erase.columns);
-    for (const uint32_t row : lsm::rows_within(times, {.begin = erase.before}))
-      later[sought.first_of(keys, row)].add(times.as<int64_t>()[row]);
   });
-
-  BatchBuilder rules(types_of(sought.rows()));
-  rules.append(rule_rows(erase.keys, {earlier, erase.made_at}));
-  for (auto& [key, times] : later) {
-    for (const TimeRange range : times.ranges(kLaterRulesMax))
-      lsm::RuleTerms{range, erase.made_at}.add_with_key(rules, sought.keys(), key);
-  }
-  plan.records.rules = {sought.shape(), rules.view()};
   plan.records.touched = touched.ranges(kTouchedMax);
   older.rows().append(needed.rows().view());
   plan.removed = older.rows().view();
@@ -142,7 +161,7 @@ ErasurePlan plan_for_dimension(const TableDef& table, const lsm::Snapshot& rows,
     const lsm::RuleTerms terms = lsm::RuleTerms::of(asked.rows(), rule);
     DimensionKey& key = by_rule[asked.first_of(asked.keys(), rule)];
     key.before = std::max(key.before, terms.times.end);
-    if (terms.times.end == terms.made_at) key.wholly_erased_at = terms.made_at;
+    if (terms.is_whole()) key.wholly_erased_at = std::max(key.wholly_erased_at, terms.made_at);
   }
   BatchBuilder gathered(types_of(table.schema));
   lsm::for_each_covered(rows, timeless(asked), table.schema.size(),
@@ -152,31 +171,26 @@ ErasurePlan plan_for_dimension(const TableDef& table, const lsm::Snapshot& rows,
   const auto starts = stored.columns[table.event_time].as<int64_t>();
   Rows erased;
   for (uint32_t row = 0; row < stored.rows; ++row) {
-    auto& [before, wholly_erased_at, in_force, later] = by_rule.at(asked.first_of(keys, row));
+    auto& [before, wholly_erased_at, in_force] = by_rule.at(asked.first_of(keys, row));
     const Timestamp start = timestamp(starts[row]);
-    if (wholly_erased_at || start < before) erased.push_back(row);
-    if (wholly_erased_at && start >= before) later.add(starts[row]);
-    if (!wholly_erased_at && start <= before && (!in_force || starts[*in_force] < starts[row]))
+    if (start < before) erased.push_back(row);
+    if (start >= wholly_erased_at && start <= before && (!in_force || starts[*in_force] < starts[row]))
       in_force = row;
   }
 
-  BatchBuilder rules(types_of(asked.rows()));
-  rules.append(asked.rows());
   Rows restarted;
   ColumnBuilder new_starts({TypeId::kTimestamp});
-  for (auto& [rule, key] : by_rule) {
-    for (const TimeRange range : key.later.ranges(kLaterRulesMax))
-      lsm::RuleTerms{range, key.wholly_erased_at.value()}.add_with_key(rules, asked.keys(), rule);
+  for (const auto& [rule, key] : by_rule) {
     if (!key.row_in_force || starts[*key.row_in_force] == micros(key.before)) continue;
     restarted.push_back(*key.row_in_force);
     new_starts.add(micros(key.before));
   }
-  ErasurePlan plan{.records = {.rows = erased.size(),
-                               .rules = {asked.shape(), rules.view()},
-                               .hidden = stored.take(erased)},
+  ErasurePlan plan{.records = {.rows = erased.size(), .rules = asked, .hidden = stored.take(erased)},
                    .restarted = stored.take(restarted)};
   if (!erased.empty()) plan.records.touched = {TimeRange()};
   plan.restarted.columns[table.event_time] = new_starts.view();
+  if (const std::optional<uint32_t> version = table.options.version_column)
+    plan.restarted.columns[*version] = lowest_versions(plan.restarted.columns[*version]);
   return plan;
 }
 
@@ -194,13 +208,30 @@ lsm::Erasure in_aside(const TableDef& table, const lsm::Erasure& of_records, Tim
     return {.begins_sweep = of_records.begins_sweep};
   BatchBuilder rows(types_of(rules.rows()));
   for (size_t row = 0; row < rules.rows().rows; ++row) {
-    const auto [times, made_at, position] = lsm::RuleTerms::of(rules.rows(), row);
-    if (times.begin > kBeginningOfTime) continue;
-    const bool is_whole = times.end == made_at;
-    lsm::RuleTerms{is_whole ? TimeRange() : times, set_aside_before}.add_with_key(rows, rules.keys(), row);
+    const lsm::RuleTerms terms = lsm::RuleTerms::of(rules.rows(), row);
+    if (terms.times.begin > kBeginningOfTime) continue;
+    lsm::RuleTerms{terms.is_whole() ? TimeRange() : terms.times, set_aside_before}.add_with_key(
+        rows, rules.keys(), row);
   }
   return {
       0, {{.end = set_aside_before}}, {in_aside(table, rules.shape()), rows.view()}, of_records.begins_sweep};
+}
+
+lsm::Erasure plan_for_invalid(const TableDef& table, const lsm::Snapshot& aside, const Batch& keys) {
+  std::optional<Mentions> mentions;
+  BatchBuilder rules(lsm::RuleTerms::after(types_of(keys)));
+  TimeCover touched;
+  for_each_invalid(aside, [&](Timestamp at, std::string_view raw, std::string_view cause) {
+    if (rules.size() == kInvalidRowsMax) return;
+    if (!mentions) mentions.emplace(table, keys);
+    const std::optional<uint32_t> key = mentions->key_in(raw, cause);
+    if (!key) return;
+    lsm::RuleTerms::for_arrivals({at, at + 1us}).add_with_key(rules, keys, *key);
+    touched.add(micros(at));
+  });
+  return {rules.size(),
+          touched.ranges(kTouchedMax),
+          {in_aside(table, erasure_shape(table, table.hash_key)), rules.view()}};
 }
 
 }  // namespace millrace::partition

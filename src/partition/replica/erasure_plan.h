@@ -18,6 +18,16 @@ lsm::ErasureShape erasure_shape(const TableDef& table, Rows key, std::optional<u
 // One for each key.
 lsm::ErasureRules rules_for(const TableDef& table, const ErasureCommand::Erase& erase, TimeRange times);
 
+// Some of the stored rows that lie beyond whole erasures, for one log entry to delete. No rule may cover
+// them, since new rows of those times are saved as usual.
+struct LaterRows {
+  // It reads, so it is for a worker. It finds none once all are deleted.
+  LaterRows(const TableDef& table, const lsm::Snapshot& stored, const lsm::ErasureRules& rules);
+
+  Batch rows;
+  Batch tombstones;  // As lsm::Tree::correct() takes them.
+};
+
 // Reads the keys' records, so it is for a worker. No other may be saved until the plan is logged. Those from
 // `needed_from` on are the last to be only marked, and with kEndOfTime all are.
 ErasurePlan plan_erasure(const TableDef& table, const lsm::Snapshot& records,
@@ -30,5 +40,9 @@ ErasurePlan plan_for_dimension(const TableDef& table, const lsm::Snapshot& rows,
 // The same for the tree of the rows that are set aside. These read nothing.
 lsm::ErasureShape in_aside(const TableDef& table, const lsm::ErasureShape& of_records);
 lsm::Erasure in_aside(const TableDef& table, const lsm::Erasure& of_records, Timestamp set_aside_before);
+
+inline constexpr size_t kInvalidRowsMax = 32 << 10;
+// For that tree too: covers the invalid rows that mention the keys, up to so many. It reads them all.
+lsm::Erasure plan_for_invalid(const TableDef& table, const lsm::Snapshot& aside, const Batch& keys);
 
 }  // namespace millrace::partition

@@ -97,7 +97,7 @@ Task<> Replica::restore(consensus::ReceivedSnapshot files, PartitionState header
         present.restored_at = group_->next_index();
         // Its replaced rows may have values of erased records, and only a VACUUM takes those out.
         if (context_.table->rollup) {
-          present.erasures.last_rule = present.restored_at;
+          present.erasures.last_rule = present.erasures.exact_through = present.restored_at;
           present.erasures.unpurged_since = context_.runtime.wall_time();
         }
       });

@@ -148,7 +148,7 @@ class Leader {
   ColocatedLeaders* through_;
   std::unique_ptr<ColocatedLeaders> colocated_;
   TaskScope tasks_;
-  Eraser eraser_{context_, *this, store_};
+  Eraser eraser_{context_, *this, store_, through_};
 };
 
 }  // namespace millrace::partition

@@ -49,7 +49,7 @@ Store::Store(lsm::Scheduler& scheduler, const std::vector<std::string>& director
                on_damage),
       aside_(scheduler, directories[1], aside_shape(table), on_damage),
       change_log_(std::move(change_logs)) {
-  adopt(noted_header());
+  take_up_header();
   if (!table.valid_from && !records_.damaged()) discard_unattached_files();
   refresh_dimensions();
 }
@@ -173,6 +173,13 @@ PartitionState Store::noted_header() const {
   return records_.note().empty() ? PartitionState() : from_stored<PartitionState>(records_.note());
 }
 
+void Store::take_up_header() {
+  header_ = {};
+  change_log_.clear();
+  adopt(noted_header());
+  for (const auto& [id, dimension] : colocated_) dimension->rows.take_up_header();
+}
+
 void Store::adopt(PartitionState header) {
   const std::pair cutoffs(header_.cutoff, header_.aside_cutoff());
   header_ = std::move(header);
@@ -268,9 +275,7 @@ Task<> Store::install(consensus::ReceivedSnapshot snapshot) {
     const auto end = std::exchange(paths, paths - lsm::decode_meta(meta[i]).components.size());
     co_await trees(header)[i]->install(meta[i], {paths, end});
   }
-  header_ = {};
-  change_log_.clear();
-  adopt(noted_header());
+  take_up_header();
   refresh_dimensions();
   // A report of damage is lost on a replica that is being rebuilt already.
   if (damaged()) throw Error(sqlstate::kDamaged, "more damage was found while the snapshot was installed");

@@ -95,6 +95,8 @@ class Store {
   Effect effect_of(lsm::Position position, const Entry& entry) const;
   void conclude(lsm::Position position, const Entry& entry, Effect effect, bool is_staged, Instant now);
   PartitionState noted_header() const;
+  // From the trees, whose contents are new. The colocated dimensions' too.
+  void take_up_header();
   void adopt(PartitionState header);
 
   void discard_unattached_files();

@@ -11,7 +11,7 @@ struct ErasureCommand {
   struct Erase {
     static constexpr size_t kKeysMax = 1024;
 
-    // Then the keys' later rows go too, as far as they are stored.
+    // Then the keys' later rows are deleted too, as far as they are stored. No rule covers those.
     bool is_whole() const { return before == made_at; }
 
     Batch keys;  // Distinct, and never NULL.
@@ -24,10 +24,12 @@ struct ErasureCommand {
   // Begins a sweep of the partition's trees. Fails with kBusy while another runs.
   struct Sweep {};
 
-  // Of a sweep that began no earlier than `at`.
+  // The rules through `sweep` have been swept and purged, by a VACUUM that began no earlier than `at`.
   struct NotePurged {
     lsm::Position sweep;
     Timestamp at;
+    Since<7> since_7;
+    lsm::Position exact_through = 0;  // For ErasureProgress.
   };
 
   // Deletes rows that nobody will write again, and leaves no audit trail.
@@ -37,14 +39,31 @@ struct ErasureCommand {
   };
 
   struct Read {
-    uint32_t receipts_max = 0;  // The latest, of the rules that have no beginning.
+    static constexpr uint32_t kAll = UINT32_MAX;
+
+    uint32_t receipts_max = 0;  // The latest, of the rules that have no beginning. kAll gives the others too.
   };
 
-  using Action = std::variant<Erase, Sweep, NotePurged, Drop, Read>;
+  // Since layout 7. Only says which rows of these keys and times there are.
+  struct Find {
+    Erase of;
+    TimeRange times;
+  };
+
+  // Since layout 7. Erases the invalid rows whose text mentions one of the keys. Those lie in any partition.
+  struct EraseInvalid {
+    Erase of;
+  };
+
+  using Action = std::variant<Erase, Sweep, NotePurged, Drop, Read, Find, EraseInvalid>;
 
   struct Answer {
     ErasureProgress progress;
     Batch receipts;
+    Since<7> since_7;
+    // Of the rows that the action has erased or found: none is earlier, and there were at least so many.
+    Timestamp earliest = kBeginningOfTime;
+    uint64_t rows = 0;
   };
 
   static constexpr std::string_view kName = "partition.erasure";

@@ -22,7 +22,12 @@ struct ErasureProgress {
   lsm::Position last_sweep = 0;           // That a VACUUM began.
   lsm::Position purged_through = 0;       // No node has any byte that the rules up to here have erased.
   Timestamp unpurged_since = kEndOfTime;  // No later rule is older.
+  Since<7> since_7;
+  // Of saved windows. A rule from before layout 7 may have blanked a row that counts later records. None up
+  // to here has, or its windows have been computed again since.
+  lsm::Position exact_through = 0;
 
+  bool is_purged() const { return last_rule <= purged_through; }
   bool operator==(const ErasureProgress&) const = default;
 };
 

@@ -2,10 +2,12 @@
 
 #include <fmt/ranges.h>
 
+#include "column/kernels.h"
 #include "erasure/erase.h"
 #include "erasure/vacuum.h"
 #include "expr/json.h"
 #include "format/parse.h"
+#include "format/print.h"
 #include "query/command/writer.h"
 #include "query/parse/errors.h"
 
@@ -26,6 +28,15 @@ Error wrong_key(const TableDef& table) {
           fmt::join(names, ", ")};
 }
 
+// Whether the last of `values` is less exact than its text, and so is the key of somebody else.
+bool was_rounded(std::string_view text, const Column& values) {
+  if (values.type.id != TypeId::kNumeric) return false;
+  ColumnBuilder both({TypeId::kNumeric});
+  both.add_string(format::normalize_numeric(text));
+  both.add_string(format::to_text(values, values.size() - 1));
+  return compare_values(both.borrow(), 0, both.borrow(), 1) != 0;
+}
+
 void add_key(const TableDef& table, std::string_view object, std::span<const format::ValueParser> parsers,
              BatchBuilder& keys) {
   if (expr::json::type_of(object) != "object" || expr::json::count_items(object) != table.hash_key.size())
@@ -41,6 +52,9 @@ void add_key(const TableDef& table, std::string_view object, std::span<const for
     std::string text;
     type == TypeId::kJsonb ? void(text = members.value()) : expr::json::append_text(text, members.value());
     parsers[place].append(text, keys[place]);
+    if (was_rounded(text, keys[place].borrow()))
+      throw Error(sqlstate::kInvalidParameter, "the value for {} has more decimal places than its column",
+                  name);
     if (type == TypeId::kTimestamp && format::needs_zone(text, {}))
       throw Error(sqlstate::kInvalidParameter, "the time for {} needs an offset, such as Z", name);
   }
@@ -109,13 +123,10 @@ Task<ExecutionPtr> call_erase(SessionState& session, partition::TablePtr table, 
     if (!is_refused) session.note_write();
   });
   try {
-    const std::vector<std::string> rollups =
+    const std::vector<std::string> warnings =
         co_await erasure::erase(context_of(session.engine), table, std::move(parsed),
                                 before ? std::optional(timestamp(before->as<int64_t>())) : std::nullopt);
-    if (!rollups.empty()) {
-      session.warn(Error(code::kWarning, "saved windows whose records have expired stay as they are, in: {}",
-                         fmt::join(rollups, ", ")));
-    }
+    for (const std::string& warning : warnings) session.warn(Error(code::kWarning, "{}", warning));
   } catch (const Error& error) {
     is_refused = error.is(sqlstate::kInvalidParameter);
     if (error.is(sqlstate::kUnavailable)) throw Error(error.code(), "{}; call erase again", error.message());

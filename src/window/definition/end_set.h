@@ -16,6 +16,9 @@ TimeRange ends_altered_by(const partition::Change& change, const Windows& window
 class EndSet {
  public:
   void add(TimeRange ends);
+  void merge(const EndSet& others) {
+    for (const TimeRange ends : others.ranges_) add(ends);
+  }
   // Also adds the time back to the end before them, so that neighbours make one range, to be read at once.
   void add_windows(TimeRange ends, const Windows& windows);
   // Adds the windows whose finals these alter.

@@ -59,15 +59,19 @@ SharedView source_of(const Context& context, const View& view) {
   return context.views.compiled(source);
 }
 
+Timestamp saved_from(const Windows& windows, const partition::RollupMark& rollup, Timestamp cutoff) {
+  return std::max(rollup.from,
+                  cutoff > kUsableTime.begin ? windows.first_ending_after(cutoff - 1us).begin : cutoff);
+}
+
 Timestamp input_cutoff(const Context& context, const View& view, const partition::ClockState& marks) {
   if (!view.is_stacked()) return marks.cutoff;
   const SharedView source = source_of(context, view);
   const Timestamp computed_from = input_cutoff(context, *source, marks);
   const partition::RollupMark* rollup = marks.rollups.of_view(source->def->plan_id());
   if (rollup == nullptr) return computed_from;
-  Timestamp saved_from = context.partitions.clock(rollup->saved_in)->reading().marks.cutoff;
-  if (saved_from > kUsableTime.begin) saved_from = source->windows.first_ending_after(saved_from - 1us).begin;
-  return std::min(computed_from, std::max(rollup->from, saved_from));
+  const Timestamp cutoff = context.partitions.clock(rollup->saved_in)->reading().marks.cutoff;
+  return std::min(computed_from, saved_from(source->windows, *rollup, cutoff));
 }
 
 Task<> hear_input_cutoff(const Context& context, const View& view, const partition::ClockState& marks) {
@@ -125,12 +129,6 @@ std::optional<Rows> places_of_hash_key(const catalog::State& state, const catalo
     places.push_back(key - keys.begin());
   }
   return places;
-}
-
-bool shows_erasable_windows(const catalog::State& state, const catalog::ViewDef& view) {
-  catalog::Views::Ptr saved = catalog::find(state.views, view.id);
-  if (saved && !catalog::saved_windows_of(state, view.id)) saved = catalog::rollup_under(state, *saved);
-  return saved && is_grouped_by_hash_key(state, *saved);
 }
 
 SharedView groups_of_records(const Context& context, const View& view) {

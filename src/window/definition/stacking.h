@@ -12,6 +12,8 @@ std::optional<TimeRange> find_cut_window(const Windows& inner, const Windows& ou
 // Throws if it has been dropped.
 SharedView source_of(const Context& context, const View& view);
 
+// The time from which a roll-up has saved all its windows, if those that end before `cutoff` are gone.
+Timestamp saved_from(const Windows& windows, const partition::RollupMark& rollup, Timestamp cutoff);
 // The view's windows that start before this cannot be computed, since retention has taken some of their
 // input. If that is a roll-up's windows, it is as this node last heard.
 Timestamp input_cutoff(const Context& context, const View& view, const partition::ClockState& marks);
@@ -32,8 +34,6 @@ std::optional<Rows> places_of_hash_key(const catalog::State& state, const catalo
 inline bool is_grouped_by_hash_key(const catalog::State& state, const catalog::ViewDef& view) {
   return places_of_hash_key(state, view).has_value();
 }
-// Whether its old windows are those of such a roll-up, or are computed from them at each read.
-bool shows_erasable_windows(const catalog::State& state, const catalog::ViewDef& view);
 
 // A view of the table's records with the stacked view's windows and keys. A record can affect only the group
 // that it has there. Null if there is no such view.

@@ -142,10 +142,6 @@ Task<Timestamp> first_saved_end(partition::Router& router, partition::TableId sa
   co_return first.windows.empty() ? kEndOfTime : first.windows.begin()->first;
 }
 
-Timestamp first_end_after_erased(const Windows& windows, Timestamp before) {
-  return windows.first_starting_from(std::clamp(before, kUsableTime.begin, kUsableTime.end)).end;
-}
-
 Task<> await_rewriting(partition::Router& router, catalog::Service& catalog, partition::TableId saved_in,
                        Rewriting wanted) {
   for (Duration pause = 20ms;; pause = std::min<Duration>(pause + pause / 8, 2s)) {

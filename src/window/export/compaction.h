@@ -11,8 +11,6 @@ namespace millrace::window {
 std::optional<Rows> saved_columns_of_hash_key(const catalog::State& state, const catalog::ViewDef& view);
 // kEndOfTime if it has no window.
 Task<Timestamp> first_saved_end(partition::Router& router, partition::TableId saved_in);
-// The end of the first window that has no time before `before`.
-Timestamp first_end_after_erased(const Windows& windows, Timestamp before);
 
 // Returns once the roll-up's saver has done that, and has converted every window of an earlier release.
 Task<> await_rewriting(partition::Router& router, catalog::Service& catalog, partition::TableId saved_in,

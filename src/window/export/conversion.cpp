@@ -15,9 +15,12 @@ Task<TimeRange> convert_some(const Context& context, feed::Client& feeds, Shared
   std::optional<WindowWriter> writer;
   while (!is_empty(ends) && context.runtime.now() < until) {
     auto [windows, rest] = co_await reader.list(saved_in, ends, token.value_or(0));
-    std::erase_if(windows, [&](const SavedWindow& window) {
-      return !window.record.is_old() && (!token || window.head.patches.empty());
-    });
+    const partition::ClockState& marks = context.partitions.clock(view->table())->reading().marks;
+    for (SavedWindow& window : std::exchange(windows, {})) {
+      if ((token && (window.forget_erased_values(marks) || !window.head.patches.empty())) ||
+          window.record.is_old())
+        windows.push_back(std::move(window));
+    }
     const std::vector<SharedWindowVersion> loaded = co_await reader.load(saved_in, windows, {});
     if (loaded.size() < windows.size()) rest = ends;
     for (size_t i = 0; i < loaded.size(); ++i) {

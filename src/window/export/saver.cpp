@@ -5,6 +5,7 @@
 #include "base/handle.h"
 #include "catalog/model/stacked_views.h"
 #include "partition/host/shard_group.h"
+#include "window/definition/erasures.h"
 #include "window/definition/marks.h"
 #include "window/definition/stacking.h"
 #include "window/export/conversion.h"
@@ -253,6 +254,7 @@ class Savers::Saver {
 
   Task<> follow_restatements(const ClockState& marks) {
     EndSet changed = outdated_by(marks.restatements.changes.after(saved_.restated), *view_);
+    changed.merge(outdated_by_erasures(context_, *view_, marks, saved_.restated));
     const std::span<const partition::Loss> losses = marks.restatements.losses_after(saved_.restated);
     if (!losses.empty() && losses.front().number <= marks.restatements.done)
       co_return co_await save_after_loss(std::move(changed), marks);

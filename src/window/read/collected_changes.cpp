@@ -1,5 +1,6 @@
 #include "window/read/collected_changes.h"
 
+#include "window/definition/erasures.h"
 #include "window/definition/marks.h"
 #include "window/definition/stacking.h"
 #include "window/definition/variants.h"
@@ -97,6 +98,7 @@ Task<> CollectedChanges::add(EndSet altered, uint32_t through, const partition::
     panes_ = {};
     charge_.set(0);
   }
+  unknown_.merge(outdated_by_erasures(context_, *view_, marks, after_));
   through_ = through;
 }
 

@@ -64,6 +64,8 @@ void Patcher::Touched::apply_changes(const View& view, uint32_t changes_after) {
   after = adjusted(plan, base, added, removed).groups;
   // A group that HAVING left out may have records.
   if (view.having) after = after.take(rows_among(after.keys, base.keys));
+  // One that has lost records but has no saved row may have been blanked by an erasure.
+  after = after.take(rows_not_among(after.keys, removed.keys.take(rows_not_among(removed.keys, base.keys))));
   to_read = keys.take(rows_not_among(keys, after.keys));
 }
 

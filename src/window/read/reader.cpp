@@ -2,6 +2,7 @@
 
 #include "base/stoppable.h"
 #include "expr/rewrite.h"
+#include "window/definition/erasures.h"
 #include "window/definition/marks.h"
 #include "window/definition/stacking.h"
 #include "window/merging/shard_combiner.h"
@@ -221,6 +222,7 @@ void WindowReader::note_changes() {
   if (needs_all || rollup->saved.restated < demands_.required->restated)
     std::ranges::copy(marks.restatements.changes.after(rollup->saved.restated), std::back_inserter(unsaved));
   sources_.outdated = outdated_by(unsaved, *view_).without(unsaved_.patched());
+  sources_.outdated.merge(outdated_by_erasures(context_, *view_, marks, rollup->saved.restated));
   if (lacks_loss(rollup->saved, marks)) sources_.outdated.add({.begin = marks.cutoff});
 }
 
@@ -392,7 +394,8 @@ Task<WindowReader::Stretch> WindowReader::take_saved(TimeRange ends) {
   Stretch stretch{.rest = ends};
   try {
     const partition::TableId saved_in = clock_.marks.rollups.of_view(view_->def->plan_id())->saved_in;
-    const auto [windows, rest] = co_await saved_reader_.list(saved_in, ends);
+    auto [windows, rest] = co_await saved_reader_.list(saved_in, ends);
+    for (SavedWindow& window : windows) window.forget_erased_values(clock_.marks);
     stretch.window_versions = co_await unsaved_.load(saved_reader_, saved_in, windows, groups_);
     if (stretch.window_versions.size() == windows.size()) stretch.rest = rest;
   } catch (const Error& error) {

@@ -4,6 +4,7 @@
 #include "column/builder.h"
 #include "column/flags.h"
 #include "expr/group_table.h"
+#include "window/definition/erasures.h"
 
 namespace millrace::window {
 namespace {
@@ -17,6 +18,15 @@ WindowResult SavedWindow::result() const {
           .status = head.status,
           .error = head.error,
           .missing_feeds = head.missing_feeds};
+}
+
+bool SavedWindow::forget_erased_values(const partition::ClockState& marks) {
+  const auto overlaps = [&](const partition::Change& change) {
+    return change.times.overlaps({head.window_start, record.window_end});
+  };
+  if (!head.error || std::ranges::none_of(marks.restatements.erased_windows.after(0), overlaps)) return false;
+  const Error former = std::exchange(*head.error, without_values(*head.error));
+  return former.message() != head.error->message();
 }
 
 SavedLayout::SavedLayout(const ViewPlan& plan) : types_{expr::kBoolean}, keys_(plan.keys.size()) {

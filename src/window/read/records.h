@@ -1,6 +1,7 @@
 // A roll-up's windows as the records of a stream table. See docs/internals/formats/window.md.
 #pragma once
 
+#include "partition/clock/reading.h"
 #include "window/definition/variants.h"
 #include "window/results/window_version.h"
 
@@ -60,6 +61,8 @@ struct HeadRecord {
 struct SavedWindow {
   // Without rows.
   WindowResult result() const;
+  // Those that its error may quote. False if that changes nothing.
+  bool forget_erased_values(const partition::ClockState& marks);
 
   HeadRecord record;
   Head head;

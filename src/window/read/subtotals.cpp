@@ -110,7 +110,8 @@ bool Subtotals::is_outdated(const Subtotal& subtotal, const partition::ClockStat
   const partition::RestatementLog& log = marks.restatements;
   return (needs_records_ && subtotal.range.begin < marks.cutoff) ||
          !log.losses_after(subtotal.restated).empty() ||
-         any_alters(log.changes.after(subtotal.restated), subtotal.range);
+         any_alters(log.changes.after(subtotal.restated), subtotal.range) ||
+         any_alters(log.erased_windows.after(subtotal.restated), subtotal.range);
 }
 
 size_t Subtotals::memory_bytes() const {

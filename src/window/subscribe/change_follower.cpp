@@ -1,5 +1,6 @@
 #include "window/subscribe/change_follower.h"
 
+#include "window/definition/erasures.h"
 #include "window/definition/marks.h"
 #include "window/definition/stacking.h"
 #include "window/subscribe/history_walk.h"

@@ -1,0 +1,153 @@
+#include "partition/replica/mentions.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "expr/json.h"
+#include "format/parse.h"
+#include "format/print.h"
+
+namespace millrace::partition {
+namespace {
+
+bool is_digits(std::string_view text) {
+  return !text.empty() && std::ranges::all_of(text, absl::ascii_isdigit);
+}
+
+// "+007.50" gives "7.5".
+std::string_view without_padding(std::string_view word) {
+  std::string_view number = word.substr(word.starts_with('+') ? 1 : 0);
+  const size_t point = number.find('.');
+  if (!is_digits(number.substr(0, point))) return word;
+  if (point != std::string_view::npos) {
+    if (!is_digits(number.substr(point + 1))) return word;
+    while (number.ends_with('0')) number.remove_suffix(1);
+    if (number.ends_with('.')) number.remove_suffix(1);
+  }
+  while (number.starts_with('0') && is_digits(number.substr(1, 1))) number.remove_prefix(1);
+  return number;
+}
+
+// The colons of a time of day part nothing.
+bool parts_words(std::string_view text, size_t at) {
+  if (text[at] == ':')
+    return at == 0 || !is_digits(text.substr(at - 1, 1)) || !is_digits(text.substr(at + 1, 1));
+  return static_cast<unsigned char>(text[at]) <= ' ' ||
+         std::string_view(R"(,;|="'\{}[]())").contains(text[at]);
+}
+
+// Each between two spaces, so that quotes and delimiters make no difference.
+std::string words_of(std::string_view text) {
+  std::string words = " ";
+  for (size_t begin = 0, end = 0; end <= text.size(); ++end) {
+    if (end < text.size() && !parts_words(text, end)) continue;
+    if (begin < end) words.append(without_padding(text.substr(begin, end - begin))).push_back(' ');
+    begin = end + 1;
+  }
+  return words;
+}
+
+// That undoes its needless escapes.
+std::optional<std::string> as_json(std::string_view raw) {
+  try {
+    return raw.contains('{') ? std::optional(format::normalize_jsonb(raw)) : std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+// If an object gives a column its value, the other members do not matter.
+std::optional<std::string_view> member_of(std::string_view json, std::string_view column) {
+  if (expr::json::type_of(json) != "object") return std::nullopt;
+  for (expr::json::Items members(json); members.next();) {
+    std::string name;
+    expr::json::append_text(name, members.key());
+    if (name == column && members.value() != "null") return members.value();
+  }
+  return std::nullopt;
+}
+
+// A binary message is kept in hexadecimal, and a long one in several rows.
+std::string bytes_of(std::string_view raw, std::string_view cause) {
+  if (raw.starts_with("\\x")) {
+    raw.remove_prefix(2);
+  } else if (!cause.starts_with("offset ")) {
+    return {};
+  }
+  return std::ranges::all_of(raw, absl::ascii_isxdigit) ? absl::HexStringToBytes({raw.data(), raw.size()})
+                                                        : "";
+}
+
+std::string varint_of(uint64_t value) {
+  std::string bytes;
+  for (; value >= 0x80; value >>= 7) bytes += static_cast<char>(value | 0x80);
+  return bytes + static_cast<char>(value);
+}
+
+uint64_t hash_of(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
+
+}  // namespace
+
+void Mentions::Patterns::add(std::string_view pattern, uint32_t key) {
+  if (pattern.empty()) return;
+  keys_[hash_of(pattern)].push_back(key);
+  lengths_.insert(pattern.size());
+}
+
+void Mentions::Patterns::find(std::string_view text, std::set<uint32_t>& keys) const {
+  std::set<const Rows*> found;
+  for (const size_t length : lengths_) {
+    for (size_t at = 0; at + length <= text.size(); ++at) {
+      if (const auto match = keys_.find(hash_of(text.substr(at, length))); match != keys_.end())
+        found.insert(&match->second);
+    }
+  }
+  for (const Rows* some : found) keys.insert(some->begin(), some->end());
+}
+
+Mentions::Mentions(const TableDef& table, const Batch& keys) {
+  for (size_t place = 0; const Column& values : keys.columns) {
+    KeyColumn& column = columns_.emplace_back(table.schema[table.hash_key[place++]].name);
+    const TypeId type = values.type.id;
+    for (uint32_t key = 0; key < keys.rows; ++key) {
+      const std::string text = format::to_text(values, key);
+      if (const std::string words = words_of(text); words != " ") column.words.add(words, key);
+      if (type == TypeId::kUuid) column.words.add(words_of(absl::AsciiStrToUpper(text)), key);
+      column.bytes.add(text, key);
+      if (type != TypeId::kSmallint && type != TypeId::kInteger && type != TypeId::kBigint) continue;
+      const int64_t number = format::parse_integer(text);
+      column.bytes.add(varint_of(number), key);
+      column.bytes.add(varint_of(static_cast<uint64_t>(number) << 1 ^ static_cast<uint64_t>(number >> 63)),
+                       key);
+    }
+  }
+}
+
+std::optional<uint32_t> Mentions::key_in(std::string_view raw, std::string_view cause) const {
+  const std::optional<std::string> json = as_json(raw);
+  const std::string words = words_of(json ? *json : raw);
+  // A cause has numbers of its own, and quotes the row's values.
+  const std::string quoted = words_of(cause.substr(std::min(cause.find('"'), cause.size())));
+  const std::string bytes = bytes_of(raw, cause);
+
+  std::optional<std::set<uint32_t>> mentioned;
+  for (const KeyColumn& column : columns_) {
+    std::set<uint32_t> keys;
+    if (const std::optional<std::string_view> own = json ? member_of(*json, column.name) : std::nullopt) {
+      column.words.find(words_of(*own), keys);
+    } else {
+      column.words.find(words, keys);
+      column.words.find(quoted, keys);
+      column.bytes.find(bytes, keys);
+    }
+    if (mentioned) std::erase_if(keys, [&](uint32_t key) { return !mentioned->contains(key); });
+    if (keys.empty()) return std::nullopt;
+    mentioned = std::move(keys);
+  }
+  return mentioned.transform([](const std::set<uint32_t>& keys) { return *keys.begin(); });
+}
+
+}  // namespace millrace::partition

@@ -1,0 +1,43 @@
+// Finds erased keys in the text of invalid rows. Such a row could not be parsed, so nothing says for sure
+// whose it is. It mentions a key if it has each of the key's values as a field or a word of its own.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include <set>
+
+#include "partition/table/table.h"
+
+namespace millrace::partition {
+
+class Mentions {
+ public:
+  // `keys` have the columns of the table's hash key, and no NULL.
+  Mentions(const TableDef& table, const Batch& keys);
+
+  // The row of one of the keys that it mentions. Both are as <table>_aside shows them.
+  std::optional<uint32_t> key_in(std::string_view raw, std::string_view cause) const;
+
+ private:
+  // Spellings of one column's values.
+  class Patterns {
+   public:
+    void add(std::string_view pattern, uint32_t key);
+    // Adds the keys whose patterns `text` has.
+    void find(std::string_view text, std::set<uint32_t>& keys) const;
+
+   private:
+    boost::unordered_flat_map<uint64_t, Rows> keys_;  // By the pattern's hash.
+    std::set<size_t> lengths_;
+  };
+
+  struct KeyColumn {
+    std::string name;
+    Patterns words;
+    Patterns bytes;  // As Avro and Protobuf write them.
+  };
+
+  std::vector<KeyColumn> columns_;
+};
+
+}  // namespace millrace::partition

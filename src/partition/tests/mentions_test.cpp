@@ -1,0 +1,70 @@
+#include "partition/replica/mentions.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "format/parse.h"
+
+namespace millrace::partition {
+namespace {
+
+// The columns are called a, b and so on.
+Mentions of_key(std::initializer_list<std::pair<TypeId, std::string_view>> values) {
+  TableDef table;
+  Batch key{.rows = 1};
+  for (const auto& [id, text] : values) {
+    table.hash_key.push_back(table.schema.size());
+    table.schema.push_back({std::string(1, static_cast<char>('a' + table.schema.size())), {id}});
+    ColumnBuilder value({id});
+    format::ValueParser({id}).append(text, value);
+    key.columns.push_back(value.view());
+  }
+  return {table, key};
+}
+
+TEST(Mentions, ANumberIsAFieldOfItsOwn) {
+  const Mentions seven = of_key({{TypeId::kBigint, "7"}});
+  for (const char* raw :
+       {"7,x", "x;\"007\"", "x\t+7.0", R"({"a":7,"b":1})", R"({"a": 7,)", R"({"after": {"a": 7}})"})
+    EXPECT_TRUE(seven.key_in(raw, "")) << raw;
+  for (const char* raw : {"", "17,70,7.5,-7", "8,2027-07-07 07:07:07", R"({"a": 8, "b": 7})"})
+    EXPECT_FALSE(seven.key_in(raw, "offset 7: line 7")) << raw;
+}
+
+TEST(Mentions, QuotesAndEscapesHideNoText) {
+  const Mentions name = of_key({{TypeId::kText, "Müller \"A-1\""}});
+  EXPECT_TRUE(name.key_in(R"(1,"Müller ""A-1""")", ""));
+  EXPECT_TRUE(name.key_in("{\"x\": \"M\\u00fcller \\\"A-1\\\"\"}", ""));
+  EXPECT_TRUE(name.key_in("x", R"(invalid key: "Müller "A-1"")"));
+  EXPECT_FALSE(name.key_in(R"(Müller "A-1-B")", ""));
+}
+
+TEST(Mentions, BinaryMessagesAreSearchedToo) {
+  const Mentions number = of_key({{TypeId::kInteger, "4711"}});
+  EXPECT_TRUE(number.key_in("\\x0000000001ce49", ""));
+  EXPECT_TRUE(number.key_in("08e724", "offset 1: too long"));
+  EXPECT_FALSE(number.key_in("\\x0000000001d049", ""));
+  EXPECT_TRUE(of_key({{TypeId::kText, "ab"}}).key_in("\\x046162", ""));
+}
+
+TEST(Mentions, AllOfAKeysValuesAreNeeded) {
+  const Mentions site = of_key({{TypeId::kText, "north"}, {TypeId::kInteger, "3"}});
+  EXPECT_TRUE(site.key_in("3,x,north", ""));
+  EXPECT_FALSE(site.key_in("3,x,south", ""));
+}
+
+TEST(Mentions, NoTextAroundAFieldHidesIt) {
+  constexpr std::string_view kAlphabet = "{}[]\":,.+\\x0b9 \xff";
+  const Mentions key = of_key({{TypeId::kText, "key"}});
+  std::minstd_rand random(testing::UnitTest::GetInstance()->random_seed());
+  for (int round = 0; round < 20'000; ++round) {
+    std::string noise(random() % 12, ' ');
+    for (char& letter : noise) letter = kAlphabet[random() % kAlphabet.size()];
+    ASSERT_FALSE(key.key_in(noise, noise)) << noise;
+    ASSERT_TRUE(key.key_in(fmt::format("{0},key,{0}", noise), noise)) << noise;
+  }
+}
+
+}  // namespace
+}  // namespace millrace::partition

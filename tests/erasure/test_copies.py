@@ -1,0 +1,59 @@
+"""An erasure is `purged` only while no copy of its key is left, wherever that was kept."""
+
+from pathlib import Path
+
+from harness.cluster import Cluster, eventually
+from harness.erasure import Customers, at, meter, owner, record, traces
+
+
+def test_invalid_rows_that_mention_the_key_go_too(shared_cluster: Cluster, tmp_path: Path) -> None:
+    customers = Customers(shared_cluster[0], "partitions = 4")
+    for number in 41, 42:
+        customers.send(record(number, seconds) | {"kw": "none"} for seconds in range(10))
+    shared_cluster.run("backup", tmp_path)  # That flushes.
+    lines = "".join(f"{meter(number)},never,1\n" for number in (41, 42))
+    customers.node.http(f"/v1/tables/{customers.table}/records?on_error=aside", "meter,ts,version\n" + lines,
+                        {"Content-Type": "text/csv"})
+    [warning] = customers.erase(41)
+    assert warning.endswith(": 11")
+    for _ in range(2):
+        assert [meter(42) in raw for (raw,) in customers.sql("SELECT aside_raw FROM $t_aside")] == [True] * 11
+        customers.sql("VACUUM $t")
+    assert traces(41, shared_cluster) == set()
+
+    [first] = tmp_path.glob("backups/*")
+    shared_cluster.run("backup", tmp_path)
+    shared_cluster.run("restore", tmp_path, "--backup", first.name, "--table", customers.table, "--as", "old")
+    assert [meter(42) in raw for (raw,) in customers.sql("SELECT aside_raw FROM old_aside")] == [True] * 10
+    eventually(lambda: not traces(41, shared_cluster))
+
+
+def test_a_restored_dimension_loses_its_audit_trail(shared_cluster: Cluster, tmp_path: Path) -> None:
+    customers = Customers(shared_cluster[0])
+    customers.dimension("homes")
+    customers.sql(f"INSERT INTO $t_homes VALUES ('{meter(43)}', '{at(0)}', '{owner(43)}', 1)")
+    customers.sql("UPDATE $t_homes SET owner = 'another', version = 2")
+    shared_cluster.run("backup", tmp_path)
+    customers.sql("DROP TABLE $t CASCADE")
+    shared_cluster.run("restore", tmp_path, "--table", customers.table)
+    assert customers.counts("$t_homes_aside") == {43: 1}
+    customers.erase(43)
+    assert customers.counts("$t_homes_aside") == {}
+    customers.sql("VACUUM $t")
+    assert traces(43, shared_cluster) == set()
+
+
+def test_a_disk_that_goes_back_is_purged_again(cluster: Cluster) -> None:
+    customers = Customers(cluster[0])
+    customers.send([record(1, 0), record(2, 0)])
+    eventually(lambda: any(cluster[2].data in path.parents for path in traces(1, cluster)))
+    cluster[2].change_machine()
+    cluster[2].start()
+    cluster.await_health()
+    customers.erase(1)
+    customers.sql("VACUUM $t")
+    cluster[2].return_to_old_machine()
+    eventually(lambda: customers.states() == [("purging", cluster[2].address)], 20)
+    cluster[2].start()
+    eventually(lambda: customers.states() == [("purged", None)])
+    assert traces(1, cluster) == set()
