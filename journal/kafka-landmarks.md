@@ -55,3 +55,7 @@ Two cases cannot be decided without topic ids. In both, the group keeps its offs
 - The new log has already deleted everything before *n*. Its first offset, its end and all that can be fetched are then what the old log would have shown after retention, had the same messages come.
   So no request tells them apart. Nothing that can still be read is skipped, but the loss is not reported.
 - The new log has the same message at *n* - 1, with the same timestamp. Only reading all of it again could show an earlier difference, and no check of bounded cost does that.
+
+## Later
+
+The exemption for busy partitions [made records late](bugs/leads-13-busy-log-replaced.md), so every load is now checked first. The first undecidable case is now [reported as a possible loss](bugs/clients-K4-expired-landmark.md).

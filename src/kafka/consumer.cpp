@@ -449,8 +449,8 @@ publication::TopicReader::Fetched Consumer::read_back(const TopicPartition& part
   return fetched;
 }
 
-std::set<TopicPartition> Consumer::take_committed() {
-  std::set<TopicPartition> committed;
+Offsets Consumer::take_committed() {
+  Offsets committed;
   while (const Event event{rd_kafka_queue_poll(commits_.get(), 0)}) {
     if (const rd_kafka_resp_err_t code = rd_kafka_event_error(event.get());
         code != RD_KAFKA_RESP_ERR_NO_ERROR) {
@@ -460,7 +460,7 @@ std::set<TopicPartition> Consumer::take_committed() {
     const rd_kafka_topic_partition_list_t* offsets = rd_kafka_event_topic_partition_list(event.get());
     for (const rd_kafka_topic_partition_t& entry : std::span(offsets->elems, offsets->cnt)) {
       if (entry.err == RD_KAFKA_RESP_ERR_NO_ERROR) {
-        committed.insert({entry.topic, entry.partition});
+        committed[{entry.topic, entry.partition}] = entry.offset;
       } else {
         handle_->complain(
             fmt::format("committing for topic {}: {}", entry.topic, rd_kafka_err2str(entry.err)));

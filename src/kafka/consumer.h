@@ -59,8 +59,8 @@ class Consumer {
   // No other offsets are ever committed. The first only starts to, and a failure is a complaint.
   void commit(const Bookmarks& bookmarks);
   void commit_and_wait(const Bookmarks& bookmarks);
-  // Those for which Kafka has confirmed a commit since the previous call.
-  std::set<TopicPartition> take_committed();
+  // The commits that Kafka has confirmed since the previous call.
+  Offsets take_committed();
 
   // Waits. For each partition that answers, what it has of the stretch; nothing, unless it has its start.
   // It ends when no message has come for `patience`.

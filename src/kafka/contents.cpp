@@ -18,7 +18,7 @@ void add_schemas_used(const MessageList& messages, Formats formats, std::set<uin
     add(messages[i].key.value_or(""));
 }
 
-std::string_view Contents::json_of(std::string_view bytes, Format format) {
+std::string_view Contents::json_of(std::string_view bytes, Format format, const KeepsNull& keeps_null) {
   const std::optional<Framed> framed = Framed::in(bytes);
   if (format == Format::kJson) return framed && !framed->body.empty() ? framed->body : bytes;
   if (!framed)
@@ -26,7 +26,7 @@ std::string_view Contents::json_of(std::string_view bytes, Format format) {
   const Result<SchemaPtr>& schema = schemas_.at(framed->schema);
   if (!schema) throw Error(schema.error());
   json_.truncate(0);
-  (*schema)->print_json(framed->body, json_);
+  (*schema)->print_json(framed->body, json_, keeps_null);
   return json_.view();
 }
 
@@ -43,7 +43,7 @@ std::string_view Contents::text_of(std::string_view key) try {
     return key_ = std::to_string(static_cast<int64_t>(bits));
   }
   key_.clear();
-  expr::json::append_text(key_, format::normalize_loaded_jsonb(json_of(key, formats_.key), false));
+  expr::json::append_text(key_, format::normalize_loaded_jsonb(json_of(key, formats_.key, {}), false));
   return key_;
 } catch (const Error& error) {
   throw Error(error.code(), "the key is not as key_format says: {}", error.message());

@@ -4,6 +4,7 @@
 
 #include "format/printable.h"
 #include "format/readers/byte_order_mark.h"
+#include "format/readers/field_names.h"
 #include "format/readers/local_times.h"
 #include "format/scan.h"
 
@@ -31,7 +32,7 @@ class Decoder {
   void add(const Message& message) {
     std::string_view json;
     try {
-      json = contents_.json_of(message.value);
+      json = contents_.json_of(message.value, [this](std::string_view field) { return has_column(field); });
     } catch (const Error& error) {
       return reject(message, error.message());
     }
@@ -63,6 +64,9 @@ class Decoder {
   }
 
  private:
+  // Such a field's null must be said, or the column would get its default.
+  bool has_column(std::string_view field) const { return names_.use_of(field).column.has_value(); }
+
   void reject(const Message& message, std::string_view cause) {
     read_lines();
     decoded_.reject(message.offset, contents_.raw_form_of(message.value), cause);
@@ -139,6 +143,7 @@ class Decoder {
 
   Contents& contents_;
   format::ReadOptions options_;
+  format::FieldNames names_{options_.schema, options_.conventions};
   size_t bytes_max_;
   Buffer lines_;
   std::vector<int64_t> offsets_;  // Of those.

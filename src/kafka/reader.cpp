@@ -25,6 +25,8 @@ using feed::Progress;
 constexpr size_t kFeedsAtOnce = 32;
 // A shorter one is as quickly read twice.
 constexpr int64_t kBacklogMin = 1000;
+// A successor may have another broker or password, because these no longer work.
+constexpr Duration kFinishingMax = 30s;
 
 Task<> both(Runtime& runtime, Task<> first, Task<> second) {
   std::vector<Task<>> tasks;
@@ -59,7 +61,8 @@ Task<> Reader::run() {
     if (const std::optional<Error> error = co_await server::failure_of(connect_and_read());
         error && !error->is(kStartAgain))
       note_health(error->message());
-    if (consumer_) committed_.merge(consumer_->take_committed());
+    if (consumer_) note_commits();
+    uncommitted_.clear();
     consumer_.reset();
     scout_.reset();
     gauge_.reset();
@@ -67,6 +70,35 @@ Task<> Reader::run() {
     unmarked_.clear();
     positions_.clear();
     co_await sleep(runtime_, kRetryDelay);
+  }
+}
+
+void Reader::finish() {
+  gives_up_at_ = runtime_.now() + kFinishingMax;
+  finishing_.spawn(commit_and_stop());
+}
+
+Task<> Reader::commit_and_stop() {
+  do {
+    co_await sleep(runtime_, 5ms);
+  } while (is_delivering_);
+  tasks_.cancel();
+  if (consumer_) note_commits();
+  const auto commit = [this]() -> Task<> {
+    co_await blocking(runtime_, [consumer = consumer_, bookmarks = uncommitted_] {
+      consumer->commit_and_wait(bookmarks);
+      return true;
+    });
+  };
+  if (uncommitted_.empty()) co_return;
+  while (co_await server::failure_of(commit())) co_await sleep(runtime_, kRetryDelay);
+}
+
+void Reader::note_commits() {
+  for (const auto& [partition, offset] : consumer_->take_committed()) {
+    committed_.insert(partition);
+    if (uncommitted_.contains(partition) && uncommitted_.at(partition).next_offset == offset)
+      uncommitted_.erase(partition);
   }
 }
 
@@ -117,10 +149,12 @@ Task<> Reader::discover() {
         fmt::format("{} has lost its offset, as when a topic is made anew, and is read from its beginning",
                     feed_of(*forgotten)));
   }
+  co_await note_gaps_of_added(found, states, starts);
   for (const TopicPartition& partition : replaced_) starts.erase(partition);
   co_await rewind(found, starts);
   Offsets ends = co_await readable_ends(found);
   co_await open_feeds(found, states, starts, ends);
+  co_await hold_watermark(found);
   co_await close_lost_feeds(found, std::move(states));
 
   co_await blocking(runtime_, [scout = scout_, topics = settings_.topics] {
@@ -233,6 +267,44 @@ Task<> Reader::open_feeds(std::vector<TopicPartition> partitions, FeedStates sta
   });
 }
 
+// All messages of a partition that was added to a topic being read are wanted, even if no reader ran then.
+Task<> Reader::note_gaps_of_added(std::vector<TopicPartition> found, FeedStates states, Bookmarks starts) {
+  std::erase_if(found, [&](const TopicPartition& partition) {
+    const TopicPartition oldest{partition.topic, 0};
+    return starts.contains(partition) || !states[feed_of(partition)].empty() ||
+           states[feed_of(oldest)].empty() || (!starts.contains(oldest) && !discovered_.contains(oldest));
+  });
+  if (found.empty()) co_return;
+  for (const auto& [partition, first] :
+       co_await blocking(runtime_, [gauge = gauge_, found] { return gauge->first_offsets(found); })) {
+    if (first > 0)
+      co_await note_loss(
+          fmt::format("{} was added, and begins only at offset {}", feed_of(partition), first));
+  }
+}
+
+// The clock does not wait for a feed that has only been behind the watermark, which it takes for a load of
+// history. But a backlog leads up to the present, so each feed says that it stands at the watermark.
+Task<> Reader::hold_watermark(std::vector<TopicPartition> partitions) {
+  if (partitions.empty()) co_return;
+  const partition::KnownFeeds known = co_await partition::known_feeds(router_, table_);
+  if (!known.watermark) co_return;
+  std::set<std::string> open;
+  for (const partition::FeedStatus& feed : known.feeds) {
+    if (feed.state != "silent" && feed.state != "closed") open.insert(feed.feed);
+  }
+  std::erase_if(partitions, [&](const TopicPartition& partition) {
+    return !is_mine(partition) || !open.contains(feed_of(partition));
+  });
+  const auto hold = [&](size_t i) -> Task<> {
+    const std::optional<Error> error =
+        co_await server::failure_of(report(partitions[i], {Progress::Kind::kStated, *known.watermark}));
+    // The feed is waited for even if that progress is refused, as it is once clocks have been set back.
+    if (error && error->is(sqlstate::kUnavailable)) throw Error(*error);
+  };
+  co_await for_each_index(runtime_, partitions.size(), kFeedsAtOnce, hold);
+}
+
 // A topic that is made anew may have fewer partitions, and the others' feeds would hold the watermark.
 Task<> Reader::close_lost_feeds(std::vector<TopicPartition> found, FeedStates states) {
   std::set<std::string> topics;
@@ -268,7 +340,7 @@ Task<> Reader::fetch(Load& load) {
       .only_values = settings_.transform.empty()};
   const auto polled = co_await blocking(
       runtime_, [consumer = consumer_, limits] { return std::make_shared<Polled>(consumer->poll(limits)); });
-  committed_.merge(consumer_->take_committed());
+  note_commits();
   for (const auto& [partition, messages] : *polled) co_await note_polled(partition, messages);
   std::erase_if(*polled, [](const auto& entry) { return !entry.second.next_offset; });
   if (consumer_->is_drained()) co_await check_for_stalls();
@@ -370,7 +442,7 @@ Task<> Reader::start_fetching() {
 Task<> Reader::note_polled(TopicPartition partition, const Messages& messages) {
   Position& position = positions_.at(partition);
   if (messages.next_offset) {
-    position.trail.note_fetched(messages, runtime_.now());
+    position.trail.note_fetched(messages);
     position.wanting_since.reset();
     position.trouble.clear();
   }
@@ -391,13 +463,19 @@ Task<> Reader::note_polled(TopicPartition partition, const Messages& messages) {
 }
 
 Task<> Reader::deliver(Load load) {
+  while (finishing_.size() > 0) co_await sleep(runtime_, kRetryDelay);  // Until it is cancelled.
+  is_delivering_ = true;
+  const auto ending = on_release([this] { is_delivering_ = false; });
   co_await note_first_invalid(load);
   std::vector<Task<>> deliveries;
   deliveries.reserve(load.parcels.size());
   for (Parcel& parcel : load.parcels) deliveries.push_back(deliver(load, std::move(parcel)));
   co_await when_all(runtime_, std::move(deliveries));
   consumer_->commit(load.confirmed);
-  for (const auto& [partition, bookmark] : load.confirmed) replaced_.erase(partition);
+  for (const auto& [partition, bookmark] : load.confirmed) {
+    replaced_.erase(partition);
+    uncommitted_[partition] = bookmark;
+  }
 }
 
 Task<> Reader::deliver(const Load& load, Parcel parcel) {
@@ -487,12 +565,18 @@ Task<> Reader::watch() {
   if (std::ranges::any_of(positions_, is_asked_back)) throw Error(kStartAgain, "");
   std::map<std::string, std::optional<Timestamp>> progress;
   std::optional<Timestamp> furthest;
-  const std::vector<partition::FeedStatus> feeds = co_await partition::list_feeds(router_, table_);
-  for (const partition::FeedStatus& feed : feeds) {
+  const partition::KnownFeeds known = co_await partition::known_feeds(router_, table_);
+  for (const partition::FeedStatus& feed : known.feeds) {
     progress[feed.feed] = feed.progress;
     if (feed.state != "closed") furthest = std::max(furthest, feed.progress);
   }
   const auto mine = std::views::keys(positions_);
+  // As after a recovery in which the clock forgot them.
+  std::vector<TopicPartition> unheld;
+  std::ranges::copy_if(mine, std::back_inserter(unheld), [&](const TopicPartition& partition) {
+    return known.watermark && positions_.at(partition).is_behind && !known.is_waited_for(feed_of(partition));
+  });
+  co_await hold_watermark(std::move(unheld));
   const Ends ends =
       co_await blocking(runtime_, [gauge = gauge_, partitions = std::vector(mine.begin(), mine.end())] {
         return gauge->reachable_ends(partitions);
@@ -517,14 +601,17 @@ Task<> Reader::watch() {
                                          : std::nullopt;
     const Duration quiet = runtime_.now() - position.last_message_at;
     position.is_behind = acknowledged < end;
-    if (position.is_behind) {
+    // A busy partition always has a few messages on their way, and they may give no record.
+    if (!position.is_behind || !position.goal) position.goal = Goal{end, furthest};
+    if (acknowledged < position.goal->end) {
       // It waits its turn behind other partitions' backlogs, or for a transaction, which must not count as
       // silence.
       if (quiet >= kWatchPeriod) reports.push_back(report(partition, {Progress::Kind::kUnchanged}));
-    } else if (settings_.idle_after && quiet >= *settings_.idle_after && furthest &&
-               progress[feed_of(partition)] < furthest) {
-      reports.push_back(report(partition, {Progress::Kind::kStated, *furthest}));
+      continue;
     }
+    const std::optional<Timestamp> passed = std::exchange(*position.goal, {end, furthest}).furthest;
+    if (settings_.idle_after && quiet >= *settings_.idle_after && progress[feed_of(partition)] < passed)
+      reports.push_back(report(partition, {Progress::Kind::kStated, *passed}));
   }
   co_await when_all(runtime_, std::move(reports));
   if (ends.failure) throw Error(*ends.failure);

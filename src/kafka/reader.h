@@ -36,11 +36,22 @@ class Reader {
 
   const ReaderStatus& status() const { return status_; }
 
+  // It saves nothing more than it has begun to, and commits that, since a successor with other options would
+  // make other records of the same messages.
+  void finish();
+  bool has_finished() const { return finishing_.size() == 0 || runtime_.now() >= gives_up_at_; }
+
  private:
   static constexpr Duration kWatchPeriod = 1s;
   static constexpr Duration kRetryDelay = 1s;
   // Not a failure: the reader only has to start again.
   static constexpr std::string_view kStartAgain = "57P01";
+
+  // Whatever was produced before the furthest feed had this progress lies before this offset.
+  struct Goal {
+    int64_t end = 0;
+    std::optional<Timestamp> furthest;
+  };
 
   struct Position {
     Trail trail;
@@ -52,6 +63,8 @@ class Reader {
     int64_t end = 0;                       // Likewise, or 0 if it did not answer.
     std::optional<Instant> wanting_since;  // Since when Kafka has had more, and none has come.
     Instant next_beacon_at;
+    std::optional<Goal> goal;              // Kept until it has been reached.
+    std::optional<int64_t> lost_landmark;  // The offset of one that Kafka is known to have deleted.
   };
 
   struct Parcel {
@@ -70,6 +83,8 @@ class Reader {
   using FeedStates = std::map<std::string, std::string>;
 
   Task<> run();
+  Task<> commit_and_stop();
+  void note_commits();
   Task<> connect_and_read();
   Task<std::shared_ptr<Consumer>> open_consumer(Purpose purpose);
   Task<> discover();
@@ -79,6 +94,8 @@ class Reader {
   Task<> skip_history(std::string topic, std::vector<TopicPartition> partitions);
   Task<> open_feeds(std::vector<TopicPartition> partitions, FeedStates states, Bookmarks starts,
                     Offsets ends);
+  Task<> note_gaps_of_added(std::vector<TopicPartition> found, FeedStates states, Bookmarks starts);
+  Task<> hold_watermark(std::vector<TopicPartition> partitions);
   Task<> close_lost_feeds(std::vector<TopicPartition> found, FeedStates states);
 
   Task<> keep_reading();
@@ -101,6 +118,7 @@ class Reader {
   Task<Bookmarks> check_trails();
   Task<Offsets> expired_among(std::vector<TopicPartition> changed);
   Task<std::set<TopicPartition>> unproven_among(Offsets expired, Duration patience);
+  Task<> note_lost_landmarks(Offsets expired);
   Task<> check_for_stalls();
   void note_stall();
 
@@ -155,7 +173,11 @@ class Reader {
   std::string awaited_;  // Why what has been fetched cannot be read yet.
   std::map<TopicPartition, Position> positions_;
   ReaderStatus status_;
+  Bookmarks uncommitted_;  // Of what is saved, until Kafka has confirmed them.
+  bool is_delivering_ = false;
+  Instant gives_up_at_;  // On finishing.
   TaskScope tasks_;
+  TaskScope finishing_;
 };
 
 }  // namespace millrace::kafka

@@ -104,7 +104,7 @@ Task<Bookmarks> Reader::check_trails() {
   for (const auto& [partition, position] : positions_) {
     // One that waits its turn is checked when it moves. A look costs a whole fetch there.
     const bool is_swept = sweep && !position.is_behind;
-    if (unmarked_.contains(partition) || (!is_swept && !position.trail.is_due(runtime_.now()))) continue;
+    if (unmarked_.contains(partition) || (!is_swept && !position.trail.has_moved())) continue;
     due.push_back(partition);
   }
   const auto has_moved = [&](const TopicPartition& partition) {
@@ -125,6 +125,7 @@ Task<Bookmarks> Reader::check_trails() {
   }
   const Offsets expired = co_await expired_among(changed);
   const std::set<TopicPartition> unproven = co_await unproven_among(expired, patience);
+  co_await note_lost_landmarks(expired);
 
   std::optional<Error> doubt;
   Bookmarks confirmed;
@@ -146,7 +147,7 @@ Task<Bookmarks> Reader::check_trails() {
                     "{} may no longer be the log that was read, and is read again from its beginning",
                     feed_of(partition));
       replaced_.insert(partition);
-    } else if (const std::optional<Bookmark> bookmark = trail.confirm(runtime_.now())) {
+    } else if (const std::optional<Bookmark> bookmark = trail.confirm()) {
       confirmed[partition] = *bookmark;
     }
   }
@@ -168,6 +169,26 @@ Task<Offsets> Reader::expired_among(std::vector<TopicPartition> changed) {
     if (first > positions_.at(partition).trail.unchecked().first && !is_forgotten) expired[partition] = first;
   }
   co_return expired;
+}
+
+// A log that still ends where it was left has only met its retention. One that has grown as well may be a new
+// one, whose first messages nobody has read.
+Task<> Reader::note_lost_landmarks(Offsets expired) {
+  std::vector<TopicPartition> lost;
+  for (const TopicPartition& partition : std::views::keys(expired)) {
+    const Position& position = positions_.at(partition);
+    const Digest& read = position.trail.unchecked();
+    if (read != position.trail.fresh() && position.lost_landmark != read.first) lost.push_back(partition);
+  }
+  for (const auto& [partition, end] : co_await readable_ends(lost)) {
+    Position& position = positions_.at(partition);
+    position.lost_landmark = position.trail.unchecked().first;
+    if (!position.trail.fresh().last && end <= position.trail.next_offset()) continue;
+    co_await note_loss(fmt::format(
+        "{} has deleted offset {}, the last that was read, and has grown; if the topic was made anew, "
+        "its messages up to there are missing",
+        feed_of(partition), *position.lost_landmark));
+  }
 }
 
 // With the landmark gone, nothing says which log this is. But no message is skipped if what it still has, up

@@ -57,7 +57,8 @@ Task<> Service::keep_placing() {
     runtime_.metrics()["kafka_readers_setting_aside"] = setting_aside;
     const size_t threads = surroundings_.handles->threads();
     runtime_.metrics()["kafka_threads"] = threads;
-    if (subscriptions_.empty() && catalog_.state()->publications.empty() && threads == 0) {
+    if (subscriptions_.empty() && finishing_.empty() && catalog_.state()->publications.empty() &&
+        threads == 0) {
       co_await catalog_.changes().wait();
     } else {
       co_await catalog_.changes().wait_for(kPlacingPeriod);
@@ -66,17 +67,21 @@ Task<> Service::keep_placing() {
 }
 
 void Service::follow(const catalog::State& state) {
-  std::erase_if(subscriptions_, [&](const auto& entry) {
-    const auto& [id, subscription] = entry;
-    if (catalog::find(state.sources, id)) return false;
-    // Each replica of the first reader's partition sees to it, since any of them may stop.
-    if (groups_.find(partition::group_id(subscription.source->table, 0)) != nullptr)
-      tasks_.spawn(keep_closing_feeds(subscription.source));
-    return true;
+  std::erase_if(finishing_, [](const Subscription& old) {
+    return std::ranges::all_of(old.readers, [](const auto& entry) { return entry.second.has_finished(); });
   });
+  for (auto next = subscriptions_.begin(); next != subscriptions_.end();) {
+    const auto entry = next++;
+    const Subscription& subscription = entry->second;
+    const auto source = catalog::find(state.sources, entry->first);
+    if (source && source->options == subscription.source->options) continue;
+    // Each replica of the first reader's partition sees to it, since any of them may stop.
+    if (!source && groups_.find(partition::group_id(subscription.source->table, 0)) != nullptr)
+      tasks_.spawn(keep_closing_feeds(subscription.source));
+    finish_readers(std::move(subscriptions_.extract(entry).mapped()));
+  }
   for (const auto& [name, source] : state.sources) {
-    const auto known = subscriptions_.find(source->id);
-    if (known != subscriptions_.end() && known->second.source->options == source->options) continue;
+    if (subscriptions_.contains(source->id)) continue;
     Subscription& subscription = subscriptions_[source->id] = {source, {.readers = 0}};
     try {
       subscription.settings = settings_of(*source, state);
@@ -86,7 +91,17 @@ void Service::follow(const catalog::State& state) {
   }
 }
 
+void Service::finish_readers(Subscription subscription) {
+  if (subscription.readers.empty()) return;
+  for (auto& [number, reader] : subscription.readers) reader.finish();
+  finishing_.push_back(std::move(subscription));
+}
+
 void Service::place_readers(Subscription& subscription) {
+  const auto came_before = [&](const Subscription& old) {
+    return old.source->name == subscription.source->name;
+  };
+  if (std::ranges::any_of(finishing_, came_before)) return;
   const auto connection = [this, source = subscription.source] {
     return whole_connection(*source, offsets_owner(*catalog_.state()), vault_);
   };

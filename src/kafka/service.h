@@ -1,6 +1,8 @@
 // Kafka subscriptions on one node. It uses real threads and sockets, so the simulation leaves it out.
 #pragma once
 
+#include <list>
+
 #include "catalog/service.h"
 #include "consensus/host.h"
 #include "kafka/protocol.h"
@@ -30,6 +32,7 @@ class Service {
 
   Task<> keep_placing();
   void follow(const catalog::State& state);
+  void finish_readers(Subscription subscription);
   void place_readers(Subscription& subscription);
   Task<> keep_closing_feeds(std::shared_ptr<const catalog::SourceDef> dropped);
   Task<> close_feeds(std::shared_ptr<const catalog::SourceDef> dropped);
@@ -43,6 +46,7 @@ class Service {
   std::optional<Vault> vault_;
   Surroundings surroundings_;
   std::map<uint32_t, Subscription> subscriptions_;
+  std::list<Subscription> finishing_;  // Altered or dropped. Readers of the same name wait for them.
   std::vector<std::shared_ptr<void>> serving_;
   TaskScope tasks_;
 };

@@ -85,6 +85,8 @@ class Connection(BaseHTTPRequestHandler):
             return 401, '{"error_code": 401, "message": "Unauthorized"}'
         if path in self.server.answers:
             return 200, json.dumps(self.server.answers[path])
+        if path.startswith("/schemas/ids/") and int(path.split("/")[-1]) >= 2**31:  # No route takes that.
+            return 404, '{"error_code": 404}'
         return 404, json.dumps({"error_code": 40403 if path.startswith("/schemas/") else 40401})
 
     def do_GET(self) -> None:

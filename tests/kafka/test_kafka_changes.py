@@ -1,6 +1,5 @@
 """No message is skipped when a Kafka topic changes under its subscription."""
 
-import time
 from collections.abc import Iterator
 from contextlib import closing
 
@@ -27,7 +26,6 @@ def test_a_log_that_is_replaced_or_cut_short_is_read_again(topic: ChangingTopic,
     topic.subscribe("latest")
     topic.make(old := topic.messages(100))
     topic.await_commit(100)
-    time.sleep(1)  # Until then it counts as busy, so what is read of the new log may make the rest late.
     if not watched:
         topic.unsubscribe()
     topic.make(old[:kept] + topic.messages(new))
@@ -35,6 +33,18 @@ def test_a_log_that_is_replaced_or_cut_short_is_read_again(topic: ChangingTopic,
         topic.subscribe("latest")
     eventually(lambda: topic.count() == 100 + new)
     eventually(lambda: topic.readers("state, lag, last_loss IS NOT NULL") == {("running", 0, True)})
+    assert topic.aside() == []
+
+
+def test_a_busy_log_that_is_replaced_makes_none_of_the_new_one_late(topic: ChangingTopic) -> None:
+    log: list[str] = []
+    topic.make(log)
+    topic.subscribe("earliest")
+    for _ in range(3):
+        log += topic.messages(10)
+        eventually(lambda: topic.count() == len(log))
+    topic.make(topic.messages(300))
+    eventually(lambda: topic.count() + len(topic.aside()) == 330)
     assert topic.aside() == []
 
 

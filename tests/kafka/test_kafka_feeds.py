@@ -1,10 +1,12 @@
-"""What becomes of a subscription's feeds when it is dropped, or when one of its brokers is down."""
+"""What becomes of a subscription's feeds when it is dropped, is behind, or has a broker that is down."""
 
+import threading
 from collections.abc import Iterator
 from contextlib import closing, suppress
 
 import psycopg
 import pytest
+from confluent_kafka import Producer
 
 from harness.broker import Broker
 from harness.cluster import Cluster, eventually
@@ -63,6 +65,29 @@ def test_the_feeds_of_a_topic_that_is_taken_out_close(topic: Topic) -> None:
     topic.node.sql(create % name)
     eventually(lambda: topic.feeds()[f"{name}/other/0"] == "closed", 20)
     assert topic.feeds()[f"{name}/{name}/0"] == "open"
+
+
+@pytest.mark.parametrize("idle_after, timeout", [("never", "3 seconds"), ("1 second", "1 hour")])
+def test_a_busy_partition_that_gives_no_records_is_quiet(topic: Topic, idle_after: str, timeout: str) -> None:
+    producer = Producer({"bootstrap.servers": topic.broker.address, "linger.ms": 1})
+    producer.list_topics(topic.table, timeout=60)
+    done = threading.Event()
+
+    def produce() -> None:
+        while not done.wait(0.002):
+            for partition in 0, 1:
+                producer.produce(topic.table, str(partition), partition=partition)
+
+    topic.node.sql(f"ALTER TABLE {topic.table} SET (feed_timeout = '{timeout}')")
+    (producing := threading.Thread(target=produce)).start()
+    try:
+        topic.subscribe(f""", idle_after = '{idle_after}', transform = $$
+            SELECT "offset" AS meter, '{at(20)}'::timestamptz AS ts FROM message WHERE value::int = 0$$""")
+        topic.await_watermark(at(15))
+    finally:
+        done.set()
+        producing.join()
+        producer.flush(60)
 
 
 @pytest.fixture

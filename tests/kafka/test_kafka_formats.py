@@ -163,6 +163,32 @@ def test_a_message_that_cannot_be_decoded_is_set_aside_whole(topic: Topic, regis
         assert words in cause
 
 
+def test_a_schema_that_the_registry_cannot_have_stops_no_reader(topic: Topic, registry: Registry) -> None:
+    good = registry.avro(record(meter="int", ts=MILLIS))({"meter": 1, "ts": START})
+    send(topic, framed(2**31, b""), framed(registry.register('"int"', references=("gone",)), b"\0"), good)
+    subscribe(topic, registry)
+    assert rows(topic, 3) == [(1, None)]
+    assert "no schema 2147483648" in causes(topic)[0] and "/subjects/gone/" in causes(topic)[1]
+
+
+def test_a_transform_guesses_no_time_that_a_load_would_refuse(topic: Topic) -> None:
+    day = START.date() - timedelta(days=2)
+    unclear = [f"{day} 10:00 UTC+1", f"{day} 10:00:00 GMT+05:30", f"{day} 10:00 - 10:15", f"{day} 10:00 IST",
+               "03/04/2026 10:00", "03.04.2026 10:00"]
+    send(topic, *({"intervals": [{"end": end}]} for end in [*unclear, at(0)]), key=b"1")
+    subscribe(topic, zone="Asia/Kolkata", transform=INTERVALS)
+    assert rows(topic, 7, "ts") == [(START,)]
+    assert topic.aside("aside_reason") == [("invalid",)] * 6
+
+
+def test_a_transform_makes_no_record_that_is_too_long(topic: Topic) -> None:
+    send(topic, 2_000_000, 1)
+    subscribe(topic, transform="""
+        SELECT value::int AS meter, timestamp AS ts, repeat('x', value::int) AS note FROM message""")
+    assert rows(topic, 2) == [(1, None)]
+    assert causes(topic) == ["offset 0: the transform makes a record of over 1 MiB of it"]
+
+
 def test_a_transform_unnests_the_intervals_of_an_avro_message(topic: Topic, registry: Registry) -> None:
     encode = registry.avro(record(intervals={"type": "array", "items": record("I", end=MILLIS, kwh=DECIMAL)}))
     for key, count in (b"7", 2), (b"seven", 2), (b"8", 0), (None, 1), (b"9", 1):

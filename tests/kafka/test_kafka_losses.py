@@ -1,5 +1,6 @@
 """No offset is committed past a message that is neither saved, set aside nor recorded as lost."""
 
+import json
 from collections.abc import Callable, Iterator
 from contextlib import closing
 from datetime import timedelta
@@ -8,7 +9,7 @@ import pytest
 
 from harness.changing_broker import DENIED, ChangingBroker
 from harness.cluster import Cluster, eventually
-from harness.meters import START, at
+from harness.meters import START, at, reading
 from harness.topics import ChangingTopic, first_reader, readers_started
 
 FORMAT_BYTE, IN_A_VALUE = 16, -3
@@ -53,17 +54,9 @@ def await_loss(topic: ChangingTopic) -> None:
 
 def test_a_short_cut_of_a_busy_log_is_noticed(topic: ChangingTopic) -> None:
     log = read_from_start(topic)
-
-    def produce() -> None:
+    for _ in range(4):
         log.extend(topic.messages(10))
-        eventually(lambda: topic.broker.served == len(log))
-
-    for _ in range(2):  # The first commit wakes it up. The cut then falls between two checks.
-        committed = topic.broker.offsets[topic.table, 0]
-        while topic.broker.offsets[topic.table, 0] == committed:
-            produce()
-    produce()
-    produce()
+        eventually(lambda: topic.count() == len(log))
     topic.make(log := log[:-5] + topic.messages(15))
     topic.await_commit(len(log))
     await_loss(topic)
@@ -102,6 +95,7 @@ def test_a_loss_is_stored_before_the_offset_passes_it(cluster: Cluster) -> None:
 def test_retention_of_what_was_read_is_no_loss(topic: ChangingTopic) -> None:
     log = read_from_start(topic)
     topic.broker.first[topic.table] = 100
+    await_stored_bookmarks(topic)  # It has then seen that the log still ends where it was left.
     log += topic.messages(50)
     topic.await_commit(150)
     assert topic.count() == 150 and topic.readers("last_loss") == {(None,)}
@@ -157,6 +151,24 @@ def test_a_new_topic_that_has_deleted_up_to_the_old_offset_is_a_loss(topic: Chan
     topic.broker.first[topic.table] = 100
     topic.make(topic.messages(150))
     await_loss(topic)
+
+
+def test_such_a_topic_is_a_loss_even_if_the_group_keeps_its_offset(topic: ChangingTopic) -> None:
+    read_from_start(topic)
+    topic.broker.first[topic.table] = 100
+    topic.make(topic.messages(150))
+    await_loss(topic)
+    assert topic.count() == 150
+
+
+def test_what_an_added_partition_has_deleted_unread_is_a_loss(topic: ChangingTopic) -> None:
+    log = read_from_start(topic)
+    topic.unsubscribe()
+    topic.broker.first[topic.table] = 20
+    topic.make(log, topic.messages(50))
+    topic.subscribe("earliest")
+    await_loss(topic)
+    assert topic.count() == 130
 
 
 def test_a_deleted_topic_does_not_stop_the_others(topic: ChangingTopic) -> None:
@@ -262,6 +274,24 @@ def test_a_partition_behind_an_open_transaction_is_not_idle(topic: ChangingTopic
     assert topic.watermark() is None
     topic.broker.open_from.clear()
     eventually(lambda: topic.count() == 110)
+
+
+def test_a_backlog_that_begins_behind_the_watermark_holds_it(topic: ChangingTopic) -> None:
+    """As after a restore. An open transaction keeps the second partition in its past."""
+    topic.node.sql(f"ALTER TABLE {topic.table} SET (allowed_lateness = 'forever')")
+    topic.node.sql(f"CALL seal('{topic.table}', '{at(50)}')")
+    slow, quick = ([json.dumps(reading(meter, second)) for second in range(200)] for meter in (1, 2))
+    topic.broker.open_from[1] = 20
+    topic.make(quick[:20], slow)
+    topic.node.sql(f"""CREATE SUBSCRIPTION {topic.table} CONNECTION 'bootstrap.servers={topic.broker.address}'
+                       PUBLICATION {topic.table} WITH (table = '{topic.table}')""")
+    eventually(lambda: [offset for offset, _ in [*topic.broker.offsets.values()]] == [20, 20])
+    topic.make(quick, slow)
+    ahead = f"SELECT 1 FROM millrace.feeds WHERE feed LIKE '%{topic.table}/0' AND progress > '{at(50)}'"
+    eventually(lambda: topic.node.sql(ahead))
+    assert topic.watermark() == at(50)
+    topic.broker.open_from.clear()
+    eventually(lambda: topic.watermark() != at(50))
 
 
 def test_a_reader_that_starts_again_leaves_a_silent_feed_alone(cluster: Cluster) -> None:

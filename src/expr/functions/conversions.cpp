@@ -5,6 +5,7 @@
 #include "expr/json.h"
 #include "expr/resolve.h"
 #include "format/parse.h"
+#include "format/readers/cells.h"
 #include "format/readers/local_times.h"
 #include "format/writer.h"
 
@@ -14,7 +15,8 @@ namespace {
 format::Options options_of(const Expr& call) {
   format::Options options;
   if (call.args.size() > 1) options.zone = format::find_zone(*call.args[1].value);
-  if (call.args.size() > 2) options.date_order = format::parse_date_order(*call.args[2].value);
+  if (call.args.size() > 2 && !call.args[2].value->empty())
+    options.date_order = format::parse_date_order(*call.args[2].value);
   return options;
 }
 
@@ -211,6 +213,15 @@ Kernel from_jsonb(const Expr& call) {
   });
 }
 
+// Every session has a date order. Text that has none comes from outside, and is judged as a load's would be.
+void refuse_unclear_text(std::string_view text, const format::Options& options) {
+  if (options.date_order == format::DateOrder::kNone) {
+    format::parse_loaded_timestamp(text, options);
+    format::refuse_span_of_time(text, options);
+  }
+  format::refuse_unclear_time(text, options);
+}
+
 // Gives its text or local timestamp as it is, or throws.
 Kernel clear_time(const Expr& call) {
   return [options = options_of(call)](Operands operands, size_t rows) {
@@ -218,7 +229,7 @@ Kernel clear_time(const Expr& call) {
     for (size_t row = 0; row < rows; ++row) {
       if (times.is_null(row)) continue;
       times.type == kText
-          ? format::refuse_unclear_time(times.string(row), options)
+          ? refuse_unclear_text(times.string(row), options)
           : format::refuse_unclear_time(absl::FromUnixMicros(times.as<int64_t>()[row]), options.zone);
     }
     return times;

@@ -12,7 +12,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const auto parse = input.starts_with("syntax") ? parse_protobuf_schema : parse_avro_schema;
   Buffer json;
   try {
-    parse({&schema, 1})->print_json(input.substr(std::min(schema.text.size() + 1, size)), json);
+    parse({&schema, 1})->print_json(input.substr(std::min(schema.text.size() + 1, size)), json, {});
   } catch (const Error&) {
     return 0;
   }

@@ -42,6 +42,7 @@ struct AvroType {
   struct Part {
     std::string lead;  // As in `"name":`. For a symbol, all of its JSON.
     const AvroType* type = nullptr;
+    std::string name;  // Of a field.
   };
 
   Kind kind = Kind::kNull;
@@ -84,7 +85,8 @@ void note_logical_type(Json json, AvroType& type) {
 
 class Printer {
  public:
-  Printer(std::string_view body, Buffer& out) : in_(body), out_(out), start_(out.size()) {}
+  Printer(std::string_view body, Buffer& out, const KeepsNull& keeps_null)
+      : in_(body), out_(out), start_(out.size()), keeps_null_(keeps_null) {}
 
   void print_whole(const AvroType& type) {
     print(type, 0);
@@ -174,12 +176,11 @@ class Printer {
     out_.put('"');
   }
 
-  // The outermost leaves out its nulls, so an optional field needs no column until it is used.
   void print_record(const AvroType& record, size_t depth) {
     out_.put('{');
-    for (bool is_first = true; const auto& [lead, declared] : record.parts) {
+    for (bool is_first = true; const auto& [lead, declared, name] : record.parts) {
       const AvroType& type = *chosen(declared);
-      if (depth == 1 && type.kind == Kind::kNull) continue;
+      if (depth == 1 && type.kind == Kind::kNull && !(keeps_null_ && keeps_null_(name))) continue;
       if (!std::exchange(is_first, false)) out_.put(',');
       out_.append(lead);
       print(type, depth);
@@ -208,6 +209,7 @@ class Printer {
   BinaryInput in_;
   Buffer& out_;
   size_t start_;
+  const KeepsNull& keeps_null_;
 };
 
 class AvroSchema final : public MessageSchema {
@@ -221,13 +223,13 @@ class AvroSchema final : public MessageSchema {
     named_.clear();
   }
 
-  void print_json(std::string_view body, Buffer& out) const override {
+  void print_json(std::string_view body, Buffer& out, const KeepsNull& keeps_null) const override {
     // Confluent's serializers write these without their length.
     if (root_->kind == Kind::kBytes) {
       if (body.size() > kMessageJsonBytesMax / 2) throw_past_limit(0);
       return root_->scale ? print_decimal(out, body, *root_->scale) : print_bytes(out, body);
     }
-    Printer(body, out).print_whole(*root_);
+    Printer(body, out, keeps_null).print_whole(*root_);
   }
 
  private:
@@ -249,8 +251,10 @@ class AvroSchema final : public MessageSchema {
       space = full_name.substr(0, full_name.rfind('.') + 1);
     }
     if (kind == Kind::kRecord) {
-      for (const Json field : json["fields"].get_array())
-        type.parts.push_back({format::to_json_string(field["name"]) + ':', add(field["type"], space)});
+      for (const Json field : json["fields"].get_array()) {
+        const std::string own(field["name"].get_string().value());
+        type.parts.push_back({format::to_json_string(own) + ':', add(field["type"], space), own});
+      }
     } else if (kind == Kind::kEnum) {
       for (const Json symbol : json["symbols"].get_array())
         type.parts.push_back({format::to_json_string(symbol)});

@@ -1,6 +1,7 @@
 // libprotobuf parses schemas and messages. Its own JSON has large integers as strings and knows no decimals,
 // so messages are printed here.
 #include <google/protobuf/compiler/importer.h>
+#include <google/protobuf/descriptor.pb.h>
 #include <google/protobuf/dynamic_message.h>
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/io/tokenizer.h>
@@ -65,6 +66,50 @@ class Files final : public proto::compiler::SourceTree, public proto::compiler::
   std::string first_error_;
 };
 
+// A registry takes options that are newer than this library, or whose file is not imported. So only those are
+// kept that say how a message is read.
+class ParsedFiles final : public proto::compiler::SourceTreeDescriptorDatabase {
+ public:
+  using SourceTreeDescriptorDatabase::SourceTreeDescriptorDatabase;
+
+  bool FindFileByName(const std::string& name, proto::FileDescriptorProto* file) override {
+    if (!SourceTreeDescriptorDatabase::FindFileByName(name, file)) return false;
+    drop_options(*file);
+    return true;
+  }
+
+ private:
+  static bool is_needless_option(const proto::Message& part) {
+    const auto* option = proto::DynamicCastToGenerated<proto::UninterpretedOption>(&part);
+    if (option == nullptr) return false;
+    if (option->name_size() != 1 || option->name(0).is_extension()) return true;
+    const std::string& name = option->name(0).name_part();
+    return name != "map_entry" && name != "allow_alias" && name != "message_set_wire_format";
+  }
+
+  static void drop_options(proto::Message& part) {
+    const proto::Reflection& values = *part.GetReflection();
+    std::vector<const ProtoField*> fields;
+    values.ListFields(part, &fields);
+    for (const ProtoField* field : fields) {
+      if (field->cpp_type() != ProtoField::CPPTYPE_MESSAGE) continue;
+      if (!field->is_repeated()) {
+        drop_options(*values.MutableMessage(&part, field));
+        continue;
+      }
+      for (int i = values.FieldSize(part, field); i-- > 0;) {
+        proto::Message& item = *values.MutableRepeatedMessage(&part, field, i);
+        if (is_needless_option(item)) {
+          values.SwapElements(&part, field, i, values.FieldSize(part, field) - 1);
+          values.RemoveLast(&part, field);
+        } else {
+          drop_options(item);
+        }
+      }
+    }
+  }
+};
+
 class Printer {
  public:
   explicit Printer(Buffer& out) : out_(out), start_(out.size()) {}
@@ -121,7 +166,7 @@ class Printer {
       out_.put('"');
       format::print_numeric(out_,
                             Int128{values.GetInt64(message, type.field(0))} * 1'000'000'000 +
-                                values.GetInt32(message, type.field(1)),
+                                Int128{values.GetInt32(message, type.field(1)) / 1000} * 1000,
                             9);
       out_.append("s\"");
     } else if (is("confluent.type.Decimal",
@@ -244,7 +289,7 @@ class ProtobufSchema final : public MessageSchema {
     if (file_ == nullptr) throw Error(sqlstate::kInvalidText, "{}", files_.first_error());
   }
 
-  void print_json(std::string_view body, Buffer& out) const override {
+  void print_json(std::string_view body, Buffer& out, const KeepsNull& /*keeps_null*/) const override {
     // Parsed, two bytes can become a whole object.
     if (body.size() > kBodyBytesMax)
       throw Error(sqlstate::kLimitExceeded, "a Protobuf message can have at most {} MiB",
@@ -292,7 +337,7 @@ class ProtobufSchema final : public MessageSchema {
 
   Files files_;
   proto::DescriptorPoolDatabase built_in_{*proto::DescriptorPool::generated_pool()};
-  proto::compiler::SourceTreeDescriptorDatabase database_{&files_, &built_in_};
+  ParsedFiles database_{&files_, &built_in_};
   proto::DescriptorPool pool_{&database_, database_.GetValidationErrorCollector()};
   mutable proto::DynamicMessageFactory factory_;
   const proto::FileDescriptor* file_;

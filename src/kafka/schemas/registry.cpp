@@ -9,12 +9,16 @@ namespace {
 
 constexpr size_t kReferencesMax = 100;
 constexpr size_t kKnownBytesMax = 2 * kSchemaBytesMax;
+// The code between these is for a version.
+constexpr int64_t kSubjectNotFound = 40401;
 constexpr int64_t kSchemaNotFound = 40403;
 
 // A JSON Schema only says which messages are valid, and the table decides that here.
 class JsonSchema final : public MessageSchema {
  public:
-  void print_json(std::string_view body, Buffer& out) const override { out.append(body); }
+  void print_json(std::string_view body, Buffer& out, const KeepsNull& /*keeps_null*/) const override {
+    out.append(body);
+  }
 };
 
 // Gathers a schema's texts.
@@ -36,7 +40,7 @@ class Download {
     const auto answer = parser.parse(body);
     int64_t code = 0;
     if (response.status == 404 && answer["error_code"].get(code) == simdjson::SUCCESS &&
-        code == kSchemaNotFound)
+        code >= kSubjectNotFound && code <= kSchemaNotFound)
       return std::nullopt;
     if (response.status != 200)
       throw Error(sqlstate::kUnavailable, "it answers {} to {}", response.status, path);
@@ -52,6 +56,7 @@ class Download {
   }
 
   const std::vector<SchemaText>& texts() const { return texts_; }
+  const std::string& missing_reference() const { return missing_reference_; }
   size_t bytes() const { return bytes_; }
   bool is_too_large() const { return bytes_ > kSchemaBytesMax || names_.size() > kReferencesMax; }
 
@@ -62,12 +67,13 @@ class Download {
     const std::string path = fmt::format("/subjects/{}/versions/{}?deleted=true",
                                          percent_encoded(reference["subject"].get_string().value()),
                                          reference["version"].get_int64().value());
-    if (!add(name, path)) throw Error(sqlstate::kUnavailable, "it lacks {}", path);
+    if (!add(name, path)) missing_reference_ = path;
   }
 
   const RegistryAccess& access_;
   std::vector<SchemaText> texts_;
   std::set<std::string> names_;
+  std::string missing_reference_;
   size_t bytes_ = 0;
 };
 
@@ -97,12 +103,17 @@ Result<SchemaPtr> Registry::fetch(uint32_t id) {
   Download download(access_);
   std::optional<std::string> type;
   try {
-    type = download.add(fmt::format("schema {}", id), fmt::format("/schemas/ids/{}", id));
+    // Ids are signed there, and it would answer a larger one as it does a wrong URL.
+    if (std::in_range<int32_t>(id))
+      type = download.add(fmt::format("schema {}", id), fmt::format("/schemas/ids/{}", id));
   } catch (const simdjson::simdjson_error&) {
     throw Error(sqlstate::kUnavailable, "its answer for schema {} is not a registry's", id);
   }
   // That is not remembered, since the id may yet be given out.
   if (!type) return fail(sqlstate::kInvalidText, "the registry has no schema {}", id);
+  if (!download.missing_reference().empty())
+    return fail(sqlstate::kInvalidText, "schema {} refers to {}, which the registry lacks", id,
+                download.missing_reference());
   known_bytes_ += download.bytes();
   try {
     return known_[id] = parse(*type, download);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bit>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -17,6 +18,10 @@ inline constexpr size_t kSchemaBytesMax = size_t{1} << 20;
 // Of messages and of schemas.
 inline constexpr size_t kNestingMax = 32;
 
+// Whether a field of an outermost Avro record is printed when it is null. Avro cannot omit a field, and an
+// optional one should need no column until it is used. If it is empty, none is.
+using KeepsNull = std::function<bool(std::string_view field)>;
+
 // Immutable, and safe on any thread.
 class MessageSchema {
  public:
@@ -24,7 +29,7 @@ class MessageSchema {
 
   // Appends one line of JSON, without its end. `body` is what follows the schema's id. If it throws, it may
   // have appended a part.
-  virtual void print_json(std::string_view body, Buffer& out) const = 0;
+  virtual void print_json(std::string_view body, Buffer& out, const KeepsNull& keeps_null) const = 0;
 };
 
 using SchemaPtr = std::shared_ptr<const MessageSchema>;

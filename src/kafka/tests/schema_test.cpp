@@ -15,7 +15,7 @@ std::string read(const std::string& schema, const std::string& body) {
   Buffer json;
   try {
     (schema.starts_with("syntax") ? parse_protobuf_schema : parse_avro_schema)({&text, 1})
-        ->print_json(body, json);
+        ->print_json(body, json, {});
   } catch (const Error& error) {
     return error.message();
   }
@@ -132,6 +132,21 @@ TEST(Protobuf, KnowsTheFilesThatARegistryDoes) {
                       params: [{key: "a", value: "b"}]}]; })",
                  "\0\x0a\2\x08\3"s),
             R"({"d":"3.000000000s"})");
+}
+
+TEST(Protobuf, IgnoresOptionsThatItDoesNotKnow) {
+  EXPECT_EQ(read(R"(syntax = "proto3"; option (of_file) = 1;
+                    message R { enum E { option (a) = 1; option allow_alias = true; option b = 2; A = 0; B = 0; }
+                                int32 n = 1 [(confluent.field_meta) = {rules: [{name: "r"}]}, debug_redact = true]; })",
+                 "\0\x08\3"s),
+            R"({"n":3})");
+}
+
+TEST(Protobuf, CutsADurationToMicroseconds) {
+  EXPECT_EQ(read(R"(syntax = "proto3"; import "google/protobuf/duration.proto";
+                    message R { google.protobuf.Duration d = 1; })",
+                 "\0\x0a\3\x10\xcf\x0f"s),
+            R"({"d":"0.000001000s"})");
 }
 
 TEST(Protobuf, KnowsGooglesCommonTypes) {

@@ -2,6 +2,7 @@
 
 #include "column/builder.h"
 #include "expr/rewrite.h"
+#include "format/readers/record_reader.h"
 #include "query/bind/column_rules.h"
 #include "query/bind/level.h"
 #include "query/exec/operators/pipeline.h"
@@ -53,6 +54,18 @@ void check_not_null(const Batch& records, const Schema& table) {
   }
 }
 
+void check_sizes(const Batch& records) {
+  std::vector<size_t> bytes(records.rows);
+  for (const Column& column : records.columns) {
+    if (column.type.layout() != Layout::kString) continue;
+    for (size_t row = 0; row < records.rows; ++row) {
+      bytes[row] += column.is_null(row) ? 0 : column.string(row).size();
+      if (bytes[row] > format::kRecordBytesMax)
+        throw Error(sqlstate::kLimitExceeded, "the transform makes a record of over 1 MiB of it");
+    }
+  }
+}
+
 }  // namespace
 
 Transform::Transform(std::string_view select, const std::string& input_name, const Schema& input,
@@ -60,6 +73,7 @@ Transform::Transform(std::string_view select, const std::string& input_name, con
     : table_(table.schema) {
   for (const uint32_t column : table.key) table_[column].not_null = true;
   const expr::Context context{.zone = zone.value_or("UTC"),
+                              .date_order = "",  // None, so times are read as a load reads them.
                               .refuses_unclear_times = true,
                               .lacks_zone = !zone,
                               .may_be_stored = !zone};
@@ -105,6 +119,7 @@ std::vector<Batch> Transform::apply(Batch rows, const std::shared_ptr<QueryPool>
     std::optional<Batch> some = pipeline.step();
     if (!some) continue;
     check_not_null(*some, table_);
+    check_sizes(*some);
     for (Column& column : some->columns) column = without_unused_strings(column);
     bytes += some->memory_bytes();
     records.push_back(std::move(*some));
