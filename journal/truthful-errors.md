@@ -23,3 +23,7 @@ Inside a block, an error of a statement that changed nothing keeps its code unle
 ## Refusing beforehand
 
 `40003` is true, but a refusal that changes nothing is better. The check beforehand had its own copy of the leader's rules, which lacked two. Both now call `Limits`, the statement with the header that the clock's reading will lead to.
+
+## A lead that was no bug
+
+pyodbc's `fast_executemany` stores times without their fractions. It does the same with PostgreSQL 15.

@@ -148,3 +148,14 @@ def test_clear_local_times_give_the_same_records_by_every_way_in(shared_cluster:
 @pytest.mark.parametrize("way", [*STREAMS, *STATEMENTS])
 def test_the_repeated_hour_is_placed_by_order_or_refused_whole(shared_cluster: Cluster, way: str) -> None:
     assert load(shared_cluster, way, NIGHT) == (("", NIGHT) if way in STREAMS else ("22007", []))
+
+
+def test_three_times_that_read_the_same_backwards_need_a_neighbour(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], BERLIN, view=False, partitions=1)
+
+    def post(*times: str) -> str:
+        rows = "".join(f"1,2025-10-26 {time},{kw}\n" for kw, time in enumerate(times))
+        return str(meters.post("meter,ts,kw\n" + rows, "text/csv").json().get("error"))
+
+    assert "comes twice" in post("02:00", "02:30", "02:00") and meters.count() == 0
+    assert post("01:30", "02:00", "02:30", "02:00") == "None" and meters.count() == 4

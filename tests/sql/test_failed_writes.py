@@ -161,3 +161,12 @@ def test_a_copy_within_a_table_that_stops_half_way_invites_no_retry(shared_clust
 
         client.execute(f"INSERT INTO {table} SELECT i, '{at(1)}' FROM generate_series(1, {rows}) i".encode())
         assert eventually(copy_amid_a_rename) == "40003"
+
+
+def test_a_record_that_is_too_large_to_edit_refuses_an_update_whole(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], OPEN, view=False)
+    meters.node.sql(f"INSERT INTO {meters.table} SELECT i, '{at(1)}', 1 FROM generate_series(1, 9) i")
+    huge = " || ".join(["repeat('x', (meter / 9)::int * 12000000)"] * 3)
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+        meters.node.sql(f"UPDATE {meters.table} SET kw = 2, note = {huge}")
+    assert meters.node.sql(f"SELECT max(kw) FROM {meters.table}") == [(1,)]

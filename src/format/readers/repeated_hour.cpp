@@ -127,7 +127,10 @@ bool RepeatedHour::is_proven(const Series& series) const {
   const bool has_two_steps = series.first_rows + series.second_rows > 2 || series.leaves_in_step ||
                              are_alike(series.step_in, series.step_min);
   if (!has_two_steps || !are_alike(series.step_min, series.step_max)) return false;
-  if (series.turns_quickly) return true;
+  // Three half-hourly times read the same backwards, so only a row outside the hour shows their direction.
+  const bool is_symmetric = series.first_rows + series.second_rows == 3 &&
+                            are_alike(series.step_min, static_cast<float>(length_) / 2);
+  if (series.turns_quickly) return !is_symmetric || series.step_in > 0 || series.closed;
   // Two hourly rows differ only in their place, and look like one that was repeated. If their values are
   // equal too, the other series must show that the hour comes twice between them.
   const bool are_neighbours = series.turn_row == series.peak_row + 1;

@@ -3,6 +3,7 @@
 #include "catalog/model/colocation.h"
 #include "column/flags.h"
 #include "column/kernels.h"
+#include "lsm/rows/keys.h"
 #include "partition/clock/client.h"
 #include "partition/clock/closed_time.h"
 #include "partition/routing/protocol.h"
@@ -18,7 +19,9 @@ using feed::EditOutcome;
 
 constexpr size_t kBatchRowsMax = 4096;
 constexpr size_t kBatchBytesMax = size_t{2} << 20;
+constexpr size_t kCrowdedBatchBytesMax = 64 << 10;  // Every statement may have one under way.
 constexpr size_t kBatchesInFlight = 8;
+constexpr size_t kCopiesInFlight = 4;  // Of a batch: its rows, their request, its encoding and a leader's.
 constexpr Duration kPatienceMax = 2min;
 constexpr Duration kClockPatience = 2s;
 
@@ -27,6 +30,17 @@ bool edits_pass_max_ahead() { return active_layout() >= 7; }
 
 bool has_times_as_versions(const partition::TableDef& table) {
   return table.options.version_column && table.schema[*table.options.version_column].type == expr::kTimestamp;
+}
+
+// An edit is sent with both.
+void check_sizes(const Batch& before, const Batch& after) {
+  constexpr size_t kBytesMax = partition::WriteRows::kBytesMax - (1 << 20);
+  for (size_t row = 0; row < before.rows; ++row) {
+    if (lsm::bytes_of_row(before, row) + lsm::bytes_of_row(after, row) > kBytesMax) {
+      throw Error(sqlstate::kLimitExceeded, "a record's old and new values can have {} MiB together",
+                  kBytesMax >> 20);
+    }
+  }
 }
 
 using EditResult = std::expected<feed::Edited, std::exception_ptr>;
@@ -54,27 +68,33 @@ Task<feed::Edited> edit_in(SessionState& session, partition::TablePtr table, fee
 
 }  // namespace
 
-KeptRows::KeptRows(SessionState& session)
-    : runtime_(&session.engine.runtime()), memory_(memory_for_query(session)) {}
+KeptRows::KeptRows(SessionState& session) : session_(&session), memory_(memory_for_query(session)) {}
 
 Task<> KeptRows::add(Batch rows) {
   std::vector<Batch> full;
-  const size_t step = std::max<size_t>(1, rows.rows * kBatchBytesMax / (rows.memory_bytes() + 1));
+  const size_t bytes_max = can_spare(*session_, kBatchBytesMax) ? kBatchBytesMax : kCrowdedBatchBytesMax;
+  const size_t step = std::max<size_t>(1, rows.rows * bytes_max / (rows.memory_bytes() + 1));
   for (size_t row = 0; row < rows.rows;) {
     if (!gathered_) gathered_.emplace(types_of(rows));
     const size_t end = std::min({rows.rows, row + step, row + kBatchRowsMax - gathered_->size()});
     gathered_->append(rows, std::exchange(row, end), end);
-    if (gathered_->size() == kBatchRowsMax || gathered_->memory_bytes() >= kBatchBytesMax)
+    if (gathered_->size() == kBatchRowsMax || gathered_->memory_bytes() >= bytes_max)
       full.push_back(std::exchange(gathered_, std::nullopt)->view());
   }
-  for (Batch& batch : full) pages_.push_back(co_await keep(*runtime_, memory_, std::move(batch)));
+  for (Batch& batch : full)
+    pages_.push_back(co_await keep(session_->engine.runtime(), memory_, std::move(batch)));
+}
+
+size_t KeptRows::next_bytes() const {
+  if (!pages_.empty()) return pages_.front()->size();
+  return gathered_ ? gathered_->memory_bytes() : 0;
 }
 
 Task<std::optional<Batch>> KeptRows::take() {
   if (pages_.empty()) co_return std::exchange(gathered_, std::nullopt).transform(&BatchBuilder::view);
   PagePtr page = std::move(pages_.front());
   pages_.pop_front();
-  co_return co_await read(*runtime_, std::move(page));
+  co_return co_await read(session_->engine.runtime(), std::move(page));
 }
 
 Batch RecordEditor::part_of(const Batch& changes, size_t part) const {
@@ -91,7 +111,10 @@ Task<KeptRows> RecordEditor::plan(Rowset& changes) {
     if (kind_ == Kind::kUpsert) batch = without_unchanged(*batch);
     if (kind_ != Kind::kDelete) partition::check_records(*table_, part_of(*batch, 1));
     check_limits(part_of(*batch, kind_ == Kind::kDelete ? 0 : 1), true);
-    if (kind_ != Kind::kDelete) check_versions(*batch);
+    if (kind_ != Kind::kDelete) {
+      check_versions(*batch);
+      check_sizes(part_of(*batch, 0), part_of(*batch, 1));
+    }
     if (kind_ == Kind::kUpdate) batch = without_unchanged(*batch);
     co_await kept.add(std::move(*batch));
   }
@@ -197,9 +220,26 @@ Error RecordEditor::refusal(EditOutcome outcome) const {
 
 Task<KeptRows> RecordEditor::apply(KeptRows changes) {
   KeptRows stale(session_);
+  Signal ended_one(session_.engine.runtime());
+  const auto memory = std::make_shared<QueryMemory>(session_.engine.pool, Allowance());
+  size_t under_way = 0;
+  // As with inserts, a statement can always have one batch under way, and so never waits for another
+  // statement.
   const auto send_all = [&](size_t /*lane*/) -> Task<> {
-    while (std::optional<Batch> batch = co_await changes.take())
-      co_await stale.add(co_await send(std::move(*batch)));
+    while (!changes.empty()) {
+      const size_t bytes = kCopiesInFlight * changes.next_bytes();
+      Holding reserved(memory);
+      if (can_spare(session_, bytes)) {
+        reserved.set(bytes);
+      } else if (under_way > 0) {
+        co_await ended_one.wait();
+        continue;
+      }
+      ++under_way;
+      co_await stale.add(co_await send(*co_await changes.take()));
+      --under_way;
+      ended_one.notify();
+    }
   };
   co_await for_each_index(session_.engine.runtime(), kBatchesInFlight, kBatchesInFlight, send_all);
   co_await warn_of_frozen_windows(session_, table_->id, std::exchange(earliest_change_, kEndOfTime));

@@ -21,11 +21,13 @@ class KeptRows {
 
   bool empty() const { return pages_.empty() && !gathered_; }
   Task<> add(Batch rows);
-  // Takes the oldest batch.
+  // Of the oldest batch.
+  size_t next_bytes() const;
+  // Takes that.
   Task<std::optional<Batch>> take();
 
  private:
-  Runtime* runtime_;
+  SessionState* session_;
   MemoryPtr memory_;
   std::deque<PagePtr> pages_;
   std::optional<BatchBuilder> gathered_;  // The newest rows.

@@ -128,7 +128,9 @@ void TransactionState::record(const CatalogPtr& seen, std::vector<Edit> edits, c
     if (may_create && next_id < state.next_id) edit.created = next_id++;
   }
   for (Edit& edit : edits) {
-    if (const catalog::ReferenceTable* table = replacement_in(edit.step)) {
+    const auto* create = std::get_if<catalog::CreateReferenceTable>(&edit.step);
+    if (const catalog::ReferenceTable* table =
+            create != nullptr ? &create->table : replacement_in(edit.step)) {
       edit.holding = std::make_shared<Holding>(std::make_shared<QueryMemory>(engine_->pool, Allowance()));
       edit.holding->set(table->rows.memory_bytes());
     }

@@ -99,16 +99,10 @@ class StreamWriter : public Writer {
   // only add speed, and so get only memory that all statements together can spare.
   Task<> start(Task<std::vector<Outcome>> write, size_t bytes) {
     co_await wait_for_fewer_than(kWritesInFlightMax);
-    while (writes_.size() > 0 && !can_spare(bytes)) co_await wait_for_fewer_than(writes_.size());
+    while (writes_.size() > 0 && !can_spare(session_, bytes)) co_await wait_for_fewer_than(writes_.size());
     auto reserved = std::make_unique<Holding>(memory_);
     if (writes_.size() > 0) reserved->set(bytes);
     writes_.spawn(follow(std::move(write), std::move(reserved)));
-  }
-
-  // Too little to make a query spill: see QueryMemory::is_crowded_by().
-  bool can_spare(size_t bytes) const {
-    const QueryPool& pool = *session_.engine.pool;
-    return pool.used_bytes + bytes <= pool.budget.queries_bytes_max() / 3;
   }
 
   Task<> follow(Task<std::vector<Outcome>> write, std::unique_ptr<Holding> reserved) {
@@ -216,6 +210,12 @@ std::vector<Expr> Target::defaults(const Environment& environment, std::span<con
             : expr::evaluate_constant(bind_default(environment, rule_of(rules(), column), field.type)));
   }
   return values;
+}
+
+// Too little to make a query spill: see QueryMemory::is_crowded_by().
+bool can_spare(const SessionState& session, size_t bytes) {
+  const QueryPool& pool = *session.engine.pool;
+  return pool.used_bytes + bytes <= pool.budget.queries_bytes_max() / 3;
 }
 
 void check_right(const SessionState& session, Right right, const partition::TableDef& table) {

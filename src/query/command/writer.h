@@ -44,6 +44,9 @@ using TakeConflicts = std::function<Task<>(Batch)>;
 Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target,
                                           TakeConflicts take_conflicts = nullptr);
 
+// Whether a statement may take that much for a further write, which only adds speed.
+bool can_spare(const SessionState& session, size_t bytes);
+
 // Throws unless the user still has the right, by this node's catalog.
 void check_right(const SessionState& session, Right right, const partition::TableDef& table);
 
