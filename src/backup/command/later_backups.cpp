@@ -7,7 +7,7 @@ namespace millrace::backup {
 
 Task<> LaterBackups::read(const Session& session, const Archive* archive, std::string backup,
                           const catalog::State& wanted) {
-  began_at_ = (co_await archive.read_manifest(backup)).began_at;
+  if (archive != nullptr) began_at_ = (co_await archive->read_manifest(backup)).began_at;
   std::vector<partition::TablePtr> tables;
   for (const auto& [name, table] : wanted.tables)
     tables.push_back(catalog::find(contents_.catalog.tables, table->id));

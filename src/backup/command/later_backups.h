@@ -19,7 +19,7 @@ class LaterBackups {
 
  private:
   const Contents& contents_;
-  Timestamp began_at_;  // Their backup.
+  Timestamp began_at_ = kBeginningOfTime;  // Their backup. One of 0.4.0 is older than any erasure.
   std::map<partition::TableId, KnownReceipts> tables_;
 };
 
