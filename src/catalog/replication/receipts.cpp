@@ -18,7 +18,7 @@ Task<TableReceipts> collect_receipts(partition::Router& router, partition::Table
   const Future<> ended(router.runtime());
   const auto ask = [&](partition::PartitionId partition) -> Task<> {
     try {
-      const ErasureCommand read{table->id, partition, ErasureCommand::Read{UINT32_MAX}};
+      const ErasureCommand read{table->id, partition, ErasureCommand::Read{ErasureCommand::Read::kAll}};
       Batch receipts = (co_await send(router, read, kPatience)).receipts;
       if (receipts.rows > 0) all.by_partition[partition] = std::move(receipts);
     } catch (const Error&) {
