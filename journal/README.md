@@ -75,6 +75,7 @@ Entries use the names that the code had when they were written.
 - [Receipts outlive their table](receipts-outlive-tables.md)
 - [What the table clock must take back](retention-and-loss.md)
 - [Retention waits for reports](retention-holds.md)
+- [Rights go by what a change does](rights-by-effect.md)
 - [Taking a right away](rights.md)
 - [A program writes the active layout, not its own](rolling-upgrades.md)
 - [Roll-ups are typed rows, and changes patch them](rollups-as-rows.md)

@@ -36,7 +36,5 @@ and raised the reader's peak memory by 28 MB. That was one run. The delay that t
 
 ## What is left
 
-- A query builds all rows at once, outside the memory budget. With all six sections full, that could be over 100 MB.
 - The whole-cluster simulation runs without the log. `audit_test` has its own, with power cuts, wiped disks and flipped bits.
-- The files are not scrubbed. Damage is found by a read or a start, and mended after the node's next restart.
 - A program that speaks the nodes' protocol with `admin` could seal or edit records without a row. Neither the commands nor the library do so, outside a restore.

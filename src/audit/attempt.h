@@ -9,7 +9,7 @@
 
 namespace millrace::audit {
 
-// End it at most once. If it has begun and is never ended, its outcome stays unknown.
+// Once it has begun, its row has the outcome that it was last given, or else stays unknown.
 class Attempt {
  public:
   Attempt(Log& log, Actor actor, Action action, bool edits_records = false);

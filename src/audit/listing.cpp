@@ -1,7 +1,6 @@
 #include "audit/listing.h"
 
 #include <boost/unordered/unordered_flat_set.hpp>
-#include <numeric>
 
 #include "audit/protocol.h"
 #include "column/builder.h"
@@ -16,44 +15,36 @@ constexpr std::array<std::string_view, 5> kOutcomes{"ok", "refused", "failed", "
 // Takes each run's segments from the last to the first, so a row's latest event is the first that it meets.
 class Rows {
  public:
-  void add(SegmentId id, const Bytes& segment) {
+  Batch of(SegmentId id, const Bytes& segment) {
     if (const std::pair source(id.section, id.run); std::exchange(source_, source) != source) seen_.clear();
     const std::vector<Event> events = events_of(segment);
-    for (const Event& event : std::views::reverse(events)) {
-      if (seen_.insert(event.id).second) add(event);
+    std::map<uint64_t, const Event*> latest;
+    for (const Event& event : events) latest[event.id] = &event;
+    BatchBuilder rows(types_of(columns()));
+    for (const Event& event : events) {
+      if (seen_.insert(event.id).second) add(rows, *latest[event.id]);
     }
-  }
-
-  Batch oldest_first() const {
-    std::vector<uint32_t> order(times_.size());
-    std::iota(order.begin(), order.end(), 0);
-    std::ranges::sort(order, {}, [this](uint32_t row) { return std::pair(times_[row], ~row); });
-    BatchBuilder sorted(types_of(columns()));
-    sorted.append(rows_.view(), order);
-    return sorted.view();
+    return rows.view();
   }
 
  private:
-  void add(const Event& event) {
-    times_.push_back(event.at);
+  static void add(BatchBuilder& rows, const Event& event) {
     size_t column = 0;
-    rows_[column++].add(micros(event.at));
+    rows[column++].add(micros(event.at));
     for (const std::string_view text : std::initializer_list<std::string_view>{
              event.actor.user, event.actor.client, event.node,
              kPorts.at(std::to_underlying(event.actor.port)), event.action.name, event.action.object,
              event.action.detail, kOutcomes.at(std::to_underlying(event.outcome)),
              event.outcome == Outcome::kOk ? "00000" : std::string_view(event.sqlstate)}) {
-      ColumnBuilder& out = rows_[column++];
+      ColumnBuilder& out = rows[column++];
       text.empty() ? out.add_null() : out.add_string(text);
     }
-    rows_[column++].add(static_cast<int64_t>(event.count));
-    rows_[column].add(micros(event.last_at));
+    rows[column++].add(static_cast<int64_t>(event.count));
+    rows[column].add(micros(event.last_at));
   }
 
   std::pair<Section, uint64_t> source_;
   boost::unordered_flat_set<uint64_t> seen_;
-  std::vector<Timestamp> times_;
-  BatchBuilder rows_{types_of(columns())};
 };
 
 // The nodes that have a segment, by the lengths of their copies.
@@ -69,18 +60,7 @@ Task<Bytes> fetch(Rpc& rpc, SegmentId id, const Copies& copies) {
   co_return or_throw(std::move(segment));
 }
 
-}  // namespace
-
-const Schema& columns() {
-  using namespace expr;
-  static const Schema kColumns{{"at", kTimestamp},  {"user_name", kText}, {"client", kText},
-                               {"node", kText},     {"port", kText},      {"action", kText},
-                               {"object", kText},   {"detail", kText},    {"outcome", kText},
-                               {"sqlstate", kText}, {"count", kBigint},   {"last_at", kTimestamp}};
-  return kColumns;
-}
-
-Task<Batch> list_rows(Rpc& rpc, catalog::Service& catalog, std::string user) {
+Task<std::map<SegmentId, Copies>> find_segments(Rpc& rpc, catalog::Service& catalog, std::string user) {
   or_throw(co_await catalog.confirm_rights({&kEveryRelation, 1}));
   const auto state = catalog.state();
   if (!state->allows(user, Right::kAdmin)) throw catalog::no_administrator(user);
@@ -107,13 +87,43 @@ Task<Batch> list_rows(Rpc& rpc, catalog::Service& catalog, std::string user) {
   if (answers == 0 && failure)
     throw Error(sqlstate::kUnavailable, "no node that keeps the audit log answers: {}", failure->message());
   for (const SegmentId id : expired(longest, kSectionBytes)) segments.erase(id);
+  co_return segments;
+}
 
-  const auto rows = std::make_shared<Rows>();
-  for (const auto& [id, copies] : std::views::reverse(segments)) {
-    const Bytes segment = co_await fetch(rpc, id, copies);
-    co_await offload(runtime, Priority::kScan, [rows, id, segment] { rows->add(id, segment); });
+struct Listing {
+  Task<std::optional<Batch>> next() {
+    if (!left) left = co_await find_segments(rpc, catalog, user);
+    while (!left->empty()) {
+      const auto last = left->extract(std::prev(left->end()));
+      const Bytes segment = co_await fetch(rpc, last.key(), last.mapped());
+      Batch batch = co_await offload(rpc.runtime(), Priority::kScan, [rows = rows, id = last.key(), segment] {
+        return rows->of(id, segment);
+      });
+      if (batch.rows > 0) co_return batch;
+    }
+    co_return std::nullopt;
   }
-  co_return co_await offload(runtime, Priority::kScan, [rows] { return rows->oldest_first(); });
+
+  Rpc& rpc;
+  catalog::Service& catalog;
+  std::string user;
+  std::optional<std::map<SegmentId, Copies>> left;
+  std::shared_ptr<Rows> rows = std::make_shared<Rows>();
+};
+
+}  // namespace
+
+const Schema& columns() {
+  using namespace expr;
+  static const Schema kColumns{{"at", kTimestamp},  {"user_name", kText}, {"client", kText},
+                               {"node", kText},     {"port", kText},      {"action", kText},
+                               {"object", kText},   {"detail", kText},    {"outcome", kText},
+                               {"sqlstate", kText}, {"count", kBigint},   {"last_at", kTimestamp}};
+  return kColumns;
+}
+
+std::function<Task<std::optional<Batch>>()> list_rows(Rpc& rpc, catalog::Service& catalog, std::string user) {
+  return std::bind_front(&Listing::next, std::make_shared<Listing>(rpc, catalog, std::move(user)));
 }
 
 }  // namespace millrace::audit

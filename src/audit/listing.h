@@ -8,8 +8,8 @@ namespace millrace::audit {
 
 const Schema& columns();
 
-// The rows that the nodes which answer have between them, oldest first. Throws unless `user` is an
-// administrator.
-Task<Batch> list_rows(Rpc& rpc, catalog::Service& catalog, std::string user);
+// Gives the rows that the nodes which answer have between them, a segment at each call, and then nothing.
+// That throws unless `user` is an administrator.
+std::function<Task<std::optional<Batch>>()> list_rows(Rpc& rpc, catalog::Service& catalog, std::string user);
 
 }  // namespace millrace::audit

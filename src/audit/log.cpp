@@ -17,10 +17,10 @@ void make_printable(Actor& actor, Action& action) {
 
 }  // namespace
 
-Log::Log(Rpc& rpc, catalog::Service& catalog, RunOnDisk run_on_disk, uint64_t section_bytes)
+Log::Log(Rpc& rpc, catalog::Service& catalog, RunOnDisk run_on_disk, Tuning tuning)
     : rpc_(rpc),
       catalog_(catalog),
-      replicator_(rpc, catalog, std::move(run_on_disk), section_bytes, [this] { write_counts(); }) {}
+      replicator_(rpc, catalog, std::move(run_on_disk), tuning, [this] { write_counts(); }) {}
 
 void Log::note_login(Actor actor) { fold(Section::kLogins, std::move(actor), {kLogin}, Outcome::kOk, ""); }
 

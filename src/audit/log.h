@@ -14,7 +14,7 @@ class Log {
   // many, they leave out the user too.
   static constexpr size_t kFoldsMax = 500;
 
-  Log(Rpc& rpc, catalog::Service& catalog, RunOnDisk run_on_disk, uint64_t section_bytes = kSectionBytes);
+  Log(Rpc& rpc, catalog::Service& catalog, RunOnDisk run_on_disk, Tuning tuning = {});
 
   void note_login(Actor actor);
   // These two ignore an error that is no refusal.

@@ -6,7 +6,9 @@ namespace millrace::audit {
 namespace {
 
 constexpr size_t kSegmentBytes = 128 << 10;
-constexpr size_t kUnsavedSegmentsMax = 8;  // Of each section.
+constexpr size_t kOpenBytesMax = 1 << 20;
+constexpr size_t kSpareBytesMax = 1 << 20;  // Of each section, that only this node's own disk still needs.
+constexpr size_t kSendsMax = 8;             // At a time, to each disk.
 constexpr int kDiskJobsMax = 64;
 constexpr Duration kRetryPauseMin = 250ms;
 constexpr Duration kRetryPauseMax = 4s;
@@ -23,13 +25,14 @@ Task<std::invoke_result_t<Work, Store&>> Replicator::with_store(Work work) {
   co_return std::move(*result);
 }
 
-Replicator::Replicator(Rpc& rpc, catalog::Service& catalog, RunOnDisk run_on_disk, uint64_t section_bytes,
+Replicator::Replicator(Rpc& rpc, catalog::Service& catalog, RunOnDisk run_on_disk, Tuning tuning,
                        std::function<void()> on_read)
     : rpc_(rpc),
       runtime_(rpc.runtime()),
       catalog_(catalog),
       run_on_disk_(std::move(run_on_disk)),
-      store_(std::make_shared<Store>(runtime_.disk(), section_bytes)),
+      tuning_(tuning),
+      store_(std::make_shared<Store>(runtime_.disk(), tuning.section_bytes)),
       run_(runtime_.random()),
       progress_(runtime_) {
   handlers_ = {
@@ -51,22 +54,38 @@ Replicator::Replicator(Rpc& rpc, catalog::Service& catalog, RunOnDisk run_on_dis
       }),
   };
   tasks_.spawn(follow_keepers());
+  tasks_.spawn(keep_scrubbing());
+  tasks_.spawn(keep_mending());
 }
 
-void Replicator::write(Section section, const Event& event) {
+SegmentId Replicator::open_segment(Section section, std::string_view user, Timestamp now) {
   // A machine that resumes from a snapshot may have written more of its segments than it remembers.
   if (const Instant pause = runtime_.last_pause().ended; std::exchange(last_pause_, pause) != pause)
     open_.clear();
-  const Timestamp now = runtime_.wall_time();
-  if (!open_.contains(section) || in_memory_[open_[section]].size() >= kSegmentBytes) {
-    last_number_ = std::max<uint64_t>(last_number_ + 1, micros(now));
-    open_[section] = {section, run_, last_number_};
+  const auto bytes_of = [this](const auto& open) { return in_memory_.at(open.second).size(); };
+  size_t open_bytes = 0;
+  for (const auto& open : open_) open_bytes += bytes_of(open);
+  if (open_bytes > kOpenBytesMax) {
+    open_.erase(std::ranges::max_element(open_, {}, bytes_of));
     trim_memory();
   }
-  append_event(in_memory_[open_[section]], event, now);
+  // The first sections count what is alike, so no user can flood them.
+  const std::pair key(section, section < Section::kEdits ? run_ : run_of_user(run_, user));
+  if (const auto open = open_.find(key); open != open_.end() && bytes_of(*open) < kSegmentBytes)
+    return open->second;
+  open_.erase(key);
+  trim_memory();
+  last_number_ = std::max<uint64_t>(last_number_ + 1, micros(now));
+  return open_[key] = {section, key.second, last_number_};
+}
+
+void Replicator::write(Section section, const Event& event) {
+  const Timestamp now = runtime_.wall_time();
+  const SegmentId id = open_segment(section, event.actor.user, now);
+  append_event(in_memory_[id], event, now);
   ++written_;
   for (const auto& [node, holder] : holders_) {
-    holder->due.insert(open_[section]);
+    holder->due.insert(id);
     holder->wake.notify();
   }
 }
@@ -89,24 +108,29 @@ Task<> Replicator::saved() {
       copies += has_all ? 1 : 0;
       may_gain |= !has_all && holder->failed_after < written;
     }
-    if (copies >= 2 || !may_gain) co_return;
+    if (copies >= 2 || !may_gain) break;
   }
+  if (in_memory_.size() > open_.size()) trim_memory();
 }
 
 void Replicator::trim_memory() {
   const Holder& own = *holders_.at(rpc_.self());
-  std::map<Section, size_t> counts;
-  for (const auto& [id, events] : in_memory_) ++counts[id.section];
+  std::map<Section, size_t> spare_bytes;
+  Inventory unsaved;
   std::erase_if(in_memory_, [&](const auto& segment) {
     const SegmentId id = segment.first;
-    const bool is_excess = counts[id.section]-- > kUnsavedSegmentsMax;
-    if (open_.contains(id.section) && open_[id.section] == id) return false;
+    if (const auto open = open_.find({id.section, id.run}); open != open_.end() && open->second == id)
+      return false;
     if (!own.due.contains(id)) return true;
-    if (is_excess &&
-        std::ranges::all_of(holders_, [&](const auto& each) { return each.second->due.contains(id); }))
-      spdlog::error("rows of the audit log are lost, since no disk has taken them");
-    return is_excess;
+    if (own.is_failing && std::ranges::count_if(holders_, [&](const auto& each) {
+                            return !each.second->due.contains(id);
+                          }) >= 2)
+      return (spare_bytes[id.section] += segment.second.size()) > kSpareBytesMax;
+    unsaved[id] = {segment.second.size(), timestamp(id.number)};
+    return false;
   });
+  // No disk would keep these either.
+  for (const SegmentId id : expired(unsaved, tuning_.section_bytes)) in_memory_.erase(id);
   for (const auto& [node, holder] : holders_) {
     std::erase_if(holder->held, [&](const auto& segment) {
       return !in_memory_.contains(segment.first) && !holder->due.contains(segment.first);
@@ -125,8 +149,59 @@ Task<Inventory> Replicator::inventory() {
 Task<Bytes> Replicator::read(SegmentId id, uint64_t offset) {
   if (const auto found = in_memory_.find(id); found != in_memory_.end())
     co_return Bytes::copy_of(std::string_view(found->second).substr(std::min(offset, found->second.size())));
-  const Bytes whole = co_await with_store([id](Store& store) { return store.read(id); });
+  const Bytes whole = co_await read_file(id);
   co_return offset < whole.size() ? whole.slice(offset, whole.size() - offset) : Bytes();
+}
+
+Task<Bytes> Replicator::read_file(SegmentId id) {
+  try {
+    co_return co_await with_store([id](Store& store) { return store.read(id); });
+  } catch (const Error& error) {
+    if (!error.is(sqlstate::kUnavailable) && damaged_.insert(id).second) {
+      spdlog::warn("a file of the audit log will be fetched again: {}", error.message());
+      damage_found_.notify();
+    }
+    throw;
+  }
+}
+
+Task<> Replicator::keep_scrubbing() {
+  while (true) {
+    co_await sleep(runtime_, tuning_.scrub_every);
+    const Result<Inventory> held = co_await rpc_.call(rpc_.self(), ListSegments{}, kPatience);
+    if (!held) continue;
+    for (const auto& [id, extent] : *held) {
+      try {
+        co_await read_file(id);
+      } catch (const Error& error) {
+        if (error.is(sqlstate::kUnavailable)) break;  // The disk is behind. Damage has been noted.
+      }
+    }
+  }
+}
+
+Task<> Replicator::keep_mending() {
+  while (true) {
+    while (damaged_.empty()) co_await damage_found_.wait();
+    for (const SegmentId id : std::set(damaged_)) {
+      if (co_await mend(id)) damaged_.erase(id);
+    }
+    if (!damaged_.empty()) co_await damage_found_.wait_for(kRetryPauseMax);
+  }
+}
+
+Task<bool> Replicator::mend(SegmentId id) {
+  const auto state = catalog_.state();
+  AppendEvents longest{id};
+  bool has_asked_all = true;
+  for (const catalog::NodeDef& node : state->nodes) {
+    const Result<Bytes> copy = co_await rpc_.call(node.address, ReadSegment{id}, kPatience);
+    if (copy && copy->size() > longest.events.size()) longest.events = *copy;
+    if (!copy && node.address != rpc_.self() && state->is_keeper(node.address)) has_asked_all = false;
+  }
+  if (longest.events.empty()) co_return has_asked_all;
+  const Result<uint64_t> written = co_await rpc_.call(rpc_.self(), longest, kPatience);
+  co_return has_asked_all&& written.has_value();
 }
 
 Task<> Replicator::follow_keepers() {
@@ -164,11 +239,15 @@ Task<> Replicator::keep_sending(Address node, Holder& holder) {
       if (!holder.due.empty()) co_await send_next(node, holder);
       if (holder.must_compare) co_await compare(node, holder);
       pause = {};
+      holder.is_failing = false;
       continue;
     } catch (const Error& error) {
-      if (pause == Duration() && !holder.due.empty())
+      if (!holder.is_failing && !holder.due.empty())
         spdlog::info("the audit log's copy on node {} is behind: {}", node, error.message());
     }
+    holder.is_failing = true;
+    // A disk that is only slow may yet take it.
+    if (runtime_.now() - began >= kPatience && rpc_.can_reach(node)) continue;
     // What was written meanwhile gets a try of its own, unless it has waited long already.
     holder.failed_after = runtime_.now() - began < kRetryPauseMin ? written : written_;
     progress_.notify();
@@ -218,7 +297,7 @@ Task<> Replicator::send_next(Address node, Holder& holder) {
       holder.due.erase(id);
     progress_.notify();
   };
-  co_await for_each_index(runtime_, ids.size(), ids.size(), send);
+  co_await for_each_index(runtime_, ids.size(), kSendsMax, send);
 }
 
 }  // namespace millrace::audit

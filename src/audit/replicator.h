@@ -12,16 +12,21 @@ namespace millrace::audit {
 // stop logins and reads.
 using RunOnDisk = std::function<Task<>(std::function<void()>)>;
 
+struct Tuning {
+  uint64_t section_bytes = kSectionBytes;
+  Duration scrub_every = 24h;  // Each file is read back and checked this often.
+};
+
 // A keeper that is new, or may have restarted, is also sent whatever it lacks of other nodes' segments.
 class Replicator {
  public:
   // `on_read` is called before a reader is told what this node has.
-  Replicator(Rpc& rpc, catalog::Service& catalog, RunOnDisk run_on_disk, uint64_t section_bytes,
+  Replicator(Rpc& rpc, catalog::Service& catalog, RunOnDisk run_on_disk, Tuning tuning,
              std::function<void()> on_read);
 
   void write(Section section, const Event& event);
-  // Returns once all that has been written is on two disks, or each other disk has failed to take it. They
-  // are then still tried, for as long as memory allows.
+  // Returns once all that has been written is on two disks, or each other disk has refused it or is out of
+  // reach. They are then still tried, for as long as the section has room.
   Task<> saved();
 
  private:
@@ -36,6 +41,7 @@ class Replicator {
     Lengths held;  // Of the segments that are due or in memory.
     std::set<SegmentId> due;
     uint64_t failed_after = 0;  // The number of events that had been written when it last failed.
+    bool is_failing = false;
     TaskScope sending;
   };
 
@@ -43,6 +49,7 @@ class Replicator {
   Task<std::invoke_result_t<Work, Store&>> with_store(Work work);
   Task<Inventory> inventory();
   Task<Bytes> read(SegmentId id, uint64_t offset);
+  Task<Bytes> read_file(SegmentId id);
 
   Task<> follow_keepers();
   void choose_holders();
@@ -50,11 +57,18 @@ class Replicator {
   Task<> compare(Address node, Holder& holder);
   Task<> send_next(Address node, Holder& holder);
   void trim_memory();
+  SegmentId open_segment(Section section, std::string_view user, Timestamp now);
+
+  Task<> keep_scrubbing();
+  Task<> keep_mending();
+  // Returns whether all the keepers could be asked.
+  Task<bool> mend(SegmentId id);
 
   Rpc& rpc_;
   Runtime& runtime_;
   catalog::Service& catalog_;
   RunOnDisk run_on_disk_;
+  Tuning tuning_;
   std::shared_ptr<Store> store_;  // Each unfinished job shares it.
 
   uint64_t run_;
@@ -62,7 +76,10 @@ class Replicator {
   uint64_t written_ = 0;
   Instant last_pause_;
   std::map<SegmentId, std::string> in_memory_;  // The open segments, and closed ones that are not yet saved.
-  std::map<Section, SegmentId> open_;
+  std::map<std::pair<Section, uint64_t>, SegmentId> open_;  // By section and run.
+
+  std::set<SegmentId> damaged_;
+  Signal damage_found_{runtime_};
 
   Signal progress_;
   std::map<Address, std::unique_ptr<Holder>> holders_;

@@ -12,6 +12,16 @@ constexpr const char* kFolder = "audit";
 constexpr uint64_t kBlockBytes = 4096;
 constexpr uint64_t kFreeBytesMin = 32 << 20;
 
+// A user's run has this mark, 24 bits of the name's checksum, and 24 bits of the process's run.
+constexpr uint64_t kUserMark = 0x7573;
+constexpr int kPartBits = 24;
+constexpr uint64_t kPartMask = (uint64_t{1} << kPartBits) - 1;
+
+// Zero for all segments that are not of one user.
+uint64_t user_of(SegmentId id) { return id.run >> (2 * kPartBits) == kUserMark ? id.run >> kPartBits : 0; }
+
+uint64_t room_of(const Extent& extent) { return (extent.bytes / kBlockBytes + 1) * kBlockBytes; }
+
 struct EventHead {
   uint32_t checksum = 0;  // Of all that follows it.
   uint32_t bytes = 0;
@@ -72,16 +82,36 @@ std::vector<Event> events_of(const Bytes& segment) {
   return events;
 }
 
+uint64_t run_of_user(uint64_t run, std::string_view user) {
+  return kUserMark << (2 * kPartBits) | (checksum(user) & kPartMask) << kPartBits | (run & kPartMask);
+}
+
 std::vector<SegmentId> expired(const Inventory& segments, uint64_t section_bytes) {
-  std::vector<std::pair<SegmentId, Extent>> newest_first(segments.begin(), segments.end());
-  std::ranges::sort(newest_first, std::greater(),
-                    [](const auto& segment) { return std::pair(segment.second.written_at, segment.first); });
-  std::map<Section, uint64_t> used_bytes;
+  struct Room {
+    uint64_t bytes = 0;
+    std::map<uint64_t, uint64_t> bytes_by_user;
+    std::set<std::pair<Timestamp, SegmentId>> oldest_first;
+  };
+  std::map<Section, Room> rooms;
+  for (const auto& [id, extent] : segments) {
+    Room& room = rooms[id.section];
+    room.bytes += room_of(extent);
+    room.bytes_by_user[user_of(id)] += room_of(extent);
+    room.oldest_first.emplace(extent.written_at, id);
+  }
   std::vector<SegmentId> ids;
-  for (const auto& [id, extent] : newest_first) {
-    uint64_t& used = used_bytes[id.section];
-    used += (extent.bytes / kBlockBytes + 1) * kBlockBytes;
-    if (used > section_bytes) ids.push_back(id);
+  for (auto& [section, room] : rooms) {
+    while (room.bytes > section_bytes) {
+      const auto most =
+          std::ranges::max_element(room.bytes_by_user, {}, [](const auto& each) { return each.second; });
+      const auto oldest = std::ranges::find_if(room.oldest_first, [&](const auto& each) {
+        return most->second <= section_bytes / 8 || user_of(each.second) == most->first;
+      });
+      const SegmentId id = ids.emplace_back(oldest->second);
+      room.oldest_first.erase(oldest);
+      room.bytes -= room_of(segments.at(id));
+      room.bytes_by_user[user_of(id)] -= room_of(segments.at(id));
+    }
   }
   return ids;
 }

@@ -15,11 +15,14 @@ inline constexpr uint64_t kSectionBytes = 16 << 20;
 
 struct SegmentId {
   Section section{};
-  uint64_t run = 0;     // Drawn by the process that writes it.
+  uint64_t run = 0;     // Drawn by the process that writes it. See also run_of_user().
   uint64_t number = 0;  // Rises within a run.
 
   auto operator<=>(const SegmentId&) const = default;
 };
+
+// The run under which a process writes the changes of one user, so that their room can be told from others'.
+uint64_t run_of_user(uint64_t run, std::string_view user);
 
 // How much of a segment a copy has.
 struct Extent {
@@ -34,7 +37,8 @@ void append_event(std::string& segment, const Event& event, Timestamp now);
 Extent extent_of(const Bytes& segment);
 std::vector<Event> events_of(const Bytes& segment);
 
-// Those that do not fit into their section beside the ones that were written later.
+// Those that do not fit into their section. It gives up the oldest of the user who takes the most room, while
+// that is over an eighth, and otherwise the oldest of all.
 std::vector<SegmentId> expired(const Inventory& segments, uint64_t section_bytes);
 
 // Calls block, and throw Error. Make one at a time.

@@ -141,9 +141,13 @@ size_t threads_for(const Options& options) {
       {"millrace", "backups", backup::StatusBoard::columns(),
        [&](const query::Viewer& viewer) { return backups.list(viewer.catalog, viewer.user); }});
   BlockingCalls audit_disk(runtime, "audit", 1);
-  node::Auditing auditing(node, [&](std::function<void()> job) {
-    return audit_disk.run([job = std::move(job)](const std::stop_token&) { job(); });
-  });
+  node::Auditing auditing(
+      node,
+      [&](std::function<void()> job) {
+        return audit_disk.run([job = std::move(job)](const std::stop_token&) { job(); });
+      },
+      std::chrono::seconds(options.scrub_every_seconds));
+  backups.set_listener(std::bind_front(&node::Auditing::note_backup, &auditing));
 
   kafka::Service subscriptions(node.catalog, node.groups, node.feeds, node.queries, vault);
   // A call that was cancelled may go on beside its successor.

@@ -1,6 +1,7 @@
 // millrace watch
 
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include "cli/command.h"
 #include "cli/view_client.h"
@@ -19,11 +20,15 @@ struct Options {
   ClientOptions client;
 };
 
-// A value on one line, with nothing in it that a terminal would obey.
-std::string cell_text(const Column& column, size_t row) {
-  std::string text = column.is_null(row) ? "NULL" : format::to_text(column, row);
-  std::ranges::replace_if(text, [](unsigned char c) { return std::iscntrl(c) != 0; }, ' ');
+// On one line, and with nothing in it that a terminal would obey.
+std::string harmless(std::string text) {
+  static const RE2 kControl(R"([\x00-\x1f\x7f]|\xc2[\x80-\x9f])", RE2::Latin1);
+  RE2::GlobalReplace(&text, kControl, " ");
   return text;
+}
+
+std::string cell_text(const Column& column, size_t row) {
+  return column.is_null(row) ? "NULL" : harmless(format::to_text(column, row));
 }
 
 // The window's bounds are left out, since its heading has them.
@@ -31,7 +36,7 @@ void print_rows(const Schema& columns, const Batch& rows) {
   if (rows.rows == 0) return;
   std::vector<std::string> lines(rows.rows + 1);
   for (size_t column = 0; column < rows.columns.size(); ++column) {
-    std::vector<std::string> cells = {columns[column].name};
+    std::vector<std::string> cells = {harmless(columns[column].name)};
     if (cells[0] == "window_start" || cells[0] == "window_end") continue;
     for (size_t row = 0; row < rows.rows; ++row) cells.push_back(cell_text(rows.columns[column], row));
     const size_t width = std::ranges::max(cells, {}, &std::string::size).size();
@@ -48,8 +53,9 @@ class Printer {
     const bool is_window = event.type == window::Event::Type::kWindow;
     fmt::print("{}  {}", describe_window(event.window), is_window ? name_of(event.status) : "changed");
     if (event.restatement) fmt::print(", restatement {}{}", *event.restatement, event.whole ? ", whole" : "");
-    if (!event.missing_feeds.empty()) fmt::print(", without feed {}", fmt::join(event.missing_feeds, ", "));
-    if (event.error) fmt::print(": {}", event.error->message());
+    if (!event.missing_feeds.empty())
+      fmt::print(", without feed {}", harmless(fmt::to_string(fmt::join(event.missing_feeds, ", "))));
+    if (event.error) fmt::print(": {}", harmless(event.error->message()));
     fmt::print("\n");
     print_rows(event.view->columns, event.rows);
     if (event.removed.rows > 0) fmt::print("removed:\n");
@@ -62,7 +68,7 @@ class Printer {
     const bool stalled = std::exchange(watermark_, event.watermark) == event.watermark;
     if (!stalled || event.waiting_for.empty() || std::exchange(told_, event.waiting_for) == event.waiting_for)
       return;
-    fmt::print(stderr, "waiting for {}\n", fmt::join(event.waiting_for, ", "));
+    fmt::print(stderr, "waiting for {}\n", harmless(fmt::to_string(fmt::join(event.waiting_for, ", "))));
   }
 
   std::optional<Timestamp> watermark_;

@@ -1,6 +1,5 @@
 #include "node/auditing.h"
 
-#include "audit/attempt.h"
 #include "audit/listing.h"
 #include "base/client_event.h"
 #include "node/node.h"
@@ -10,6 +9,10 @@ namespace millrace::node {
 namespace {
 
 using Actions = std::vector<audit::Action>;
+
+audit::Actor actor_of(const Caller& caller) {
+  return {caller.user, host_of_client(caller.address), audit::Port::kListen};
+}
 
 Actions actions_of(const catalog::Administer& request) {
   using namespace catalog;
@@ -63,18 +66,31 @@ void note(audit::Log& log, const ClientEvent& event) {
 
 }  // namespace
 
-Auditing::Auditing(Node& node, audit::RunOnDisk run_on_disk)
-    : log(node.rpc, node.catalog, std::move(run_on_disk)),
+Auditing::Auditing(Node& node, audit::RunOnDisk run_on_disk, Duration scrub_every)
+    : log(node.rpc, node.catalog, std::move(run_on_disk), {.scrub_every = scrub_every}),
       listening_(node.rpc.listen<ClientEvent>([this, &node](const Address& from, const ClientEvent& event) {
         if (from == node.rpc.self()) note(log, event);
       })) {
   node.catalog.wrap_commands([this](const Caller& caller, const catalog::Administer& request, Task<> change) {
-    return audit::audited(&log, {caller.user, host_of_client(caller.address), audit::Port::kListen},
-                          actions_of(request), std::move(change));
+    return audit::audited(&log, actor_of(caller), actions_of(request), std::move(change));
   });
-  node.queries.add_table({"millrace", "audit_log", audit::columns(), [&node](const query::Viewer& viewer) {
-                            return audit::list_rows(node.rpc, node.catalog, viewer.user);
-                          }});
+  node.queries.add_table(
+      {"millrace", "audit_log", audit::columns(), nullptr, [&node](const query::Viewer& viewer) {
+         return audit::list_rows(node.rpc, node.catalog, viewer.user);
+       }});
+}
+
+void Auditing::note_backup(const Caller& caller, const backup::BackupStatus& status) {
+  using enum backup::BackupStatus::State;
+  // A command that is killed tells no outcome.
+  constexpr size_t kRunningMax = 100;
+  if (backups_.size() == kRunningMax && !backups_.contains(status.id)) backups_.erase(backups_.begin());
+  audit::Attempt& attempt =
+      backups_.try_emplace(status.id, log, actor_of(caller), audit::Action{"BACKUP"}).first->second;
+  attempt.begin();
+  if (status.state == kRunning) return;
+  status.state == kSucceeded ? attempt.succeed() : attempt.fail(Error("58000", "the backup has failed"));
+  backups_.erase(status.id);
 }
 
 }  // namespace millrace::node

@@ -42,6 +42,8 @@ struct VirtualTable {
   std::string name;
   Schema columns;
   std::function<Task<Batch>(const Viewer&)> rows;
+  // In place of that, if they may be too many to hold: gives a function for the next batch.
+  std::function<std::function<Task<std::optional<Batch>>()>(const Viewer&)> batches;
 };
 
 // Throws if a subscription cannot have these options. Gives those of a new one their stored form.

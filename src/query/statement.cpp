@@ -120,7 +120,8 @@ class DepthGauge {
 std::string problem_in(std::string_view sql, const PgQueryError* error) {
   if (!error) return "statement could not be parsed";
   static const RE2 kMayHaveSecret(
-      R"((?i)(create|alter)\s+(user|role|subscription|publication)\b|password|ssl\.key)", RE2::Latin1);
+      R"((?is)(create|alter)(\s|/\*.*\*/|--[^\r\n]*)+(user|role|subscription|publication)\b|password|ssl\.key)",
+      RE2::Latin1);
   const std::string_view message = error->message;
   const size_t quote = message.find(" at or near ");
   if (quote == std::string_view::npos || !RE2::PartialMatch({sql.data(), sql.size()}, kMayHaveSecret))

@@ -5,19 +5,28 @@
 #include "server/access.h"
 
 namespace millrace::server {
+namespace {
+
+// To check after a wait. None for whoever has the secret, who is no user.
+std::optional<catalog::ReadRights> rights_of(const Services& services, const Caller& caller, uint32_t view) {
+  if (caller.user.empty()) return std::nullopt;
+  const auto state = services.catalog.state();
+  const auto user = catalog::find(state->users, caller.user);
+  return catalog::ReadRights(services.runtime, services.catalog,
+                             user ? catalog::Login::of_request(*user) : catalog::Login(),
+                             catalog::Relations{{view, state->name_of(view).value_or("")}});
+}
+
+}  // namespace
 
 RemoteViews::RemoteViews(Rpc& rpc, const Services& services)
     : services_(services),
       handlers_{rpc.serve<WatchRequest>(std::bind_front(&RemoteViews::watch, this)),
-                rpc.serve<VerifyRequest>(
-                    [this](const Caller&, VerifyRequest request) { return verify(request); })} {}
+                rpc.serve<VerifyRequest>(std::bind_front(&RemoteViews::verify, this))} {}
 
 Task<WatchRequest::Reply> RemoteViews::watch(Caller caller, WatchRequest request) {
   const Key key(caller.address, request.view, request.id);
-  const auto user = catalog::find(services_.catalog.state()->users, caller.user);
-  catalog::ReadRights rights(
-      services_.runtime, services_.catalog, user ? catalog::Login::of(*user) : catalog::Login(),
-      catalog::Relations{{request.view, services_.catalog.state()->name_of(request.view).value_or("")}});
+  std::optional<catalog::ReadRights> rights = rights_of(services_, caller, request.view);
   std::unique_ptr<window::Subscription> subscription;
   if (const auto resting = resting_.extract(key);
       resting && !resting.mapped().subscription->evicted().ready()) {
@@ -44,19 +53,21 @@ Task<WatchRequest::Reply> RemoteViews::watch(Caller caller, WatchRequest request
     own.json = json.share();
     event = std::make_shared<window::Event>(std::move(own));
   }
-  // Whoever has the secret is no user.
-  if (user) {
-    co_await rights.check();
-    window::hide_records(events, rights);
+  if (rights) {
+    co_await rights->check();
+    window::hide_records(events, *rights);
   }
   resting_[key] = {std::move(subscription),
                    lapse_after(services_.runtime, caller.address, 30s, [this, key] { resting_.erase(key); })};
   co_return events;
 }
 
-Task<window::Verification> RemoteViews::verify(VerifyRequest request) {
-  co_return co_await services_.windows.verify(co_await find_view(request.view), request.ends,
-                                              request.windows_max);
+Task<window::Verification> RemoteViews::verify(Caller caller, VerifyRequest request) {
+  std::optional<catalog::ReadRights> rights = rights_of(services_, caller, request.view);
+  window::Verification verification =
+      co_await services_.windows.verify(co_await find_view(request.view), request.ends, request.windows_max);
+  if (rights) co_await rights->check();
+  co_return verification;
 }
 
 Task<window::ViewPtr> RemoteViews::find_view(uint32_t id) {

@@ -50,7 +50,7 @@ class RemoteViews {
   };
 
   Task<WatchRequest::Reply> watch(Caller caller, WatchRequest request);
-  Task<window::Verification> verify(VerifyRequest request);
+  Task<window::Verification> verify(Caller caller, VerifyRequest request);
   Task<window::ViewPtr> find_view(uint32_t id);
 
   const Services& services_;

@@ -2,8 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "audit/attempt.h"
 #include "audit/listing.h"
+#include "column/builder.h"
 #include "sim_runtime/world.h"
 
 namespace millrace::audit {
@@ -12,6 +15,7 @@ namespace {
 constexpr size_t kObject = 6;
 constexpr size_t kOutcome = 8;
 constexpr size_t kCount = 10;
+constexpr Duration kScrubEvery = 3h;
 
 class FixedCatalog final : public catalog::Service {
  public:
@@ -32,12 +36,11 @@ struct Process {
   Process(Runtime& runtime, uint64_t section_bytes)
       : rpc(runtime),
         catalog(runtime),
-        log(
-            rpc, catalog,
+        log(rpc, catalog,
             [&runtime](std::function<void()> job) {
               return offload(runtime, Priority::kLog, std::move(job));
             },
-            section_bytes) {}
+            {section_bytes, kScrubEvery}) {}
 
   Rpc rpc;
   FixedCatalog catalog;
@@ -64,7 +67,23 @@ class AuditLogTest : public testing::Test {
     world.run(audited(&nodes[node]->log, {"ann"}, {{"DROP TABLE", table}}, nothing()));
   }
 
-  Batch rows() { return world.run(list_rows(nodes[0]->rpc, nodes[0]->catalog, "ann")); }
+  // Oldest first.
+  Batch rows() {
+    const auto next = list_rows(nodes[0]->rpc, nodes[0]->catalog, "ann");
+    BatchBuilder all(types_of(columns()));
+    while (const std::optional<Batch> some = world.run(next())) {
+      all.append(*some);
+      most_at_once = std::max<size_t>(most_at_once, some->rows);
+    }
+    const Batch found = all.view();
+    std::vector<uint32_t> order(found.rows);
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::sort(order, {},
+                      [&](uint32_t row) { return std::pair(found.columns[0].as<int64_t>()[row], row); });
+    BatchBuilder sorted(types_of(columns()));
+    sorted.append(found, order);
+    return sorted.view();
+  }
 
   size_t successes() {
     const Batch all = rows();
@@ -81,6 +100,7 @@ class AuditLogTest : public testing::Test {
   }
 
   static constexpr uint64_t kRoom = 512 << 10;
+  size_t most_at_once = 0;
   sim::World world;
   std::array<sim::Machine*, kNodes> machines{};
   std::array<Process*, kNodes> nodes{};
@@ -150,6 +170,36 @@ TEST_F(AuditLogTest, EditsPushOutOnlyOlderEdits) {
   EXPECT_EQ(all.columns[kObject].string(0), "first");
   EXPECT_NE(all.columns[kObject].string(1), "0");
   EXPECT_EQ(all.columns[kObject].string(all.rows - 1), "19999");
+  EXPECT_LT(most_at_once, all.rows / 2);
+}
+
+TEST_F(AuditLogTest, AUserPushesOutOnlyTheirOwnRows) {
+  change(0, "first");
+  for (int i = 0; i < 20'000; ++i) {
+    Attempt(nodes[i % kNodes]->log, {"bob"}, {"DROP VIEW", std::to_string(i)}).succeed();
+    world.run_for(200us);
+  }
+  world.run_for(1s);
+  for (sim::Machine* machine : machines) machine->lose_power();
+  for (size_t i = 0; i < kNodes; ++i) start(i);
+  for (size_t i = 0; i < kNodes; ++i) EXPECT_LE(bytes_on(i), kRoom + 4096);
+  EXPECT_EQ(rows().columns[kObject].string(0), "first");
+}
+
+TEST_F(AuditLogTest, AChangeWaitsForDisksThatStall) {
+  change(0, "first");
+  world.run_for(1s);
+  for (sim::Machine* machine : machines) machine->disk_faults.latency = 40s;
+  {
+    const Timer mending = machines[0]->runtime().after(1s, [this] {
+      for (sim::Machine* machine : machines) machine->disk_faults = {};
+    });
+    change(0, "second");
+  }
+  for (sim::Machine* machine : machines) machine->lose_power();
+  machines[0]->wipe_disk();
+  for (size_t i = 0; i < kNodes; ++i) start(i);
+  EXPECT_EQ(successes(), 2);
 }
 
 TEST_F(AuditLogTest, AnIdleLogSendsNothing) {

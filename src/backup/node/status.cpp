@@ -37,10 +37,11 @@ void append(const KnownBackup& backup, BatchBuilder& rows) {
 
 StatusBoard::StatusBoard(Rpc& rpc) : rpc_(rpc) {
   rpc.runtime().metrics()["backups_failed_total"] = 0;
-  handlers_.push_back(rpc.serve<ReportBackup>([this](Caller, ReportBackup report) -> Task<std::monostate> {
-    note(std::move(report.status));
-    co_return {};
-  }));
+  handlers_.push_back(
+      rpc.serve<ReportBackup>([this](Caller caller, ReportBackup report) -> Task<std::monostate> {
+        note(caller, std::move(report.status));
+        co_return {};
+      }));
   handlers_.push_back(rpc.serve<ListBackups>([this](Caller, ListBackups) -> Task<ListBackups::Reply> {
     ListBackups::Reply all;
     for (const auto& [status, at] : heard_) all.push_back({status, rpc_.runtime().now() - at});
@@ -48,13 +49,14 @@ StatusBoard::StatusBoard(Rpc& rpc) : rpc_(rpc) {
   }));
 }
 
-void StatusBoard::note(BackupStatus status) {
+void StatusBoard::note(const Caller& caller, BackupStatus status) {
   const auto earlier = std::ranges::find(heard_, status.id, [](const Heard& one) { return one.status.id; });
   if (earlier != heard_.end()) {
     if (earlier->status.sequence >= status.sequence) return;
     heard_.erase(earlier);
   }
   if (heard_.size() == kRememberedMax) heard_.erase(heard_.begin());
+  if (listener_) listener_(caller, status);
 
   Runtime& runtime = rpc_.runtime();
   if (status.state == kFailed) ++runtime.metrics()["backups_failed_total"];

@@ -37,6 +37,10 @@ class StatusBoard {
  public:
   explicit StatusBoard(Rpc& rpc);
 
+  using Listener = std::function<void(const Caller&, const BackupStatus&)>;
+  // Hears each report that is newer than the last of its backup.
+  void set_listener(Listener listener) { listener_ = std::move(listener); }
+
   static Schema columns();
   // What any node that answers knows, or nothing unless `user` is an administrator.
   Task<Batch> list(std::shared_ptr<const catalog::State> state, std::string user) const;
@@ -47,9 +51,10 @@ class StatusBoard {
     Instant at;
   };
 
-  void note(BackupStatus status);
+  void note(const Caller& caller, BackupStatus status);
 
   Rpc& rpc_;
+  Listener listener_;
   std::vector<Heard> heard_;  // The last is the most recently heard of.
   std::vector<std::shared_ptr<void>> handlers_;
 };

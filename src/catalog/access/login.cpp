@@ -1,6 +1,21 @@
 #include "catalog/access/login.h"
 
 namespace millrace::catalog {
+namespace {
+
+void check_sees_as_much(const State& state, const User& earlier) {
+  const auto user = find(state.users, earlier.name);
+  for (const auto& [relation, rights] : earlier.rights) {
+    for (const Right right : {Right::kAdmin, Right::kRead}) {
+      if ((rights & bit(right)) == 0 || user->has(right, relation)) continue;
+      if (relation == kEveryRelation || state.name_of(relation))
+        throw Error(sqlstate::kNotAllowed,
+                    "permission denied: a right has been revoked since the query began");
+    }
+  }
+}
+
+}  // namespace
 
 void Login::check(const State& state, Timestamp now) const {
   if (!state.requires_login()) return;
@@ -11,6 +26,9 @@ void Login::check(const State& state, Timestamp now) const {
   if (!stored_key.empty() && stored_key != found->verifier.stored_key)
     throw Error(sqlstate::kWrongPassword, "the password of user \"{}\" has changed", user);
   if (found->is_locked) throw locked_out(user);
+  if (!first_key.empty() && first_key != found->verifier.stored_key &&
+      first_revocations != found->revocations)
+    throw Error(sqlstate::kRefusedClient, "the logins of user \"{}\" have been revoked; log in again", user);
   if (token.empty()) return;
   const auto issued = found->tokens.find(token);
   if (issued == found->tokens.end() || now >= issued->second)
@@ -106,11 +124,14 @@ ReadRights::ReadRights(Runtime& runtime, Service& catalog, Login login, Relation
     : ReadRights(runtime, catalog, std::move(login), Reads(*catalog.state(), std::move(views), true)) {}
 
 Task<> ReadRights::check() {
-  if (ids_.empty()) co_return;
+  if (ids_.empty() && !relied_on_) co_return;
+  // Drivers and operators need the system tables also while the catalog has no majority.
+  if (relied_on_) co_await catalog_.sync_if_out_of_touch();
   or_throw(co_await catalog_.confirm_rights(ids_));
   const std::shared_ptr<const State> state = catalog_.state();
   login_.check(*state, runtime_.wall_time());
   if (checked_version_ == state->version || !state->requires_login()) co_return;
+  if (relied_on_) check_sees_as_much(*state, *relied_on_);
   Judge judge(*state, login_.user, reads_);
   for (const auto& [id, name] : reads_.named) judge.check(id, name);
   checked_version_ = state->version;

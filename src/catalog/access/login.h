@@ -10,8 +10,20 @@ struct Login {
   std::optional<uint64_t> incarnation;  // None if no password was asked for.
   std::string stored_key;               // If given, the login ends when the password changes.
   std::string token;                    // Its hash, if one was shown in place of a password.
+  // A SQL session outlasts a new password, but no lock. A node may never see a lock that is soon lifted, so
+  // the session also ends once both of these have changed.
+  std::string first_key;
+  uint64_t first_revocations = 0;
 
-  static Login of(const User& user) { return {user.name, user.incarnation}; }
+  static Login of_session(const User& user) {
+    return {.user = user.name,
+            .incarnation = user.incarnation,
+            .first_key = user.verifier.stored_key,
+            .first_revocations = user.revocations};
+  }
+  static Login of_request(const User& user) {
+    return {user.name, user.incarnation, user.verifier.stored_key};
+  }
 
   // Throws if it has ended.
   void check(const State& state, Timestamp now) const;
@@ -41,6 +53,9 @@ class ReadRights {
   // For a subscription to these views.
   ReadRights(Runtime& runtime, Service& catalog, Login login, Relations views);
 
+  // For a query of a system table, whose rows go by all the rights that the user has in `bound`.
+  void rely_on_all(const State& bound) { relied_on_ = find(bound.users, login_.user); }
+
   // Throws unless the user may still read it all.
   Task<> check();
   // Of any relation, by this node's copy of the catalog. Call it after check().
@@ -56,6 +71,7 @@ class ReadRights {
   Login login_;
   Reads reads_;
   std::vector<uint32_t> ids_;
+  std::shared_ptr<const User> relied_on_;
   std::optional<uint64_t> checked_version_;
 };
 

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "catalog/model/authority.h"
 #include "catalog/model/colocation.h"
 #include "catalog/model/dropped_receipts.h"
 #include "catalog/model/given_up.h"
@@ -547,35 +548,7 @@ void apply_change(State& state, const OpenTable& open) {
     state.closed.erase(open.table);
 }
 
-// A relation that has been dropped fails the steps that need it.
-void check_authority(const State& state, const Together& together) {
-  const auto& [actor, rights] = *together.authority;
-  if (!state.requires_login()) return;
-  const auto user = find(state.users, actor.user);
-  if (!user || user->incarnation != actor.incarnation)
-    throw Error(sqlstate::kRefusedClient, "role \"{}\" does not exist", actor.user);
-  for (const auto& [relation, right] : rights) {
-    if (state.allows(actor.user, right, relation)) continue;
-    if (relation == kEveryRelation) throw no_administrator(actor.user);
-    if (const std::optional<std::string> name = state.name_of(relation)) throw permission_denied(*name);
-  }
-  for (const Step& step : together.steps) {
-    const auto* drop = std::get_if<DropView>(&step);
-    const auto named = drop ? find(state.views, drop->id) : nullptr;
-    if (!named || state.allows(actor.user, Right::kAdmin, named->table)) continue;
-    std::vector<Views::Ptr> dropped{named};
-    if (drop->cascade) std::ranges::move(views_above(state, named->id), std::back_inserter(dropped));
-    for (const Views::Ptr& view : dropped) {
-      if (!saved_windows_of(state, view->id)) continue;
-      throw Error(sqlstate::kNotAllowed,
-                  "permission denied: deleting the saved windows of \"{}\" needs admin on \"{}\"", view->name,
-                  *state.name_of(view->table));
-    }
-  }
-}
-
 void apply_change(State& state, Together together) {
-  if (together.authority) check_authority(state, together);
   // A draft's state hands out draft ids itself.
   const uint32_t first_id = std::min(state.next_id, kFirstDraftId);
   for (Step& step : together.steps) {
@@ -669,6 +642,8 @@ Result<> place_new_tables(const std::vector<NodeDef>& nodes, uint32_t next_id, C
 
 Result<State> changed(State state, const Change& change, uint32_t layout) {
   try {
+    const auto* together = std::get_if<Together>(&change);
+    if (together != nullptr) check_authority(state, *together, layout);
     const State before = state;
     ++state.version;
     std::visit([&](const auto& held) { apply_change(state, held); }, change);
@@ -677,7 +652,8 @@ Result<State> changed(State state, const Change& change, uint32_t layout) {
     if (state.users != before.users) inherit_rights(state);
     if (layout < 3) return state;
     remember_lost_owners(before, change, state);
-    if (const auto* together = std::get_if<Together>(&change)) check_room(before, *together, state);
+    if (together != nullptr && layout >= 7) check_effects(before, *together, state);
+    if (together != nullptr) check_room(before, *together, state);
     if (layout < 6) return state;
     if (const auto* relocate = std::get_if<Relocate>(&change)) count_move(state, relocate->table);
     if (const auto* release = std::get_if<Release>(&change)) count_move(state, release->table);

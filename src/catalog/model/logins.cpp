@@ -33,13 +33,20 @@ void apply_change(State& state, const SetLocked& set) {
     user.is_locked = false;
     put(state.users, set.is_locked ? locked(std::move(user)) : std::move(user));
   }
-  const auto can_unlock = [](const auto& named) {
+  if (set.is_locked) check_admin_logs_in(state);
+}
+
+bool has_admin_who_logs_in(const State& state) {
+  return std::ranges::any_of(state.users, [](const auto& named) {
     return !named.second->is_locked && named.second->has_password() &&
            named.second->has(Right::kAdmin, kEveryRelation);
-  };
-  if (set.is_locked && std::ranges::none_of(state.users, can_unlock))
-    throw Error(sqlstate::kHasDependents,
-                "that would leave the cluster without an administrator who can log in");
+  });
+}
+
+void check_admin_logs_in(const State& state) {
+  if (has_admin_who_logs_in(state)) return;
+  throw Error(sqlstate::kHasDependents,
+              "that would leave the cluster without an administrator who can log in");
 }
 
 void apply_change(State& state, const IssueToken& issue) {

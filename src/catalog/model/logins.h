@@ -17,4 +17,8 @@ void lock_logins(State& state);
 // A copy to edit.
 User existing_user(const State& state, const std::string& name);
 
+bool has_admin_who_logs_in(const State& state);
+// Throws unless it has.
+void check_admin_logs_in(const State& state);
+
 }  // namespace millrace::catalog

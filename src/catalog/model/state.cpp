@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/model/readers.h"
 #include "catalog/model/room.h"
 #include "format/zone_rules.h"
 
@@ -13,66 +14,6 @@ bool has_directly(const State& state, const User& user, Right right, uint32_t re
   const auto view = find(state.views, relation);
   return view && user.has(right, relation, view->table);
 }
-
-// Who may read what, through plain views. It remembers its answers, since views can share their sources.
-class Readers {
- public:
-  explicit Readers(const State& state) : state_(state) {}
-
-  bool may_read(const User& user, uint32_t relation) {
-    const auto view = find(state_.plain_views, relation);
-    if (!view) return may_read_stored(user, relation);
-    if (const auto known = known_.find({&user, relation}); known != known_.end()) return known->second;
-    const bool may =
-        may_read_sources(user, *view) || (user.has(Right::kRead, relation) && owners_may_read(*view));
-    return known_[{&user, relation}] = may;
-  }
-
- private:
-  bool may_read_stored(const User& user, uint32_t relation) const {
-    const auto view = find(state_.views, relation);
-    if (!view) return user.has(Right::kRead, relation);
-    const auto may_read_input = [&](const User& other) {
-      if (view->source != 0) return may_read_stored(other, view->source);
-      const auto may_read_one = [&](uint32_t table) { return other.has(Right::kRead, table); };
-      return may_read_one(view->table) && std::ranges::all_of(view->dimensions, may_read_one);
-    };
-    return may_read_input(user) || (user.has(Right::kRead, relation) && all(view->authors, may_read_input));
-  }
-
-  // Whether they all still exist, and pass the test.
-  template <class Test>
-  bool all(const std::vector<Author>& authors, Test test) const {
-    return std::ranges::all_of(authors, [&](const Author& author) {
-      const auto user = find(state_.users, author.user);
-      return user && user->incarnation == author.incarnation && test(*user);
-    });
-  }
-
-  bool may_read_sources(const User& user, const PlainView& view) {
-    return std::ranges::all_of(view.sources,
-                               [&](const PlainView::Source& source) { return may_read(user, source.id); });
-  }
-
-  // As in PostgreSQL, a grant passes on no more than those who can change the view, or one under it, have.
-  bool owners_may_read(const PlainView& view) {
-    std::set<uint32_t> views = state_.relations_under(view.id);
-    views.insert(view.id);
-    for (const uint32_t id : views) {
-      const auto each = find(state_.plain_views, id);
-      if (!each) continue;
-      const auto suffices = [&](const User& user) { return may_read_sources(user, *each); };
-      const auto falls_short = [&](const auto& user) {
-        return user.second->owns(id) && !suffices(*user.second);
-      };
-      if (std::ranges::any_of(state_.users, falls_short) || !all(each->authors, suffices)) return false;
-    }
-    return true;
-  }
-
-  const State& state_;
-  std::map<std::pair<const User*, uint32_t>, bool> known_;
-};
 
 }  // namespace
 
@@ -249,7 +190,7 @@ bool State::allows(std::string_view user, Right right, uint32_t relation) const 
   if ((found->sparing_streams & bit(right)) != 0 && find(tables, relation))
     return (found->granted(relation) & bit(right)) != 0 || found->has(Right::kAdmin, relation);
   if (found->has(right, kEveryRelation)) return true;
-  return right == Right::kRead ? Readers(*this).may_read(*found, relation)
+  return right == Right::kRead ? may_read(*this, *found, relation, newest_layout())
                                : has_directly(*this, *found, right, relation);
 }
 

@@ -96,8 +96,11 @@ std::optional<Relation> find_virtual(const Environment& environment, std::string
   for (const VirtualTable& table : *environment.virtual_tables) {
     if (table.name != name || table.schema != (schema.empty() ? "pg_catalog" : schema)) continue;
     if (schema.empty()) environment.bare_system_names.insert(name);
-    const auto open = [rows = table.rows, viewer = Viewer{environment.user, environment.whole_catalog()}](
-                          Run&) { return open_rows([rows, viewer] { return rows(viewer); }); };
+    const auto open = [rows = table.rows, batches = table.batches,
+                       viewer = Viewer{environment.user, environment.whole_catalog()}](Run& run) {
+      if (run.rights) run.rights->rely_on_all(*viewer.catalog);
+      return batches ? open_batches(batches(viewer)) : open_rows([rows, viewer] { return rows(viewer); });
+    };
     Query all{Plan(Opaque{table.schema + "." + name, open}, table.columns), names_of(table.columns)};
     if (environment.former_columns != nullptr) environment.former_columns->narrow(table, all);
     return name_relation(std::move(all), name, alias);

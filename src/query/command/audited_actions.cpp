@@ -87,20 +87,30 @@ std::string role_options(Nodes options, bool adds_members) {
   return fmt::format("{}", fmt::join(words, ", "));
 }
 
-// Such as "add phase; set retention, zone".
-std::string alterations(const PgQuery__AlterTableStmt& alter) {
+// Such as "add phase; set lateness, zone".
+Actions actions_of(const PgQuery__AlterTableStmt& alter) {
+  bool sets_retention = false;
   std::vector<std::string> parts;
   for (const Node* node : MILLRACE_LIST(alter, cmds)) {
     const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
     if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn) {
       parts.push_back(fmt::format("add {}", command.def->column_def->colname));
     } else if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions) {
-      parts.push_back("set " + listed(items_of(*command.def)));
+      const Nodes given = items_of(*command.def);
+      std::vector<Node*> options(given.begin(), given.end());
+      sets_retention |=
+          std::erase_if(options, [](const Node* option) { return name_of(option) == "retention"; }) > 0;
+      if (!options.empty()) parts.push_back("set " + listed(options));
     } else if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions) {
       parts.push_back("reset " + listed(items_of(*command.def)));
     }
   }
-  return fmt::format("{}", fmt::join(parts, "; "));
+  const std::string name = on_kind("ALTER", alter.objtype);
+  Actions actions;
+  if (!parts.empty() || !sets_retention)
+    actions.push_back({name, name_of(alter.relation), fmt::format("{}", fmt::join(parts, "; "))});
+  if (sets_retention) actions.push_back({name, name_of(alter.relation), std::string(kSetsRetention)});
+  return actions;
 }
 
 Actions actions_of(const PgQuery__GrantStmt& grant) {
@@ -158,8 +168,7 @@ Actions audited_actions(const Node& statement) {
     case PG_QUERY__NODE__NODE_CREATE_STMT:
       return one("CREATE TABLE", name_of(statement.create_stmt->relation));
     case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
-      return one(on_kind("ALTER", statement.alter_table_stmt->objtype),
-                 name_of(statement.alter_table_stmt->relation), alterations(*statement.alter_table_stmt));
+      return actions_of(*statement.alter_table_stmt);
     case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
       return one(on_kind("CREATE", statement.create_table_as_stmt->objtype),
                  name_of(statement.create_table_as_stmt->into->rel));

@@ -6,6 +6,10 @@
 
 namespace millrace::query {
 
+// The detail of an ALTER's action that sets a retention and nothing else. That is always an action of its
+// own, since a transaction may save the rest without it.
+inline constexpr std::string_view kSetsRetention = "set retention";
+
 // One for each object that the statement would change. None if it only reads or adds rows. A CALL's has no
 // object, since its table is a value until it is bound.
 std::vector<audit::Action> audited_actions(const Node& statement);

@@ -1,5 +1,5 @@
 // GRANT and REVOKE.
-#include "query/command/command.h"
+#include "query/command/revocation.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -58,30 +58,6 @@ void revoke_on_all_tables(const catalog::State& state, const Grant& revoke,
   steps.emplace_back(std::move(each));
 }
 
-std::string_view why_kept(const catalog::User& user, Right right, uint32_t relation) {
-  if (user.has(Right::kAdmin, kEveryRelation)) return "they are an administrator";
-  if (((user.granted(relation) ^ user.own(relation)) |
-       (user.granted(kEveryRelation) ^ user.own(kEveryRelation))) &
-      (bit(right) | bit(Right::kAdmin)))
-    return "one of their roles has it";
-  if (user.has(right, kEveryRelation)) return "it was granted on every table, present and future";
-  return user.has(Right::kAdmin, relation) ? "they have admin on it" : "they have it on what the view reads";
-}
-
-void check_taken_away(const catalog::State& after, const Grant& revoke, uint8_t rights) {
-  const auto user = catalog::find(after.users, revoke.user);
-  if (user->rights.empty()) return;
-  for (const uint32_t relation : revoke.relations) {
-    for (unsigned each = 1; each <= rights; each <<= 1) {
-      const auto right = static_cast<Right>(each);
-      if ((rights & each) == 0 || !after.allows(revoke.user, right, relation)) continue;
-      throw Error(sqlstate::kInvalidGrant,
-                  "user \"{}\" would keep that right on {}, because {}; revoke that first", revoke.user,
-                  after.name_of(relation).value_or("every table"), why_kept(*user, right, relation));
-    }
-  }
-}
-
 // Makes `change` for each of the users. Without relations, it is a REVOKE on all tables.
 Task<std::string> change_rights(SessionState& session, const Environment& environment, Nodes users,
                                 Grant change) {
@@ -100,16 +76,7 @@ Task<std::string> change_rights(SessionState& session, const Environment& enviro
       steps.emplace_back(change);
     }
   }
-  if (change.revoke) {
-    co_await offload(session.engine.runtime(), Priority::kScan,
-                     [state = environment.catalog, steps, rights = change.rights] {
-                       const catalog::State after =
-                           or_throw(catalog::changed(*state, catalog::Together{steps}));
-                       for (const catalog::Step& step : steps)
-                         check_taken_away(after, std::get<Grant>(step), rights);
-                     });
-  }
-  co_await change_catalog(session, environment, std::move(steps));
+  co_await change_access(session, environment, std::move(steps), change.rights);
   co_return change.revoke ? "REVOKE" : "GRANT";
 }
 
@@ -136,14 +103,11 @@ Task<std::string> grant_on_schema(SessionState& session, const Environment& envi
     const bool is_public = user->role_spec->roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC;
     names.insert(is_public ? "" : user_name(session, *user->role_spec));
   }
-  if (!grant.is_grant && environment.catalog->all_create_views && !names.contains(""))
-    throw Error(sqlstate::kInvalidGrant,
-                "they would keep that right, because PUBLIC has it; revoke that first");
   std::vector<catalog::Step> steps;
   steps.reserve(names.size());
   for (const std::string& name : names)
     steps.emplace_back(catalog::AlterRole{.name = name, .creates_views = grant.is_grant});
-  return tagged(change_catalog(session, environment, std::move(steps)), grant.is_grant);
+  return tagged(change_access(session, environment, std::move(steps)), grant.is_grant);
 }
 
 Task<std::string> grant_roles(SessionState& session, const Environment& environment,
@@ -159,7 +123,7 @@ Task<std::string> grant_roles(SessionState& session, const Environment& environm
     step.name = user_name(session, *user->role_spec);
     steps.emplace_back(step);
   }
-  return tagged(change_catalog(session, environment, std::move(steps)), grant.is_grant);
+  return tagged(change_access(session, environment, std::move(steps)), grant.is_grant);
 }
 
 }  // namespace

@@ -51,10 +51,32 @@ Task<std::vector<std::string>> analyze(SessionState& session, Plan plan, PlanTra
   co_return lines;
 }
 
-Task<ExecutionPtr> explain_query(SessionState& session, Plan plan, PlanTraits traits, bool run) {
-  std::vector<std::string> lines = explain(plan);
-  if (const auto* scan = std::get_if<ViewScan>(&plan.source)) {
-    std::ranges::move(session.engine.windows.explain(*scan->view), std::back_inserter(lines));
+// A pane set has the conditions of all the views that share it. Its first line only names them.
+std::vector<std::string> explain_view(const SessionState& session, const catalog::ViewDef& view) {
+  std::vector<std::string> lines = session.engine.windows.explain(view);
+  const CatalogPtr state = session.engine.catalog.state();
+  const auto is_hidden = [&](const auto& named) {
+    return named.second->table == view.table &&
+           !state->allows(session.login.user, Right::kRead, named.second->id);
+  };
+  if (view.source == 0 && std::ranges::any_of(state->views, is_hidden)) lines.resize(1);
+  return lines;
+}
+
+// A plan has the conditions of all the plain views under it.
+bool has_hidden_query(const Environment& environment, const PlanTraits& traits) {
+  return std::ranges::any_of(traits.reads.plain_views, [&](const auto& view) {
+    return !environment.catalog->allows(environment.user, Right::kRead, view.first);
+  });
+}
+
+Task<ExecutionPtr> explain_query(SessionState& session, Plan plan, PlanTraits traits, bool is_hidden,
+                                 bool run) {
+  std::vector<std::string> lines{"Hidden: it has the query of a view that you may not read"};
+  if (!is_hidden) {
+    lines = explain(plan);
+    if (const auto* scan = std::get_if<ViewScan>(&plan.source))
+      std::ranges::move(explain_view(session, *scan->view), std::back_inserter(lines));
   }
   if (run) std::ranges::move(co_await analyze(session, std::move(plan), traits), std::back_inserter(lines));
   co_return give_rows(session, plan_table(lines), {}, "EXPLAIN");
@@ -86,11 +108,11 @@ class FetchExecution : public Execution {
   Task<std::optional<Batch>> take_rows() {
     Batch& unread = cursor_->unread;
     if (count_ == wanted_) co_return std::nullopt;
+    // A subscription may have several windows at hand, which it checked when they came.
+    if (count_ == 0 || unread.rows > 0) co_await cursor_->rows.check_rights();
     if (unread.rows == 0) {
       unread =
           (co_await within(session_.engine.runtime(), deadline_, cursor_->rows.next())).value_or(Batch());
-    } else {
-      co_await cursor_->rows.check_rights();
     }
     const size_t count = std::min<uint64_t>(unread.rows, wanted_ - count_);
     if (count == 0) co_return std::nullopt;
@@ -161,15 +183,16 @@ Command explain_command(Binder& binder, const PgQuery__ExplainStmt& explain) {
   const Schema columns = plan_table({}).columns();
   if (is(explain.query, PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT)) {
     refuse_if(run, "EXPLAIN ANALYZE CREATE");
-    return {
-        columns, [view = define_view(binder, *explain.query->create_table_as_stmt)](SessionState& session) {
-          return at_once(give_rows(session, plan_table(session.engine.windows.explain(view)), {}, "EXPLAIN"));
-        }};
+    return {columns,
+            [view = define_view(binder, *explain.query->create_table_as_stmt)](SessionState& session) {
+              return at_once(give_rows(session, plan_table(explain_view(session, view)), {}, "EXPLAIN"));
+            }};
   }
   Query query = bind_query(binder, *explain.query);
-  return {columns,
-          [plan = std::move(query.plan), traits = PlanTraits(binder), run](SessionState& session) mutable {
-            return explain_query(session, std::move(plan), traits, run);
+  const PlanTraits traits(binder);
+  const bool is_hidden = has_hidden_query(binder.environment, traits);
+  return {columns, [plan = std::move(query.plan), traits, is_hidden, run](SessionState& session) mutable {
+            return explain_query(session, std::move(plan), traits, is_hidden, run);
           }};
 }
 

@@ -18,6 +18,12 @@ bool adds_rows(const Node& statement) {
          (is(&statement, PG_QUERY__NODE__NODE_COPY_STMT) && statement.copy_stmt->is_from);
 }
 
+audit::Action action_of(const catalog::Dropped& dropped) {
+  static constexpr std::array kNames{"DROP TABLE", "DROP MATERIALIZED VIEW", "DROP VIEW", "DROP SUBSCRIPTION",
+                                     "DROP PUBLICATION"};
+  return {kNames.at(std::to_underlying(dropped.kind)), dropped.name, "by cascade"};
+}
+
 }  // namespace
 
 void SessionAudit::open(audit::Log* log, audit::Actor actor) {
@@ -69,10 +75,15 @@ void SessionAudit::refuse_session(const Error& error) {
     log_->fold(audit::Section::kFailures, actor_, {"CONNECT"}, audit::Outcome::kRefused, error.code());
 }
 
-Task<> SessionAudit::commit(Task<> save) {
+Task<> SessionAudit::commit(std::vector<catalog::Dropped> cascaded, Task<> save) {
   std::vector<Drafted> drafted = std::exchange(drafted_, {});
   for (Drafted& each : drafted) each.attempt.begin();
   std::ranges::for_each(running_, &audit::Attempt::begin);
+  for (const catalog::Dropped& dropped : cascaded) {
+    if (log_ == nullptr) break;
+    drafted.push_back({statements_, audit::Attempt(*log_, actor_, action_of(dropped))});
+    drafted.back().attempt.begin();
+  }
   try {
     co_await save;
   } catch (const Error& error) {
@@ -84,25 +95,21 @@ Task<> SessionAudit::commit(Task<> save) {
   if (!drafted.empty()) co_await saved();
 }
 
-void SessionAudit::begin_definition(const std::string& table) {
-  for (Drafted& each : drafted_) {
-    const audit::Action& action = each.attempt.action();
-    if (action.object == table && (action.name == "CREATE TABLE" || action.name == "ALTER TABLE"))
-      each.attempt.begin();
+Task<> SessionAudit::commit_part(std::set<uint64_t> statements, bool keeps_retention, Task<> save) {
+  const auto is_in_part = [&](const Drafted& each) {
+    return statements.contains(each.statement) &&
+           !(keeps_retention && each.attempt.action().detail == kSetsRetention);
+  };
+  for (Drafted& each : drafted_ | std::views::filter(is_in_part)) each.attempt.begin();
+  try {
+    co_await save;
+  } catch (const Error& error) {
+    // They stay, since a savepoint can bring their steps back. A later outcome then replaces this one.
+    for (Drafted& each : drafted_ | std::views::filter(is_in_part)) each.attempt.fail(error);
+    throw;
   }
-}
-
-// A new table brings its views, and the table that it is colocated with.
-Task<> SessionAudit::finish_definition(const catalog::State& before, const catalog::State& after) {
-  const size_t count = drafted_.size();
-  for (Drafted& each : std::exchange(drafted_, {})) {
-    const audit::Action& action = each.attempt.action();
-    const bool came_along =
-        (action.name.ends_with(" TABLE") || action.name.ends_with(" MATERIALIZED VIEW")) &&
-        !before.has_relation(action.object) && after.has_relation(action.object);
-    each.attempt.has_begun() || came_along ? each.attempt.succeed() : drafted_.push_back(std::move(each));
-  }
-  if (drafted_.size() < count) co_await saved();
+  for (Drafted& each : drafted_ | std::views::filter(is_in_part)) each.attempt.succeed();
+  if (std::erase_if(drafted_, is_in_part) > 0) co_await saved();
 }
 
 void SessionAudit::roll_back(uint64_t savepoint) {

@@ -2,11 +2,8 @@
 #pragma once
 
 #include "audit/attempt.h"
+#include "catalog/model/authority.h"
 #include "query/parse/syntax.h"
-
-namespace millrace::catalog {
-struct State;
-}
 
 namespace millrace::query {
 
@@ -34,12 +31,12 @@ class SessionAudit {
   void refuse_session(const Error& error);
 
   bool awaits_commit() const { return !drafted_.empty(); }
-  // Runs `save`, which commits the draft.
-  Task<> commit(Task<> save);
-  // Around the commit of only what a table needs of it.
-  void begin_definition(const std::string& table);
-  Task<> finish_definition(const catalog::State& before, const catalog::State& after);
+  // Runs `save`, which commits the draft. That drops `cascaded` too, which none of its statements names.
+  Task<> commit(std::vector<catalog::Dropped> cascaded, Task<> save);
+  // Likewise for only the steps of some statements, perhaps without the retention that they set.
+  Task<> commit_part(std::set<uint64_t> statements, bool keeps_retention, Task<> save);
 
+  // The number of the latest statement.
   uint64_t savepoint() const { return statements_; }
   void roll_back(uint64_t savepoint = 0);
 

@@ -209,10 +209,11 @@ Task<> SessionState::commit() {
   TransactionState taken = take_draft();
   if (taken.empty() && !audit.awaits_commit()) co_return;
   taken.set_asked_at(input_arrived_at);
+  std::vector<catalog::Dropped> cascaded = co_await taken.cascaded();
   check_login();
   ++commits;
   try {
-    co_await audit.commit(std::move(taken).save());
+    co_await audit.commit(std::move(cascaded), std::move(taken).save());
   } catch (const Error& error) {
     if (!error.is(sqlstate::kUnavailable)) --commits;
     throw;
@@ -223,10 +224,8 @@ Task<> SessionState::commit() {
 Task<partition::TablePtr> SessionState::commit_definition(partition::TablePtr table) {
   ++commits;
   draft.set_asked_at(input_arrived_at);
-  const CatalogPtr before = engine.catalog.state();
-  audit.begin_definition(table->name);
   try {
-    table = co_await draft.save_definition(table);
+    table = co_await draft.save_definition(table, audit);
   } catch (const Error& error) {
     if (error.is(sqlstate::kUnavailable)) {
       note_write();
@@ -235,8 +234,6 @@ Task<partition::TablePtr> SessionState::commit_definition(partition::TablePtr ta
     }
     throw;
   }
-  const CatalogPtr after = engine.catalog.state();
-  co_await audit.finish_definition(*before, *after);
   --commits;
   note_write();
   co_return table;
@@ -314,7 +311,8 @@ Task<> change_catalog(SessionState& session, const Environment& environment, std
       or_throw(co_await session.engine.catalog.await_removal_of(name));
   }
   try {
-    session.draft.add(environment.catalog, std::move(steps), {session.author(), environment.rights_used});
+    session.draft.add(environment.catalog, std::move(steps), {session.author(), environment.rights_used},
+                      session.audit.savepoint());
   } catch (const Error& error) {
     if (!error.is(tolerated)) throw;
     session.notice_skipping(error);

@@ -18,11 +18,12 @@ using catalog::is_draft_id;
 using catalog::kFirstDraftId;
 using catalog::ReplaceReferenceTable;
 
+// By this release's rules, also while the catalog's replicas must still go by those of the one before.
 Result<catalog::State> drafted(catalog::State state, catalog::Change change) {
   state.next_id = catalog::next_draft_id(state);
   if (const Result<> placed = catalog::place_new_tables(state.nodes, 0, change); !placed)
     return std::unexpected(placed.error());
-  return catalog::changed(std::move(state), change);
+  return catalog::changed(std::move(state), change, newest_layout());
 }
 
 // Running the transaction again would not help.
@@ -101,10 +102,10 @@ Task<CatalogPtr> TransactionState::catalog() {
 }
 
 void TransactionState::add(const CatalogPtr& seen, std::vector<catalog::Step> steps,
-                           catalog::Authority authority) {
+                           catalog::Authority authority, uint64_t statement) {
   std::vector<Edit> edits;
   edits.reserve(steps.size());
-  for (catalog::Step& step : steps) edits.push_back({std::move(step)});
+  for (catalog::Step& step : steps) edits.push_back({.step = std::move(step), .statements = {statement}});
   record(seen, std::move(edits), std::move(authority));
 }
 
@@ -253,6 +254,32 @@ Task<> TransactionState::propose() {
   co_await announce_views();
 }
 
+Task<std::vector<catalog::Dropped>> TransactionState::cascaded() const {
+  std::set<uint32_t> named;
+  bool cascades = false;
+  const auto note = [&](const auto* drop) {
+    if (drop == nullptr) return;
+    named.insert(drop->id);
+    cascades |= drop->cascade;
+  };
+  for (const auto& edit : edits_) {
+    note(std::get_if<catalog::DropTable>(&edit->step));
+    note(std::get_if<catalog::DropView>(&edit->step));
+  }
+  if (!cascades) co_return {};
+  // Others may have added dependents since the statement ran.
+  std::ignore = co_await engine_->catalog.sync();
+  TransactionState latest = *this;
+  try {
+    co_await latest.catalog();
+  } catch (const Error&) {
+    co_return {};  // Saving it fails alike.
+  }
+  std::vector<catalog::Dropped> dropped = catalog::dropped_between(*latest.base_, *latest.result_);
+  std::erase_if(dropped, [&](const catalog::Dropped& each) { return named.contains(each.id); });
+  co_return dropped;
+}
+
 Task<> TransactionState::save() && {
   if (empty()) co_return;
   const auto see_through = [](TransactionState draft, Future<std::exception_ptr> ended) -> Task<> {
@@ -275,8 +302,9 @@ bool TransactionState::defines(partition::TableId table) const {
   });
 }
 
-Task<partition::TablePtr> TransactionState::save_definition(partition::TablePtr table) {
-  return is_draft_id(table->id) ? save_new_table(std::move(table)) : save_alteration(std::move(table));
+Task<partition::TablePtr> TransactionState::save_definition(partition::TablePtr table, SessionAudit& audit) {
+  return is_draft_id(table->id) ? save_new_table(std::move(table), audit)
+                                : save_alteration(std::move(table), audit);
 }
 
 Task<> TransactionState::save_part(TransactionState part, const std::string& table) const {
@@ -291,7 +319,7 @@ Task<> TransactionState::save_part(TransactionState part, const std::string& tab
   co_await std::move(part).save();
 }
 
-Task<partition::TablePtr> TransactionState::save_alteration(partition::TablePtr table) {
+Task<partition::TablePtr> TransactionState::save_alteration(partition::TablePtr table, SessionAudit& audit) {
   const CatalogPtr committed = engine_->catalog.state();
   const partition::TablePtr before = catalog::find(committed->tables, table->id);
   if (!before) throw dropped_meanwhile(table->name);
@@ -311,7 +339,10 @@ Task<partition::TablePtr> TransactionState::save_alteration(partition::TablePtr 
   alter.views_checked = co_await check_open_fields(*engine_, committed, before, table);
   TransactionState first(*engine_);
   first.keep({std::move(alter)});
-  co_await save_part(std::move(first), table->name);
+  std::set<uint64_t> statements;
+  for (const auto& edit : edits_ | std::views::filter(alters))
+    statements.insert(edit->statements.begin(), edit->statements.end());
+  co_await audit.commit_part(statements, shortens, save_part(std::move(first), table->name));
 
   const partition::TablePtr saved = catalog::find(engine_->catalog.state()->tables, table->id);
   if (!saved) throw dropped_meanwhile(table->name);
@@ -326,13 +357,13 @@ Task<partition::TablePtr> TransactionState::save_alteration(partition::TablePtr 
     catalog::AlterTable shorten{*saved};
     shorten.table.options.retention = retention;
     shorten.table.options.retention_in_doubt = false;
-    keep({.step = std::move(shorten), .only_shortens_retention = true});
+    keep({.step = std::move(shorten), .only_shortens_retention = true, .statements = std::move(statements)});
   }
   base_ = nullptr;
   co_return saved;
 }
 
-Task<partition::TablePtr> TransactionState::save_new_table(partition::TablePtr table) {
+Task<partition::TablePtr> TransactionState::save_new_table(partition::TablePtr table, SessionAudit& audit) {
   // Each part counts its draft ids from the first.
   struct Part {
     TransactionState draft;
@@ -370,7 +401,10 @@ Task<partition::TablePtr> TransactionState::save_new_table(partition::TablePtr t
   if (const auto all = drafted(*base, reordered.draft.change(*base));
       !all && all.error().is(sqlstate::kDuplicateTable))
     throw not_separable(table->name, all.error());
-  co_await save_part(first.draft, table->name);
+  std::set<uint64_t> statements;
+  for (const auto& edit : first.draft.edits_)
+    statements.insert(edit->statements.begin(), edit->statements.end());
+  co_await audit.commit_part(std::move(statements), false, save_part(first.draft, table->name));
 
   const CatalogPtr committed = engine_->catalog.state();
   const partition::TablePtr saved = catalog::find(committed->tables, table->name);

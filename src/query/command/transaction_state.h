@@ -2,6 +2,7 @@
 // sees. Nothing is locked: saving them fails if another transaction has got in their way.
 #pragma once
 
+#include "query/command/session_audit.h"
 #include "query/engine.h"
 
 namespace millrace::query {
@@ -23,10 +24,14 @@ class TransactionState {
 
   // Adds all the steps, or throws. `seen` is what catalog() last gave. Only the first step may create
   // anything. From then on the draft is good only while `authority` holds in the committed catalog.
-  void add(const CatalogPtr& seen, std::vector<catalog::Step> steps, catalog::Authority authority);
+  // `statement` is their number in the session's audit.
+  void add(const CatalogPtr& seen, std::vector<catalog::Step> steps, catalog::Authority authority,
+           uint64_t statement);
   // Unlike other changes to a reference table, this does not conflict with those of other transactions.
   Task<> add_rows(CatalogPtr seen, uint32_t reference_table, Batch rows, catalog::Author actor);
 
+  // What saving it now would drop, beyond what its steps name.
+  Task<std::vector<catalog::Dropped>> cascaded() const;
   // Makes the changes in the catalog, as one. After kUnavailable they may or may not have been made. It runs
   // to its end even if the caller stops waiting.
   Task<> save() &&;
@@ -35,7 +40,7 @@ class TransactionState {
   // Saves only that definition, so that records can be written. Returns the table as the catalog has it. A
   // new table brings its views and their retentions. A shorter retention stays in the draft, since other
   // changes may be what makes it safe.
-  Task<partition::TablePtr> save_definition(partition::TablePtr table);
+  Task<partition::TablePtr> save_definition(partition::TablePtr table, SessionAudit& audit);
 
  private:
   struct Edit {
@@ -45,6 +50,7 @@ class TransactionState {
     std::optional<size_t> rows_before;
     std::shared_ptr<Holding> holding;
     bool only_shortens_retention = false;
+    std::set<uint64_t> statements;  // That it comes from.
   };
   using Edits = std::vector<std::shared_ptr<const Edit>>;
 
@@ -55,8 +61,8 @@ class TransactionState {
   catalog::Together change(const catalog::State& state) const;
   Task<> propose();
   Task<> announce_views() const;
-  Task<partition::TablePtr> save_alteration(partition::TablePtr table);
-  Task<partition::TablePtr> save_new_table(partition::TablePtr table);
+  Task<partition::TablePtr> save_alteration(partition::TablePtr table, SessionAudit& audit);
+  Task<partition::TablePtr> save_new_table(partition::TablePtr table, SessionAudit& audit);
   // Saves `part` of this draft.
   Task<> save_part(TransactionState part, const std::string& table) const;
 

@@ -3,7 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <re2/re2.h>
 
-#include "query/command/command.h"
+#include "query/command/revocation.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -104,6 +104,8 @@ std::string user_name(const SessionState& session, const PgQuery__RoleSpec& role
 
 Task<std::string> create_user(SessionState& session, Binder& binder, const PgQuery__CreateRoleStmt& create) {
   binder.environment.require(Right::kAdmin);
+  if (!session.login.token.empty())
+    throw Error(sqlstate::kNotAllowed, "a token cannot create a user; log in with a password");
   UserOptions options = user_options(session, create.role, MILLRACE_LIST(create, options));
   catalog::User user{create.role};
   user.is_locked = !options.logs_in.value_or(create.stmt_type == PG_QUERY__ROLE_STMT_TYPE__ROLESTMT_USER);
@@ -118,7 +120,7 @@ Task<std::string> create_user(SessionState& session, Binder& binder, const PgQue
   options.steps.emplace(options.steps.begin(), catalog::CreateUser{user});
   co_await change_catalog(session, binder.environment, std::move(options.steps));
   if (!binder.environment.catalog->requires_login()) {
-    session.login = catalog::Login::of(user);
+    session.login = catalog::Login::of_session(user);
     session.warn(Error(code::kNotice,
                        "\"{}\" is the first user and an administrator, and this session's user from now on; "
                        "every client must now log in",
@@ -138,7 +140,7 @@ Task<std::string> alter_user(SessionState& session, Binder& binder, const PgQuer
   if (options.administrator)
     steps.emplace_back(catalog::Grant{name, {kEveryRelation}, bit(Right::kAdmin), !*options.administrator});
   if (options.logs_in) steps.emplace_back(catalog::SetLocked{{name}, !*options.logs_in});
-  co_await change_catalog(session, binder.environment, std::move(steps));
+  co_await change_access(session, binder.environment, std::move(steps));
   co_return "ALTER ROLE";
 }
 

@@ -1,5 +1,4 @@
 // Creating views. Whoever may read what a view reads may create it, and then owns it.
-#include "catalog/model/roles.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/stacked_views.h"
 #include "expr/rewrite.h"
@@ -17,8 +16,6 @@ namespace {
 
 // An administrator's views are the cluster's.
 std::vector<catalog::Step> with_owner(const Environment& environment, catalog::Step create) {
-  if (!catalog::may_create_views(*environment.catalog, environment.user))
-    throw Error(sqlstate::kNotAllowed, "permission denied for schema public");
   std::vector<catalog::Step> steps{std::move(create)};
   if (!environment.catalog->allows(environment.user, Right::kAdmin)) {
     steps.emplace_back(catalog::Grant{
@@ -34,21 +31,12 @@ void check_retention(const Environment& environment, const catalog::ViewDef& vie
   const catalog::Views::Ptr rollup = catalog::rollup_under(*environment.catalog, view);
   const partition::TablePtr held =
       rollup ? catalog::saved_windows_of(*environment.catalog, rollup->id) : table;
-  if (size <= held->options.retention.value_or(size) ||
-      environment.catalog->allows(environment.user, Right::kAdmin, table->id))
-    return;
+  if (size <= held->options.retention.value_or(size)) return;
+  environment.rights_used.emplace(table->id, Right::kAdmin);
+  if (environment.catalog->allows(environment.user, Right::kAdmin, table->id)) return;
   throw Error(sqlstate::kNotAllowed,
               "permission denied: a window that is longer than the retention of \"{}\" needs admin on {}",
               rollup ? rollup->name : table->name, rollup ? "its table" : "it");
-}
-
-// It gives the table a watermark, which decides what becomes of other users' records.
-void check_first_view(const Environment& environment, const catalog::ViewDef& view) {
-  const catalog::State& state = *environment.catalog;
-  if (state.views.has_any_of(view.table) || state.allows(environment.user, Right::kAdmin, view.table)) return;
-  throw Error(sqlstate::kNotAllowed,
-              "permission denied: the first materialized view of \"{}\" needs admin on it",
-              *state.name_of(view.table));
 }
 
 // Whether a condition on a group's aggregates, or one of its alternatives, holds only if it has no records.
@@ -102,10 +90,10 @@ uint32_t id_to_replace(const Environment& environment, const auto& views, const 
   return old->id;
 }
 
-// Whoever replaces a view that is not theirs answers for what its new query reads.
-std::vector<catalog::Author> authors_of_replacement(const Environment& environment, uint32_t view) {
+// Whoever replaces a view answers for what its new query reads.
+std::vector<catalog::Author> authors_of_replacement(const Environment& environment) {
   const auto user = catalog::find(environment.catalog->users, environment.user);
-  if (!user || user->owns(view) || user->has(Right::kAdmin, kEveryRelation)) return {};
+  if (!user || user->has(Right::kAdmin, kEveryRelation)) return {};
   return {{user->name, user->incarnation}};
 }
 
@@ -181,7 +169,6 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
   const PgQuery__CreateTableAsStmt& create = *statement.tree().create_table_as_stmt;
   catalog::ViewDef view = define_view(binder, create);
   view.sql = statement.text();
-  check_first_view(binder.environment, view);
   check_retention(binder.environment, view);
   warn_if_waiting_for_nothing(session, *binder.environment.catalog, view);
   const bool may_replace = statement.replaces_materialized_view();
@@ -197,7 +184,7 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
   if (view.id == 0) {
     steps = with_owner(environment, catalog::CreateView{.view = view, .source_fingerprint = bound_to});
   } else if (!repeats_fixed_view(*environment.catalog, view)) {
-    view.authors = authors_of_replacement(environment, view.id);
+    view.authors = authors_of_replacement(environment);
     window::note_replaced(view, *environment.catalog->views.at(view.name));
     check_publications_of(*environment.catalog, view);
     steps.emplace_back(catalog::ReplaceView{.view = view, .source_fingerprint = bound_to});
@@ -228,7 +215,7 @@ Command create_plain_view_command(Binder& binder, const Statement& statement) {
   if (view.sources.empty()) environment.require(Right::kAdmin);
   if (statement.tree().view_stmt->replace)
     view.id = id_to_replace(environment, environment.catalog->plain_views, view.name, "view");
-  if (view.id != 0) view.authors = authors_of_replacement(environment, view.id);
+  if (view.id != 0) view.authors = authors_of_replacement(environment);
   std::vector<catalog::Step> steps{catalog::PutPlainView{view}};
   if (view.id == 0) steps = with_owner(environment, steps.front());
   expect_open_fields(*environment.catalog, view, steps);

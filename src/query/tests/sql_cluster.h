@@ -74,7 +74,7 @@ class SqlCluster {
 
   // As node 0 knows the user.
   catalog::Login login(std::string_view user) {
-    return catalog::Login::of(*catalog::find(nodes_[0]->catalog.state()->users, user));
+    return catalog::Login::of_session(*catalog::find(nodes_[0]->catalog.state()->users, user));
   }
 
   Lines sql(std::string text, size_t node = 0) { return sql(nodes_[node]->session, std::move(text)); }

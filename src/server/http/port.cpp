@@ -194,7 +194,7 @@ Task<catalog::Login> Port::authenticate(std::string authorization, bool must_con
   } else if (const auto given = basic_credentials(authorization)) {
     const auto user = co_await find_confirmed(given->user);
     if (co_await passwords_.accepts(services_.runtime, user, given->password))
-      login = {user->name, user->incarnation, user->verifier.stored_key};
+      login = catalog::Login::of_request(*user);
   }
   if (!login || !login->incarnation) {
     ++services_.runtime.metrics()[catalog::kFailedLoginsMetric];

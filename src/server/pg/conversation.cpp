@@ -70,7 +70,9 @@ bool names_statement(Message& message) {
 
 Conversation::Conversation(const Services& services, Wire& wire, catalog::Login login)
     : runtime_(services.runtime),
+      catalog_(services.catalog),
       wire_(wire),
+      has_logged_in_(login.incarnation.has_value()),
       session_(services.queries, std::move(login)),
       runner_(services.runtime, wire, session_, services.queries) {}
 
@@ -79,10 +81,25 @@ Task<> Conversation::run() {
   session_.on_interrupt(
       [this](Interrupt how) { how == Interrupt::kCancel ? runner_.cancel() : terminated_.notify(); });
   session_.watch_client(std::bind_front(&Socket::has_sent_within, &wire_.socket()));
+  TaskScope watching;
+  if (has_logged_in_) watching.spawn(end_with_login());
   if (co_await unless_stopped(terminated_, converse())) co_return;
   // A client that has stopped reading is in the middle of a message, and can be told nothing.
   if (wire_.is_flushing()) throw Disconnected();
+  session_.check_login();
   throw Error(query::code::kTerminated, "terminating connection due to administrator command");
+}
+
+// A running statement checks the login by itself, and may be the one that ends it.
+Task<> Conversation::end_with_login() {
+  try {
+    while (true) {
+      co_await catalog_.changes().wait();
+      if (awaits_message_) session_.check_login();
+    }
+  } catch (const Error&) {
+    terminated_.notify();
+  }
 }
 
 Task<> Conversation::converse() {
@@ -92,6 +109,7 @@ Task<> Conversation::converse() {
   bool skipping = false;  // After an error in the extended protocol, everything up to Sync is dropped.
   while (true) {
     const Message message = co_await next_message();
+    awaits_message_ = false;
     const char type = message.type();
     if (type == kTerminate) {
       if (parts_.awaits_next) co_await end_batch();  // Its Sync was a commit.
@@ -141,6 +159,7 @@ Task<Message> Conversation::next_message() {
   if (parts_.awaits_next && !wire_.has_unread_input() &&
       !co_await wire_.receive(Wire::kEarlyBytesMax, runtime_.now() + kWaitForNextPart))
     co_await end_batch();
+  awaits_message_ = true;
   if (std::exchange(is_idle_, false) && !wire_.has_unread_input()) co_await await_client();
   if (inserts_.empty()) co_return co_await wire_.read();
   const Message flush(from_client::kFlush, "");

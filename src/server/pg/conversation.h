@@ -26,6 +26,7 @@ class Conversation {
   };
 
   Task<> converse();
+  Task<> end_with_login();
   Task<> await_client();
   Task<Message> next_message();
   Task<> handle(Message message);
@@ -44,7 +45,9 @@ class Conversation {
   const query::Prepared& statement(const std::string& name);
 
   Runtime& runtime_;
+  catalog::Service& catalog_;
   Wire& wire_;
+  bool has_logged_in_;
   InputCharge parsed_{runtime_};
   query::Session session_;
   Runner runner_;
@@ -52,6 +55,7 @@ class Conversation {
   InsertBatch inserts_{wire_, session_, runner_};
   Parts parts_;
   bool is_idle_ = false;  // The client has had all its answers, and has sent nothing since.
+  bool awaits_message_ = false;
   std::optional<query::Prepared> unnamed_;
   PortalTable portals_{runtime_, session_};
 };

@@ -196,7 +196,7 @@ Task<catalog::Login> Port::authenticate(Wire& wire, std::string user, Instant de
   }
   if (current->is_locked) throw catalog::locked_out(user);
   wire.send('R').number(kSaslFinal).bytes(*signature);
-  co_return catalog::Login::of(*known);
+  co_return catalog::Login::of_session(*current);
 }
 
 }  // namespace millrace::server::pg

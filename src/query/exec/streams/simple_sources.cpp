@@ -29,6 +29,16 @@ class RowsStream : public Stream {
   size_t given_ = 0;
 };
 
+class BatchesStream : public Stream {
+ public:
+  explicit BatchesStream(std::function<Task<std::optional<Batch>>()> next) : next_(std::move(next)) {}
+
+  Task<std::optional<Batch>> next() override { return next_(); }
+
+ private:
+  std::function<Task<std::optional<Batch>>()> next_;
+};
+
 class ValuesStream : public Stream {
  public:
   ValuesStream(Runtime& runtime, Values values, std::vector<Type> types)
@@ -168,6 +178,10 @@ std::unique_ptr<Stream> open_rows(Batch rows) { return std::make_unique<RowsStre
 
 std::unique_ptr<Stream> open_rows(std::function<Task<Batch>()> compute) {
   return std::make_unique<RowsStream>(std::move(compute));
+}
+
+std::unique_ptr<Stream> open_batches(std::function<Task<std::optional<Batch>>()> next) {
+  return std::make_unique<BatchesStream>(std::move(next));
 }
 
 std::unique_ptr<Stream> open_values(Runtime& runtime, Values values, std::vector<Type> types) {

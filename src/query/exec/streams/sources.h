@@ -9,6 +9,7 @@ namespace millrace::query {
 
 std::unique_ptr<Stream> open_rows(Batch rows);
 std::unique_ptr<Stream> open_rows(std::function<Task<Batch>()> compute);
+std::unique_ptr<Stream> open_batches(std::function<Task<std::optional<Batch>>()> next);
 std::unique_ptr<Stream> open_values(Runtime& runtime, Values values, std::vector<Type> types);
 std::unique_ptr<Stream> open_series(Runtime& runtime, const Series& series);
 std::unique_ptr<Stream> open_append(Run& run, Append append);

@@ -1,0 +1,83 @@
+#include "catalog/model/readers.h"
+
+#include <algorithm>
+
+namespace millrace::catalog {
+namespace {
+
+// It remembers its answers, since views can share their sources.
+class Readers {
+ public:
+  Readers(const State& state, uint32_t layout) : state_(state), layout_(layout) {}
+
+  bool may_read(const User& user, uint32_t relation) {
+    const auto view = find(state_.plain_views, relation);
+    if (!view) return may_read_stored(user, relation);
+    if (const auto known = known_.find({&user, relation}); known != known_.end()) return known->second;
+    const bool needs_grant = view->sources.empty() && layout_ >= 7;
+    const bool may = (!needs_grant && may_read_sources(user, *view)) ||
+                     (user.has(Right::kRead, relation) && owners_may_read(*view));
+    return known_[{&user, relation}] = may;
+  }
+
+ private:
+  bool may_read_stored(const User& user, uint32_t relation) const {
+    const auto view = find(state_.views, relation);
+    if (!view) return user.has(Right::kRead, relation);
+    return may_read_input(user, *view) || (user.has(Right::kRead, relation) && authors_may_read(*view));
+  }
+
+  bool may_read_input(const User& user, const ViewDef& view) const {
+    if (view.source != 0) return may_read_stored(user, view.source);
+    const auto may_read_one = [&](uint32_t table) { return user.has(Right::kRead, table); };
+    return may_read_one(view.table) && std::ranges::all_of(view.dimensions, may_read_one);
+  }
+
+  bool authors_may_read(const ViewDef& view) const {
+    return all(view.authors, [&](const User& author) { return may_read_input(author, view); });
+  }
+
+  // Whether they all still exist, and pass the test.
+  template <class Test>
+  bool all(const std::vector<Author>& authors, Test test) const {
+    return std::ranges::all_of(authors, [&](const Author& author) {
+      const auto user = find(state_.users, author.user);
+      return user && user->incarnation == author.incarnation && test(*user);
+    });
+  }
+
+  bool may_read_sources(const User& user, const PlainView& view) {
+    return std::ranges::all_of(view.sources,
+                               [&](const PlainView::Source& source) { return may_read(user, source.id); });
+  }
+
+  // As in PostgreSQL, a grant passes on no more than those who can change the view, or one under it, have.
+  bool owners_may_read(const PlainView& view) {
+    std::set<uint32_t> views = state_.relations_under(view.id);
+    views.insert(view.id);
+    for (const uint32_t id : views) {
+      if (const auto stored = find(state_.views, id); stored && layout_ >= 7 && !authors_may_read(*stored))
+        return false;
+      const auto each = find(state_.plain_views, id);
+      if (!each) continue;
+      const auto suffices = [&](const User& user) { return may_read_sources(user, *each); };
+      const auto falls_short = [&](const auto& user) {
+        return user.second->owns(id) && !suffices(*user.second);
+      };
+      if (std::ranges::any_of(state_.users, falls_short) || !all(each->authors, suffices)) return false;
+    }
+    return true;
+  }
+
+  const State& state_;
+  uint32_t layout_;
+  std::map<std::pair<const User*, uint32_t>, bool> known_;
+};
+
+}  // namespace
+
+bool may_read(const State& state, const User& user, uint32_t relation, uint32_t layout) {
+  return user.has(Right::kRead, kEveryRelation) || Readers(state, layout).may_read(user, relation);
+}
+
+}  // namespace millrace::catalog

@@ -1,0 +1,11 @@
+// Who may read a relation, by a grant on it or by rights on what it reads.
+#pragma once
+
+#include "catalog/model/state.h"
+
+namespace millrace::catalog {
+
+// By the rules of the release that brought `layout`, since all replicas must judge a logged change alike.
+bool may_read(const State& state, const User& user, uint32_t relation, uint32_t layout);
+
+}  // namespace millrace::catalog
