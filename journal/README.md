@@ -41,6 +41,7 @@ Entries use the names that the code had when they were written.
 - [Sharing librdkafka's clients, and reading a backlog once](kafka-clients.md)
 - [Avro, Protobuf and transforms](kafka-formats.md)
 - [Knowing which Kafka log an offset counts in](kafka-landmarks.md)
+- [Reading a Kafka message twice, under two rules](kafka-rules.md)
 - [Kafka subscriptions](kafka.md)
 - [The catalog logs a large change in pieces](large-changes-in-pieces.md)
 - [A group for each of thirty million meters](large-views.md)

@@ -44,3 +44,4 @@ With a table's zone, the whole `INSERT` runs in it. Applying it only to the stor
 
 A file's rows show by their order which pass of the hour they are in. Messages do not: which are polled together is chance, and a producer may repeat one. So each message is
 judged alone, and a lone local time in that hour is set aside as `invalid`, with its text.
+That left finals short once a year, so a partition is [now read as a pipe is](bugs/leads-14-kafka-lost-the-autumn-hour.md).

@@ -61,7 +61,7 @@ Shipment Sender::as_of_now(Shipment write, Origin origin) const {
   }
   const std::optional<std::string>& zone = read_under_->options.zone;
   const bool goes_by_zone = terms_.takes_table_zone && zone;
-  if (goes_by_zone && zone != current_->options.zone) {
+  if (goes_by_zone && zone != current_->options.zone && !origin.needs_no_zone && !write.unparsed()) {
     throw Error(sqlstate::kUnavailable,
                 "the zone of \"{}\" changed while this input was read; send the rest again", current_->name);
   }
@@ -84,8 +84,11 @@ Shipment Sender::as_of_now(Shipment write, Origin origin) const {
 }
 
 format::FieldReading Sender::reading_of(Origin origin) const {
-  return {origin.is_csv, terms_.conventions.decimal_comma, *terms_.named_fields,
-          terms_.conventions.null_words};
+  format::Options values = *terms_.named_fields;
+  if (terms_.takes_table_zone && read_under_->options.zone &&
+      current_->options.zone != read_under_->options.zone)
+    values.zone = format::find_zone(current_->options.zone.value_or("UTC"));
+  return {origin.is_csv, terms_.conventions.decimal_comma, values, terms_.conventions.null_words};
 }
 
 Task<bool> Sender::renew(partition::Epoch epoch, Instant deadline) {

@@ -32,6 +32,7 @@ struct Terms {
 struct Origin {
   bool is_csv = false;
   bool has_unknown_fields = false;  // They are unparsed, for want of a column.
+  bool needs_no_zone = false;       // They would be the same in any.
 };
 
 class Sender {

@@ -32,7 +32,7 @@ class Decoder {
   void add(const Message& message) {
     std::string_view json;
     try {
-      json = contents_.json_of(message.value, [this](std::string_view field) { return has_column(field); });
+      json = contents_.json_of(message.value, keeps_null_);
     } catch (const Error& error) {
       return reject(message, error.message());
     }
@@ -64,9 +64,6 @@ class Decoder {
   }
 
  private:
-  // Such a field's null must be said, or the column would get its default.
-  bool has_column(std::string_view field) const { return names_.use_of(field).column.has_value(); }
-
   void reject(const Message& message, std::string_view cause) {
     read_lines();
     decoded_.reject(message.offset, contents_.raw_form_of(message.value), cause);
@@ -109,8 +106,7 @@ class Decoder {
         packed[runs.size()] = to_bytes(std::exchange(run->batch, {}));
       runs.push_back(std::move(*run));
     }
-    // Which messages are polled together is chance, and a producer may repeat one. So their order proves
-    // nothing about an hour that comes twice.
+    // Which messages are polled together is chance, so it takes a Run to place times by their order.
     if (syntax == format::Syntax::kNdjson && std::ranges::any_of(runs, &format::Records::rest_on_others))
       throw Error(sqlstate::kInvalidText, "messages must be read one by one");
     std::optional<Error> of_a_long_one;  // Whose raw text may be cut.
@@ -123,11 +119,11 @@ class Decoder {
         records_.append(run.batch);
       }
       for (format::InvalidRecord& record : run.invalid) {
+        decoded_.has_unplaced_times |= run.rest_on_others && record.cause.is(format::kInvalidDatetime);
         if (syntax == format::Syntax::kJson && record.raw.size() + 4 > format::kRecordBytesMax) {
           of_a_long_one = record.cause;
         } else {
-          decoded_.reject(offsets[std::min<size_t>(record.row, offsets.size()) - 1], record.raw,
-                          without_line_number(record.cause.message()));
+          decoded_.reject(offsets[std::min<size_t>(record.row, offsets.size()) - 1], record);
         }
       }
     }
@@ -143,7 +139,7 @@ class Decoder {
 
   Contents& contents_;
   format::ReadOptions options_;
-  format::FieldNames names_{options_.schema, options_.conventions};
+  KeepsNull keeps_null_ = nulls_with_columns(options_);
   size_t bytes_max_;
   Buffer lines_;
   std::vector<int64_t> offsets_;  // Of those.
@@ -154,11 +150,21 @@ class Decoder {
 }  // namespace
 
 void Decoded::reject(int64_t offset, std::string_view raw, std::string_view cause) {
-  first_invalid_offset = std::min(offset, first_invalid_offset.value_or(offset));
+  invalid_offsets.insert(offset);
   while (!raw.empty()) {
     raw.remove_prefix(invalid.emplace_back(format::whole_characters(raw, format::kRecordBytesMax)).size());
     causes.push_back(fmt::format("offset {}: {}", offset, format::printable(cause, 700)));
   }
+}
+
+void Decoded::reject(int64_t offset, const format::InvalidRecord& record) {
+  reject(offset, record.raw, without_line_number(record.cause.message()));
+}
+
+KeepsNull nulls_with_columns(const format::ReadOptions& options) {
+  return [names = format::FieldNames(options.schema, options.conventions)](std::string_view field) {
+    return names.use_of(field).column.has_value();
+  };
 }
 
 Decoded decode(const MessageList& messages, Contents& contents, format::ReadOptions options,

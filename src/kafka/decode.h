@@ -16,14 +16,20 @@ struct Decoded {
 
   // The message's offset will be committed, so all of `raw` is kept, in as many rows as that takes.
   void reject(int64_t offset, std::string_view raw, std::string_view cause);
+  void reject(int64_t offset, const format::InvalidRecord& record);
+  bool has_records() const { return !earlier.empty() || records.rows > 0; }
 
   std::vector<Packed> earlier;  // These come before `records`.
   Batch records;                // In the order of the messages.
   format::Spellings spellings;
   std::vector<std::string> invalid;
   std::vector<std::string> causes;  // One for each of those.
-  std::optional<int64_t> first_invalid_offset;
+  std::set<int64_t> invalid_offsets;
+  bool has_unplaced_times = false;  // In an hour that comes twice. The messages around them might tell.
 };
+
+// Such a field's null must be said, or the column would get its default. `options` must outlive the result.
+KeepsNull nulls_with_columns(const format::ReadOptions& options);
 
 // As JSON, a message's value is an object, several on separate lines, or an array of them. Whatever else it
 // holds is invalid, and never changes how another message is read. A message's records are packed once they

@@ -16,7 +16,7 @@ namespace {
 
 // librdkafka decompresses a whole answer at once, whatever its queue holds.
 constexpr size_t kExpansion = 32;
-constexpr size_t kFetchBytesMin = 1 << 20;
+constexpr size_t kFetchBytesMin = 64 << 10;
 constexpr const char* kServers = "bootstrap.servers";
 
 using Config = Owned<rd_kafka_conf_t, rd_kafka_conf_destroy>;
@@ -62,6 +62,8 @@ Properties tuned(Properties properties, const Tuning& tuning) {
        {"queued.min.messages", std::to_string(tuning.queued_messages())},
        {"queued.max.messages.kbytes", std::to_string(tuning.queued_value_bytes() >> 10)},
        {"fetch.max.bytes", std::to_string(std::max(tuning.queue_bytes / kExpansion, kFetchBytesMin))}});
+  // It refuses a fetch that is smaller than this. A broker sends a larger batch all the same.
+  properties["message.max.bytes"] = properties.at("fetch.max.bytes");
   // Whatever the subscription says, this is asked only when an offset is out of range, which must be told.
   properties[catalog::SourceDef::kOffsetReset] = "error";
   if (tuning.purpose != Purpose::kReading) properties.erase(catalog::SourceDef::kGroup);

@@ -10,10 +10,8 @@
 #include "base/handle.h"
 #include "format/readers/local_times.h"
 #include "kafka/blocking.h"
-#include "kafka/transform.h"
 #include "lsm/rows/shape.h"
 #include "partition/clock/client.h"
-#include "server/record_stream.h"
 #include "server/running.h"
 
 namespace millrace::kafka {
@@ -38,17 +36,19 @@ Task<> both(Runtime& runtime, Task<> first, Task<> second) {
 }  // namespace
 
 Reader::Reader(const Surroundings& surroundings, const catalog::SourceDef& source, Settings settings,
-               std::function<Properties()> connection, uint32_t number)
+               Rule rule, std::function<Properties()> connection, uint32_t number)
     : catalog_(surroundings.catalog),
       feeds_(surroundings.feeds),
       handles_(surroundings.handles),
       query_pool_(surroundings.query_pool),
+      make_spool_file_(surroundings.make_spool_file),
       router_(feeds_.router()),
       runtime_(router_.runtime()),
       source_(source.id),
       subscription_(source.name),
       table_(source.table),
       settings_(std::move(settings)),
+      rule_(std::move(rule)),
       connection_(std::move(connection)),
       number_(number),
       queue_bytes_(std::clamp(runtime_.memory().limit_bytes() / 64, size_t{2} << 20, size_t{128} << 20)) {
@@ -151,6 +151,7 @@ Task<> Reader::discover() {
   }
   co_await note_gaps_of_added(found, states, starts);
   for (const TopicPartition& partition : replaced_) starts.erase(partition);
+  co_await end_passes(found, starts);
   co_await rewind(found, starts);
   Offsets ends = co_await readable_ends(found);
   co_await open_feeds(found, states, starts, ends);
@@ -197,7 +198,10 @@ Task<> Reader::rewind(std::vector<TopicPartition> partitions, Bookmarks& starts)
     int64_t& offset = earlier[partition].next_offset;
     offset = std::clamp(first, offset, starts[partition].next_offset);
   }
-  for (const auto& [partition, bookmark] : earlier) starts[partition] = bookmark;
+  for (const auto& [partition, bookmark] : earlier) {
+    starts[partition] = bookmark;
+    begin_pass(partition, bookmark.next_offset, note);
+  }
   co_await blocking(runtime_, [consumer = consumer_, earlier] {
     consumer->commit_and_wait(earlier);
     return true;
@@ -330,39 +334,47 @@ Task<> Reader::keep_reading() {
   }
 }
 
-Task<> Reader::fetch(Load& load) {
+Task<Polled> Reader::poll(Load& load) {
   co_await find_landmarks();
   co_await start_fetching();
+  const auto has_transform = [](const auto& rule) { return rule.second.contains("transform"); };
   // A record takes every column's width once it is decoded, however short its message is.
   const Consumer::PollLimits limits{
       .bytes = queue_bytes_ / 8,
       .records = queue_bytes_ / lsm::slot_bytes(types_of(router_.table(table_)->schema)) + 1,
-      .only_values = settings_.transform.empty()};
-  const auto polled = co_await blocking(
-      runtime_, [consumer = consumer_, limits] { return std::make_shared<Polled>(consumer->poll(limits)); });
+      .only_values = settings_.transform.empty() && std::ranges::none_of(source()->rules, has_transform)};
+  Polled polled = std::move(*co_await blocking(
+      runtime_, [consumer = consumer_, limits] { return std::make_shared<Polled>(consumer->poll(limits)); }));
   note_commits();
-  for (const auto& [partition, messages] : *polled) co_await note_polled(partition, messages);
-  std::erase_if(*polled, [](const auto& entry) { return !entry.second.next_offset; });
+  for (const auto& [partition, messages] : polled) co_await note_polled(partition, messages);
+  std::erase_if(polled, [](const auto& entry) { return !entry.second.next_offset; });
   if (consumer_->is_drained()) co_await check_for_stalls();
   load.confirmed = co_await check_trails();
-  if (polled->empty()) co_return;
+  co_return polled;
+}
+
+Task<> Reader::fetch(Load& load) {
+  const auto polled = std::make_shared<Polled>(runs_to_take());
+  for (const TopicPartition& partition : std::views::keys(*polled))
+    load.confirmed[partition] = positions_.at(partition).trail.fetched().value();
+  if (polled->empty()) *polled = co_await poll(load);
   // Setting a message aside for want of these would only be followed by the whole topic. Meanwhile watch()
   // keeps the feeds open.
   const auto clearing = on_release([this] { awaited_.clear(); });
-  const Schemas schemas = co_await find_schemas(polled);
-  while (true) {
+  while (!polled->empty()) {
     try {
-      co_return co_await decode_into(load, polled, schemas);
+      co_await decode_into(load, polled);
+      break;
     } catch (const format::MissingZone& refusal) {
       awaited_ = fmt::format("waiting for a zone: {}", refusal.message());
       note_health(awaited_);
     }
     while (!router_.table(table_)->options.zone) co_await catalog_.changes().wait_for(kWatchPeriod);
   }
+  std::erase_if(load.confirmed, [&](const auto& entry) { return positions_.at(entry.first).run != nullptr; });
 }
 
-Task<Schemas> Reader::find_schemas(std::shared_ptr<const Polled> polled) {
-  const Formats formats = settings_.formats;
+Task<Schemas> Reader::find_schemas(std::shared_ptr<const Polled> polled, Formats formats) {
   while (formats.needs_registry()) {
     try {
       co_return co_await blocking(runtime_, [registry = registry_, polled, formats] {
@@ -378,38 +390,6 @@ Task<Schemas> Reader::find_schemas(std::shared_ptr<const Polled> polled) {
     co_await sleep(runtime_, kRetryDelay);
   }
   co_return Schemas();
-}
-
-Task<> Reader::decode_into(Load& load, std::shared_ptr<const Polled> polled, Schemas schemas) {
-  // Taken after any wait, so that a message may use a column that was added meanwhile.
-  load.table = router_.table(table_);
-  const format::ReadOptions options =
-      server::read_options_for(*load.table, settings_.values, settings_.conventions);
-  load.terms = server::terms_for(options);
-  if (!settings_.transform.empty()) {
-    load.terms.named_fields.reset();
-    if (transformed_for_ != load.table) {
-      transform_ = co_await offload(runtime_, Priority::kIntake, [settings = settings_, table = load.table] {
-        return std::make_shared<const query::Transform>(bind_transform(settings, *table));
-      });
-    }
-    transformed_for_ = load.table;
-  }
-  load.parcels = co_await offload(
-      runtime_, Priority::kIntake,
-      [polled, options, schemas, formats = settings_.formats, select = transform_, pool = query_pool_,
-       bytes = queue_bytes_] {
-        Contents contents(formats, schemas);
-        std::vector<Parcel> parcels;
-        parcels.reserve(polled->size());
-        for (const auto& [partition, some] : *polled) {
-          parcels.push_back({partition,
-                             select ? transform(some.with_values, partition, contents, *select, pool, bytes)
-                                    : decode(some.with_values, contents, options, bytes),
-                             *some.next_offset});
-        }
-        return parcels;
-      });
 }
 
 // Of the partitions that are new or were stopped, and of those that have fallen far behind. The latter lose
@@ -443,6 +423,7 @@ Task<> Reader::note_polled(TopicPartition partition, const Messages& messages) {
   Position& position = positions_.at(partition);
   if (messages.next_offset) {
     position.trail.note_fetched(messages);
+    position.fetched_at = runtime_.now();
     position.wanting_since.reset();
     position.trouble.clear();
   }
@@ -454,6 +435,10 @@ Task<> Reader::note_polled(TopicPartition partition, const Messages& messages) {
   } else if (messages.stop->is(kOutOfRange)) {
     co_await note_loss(fmt::format("the offset of {} is out of range, and it is read from its beginning",
                                    feed_of(partition)));
+    if (position.run) {
+      replaced_.insert(partition);
+      throw Error(kStartAgain, "");
+    }
     position.trail = Trail(std::nullopt);
     position.resumes_at = runtime_.now();
   } else {
@@ -466,7 +451,7 @@ Task<> Reader::deliver(Load load) {
   while (finishing_.size() > 0) co_await sleep(runtime_, kRetryDelay);  // Until it is cancelled.
   is_delivering_ = true;
   const auto ending = on_release([this] { is_delivering_ = false; });
-  co_await note_first_invalid(load);
+  co_await note_reading(load);
   std::vector<Task<>> deliveries;
   deliveries.reserve(load.parcels.size());
   for (Parcel& parcel : load.parcels) deliveries.push_back(deliver(load, std::move(parcel)));
@@ -479,42 +464,51 @@ Task<> Reader::deliver(Load load) {
 }
 
 Task<> Reader::deliver(const Load& load, Parcel parcel) {
-  Position& position = positions_.at(parcel.partition);
-  auto& [earlier, records, spellings, invalid, causes, first_invalid_offset] = parcel.decoded;
-  if (!earlier.empty() || records.rows > 0 || !invalid.empty()) {
-    position.last_message_at = runtime_.now();
-    feed::Request request = feeds_.begin(load.table, feed_of(parcel.partition), load.terms);
-    if (!invalid.empty()) {
-      status_.last_invalid = fmt::format("{}: {}", feed_of(parcel.partition), causes.back());
-      co_await request.write_invalid(std::move(invalid), feed::Request::kForever, true, std::move(causes));
-    }
-    for (Decoded::Packed& part : earlier) {
-      Batch unpacked = co_await offload(runtime_, Priority::kIntake,
-                                        [bytes = part.records] { return from_bytes<Batch>(bytes); });
-      co_await request.write(std::move(unpacked), feed::Request::kForever, {}, std::move(part.spellings));
-    }
-    if (records.rows > 0)
-      co_await request.write(std::move(records), feed::Request::kForever, {}, std::move(spellings));
-    const feed::Tally tally = request.tally();
-    if (tally[Outcome::kUnacknowledged] > 0) throw Error(sqlstate::kUnavailable, "rows are unacknowledged");
-    co_await request.finish();
-    note_outcomes(tally);
+  for (Decoded& decoded : parcel.decoded) {
+    if (decoded.has_records() || !decoded.invalid.empty())
+      co_await write(load, parcel.partition, std::move(decoded));
   }
-  position.acknowledged = parcel.next_offset;
+  if (!parcel.run) positions_.at(parcel.partition).acknowledged = parcel.next_offset;
 }
 
-// Stored before any offset passes them, so that REFRESH PUBLICATION misses none.
-Task<> Reader::note_first_invalid(const Load& load) {
+Task<> Reader::write(const Load& load, TopicPartition partition, Decoded decoded) {
+  positions_.at(partition).last_message_at = runtime_.now();
+  feed::Request request = feeds_.begin(load.table, feed_of(partition), load.terms);
+  if (!decoded.invalid.empty()) {
+    status_.last_invalid = fmt::format("{}: {}", feed_of(partition), decoded.causes.back());
+    co_await request.write_invalid(std::move(decoded.invalid), feed::Request::kForever, true,
+                                   std::move(decoded.causes));
+  }
+  for (Decoded::Packed& part : decoded.earlier) {
+    Batch unpacked = co_await offload(runtime_, Priority::kIntake,
+                                      [bytes = part.records] { return from_bytes<Batch>(bytes); });
+    co_await request.write(std::move(unpacked), feed::Request::kForever, {}, std::move(part.spellings));
+  }
+  if (decoded.records.rows > 0)
+    co_await request.write(std::move(decoded.records), feed::Request::kForever, {},
+                           std::move(decoded.spellings));
+  const feed::Tally tally = request.tally();
+  if (tally[Outcome::kUnacknowledged] > 0) throw Error(sqlstate::kUnavailable, "rows are unacknowledged");
+  co_await request.finish();
+  note_outcomes(tally);
+}
+
+// Stored before any offset passes them, so that REFRESH PUBLICATION misses no invalid message, and saves no
+// other a second time.
+Task<> Reader::note_reading(const Load& load) {
   const std::shared_ptr<const catalog::SourceDef> stored = source();
   catalog::NoteReading note{.source = source_};
   for (const Parcel& parcel : load.parcels) {
-    const std::optional<int64_t> offset = parcel.decoded.first_invalid_offset;
-    if (!offset) continue;
-    const auto known = stored->first_invalid.find(feed_of(parcel.partition));
-    if (known == stored->first_invalid.end() || *offset < known->second)
-      note.first_invalid[feed_of(parcel.partition)] = *offset;
+    if (parcel.first_offset) begin_pass(parcel.partition, *parcel.first_offset, note);
+    const std::string feed = feed_of(parcel.partition);
+    int64_t least = stored->first_invalid.contains(feed) ? stored->first_invalid.at(feed) : INT64_MAX;
+    for (const Decoded& decoded : parcel.decoded) {
+      if (!decoded.invalid_offsets.empty() && *decoded.invalid_offsets.begin() < least)
+        note.first_invalid[feed] = least = *decoded.invalid_offsets.begin();
+    }
   }
-  if (!note.first_invalid.empty()) or_throw(co_await catalog_.change(std::move(note)));
+  if (!note.first_invalid.empty() || !note.passes.empty())
+    or_throw(co_await catalog_.change(std::move(note)));
 }
 
 void Reader::note_outcomes(const feed::Tally& tally) {

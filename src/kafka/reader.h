@@ -6,15 +6,9 @@
 #include "catalog/service.h"
 #include "feed/client.h"
 #include "kafka/consumer.h"
-#include "kafka/decode.h"
 #include "kafka/protocol.h"
-#include "kafka/settings.h"
+#include "kafka/rule.h"
 #include "kafka/trail.h"
-
-namespace millrace::query {
-struct QueryPool;
-class Transform;
-}  // namespace millrace::query
 
 namespace millrace::kafka {
 
@@ -24,6 +18,7 @@ struct Surroundings {
   feed::Client& feeds;
   std::shared_ptr<Handles> handles;
   std::shared_ptr<query::QueryPool> query_pool;
+  format::MakeSpoolFile make_spool_file;
 };
 
 // It runs from its construction, and starts again from the committed offsets after any error. Two readers of
@@ -31,7 +26,7 @@ struct Surroundings {
 class Reader {
  public:
   // `connection` is called for each try, and its Error is reported as any other.
-  Reader(const Surroundings& surroundings, const catalog::SourceDef& source, Settings settings,
+  Reader(const Surroundings& surroundings, const catalog::SourceDef& source, Settings settings, Rule rule,
          std::function<Properties()> connection, uint32_t number);
 
   const ReaderStatus& status() const { return status_; }
@@ -63,13 +58,17 @@ class Reader {
     int64_t end = 0;                       // Likewise, or 0 if it did not answer.
     std::optional<Instant> wanting_since;  // Since when Kafka has had more, and none has come.
     Instant next_beacon_at;
+    Instant fetched_at;
+    std::shared_ptr<Run> run;              // While records wait in it.
     std::optional<Goal> goal;              // Kept until it has been reached.
     std::optional<int64_t> lost_landmark;  // The offset of one that Kafka is known to have deleted.
   };
 
   struct Parcel {
     TopicPartition partition;
-    Decoded decoded;
+    std::vector<Decoded> decoded;  // By each rule, of which the last is the present one.
+    std::shared_ptr<Run> run;
+    std::optional<int64_t> first_offset;  // Of the messages for that rule, if it makes records of any.
     int64_t next_offset;
   };
 
@@ -100,15 +99,27 @@ class Reader {
 
   Task<> keep_reading();
   Task<> fetch(Load& load);
-  Task<Schemas> find_schemas(std::shared_ptr<const Polled> polled);
-  Task<> decode_into(Load& load, std::shared_ptr<const Polled> polled, Schemas schemas);
+  Task<Polled> poll(Load& load);
+  Task<Schemas> find_schemas(std::shared_ptr<const Polled> polled, Formats formats);
   Task<> start_fetching();
   Task<bool> is_in_range(TopicPartition partition, int64_t offset);
   Task<> note_polled(TopicPartition partition, const Messages& messages);
   Task<> deliver(Load load);
   Task<> deliver(const Load& load, Parcel parcel);
-  Task<> note_first_invalid(const Load& load);
+  Task<> write(const Load& load, TopicPartition partition, Decoded decoded);
+  Task<> note_reading(const Load& load);
   void note_outcomes(const feed::Tally& tally);
+
+  // These are in reader_rules.cpp.
+  Task<> decode_into(Load& load, std::shared_ptr<const Polled> polled);
+  Task<std::shared_ptr<const BoundRule>> bound(Rule rule);
+  Task<std::shared_ptr<const BoundRule>> bound_if_it_fits(Rule rule);
+  Polled runs_to_take();
+  std::vector<catalog::SourceDef::Pass> passes_of(const TopicPartition& partition) const;
+  Task<std::vector<catalog::SourceDef::Pass>> earlier_passes(TopicPartition partition,
+                                                             const MessageList& messages);
+  Task<> end_passes(std::vector<TopicPartition> partitions, Bookmarks starts);
+  void begin_pass(const TopicPartition& partition, int64_t offset, catalog::NoteReading& note) const;
 
   // These are in reader_checks.cpp.
   Task<std::map<TopicPartition, Digest>> read_again(Stretches stretches, Duration patience);
@@ -138,20 +149,23 @@ class Reader {
   feed::Client& feeds_;
   std::shared_ptr<Handles> handles_;
   std::shared_ptr<query::QueryPool> query_pool_;
+  format::MakeSpoolFile make_spool_file_;
   partition::Router& router_;
   Runtime& runtime_;
   uint32_t source_;
   std::string subscription_;
   partition::TableId table_;
   Settings settings_;
+  Rule rule_;
+  uint32_t rule_number_ = number_of(rule_);
   std::function<Properties()> connection_;
   uint32_t number_;
   size_t queue_bytes_;  // Its share of the node's memory, for what librdkafka has fetched ahead.
 
   Properties properties_;
   std::shared_ptr<Registry> registry_;
-  std::shared_ptr<const query::Transform> transform_;
-  partition::TablePtr transformed_for_;
+  std::map<uint32_t, std::shared_ptr<const BoundRule>> bound_;  // By their numbers.
+  partition::TablePtr bound_for_;
   // Set once a broker has seemed to need longer than a fetch's usual wait, as for remote storage.
   std::optional<Instant> stalled_at_;
   bool scout_waits_long_ = false;

@@ -6,6 +6,7 @@
 #include "partition/clock/client.h"
 #include "partition/table/placement.h"
 #include "runtime/limits.h"
+#include "server/record_stream.h"
 
 namespace millrace::kafka {
 namespace {
@@ -24,7 +25,7 @@ Service::Service(catalog::Service& catalog, consensus::Host& groups, feed::Clien
       runtime_(feeds.router().runtime()),
       vault_(vault),
       surroundings_{catalog, feeds, std::make_shared<Handles>(port_connections_max() * 4 / 5),
-                    queries.memory_pool()} {
+                    queries.memory_pool(), server::spool_files_of(queries)} {
   Rpc& rpc = feeds.router().rpc();
   serving_ = {
       rpc.serve<AskReader>([this](const Caller&, AskReader request) { return answer(request); }),
@@ -74,7 +75,9 @@ void Service::follow(const catalog::State& state) {
     const auto entry = next++;
     const Subscription& subscription = entry->second;
     const auto source = catalog::find(state.sources, entry->first);
-    if (source && source->options == subscription.source->options) continue;
+    if (source && source->options == subscription.source->options &&
+        rule_of(*source, state) == subscription.rule)
+      continue;
     // Each replica of the first reader's partition sees to it, since any of them may stop.
     if (!source && groups_.find(partition::group_id(subscription.source->table, 0)) != nullptr)
       tasks_.spawn(keep_closing_feeds(subscription.source));
@@ -82,7 +85,8 @@ void Service::follow(const catalog::State& state) {
   }
   for (const auto& [name, source] : state.sources) {
     if (subscriptions_.contains(source->id)) continue;
-    Subscription& subscription = subscriptions_[source->id] = {source, {.readers = 0}};
+    Subscription& subscription =
+        subscriptions_[source->id] = {source, {.readers = 0}, rule_of(*source, state)};
     try {
       subscription.settings = settings_of(*source, state);
     } catch (const Error& error) {
@@ -111,7 +115,7 @@ void Service::place_readers(Subscription& subscription) {
     const consensus::Group* group = groups_.find(partition::group_id(holder, number));
     if (subscription.settings.is_enabled && group != nullptr && group->leading()) {
       subscription.readers.try_emplace(number, surroundings_, *subscription.source, subscription.settings,
-                                       connection, number);
+                                       subscription.rule, connection, number);
     } else {
       subscription.readers.erase(number);
     }

@@ -27,6 +27,7 @@ class Service {
   struct Subscription {
     std::shared_ptr<const catalog::SourceDef> source;
     Settings settings;
+    Rule rule;
     std::map<uint32_t, Reader> readers;  // Those on this node.
   };
 

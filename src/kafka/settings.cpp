@@ -103,9 +103,9 @@ bool is_feed_of(std::string_view feed, std::string_view subscription, const std:
   return number < kPartitionsMax && feed == prefix + std::to_string(number);
 }
 
-Settings settings_of(const catalog::SourceDef& source, const catalog::State& state) {
-  Settings settings{.conventions = {.names_zone = source.options.contains("zone")}};
-  for (const auto& [name, value] : source.options) {
+Settings settings_of(const std::map<std::string, std::string>& options) {
+  Settings settings{.conventions = {.names_zone = options.contains("zone")}};
+  for (const auto& [name, value] : options) {
     if (name == "topics") settings.topics = topics_of(value);
     if (name == "enabled") settings.is_enabled = format::parse_boolean(value);
     if (name == "format") settings.formats.value = format_of(value, false);
@@ -116,6 +116,11 @@ Settings settings_of(const catalog::SourceDef& source, const catalog::State& sta
     if (name == "epoch") settings.values.epoch = format::parse_epoch_unit(value);
     if (name == "zone") settings.values.zone = format::parse_load_zone(value);
   }
+  return settings;
+}
+
+Settings settings_of(const catalog::SourceDef& source, const catalog::State& state) {
+  Settings settings = settings_of(source.options);
   settings.readers =
       std::min<size_t>(settings.readers, catalog::find(state.tables, source.table)->partitions.size());
   return settings;

@@ -24,6 +24,7 @@ struct Settings {
 // kInvalidParameter, with a message that repeats nothing of a secret.
 void prepare(catalog::SourceDef& source, const catalog::State& state, const std::optional<Vault>& vault);
 
+Settings settings_of(const std::map<std::string, std::string>& options);
 // `state` has the source's table.
 Settings settings_of(const catalog::SourceDef& source, const catalog::State& state);
 

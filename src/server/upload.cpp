@@ -75,7 +75,8 @@ Task<std::vector<Outcome>> Upload::send(format::Records records, Duration patien
 
 Task<std::vector<Outcome>> Upload::send_valid(format::Records& records, Duration patience) {
   return order_.write(records.batch, [this, &records, patience](Duration waited) {
-    return request_.write(std::move(records.batch), patience - waited, {.is_csv = records.from_csv},
+    return request_.write(std::move(records.batch), patience - waited,
+                          {.is_csv = records.from_csv, .needs_no_zone = records.need_no_zone},
                           std::move(records.spellings));
   });
 }

@@ -106,7 +106,7 @@ def test_a_pooler_keeps_each_clients_zone_or_its_lack(shared_cluster: Cluster, t
 
 # One meter's half hours through the night in which Berlin's clocks go back.
 NIGHT = [datetime(2025, 10, 25, 22, tzinfo=timezone.utc) + step * timedelta(minutes=30) for step in range(14)]
-STREAMS = ["feed", "http", "copy", "pooled copy"]
+STREAMS = ["feed", "http", "copy", "pooled copy", "kafka"]
 STATEMENTS = ["values", "select", "pooled values"]
 
 
@@ -139,7 +139,7 @@ def load(cluster: Cluster, way: str, times: list[datetime]) -> tuple[str, list[d
         return error, [time for time, in cluster[0].sql(f"SELECT ts FROM {topic.table} ORDER BY kw")]
 
 
-@pytest.mark.parametrize("way", [*STREAMS, *STATEMENTS, "kafka"])
+@pytest.mark.parametrize("way", [*STREAMS, *STATEMENTS])
 def test_clear_local_times_give_the_same_records_by_every_way_in(shared_cluster: Cluster, way: str) -> None:
     clear = [time for time in NIGHT if time.hour not in (0, 1)]
     assert load(shared_cluster, way, clear) == ("", clear)

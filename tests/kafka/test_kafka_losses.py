@@ -252,6 +252,16 @@ def test_a_fetch_leaves_room_to_be_decompressed(topic: ChangingTopic) -> None:
     assert 0 < max(topic.broker.fetch_bytes_asked) <= 1 << 20  # A thousandth of the node's memory.
 
 
+def test_a_small_node_makes_smaller_fetches(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--memory", "256MiB"])
+    cluster.form()
+    with closing(ChangingBroker(10)) as broker:
+        topic = ChangingTopic(cluster[0], broker)
+        topic.make([message.ljust(30_000) for message in topic.messages(10)])  # One batch, and a larger one.
+        topic.subscribe("earliest")
+        assert topic.count() == 10 and max(broker.fetch_bytes_asked) <= 128 << 10
+
+
 def test_a_high_watermark_that_steps_back_is_no_loss(topic: ChangingTopic) -> None:
     log = read_from_start(topic)
     topic.broker.lagging_answers = 3

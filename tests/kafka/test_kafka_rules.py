@@ -3,11 +3,13 @@
 import json
 from collections.abc import Iterator
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
 from harness.changing_broker import ChangingBroker
 from harness.cluster import Cluster, eventually
+from harness.known import known_issue, where_it_shows
 from harness.meters import at
 from harness.topics import ChangingTopic
 
@@ -43,6 +45,14 @@ def produce(topic: ChangingTopic, count: int, **more: object) -> None:
     log += [json.dumps({"meter": len(log) + n, "ts": at(0).removesuffix("Z"), **more}) for n in range(count)]
 
 
+def await_new_rule(topic: ChangingTopic) -> None:
+    def has_changed() -> bool:
+        produce(topic, 1)
+        return topic.node.sql(f"SELECT count(DISTINCT ts) FROM {topic.table}") == [(2,)]
+
+    eventually(has_changed)
+
+
 def assert_each_is_saved_once(topic: ChangingTopic) -> None:
     [log] = topic.broker.topics[topic.table]
     eventually(lambda: topic.node.sql(f"SELECT count(DISTINCT meter) FROM {topic.table}") == [(len(log),)])
@@ -56,10 +66,61 @@ def test_a_change_beside_a_live_topic_saves_no_message_twice(topic: ChangingTopi
         produce(topic, 10)
         eventually(lambda: topic.count() == saved)
     run(topic, *CHANGES[change])
-
-    def has_changed() -> bool:
-        produce(topic, 1)
-        return topic.node.sql(f"SELECT count(DISTINCT ts) FROM {topic.table}") == [(2,)]
-
-    eventually(has_changed)
+    await_new_rule(topic)
     assert_each_is_saved_once(topic)
+
+
+def change_after_an_invalid_message(topic: ChangingTopic, change: str) -> None:
+    produce(topic, 1, volts=230)
+    produce(topic, 9)
+    topic.await_commit(10)
+    run(topic, *CHANGES[change])
+    await_new_rule(topic)
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_refresh_after_a_change_saves_only_what_was_invalid(topic: ChangingTopic, change: str) -> None:
+    change_after_an_invalid_message(topic, change)
+    if change != "transform":
+        run(topic, "ALTER TABLE {table} ADD COLUMN volts int")
+    run(topic, "ALTER SUBSCRIPTION {table} REFRESH PUBLICATION")
+    assert_each_is_saved_once(topic)
+
+
+def test_a_restore_after_a_change_saves_no_message_twice(shared_cluster: Cluster, cluster: Cluster,
+                                                         topic: ChangingTopic, tmp_path: Path) -> None:
+    change_after_an_invalid_message(topic, "transform")
+    shared_cluster.run("backup", tmp_path / "backup")
+    topic.unsubscribe()
+    topic.broker.offsets.clear()  # It has but one group.
+    cluster.run("restore", tmp_path / "backup")
+    topic.node = cluster[0]
+    assert_each_is_saved_once(topic)
+
+
+@pytest.mark.parametrize("anew", [True, False], ids=["made anew", "moved by hand"])
+def test_a_log_that_is_to_be_read_afresh_goes_by_the_present_rule(topic: ChangingTopic, anew: bool) -> None:
+    change_after_an_invalid_message(topic, "transform")
+    topic.unsubscribe()
+    if anew:
+        topic.broker.delete(topic.table)
+        topic.make([])
+        produce(topic, 30, unused=1)
+    else:
+        topic.broker.offsets[topic.table, 0] = 0, ""
+    run(topic, CREATE % EARLIER)
+    by_new_rule = f"SELECT count(*) FROM {topic.table} GROUP BY ts ORDER BY ts LIMIT 1"
+    eventually(lambda: topic.node.sql(by_new_rule) == [(len(topic.broker.topics[topic.table][0]),)])
+
+
+@known_issue("wires-3: messages whose commit is lost just as the rule changes are saved twice")
+def test_a_change_after_a_lost_commit_saves_no_message_twice(topic: ChangingTopic) -> None:
+    topic.broker.keeps_offsets = False
+    produce(topic, 10)
+    eventually(lambda: topic.count() == 10)
+    topic.unsubscribe()
+    topic.broker.keeps_offsets = True
+    run(topic, CREATE % EARLIER)
+    topic.await_commit(10)
+    with where_it_shows():
+        assert topic.count() == 10

@@ -16,6 +16,7 @@ State visible_to(const std::string& user, const State& state) {
   State shown = state;
   shown.users.clear();
   shown.sources.clear();
+  shown.dropped_sources.clear();
   hide_destinations(shown);
   shown.reference_tables.clear();
   shown.tombstones.clear();

@@ -169,6 +169,7 @@ void drop_dependents(State& state, uint32_t relation, std::string_view dropped, 
     }
     std::erase_if(state.tables, goes_too);
     std::erase_if(state.sources, goes_too);
+    std::erase_if(state.dropped_sources, [&](const auto& entry) { return entry.second->table == id; });
     std::erase_if(state.publications, goes_too);
     std::erase_if(state.plain_views, goes_too);
   }
@@ -306,14 +307,27 @@ void apply_change(State& state, const DropView& drop) {
   drop_dependents(state, id, "view " + drop.name, drop.cascade);
 }
 
+std::map<std::string, std::string> group_option(const SourceDef& source) {
+  const auto [begin, end] = source.options.equal_range(SourceDef::kGroup);
+  return {begin, end};
+}
+
 void apply_change(State& state, CreateSource create) {
   check_table(state, create.source.table);
   if (state.sources.contains(create.source.name)) {
     throw Error(sqlstate::kDuplicateObject, "subscription \"{}\" already exists", create.source.name);
   }
-  // One that is restored starts afresh.
-  put(state.sources,
-      SourceDef{state.next_id++, create.source.name, create.source.table, create.source.options});
+  // One that is restored starts afresh, but its table has the records that its rules have made.
+  SourceDef source{.passes = std::move(create.source.passes), .rules = std::move(create.source.rules)};
+  if (const auto dropped = state.dropped_sources.extract(create.source.name);
+      dropped && dropped.mapped()->table == create.source.table &&
+      dropped.mapped()->options == group_option(create.source))
+    source = *dropped.mapped();
+  source.id = state.next_id++;
+  source.name = create.source.name;
+  source.table = create.source.table;
+  source.options = create.source.options;
+  put(state.sources, std::move(source));
 }
 
 void keep_least(std::map<std::string, int64_t>& offsets, const std::map<std::string, int64_t>& more) {
@@ -342,12 +356,25 @@ void apply_change(State& state, const NoteReading& note) {
   std::erase_if(source.rewinds, [&](const auto& rewind) {
     return note.rewound.contains(rewind.first) && note.rewound.at(rewind.first) <= rewind.second;
   });
+  for (const auto& [feed, passes] : note.passes) source.passes[feed] = passes;
+  SourceDef::Rules rules = std::exchange(source.rules, {});
+  rules.insert(note.rules.begin(), note.rules.end());
+  for (const auto& [feed, passes] : source.passes) {
+    for (const SourceDef::Pass& pass : passes) source.rules.insert(rules.extract(pass.rule));
+  }
   put(state.sources, std::move(source));
 }
 
 void apply_change(State& state, const DropSource& drop) {
-  if (state.sources.erase(drop.name) > 0) return;
-  throw Error(sqlstate::kUndefinedObject, "subscription \"{}\" does not exist", drop.name);
+  const auto found = state.sources.extract(drop.name);
+  if (!found) throw Error(sqlstate::kUndefinedObject, "subscription \"{}\" does not exist", drop.name);
+  SourceDef source = *found.mapped();
+  if (state.layout < 7 || (source.first_invalid.empty() && source.rewinds.empty() && source.passes.empty()))
+    return;
+  source.options = group_option(source);
+  source.bookmarked.clear();
+  source.losses.clear();
+  put(state.dropped_sources, std::move(source));
 }
 
 void apply_change(State& state, PutPublication given) {

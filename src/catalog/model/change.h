@@ -142,6 +142,9 @@ struct NoteReading {
   Since<6> since_6;
   std::map<std::string, int64_t> first_invalid;
   std::map<std::string, int64_t> rewound;
+  Since<7> since_7;
+  SourceDef::Passes passes;  // In place of those feeds' own.
+  SourceDef::Rules rules;
 };
 
 // The first user gets kAdmin on everything, and the last with that right can neither lose it nor be dropped

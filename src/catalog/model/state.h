@@ -134,6 +134,18 @@ struct SourceDef {
   static constexpr const char* kGroup = "group.id";
   static constexpr const char* kOffsetReset = "auto.offset.reset";
 
+  // The offsets of a partition that were read by one rule. See kafka/rule.h.
+  struct Pass {
+    uint32_t rule = 0;
+    int64_t first = 0;
+    std::optional<int64_t> last;  // Nothing while it goes on.
+    uint32_t fingerprint = 0;     // Of that message.
+
+    bool operator==(const Pass&) const = default;
+  };
+  using Passes = std::map<std::string, std::vector<Pass>>;  // By feed, and oldest first.
+  using Rules = std::map<uint32_t, std::map<std::string, std::string>>;
+
   uint32_t id = 0;
   std::string name;
   uint32_t table = 0;
@@ -145,6 +157,9 @@ struct SourceDef {
   // Offsets, by feed: of the first message that was set aside as invalid, and from which to read again.
   std::map<std::string, int64_t> first_invalid;
   std::map<std::string, int64_t> rewinds;
+  Since<7> since_7;
+  Passes passes;
+  Rules rules;
 };
 
 inline constexpr std::string_view kAsideSuffix = "_aside";
@@ -318,6 +333,8 @@ struct State {
   bool all_create_views = true;  // PUBLIC has CREATE on the schema.
   Since<7> since_7;
   std::vector<std::shared_ptr<const TableReceipts>> dropped_receipts;  // In the order of the drops.
+  // What their readers had noted, for a successor in the same group. Of their options only that is left.
+  ByName<SourceDef> dropped_sources;
 
   // Whether it needs upgrade::converted(). New rules for time zones wait until all nodes have them.
   bool needs_conversion() const;

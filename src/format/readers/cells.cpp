@@ -314,6 +314,7 @@ void Cells::parse(std::string_view cell, size_t row, size_t column) {
     const int64_t time =
         is_copy ? parse_timestamp(cell, options_.values) : parse_loaded_timestamp(cell, options_.values);
     if (options_.event_time) refuse_unclear_time_of_other_zone(cell, options_.values, options_.conventions);
+    has_used_zone_ = has_used_zone_ || needs_zone(cell, options_.values);
     if (lacks_zone(column) && needs_zone(cell, options_.values)) throw MissingZone(cell);
     if (local_times_) local_times_->check_exists(cell, time, column != options_.event_time);
     out.add(time);
@@ -354,7 +355,8 @@ bool Cells::read_plain(size_t column, PlainValues& values) const {
   } else if (type.id == TypeId::kDouble) {
     read_plain_doubles(cells, values);
   } else if (type.id == TypeId::kTimestamp) {
-    read_plain_timestamps(cells, options_.values.zone == absl::UTCTimeZone() && !lacks_zone(column), values);
+    read_plain_timestamps(
+        cells, has_used_zone_ && options_.values.zone == absl::UTCTimeZone() && !lacks_zone(column), values);
   } else {
     return false;
   }
@@ -515,6 +517,7 @@ Records Cells::take() {
   for (Reader& reader : readers_) reader.strings.reset();
   if (kept_.capacity() > 2 * kKeptPieceBytes) kept_ = {};
   records_.batch = std::exchange(builder_, BatchBuilder(types_of(options_.schema))).view();
+  records_.need_no_zone = !has_used_zone_;
   records_.from_csv = options_.syntax == Syntax::kCsv;
   if (!records_.invalid.empty()) {
     Rows valid;

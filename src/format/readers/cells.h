@@ -190,6 +190,7 @@ class Cells {
   size_t default_string_bytes_ = 0;
   FieldNames names_{options_.schema, options_.conventions};
   std::optional<LocalTimes> local_times_;  // Unless the zone is UTC.
+  bool has_used_zone_ = false;
   std::vector<size_t> other_time_columns_;
   OtherTimes other_times_{options_.values, options_.conventions};
   std::vector<Doubt> other_doubts_;

@@ -85,6 +85,7 @@ struct Records {
   bool from_csv = false;
   // Whether some of them could be read differently in a part of the input.
   bool rest_on_others = false;
+  bool need_no_zone = false;  // So far, every timestamp of the input has said where it is.
 
   size_t size() const { return batch.rows + invalid.size(); }
   // The number, in the whole input, of a row of `batch`.

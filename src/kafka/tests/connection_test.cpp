@@ -29,7 +29,7 @@ TEST(Connection, EveryStoredFormGivesTheSameProperties) {
 TEST(Connection, APasswordOpensOnlyWithItsSecretAndForItsBrokers) {
   const Vault vault("the cluster's secret");
   catalog::SourceDef source = stored(vault);
-  EXPECT_FALSE(to_bytes(source).view().contains("hidden"));
+  EXPECT_FALSE(to_stored(source).view().contains("hidden"));
   EXPECT_THROW(whole_connection(source, 1, Vault("another cluster's")), Error);
   EXPECT_THROW(whole_connection(source, 1, std::nullopt), Error);
   EXPECT_NO_THROW(whole_connection(source, 2, vault));

@@ -67,7 +67,7 @@ TEST(Decode, ABadMessageSpoilsNoOther) {
     EXPECT_EQ(decoded.invalid.size(), 1 + bad.size() / format::kRecordBytesMax);
     EXPECT_TRUE(format::trim(absl::StrJoin(decoded.invalid, "")) == format::trim(bad));
     EXPECT_THAT(decoded.causes, testing::Each(testing::StartsWith("offset 11: ")));
-    EXPECT_EQ(decoded.first_invalid_offset, 11);
+    EXPECT_THAT(decoded.invalid_offsets, ElementsAre(11));
   }
 }
 
