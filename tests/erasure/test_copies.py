@@ -4,6 +4,7 @@ from pathlib import Path
 
 from harness.cluster import Cluster, eventually
 from harness.erasure import Customers, at, meter, owner, record, traces
+from harness.known import known_issue, where_it_shows
 
 
 def test_invalid_rows_that_mention_the_key_go_too(shared_cluster: Cluster, tmp_path: Path) -> None:
@@ -26,6 +27,17 @@ def test_invalid_rows_that_mention_the_key_go_too(shared_cluster: Cluster, tmp_p
     shared_cluster.run("restore", tmp_path, "--backup", first.name, "--table", customers.table, "--as", "old")
     assert [meter(42) in raw for (raw,) in customers.sql("SELECT aside_raw FROM old_aside")] == [True] * 10
     eventually(lambda: not traces(41, shared_cluster))
+
+
+@known_issue("erase-7: an erased invalid row that is sent again is set aside again")
+def test_an_invalid_row_stays_out_when_it_is_sent_again(shared_cluster: Cluster) -> None:
+    customers = Customers(shared_cluster[0])
+    invalid = [record(44, 0) | {"kw": "none"}]
+    assert customers.send(invalid)["aside"] == 1
+    customers.erase(44)
+    customers.send(invalid)
+    with where_it_shows():
+        assert customers.sql("SELECT aside_raw FROM $t_aside") == []
 
 
 def test_a_restored_dimension_loses_its_audit_trail(shared_cluster: Cluster, tmp_path: Path) -> None:
