@@ -16,7 +16,7 @@ from harness.shims import form_with_shims, set_shims
 
 pytestmark = pytest.mark.slow   # Subscribers get 20 s before a table's first records expire.
 
-DAY = timedelta(days=1)
+HOUR, DAY = timedelta(hours=1), timedelta(days=1)
 EPOCH = datetime.fromtimestamp(0, timezone.utc)
 # The start of a window of ten days, over a month ago.
 FIRST = EPOCH + ((datetime.now(timezone.utc) - EPOCH) // (10 * DAY) - 4) * 10 * DAY
@@ -35,7 +35,7 @@ class Readings(Meters):
 
     def load(self, hours: range, meter: int = 0, **parameters: str) -> int:
         """Returns how many were saved."""
-        times = (FIRST + timedelta(hours=hour) for hour in hours)
+        times = (FIRST + hour * HOUR for hour in hours)
         records = [{"meter": meter, "ts": time.isoformat(), "kw": 1} for time in times]
         before = self.count()
         eventually(lambda: self.send(*records, on_error="aside", **parameters).status in (200, 207))
@@ -181,3 +181,33 @@ def test_rows_set_aside_under_slow_clocks_stay_for_the_retention(
     eventually(lambda: readings.send(reading(1, next(seconds))) and
                not readings.node.sql(f"SELECT 1 FROM {readings.table} WHERE ts < '{at(0)}'"))
     assert readings.aside("ts") == aside
+
+
+def test_saved_windows_that_a_loss_took_whole_fail(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(6)
+    cluster.form()
+    readings = Readings(cluster[0])
+    readings.add_view("hourly", "", "1 hour", "5 years")
+    readings.load(range(10), feed="north", progress=(FIRST + 10 * HOUR).isoformat())
+    eventually(lambda: readings.node.sql(f"SELECT 1 FROM millrace.views WHERE saved_through > '{FIRST}'"))
+    cluster.await_health()
+    held = readings.node.sql("SELECT node FROM millrace.replicas WHERE table_name LIKE '%(saved windows)'")
+    behind, *wiped = (node for node in cluster.nodes if (node.address,) in held)
+    readings.node = next(node for node in cluster.nodes if (node.address,) not in held)
+    behind.kill()
+    readings.load(range(10, 20), feed="north")
+    readings.keep("2 days")
+    eventually(lambda: readings.count() == 0)
+    for node in wiped:
+        node.wipe()
+    behind.start()
+    cluster.recover()
+
+    def total(first: int, last: int) -> list[tuple[object, ...]]:
+        return readings.node.sql(f"""SELECT sum(kw) FROM {readings.table}_hourly WHERE window_start
+                                     BETWEEN '{FIRST + first * HOUR}' AND '{FIRST + last * HOUR}'""")
+
+    for hours in (0, 30), (10, 10), (15, 15), (19, 19):
+        with pytest.raises(psycopg.errors.DataCorrupted):
+            total(*hours)
+    assert (total(0, 9), total(20, 30)) == ([(10,)], [(None,)])

@@ -120,8 +120,9 @@ Task<ClockReading> release_records(Router& router, TableId table, uint64_t holde
   co_return (co_await command(router, table, ClockCommand::ReleaseRecords{holder, from})).reading;
 }
 
-Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows saved, Timestamp from) {
-  co_await command(router, table, ClockCommand::NoteSaved{saved_in, saved, from});
+Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows saved, Timestamp from,
+                  std::optional<TimeRange> written) {
+  co_await command(router, table, ClockCommand::NoteSaved{saved_in, saved, from, {}, written});
 }
 
 Task<> note_outlived(Router& router, TableId saved_in, Timestamp before, uint64_t catalog_version) {

@@ -62,7 +62,8 @@ Task<ClockReading> release_records(Router& router, TableId table, uint64_t holde
                                    Timestamp from = kEndOfTime);
 
 // Lets retention take the records of the windows that a roll-up has saved.
-Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows saved, Timestamp from);
+Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows saved, Timestamp from,
+                  std::optional<TimeRange> written = {});
 // Lets retention take the saved windows that end before `before`, since their records could not give them
 // again, and no view of that catalog needs them.
 Task<> note_outlived(Router& router, TableId saved_in, Timestamp before, uint64_t catalog_version);

@@ -190,6 +190,8 @@ struct ClockCommand {
     TableId saved_in;
     SavedWindows saved;
     Timestamp from = kEndOfTime;  // RollupMark's, if the clock does not know it yet.
+    Since<7> since_7;
+    std::optional<TimeRange> written;  // RollupMark's.
   };
   // To the clock of a roll-up's saved windows: those that end before this have lost records, and no view of
   // that catalog needs them.

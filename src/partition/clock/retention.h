@@ -23,7 +23,10 @@ class Retention {
     follow_views(command.views);
   }
   void apply(const ClockCommand::NoteSaved& command, const Moment& /*moment*/) {
-    record_.marks.rollups.note_saved(command.saved_in, command.saved, command.from);
+    // Windows that were written in ignorance of a loss would hide the gap before them.
+    const bool lacks_loss = !record_.marks.restatements.losses_after(command.saved.restated).empty();
+    record_.marks.rollups.note_saved(command.saved_in, command.saved, command.from,
+                                     lacks_loss ? std::nullopt : command.written);
   }
   void apply(const ClockCommand::NoteOutlived& command, const Moment& /*moment*/) {
     // A newer catalog may have another view that needs them.

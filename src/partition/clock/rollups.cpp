@@ -28,14 +28,17 @@ void RollupMarks::follow(std::vector<RollupMark> wanted, Timestamp cutoff) {
     if (known != all_.end()) rollup.from = known->from;
     const RollupMark before = known == all_.end() ? RollupMark{} : *known;
     rollup.saved = before.saved;
+    rollup.written = before.written;
     rollup.old_meaning_before = rollup.meaning > before.meaning ? cutoff : before.old_meaning_before;
   }
   all_ = std::move(wanted);
 }
 
-void RollupMarks::note_saved(TableId saved_in, SavedWindows saved, Timestamp from) {
+void RollupMarks::note_saved(TableId saved_in, SavedWindows saved, Timestamp from,
+                             std::optional<TimeRange> written) {
   const auto known = std::ranges::find(all_, saved_in, &RollupMark::saved_in);
   if (known == all_.end()) return;
+  if (written && saved >= known->saved) known->written = *written;
   known->saved = std::max(known->saved, saved);
   if (known->from == kEndOfTime) known->from = from;
 }

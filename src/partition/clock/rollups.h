@@ -17,6 +17,8 @@ struct SavedWindows {
 };
 
 struct RollupMark {
+  static constexpr TimeRange kNoneWritten{kEndOfTime, kBeginningOfTime};
+
   uint32_t view = 0;  // The id of its plan.
   std::string name;
   TableId saved_in = 0;
@@ -30,6 +32,8 @@ struct RollupMark {
   Timestamp old_meaning_before = kBeginningOfTime;
   // Otherwise it is computed from another roll-up's windows, and only its saver can tell `from`.
   bool needs_records = true;
+  Since<7> since_7;
+  TimeRange written = kNoneWritten;  // From the end of the first window that was saved to that of the last.
 
   // For ClockReading::retention_held_by.
   std::string as_holder() const;
@@ -61,7 +65,8 @@ class RollupMarks {
 
   // Keeps what is known of those that remain. `cutoff` is the table's.
   void follow(std::vector<RollupMark> wanted, Timestamp cutoff);
-  void note_saved(TableId saved_in, SavedWindows saved, Timestamp from);
+  void note_saved(TableId saved_in, SavedWindows saved, Timestamp from,
+                  std::optional<TimeRange> written = {});
 
   // The time before which a new record might belong to a saved window that has lost others to `cutoff`, and
   // so cannot be computed again.

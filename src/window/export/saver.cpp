@@ -11,6 +11,7 @@
 #include "window/export/conversion.h"
 #include "window/export/patch_writer.h"
 #include "window/export/source_hold.h"
+#include "window/read/lost_windows.h"
 #include "window/read/patcher.h"
 #include "window/read/reader.h"
 #include "window/read/subtotals.h"
@@ -167,7 +168,7 @@ class Savers::Saver {
     if (hold_.catalog_version() != context_.catalog.state()->version) co_await report_outlived(marks);
     co_await hear_input_cutoff(context_, *view_, marks);
     if (mark->saved < saved_) co_await report(saved_);  // The clock may have lost it.
-    saved_ = std::max(saved_, mark->saved);
+    if (saved_ < mark->saved) std::tie(saved_, written_) = std::pair(mark->saved, mark->written);
     if (saved_.restated > marks.restatements_done()) co_return;
     if (changes_ && changes_->after() != saved_.restated) changes_ = nullptr;
     if (saved_.restated < marks.restatements_done()) co_await follow_restatements(marks);
@@ -234,6 +235,7 @@ class Savers::Saver {
       std::map<Timestamp, TimeRange> empty = edges_of_absences(view_->windows, ends, marks);
       while (const SharedWindowVersion window_version = co_await reader->next_of_any_size()) {
         co_await writer.add(window_version, restated);
+        note_written(*window_version);
         empty.erase(window_version->result.window.end);
         if (context_.runtime.now() < report_at || reader->has_window_version()) continue;
         next.through = window_version->result.window.end;
@@ -369,9 +371,27 @@ class Savers::Saver {
       changed.add({.begin = std::min(loss.from, loss.watermark) + 1us});
     }
     // A stacked view's older windows stay, even if the loss has taken its source's.
-    co_await save_again(changed.within({.begin = marks.cutoff + 1us}), marks, next.through,
-                        []() -> Task<> { co_return; });
+    changed = changed.within({.begin = marks.cutoff + 1us});
+    if (const TimeRange lost = co_await find_lost_windows(context_, view_, marks); !is_empty(lost)) {
+      const Timestamp first_whole = first_whole_end(view_->windows, input_cutoff(context_, *view_, marks));
+      co_await save_as_lost(intersection(lost, {.end = first_whole}), next);
+      changed.add(lost);
+      written_.end = std::clamp(first_whole, lost.begin, lost.end);
+      written_.end = view_->windows.last_ending_by(written_.end - 1us).end + 1us;
+    }
+    co_await save_again(changed, marks, next.through, []() -> Task<> { co_return; });
     co_await report(next);
+  }
+
+  // Nobody knows any more which of them had rows.
+  Task<> save_as_lost(TimeRange ends, SavedWindows next) {
+    WindowWriter writer(context_, feeds_, view_, saved_in_, next.restated);
+    for (TimeRange window = view_->windows.first_ending_after(ends.begin - 1us); window.end < ends.end;
+         window = view_->windows.first_ending_after(window.end)) {
+      co_await writer.add_head(head_number(next.restated), window.end,
+                               {window.begin, Status::kFailed, window_is_lost(*view_)});
+    }
+    co_await writer.finish(next.through);
   }
 
   Task<> save_again(const EndSet& changed, const ClockState& marks, Timestamp through,
@@ -383,6 +403,7 @@ class Savers::Saver {
       const std::unique_ptr<WindowReader> reader = reader_of(ends, marks);
       while (const SharedWindowVersion window_version = co_await reader->next_of_any_size()) {
         co_await writer.add(window_version, marks.restatements.done);
+        note_written(*window_version);
         if (!reader->has_window_version()) co_await after_each();
       }
     }
@@ -423,8 +444,13 @@ class Savers::Saver {
 
   Task<> report(SavedWindows saved) {
     co_await partition::note_saved(context_.router, view_->table(), saved_in_, saved,
-                                   input_cutoff(context_, *view_, latest_marks()));
+                                   input_cutoff(context_, *view_, latest_marks()), written_);
     saved_ = saved;
+  }
+
+  void note_written(const WindowVersion& window_version) {
+    const Timestamp end = window_version.result.window.end;
+    written_ = {std::min(written_.begin, end), std::max(written_.end, end + 1us)};
   }
 
   const Context& context_;
@@ -436,6 +462,7 @@ class Savers::Saver {
   SourceHold hold_;
   std::shared_ptr<const Subtotals> subtotals_;
   SavedWindows saved_;
+  TimeRange written_ = partition::RollupMark::kNoneWritten;
   std::unique_ptr<CollectedChanges> changes_;      // Since those were saved. It may be null.
   TimeRange unconverted_{kEndOfTime, kEndOfTime};  // Windows that end here may be of an earlier release.
   Rewriting wanted_;

@@ -6,6 +6,7 @@
 #include "window/definition/marks.h"
 #include "window/definition/stacking.h"
 #include "window/merging/shard_combiner.h"
+#include "window/read/lost_windows.h"
 #include "window/source/survey.h"
 
 namespace millrace::window {
@@ -393,7 +394,11 @@ Task<WindowReader::Stretch> WindowReader::take_from_mergers(TimeRange ends) {
 Task<WindowReader::Stretch> WindowReader::take_saved(TimeRange ends) {
   Stretch stretch{.rest = ends};
   try {
-    const partition::TableId saved_in = clock_.marks.rollups.of_view(view_->def->plan_id())->saved_in;
+    const partition::RollupMark& rollup = *clock_.marks.rollups.of_view(view_->def->plan_id());
+    const partition::TableId saved_in = rollup.saved_in;
+    if (lacks_loss(rollup.saved, clock_.marks) &&
+        !is_empty(intersection(ends, co_await find_lost_windows(context_, view_, clock_.marks))))
+      throw Error(kClockMoved, "view \"{}\" has yet to mark the windows that a loss took", view_->def->name);
     auto [windows, rest] = co_await saved_reader_.list(saved_in, ends);
     for (SavedWindow& window : windows) window.forget_erased_values(clock_.marks);
     stretch.window_versions = co_await unsaved_.load(saved_reader_, saved_in, windows, groups_);

@@ -1,0 +1,17 @@
+// Finds the saved windows that an accepted loss has taken whole, and that would otherwise pass for empty.
+#pragma once
+
+#include "partition/clock/reading.h"
+#include "window/definition/context.h"
+
+namespace millrace::window {
+
+// Their ends. A log loses its last entries, so they lie between the newest window that is left and the newest
+// that the table's clock knows of.
+Task<TimeRange> find_lost_windows(const Context& context, SharedView view,
+                                  const partition::ClockState& marks);
+
+// What such a window fails with.
+Error window_is_lost(const View& view);
+
+}  // namespace millrace::window
