@@ -9,7 +9,7 @@ import pytest
 from psycopg import errors
 
 from harness.cluster import PROGRAM, Cluster, eventually
-from harness.logins import basic
+from harness.logins import basic, node_that_missed_drop
 from harness.known import known_issue, where_it_shows
 from harness.meters import at
 from harness.staff import JOIN, Staff, windows
@@ -119,13 +119,7 @@ def test_a_comment_makes_no_syntax_error_quote_a_secret(cluster: Cluster) -> Non
 @known_issue("drivers-17: a node that is cut off serves /metrics, without names of tables, to a dropped user")
 def test_a_node_that_missed_a_drop_gives_the_user_no_metrics(cluster: Cluster) -> None:
     staff = Staff(cluster)
-    *others, stale = cluster.nodes
-    eventually(lambda: b"bob" in (stale.data / "catalog").read_bytes())
-    stale.kill()
-    staff.run("DROP USER bob")
-    for node in others:
-        node.kill()
-    stale.start()
+    stale = node_that_missed_drop(cluster, "bob", staff.run)
     eventually(lambda: stale.http("/metrics", headers=basic("ann", "ann")).status == 200)
     with where_it_shows():
         assert stale.http("/metrics", headers=basic("bob", "bob")).status != 200

@@ -13,7 +13,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, Node, Port, eventually, millrace
-from harness.logins import basic, new_secret
+from harness.logins import basic, new_secret, node_that_missed_drop
 
 
 @dataclass
@@ -218,15 +218,9 @@ def test_a_node_that_cannot_confirm_a_password_takes_none(secured: Secured) -> N
 
 
 def test_a_node_that_missed_a_drop_shows_the_user_no_status(secured: Secured) -> None:
-    *others, stale = secured.cluster.nodes
     secured.sql("CREATE USER gone PASSWORD 'hers' SUPERUSER")
-    stale.sql("SELECT 1", user="gone", password="hers")
-    eventually(lambda: b"gone" in (stale.data / "catalog").read_bytes())
-    stale.kill()
-    secured.sql("DROP USER gone")
-    for node in others:
-        node.kill()
-    stale.start()
+    secured.cluster[-1].sql("SELECT 1", user="gone", password="hers")
+    node_that_missed_drop(secured.cluster, "gone", secured.sql)
     assert "cannot confirm" in secured.run_as("gone", "hers", "status")[1]
     assert "--secret-file" in secured.run_as("gone", "hers", "recover")[1]
     assert "No leader" in secured.cluster.run("status", "--secret-file", secured.secret).stdout

@@ -33,14 +33,10 @@ class FixedCatalog final : public catalog::Service {
 };
 
 struct Process {
-  Process(Runtime& runtime, uint64_t section_bytes)
+  Process(Runtime& runtime, RunOnDisk run_on_disk, uint64_t section_bytes)
       : rpc(runtime),
         catalog(runtime),
-        log(rpc, catalog,
-            [&runtime](std::function<void()> job) {
-              return offload(runtime, Priority::kLog, std::move(job));
-            },
-            {section_bytes, kScrubEvery}) {}
+        log(rpc, catalog, std::move(run_on_disk), {section_bytes, kScrubEvery}) {}
 
   Rpc rpc;
   FixedCatalog catalog;
@@ -60,7 +56,14 @@ class AuditLogTest : public testing::Test {
 
   void start(size_t node) {
     machines[node]->start();
-    nodes[node] = &machines[node]->emplace<Process>(machines[node]->runtime(), kRoom);
+    Runtime& runtime = machines[node]->runtime();
+    nodes[node] = &machines[node]->emplace<Process>(
+        runtime, std::bind_front(&AuditLogTest::run_on_disk, this, std::ref(runtime)), kRoom);
+  }
+
+  Task<> run_on_disk(Runtime& runtime, std::function<void()> job) const {
+    while (world.elapsed() < stalled_until) co_await sleep(runtime, 100ms);
+    co_await offload(runtime, Priority::kLog, std::move(job));
   }
 
   void change(size_t node, const std::string& table) {
@@ -100,6 +103,7 @@ class AuditLogTest : public testing::Test {
   }
 
   static constexpr uint64_t kRoom = 512 << 10;
+  Duration stalled_until{};
   size_t most_at_once = 0;
   sim::World world;
   std::array<sim::Machine*, kNodes> machines{};
@@ -189,15 +193,11 @@ TEST_F(AuditLogTest, AUserPushesOutOnlyTheirOwnRows) {
 TEST_F(AuditLogTest, AChangeWaitsForDisksThatStall) {
   change(0, "first");
   world.run_for(1s);
-  for (sim::Machine* machine : machines) machine->disk_faults.latency = 40s;
-  {
-    const Timer mending = machines[0]->runtime().after(1s, [this] {
-      for (sim::Machine* machine : machines) machine->disk_faults = {};
-    });
-    change(0, "second");
-  }
+  stalled_until = world.elapsed() + 40s;
+  change(0, "second");
   for (sim::Machine* machine : machines) machine->lose_power();
   machines[0]->wipe_disk();
+  stalled_until = {};
   for (size_t i = 0; i < kNodes; ++i) start(i);
   EXPECT_EQ(successes(), 2);
 }
