@@ -185,7 +185,8 @@ class TransactionalBroker(ChangingBroker):
     def _list_offsets(self, request: Request) -> bytes:
         def answer(topic: str, number: int) -> bytes:
             end = self._stable_end((topic, number)) if committed_only else self._logs[topic, number].end
-            return struct.pack(">hqq", 0, -1, end if request.numbers("q") == (-1,) else 0)
+            first = self.first.get(topic, 0)
+            return struct.pack(">hqq", 0, -1, end if request.numbers("q") == (-1,) else first)
 
         committed_only = request.numbers("ib")[1]
         with self._changed:

@@ -73,12 +73,9 @@ class Grid(Meters):
 USUAL: Loads = {"north": 3, "south": 4}
 
 
-def next_change(messages: Iterator[Any], held: Loads | None = None) -> tuple[str, Loads, list[str | None]]:
-    """A window that has changed before comes whole if its merger has moved since. Then it replaces `held`."""
+def next_change(messages: Iterator[Any]) -> tuple[str, Loads, list[str | None]]:
     message = next_with(messages, type="window")
     rows = {row["district"]: int(row["kw"]) for row in message["rows"]}
-    if held and message["whole"]:
-        return message["window_end"], dict(rows.items() - held.items()), list(held.keys() - rows.keys())
     return message["window_end"], rows, [row["district"] for row in message["removed"]]
 
 
@@ -118,11 +115,11 @@ def test_a_backdated_move_restates_just_what_it_touches(shared_cluster: Cluster,
 
         grid.node.sql(f"UPDATE {grid.topology} SET feeder = 3 WHERE {row}")
         grid.expect({10: USUAL, 20: USUAL, 30: {**USUAL, None: 8}})
-        assert next_change(messages, {"north": 11, "south": 4}) == (at(30), {"north": 3, None: 8}, [])
+        assert next_change(messages) == (at(30), {"north": 3, None: 8}, [])
 
         grid.node.sql(f"DELETE FROM {grid.topology} WHERE {row}")
         grid.expect({10: USUAL, 20: USUAL, 30: USUAL})
-        assert next_change(messages, {**USUAL, None: 8}) == (at(30), {}, [None])
+        assert next_change(messages) == (at(30), {}, [None])
     assert "3 of 3 final windows" in shared_cluster.run("verify", grid.view).stdout
 
 

@@ -125,8 +125,7 @@ def test_http_subscribers_get_the_window_or_its_changed_rows(shared_cluster: Clu
 
         meters.save(reading(4, 12))
         second = next(changes[0])
-        # A window that has changed before comes whole if its merger has moved since.
-        assert loads(second["rows"]) == ({1: 1, 2: 5, 3: 1, 4: 1} if second["whole"] else {4: 1})
+        assert loads(second["rows"]) == {4: 1}
         assert second["restatement"] > first["restatement"]
 
     meters.save(reading(1, 21))

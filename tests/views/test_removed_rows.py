@@ -56,3 +56,16 @@ def test_a_group_leaves_though_its_only_value_was_the_last_of_its_type(shared_cl
         next_with(messages, status="final")
         meters.node.sql(f"DELETE FROM {meters.table} WHERE meter = 2")
         assert meters.node.sql(f"SELECT meter FROM {meters.view}") == [(1,)]
+
+
+@pytest.mark.parametrize("where", ["true", "ts >= window_start"], ids=["panes", "no_panes"])
+def test_a_new_subscriber_gets_no_erased_key(shared_cluster: Cluster, where: str) -> None:
+    meters = seldom_revised(shared_cluster[0], "15 minutes", where)
+    meters.save(reading(1, 3), reading(2, 3), feed="f", progress=at(2))
+    with subscribe(meters.node, view=meters.view) as earlier:
+        assert len(next_with(earlier, status="provisional")["rows"]) == 2
+        meters.node.sql(f"""CALL erase('{meters.table}', '{{"meter": 1}}')""")
+        with subscribe(meters.node, view=meters.view) as later:
+            rows = next_with(later, status="provisional")["rows"]
+        assert [row["meter"] for row in rows] == [2]
+        assert next_removed(earlier) == [1]

@@ -36,9 +36,10 @@ inline uint32_t last_loss(uint32_t restated, const partition::ClockState& marks)
   return last;
 }
 
-// The restatement that followed the last erasure, or zero.
+// The restatement that followed the last erasure, or zero. Until it is done, more erasures may get its
+// number.
 inline uint32_t last_erasure(const partition::ClockState& marks) {
-  return active_layout() >= 7 ? marks.restatements.erased_windows.last() : 0;
+  return std::min(marks.restatements.last_erasure, marks.restatements.done);
 }
 
 // Whether panes with that many restatements can give finals. Nobody knows what a loss takes until it is done.

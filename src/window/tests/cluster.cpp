@@ -82,12 +82,13 @@ void Told::take(const Event& event, size_t key_count) {
 
   Window& window = windows[event.window.end];
   window.status = event.status;
+  const bool follows_whole = std::exchange(window.came_whole, event.whole);
   if (event.whole) window.rows.clear();
   for (const Event& part : std::exchange(parts, {})) {
     for (const std::string& line : lines_of(part.removed)) {
       // One that got a closed window whole may have got it without the row already.
       const bool was_there = window.rows.erase(key_of(line, key_count)) > 0;
-      EXPECT_TRUE(was_there || is_closed(event.status));
+      EXPECT_TRUE(was_there || follows_whole);
     }
     for (const std::string& line : lines_of(part.rows)) window.rows[key_of(line, key_count)] = line;
   }

@@ -18,6 +18,7 @@ struct Told {
   struct Window {
     Status status = Status::kProvisional;
     std::map<std::string, std::string> rows;  // By key.
+    bool came_whole = false;                  // In its last message.
     Lines lines() const;
   };
 

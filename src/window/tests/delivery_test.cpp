@@ -57,6 +57,17 @@ class Deliveries : public ClusterTest {
   }
 };
 
+TEST_F(Deliveries, NoCursorIsRenewedByAWindowThatOnlyTheOldQueryLeftEmpty) {
+  form(3, 1, {.retention = 7h});
+  const TestView& view = create({.window = {10s, 10s}});
+  subscribe(0, {.views = {view.def}, .emit = Emit::kFinal, .from = kHour});
+  write(std::vector<Record>{{1, kHour + 1s}}, kHour + 1min);
+  expect_finals(view);
+  replace(view, {.window = {1h, 10s}});
+  world->run_for(10s);
+  EXPECT_FALSE(told[view.def->id].windows.contains(kHour + 1min));
+}
+
 TEST_F(Deliveries, AnOpenWindowOfAReplacedViewGetsNoFinal) {
   form();
   const TestView& view = create({.window = {15s, 15s}});
