@@ -158,6 +158,10 @@ Task<> Reader::end_passes(std::vector<TopicPartition> partitions, Bookmarks star
 void Reader::begin_pass(const TopicPartition& partition, int64_t offset, catalog::NoteReading& note) const {
   if (catalog_.state()->layout < 7) return;
   std::vector<Pass> passes = passes_of(partition);
+  // What came before was saved when no passes were kept yet, unless some of it was invalid.
+  if (passes.empty() && !source()->first_invalid.contains(feed_of(partition)) &&
+      !source()->rewinds.contains(feed_of(partition)))
+    offset = 0;
   if (!passes.empty() && !passes.back().last) {
     if (passes.back().rule == rule_number_ && passes.back().first <= offset) return;
     passes.pop_back();

@@ -43,12 +43,13 @@ def test_the_hour_is_placed_across_fetches_and_a_restart(topic: ChangingTopic, m
     log[6:6] = ['{"meter": ', json.dumps({"meter": 9, "ts": "never"})]
     topic.make(log[:4])
     topic.await_commit(4)
-    topic.make(log[:11])
+    topic.broker.open_from[0] = 11
+    topic.make(log)
     eventually(topic.aside)
     topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} DISABLE")
     eventually(lambda: topic.readers("state") == {("disabled",)})
     topic.await_commit(4)
-    topic.make(log)
+    topic.broker.open_from.clear()
     topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} ENABLE")
     topic.await_commit(18)
     assert stored(topic) == NIGHT and topic.count() == 16 * meters

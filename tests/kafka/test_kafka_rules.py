@@ -1,16 +1,18 @@
 """A message is saved once, though the zone or the transform that makes its key is changed."""
 
 import json
-from collections.abc import Iterator
+import subprocess
+from collections.abc import Callable, Iterator
 from contextlib import closing
 from pathlib import Path
 
 import pytest
 
 from harness.changing_broker import ChangingBroker
-from harness.cluster import Cluster, eventually
+from harness.cluster import PROGRAM, Cluster, eventually
 from harness.known import known_issue, where_it_shows
 from harness.meters import at
+from harness.programs import PREVIOUS
 from harness.topics import ChangingTopic
 
 EARLIER = """transform = $$SELECT (value->>'meter')::int AS meter,
@@ -26,12 +28,17 @@ CHANGES = {"zone": ["ALTER SUBSCRIPTION {table} SET (zone = 'Asia/Tokyo')"],
 @pytest.fixture
 def topic(shared_cluster: Cluster) -> Iterator[ChangingTopic]:
     with closing(ChangingBroker()) as broker:
-        made = ChangingTopic(shared_cluster[0], broker)
-        made.make([])
-        run(made, "ALTER TABLE {table} SET (zone = 'Asia/Dubai', allowed_lateness = 'forever')",
-            CREATE % "readers = 1")
+        made = subscribed(shared_cluster, broker)
         yield made
         made.node.sql(f"DROP TABLE {made.table} CASCADE")
+
+
+def subscribed(cluster: Cluster, broker: ChangingBroker) -> ChangingTopic:
+    topic = ChangingTopic(cluster[0], broker)
+    topic.make([])
+    run(topic, "ALTER TABLE {table} SET (zone = 'Asia/Dubai', allowed_lateness = 'forever')",
+        CREATE % "readers = 1")
+    return topic
 
 
 def run(topic: ChangingTopic, *statements: str) -> None:
@@ -111,6 +118,34 @@ def test_a_log_that_is_to_be_read_afresh_goes_by_the_present_rule(topic: Changin
     run(topic, CREATE % EARLIER)
     by_new_rule = f"SELECT count(*) FROM {topic.table} GROUP BY ts ORDER BY ts LIMIT 1"
     eventually(lambda: topic.node.sql(by_new_rule) == [(len(topic.broker.topics[topic.table][0]),)])
+
+
+@pytest.mark.slow
+def test_what_was_read_during_an_upgrade_keeps_its_rule(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    for node in cluster.nodes:
+        node.program = PREVIOUS
+        node.start()
+    subprocess.run([PREVIOUS, "init", cluster.addresses], check=True, timeout=60, cwd=cluster.directory)
+    with closing(ChangingBroker()) as broker:
+        topic = subscribed(cluster, broker)
+        for number, program in (0, PROGRAM), (1, PROGRAM), (0, PREVIOUS), (2, PROGRAM), (0, PROGRAM):
+            cluster[number].program = program
+            cluster[number].restart()
+            cluster.await_health()
+            produce(topic, 10)
+            assert_each_is_saved_once(topic)
+        cluster.run("upgrade", "--finalize")
+        run(topic, "ALTER SUBSCRIPTION {table} SET (readers = 2)")
+        eventually(lambda: topic.readers("reader, state") == {(0, "running"), (1, "running")})
+        produce(topic, 10)
+        assert_each_is_saved_once(topic)
+        run(topic, *CHANGES["zone"])
+        await_new_rule(topic)
+        topic.unsubscribe()
+        broker.offsets.clear()
+        run(topic, CHANGES["anew"][1])
+        assert_each_is_saved_once(topic)
 
 
 @known_issue("wires-3: messages whose commit is lost just as the rule changes are saved twice")
