@@ -239,23 +239,23 @@ PullPlanner::Effects PullPlanner::step(const Moment& moment) {
     if (progress.phase != Phase::kPaused && !progress.sealing_by)
       keep_up_with_clock(progress, moment, effects);
   }
-  std::vector<Progress*> together;
+  std::map<std::set<partition::TableId>, std::vector<Progress*>> together;
   for (auto& [id, progress] : sets_) {
     if (moment.now < progress.paused_until) {
       effects.wake_at = std::min(effects.wake_at, progress.paused_until);
     } else if (progress.is_slow) {
       start_rounds(std::array{&progress}, moment, effects);
     } else {
-      together.push_back(&progress);
+      together[progress.set->dimensions].push_back(&progress);
     }
   }
-  if (!together.empty()) start_rounds(together, moment, effects);
+  for (const auto& [dimensions, sets] : together) start_rounds(sets, moment, effects);
   return effects;
 }
 
 void PullPlanner::start_rounds(std::span<Progress* const> sets, const Moment& moment, Effects& effects) {
   const auto is_free = [&](Lane lane) {
-    const LaneState& state = (sets[0]->is_slow ? sets[0]->own_lanes : lanes_)[lane];
+    const LaneState& state = (sets[0]->is_slow ? sets[0]->own_lanes : lanes_[sets[0]->set->dimensions])[lane];
     if (state.is_busy || state.resting_until <= moment.now) return !state.is_busy;
     effects.wake_at = std::min(effects.wake_at, state.resting_until);
     return false;
@@ -372,7 +372,8 @@ Instant PullPlanner::refresh_due(const Progress& progress, Lane lane, const Mome
   }
   // A partition that is lost or back changes the status of every window, which should not wait its turn.
   const Instant probe_at =
-      (progress.is_slow ? progress.own_lanes : lanes_).at(lane).ended_at + moment.cadence.idle_period();
+      (progress.is_slow ? progress.own_lanes : lanes_.at(progress.set->dimensions)).at(lane).ended_at +
+      moment.cadence.idle_period();
   if (!missing_.empty()) due = std::min(due, probe_at);
   if (unavailable_since_) due = std::min(due, std::max(probe_at, *unavailable_since_ + kElectionTime));
   return std::max(due, progress.refresh_from);
@@ -418,7 +419,8 @@ void PullPlanner::start_round(Lane lane, Pull pull, const Moment& moment, Effect
 }
 
 PullPlanner::LaneState& PullPlanner::lane_of(const Round& round) {
-  return (round.pull.terms.is_apart ? sets_.at(round.pull.sets[0].set->id).own_lanes : lanes_)[round.lane];
+  const PaneSet& set = *round.pull.sets[0].set;
+  return (round.pull.terms.is_apart ? sets_.at(set.id).own_lanes : lanes_[set.dimensions])[round.lane];
 }
 
 std::vector<Edit> PullPlanner::absorb(const Round& round, Result<Pulled> pulled, const Moment& moment) {

@@ -13,7 +13,8 @@
 //
 // One round asks for many sets, in one message to each leader. Rounds run in lanes, one at a time in each, so
 // that finals never wait for revisions, small sets for large ones, or live sets for those that are catching
-// up. A set whose expressions are slow has lanes of its own.
+// up. A set whose expressions are slow has lanes of its own. So have those that join the same dimensions,
+// since a dimension may be out of reach.
 //
 // A set's sealed panes change only by its seal rounds, one at a time. Each brings all of them to one place in
 // every partition's log, so a change counts once. A restatement or a reader may ask for such a round that
@@ -264,7 +265,7 @@ class PullPlanner {
   partition::TableId table_;
   Shard shard_;
   std::map<PaneSetId, Progress> sets_;
-  Lanes lanes_;
+  std::map<std::set<partition::TableId>, Lanes> lanes_;  // By the dimensions that their sets join.
   RoundId last_round_{};
   bool is_asked_ = false;
   Instant revises_from_;

@@ -77,7 +77,8 @@ ShardLeader::ShardLeader(const Context& context, partition::TableId table, Shard
       woken_(context.runtime),
       stepped_(context.runtime),
       progressed_(context.runtime),
-      loss_accepted_(context.runtime) {
+      loss_accepted_(context.runtime),
+      set_removed_(context.runtime) {
   ++context.runtime.metrics()["window_tenures_total"];
   tasks_.spawn(run());
   tasks_.spawn(follow_clock());
@@ -116,6 +117,7 @@ void ShardLeader::remove(PaneSetId id) {
   sets_.extract(id).mapped()->restater.stop();
   rounds_apart_.erase(id);
   merger_.remove(id);
+  set_removed_.notify();
 }
 
 void ShardLeader::assign(const std::map<ViewId, ViewInSet>& members) {
@@ -314,8 +316,15 @@ Task<Result<Pulled>> ShardLeader::pull_for(const PullPlanner::Round& round) {
     co_await loss_accepted_.wait();
     outcome.set(fail(kClockMoved, "a loss has been accepted"));
   };
+  // Nor do they supply a dimension once no view joins it.
+  const auto give_up_joins = [&]() -> Task<> {
+    const auto is_gone = [this](const Pull::Set& asked) { return !sets_.contains(asked.set->id); };
+    while (std::ranges::none_of(round.pull.sets, is_gone)) co_await set_removed_.wait();
+    outcome.set(fail(sqlstate::kUnavailable, "a pane set has been dropped"));
+  };
   TaskScope tasks;
   tasks.spawn(give_up());
+  if (!round.pull.sets[0].set->dimensions.empty()) tasks.spawn(give_up_joins());
   tasks.spawn(run_pull());
   co_return co_await outcome;
 }

@@ -158,6 +158,7 @@ class ShardLeader {
   Signal stepped_;
   Signal progressed_;
   Signal loss_accepted_;
+  Signal set_removed_;
   TaskScope tasks_;
   std::map<PaneSetId, TaskScope> rounds_apart_;  // They may never end, so they go with their set.
 };

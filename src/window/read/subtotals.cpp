@@ -132,8 +132,9 @@ Task<std::vector<Subtotals::Subtotal>> Subtotals::within(TimeRange part, PaneSet
     restated = std::min(restated, subtotal.restated);
   }
   if (found.empty()) co_return found;
-  const Survey later = co_await survey_changes(
-      context_, view_->table(), std::min(restated, marks.restatements.done), kSurveyPatience, seal);
+  const Survey later =
+      co_await survey_changes(context_, view_->table(), !view_->def->dimensions.empty(),
+                              std::min(restated, marks.restatements.done), kSurveyPatience, seal);
   std::erase_if(found, [&](const Subtotal& subtotal) {
     return !later.missing.empty() || is_outdated(subtotal, marks) ||
            any_alters(later.changes, subtotal.range);

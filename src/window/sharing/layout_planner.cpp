@@ -69,7 +69,8 @@ void LayoutPlanner::inherit(const std::map<ViewId, SharedView>& views) {
     try {
       const auto set = std::make_shared<PaneSet>(from_bytes<PaneSetDef>(old.def));
       for (const ViewId view : old.views) {
-        if (views.contains(view) && views.at(view)) move(views.at(view), set);
+        if (views.contains(view) && views.at(view) && dimensions_of(*views.at(view)) == set->dimensions)
+          move(views.at(view), set);
       }
     } catch (const Error& error) {
       spdlog::warn("a pane set is planned again, since it cannot run here: {}", error.message());
@@ -81,8 +82,11 @@ void LayoutPlanner::place(FamilyId id, const Sharers& views) {
   const Family& family = families_.at(id);
   Sharers unserved;
   for (const SharedView& view : views) {
-    const auto serving = std::ranges::find_if(
-        family.sets, [&](PaneSetId set) { return window::bind(view, *groups_.at(set).set) != nullptr; });
+    const std::set<partition::TableId> dimensions = dimensions_of(*view);
+    const auto serving = std::ranges::find_if(family.sets, [&](PaneSetId candidate) {
+      const PaneSet& set = *groups_.at(candidate).set;
+      return set.dimensions == dimensions && window::bind(view, set) != nullptr;
+    });
     serving == family.sets.end() ? unserved.push_back(view) : move(view, groups_.at(*serving).set);
   }
   if (unserved.empty()) return;
@@ -120,7 +124,9 @@ void LayoutPlanner::part_lengths(FamilyId id) {
 }
 
 void LayoutPlanner::move_together(const Sharers& views) {
-  const SharedPaneSet set = expects_removals_ ? ready_for_removals(*set_for(views)) : set_for(views);
+  const SharedPaneSet set =
+      with_joins_for(std::ranges::min(views, {}, &View::id)->id(),
+                     expects_removals_ ? ready_for_removals(*set_for(views)) : set_for(views));
   for (const SharedView& view : views) move(view, set);
 }
 

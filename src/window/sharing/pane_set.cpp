@@ -25,6 +25,24 @@ bool has(const std::vector<T>& all, const T& element) {
   return std::ranges::find(all, element) != all.end();
 }
 
+void add_dimensions(const expr::Expr& input, std::set<partition::TableId>& dimensions) {
+  expr::for_each_node(input, [&](const expr::Expr& node) {
+    if (is_attribute(node)) dimensions.insert(Attribute::of(node).join.dimension);
+  });
+}
+
+// An encoded set has PaneSet::joined_for as the index of each attribute, which a call has no other use for.
+// Returns the old one.
+uint32_t exchange_joined_for(PaneSetDef& def, uint32_t view) {
+  uint32_t old = 0;
+  const std::function<void(expr::Expr&)> visit = [&](expr::Expr& node) {
+    if (is_attribute(node)) old = std::exchange(node.index, view);
+    std::ranges::for_each(node.args, visit);
+  };
+  def.for_each_input(visit);
+  return old;
+}
+
 }  // namespace
 
 PaneSet::PaneSet(PaneSetDef def_in)
@@ -34,17 +52,28 @@ PaneSet::PaneSet(PaneSetDef def_in)
       windows(def.windows.begin(), def.windows.end()) {
   if (!std::ranges::all_of(def.zone_digests, format::has_zone_digest))
     throw Error(sqlstate::kUnavailable, "the nodes' programs were built with different rules for time zones");
+  joined_for = ViewId{exchange_joined_for(def, 0)};
   for (const expr::State& state : def.states) {
     constexpr size_t kCells = 64;
     expr::Accumulator sample(state);
     sample.grow(kCells);
     cell_bytes += sample.memory_bytes() / kCells;
   }
-  def.for_each_input([this](const expr::Expr& input) {
-    expr::for_each_node(input, [this](const expr::Expr& node) {
-      if (is_attribute(node)) dimensions.insert(Attribute::of(node).join.dimension);
-    });
-  });
+  def.for_each_input([this](const expr::Expr& input) { add_dimensions(input, dimensions); });
+}
+
+SharedPaneSet with_joins_for(ViewId view, SharedPaneSet set) {
+  if (set->dimensions.empty()) return set;
+  PaneSetDef def = set->def;
+  exchange_joined_for(def, std::to_underlying(view));
+  return std::make_shared<PaneSet>(std::move(def));
+}
+
+std::set<partition::TableId> dimensions_of(const View& view) {
+  std::set<partition::TableId> dimensions;
+  if (view.def->dimensions.empty()) return dimensions;
+  for_each_input(view.plan, [&](const expr::Expr& input) { add_dimensions(input, dimensions); });
+  return dimensions;
 }
 
 std::set<uint32_t> zone_digests_of(std::span<const SharedView> views) {

@@ -32,6 +32,10 @@ struct PaneSetDef {
 // For PaneSetDef::zone_digests.
 std::set<uint32_t> zone_digests_of(std::span<const SharedView> views);
 
+// Those whose columns its panes need. A set serves only views that agree on them, since partitions supply a
+// dimension, and trace its changes, only while a view joins it.
+std::set<partition::TableId> dimensions_of(const View& view);
+
 // The longest stretch around `time` that no window's edge cuts.
 TimeRange between_edges(std::span<const Windows> windows, Timestamp time);
 
@@ -53,10 +57,15 @@ struct PaneSet {
   PaneSetId id;
   std::vector<Windows> windows;
   std::set<partition::TableId> dimensions;  // Those that it joins.
+  ViewId joined_for{};                      // See with_joins_for(). Zero if it names none.
   size_t cell_bytes = sizeof(uint32_t);     // At least, on a merger.
 };
 
 using SharedPaneSet = std::shared_ptr<const PaneSet>;
+
+// The same set, with an id that none had before `view` was created, if it joins any dimension. Panes that are
+// cached under an earlier id may lack the changes of a time when no view joined it.
+SharedPaneSet with_joins_for(ViewId view, SharedPaneSet set);
 
 // Where a view finds what it needs in a pane set.
 struct Binding {

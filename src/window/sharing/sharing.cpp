@@ -116,10 +116,7 @@ void place(std::span<const SharedView> views, std::vector<Sharers>& sets) {
   place(views.subspan(views.size() / 2), sets);
 }
 
-}  // namespace
-
-std::vector<Sharers> share(Sharers views, Lengths lengths) {
-  std::vector<Sharers> all;
+void share_alike(Sharers views, Lengths lengths, std::vector<Sharers>& all) {
   for (Sharers& some :
        lengths == Lengths::kApart ? by_length(std::move(views)) : std::vector<Sharers>{std::move(views)}) {
     std::ranges::sort(some, {}, &View::id);
@@ -127,6 +124,15 @@ std::vector<Sharers> share(Sharers views, Lengths lengths) {
     for (const Sharers& kind : by_operands(some)) place(kind, groups);
     std::ranges::move(groups, std::back_inserter(all));
   }
+}
+
+}  // namespace
+
+std::vector<Sharers> share(Sharers views, Lengths lengths) {
+  std::map<std::set<partition::TableId>, Sharers> by_dimensions;
+  for (SharedView& view : views) by_dimensions[dimensions_of(*view)].push_back(std::move(view));
+  std::vector<Sharers> all;
+  for (auto& [dimensions, alike] : by_dimensions) share_alike(std::move(alike), lengths, all);
   return all;
 }
 

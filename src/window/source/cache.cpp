@@ -44,6 +44,13 @@ std::vector<PartitionId> partitions_of(std::span<const partition::Snapshot> view
   return partitions;
 }
 
+// Without them, the set would fail a scan for all that share it.
+bool has_dimensions(const PaneSet& set, std::span<const partition::Snapshot> views) {
+  return std::ranges::all_of(set.dimensions, [&](partition::TableId id) {
+    return std::ranges::all_of(views, [&](const auto& view) { return view.dimensions.find(id) != nullptr; });
+  });
+}
+
 }  // namespace
 
 PaneCache::Entry::Entry(const Context& context, LocalPanes panes)
@@ -68,6 +75,8 @@ PaneCache::Key PaneCache::key_of(const PullTerms& terms, PaneSetId set) {
 
 Task<PullPanes::Reply> PaneCache::answer(PullPanes request, std::vector<Known> sets) {
   if (request.terms.purpose == Purpose::kRefresh) rest_unwanted(request.terms);
+  request.terms.level.joins =
+      std::ranges::any_of(sets, [](const Known& known) { return !known.set->dimensions.empty(); });
   // Its age counts from now however long it waits, or each shard that queues here would want a scan of its
   // own.
   const Instant asked_at = context_.runtime.now();
@@ -114,9 +123,7 @@ void PaneCache::rest_unwanted(const PullTerms& terms) {
 Task<std::vector<partition::Snapshot>> PaneCache::read(const PullPanes& request,
                                                        PullPanes::Reply& reply) const {
   const PullTerms& terms = request.terms;
-  partition::ReadLevel level = terms.level;
-  level.joins = true;
-  partition::Views views = co_await context_.partitions.read(terms.table, request.partitions, level);
+  partition::Views views = co_await context_.partitions.read(terms.table, request.partitions, terms.level);
   reply.served = partitions_of(views.served);
   reply.redirects = std::move(views.redirected);
   for (const partition::Snapshot& view : views.served) {
@@ -411,7 +418,7 @@ void PaneCache::add_companions(partition::TableId table, std::span<const partiti
       LocalPanes& panes = entry->panes;
       if (entry->state != Entry::State::kFilling || entry->is_updating || entry->is_slow ||
           panes.is_large() || !std::ranges::includes(served, panes.partitions()) ||
-          panes.is_ahead_of(views) || panes.keeps_changing(views))
+          panes.is_ahead_of(views) || panes.keeps_changing(views) || !has_dimensions(panes.set(), views))
         continue;
       entry->is_updating = true;
       jobs.push_back({entry, panes.plan_refresh(LocalPanes::Refresh::kFill, views, event_time(table))});
@@ -548,7 +555,8 @@ Task<> PaneCache::fill(partition::TableId table, std::vector<SharedEntry> entrie
     const Timestamp reached = event_time(table);
     std::vector<Job> jobs;
     for (const SharedEntry& entry : entries) {
-      if (entry->is_updating || entry->is_slow != is_apart || entry->panes.is_ahead_of(views.served))
+      if (entry->is_updating || entry->is_slow != is_apart || entry->panes.is_ahead_of(views.served) ||
+          !has_dimensions(entry->panes.set(), views.served))
         continue;
       if (entry->panes.keeps_changing(views.served)) {
         entry->fill_at = context_.runtime.now() + kFillGapMax;
@@ -560,8 +568,9 @@ Task<> PaneCache::fill(partition::TableId table, std::vector<SharedEntry> entrie
     // A seal may come to wait for this, so it is as urgent.
     co_await run(table, std::move(jobs), std::move(views.served), Priority::kPane,
                  Future<Result<>>(context_.runtime));
-  } catch (const Error&) {
-    co_return;  // The table has been dropped.
+  } catch (const Error& error) {
+    if (error.is(sqlstate::kUnavailable)) co_return;  // The table has been dropped.
+    spdlog::warn("open panes could not be filled: {}", error.message());
   }
 }
 

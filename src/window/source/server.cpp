@@ -74,6 +74,10 @@ Task<PullPanes::Reply> PaneServer::answer_with(PullPanes request, Find find) {
   for (size_t i = 0; PanesWanted& wanted : std::exchange(request.sets, {})) {
     const Result<PaneCache::Known>& known = (*sets)[i++];
     if (!known) continue;
+    // Or this node might yet stop tracing the dimension's changes, as for a view that was dropped earlier.
+    if (const uint32_t view = std::to_underlying(known->set->joined_for);
+        view > 0 && view >= context_.catalog.state()->next_id)
+      throw Error(sqlstate::kUnavailable, "a node has yet to hear of the view");
     runnable.push_back(*known);
     request.sets.push_back(std::move(wanted));
   }
@@ -116,7 +120,7 @@ Task<GatherPanes::Reply> PaneServer::answer(GatherPanes request) {
 }
 
 Task<SurveyRecords::Reply> PaneServer::answer(SurveyRecords request) const {
-  request.level.joins = true;
+  request.level.joins |= active_layout() < 7;  // Until then, callers may not say.
   partition::Views views =
       co_await context_.partitions.read(request.table, request.partitions, request.level);
   SurveyRecords::Reply reply{std::move(views.redirected)};

@@ -65,13 +65,13 @@ Task<Survey> shared_survey(const Context& context, SurveyRecords request, Durati
   co_return *co_await context.surveys->get(std::string(to_bytes(std::pair(request, patience)).view()));
 }
 
-Task<Survey> survey_changes(const Context& context, partition::TableId table, uint32_t number,
+Task<Survey> survey_changes(const Context& context, partition::TableId table, bool joins, uint32_t number,
                             Duration patience, Timestamp seal) {
   return survey(context,
                 {table,
                  context.router.table(table)->partition_ids(),
                  {kEndOfTime - 1us, kEndOfTime},
-                 {.confirmed = true, .sealed_through = seal},
+                 {.confirmed = true, .sealed_through = seal, .joins = joins},
                  number},
                 patience);
 }

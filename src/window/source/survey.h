@@ -16,8 +16,8 @@ struct Survey {
 
 Task<Survey> survey(const Context& context, SurveyRecords request, Duration patience);
 // Finds all the changes after restatement `number` that were acknowledged before the call, or before their
-// partition was sealed through `seal`.
-Task<Survey> survey_changes(const Context& context, partition::TableId table, uint32_t number,
+// partition was sealed through `seal`. Those of small dimensions are waited for only with `joins`.
+Task<Survey> survey_changes(const Context& context, partition::TableId table, bool joins, uint32_t number,
                             Duration patience, Timestamp seal = kBeginningOfTime);
 // The same, shared with all on this node who ask alike, as the views of one kind of window do after a
 // restatement. It may wait for one that is under way first.

@@ -1,0 +1,54 @@
+"""A small dimension that has lost its majority holds up no view that joins nothing."""
+
+import re
+from collections.abc import Callable
+from itertools import combinations
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.meters import Meters, at, next_with, reading, subscribe
+
+
+def holders(cluster: Cluster, table: str) -> list[set[str]]:
+    groups: dict[int, set[str]] = {}
+    for group, node in cluster[0].sql(f"""SELECT partition_id, node FROM millrace.replicas
+                                          WHERE table_name = '{table}'"""):
+        groups.setdefault(group, set()).add(node)
+    return list(groups.values())
+
+
+@pytest.mark.slow
+def test_other_views_get_their_finals_and_can_be_read(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(6)
+    cluster.form()
+    cluster.await_health()
+    keepers = set(re.findall(r"(\S+) +- +up +1 ", cluster.run("status").stdout))
+    assert len(keepers) >= 3
+    meters = Meters(cluster[0], ", allowed_lateness = '1 day'", partitions=2)
+    cluster.await_health()
+    shards = cluster[0].sql("SELECT merger, followers FROM millrace.shards")
+    needed = [keepers, *holders(cluster, meters.table),
+              *({merger, *followers.split(",")} for merger, followers in shards)]
+    for number in range(12):
+        cluster[0].sql(f"""CREATE TABLE d{number} (since timestamptz PRIMARY KEY, x int)
+                           WITH (valid_from = 'since')""")
+        cluster.await_health()
+        pairs = [pair for pair in combinations(holders(cluster, f"d{number}")[0], 2)
+                 if all(len(group - set(pair)) > len(group) / 2 for group in needed)]
+        if pairs:
+            break
+    cluster[0].sql(f"""CREATE MATERIALIZED VIEW joined AS SELECT window_end, meter, max(x)
+                       FROM TUMBLE({meters.table}, ts, '10 seconds') LEFT JOIN AS_OF(d{number}, ts) d ON true
+                       GROUP BY 1, 2""")
+    meters.node = next(node for node in cluster.nodes if node.address not in pairs[0])
+    with subscribe(meters.node, view=meters.view, since=at(0), emit="final") as messages:
+        meters.save(reading(1, 1), progress=at(10))
+        next_with(messages, window_end=at(10))
+        cluster.await_health()
+        for node in cluster.nodes:
+            if node.address in pairs[0]:
+                node.kill()
+        meters.save(reading(1, 11), progress=at(20))
+        next_with((next(messages) for _ in range(25)), window_end=at(20))
+    assert meters.finals() == [(at(10), 1, 1), (at(20), 1, 1)]
