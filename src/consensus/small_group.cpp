@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <filesystem>
+
 namespace millrace::consensus {
 namespace {
 
@@ -20,7 +22,7 @@ SmallGroup::SmallGroup(Host& host, GroupId id, const GroupOptions& options, std:
       durable_ = from_bytes<Saved>(*document);
     }
   } catch (const Error& error) {
-    if (!error.is(sqlstate::kDamaged)) throw;
+    if (!error.is(sqlstate::kDamaged) && !error.is(sqlstate::kIo)) throw;
     // Starting from nothing is right: the group replays its whole log if it has that, or else asks a peer.
     spdlog::error("{}; rebuilding it", error.message());
     ++host.runtime().metrics()["raft_small_states_damaged_total"];
@@ -104,9 +106,13 @@ Task<Result<>> SmallGroup::write(Saved saved) {
   writing_ = true;
   try {
     co_await offload(host_.runtime(), Priority::kFlush,
-                     [&disk = host_.runtime().disk(), path = path_, saved, latch = latch_] {
+                     [&disk = host_.runtime().disk(), path = path_, saved, latch = latch_,
+                      is_first = durable_.index == 0] {
                        const std::scoped_lock lock(latch->mutex);
-                       if (!latch->closed) write_document(disk, path, kFormatVersion, to_bytes(saved).view());
+                       if (latch->closed) return;
+                       const std::string directory = std::filesystem::path(path).parent_path();
+                       if (is_first && !directory.empty()) disk.make_directory(directory);
+                       write_document(disk, path, kFormatVersion, to_bytes(saved).view());
                      });
     durable_ = std::move(saved);
   } catch (const Error& error) {

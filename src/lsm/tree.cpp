@@ -32,7 +32,7 @@ class Tree::Impl {
       store.load();
       contents.restart();
     } catch (const Error& error) {
-      if (!error.is(sqlstate::kDamaged)) throw;
+      if (!error.is(sqlstate::kDamaged) && !error.is(sqlstate::kIo)) throw;
       damaged = true;
       stop_background();
       notice_ = runtime.after(0us, [this, error] { announce(error); });

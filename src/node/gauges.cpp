@@ -1,5 +1,7 @@
 #include "node/gauges.h"
 
+#include <spdlog/spdlog.h>
+
 #include "partition/host/hosted_table.h"
 #include "partition/table/placement.h"
 
@@ -56,7 +58,11 @@ Task<> keep_gauges(Storage& node) {
   while (true) {
     count_replicas(node, metrics);
     metrics["watermark_lag_seconds"] = worst_watermark_lag(node) / 1s;
-    metrics["disk_free_bytes"] = runtime.disk().free_bytes();
+    try {
+      metrics["disk_free_bytes"] = runtime.disk().free_bytes();
+    } catch (const Error& error) {
+      spdlog::warn("cannot tell how much disk is free: {}", error.message());
+    }
     co_await sleep(runtime, 1s);
   }
 }

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <list>
 
+#include "base/retryable.h"
 #include "runtime/witness.h"
 
 namespace millrace {
@@ -23,8 +24,13 @@ void check(const std::error_code& error, std::string_view action, const fs::path
 }
 
 void sync_names(const fs::path& directory) {
-  const Descriptor file(directory, O_RDONLY | O_DIRECTORY);
-  if (fsync(file.number()) != 0) throw_io_error("sync", directory.native());
+  std::optional<Descriptor> file;
+  try {
+    file.emplace(directory, O_RDONLY | O_DIRECTORY);
+  } catch (const Error& error) {
+    throw Retryable(error);
+  }
+  if (fsync(file->number()) != 0) throw_io_error("sync", directory.native());
 }
 
 // The parent is synced even if the directory exists, since whoever made it may not have got that far. One
@@ -118,6 +124,9 @@ class PosixFile final : public File {
     const int file = (direct_ ? *direct_ : cached_).number();
     for (size_t done = 0; done < bytes.size();) {
       const ssize_t count = pwrite(file, bytes.data() + done, bytes.size() - done, offset + done);
+      if (count < 0 && (errno == ENOSPC || errno == EDQUOT))
+        throw Retryable(
+            Error(sqlstate::kIo, "cannot write {}: {}", path_, std::generic_category().message(errno)));
       if (count < 0 && errno != EINTR) throw_io_error("write", path_);
       done += std::max<ssize_t>(count, 0);
     }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/retryable.h"
+
 namespace millrace::consensus {
 namespace {
 
@@ -12,6 +14,14 @@ constexpr Duration kWriteRemembered = 30s;
 
 // A frame stops taking entries at this size.
 constexpr size_t kFrameBytes = 8 << 20;
+constexpr Duration kRetryPause = 100ms;
+// A node that has logged nothing for this long stops, so that its replicas can be made again elsewhere.
+constexpr Duration kFailingTimeMax = 5min;
+
+// An earlier try may have done it, or the file may have been deleted by hand.
+void rename_if_there(Disk& disk, const std::string& from, const std::string& to) {
+  if (!from.empty() && disk.exists(from)) disk.rename(from, to);
+}
 
 }  // namespace
 
@@ -24,19 +34,38 @@ struct SharedLog::WriteJob {
   Witness witness;
   std::string reused_path;    // A spare to start the segment from.
   std::string released_path;  // A segment to make a spare of.
+  bool is_written = false;
+  bool is_in_doubt = false;
 
+  // If it throws, it can be run again, unless `is_in_doubt`. What a failed sync left on the disk is unknown,
+  // and trying again could report success for lost pages.
   void run(Disk& disk) {
     if (!file) {
-      if (!reused_path.empty()) disk.rename(reused_path, path);
-      file = disk.open(path, OpenMode::kDirect);
-      disk.sync_directory(kLogDirectory);
+      rename_if_there(disk, reused_path, path);
+      std::shared_ptr<File> opened = disk.open(path, OpenMode::kDirect);
+      on_device([&] { disk.sync_directory(kLogDirectory); });
+      file = std::move(opened);
     }
-    file->write(offset, frame.view());
-    file->sync();
-    disk.write_witness(to_bytes(witness).view());
+    if (!is_written) {
+      on_device([&] { file->write(offset, frame.view()); });
+      on_device([&] { file->sync(); });
+      disk.write_witness(to_bytes(witness).view());
+      is_written = true;
+    }
     if (released_path.empty()) return;
-    disk.rename(released_path, released_path + kSpareSuffix);
-    disk.sync_directory(kLogDirectory);
+    rename_if_there(disk, released_path, released_path + kSpareSuffix);
+    on_device([&] { disk.sync_directory(kLogDirectory); });
+  }
+
+  void on_device(const auto& call) {
+    try {
+      call();
+    } catch (const Retryable&) {
+      throw;
+    } catch (const Error&) {
+      is_in_doubt = true;
+      throw;
+    }
   }
 };
 
@@ -214,17 +243,21 @@ void SharedLog::write() {
 }
 
 Task<> SharedLog::run_write() {
-  try {
-    finish_write(co_await offload(runtime_, Priority::kLog,
-                                  [job = prepare_write(), &disk = runtime_.disk()]() mutable {
-                                    job.run(disk);
-                                    return std::move(job);
-                                  }));
-  } catch (const Error& error) {
-    // What a failed sync left on the disk is unknown, and trying again could report success for lost pages.
-    runtime_.halt(fmt::format("cannot write the log: {}", error.message()));
-    co_return;
+  const auto job = std::make_shared<WriteJob>(prepare_write());
+  for (size_t failures = 0;; ++failures) {
+    try {
+      co_await offload(runtime_, Priority::kLog, [job, &disk = runtime_.disk()] { job->run(disk); });
+      break;
+    } catch (const Error& error) {
+      if (job->is_in_doubt || closed_ || runtime_.now() - write_started_at_ > kFailingTimeMax) {
+        runtime_.halt(fmt::format("cannot write the log: {}", error.message()));
+        co_return;
+      }
+      if (failures == 0) spdlog::error("cannot write the log, and will try again: {}", error.message());
+    }
+    co_await sleep(runtime_, kRetryPause);
   }
+  finish_write(std::exchange(*job, {}));
   writing_ = false;
   write_ended_at_ = runtime_.now();
   write_took_ = write_ended_at_ - write_started_at_;

@@ -47,7 +47,6 @@ ClockReplica::ClockReplica(consensus::Host& groups, Router& router, GroupCommit&
       news_(runtime_),
       progress_(runtime_),
       changed_(runtime_) {
-  runtime_.disk().make_directory(directory_of(table->id));
   group_.emplace(groups, group_id(table->id, kClock), group_options(*table, kClock),
                  paths_of(table->id, kClock).front(), static_cast<SmallMachine&>(*this));
   follow_table(std::move(table));

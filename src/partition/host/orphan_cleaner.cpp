@@ -15,8 +15,7 @@ constexpr Duration kRetryDelay = 1s;
 
 void OrphanCleaner::start() {
   started_ = true;
-  for (const std::string& name : groups_.runtime().disk().list(kTablesDirectory))
-    pending_.insert(fmt::format("{}/{}", kTablesDirectory, name));
+  pending_.emplace(kTablesDirectory);
   sweep_pending();
 }
 
@@ -29,7 +28,13 @@ void OrphanCleaner::sweep(TableId table) {
 void OrphanCleaner::sweep_pending() {
   std::erase_if(pending_, [this](const std::string& directory) {
     try {
-      delete_strays(directory);
+      if (directory == kTablesDirectory) {
+        // They sort after it, so this sweep comes to them.
+        for (const std::string& name : groups_.runtime().disk().list(directory))
+          pending_.insert(fmt::format("{}/{}", directory, name));
+      } else {
+        delete_strays(directory);
+      }
       return true;
     } catch (const Error& error) {
       spdlog::warn("cannot clear dropped replicas out of {}, and will try again: {}", directory,

@@ -6,7 +6,6 @@ namespace millrace::partition {
 
 ShardGroup::ShardGroup(consensus::Host& groups, const TableDef& table, PartitionId id)
     : groups_(groups), id_(group_id(table.id, id)), changed_(groups.runtime()) {
-  groups.runtime().disk().make_directory(directory_of(table.id));
   group_.emplace(groups, id_, group_options(table, id), paths_of(table.id, id).front(),
                  static_cast<SmallMachine&>(*this));
   follow_table(table);

@@ -1,4 +1,6 @@
 // The part of Store that holds colocated dimensions.
+#include <spdlog/spdlog.h>
+
 #include <filesystem>
 
 #include "partition/replica/colocated_store.h"
@@ -40,7 +42,7 @@ void Store::maintain_dimensions(const std::shared_ptr<DimensionPool>& pool, Role
 }
 
 // The log after the stored header has all that any other dimension holds.
-void Store::discard_unattached_files() {
+void Store::discard_unattached_files() try {
   const std::string tables = std::filesystem::path(directory_).parent_path();
   for (const std::string& name : scheduler_.storage()->runtime.disk().list(tables)) {
     const std::string path = fmt::format("{}/{}", tables, name);
@@ -50,6 +52,8 @@ void Store::discard_unattached_files() {
     if (path.starts_with(directory_ + ".") && std::ranges::none_of(header_.colocated, has_it))
       scheduler_.storage()->runtime.disk().remove(path);
   }
+} catch (const Error& error) {
+  spdlog::warn("files of dropped dimensions may stay until the next start: {}", error.message());
 }
 
 void Store::attach(const PartitionState& header) {
