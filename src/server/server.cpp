@@ -18,16 +18,20 @@ class Server::Impl {
       : services_(std::move(services)),
         sql_listener_(io, services_.runtime, options.sql),
         http_listener_(io, services_.runtime, options.http),
-        sql_(services_, options.tls),
+        sql_(services_, options.tls, connections_max()),
         http_(services_, options.tls) {
     std::ignore = std::signal(SIGPIPE, SIG_IGN);  // OpenSSL writes to sockets with plain write().
-    tasks_.spawn(accept_forever(sql_listener_, sql_, "sql"));
-    tasks_.spawn(accept_forever(http_listener_, http_, "http"));
+    tasks_.spawn(accept_forever(sql_listener_, sql_, "sql", connections_max() + kSpareSqlConnections));
+    tasks_.spawn(accept_forever(http_listener_, http_, "http", connections_max()));
   }
 
  private:
+  // Beside the sessions, so that a request to cancel is still read, and a login gets its refusal.
+  static constexpr size_t kSpareSqlConnections = 8;
+
   // A port's connections.
   struct Crowd {
+    size_t size_max;
     std::set<Socket*> sockets;
     Metrics::Value& count;
     Signal one_left;
@@ -42,7 +46,7 @@ class Server::Impl {
   Task<> make_room(Crowd& crowd) const {
     constexpr Duration kIdleMin = 1s;
     const auto idle_since = [](const Socket* socket) { return socket->idle_since().value_or(kNoDeadline); };
-    while (crowd.sockets.size() >= connections_max()) {
+    while (crowd.sockets.size() >= crowd.size_max) {
       Socket* const idlest = *std::ranges::min_element(crowd.sockets, {}, idle_since);
       if (idle_since(idlest) <= services_.runtime.now() - kIdleMin) {
         idlest->set_idle(false);
@@ -53,9 +57,10 @@ class Server::Impl {
   }
 
   template <class Port>
-  Task<> accept_forever(Listener& listener, Port& port, std::string_view name) {
+  Task<> accept_forever(Listener& listener, Port& port, std::string_view name, size_t size_max) {
     Runtime& runtime = services_.runtime;
-    Crowd crowd{.count = runtime.metrics()[fmt::format("client_connections{{port=\"{}\"}}", name)],
+    Crowd crowd{.size_max = size_max,
+                .count = runtime.metrics()[fmt::format("client_connections{{port=\"{}\"}}", name)],
                 .one_left = Signal(runtime)};
     TaskScope connections;
     while (true) {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "audit/log.h"
+#include "base/handle.h"
 #include "catalog/service.h"
 #include "query/parse/errors.h"
 #include "server/access.h"
@@ -29,6 +30,7 @@ constexpr int32_t kSaslFinal = 12;
 
 constexpr std::string_view kDatabase = "millrace";
 constexpr std::string_view kUndefinedDatabase = "3D000";
+constexpr std::string_view kTooManyConnections = "53300";
 constexpr std::string_view kScram = "SCRAM-SHA-256";
 
 // A client that asks for a later minor version, or for extensions, is told that it gets 3.0 and none.
@@ -91,7 +93,8 @@ Task<Message> read_sasl(Wire& wire, Instant deadline) {
 
 }  // namespace
 
-Port::Port(const Services& services, TlsContext tls) : services_(services), tls_(std::move(tls)) {
+Port::Port(const Services& services, TlsContext tls, size_t sessions_max)
+    : services_(services), tls_(std::move(tls)), sessions_max_(sessions_max) {
   add_catalog_tables(services);
 }
 
@@ -124,6 +127,10 @@ Task<> Port::converse(Wire& wire) {
     if (services_.audit) services_.audit->note_failed_login(actor, error);
     throw;
   }
+  if (sessions_ >= sessions_max_)
+    throw Error(kTooManyConnections, "too many clients already: this node takes {} sessions", sessions_max_);
+  ++sessions_;
+  const auto leave = on_release([this] { --sessions_; });
   if (services_.audit) services_.audit->note_login(actor);
   wire.send('R').number(kAuthenticated);
   wire.admit_large_messages();

@@ -10,7 +10,7 @@ namespace millrace::server::pg {
 
 class Port {
  public:
-  Port(const Services& services, TlsContext tls);
+  Port(const Services& services, TlsContext tls, size_t sessions_max);
 
   Task<> serve(Socket& socket);
 
@@ -24,6 +24,8 @@ class Port {
 
   const Services& services_;
   TlsContext tls_;
+  size_t sessions_max_;
+  size_t sessions_ = 0;
 };
 
 }  // namespace millrace::server::pg
