@@ -14,6 +14,7 @@ import pytest
 
 from harness.cluster import PROGRAM, Cluster, Port, eventually
 from faults.network import Link, Network
+from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, at, ndjson, reading
 
 
@@ -155,8 +156,8 @@ class Trickling(Network):
                     await asyncio.sleep(3)
 
 
-@pytest.mark.parametrize("twist", [None, "first node", pytest.param("no partition", marks=pytest.mark.xfail(
-    reason="hours-4: only the other replicas of the node's partitions are asked", strict=False))])
+@pytest.mark.parametrize("twist", [None, "first node", pytest.param("no partition", marks=known_issue(
+    "hours-4: only the other replicas of the node's partitions are asked", repeats=False))])
 def test_a_watcher_soon_leaves_a_node_that_hangs_within_a_final(
         make_cluster: Callable[..., Cluster], twist: str | None) -> None:
     cluster = make_cluster(6 if twist == "no partition" else 3)
@@ -187,7 +188,8 @@ def test_a_watcher_soon_leaves_a_node_that_hangs_within_a_final(
             try:
                 eventually(lambda: network.trickles.is_set() or has_left())   # As it may on a busy machine.
                 node.pause()
-                eventually(has_left, patience)
+                with where_it_shows():
+                    eventually(has_left, patience)
                 network.is_over = twist != "first node"
                 output, errors = watcher.communicate(timeout=patience)
             finally:

@@ -12,6 +12,10 @@ LIMIT_MIB = 256
 T = TypeVar("T")
 
 
+class TooLarge(AssertionError):
+    """A node has passed its limit."""
+
+
 def peak_mib(node: Node) -> int:
     """Without the pages of the program itself."""
     assert node.process
@@ -26,6 +30,7 @@ def within_memory(nodes: Iterable[Node], work: Callable[[], T]) -> T:
     pool.shutdown(wait=False)
     while True:
         has_ended = wait([outcome], 0.005).done
-        assert max(map(peak_mib, nodes)) <= LIMIT_MIB
+        if (peak := max(map(peak_mib, nodes))) > LIMIT_MIB:
+            raise TooLarge(f"{peak} MiB of {LIMIT_MIB}")
         if has_ended:
             return outcome.result()

@@ -16,8 +16,9 @@ import pytest
 
 from harness.broker import Broker
 from harness.cluster import PROGRAM, Cluster, Node, eventually
+from harness.known import known_issue, where_it_shows
 from harness.meters import next_with, subscribe
-from harness.memory import LIMIT_MIB, peak_mib, within_memory
+from harness.memory import LIMIT_MIB, TooLarge, peak_mib, within_memory
 
 MakeCluster = Callable[..., Cluster]
 
@@ -169,7 +170,7 @@ def test_workers_that_divide_a_scan_do_not_count_on_the_same_room(make_cluster: 
     scan_with_eight_workers(make_cluster, 8)
 
 
-@pytest.mark.xfail(reason="paused-7: the cause is not known", strict=False)
+@known_issue("paused-7: scans of several views pass the memory", repeats=False)
 @pytest.mark.slow
 def test_scans_of_several_views_do_not_count_on_the_same_room(make_cluster: MakeCluster) -> None:
     cluster = scan_with_eight_workers(make_cluster, 6)
@@ -183,7 +184,7 @@ def test_scans_of_several_views_do_not_count_on_the_same_room(make_cluster: Make
         assert_fits(cluster.nodes, lambda: cluster[0].sql(f"SELECT * FROM {view}",
                                                           options="-c statement_timeout=20s"))
 
-    with ThreadPoolExecutor(len(views)) as pool:
+    with ThreadPoolExecutor(len(views)) as pool, where_it_shows(TooLarge):
         list(pool.map(read, views))
 
 
@@ -218,21 +219,21 @@ def test_a_final_of_as_many_rows_as_release_0_3_0_gave(small: Cluster, rows: int
     assert (window["status"], len(window["rows"])) == ("final", 3)
 
 
-@pytest.mark.xfail(reason="record-3: some work around the shedding of a set is not charged",
-                   raises=AssertionError, strict=False)
+@known_issue("record-3: some work around the shedding of a set is not charged", repeats=False)
 @pytest.mark.slow
 def test_a_view_by_meter_under_steady_load(small: Cluster) -> None:
     load = "bench grid --seed 1 --meters 5000000 --speed 2 --seconds 45 --queries 1 --analysts 0 --meter-view"
     with subprocess.Popen([PROGRAM, *load.split(), "--cluster", small.addresses],
                           stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as bench:
         try:
-            assert_fits(small.nodes, lambda: time.sleep(45))
+            with where_it_shows(TooLarge):
+                within_memory(small.nodes, lambda: time.sleep(45))
+            assert bench.poll() in (None, 0), "the load has failed"
         finally:
             bench.kill()
 
 
-@pytest.mark.xfail(reason="erase-1: the cause is not known", raises=(AssertionError, psycopg.Error),
-                   strict=False)
+@known_issue("erase-1: erasing many keys under a view by key passes the memory", repeats=False)
 @pytest.mark.slow
 def test_erasing_many_keys_under_a_view_by_key(small: Cluster) -> None:
     small[0].sql("""CREATE TABLE t (id bigint, ts timestamptz, kw int, PRIMARY KEY (id, ts))
@@ -246,7 +247,8 @@ def test_erasing_many_keys_under_a_view_by_key(small: Cluster) -> None:
     for count in 1, 1000, 100_000:
         keys = json.dumps([{"id": 3 * key} for key in range(count)])
         for statement in f"CALL erase('t', '{keys}')", "SELECT sum(sum) FROM v", "VACUUM":
-            within_memory(small.nodes, lambda: small[0].sql(statement))
+            with where_it_shows(TooLarge):
+                within_memory(small.nodes, lambda: small[0].sql(statement))
 
 
 def test_a_long_list_is_not_copied_into_the_pane_sets_of_later_views(small: Cluster) -> None:
