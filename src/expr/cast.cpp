@@ -66,6 +66,13 @@ std::optional<Expr> convert_twice(const Expr& value, Type to, const Context& con
 
 }  // namespace
 
+Error zones_disagree() {
+  return {"22007",
+          "the session has stated no zone, and a time in this statement is one in the table's zone and "
+          "another in UTC, which other statements use; write its offset, or say which is meant with SET "
+          "TimeZone"};
+}
+
 std::optional<Expr> with_two_readings(std::string_view kind, const Context& context,
                                       const std::function<Expr(const Context&)>& read) {
   const bool is_marked = context.may_be_stored && (kind == kLocalTime || context.table_zone);

@@ -75,8 +75,9 @@ Expr build_comparison(std::string_view name, Expr left, Expr right, const Contex
 
 Expr build_in(std::vector<Expr> args, const Context& given) {
   Context context = given;
-  // The list is evaluated here, and its times are only compared.
-  context.lacks_zone = context.may_be_stored = false;
+  // The list is evaluated here, and its times are only compared. With two zones, they must agree.
+  context.lacks_zone = false;
+  context.may_be_stored &= context.table_zone.has_value();
   const auto rest = std::ranges::partition(std::span(args).subspan(1), &Expr::is_constant);
   const size_t listed = args.size() - rest.size();
   std::vector<Expr> alternatives;

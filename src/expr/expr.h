@@ -83,6 +83,8 @@ inline constexpr std::string_view kZoneCheck = "in any zone";
 inline constexpr std::string_view kLocalTime = "local time";
 // Any other use of the zone, as by date_trunc. The second reading is in the table's zone.
 inline constexpr std::string_view kUseOfZone = "use of zone";
+// For where the two readings differ, and neither may be chosen.
+Error zones_disagree();
 
 // What a session contributes to the meaning of an expression.
 struct Context {
@@ -98,6 +100,8 @@ struct Context {
   // Has kLocalTime built, and with a `table_zone` kUseOfZone too.
   bool may_be_stored = false;
   std::optional<std::string> table_zone;
+  bool is_zone_in_doubt = false;       // The client may have stated `zone`, or none.
+  std::shared_ptr<bool> has_used_now;  // If there is one, now() and its kin set it.
 };
 
 Expr column(uint32_t index, Type type);

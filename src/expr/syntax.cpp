@@ -113,6 +113,7 @@ Expr now_as(Type type, const Context& context) {
     throw Error(sqlstate::kUnsupported,
                 "now() and its kin are not supported here: no recomputation could repeat them");
   }
+  if (context.has_used_now) *context.has_used_now = true;
   return convert(constant(kTimestamp, micros(*context.now)), type, context);
 }
 

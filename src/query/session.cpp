@@ -145,7 +145,7 @@ Task<Prepared> describe(SessionState& session, Statement statement, ParameterTyp
   session.audit.start(node);
   session.check_not_aborted(node);
   Prepared prepared{statement, text_by_default(types)};
-  if (std::optional<Command> command = session_command(session, node)) {
+  if (std::optional<Command> command = session_command(session, prepared.statement)) {
     prepared.columns = std::move(command->columns);
   } else if (is(&node, PG_QUERY__NODE__NODE_EXECUTE_STMT)) {
     prepared.columns = find_prepared(session, node.execute_stmt->name).columns;
@@ -265,7 +265,7 @@ Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets s
   session.audit.start(node);
   session.check_not_aborted(node);
   if (const std::optional<Schema> columns = columns_of(session, prepared)) check_columns(prepared, *columns);
-  if (std::optional<Command> command = session_command(session, node))
+  if (std::optional<Command> command = session_command(session, prepared.statement))
     co_return co_await command->run(session);
   if (is(&node, PG_QUERY__NODE__NODE_PREPARE_STMT))
     co_return co_await run_prepare(session, prepared.statement);

@@ -18,6 +18,8 @@ from harness.topics import Topic
 
 BERLIN = ", zone = 'Europe/Berlin', allowed_lateness = 'forever'"
 HOURS = "generate_series(timestamptz '2025-03-28 00:00Z', '2025-04-02 00:00Z', '1 hour') AS hours(ts)"
+LOCAL = "generate_series(timestamp '2025-03-28', '2025-03-29', '1 hour') AS staged(lt)"
+DAYS = "generate_series(timestamptz '2025-03-28', '2025-04-02', '1 day') AS days(ts)"
 
 
 @pytest.fixture
@@ -32,13 +34,11 @@ def session(shared_cluster: Cluster) -> Iterator[Connection]:
 
 
 @pytest.mark.parametrize("query", [
-    f"SELECT 1, ts, 0 FROM {HOURS} WHERE ts < '2025-04-01'",
-    f"SELECT 1, ts, 0 FROM {HOURS} WHERE ts::date = '2025-04-01' OR ts IN ('2025-03-29', '2025-03-30')",
-    f"SELECT 1, ts, 0 FROM {HOURS} WHERE ts < '2025-03-30 02:30'",
-    f"SELECT 1, date_trunc('hour', ts) + interval '5 minutes', extract(hour FROM ts)::int FROM {HOURS}",
-    f"SELECT 1, min(ts), count(*) FROM {HOURS} GROUP BY date_trunc('day', ts)",
-    f"SELECT 1, CASE WHEN ts < '2025-04-01' THEN ts ELSE ts + interval '1 s' END, 0 FROM {HOURS}",
-    f"WITH w AS MATERIALIZED (SELECT ts FROM {HOURS} WHERE ts < '2025-04-01') "
+    f"SELECT 1, ts, 0 FROM {HOURS} WHERE ts < '2025-04-01Z'",
+    f"SELECT 1, ts, 0 FROM {HOURS} WHERE ts IN ('2025-03-29Z', '2025-03-30Z')",
+    f"SELECT 1, date_trunc('hour', ts) + interval '5 minutes', extract(year FROM ts)::int FROM {HOURS}",
+    f"SELECT 1, min(ts), count(*) FROM {HOURS} GROUP BY date_trunc('day', ts, 'UTC')",
+    f"WITH w AS MATERIALIZED (SELECT ts FROM {HOURS} WHERE ts < now() - interval '1 hour') "
     "SELECT 1, ts, 0 FROM w UNION SELECT 2, ts, 0 FROM w"])
 def test_an_insert_stores_what_its_query_gives_alone(session: Connection, table: str, query: str) -> None:
     assert not ask(session, f"INSERT INTO {table} {query}").error
@@ -52,6 +52,21 @@ def test_an_insert_stores_what_its_query_gives_alone(session: Connection, table:
     f"SELECT 1, ts::date FROM {HOURS}",
     f"SELECT 1, ts + interval '1 month' FROM {HOURS}",
     "VALUES (1, current_date)",
+    f"SELECT 1, ts FROM {HOURS} WHERE ts < '2025-04-01'",
+    f"SELECT 1, ts FROM {HOURS} WHERE ts::date = '2025-04-01'",
+    f"SELECT 1, ts, extract(hour FROM ts) FROM {HOURS}",
+    f"SELECT 1, min(ts) FROM {HOURS} GROUP BY date_trunc('day', ts)",
+    f"SELECT 1, CASE WHEN ts < '2025-04-01' THEN ts ELSE ts + interval '1 s' END FROM {HOURS}",
+    f"WITH w AS MATERIALIZED (SELECT ts FROM {HOURS} WHERE ts < '2025-04-01') "
+    "SELECT 1, ts FROM w UNION SELECT 2, ts FROM w",
+    f"SELECT 1, lt FROM {LOCAL} WHERE lt > (SELECT min(ts) FROM {HOURS})",
+    f"SELECT 1, lt FROM {LOCAL} JOIN {HOURS} ON lt = ts",
+    f"SELECT 1, '2025-03-28' WHERE NOT EXISTS (SELECT FROM {HOURS} WHERE ts = '2025-03-28')",
+    f"SELECT 1, ts FROM {DAYS} WHERE ts NOT IN ('2025-03-29', '2025-03-30')",
+    f"SELECT 1, ts FROM {DAYS} WHERE ts = ANY('{{2025-03-29, 2025-03-30}}')",
+    f"SELECT 1, ts FROM {DAYS} WHERE ts = ANY('{{2025-03-29, 2025-03-30}}'::timestamptz[])",
+    "SELECT 1, t FROM generate_series(timestamptz '2025-03-28Z', '2025-04-02Z', '1 day') t",
+    f"SELECT 1, t FROM generate_series((SELECT min(lt::timestamptz) FROM {LOCAL}), '2025-04-02Z', '1 d') t",
     "SELECT 1, t FROM (VALUES (timestamptz '2025-04-01 01:00')) AS v(t) WHERE t > '2025-04-01'"])
 def test_a_time_that_the_two_zones_give_differently_needs_a_stated_one(session: Connection, table: str,
                                                                        query: str) -> None:
@@ -66,7 +81,7 @@ def test_given_local_times_are_still_placed_by_the_table(session: Connection, ta
     into = f"INSERT INTO {table} (meter, ts, kw, seen)"
     for statement in [
             f"ALTER TABLE {table} ADD COLUMN seen timestamptz",
-            f"{into} SELECT 1, '2025-04-01', count(*), '2025-04-01' FROM {HOURS} WHERE ts < '2025-04-01'",
+            f"{into} SELECT 1, '2025-04-01', count(*), '2025-04-01' FROM {HOURS} WHERE ts < '2025-04-01Z'",
             f"{into} SELECT 2, t, 0, t FROM generate_series(timestamptz '2025-03-30', '2025-03-31', '1 d') t",
             f"{into} VALUES (3, localtimestamp, 0, now())",
             f"PREPARE p AS {into} VALUES (4, $1, 0, now()); EXECUTE p(localtimestamp)"]:
@@ -94,7 +109,7 @@ def test_no_expression_stores_a_time_that_comes_twice(session: Connection, table
 def test_a_pooler_keeps_each_clients_zone_or_its_lack(shared_cluster: Cluster, table: str,
                                                       monkeypatch: pytest.MonkeyPatch) -> None:
     with running_pooler(shared_cluster[0]) as pooler:
-        for meter, zone in enumerate([None, "Asia/Tokyo", None, "UTC", None]):
+        for meter, zone in enumerate([None, "Asia/Tokyo", None, "Etc/UTC", None]):
             monkeypatch.delenv("PGTZ", raising=False)
             if zone:
                 monkeypatch.setenv("PGTZ", zone)

@@ -1,5 +1,6 @@
 // The kernels of casts. One to or from timestamptz has the session's zone as a second argument, and one
 // from text to a time has the zone and the session's date order.
+#include "column/kernels.h"
 #include "expr/functions/calendar.h"
 #include "expr/functions/define.h"
 #include "expr/json.h"
@@ -254,6 +255,13 @@ Kernel prepare_cast(const Expr& call) {
   return is_time(from) ? between_times(call) : between_numbers(call);
 }
 
+Kernel agreed_reading(const Expr& call) {
+  return [first = relabelling(call.type)](Operands operands, size_t rows) {
+    if (rows > 0 && !equal_values(operands[0].column, 0, operands[1].column, 0)) throw zones_disagree();
+    return first(operands, rows);
+  };
+}
+
 // For the key of a dimension, which no value beyond its type can equal.
 template <class T>
 void define_narrowing(Registry& registry, const std::string& name) {
@@ -279,9 +287,10 @@ void add_conversions(Registry& registry) {
     };
   });
   registry.add_generic("clear time", clear_time);
-  // These are left only in what is evaluated while it is bound, such as the arguments of TUMBLE.
+  // These are left only in constants that are evaluated while they are bound, such as the arguments of
+  // TUMBLE.
   for (const std::string_view name : {kLocalTime, kUseOfZone})
-    registry.add_generic(std::string(name), [](const Expr& call) { return relabelling(call.type); });
+    registry.add_generic(std::string(name), agreed_reading);
   define(registry, std::string(kZoneCheck), [](Timestamp in_utc, Timestamp elsewhere) {
     if (in_utc == elsewhere) return in_utc;
     const format::MissingZone missing(

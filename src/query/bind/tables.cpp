@@ -13,6 +13,7 @@
 #include "query/exec/streams/reference_rows.h"
 #include "query/exec/streams/sources.h"
 #include "query/parse/errors.h"
+#include "query/plan/stored_times.h"
 
 namespace millrace::query {
 namespace {
@@ -341,8 +342,9 @@ Plan bind_series(Level& level, Nodes nodes) {
     throw Error(code::kUndefinedFunction, "generate_series of timestamps needs a step");
   }
   const auto as = [&](size_t i, Type to) { return expr::assign(std::move(args[i]), to, level.context()); };
-  Plan plan(Series{as(0, type), as(1, type), as(2, of_times ? expr::kInterval : type), level.context().zone},
-            {{"generate_series", type}});
+  Series series{as(0, type), as(1, type), as(2, of_times ? expr::kInterval : type), level.context().zone};
+  place_series(series, level.context());
+  Plan plan(std::move(series), {{"generate_series", type}});
   add_scalars(inner, plan);
   return plan;
 }

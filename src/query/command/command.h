@@ -139,7 +139,7 @@ struct Command {
 ExecutionPtr completed(std::string tag);
 
 // For a statement that is about the session itself, and needs no catalog.
-std::optional<Command> session_command(const SessionState& session, const Node& node);
+std::optional<Command> session_command(const SessionState& session, const Statement& statement);
 // For any other. Like all binding, this may run on a worker.
 Command bind_command(Binder& binder, const Statement& statement);
 

@@ -24,6 +24,7 @@ class RecordEffects {
     statement_ = statement;
     has_written_ = false;
   }
+  void note_unrepeatable() { statement_.repeats_safely = false; }
   void note_read(uint32_t table) { tables_read_.insert(table); }
   void forget_read(uint32_t table) { tables_read_.erase(table); }
   // Whether the transaction has. Once it changes such a table, a second run of it would read something else.

@@ -20,7 +20,15 @@ std::string setting_value(const PgQuery__VariableSetStmt& set) {
 
 namespace {
 
-void apply(Settings& settings, const PgQuery__VariableSetStmt& set) {
+// In PgBouncer's very words, each of whose statements has a semicolon.
+bool is_poolers_utc(const Statement& statement) {
+  return statement.text() == "SET TimeZone='UTC'" && statement.source().starts_with("SET ") &&
+         statement.source().ends_with("';");
+}
+
+void apply(Settings& settings, const Statement& statement) {
+  if (is_poolers_utc(statement)) return settings.take_utc_from_pooler();
+  const PgQuery__VariableSetStmt& set = *statement.tree().variable_set_stmt;
   const std::string_view name = set.name;
   switch (set.kind) {
     case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE:
@@ -42,20 +50,21 @@ void apply(Settings& settings, const PgQuery__VariableSetStmt& set) {
   }
 }
 
-std::string run_set(SessionState& session, const PgQuery__VariableSetStmt& set) {
+std::string run_set(SessionState& session, const Statement& statement) {
+  const PgQuery__VariableSetStmt& set = *statement.tree().variable_set_stmt;
   const bool local = set.is_local || std::string_view(set.name).starts_with("TRANSACTION") ||
                      std::string_view(set.name).starts_with("transaction_");
   if (session.in_transaction()) {
     SessionState::SettingsAfter& after = session.save_settings();
     Settings wanted = session.settings;
-    apply(wanted, set);
+    apply(wanted, statement);
     if (set.kind != PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL) session.check_characteristics(wanted);
     session.settings = std::move(wanted);
-    if (!local) apply(after.commit, set);
+    if (!local) apply(after.commit, statement);
   } else if (local) {
     session.warn(Error(code::kNoTransaction, "this SET only has an effect in a transaction block"));
   } else {
-    apply(session.settings, set);
+    apply(session.settings, statement);
   }
   const bool resets = set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET ||
                       set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL;
@@ -111,14 +120,15 @@ void set_characteristics(Settings& settings, Nodes definitions, std::string_view
   }
 }
 
-std::optional<Command> session_command(const SessionState& session, const Node& node) {
+std::optional<Command> session_command(const SessionState& session, const Statement& statement) {
+  const Node& node = statement.tree();
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT:
       return show_command(session, *node.variable_show_stmt);
     case PG_QUERY__NODE__NODE_FETCH_STMT:
       return fetch_command(session, *node.fetch_stmt);
     case PG_QUERY__NODE__NODE_VARIABLE_SET_STMT:
-      return tagged([&](SessionState& state) { return run_set(state, *node.variable_set_stmt); });
+      return tagged([statement](SessionState& state) { return run_set(state, statement); });
     case PG_QUERY__NODE__NODE_TRANSACTION_STMT:
       return transaction_command(*node.transaction_stmt);
     case PG_QUERY__NODE__NODE_DEALLOCATE_STMT:

@@ -253,7 +253,17 @@ void Session::group_statements() {
 }
 
 Error Session::as_told(const Error& error) const {
-  return state_->effects.as_told(error, state_->block.has_value());
+  const bool may_be_of_doubt = error.is("22007") && state_->settings.is_zone_in_doubt();
+  const Error explained =
+      may_be_of_doubt
+          ? Error(
+                error.code(),
+                "{}. This session's zone is in doubt: PgBouncer sends SET TimeZone='UTC'; also for clients "
+                "that state none, until it is restarted after the upgrade from 0.5.0. To state UTC, name it "
+                "Etc/UTC",
+                error.message())
+          : error;
+  return state_->effects.as_told(explained, state_->block.has_value());
 }
 
 void Session::group_statements_of_text() {

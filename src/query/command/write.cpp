@@ -9,6 +9,7 @@
 #include "query/command/update.h"
 #include "query/exec/streams/sources.h"
 #include "query/parse/errors.h"
+#include "query/plan/origins.h"
 #include "query/plan/stored_times.h"
 
 namespace millrace::query {
@@ -30,7 +31,7 @@ std::optional<Batch> parameters_as_rows(const Environment& environment, const Pg
                                         const Target& target) {
   const Schema& table = target.columns();
   const auto& sets = environment.parameter_sets;
-  if (sets.empty() || !insert.select_stmt) return std::nullopt;
+  if (sets.empty() || !insert.select_stmt || environment.context.is_zone_in_doubt) return std::nullopt;
   const Nodes lists = MILLRACE_LIST(*insert.select_stmt->select_stmt, values_lists);
   if (lists.size() != 1) return std::nullopt;
   const Nodes values = MILLRACE_LIST(*lists[0]->list, items);
@@ -89,6 +90,7 @@ void prepare_to_place_times(const partition::TableDef& table, Environment& envir
   const std::optional<std::string> stated =
       environment.settings.has_zone() ? context.zone : table.options.zone;
   context.may_be_stored = true;
+  context.is_zone_in_doubt = environment.settings.is_zone_in_doubt();
   if (stated != context.zone) context.table_zone = stated;
   // Another zone does not reach into a plain view, which keeps its creator's: by default, UTC.
   context.lacks_zone = stated != "UTC";
@@ -101,6 +103,26 @@ void place_local_parameters(Environment& environment) {
     Expr& value = (*environment.parameters)[i];
     if (value.type != expr::kLocalTimestamp || environment.parameter_types[i] != expr::kTimestamp) continue;
     value = expr::cast(std::move(value), expr::kTimestamp, environment.context);
+  }
+}
+
+// Whether a later run of the statement that gave `rows` could give other keys. now() is a constant once it is
+// bound, so this binds it again, at a time that differs in every field.
+bool keys_follow_clock(Environment environment, const PgQuery__InsertStmt& insert,
+                       const partition::TableDef& table, expr::Context storing, Plan& rows) {
+  const auto origins = [&](Plan& plan) {
+    std::vector<Expr> values;
+    for_each_origin(plan, {table.key.begin(), table.key.end()},
+                    [&](Expr& value) { values.push_back(value); });
+    return values;
+  };
+  storing.now = *environment.context.now += std::chrono::days(500) + 1h + 1min + 1s + 1ms + 1us;
+  try {
+    Binder binder{std::move(environment)};
+    Plan later = bind_insert(binder, insert, table.schema, storing);
+    return origins(later) != origins(rows);
+  } catch (const Error&) {
+    return true;  // It would not even be valid then.
   }
 }
 
@@ -256,8 +278,12 @@ partition::TablePtr bind_called_table(Binder& binder, const Expr& name, Right ri
   if (!name.is_null()) {
     table = stream_table(*binder.environment.catalog, *name.value);
     binder.environment.require(right, table->id, table->name);
-    if (!binder.environment.settings.has_zone() && table->options.zone)
-      binder.environment.context.zone = *table->options.zone;
+    const std::string zone = table->options.zone.value_or("UTC");
+    if (binder.environment.settings.is_zone_in_doubt() && zone != "UTC") {
+      prepare_to_place_times(*table, binder.environment);  // The two readings must agree.
+    } else if (!binder.environment.settings.has_zone()) {
+      binder.environment.context.zone = zone;
+    }
   }
   place_local_parameters(binder.environment);
   return table;
@@ -303,8 +329,9 @@ Task<uint64_t> insert_rows(SessionState& session, Target target, Plan plan, Plan
 }
 
 Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
-  const Target target(binder, *insert.relation);
+  Target target(binder, *insert.relation);
   Environment& environment = binder.environment;
+  environment.context.has_used_now = std::make_shared<bool>();
   std::set<size_t> listed;
   if (target.stream) {
     if (environment.parameters) prepare_to_place_times(*target.stream, environment);
@@ -315,13 +342,16 @@ Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
   // This has all their parameters checked as they are parsed, since drivers add casts to them.
   if (insert.select_stmt && insert.select_stmt->select_stmt->n_values_lists > 0)
     environment.context = storing;
-  const auto bind_rows = [&] {
+  const auto bind_rows = [&](bool is_first) {
     place_local_parameters(environment);
     Plan plan = bind_insert(binder, insert, target.columns(), storing);
-    if (storing.may_be_stored) place_stored_times(plan, target.stream->event_time, storing);
+    if (!storing.may_be_stored) return plan;
+    if (is_first && *storing.has_used_now)
+      target.gets_other_keys_again = keys_follow_clock(environment, insert, *target.stream, storing, plan);
+    place_stored_times(plan, target.stream->event_time, storing);
     return plan;
   };
-  Plan plan = bind_rows();
+  Plan plan = bind_rows(true);
   if (insert.n_returning_list > 0) return returning_command(binder, insert, target, std::move(plan));
   if (insert.on_conflict_clause) {
     Command command = upsert_command(binder, insert, target, std::move(plan));
@@ -341,7 +371,7 @@ Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
   for (size_t set = 1; set < environment.parameter_sets.size(); ++set) {
     environment.set_parameters(environment.parameter_sets[set]);
     binder.copied_nodes = 0;
-    Plan more = bind_rows();
+    Plan more = bind_rows(false);
     std::ranges::move(std::get<Values>(more.source).rows,
                       std::back_inserter(std::get<Values>(plan.source).rows));
   }

@@ -21,6 +21,7 @@ struct Target {
   CatalogPtr catalog;
   partition::TablePtr stream;
   std::shared_ptr<const catalog::ReferenceTable> reference;  // If it is no stream table.
+  bool gets_other_keys_again = false;  // From a second run of the statement, as with now() in a key.
 };
 
 class Writer {
