@@ -14,12 +14,13 @@ constexpr Int128 kSecret = 12345;
 
 class Trial {
  public:
-  explicit Trial(uint64_t seed)
+  Trial(uint64_t seed, bool erases_wholly)
       : world_(seed),
         random_(seed),
         rereads_(seed % 3 != 0),
         corrects_(seed % 5 != 0),
-        erases_(seed % 7 < 4),
+        erases_(erases_wholly || seed % 7 < 4),
+        erases_wholly_(erases_wholly),
         options_{.memory_bytes = seed % 4 == 0 ? size_t{40} << 10 : size_t{64} << 20},
         first_(world_, "a:1", Tuning::tiny(), options_),
         second_(world_, "b:1", Tuning::tiny(), options_) {
@@ -66,6 +67,7 @@ class Trial {
     std::string sensor;
     TimeRange times;
     Position position;
+    bool is_whole = false;
   };
   using Key = std::pair<std::string, int64_t>;
 
@@ -82,6 +84,15 @@ class Trial {
     if (history == model_.end() || is_erased(key, position)) return nullptr;
     const auto later = std::ranges::upper_bound(history->second, position, {}, &Held::position);
     return later == history->second.begin() ? nullptr : &later[-1];
+  }
+
+  // A whole erasure takes its sensor's earlier tombstones too. Their versions go at once, the rest in a
+  // sweep.
+  bool is_forgotten(const Record& record, const Held* held) const {
+    return held != nullptr && held->is_deleted && std::ranges::any_of(rules_, [&](const Rule& rule) {
+             return rule.is_whole && rule.sensor == record.sensor && held->position < rule.position &&
+                    rule.position <= log_.size();
+           });
   }
 
   Tree& tree() const { return *replica_->tree; }
@@ -104,10 +115,11 @@ class Trial {
     Erasure erasure{.begins_sweep = begins_sweep};
     ++staged_through_;
     if (rule) {
-      rules_.push_back({rule->sensor, rule->times, staged_through_});
+      const RuleTerms terms{rule->times, timestamp(now_)};
+      rules_.push_back({rule->sensor, rule->times, staged_through_, terms.is_whole()});
       BatchBuilder rows(RuleTerms::after({kWideTypes[1]}));
       rows[0].add_string(rule->sensor);
-      RuleTerms{rule->times, timestamp(now_)}.add_to(rows, 1);
+      terms.add_to(rows, 1);
       erasure.rules = {{.key = {1}, .secret = kSecret}, rows.view()};
       for_each_covered(tree().snapshot(), erasure.rules, 2, [&](const Batch& covered) {
         erasure.rows += covered.rows;
@@ -118,7 +130,26 @@ class Trial {
     corrections_[staged_through_] = tree().erase(staged_through_, std::move(erasure));
   }
 
+  // As a leader does it: the sensor's later rows get tombstones first.
+  void erase_wholly() {
+    const std::string sensor = random_record(3).sensor;
+    BatchBuilder hidden(std::vector{kWideTypes[1], kWideTypes[0], kWideTypes[2]});
+    ++staged_through_;
+    for (auto& [key, history] : model_) {
+      const Held* held = key.first == sensor && key.second >= now_ ? held_at(key) : nullptr;
+      if (held == nullptr || held->is_deleted) continue;
+      hidden[0].add_string(sensor);
+      hidden[1].add(key.second);
+      hidden[2].add<int64_t>(held->record.value.value_or(0));
+      history.push_back({held->record, staged_through_, true});
+    }
+    corrections_[staged_through_] =
+        tree().correct(staged_through_, batch_of({}, tree().shape().types.size()), hidden.view());
+    erase(Rule{sensor, {.end = timestamp(now_)}}, below(3) == 0);
+  }
+
   void erase_some() {
+    if (erases_wholly_) return erase_wholly();
     TimeRange times{
         .end = timestamp(now_ + (20 - static_cast<int64_t>(below(below(2) == 0 ? 40 : 2000))) * kSecond)};
     if (below(4) == 0) times.begin = times.end - 15s;
@@ -249,12 +280,13 @@ class Trial {
   }
 
   bool check(const Record& record, Verdict verdict, const AdmitRules& rules) {
-    if (const Held* held = held_at(record.key())) {
+    if (const Held* held = held_at(record.key());
+        held != nullptr && (verdict == Verdict::kHidden || !is_forgotten(record, held))) {
       if (verdict != Verdict::kHidden || model_[record.key()].size() == 1)
         EXPECT_EQ(verdict, verdict_of(record, held));
     } else if (rules.insertable.contains(timestamp(record.time))) {
       EXPECT_EQ(verdict, Verdict::kInserted);
-      model_[record.key()] = {{record, staged_through_}};
+      model_[record.key()].push_back({record, staged_through_});
     } else {
       EXPECT_EQ(verdict, Verdict::kAbsent);
     }
@@ -324,7 +356,13 @@ class Trial {
     corrections_[staged_through_] = tree().correct(staged_through_, batch_of(added, columns), hidden.view());
   }
 
-  static void check(const Record& record, const Finding& finding, const Held* held) {
+  void check(const Record& record, const Finding& finding, const Held* held) {
+    if (is_forgotten(record, held)) {
+      ++reached[finding.verdict == Verdict::kAbsent ? "swept deletion" : "forgotten version"];
+      if (finding.verdict != Verdict::kAbsent) EXPECT_EQ(finding.verdict, Verdict::kHidden);
+      EXPECT_EQ(finding.deleted_version, kNoVersion);
+      return;
+    }
     ASSERT_EQ(finding.verdict, verdict_of(record, held));
     if (finding.verdict == Verdict::kHidden) {
       EXPECT_EQ(finding.position, held->position);
@@ -491,6 +529,7 @@ class Trial {
   bool rereads_;
   bool corrects_;
   bool erases_;
+  bool erases_wholly_;  // Otherwise few erasures are whole.
   sim::MachineOptions options_;
   Replica first_;
   Replica second_;
@@ -507,15 +546,22 @@ class Trial {
   Timestamp next_cutoff_ = kBeginningOfTime;
 };
 
-TEST(Tree, AgreesWithAMapThroughCrashes) {
+// Returns how often each path was reached.
+std::map<std::string, int64_t> run_trials(uint64_t usual_seeds, bool erases_wholly) {
   const char* seeds = std::getenv("MILLRACE_SEEDS");
   std::map<std::string, int64_t> reached;
-  for (uint64_t seed = 0; seed < (seeds != nullptr ? std::stoull(seeds) : 60) && !HasFailure(); ++seed) {
+  for (uint64_t seed = 0;
+       seed < (seeds != nullptr ? std::stoull(seeds) : usual_seeds) && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
-    Trial trial(seed);
+    Trial trial(seed, erases_wholly);
     trial.run();
     for (const auto& [name, count] : trial.reached) reached[name] += count;
   }
+  return reached;
+}
+
+TEST(Tree, AgreesWithAMapThroughCrashes) {
+  std::map<std::string, int64_t> reached = run_trials(60, false);
   for (const char* path :
        {"absent from disk", "found on disk", "scan after a position", "lsm_merges_total",
         "lsm_adoptions_total", "lsm_copied_bytes_total", "lsm_installs_total", "lsm_pressure_flushes_total",
@@ -524,6 +570,11 @@ TEST(Tree, AgreesWithAMapThroughCrashes) {
         "lsm_swept_components_total", "files with an erased key"}) {
     EXPECT_GT(reached[path], 0) << path;
   }
+}
+
+TEST(Tree, ForgetsTheDeletionsOfAWhollyErasedKey) {
+  std::map<std::string, int64_t> reached = run_trials(30, true);
+  for (const char* path : {"forgotten version", "swept deletion"}) EXPECT_GT(reached[path], 0) << path;
 }
 
 }  // namespace
