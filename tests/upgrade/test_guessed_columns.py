@@ -1,0 +1,28 @@
+"""A plain view of 0.5.0 does not name its release, and must not be taken for an earlier one's."""
+
+from collections.abc import Callable
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.erasure import Customers, previous_release, record, upgrade
+from harness.known import known_issue, where_it_shows
+
+
+@known_issue("guessed-1: a plain view of 0.5.0 loses aside_cause if it can be bound without it")
+@pytest.mark.parametrize("rest", [
+    "NATURAL JOIN $t_aside", "WHERE EXISTS (SELECT 1 FROM $t_aside WHERE aside_cause = advice.aside_cause)",
+    "WHERE aside_cause IN (SELECT aside_cause FROM $t_aside)"], ids=["natural", "exists", "in"])
+def test_a_view_keeps_its_answer_through_an_upgrade(make_cluster: Callable[..., Cluster], rest: str) -> None:
+    cluster = previous_release(make_cluster())
+    customers = Customers(cluster[0])
+    customers.send([record(1, 0), record(2, 0) | {"kw": "much"}])
+    customers.sql("CREATE TABLE advice (aside_cause text PRIMARY KEY, remedy text)")
+    customers.sql("INSERT INTO advice SELECT aside_cause, 'needed' FROM $t_aside")
+    customers.sql("INSERT INTO advice VALUES ('another', 'not needed')")
+    customers.sql(f"CREATE VIEW remedies AS SELECT remedy FROM advice {rest}")
+    assert customers.sql("TABLE remedies") == [("needed",)]
+    upgrade(cluster)
+    rows = customers.sql("TABLE remedies")
+    with where_it_shows():
+        assert rows == [("needed",)]
