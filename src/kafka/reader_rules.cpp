@@ -101,7 +101,9 @@ Polled Reader::runs_to_take() {
     if (!position.run) continue;
     const bool is_at_end = position.end > 0 && position.end <= position.trail.next_offset() &&
                            runtime_.now() - position.fetched_at >= kEndOfHistory;
-    if (is_at_end && !position.run->has_more() && !position.run->is_under_way(runtime_.wall_time()))
+    const Timestamp now = runtime_.wall_time();
+    if (!position.run->has_more() &&
+        (position.run->is_premature(now) || (is_at_end && !position.run->is_under_way(now))))
       position.run->end();
     if (position.run->has_more()) ready[partition].next_offset = position.trail.next_offset();
   }

@@ -26,6 +26,8 @@ class Run {
   bool is_empty() const { return !has_more_ && !reader_.holds_records(); }
   // Whether a live producer may still be on its way through such an hour.
   bool is_under_way(Timestamp now) const;
+  // Only a wrong clock gives a time in an hour that is so far ahead, and no live producer will soon pass it.
+  bool is_premature(Timestamp now) const { return reader_.awaited_change() > micros(now + 2h); }
 
  private:
   // Rows that came of one message, or of one each.

@@ -44,7 +44,6 @@ def change_zone(topic: ChangingTopic) -> None:
     eventually(lambda: topic.readers("reader, state") == {(0, "running"), (1, "running")})
 
 
-@known_issue("subscriptions-1: a local time in next autumn's repeated hour stops a live partition")
 def test_a_time_in_a_repeated_hour_to_come_holds_up_nothing(cluster: Cluster, broker: ChangingBroker) -> None:
     topic = subscribed(cluster, broker, "Europe/Berlin")
     last = date(date.today().year + 1, 10, 31)
@@ -55,8 +54,8 @@ def test_a_time_in_a_repeated_hour_to_come_holds_up_nothing(cluster: Cluster, br
         time.sleep(0.2)
         return topic.count() > 0
 
-    with where_it_shows():
-        eventually(goes_on, 12)
+    eventually(goes_on)
+    assert topic.aside() == [("invalid",)]
 
 
 @known_issue("subscriptions-2: a change of rule during a replay saves the rest of the replay twice")

@@ -83,6 +83,10 @@ class LocalTimes {
   // Ends the stretch, as the end of the input does.
   void settle();
 
+  // When the clocks go back in the stretch that has not ended.
+  std::optional<int64_t> awaited_change() const {
+    return open_ ? std::optional(open_->change.at) : std::nullopt;
+  }
   uint64_t settled_stretches() const { return forgotten_ + settled_.size(); }
   // The time that is meant, or why that is not known. Doubts must come in order, and be settled.
   Result<int64_t> place(const Doubt& doubt, int64_t micros);

@@ -74,6 +74,9 @@ class RecordReader::Impl {
   }
 
   bool holds_records() const { return awaits_checksum() || (held_ && !held_->empty()); }
+  std::optional<int64_t> awaited_change() {
+    return held_ ? cells_.local_times()->awaited_change() : std::nullopt;
+  }
   bool awaits_checksum() const { return input_.holds_input(); }
   size_t unfinished_bytes() const { return starved_ ? rest().size() : 0; }
   size_t window_bytes() const { return input_.window_bytes() + cells_.remembered_bytes(); }
@@ -219,6 +222,7 @@ std::optional<Records> RecordReader::next(size_t text_bytes) { return impl_->nex
 size_t RecordReader::unfinished_bytes() const { return impl_->unfinished_bytes(); }
 size_t RecordReader::window_bytes() const { return impl_->window_bytes(); }
 bool RecordReader::holds_records() const { return impl_->holds_records(); }
+std::optional<int64_t> RecordReader::awaited_change() const { return impl_->awaited_change(); }
 bool RecordReader::awaits_checksum() const { return impl_->awaits_checksum(); }
 bool RecordReader::has_much_to_do() const { return impl_->has_much_to_do(); }
 

@@ -113,6 +113,8 @@ class RecordReader {
   std::optional<Records> next(size_t text_bytes = kRecordBytesMax);
   // Whether records wait for later input: to show what they mean, or for the checksum of their compression.
   bool holds_records() const;
+  // The change of the clocks, in microseconds, past which the input has yet to go.
+  std::optional<int64_t> awaited_change() const;
   bool awaits_checksum() const;
   // If not, next() takes microseconds, and is not worth handing to another thread.
   bool has_much_to_do() const;
