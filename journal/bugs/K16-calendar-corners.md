@@ -12,3 +12,5 @@
 - **Test.** `test_calendar_corners_agree`, expected to fail for the first two. `tests/sql/streams/definitions.sql` holds the third as promised.
 
 It was settled later: see [unclear input](../unclear-input.md).
+
+**Open in 0.5.1.** The first corner remains. `test_a_day_whose_midnight_comes_twice_is_that_of_date_trunc` is expected to fail.

@@ -13,3 +13,4 @@
 - **Test.** `test_tls_1_2_takes_no_cbc_cipher` and `test_the_stored_catalog_is_not_enough_to_sign_a_token`, which was seen to fail
   first. `test_the_certificate_does_not_confirm_a_guess_at_the_secret` is expected to fail.
 - **Since 0.5.0** the rest is mended too: see [secrets and tokens](../secrets-and-tokens.md).
+- **Open in 0.5.1.** A cluster that was formed before 0.5.0 keeps its authority, so `test_the_certificate_of_an_upgraded_cluster_confirms_no_guess_at_the_secret` is expected to fail. Guesses against a recorded handshake have no test.

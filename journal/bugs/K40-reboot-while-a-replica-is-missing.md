@@ -24,3 +24,4 @@
 - **Test.** Reboots.ASoundDiskCannotBeToldFromAnOldOneWhileAnotherReplicaIsMissing
   runs both histories. It finds the two survivors' disks equal byte for byte, and shows that going on loses a saved command in one and nothing in the other. The next test shows that waiting keeps it.
 - **Since.** This holds for a crash. An orderly reboot [hands its witness over](../witness-outside.md).
+- **Open in 0.5.1.** `test_writes_go_on_after_a_machine_crashes_while_another_node_is_down` is expected to fail.

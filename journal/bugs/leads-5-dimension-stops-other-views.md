@@ -7,3 +7,4 @@
   A view that joins anything still waits for all those small dimensions, and its error names the table's partitions.
 - **Cost.** A table has one round of pulls for each combination of dimensions that its views join. That was not measured.
 - **Test.** `tests/views/test_unreachable_dimension.py`.
+- **Open in 0.5.1.** The case `joins_another` of that test is expected to fail.

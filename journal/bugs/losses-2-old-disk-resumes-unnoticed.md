@@ -22,3 +22,5 @@
   leader left running, none of eleven failed.
 
 This is the state of 0.4.0. A cursor now proves the loss where no node does: see [incarnations](../incarnations.md#old-disks-and-cursors).
+
+**Open in 0.5.1.** The records are still lost. `test_a_table_does_not_answer_without_what_most_disks_have_forgotten` is expected to fail.

@@ -6,3 +6,4 @@
 - **Fix.** A stamp is never before the watermark, which does not move back. On a table that has been idle for longer than its retention, that is no help.
 - **Cost.** None.
 - **Test.** test_rows_set_aside_under_slow_clocks_stay_for_the_retention.
+- **Open in 0.5.1.** A partition's stamps never go back. So after a leap ahead has ended, new rows still get its time, and outstay the retention. `test_rows_set_aside_after_a_leap_get_the_right_time` is expected to fail.

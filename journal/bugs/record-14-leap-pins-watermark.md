@@ -7,3 +7,4 @@
   So a leap that lasts, or one that a new leader of the clock finds, still moves the watermark.
 - **Cost.** After clocks are rightly set forward, an idle table's finals can come ten minutes late.
 - **Test.** CutoffTest.TheWatermarkFollowsALeapOfTheClocksOnlyIfItLasts.
+- **Open in 0.5.1.** `test_the_watermark_ignores_a_short_leap_that_spans_an_election` is expected to fail.

@@ -18,3 +18,5 @@ A first fix separated only the aliases, and left the other cases.
 not at all by a key that `WHERE` sets equal to a constant. If both `a` and a comparison of it are keys, it takes `NOT a = 1` for `a <> 1`, and finds `a >= 1` inside a `BETWEEN`.
 
 **Tests.** `tests/sql/standard/aggregates.sql` and `tests/sql/streams/refusals.sql`.
+
+**Open in 0.5.1.** Of what still differs, `test_a_negated_key_of_grouping_sets` is expected to fail.

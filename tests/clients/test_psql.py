@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import Cluster, Node
+from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, at
 
 
@@ -49,6 +50,22 @@ def test_the_other_listings_work(meters: Meters) -> None:
     assert "public|millrace" in psql(meters.node, r"\dn", r"\dn+")
     assert "Role name" in psql(meters.node, r"\du", r"\du+", r"\df", r"\conninfo")
     assert "(0 rows)" in psql(meters.node, r"\dx")
+
+
+@known_issue("psql-1: four listings fail, since the catalogs that they read are missing")
+@pytest.mark.parametrize("command", ["dRp", "dRs", "drds", "dy"])
+def test_the_rarer_listings_work(meters: Meters, command: str) -> None:
+    psql(meters.node, r"\conninfo")
+    with where_it_shows():
+        psql(meters.node, f"\\{command}")
+
+
+@known_issue("psql-1: ALTER TABLE cannot rename a view")
+def test_alter_table_renames_a_view(cluster: Cluster) -> None:
+    psql(cluster[0], "CREATE VIEW one AS SELECT 1")
+    with where_it_shows():
+        psql(cluster[0], "ALTER TABLE one RENAME TO other")
+    assert cluster[0].sql("TABLE other") == [(1,)]
 
 
 def test_privileges_are_listed(cluster: Cluster) -> None:

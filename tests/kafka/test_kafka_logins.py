@@ -7,18 +7,16 @@ import subprocess
 from contextlib import closing
 from pathlib import Path
 
-import pytest
-
 from harness.changing_broker import ChangingBroker, Request, array, text
 from harness.cluster import Cluster, eventually
+from harness.known import known_issue, where_it_shows
 from harness.meters import Meters
 
 SASL_HANDSHAKE, SASL_AUTHENTICATE, JOIN_GROUP, LOGIN_FAILED = 17, 36, 11, 58
+HAS_OLD_LIBRARY = ctypes.CDLL("librdkafka.so.1").rd_kafka_version() < 0x02060100
 
 
-@pytest.mark.xfail(ctypes.CDLL("librdkafka.so.1").rd_kafka_version() < 0x02060100,
-                   reason="a stated limit: librdkafka before 2.6.1 sends its nonce twice",
-                   raises=AssertionError)
+@known_issue("K47: librdkafka before 2.6.1 sends its nonce twice", repeats=HAS_OLD_LIBRARY)
 def test_a_scram_login_returns_the_nonce_as_kafka_4_demands(cluster: Cluster) -> None:
     given: list[str] = []
     returned: list[str] = []
@@ -42,7 +40,8 @@ def test_a_scram_login_returns_the_nonce_as_kafka_4_demands(cluster: Cluster) ->
                            security.protocol=sasl_plaintext sasl.mechanism=SCRAM-SHA-256
                            sasl.username=ann sasl.password=hers' PUBLICATION t WITH (table = '{table}')""")
         eventually(lambda: returned)
-    assert returned[0] in given
+    with where_it_shows():
+        assert returned[0] in given
 
 
 def test_a_whole_chain_of_certificates_is_sent(cluster: Cluster, tmp_path: Path) -> None:

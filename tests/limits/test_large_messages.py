@@ -62,7 +62,7 @@ def test_a_reference_table_of_26_mb_is_saved_over_links_of_100_mbit(
     assert cluster[0].sql("SELECT count(*) FROM tariffs") == [(650000,)]
 
 
-@known_issue("core-62: on so slow a link, heartbeats wait behind even one piece", repeats=False)
+@known_issue("core-62: on so slow a link, heartbeats wait behind even one piece")
 def test_an_entry_that_takes_seconds_on_a_link_deposes_nobody(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster()
     for node in cluster.nodes:

@@ -111,6 +111,7 @@ def test_a_merge_of_long_texts_takes_a_small_part_of_the_smallest_node(make_clus
     assert peak_mib(node) - before <= 128 // 6  # Its share is a seventh.
 
 
+@known_issue("replay-1: with the program's own pages, a takeover can pass the memory", repeats=False)
 def test_a_takeover_from_a_larger_node(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(arguments=["--memory", f"{LIMIT_MIB}MiB"])
     cluster[0].arguments[cluster[0].arguments.index("--memory") + 1] = "2GiB"
@@ -127,6 +128,9 @@ def test_a_takeover_from_a_larger_node(make_cluster: MakeCluster) -> None:
         return None
 
     assert within_memory(cluster.nodes[1:], lambda: eventually(count)) == [(2000000, 200000)]
+    peak = max(peak_mib(node, with_program=True) for node in cluster.nodes[1:])
+    with where_it_shows():
+        assert peak <= LIMIT_MIB
 
 
 def test_a_window_of_millions_of_meters(small: Cluster) -> None:
@@ -395,16 +399,21 @@ def test_a_copy_of_a_few_columns_into_a_wide_table(small: Cluster) -> None:
     assert small[0].sql("SELECT count(*), sum(id) FROM t") == [(20_000, sum(range(20_000)))]
 
 
-def test_many_copies_at_once_into_a_wide_table(small: Cluster) -> None:
+@pytest.mark.parametrize("copies", [16, pytest.param(100, marks=[pytest.mark.slow, known_issue(
+    "final-5: each COPY may hold a widened batch, however many there are", repeats=False)])])
+def test_many_copies_at_once_into_a_wide_table(small: Cluster, copies: int) -> None:
     create_table(small[0], wide_columns(900), partitions=4)
 
     def copy_rows(number: int) -> None:
         with small[0].connect() as connection, connection.cursor().copy("COPY t (id, ts) FROM STDIN") as copy:
-            copy.write("".join(f"{row}\t2020-01-01T00:00Z\n" for row in range(number, 32_000, 16)))
+            copy.write("".join(f"{row}\t2020-01-01T00:00Z\n" for row in range(number, 2000 * copies, copies)))
 
-    with ThreadPoolExecutor(16) as pool:
-        list(pool.map(copy_rows, range(16)))
-    assert max(map(peak_mib, small.nodes)) <= LIMIT_MIB
+    with ThreadPoolExecutor(copies) as pool:
+        outcomes = pool.map(copy_rows, range(copies))
+    peak = max(map(peak_mib, small.nodes))
+    with where_it_shows():
+        assert peak <= LIMIT_MIB
+    list(outcomes)
 
 
 @pytest.mark.parametrize("per_message", [1, 25_000])

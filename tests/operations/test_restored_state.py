@@ -1,7 +1,9 @@
 """A table is closed until its restore ends, and then goes on as its original would."""
 
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from threading import Event
 
 import psycopg
 import pytest
@@ -10,6 +12,7 @@ from harness import s3
 from harness.backups import names
 from harness.cluster import Cluster, eventually
 from harness.erasure import Customers, at, files_with, record
+from harness.known import known_issue, where_it_shows
 from harness.programs import PREVIOUS
 from harness.s3 import URL, held_up
 
@@ -139,6 +142,35 @@ def test_a_restore_that_may_only_read_says_that_it_has_no_lease(cluster: Cluster
     assert customers.counts() == {1: 1}
 
 
+@known_issue("restores-lease: --keep removes the backup under a restore that may only read")
+def test_keep_spares_the_backup_of_a_restore_that_may_only_read(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], bucket: s3.StandIn) -> None:
+    is_fetching, has_pruned = Event(), Event()
+
+    def hold_up_a_reader(method: str, key: str) -> None:
+        if method != "GET" and not is_fetching.is_set():
+            raise s3.Refusal(403, "AccessDenied")
+        if method == "GET" and key in images:
+            is_fetching.set()
+            has_pruned.wait(60)
+
+    customers = Customers(cluster[0])
+    customers.send([record(1, 0)])
+    cluster.run("backup", URL, env=bucket.environment)
+    images = [key for key in bucket.keys("data/") if "image" in key]
+    customers.sql("DROP TABLE $t")
+    other = make_cluster()
+    other.form()
+    bucket.before = hold_up_a_reader
+    with ThreadPoolExecutor() as pool:
+        restore = pool.submit(other.run, "restore", URL, env=bucket.environment, check=False)
+        assert is_fetching.wait(60)
+        cluster.run("backup", URL, "--keep", 1, env=bucket.environment)
+        has_pruned.set()
+    with where_it_shows():
+        assert restore.result().returncode == 0, restore.result().stderr
+
+
 def test_a_restore_needs_room_for_its_partitions(cluster: Cluster, make_cluster: Callable[..., Cluster],
                                                  tmp_path: Path) -> None:
     columns = ", ".join(f"c{number} int" for number in range(900))
@@ -149,6 +181,27 @@ def test_a_restore_needs_room_for_its_partitions(cluster: Cluster, make_cluster:
     small.form()
     assert "a fifth of the --memory" in small.run("restore", tmp_path, check=False).stderr
     assert small[0].sql("SELECT table_name FROM millrace.tables") == []
+
+
+@known_issue("keeper-5: a restore does not check the limits on reference tables and views")
+def test_a_restore_needs_room_for_its_views(cluster: Cluster, make_cluster: Callable[..., Cluster],
+                                            tmp_path: Path) -> None:
+    script = "CREATE TABLE t (id int, ts timestamptz PRIMARY KEY) WITH (event_time = ts, partitions = 1);"
+    for number in range(12):
+        script += f"""CREATE MATERIALIZED VIEW area{number} AS SELECT window_end, count(*)
+                      FROM TUMBLE(t, ts, '10 seconds') WHERE id IN {tuple(range(5000))} GROUP BY 1;"""
+    cluster[0].sql(script)
+    cluster.run("backup", tmp_path)
+    small = make_cluster(arguments=["--memory", "128MiB"])
+    small.form()
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="--memory"):
+        for statement in script.split(";"):
+            small[0].sql(statement)
+    small[0].sql("DROP TABLE t CASCADE")
+    restore = small.run("restore", tmp_path, check=False)
+    assert restore.returncode == 0 or "--memory" in restore.stderr
+    with where_it_shows():
+        assert restore.returncode != 0
 
 
 def test_keep_spares_the_backup_of_an_interrupted_restore(cluster: Cluster, bucket: s3.StandIn) -> None:

@@ -1,11 +1,14 @@
 """Wall clocks that are wrong delete nothing early, save nothing from the future and hide nothing."""
 
+import itertools
 import time
 from collections.abc import Callable
 from datetime import datetime, timedelta, timezone
 from typing import Any
 
 from harness.cluster import Cluster, Node, eventually
+from harness.known import known_issue, where_it_shows
+from harness.meters import Meters, at, reading
 from harness.shims import form_with_shims, set_shims
 
 TABLE = """CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
@@ -82,6 +85,44 @@ def test_retention_ignores_a_leap_until_a_record_confirms_it(make_cluster: Calla
         cluster.restart()
     cluster[0].sql("INSERT INTO t VALUES (0, now())")
     eventually(lambda: cluster[0].sql("SELECT count(*) FROM t") == [(1,)], 60)
+
+
+@known_issue("record-14: a new leader of the table's clock follows a leap at once, which pins the watermark")
+def test_the_watermark_ignores_a_short_leap_that_spans_an_election(
+        make_cluster: Callable[..., Cluster]) -> None:
+    cluster = form_with_records(make_cluster())
+    eventually(lambda: cluster[0].sql("SELECT watermark FROM millrace.tables")[0][0])
+    for node in cluster.nodes:
+        node.kill()
+    set_shims(cluster.nodes, "clock_shift_s", 86_400)
+    moved = f"SELECT watermark FROM millrace.tables WHERE watermark > to_timestamp({time.time()})"
+    cluster.restart()
+    eventually(lambda: cluster[0].sql(moved))
+    set_shims(cluster.nodes, "clock_shift_s", 0)
+    [(watermark,)] = eventually(lambda: cluster[0].sql(moved))
+    with where_it_shows():
+        assert watermark.timestamp() < time.time() + 3600
+
+
+@known_issue("record-12: rows that are set aside after a leap ahead has ended still get its time")
+def test_rows_set_aside_after_a_leap_get_the_right_time(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    form_with_shims(cluster)
+    meters, numbers = Meters(cluster[0], view=False, partitions=1), itertools.count()
+
+    def stamp_of_future_row(days_ahead: int) -> float:
+        eventually(lambda: meters.send(reading(next(numbers), days_ahead * 86_400), feed="f", progress=at(0),
+                                       on_error="aside").status == 207)
+        _, reason, stamp = meters.aside("meter, aside_reason, aside_at")[-1]
+        assert reason == "future"
+        return float(stamp.timestamp())
+
+    set_shims(cluster.nodes, "clock_shift_s", 365 * 86_400)
+    eventually(lambda: stamp_of_future_row(400) > time.time() + 3600)
+    set_shims(cluster.nodes, "clock_shift_s", 0)
+    stamp = stamp_of_future_row(1)
+    with where_it_shows():
+        assert stamp < time.time() + 3600
 
 
 def create_with_view(cluster: Cluster, partitions: int) -> None:

@@ -8,6 +8,7 @@ from typing import Any
 import pytest
 
 from harness.cluster import PROGRAM, Cluster, Node, eventually, millrace
+from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, at, ndjson, reading
 
 
@@ -88,6 +89,22 @@ def test_one_that_is_started_with_rejoin_at_once_never_serves(cluster: Cluster) 
     cluster[0].rejoin()
     assert (cluster[0].data / "set-aside-1/log").exists()
     assert meters_in(cluster[0], meters) == [0]
+
+
+@known_issue("N1: nodes that were given up acknowledge writes until they meet a survivor")
+def test_they_acknowledge_nothing_while_the_survivor_is_out_of_reach(cluster: Cluster) -> None:
+    meters, _ = lose_two(cluster)
+    *given_up, survivor = cluster.nodes
+    survivor.kill()
+    for node in given_up:
+        node.start()
+    meters.node = given_up[0]
+    eventually(lambda: meters.send(reading(2, 1)).status == 200 or meters.node.has_stopped())
+    is_acknowledged = not meters.node.has_stopped()
+    survivor.start()
+    kept = meters_in(survivor, meters)
+    with where_it_shows():
+        assert 2 in kept or not is_acknowledged
 
 
 def test_a_lost_table_comes_back_once_the_survivor_is_gone(cluster: Cluster) -> None:

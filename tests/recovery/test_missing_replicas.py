@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import Cluster, Node, eventually
+from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, at, reading
 from harness.shims import set_disk
 
@@ -138,6 +139,15 @@ def test_writes_go_on_after_an_orderly_reboot_while_another_node_is_down(cluster
     shut_down(cluster[1])
     cluster[1].start()
     expect_writes(meters)
+
+
+@known_issue("K40: after a machine's crash, nothing tells its sound disk from an old one")
+def test_writes_go_on_after_a_machine_crashes_while_another_node_is_down(cluster: Cluster) -> None:
+    meters = create(cluster)
+    cluster[2].kill()
+    reboot(cluster[1])
+    with where_it_shows():
+        eventually(lambda: meters.send(reading(1, 1)).status == 200, 5)
 
 
 def test_a_machine_that_shuts_down_hands_its_witness_to_one_peer(cluster: Cluster) -> None:

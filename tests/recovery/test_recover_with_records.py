@@ -13,6 +13,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, Node, eventually
+from harness.known import known_issue, where_it_shows
 from harness.meters import START, Meters, at, next_with, reading, subscribe
 
 METERS = 50
@@ -455,6 +456,19 @@ def test_a_subscriber_is_told_when_no_node_remembers_what_was_lost(cluster: Clus
     with subscribe(meters.node, view=meters.view, emit="final", after=cursor, since=at(0)) as messages:
         told = next_with(messages, type="window")
         assert (told["window_end"], told["status"], told["rows"]) == (at(10), "restated", [])
+
+
+@known_issue("losses-2: when most disks come back as old copies, their group goes on without newer records")
+def test_a_table_does_not_answer_without_what_most_disks_have_forgotten(cluster: Cluster) -> None:
+    meters = Meters(cluster[0], view=False, partitions=1)
+    put_backs = [save_disk(cluster, node) for node in cluster.nodes[:2]]
+    cluster[2].kill()
+    meters.save(reading(1, 1))
+    for put_back in put_backs:
+        put_back()
+    cluster.restart()
+    with where_it_shows():
+        assert meters.count() == 1
 
 
 def test_a_reboot_of_all_nodes_is_taken_for_no_loss(cluster: Cluster) -> None:

@@ -1,5 +1,8 @@
 """What a release left unfinished, or held for later, is still seen to after the upgrade."""
 
+import hashlib
+import ssl
+import subprocess
 from datetime import timedelta
 from pathlib import Path
 
@@ -7,8 +10,9 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
+from harness.known import known_issue, where_it_shows
 from stored_cluster import READER, START
-from stored_states import ADMIN, ARCHIVES, METERS, SEAL, note, opened
+from stored_states import ADMIN, ARCHIVES, METERS, SEAL, SECRET, note, opened
 
 # Stored nodes have fixed ports, so only one such cluster runs at a time.
 pytestmark = [pytest.mark.slow, pytest.mark.xdist_group("stored ports")]
@@ -57,6 +61,22 @@ def test_logins_and_subscriptions_stay_under_the_old_secret(tmp_path: Path) -> N
             cluster[0].sql("TABLE his", **READER)
         bearer = {"Authorization": f"Bearer {note(cluster, 'token').read_text()}"}
         assert cluster[0].http("/v1/views", headers=bearer).status == 401
+
+
+@known_issue("K30: the certificate of a cluster from before 0.5.0 lets anybody test guesses at its secret")
+def test_the_certificate_of_an_upgraded_cluster_confirms_no_guess_at_the_secret(tmp_path: Path) -> None:
+    """The guess is right, and is tried by making an authority from it."""
+    key, guessed = tmp_path / "guessed.der", tmp_path / "guessed.pem"
+    scalar = hashlib.pbkdf2_hmac("sha256", SECRET.encode(), b"millrace certificate authority 1", 100_000, 31)
+    key.write_bytes(bytes.fromhex(f"3031 020101 0420 00{scalar.hex()} a00a 06082a8648ce3d030107"))  # RFC 5915
+    subprocess.run(["openssl", "x509", "-in", ARCHIVES / "0.4.0-with_logins-ca.pem", "-key", key,
+                    "-out", guessed], check=True)
+    with opened("0.4.0", "with_logins", tmp_path) as cluster:
+        start(cluster, "--secret-file", note(cluster, "secret"))
+        shown = ssl.get_server_certificate(("127.0.0.1", cluster[0].http_port))
+    verdict = subprocess.run(["openssl", "verify", "-CAfile", guessed], input=shown, text=True)
+    with where_it_shows():
+        assert verdict.returncode != 0
 
 
 def test_the_survivor_of_a_recovery_keeps_its_records(tmp_path: Path) -> None:

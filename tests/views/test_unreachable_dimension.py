@@ -1,4 +1,4 @@
-"""A small dimension that has lost its majority holds up no view that joins nothing."""
+"""A small dimension that has lost its majority holds up no view that does not join it."""
 
 import re
 from collections.abc import Callable
@@ -6,7 +6,8 @@ from itertools import combinations
 
 import pytest
 
-from harness.cluster import Cluster
+from harness.cluster import Cluster, eventually
+from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, at, next_with, reading, subscribe
 
 
@@ -19,13 +20,22 @@ def holders(cluster: Cluster, table: str) -> list[set[str]]:
 
 
 @pytest.mark.slow
-def test_other_views_get_their_finals_and_can_be_read(make_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.parametrize("joins_another", [False, pytest.param(True, marks=known_issue(
+    "leads-5: a view that joins waits for every small dimension that any view of its table joins"))])
+def test_other_views_get_their_finals_and_can_be_read(make_cluster: Callable[..., Cluster],
+                                                      joins_another: bool) -> None:
     cluster = make_cluster(6)
     cluster.form()
     cluster.await_health()
     keepers = set(re.findall(r"(\S+) +- +up +1 ", cluster.run("status").stdout))
     assert len(keepers) >= 3
-    meters = Meters(cluster[0], ", allowed_lateness = '1 day'", partitions=2)
+    meters = Meters(cluster[0], ", allowed_lateness = '1 day'", view=not joins_another, partitions=2)
+    if joins_another:
+        cluster[0].sql(f"""CREATE TABLE homes (meter bigint, since timestamptz, town int,
+                                               PRIMARY KEY (meter, since))
+                           WITH (valid_from = 'since', colocate_with = '{meters.table}')""")
+        meters.create_view(meters.view, """TUMBLE({table}, ts, '10 seconds') r
+                                           LEFT JOIN AS_OF(homes, r.ts) h USING (meter) WHERE town IS NULL""")
     cluster.await_health()
     shards = cluster[0].sql("SELECT merger, followers FROM millrace.shards")
     needed = [keepers, *holders(cluster, meters.table),
@@ -49,6 +59,10 @@ def test_other_views_get_their_finals_and_can_be_read(make_cluster: Callable[...
         for node in cluster.nodes:
             if node.address in pairs[0]:
                 node.kill()
+        if joins_another:   # Until then, the dimension's leader may still answer.
+            led = f"SELECT 1 FROM millrace.replicas WHERE table_name = 'd{number}' AND role = 'leader'"
+            eventually(lambda: not meters.node.sql(led))
         meters.save(reading(1, 11), progress=at(20))
-        next_with((next(messages) for _ in range(25)), window_end=at(20))
+        with where_it_shows():
+            next_with((next(messages) for _ in range(8 if joins_another else 25)), window_end=at(20))
     assert meters.finals() == [(at(10), 1, 1), (at(20), 1, 1)]

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "lsm/tests/harness.h"
 
 namespace millrace::lsm {
@@ -15,8 +17,7 @@ Position stage_deletion(const Replica& replica, const Records& records) {
   return position;
 }
 
-// It fails: see count-1 in docs/known-issues.md.
-TEST(Count, DISABLED_IsRightIfARowExpiresJustAsItIsHidden) {
+TEST(Count, IsRightIfARowExpiresJustAsItIsHidden) {
   sim::World world;
   const Replica replica(world, "a:1", Tuning::tiny());
   constexpr int64_t kRecent = 100'000 * kSecond;
@@ -33,7 +34,8 @@ TEST(Count, DISABLED_IsRightIfARowExpiresJustAsItIsHidden) {
   replica.tree->commit(deletion);
 
   ASSERT_EQ(scan(replica.tree->snapshot()).size(), 1999);
-  EXPECT_EQ(replica.tree->stats().records, 1999);
+  // A known issue: the count is too low.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replica.tree->stats().records, 1999) << "count-1", "count-1");
 }
 
 }  // namespace
