@@ -1,0 +1,10 @@
+# Destinations keep erased rows of a view that got other windows
+
+- **Found by** a model, testing the fixes.
+- **How it showed.** A published view got other windows, retention took its oldest records, and a meter was erased. After 70 s the webhook and the topic still had rows of it that the view had lost.
+  Those were the saved windows of a view that then became a roll-up, or of a view on a roll-up. After a change from sliding 14 days to single days, they were 13 days that had all their records.
+  It makes no difference that a window had been exchanged before. 0.5.0 removes those rows, and so does this release if the windows stay.
+- **Cause.** `Sender::begin_exchange` drops every altered window through `former_edges_through`, also those of `erased_windows`. It puts back only the exchanged ones after `FormerEdges::cut_by`,
+  which lies up to one old window after the cutoff. The publication gets a notice for the others, which it does not pass on. This came with the fix of field-1.
+- **Fix.** None: it is open.
+- **Test.** `publications/test_replaced_views_and_retention.py`.
