@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "column/kernels.h"
+#include "partition/clock/stand_in.h"
 
 namespace millrace::cli {
 
@@ -29,8 +30,8 @@ Task<> LoadFeed::try_to_open() {
 
 Task<> LoadFeed::begin_input(Batch first_records) {
   // A feed's name outlives an erasure, so it has too few bits to tell the key.
-  stand_in_ =
-      fmt::format("unfinished-{:06x}", hash_rows(first_records.slice(0, 1), table_->key).front() >> 40);
+  stand_in_ = fmt::format("{}{:06x}", partition::kStandInPrefix,
+                          hash_rows(first_records.slice(0, 1), table_->key).front() >> 40);
   if (before_ && stand_in_ != name_ && before_->is_unclosed(stand_in_))
     co_await patiently([this] { return close(stand_in_); });
 }

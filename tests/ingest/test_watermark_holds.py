@@ -378,10 +378,11 @@ def test_a_stopped_node_does_not_leave_its_transactions_holding(cluster: Cluster
 
 
 def fail_part_way(cluster: Cluster, meters: Meters, second: int) -> None:
+    before = meters.count()
     with start_feed(cluster, meters, "--hold") as load:
         assert load.stdin
         load.stdin.write(readings(second))
-        eventually(lambda: meters.count() == 5)
+        eventually(lambda: meters.count() == before + 5)
         load.stdin.write(b"no record\n")
     assert load.returncode == 1
 
@@ -414,6 +415,31 @@ def test_a_final_names_a_failed_load_that_is_not_sent_again(shared_cluster: Clus
         return meters.node.sql(f"SELECT missing_feeds FROM {meters.view} WHERE window_status = 'final'")
 
     assert all(str(feed).startswith("unfinished-") for feed, in eventually(missing_feeds))
+
+
+def test_a_failed_load_times_out_between_sparse_deliveries(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], STRICT + ", feed_timeout = '2 seconds'")
+    fail_part_way(shared_cluster, meters, 10)
+
+    def delivers_past_it() -> bool:
+        meters.save(feed="north", progress=at(500))
+        time.sleep(2.5)
+        return meters.watermark() == at(500)
+
+    assert any(delivers_past_it() for _ in range(6))
+
+
+def test_loads_that_keep_failing_do_not_stop_finals(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], STRICT + ", feed_timeout = '3 seconds'")
+    seconds = iter(range(10, 3000))
+    fail_part_way(shared_cluster, meters, next(seconds))
+
+    def has_moved() -> bool:
+        fail_part_way(shared_cluster, meters, 500 + next(seconds))
+        meters.save(feed="north", progress=at(500))
+        return meters.watermark() == at(500)
+
+    eventually(has_moved, 30)
 
 
 def test_a_failed_load_of_history_holds_no_live_final(shared_cluster: Cluster) -> None:

@@ -1,6 +1,7 @@
 #include "partition/clock/watermark.h"
 
 #include <algorithm>
+#include "partition/clock/stand_in.h"
 
 namespace millrace::partition {
 namespace {
@@ -53,6 +54,7 @@ Watermark::Watermark(ClockRecord& record, Instant now)
       delivered_at_(now) {
   for (const auto& [name, feed] : record_.feeds) {
     if (feed.is_leased && feed.state != FeedState::kClosed) lease_renewed_at_[name] = now;
+    if (name.starts_with(kStandInPrefix) && feed.state == FeedState::kOpen) stand_in_left_at_[name] = now;
   }
 }
 
@@ -99,6 +101,7 @@ Refusals Watermark::hear(const FeedReport& report, const Moment& moment) {
   if (report.active || report.opens) {
     note_delivery(moment);
     activity.delivery_at_last_word = delivery_;
+    stand_in_left_at_.erase(report.feed);
   }
   if (!report.times.empty() && (!report.repeats || activity.last_second.empty())) {
     activity.last_second.emplace_back(moment.now, report.times);
@@ -260,6 +263,7 @@ void Watermark::note_delivery(const Moment& moment) {
 
 void Watermark::apply(const ClockCommand::OpenFeed& command, const Moment& moment) {
   open(command.feed, moment.now);
+  if (command.feed.starts_with(kStandInPrefix)) stand_in_left_at_[command.feed] = moment.now;
   if (!command.is_leased) return;
   record_.feeds.at(command.feed).is_leased = true;
   lease_renewed_at_[command.feed] = moment.now;
@@ -343,6 +347,7 @@ void Watermark::apply(const ClockCommand::Seal& command, const Moment& moment) {
 void Watermark::close(const std::string& name, Instant now) {
   closed_at_[name] = now;
   lease_renewed_at_.erase(name);
+  stand_in_left_at_.erase(name);
   record_.feeds.at(name).state = FeedState::kClosed;
   activity_.erase(name);
   with_new_times_.erase(name);
@@ -372,6 +377,7 @@ void Watermark::defer_last_median(const std::string& name, const Moment& moment)
 
 void Watermark::follow_feeds(const Moment& moment) {
   was_held_ = !holds_.limited(kEndOfTime);
+  give_up_on_stand_ins(moment);
   std::optional<Timestamp> watermark;
   if (moment.partitions_available) {
     raise(record_.reached_by_closed, std::exchange(record_.deferred_by_closed, std::nullopt));
@@ -413,6 +419,21 @@ void Watermark::give_up_on_silent_feeds(const Moment& moment) {
       continue;
     }
     feed.state = FeedState::kSilent;
+    silent.push_back(name);
+  }
+  add_absences(silent);
+}
+
+// No outage explains their silence, so the gaps between deliveries count in full. They go together, since
+// each was left where the one before held the watermark: loads that keep failing would hold it without end.
+void Watermark::give_up_on_stand_ins(const Moment& moment) {
+  const auto times = std::views::values(stand_in_left_at_);
+  if (!moment.partitions_available) std::ranges::fill(times, moment.now);
+  const std::optional<Duration> timeout = moment.options.feed_timeout;
+  if (times.empty() || !timeout || delivered_at_ - std::ranges::min(times) <= *timeout) return;
+  std::vector<std::string> silent;
+  for (const auto& [name, left_at] : std::exchange(stand_in_left_at_, {})) {
+    record_.feeds.at(name).state = FeedState::kSilent;
     silent.push_back(name);
   }
   add_absences(silent);

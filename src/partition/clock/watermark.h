@@ -59,6 +59,7 @@ class Watermark {
   void note_delivery(const Moment& moment);
   void take_median(const std::string& name, const Moment& moment);
   void give_up_on_silent_feeds(const Moment& moment);
+  void give_up_on_stand_ins(const Moment& moment);
   std::optional<Timestamp> least_progress() const;
 
   ClockRecord& record_;
@@ -68,6 +69,7 @@ class Watermark {
   std::set<std::string> with_new_times_;
   std::map<std::string, Instant> closed_at_;
   std::map<std::string, Instant> lease_renewed_at_;  // Of the leased feeds that are not closed.
+  std::map<std::string, Instant> stand_in_left_at_;  // Of the open ones that no load has taken up.
   Holds holds_;
   bool was_held_ = false;  // A write kept the watermark where it was, when it last followed the feeds.
   bool waits_for_writes_ = false;
