@@ -7,6 +7,7 @@
 #include "partition/clock/client.h"
 #include "partition/clock/closed_time.h"
 #include "partition/routing/protocol.h"
+#include "query/command/record_sizes.h"
 #include "query/command/writer.h"
 #include "query/deadline.h"
 #include "query/parse/errors.h"
@@ -113,6 +114,7 @@ Task<KeptRows> RecordEditor::plan(Rowset& changes) {
     check_limits(part_of(*batch, kind_ == Kind::kDelete ? 0 : 1), true);
     if (kind_ != Kind::kDelete) {
       check_versions(*batch);
+      check_record_sizes(part_of(*batch, 1), part_of(*batch, 0));
       check_sizes(part_of(*batch, 0), part_of(*batch, 1));
     }
     if (kind_ == Kind::kUpdate) batch = without_unchanged(*batch);

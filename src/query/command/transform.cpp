@@ -5,6 +5,7 @@
 #include "format/readers/record_reader.h"
 #include "query/bind/column_rules.h"
 #include "query/bind/level.h"
+#include "query/command/record_sizes.h"
 #include "query/exec/operators/pipeline.h"
 #include "query/optimize/optimize.h"
 #include "query/parse/errors.h"
@@ -51,18 +52,6 @@ void check_not_null(const Batch& records, const Schema& table) {
   for (size_t i = 0; i < table.size(); ++i) {
     if (table[i].not_null && records.columns[i].nulls.view().contains('\1'))
       throw Error("23502", "null value in column \"{}\" violates not-null constraint", table[i].name);
-  }
-}
-
-void check_sizes(const Batch& records) {
-  std::vector<size_t> bytes(records.rows);
-  for (const Column& column : records.columns) {
-    if (column.type.layout() != Layout::kString) continue;
-    for (size_t row = 0; row < records.rows; ++row) {
-      bytes[row] += column.is_null(row) ? 0 : column.string(row).size();
-      if (bytes[row] > format::kRecordBytesMax)
-        throw Error(sqlstate::kLimitExceeded, "the transform makes a record of over 1 MiB of it");
-    }
   }
 }
 
@@ -119,7 +108,7 @@ std::vector<Batch> Transform::apply(Batch rows, const std::shared_ptr<QueryPool>
     std::optional<Batch> some = pipeline.step();
     if (!some) continue;
     check_not_null(*some, table_);
-    check_sizes(*some);
+    check_record_sizes(*some, {}, "the transform makes a record of over 1 MiB of it");
     for (Column& column : some->columns) column = without_unused_strings(column);
     bytes += some->memory_bytes();
     records.push_back(std::move(*some));

@@ -4,6 +4,7 @@
 #include "lsm/rows/keys.h"
 #include "partition/replica/find_records.h"
 #include "query/bind/change.h"
+#include "query/command/record_sizes.h"
 #include "query/command/reference_table.h"
 #include "query/command/update.h"
 #include "query/exec/core/stage.h"
@@ -130,6 +131,7 @@ class Conflicts : public Stream {
       Matched matched =
           match(co_await find_records(router_, table_, keys, kWritePatience), *rows, table_->key);
       editor_.check_new(matched.fresh);
+      check_record_sizes(matched.fresh);
       co_await fresh_.add(std::move(matched.fresh));
       if (matched.conflicts.rows > 0) co_return std::move(matched.conflicts);
     }

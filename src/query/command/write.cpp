@@ -6,6 +6,7 @@
 #include "query/bind/change.h"
 #include "query/bind/column_rules.h"
 #include "query/command/erase.h"
+#include "query/command/record_sizes.h"
 #include "query/command/update.h"
 #include "query/exec/streams/sources.h"
 #include "query/parse/errors.h"
@@ -20,6 +21,7 @@ Task<ExecutionPtr> inserted(Task<uint64_t> count) {
 }
 
 Task<ExecutionPtr> insert_batch(SessionState& session, Target target, Batch rows) {
+  if (target.stream) check_record_sizes(rows);
   const std::unique_ptr<Writer> writer = co_await open_writer(session, target);
   co_await writer->write(std::move(rows));
   co_return completed(fmt::format("INSERT 0 {}", co_await writer->finish()));
@@ -319,11 +321,15 @@ Task<uint64_t> insert_rows(SessionState& session, Target target, Plan plan, Plan
     KeptRows all(session);
     while (std::optional<Batch> batch = co_await rows.next()) {
       partition::check_records(*target.stream, *batch);
+      check_record_sizes(*batch);
       co_await all.add(std::move(*batch));
     }
     co_await insert_all(session, writer, all);
   } else {
-    while (std::optional<Batch> batch = co_await rows.next()) co_await writer->write(std::move(*batch));
+    while (std::optional<Batch> batch = co_await rows.next()) {
+      if (target.stream) check_record_sizes(*batch);
+      co_await writer->write(std::move(*batch));
+    }
   }
   co_return co_await writer->finish();
 }

@@ -1,0 +1,47 @@
+"""SQL stores no larger records than loads do, and those that an earlier release stored stay usable."""
+
+from collections.abc import Callable
+
+import psycopg
+import pytest
+
+from harness.cluster import Cluster
+from harness.meters import Meters, at
+from harness.postgres import ask
+from harness.programs import PREVIOUS
+
+OPEN = ", allowed_lateness = 'forever'"
+MIB = 1 << 20
+UPSERT = "ON CONFLICT (meter, ts) DO UPDATE SET note = excluded.note"
+
+
+def test_no_statement_makes_a_record_of_over_a_mebibyte(shared_cluster: Cluster) -> None:
+    table = Meters(shared_cluster[0], OPEN, view=False, partitions=1).table
+    insert = f"INSERT INTO {table} VALUES ({{}}, '{at(1)}', 1, repeat('x', {{}})) {{}}".format
+    with shared_cluster[0].connect() as client:
+        assert not ask(client, insert(1, MIB, "")).error
+        for statement in [insert(2, MIB + 1, ""), insert(2, MIB + 1, "ON CONFLICT DO NOTHING"),
+                          insert(1, MIB + 1, UPSERT), insert(2, MIB + 1, UPSERT),
+                          f"UPDATE {table} SET extra = '[1]'"]:
+            assert ask(client, statement).error == "54000", statement
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+            client.cursor().executemany(f"INSERT INTO {table} VALUES (%s, %s, %s, %s)".encode(),
+                                        [(meter, at(1), 1, "x" * (MIB + 1)) for meter in (3, 4)])
+    assert shared_cluster[0].sql(f"SELECT meter, length(note), extra FROM {table}") == [(1, MIB, None)]
+
+
+def test_larger_records_of_the_previous_release_can_be_changed(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    for node in cluster.nodes:
+        node.program = PREVIOUS
+    cluster.form()
+    table = Meters(cluster[0], OPEN, view=False).table
+    cluster[0].sql(f"""INSERT INTO {table} SELECT meter, '{at(1)}', 1, repeat('x', size) || repeat('y', size)
+                       FROM (VALUES (1, 1), (2, {MIB}), (3, {8 * MIB})) AS sizes(meter, size)""")
+    cluster[0].program = None
+    cluster[0].restart()
+    cluster.await_health()
+    with cluster[0].connect() as client:
+        assert ask(client, f"UPDATE {table} SET kw = 2").error == "54000"  # The last is too large to send.
+        assert ask(client, f"UPDATE {table} SET kw = 3 WHERE kw = 1 AND meter < 3").message == "UPDATE 2"
+        assert ask(client, f"DELETE FROM {table}").message == "DELETE 3"
