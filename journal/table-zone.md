@@ -38,6 +38,7 @@ The usual incremental load left out 4 of 24 rows. The wrong guess was that such 
 
 A statement that succeeds now stores what it would in the table's zone alone, as in 0.5.0. The analysis of shared values is gone. A mark that is evaluated during binding, as in an `IN` list, checks its two readings itself.
 A series steps in the table's zone, and needs a step without days unless it starts from a local time. The price is more refusals, some of them only around a change of the clocks, as for `now() - interval '1 day'`.
+A plain list of `VALUES` picks no rows, so it is computed in the table's zone, and `CURRENT_DATE` works there as in 0.5.0. Adding a constant interval without days needs no zone, and no longer doubles the expression.
 
 ## Poolers
 

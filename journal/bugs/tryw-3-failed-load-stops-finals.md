@@ -5,4 +5,4 @@
 - **Cause.** A long gap between deliveries counts as a twentieth of the timeout, in case it was an outage. And each `unfinished-` feed opened where the one before held the watermark.
 - **Fix.** For those feeds a gap counts in full, and they time out together with the oldest. Starting a later one further on would have passed its records without naming it in `missing_feeds`.
 - **Cost.** A load that fails while another's feed is open has less time to be mended.
-- **Test.** `test_a_failed_load_times_out_between_sparse_deliveries` and `test_loads_that_keep_failing_do_not_stop_finals`.
+- **Test.** `test_a_failed_load_times_out_between_sparse_deliveries` and `test_loads_that_keep_failing_do_not_stop_finals`, seen to fail without the fix.

@@ -216,7 +216,12 @@ Expr call(std::string_view name, std::vector<Expr> args, const Context& context)
   const bool places_local_time =
       name == "make_timestamptz" || (name == "to_timestamp" && overload.zoned) ||
       (name == "timezone" && args[0].type == kText && args[1].type == kLocalTimestamp);
-  if (places_local_time || overload.zoned) {
+  const auto is_fixed_span = [](const Expr& arg) {
+    return arg.type == kInterval && arg.is_constant() && arg.value && arg.as<Interval>().months == 0 &&
+           arg.as<Interval>().days == 0;
+  };
+  const bool moves_instant = (name == "+" || name == "-") && std::ranges::any_of(args, is_fixed_span);
+  if (places_local_time || (overload.zoned && !moves_instant)) {
     const auto read = [&](const Context& in) {
       std::vector<Expr> copies;
       std::ranges::transform(args, std::back_inserter(copies), duplicate);

@@ -84,7 +84,8 @@ class Session {
   // Likewise, and before that. It tells the audit log.
   void audit_failure(const Error& error);
   // Call before that. An error that would hide changes of records, or invite a harmful retry, becomes 40003.
-  Error as_told(const Error& error) const;
+  // Unless the client `can_roll_back`, a block has no other way to tell what stays.
+  Error as_told(const Error& error, bool can_roll_back = true) const;
   // A statement that has failed or was cancelled may still have changes of records on their way. Await this
   // before telling its error, so that what the client then reads is all that it changed.
   Task<> await_edits();

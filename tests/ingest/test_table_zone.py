@@ -37,6 +37,7 @@ def session(shared_cluster: Cluster) -> Iterator[Connection]:
     f"SELECT 1, ts, 0 FROM {HOURS} WHERE ts < '2025-04-01Z'",
     f"SELECT 1, ts, 0 FROM {HOURS} WHERE ts IN ('2025-03-29Z', '2025-03-30Z')",
     f"SELECT 1, date_trunc('hour', ts) + interval '5 minutes', extract(year FROM ts)::int FROM {HOURS}",
+    "SELECT 1, ts" + " + interval '1 minute'" * 30 + f", 0 FROM {HOURS}",
     f"SELECT 1, min(ts), count(*) FROM {HOURS} GROUP BY date_trunc('day', ts, 'UTC')",
     f"WITH w AS MATERIALIZED (SELECT ts FROM {HOURS} WHERE ts < now() - interval '1 hour') "
     "SELECT 1, ts, 0 FROM w UNION SELECT 2, ts, 0 FROM w"])
@@ -51,7 +52,7 @@ def test_an_insert_stores_what_its_query_gives_alone(session: Connection, table:
     f"SELECT 1, date_trunc('day', ts) + interval '1 hour' FROM {HOURS} GROUP BY date_trunc('day', ts)",
     f"SELECT 1, ts::date FROM {HOURS}",
     f"SELECT 1, ts + interval '1 month' FROM {HOURS}",
-    "VALUES (1, current_date)",
+    f"SELECT 1, current_date FROM {HOURS}",
     f"SELECT 1, ts FROM {HOURS} WHERE ts < '2025-04-01'",
     f"SELECT 1, ts FROM {HOURS} WHERE ts::date = '2025-04-01'",
     f"SELECT 1, ts, extract(hour FROM ts) FROM {HOURS}",
@@ -75,6 +76,13 @@ def test_a_time_that_the_two_zones_give_differently_needs_a_stated_one(session: 
     assert not ask(session, f"TABLE {table}").rows
     session.execute("SET TimeZone = 'Europe/Berlin'")
     assert not ask(session, f"INSERT INTO {table} {query}").error
+
+
+def test_a_list_of_values_is_computed_in_the_tables_zone(session: Connection, table: str) -> None:
+    insert = f"""INSERT INTO {table} VALUES (1, current_date), (2, now() - interval '6 months'),
+                 (3, timestamptz '2025-07-01Z' - interval '6 months')"""
+    assert not ask(session, f"{insert}; SET TimeZone = 'Europe/Berlin'; {insert}").error
+    assert len(ask(session, f"TABLE {table}").rows) == 3
 
 
 def test_given_local_times_are_still_placed_by_the_table(session: Connection, table: str) -> None:

@@ -91,3 +91,9 @@ def test_an_insert_whose_keys_follow_the_clock_invites_no_retry(shared_cluster: 
     with shared_cluster[0].connect() as client:
         answer = ask(client, f"INSERT INTO stamped {rows}; SELECT 1 / 0")
     assert answer.error == ("22012" if is_safe else "40003")
+
+
+@pytest.mark.parametrize("text", ["BEGIN; {}; SELECT 1 / 0; COMMIT", "BEGIN; {}; COMMIT; SELECT 1 / 0"])
+def test_an_error_over_http_hides_no_update(shared_cluster: Cluster, text: str) -> None:
+    update = f"UPDATE {filled(shared_cluster[0])} SET kw = kw * 10"
+    assert shared_cluster[0].http("/v1/sql", text.format(update)).json()["error"]["code"] == "40003"

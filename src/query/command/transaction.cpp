@@ -252,7 +252,7 @@ void Session::group_statements() {
   state_->grouping = true;
 }
 
-Error Session::as_told(const Error& error) const {
+Error Session::as_told(const Error& error, bool can_roll_back) const {
   const bool may_be_of_doubt = error.is("22007") && state_->settings.is_zone_in_doubt();
   const Error explained =
       may_be_of_doubt
@@ -263,7 +263,7 @@ Error Session::as_told(const Error& error) const {
                 "Etc/UTC",
                 error.message())
           : error;
-  return state_->effects.as_told(explained, state_->block.has_value());
+  return state_->effects.as_told(explained, can_roll_back && state_->block);
 }
 
 void Session::group_statements_of_text() {

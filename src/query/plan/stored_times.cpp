@@ -86,6 +86,11 @@ Expr as_stored(const Expr& value, const expr::Context& context) {
   });
 }
 
+bool only_lists_values(const Plan& plan) {
+  return std::holds_alternative<Values>(plan.source) && plan.scalars.empty() &&
+         std::ranges::all_of(plan.ops, [](const Op& op) { return std::holds_alternative<Project>(op); });
+}
+
 }  // namespace
 
 void place_series(Series& series, const expr::Context& context) {
@@ -103,6 +108,12 @@ void place_series(Series& series, const expr::Context& context) {
 }
 
 void place_stored_times(Plan& plan, uint32_t event_time, const expr::Context& context) {
+  // It picks no rows, so no other statement can disagree with it.
+  if (context.table_zone && !context.is_zone_in_doubt && only_lists_values(plan)) {
+    return for_each_expr(plan, [](Expr& value) {
+      if (is_undecided(value)) try_constants(value = with_reading(value, 1));
+    });
+  }
   std::set<uint32_t> times;
   for (uint32_t column = 0; column < plan.width(); ++column) {
     if (plan.types[column] == expr::kTimestamp) times.insert(column);
