@@ -442,6 +442,15 @@ def test_loads_that_keep_failing_do_not_stop_finals(shared_cluster: Cluster) -> 
     eventually(has_moved, 30)
 
 
+def test_a_load_that_fails_after_another_timed_out_starts_no_new_wait(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], STRICT + ", feed_timeout = '2 seconds'")
+    fail_part_way(shared_cluster, meters, 10)
+    meters.save(feed="north", progress=at(500))
+    time.sleep(2.5)
+    fail_part_way(shared_cluster, meters, 600)
+    meters.await_watermark(at(500))
+
+
 def test_a_failed_load_of_history_holds_no_live_final(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], FORGIVING)
     meters.save(feed="north", progress=at(100))

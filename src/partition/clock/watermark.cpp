@@ -263,7 +263,11 @@ void Watermark::note_delivery(const Moment& moment) {
 
 void Watermark::apply(const ClockCommand::OpenFeed& command, const Moment& moment) {
   open(command.feed, moment.now);
-  if (command.feed.starts_with(kStandInPrefix)) stand_in_left_at_[command.feed] = moment.now;
+  if (command.feed.starts_with(kStandInPrefix)) {
+    // Its load may have been running when they did.
+    const bool takes_over = held_by_stand_ins_ && held_by_stand_ins_->first == record_.marks.watermark;
+    stand_in_left_at_[command.feed] = takes_over ? held_by_stand_ins_->second : moment.now;
+  }
   if (!command.is_leased) return;
   record_.feeds.at(command.feed).is_leased = true;
   lease_renewed_at_[command.feed] = moment.now;
@@ -431,6 +435,7 @@ void Watermark::give_up_on_stand_ins(const Moment& moment) {
   if (!moment.partitions_available) std::ranges::fill(times, moment.now);
   const std::optional<Duration> timeout = moment.options.feed_timeout;
   if (times.empty() || !timeout || delivered_at_ - std::ranges::min(times) <= *timeout) return;
+  held_by_stand_ins_.emplace(record_.marks.watermark, std::ranges::min(times));
   std::vector<std::string> silent;
   for (const auto& [name, left_at] : std::exchange(stand_in_left_at_, {})) {
     record_.feeds.at(name).state = FeedState::kSilent;

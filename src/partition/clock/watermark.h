@@ -70,6 +70,8 @@ class Watermark {
   std::map<std::string, Instant> closed_at_;
   std::map<std::string, Instant> lease_renewed_at_;  // Of the leased feeds that are not closed.
   std::map<std::string, Instant> stand_in_left_at_;  // Of the open ones that no load has taken up.
+  // Where the last ones that timed out had held the watermark, and since when.
+  std::optional<std::pair<std::optional<Timestamp>, Instant>> held_by_stand_ins_;
   Holds holds_;
   bool was_held_ = false;  // A write kept the watermark where it was, when it last followed the feeds.
   bool waits_for_writes_ = false;
