@@ -6,6 +6,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
+from harness.known import known_issue, where_it_shows
 from harness.meters import Meters
 from harness.pooler import running_pooler
 from harness.postgres import Connection, ask
@@ -83,3 +84,21 @@ def test_utc_from_a_pooler_places_no_local_time(shared_cluster: Cluster,
         client.execute(insert, (3, NOON, NOON))
     stored = node.sql(f"SELECT meter, ts = '{NOON}Z' AND seen = ts FROM {table} ORDER BY 1")
     assert stored == [(1, True), (2, True), (3, True)]
+
+
+@known_issue("pooler-1: until an upgrade is finalized, a pooled client's UTC gives way to the table's zone")
+def test_a_pooled_client_in_utc_is_noticed_before_finalizing(make_cluster: Callable[..., Cluster],
+                                                             monkeypatch: pytest.MonkeyPatch) -> None:
+    cluster = make_cluster()
+    for node in cluster.nodes:
+        node.program = PREVIOUS
+    cluster.form()
+    table = Meters(cluster[0], BERLIN, view=False, partitions=1).table
+    cluster[0].program = None
+    cluster[0].restart()
+    cluster.await_health()
+    monkeypatch.setenv("PGTZ", "UTC")
+    with running_pooler(cluster[0]) as pooler, psycopg.connect(pooler, autocommit=True) as client:
+        assert ask(client, f"INSERT INTO {table} VALUES (1, '{NOON}')").error in (None, "22007")
+    with where_it_shows():
+        assert cluster[0].sql(f"SELECT ts FROM {table} WHERE ts <> '{NOON}Z'") == []
