@@ -84,8 +84,11 @@ class Follower:
         self.pass_through(window.end, window.at)
 
     def on_restated(self, window: Window, where: str) -> None:
-        """A window that came over an earlier connection, or as changed rows, may come again as it was."""
-        had = self.held.get(window.end)
+        """A window that came over an earlier connection, or as changed rows, may come again as it was.
+
+        So may one that a `changed` message has named, once: its subscriber may have read any version of it.
+        """
+        had = None if window.is_in_doubt else self.held.get(window.end)
         if had and had.connection == window.connection and window.restatement is None:
             is_right = sorted(had.rows) != sorted(window.rows)
         else:

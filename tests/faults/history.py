@@ -152,6 +152,7 @@ class Window:
     missing_feeds: list[str] = field(default_factory=list)
     connection: int = 0              # Counts the subscriber's connections.
     restatement: int | None = None   # Under emit=changes.
+    is_in_doubt: bool = False        # A `changed` message has named it since it last came.
 
 
 @dataclass

@@ -122,6 +122,7 @@ class Subscriber(Actor):
         self.end_seen = 0
         self.connections = 0
         self.held: dict[int, dict[int, list[Any]]] = {}   # The rows of each window, by group.
+        self.is_in_doubt: dict[int, bool] = {}            # As in Window, for each that has come.
 
     def __call__(self) -> None:
         self.follow(to_the_end=True)
@@ -156,6 +157,8 @@ class Subscriber(Actor):
             if message["type"] == "progress":
                 self.on_progress(node, message)
             elif message["type"] == "changed":
+                start, end = time_of(message["window_start"]), time_of(message["window_end"])
+                self.is_in_doubt |= {had: True for had in self.is_in_doubt if start < had <= end}
                 self.cursor = message.get("cursor") or self.cursor
             else:
                 rows += [[row[column] for column in VIEW_COLUMNS] for row in message["rows"]]
@@ -187,7 +190,8 @@ class Subscriber(Actor):
         end = time_of(message["window_end"])
         self.run.recorder.add(Window(time.time(), node, self.name, self.view.name, end, message["status"],
                                      rows, message["missing_feeds"], self.connections,
-                                     message.get("restatement")))
+                                     message.get("restatement"), self.is_in_doubt.get(end, False)))
+        self.is_in_doubt[end] = False
 
 
 class Sleeper(Subscriber):

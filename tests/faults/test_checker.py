@@ -194,6 +194,13 @@ def test_a_final_must_count_a_late_record_only_if_that_came_before_the_watermark
     assert (story.violated() == "") == is_right
 
 
+@pytest.mark.parametrize("rows, is_right", [([ROW_RESTATED], True), ([], False)])
+def test_a_window_in_doubt_may_come_unchanged_but_not_wrong(rows: list[list[object]], is_right: bool) -> None:
+    story = Story()
+    add(replace(story.restated, at=105.0, rows=rows, is_in_doubt=True))(story)
+    assert (story.violated() == "") == is_right
+
+
 @pytest.mark.parametrize("meters, is_right", [([2], True), ([1], False), ([], False), ([1, 2], False)])
 def test_a_top_has_the_greatest_groups_and_no_others(meters: list[int], is_right: bool) -> None:
     story = Story()
