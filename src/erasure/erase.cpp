@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "catalog/model/rollups.h"
 #include "format/print.h"
 #include "lsm/rows/keys.h"
 #include "partition/clock/client.h"
@@ -159,6 +160,13 @@ class Erasure {
     co_return std::min(computed_from, window::saved_from(windows, *rollup, first_end));
   }
 
+  // A roll-up saves no restatement before those under it have, and they may be pausing.
+  void note_recomputed(const catalog::ViewDef& view) {
+    if (const catalog::Views::Ptr source = state_->views.find(view.source)) note_recomputed(*source);
+    if (const partition::TablePtr saved_in = catalog::saved_windows_of(*state_, view.id))
+      recomputed_.push_back(saved_in->id);
+  }
+
   // A row of a window that is cut has a share that must stay, so it has to be computed again.
   Task<> check_cut(const Rollup& rollup) {
     const auto& [view, saved_in] = rollup;
@@ -166,7 +174,7 @@ class Erasure {
     const TimeRange without_records = cut_ends(*view, marks_.retained_from());
     if (!columns || window::is_empty(without_records) || without_records.begin > marks_.seal()) co_return;
     const TimeRange ends = cut_ends(*view, co_await hold_input(*view));
-    if (ends != without_records) recomputed_.push_back(saved_in->id);
+    if (ends != without_records) note_recomputed(*view);
     if (window::is_empty(ends)) co_return;
 
     const Timestamp first_kept = co_await window::first_saved_end(router_, saved_in->id);
@@ -255,8 +263,8 @@ class Erasure {
   partition::ClockState marks_;
   Timestamp restated_from_ = kBeginningOfTime;  // Saved windows that start earlier do not follow the records.
   bool is_cutting_ = false;                     // One of those, in a roll-up by the key.
-  std::vector<partition::TableId>
-      recomputed_;  // The roll-ups that need their sources' saved windows for that.
+  // The roll-ups that need their sources' saved windows for that, each after those sources.
+  std::vector<partition::TableId> recomputed_;
   std::set<std::string> unchanged_;
   std::vector<std::string> warnings_;
 };

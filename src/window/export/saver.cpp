@@ -132,7 +132,8 @@ class Savers::Saver {
               input.restated > std::max(saved_.restated, changes_ ? changes_->through() : 0) ||
               hold_.catalog_version() != context_.catalog.state()->version);
     };
-    while (!has_work(clock->reading().marks) && folded_ >= wanted_.folded && context_.runtime.now() < until)
+    while (!has_work(clock->reading().marks) && saved_.restated >= wanted_.saved &&
+           folded_ >= wanted_.folded && context_.runtime.now() < until)
       co_await clock->changed().wait_until(until);
   }
 
