@@ -18,7 +18,7 @@ The cutoff never moves back, and waits for every unsaved change. When due record
 The records go once that restatement is saved, whatever came later. A longer retention withdraws the announcement, which only gives more windows the change.
 
 So a single change is judged exactly. One that comes while records wait for an earlier one may or may not reach their windows, and its warning says "perhaps".
-A read or a subscriber may then get such a window with the change, and a later read without it. That follows from the code and has not been seen. Subscribers are not yet told when it happens.
+A read or a subscriber may then get such a window with the change, and a later read without it. So the clock restates the times that its cutoff passes with a change unsaved, and subscribers get those windows again (perhaps-1).
 
 **Holds.** A statement that must judge before it acts takes a `RetentionHold`. Its release names the next restatement, so the records stay until that is saved, with no timer.
 A change of a dimension uses the release alone. Waiting for its restatement would have done too, but each write would then force one. The only timer left is the lease of a holder that has died, which is in the log and goes by the cluster's time.

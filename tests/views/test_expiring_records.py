@@ -2,8 +2,10 @@
 
 import itertools
 import re
+import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import datetime, timedelta, timezone
 
@@ -11,7 +13,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, Node, eventually
-from harness.meters import Meters, at, reading
+from harness.meters import Meters, at, reading, subscribe
 from harness.shims import form_with_shims, set_shims
 
 pytestmark = pytest.mark.slow   # Subscribers get 20 s before a table's first records expire.
@@ -69,20 +71,31 @@ def test_a_backfill_is_refused_or_reaches_a_stacked_rollup(shared_cluster: Clust
     assert readings.load(range(24, 48)) == 24
 
 
-@pytest.mark.parametrize("is_colocated", [False, True])
-def test_records_expire_under_constant_changes_that_reach_them_or_warn(shared_cluster: Cluster,
-                                                                       is_colocated: bool) -> None:
-    readings = Readings(shared_cluster[0])
-    node, table, meters = readings.node, readings.table, 200
+def add_homes(readings: Readings, meters: int, is_colocated: bool) -> None:
+    node, table = readings.node, readings.table
     colocation = f", colocate_with = '{table}'" if is_colocated else ""
     node.sql(f"""CREATE TABLE {table}_homes (meter bigint, since timestamptz, moved bool,
                  PRIMARY KEY (meter, since)) WITH (valid_from = 'since' {colocation})""")
     node.sql(f"INSERT INTO {table}_homes SELECT m, '2020-01-01Z', false FROM generate_series(1, {meters}) m")
     node.sql(f"""INSERT INTO {table} (meter, ts) SELECT m, timestamptz '{FIRST}' + d * interval '24 hours'
                  FROM generate_series(1, {meters}) m, generate_series(0, 2) d""")
-    node.sql(f"""CREATE MATERIALIZED VIEW {table}_daily WITH (retention = '5 years') AS
+
+
+def add_joining_view(readings: Readings, name: str) -> str:
+    node, table = readings.node, readings.table
+    node.sql(f"""CREATE MATERIALIZED VIEW {table}_{name} WITH (retention = '5 years') AS
                  SELECT window_end, meter, moved, count(*) FROM TUMBLE({table}, ts, '1 day') r
                  JOIN AS_OF({table}_homes, r.ts) h USING (meter) GROUP BY 1, 2, 3""")
+    return f"{table}_{name}"
+
+
+@pytest.mark.parametrize("is_colocated", [False, True])
+def test_records_expire_under_constant_changes_that_reach_them_or_warn(shared_cluster: Cluster,
+                                                                       is_colocated: bool) -> None:
+    readings = Readings(shared_cluster[0])
+    node, table, meters = readings.node, readings.table, 200
+    add_homes(readings, meters, is_colocated)
+    add_joining_view(readings, "daily")
     readings.keep("2 days")
 
     warnings: dict[int, str] = {}
@@ -98,6 +111,57 @@ def test_records_expire_under_constant_changes_that_reach_them_or_warn(shared_cl
                                 f"WHERE meter <= {meter} AND NOT moved"):
         named = map(datetime.fromisoformat, re.findall(r"up to ([^,]+)", warnings[missed]))
         assert "perhaps some" in warnings[missed] or end <= max(named)
+
+
+def test_a_subscriber_gives_up_the_changes_that_expired_unsaved(shared_cluster: Cluster) -> None:
+    """Roll-ups that begin apart save in turn. The changes stop when one has saved, and another has yet to."""
+    readings = Readings(shared_cluster[0])
+    node, table, meters = readings.node, readings.table, 200
+    add_homes(readings, meters, True)
+    copies: dict[str, dict[datetime, set[tuple[int, bool]]]] = {}
+    is_over = threading.Event()
+
+    def follow(view: str) -> None:
+        copy = copies[view]
+        with subscribe(node, view=view, emit="changes", since=FIRST.isoformat()) as messages:
+            for message in itertools.takewhile(lambda _: not is_over.is_set(), messages):
+                if message["type"] == "window":
+                    end = datetime.fromisoformat(message["window_end"])
+                    removed, added = ({(row["meter"], row["moved"]) for row in message[rows]}
+                                      for rows in ("removed", "rows"))
+                    copy[end] = added | (set() if message["whole"] else copy.get(end, set()) - removed)
+
+    def differences(view: str) -> set[tuple[object, ...]]:
+        return (set(node.sql(f"SELECT window_end, meter, moved FROM {view}"))
+                ^ {(end, *row) for end, rows in dict(copies[view]).items() for row in rows})
+
+    held_by = f"SELECT retention_held_by FROM millrace.tables WHERE table_name = '{table}'"
+    followers = []
+    holders: set[tuple[object, ...]] = set()
+    warnings: list[object] = []
+    with ThreadPoolExecutor() as pool, node.connect() as connection:
+        connection.add_notice_handler(warnings.append)
+        try:
+            for meter in range(1, meters + 1):
+                if meter in (1, 7, 16, 28):
+                    view = add_joining_view(readings, f"daily_{len(copies)}")
+                    copies[view] = {}
+                    followers.append(pool.submit(follow, view))
+                    readings.keep("2 days")
+                connection.execute(f"UPDATE {table}_homes SET moved = true WHERE meter = {meter}".encode())
+                if warnings:
+                    holders.update(node.sql(held_by))
+                if len(holders) > 1 or readings.count() == 0:
+                    break
+                time.sleep(0.3)
+            eventually(lambda: readings.count() == 0)
+            with suppress(AssertionError):
+                eventually(lambda: not any(map(differences, copies)), 20)
+            assert not any(left := list(map(differences, copies))), left
+        finally:
+            is_over.set()
+            for follower in followers:
+                follower.result()
 
 
 def test_a_stacked_window_names_a_feed_whose_absence_left_no_rows(shared_cluster: Cluster) -> None:

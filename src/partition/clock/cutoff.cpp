@@ -18,6 +18,11 @@ void Cutoff::delete_before(Timestamp end, const ViewDemands& views) {
 void Cutoff::raise(Timestamp cutoff, const ViewDemands& views) {
   ClockState& marks = record_.marks;
   if (cutoff <= marks.cutoff) return;
+  // These windows go back to how they were saved, and subscribers may have had them with a later change.
+  if (const Timestamp from = std::max(unsaved_from(), marks.cutoff); from < cutoff && active_layout() >= 7) {
+    record_.cut_windows.push_back({{from, cutoff}, marks.seal(), true});
+    coalesce(record_.cut_windows);
+  }
   marks.cutoff = cutoff;
   record_.deleted_before.reset();
   // An open window of a view on a roll-up may have begun long before.

@@ -159,9 +159,9 @@ bool Restatements::is_taking_precaution() const {
 
 bool Restatements::can_go_on(const NodeReports& node_reports, Instant now) const {
   if (log().done < log().issued) return node_reports.restated_by_all() >= log().issued;
-  return now >= next_due_at_ &&
-         (node_reports.has_pending() || record_.awaited_restatement() > log().issued ||
-          record_.has_new_meaning || !record_.erased_windows.empty() || log().done < log().last_erasure);
+  return now >= next_due_at_ && (node_reports.has_pending() || record_.awaited_restatement() > log().issued ||
+                                 record_.has_new_meaning || !record_.erased_windows.empty() ||
+                                 !record_.cut_windows.empty() || log().done < log().last_erasure);
 }
 
 void Restatements::follow_partitions(const NodeReports& node_reports, Instant now) {

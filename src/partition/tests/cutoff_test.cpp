@@ -59,6 +59,22 @@ TEST_F(CutoffTest, RecordsThatAreAlreadyDueWaitUntilTheirChangeIsSaved) {
   EXPECT_EQ(marks().cutoff, at(5'000));
 }
 
+TEST_F(CutoffTest, ARestatementNamesTheWindowsThatExpiredWithoutAChange) {
+  const ChangeHistory& cut = marks().restatements.cut_windows;
+  wait(40s);
+  const uint32_t first = change_all();
+  report_due(1'000);
+  save(first);
+  const uint32_t awaited = change_all();
+  EXPECT_THAT(cut.after(0), testing::IsEmpty());
+
+  report_due(2'000);
+  const uint32_t missed = change_all();
+  save(awaited);
+  change_all();
+  EXPECT_THAT(cut.after(missed), testing::ElementsAre(Change{{at(1'000), at(2'000)}, kSeal, true}));
+}
+
 TEST_F(CutoffTest, ItMovesThoughTheRollupNeverCatchesUp) {
   wait(40s);
   uint32_t unsaved = change_all();

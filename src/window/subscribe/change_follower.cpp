@@ -1,5 +1,7 @@
 #include "window/subscribe/change_follower.h"
 
+#include "catalog/model/rollups.h"
+#include "catalog/model/stacked_views.h"
 #include "window/definition/erasures.h"
 #include "window/definition/marks.h"
 #include "window/definition/stacking.h"
@@ -11,6 +13,13 @@ namespace {
 constexpr Duration kRetryDelay = 200ms;
 // The windows of one round come due together, and are then read at once. So while any wait, rounds are few.
 constexpr Duration kBusyRoundsEvery = ChangeFollower::kWholePeriod / 4;
+
+// Whether it shows saved windows that a change can miss while their records expire. Only a dimension's can.
+bool may_revert(const Context& context, const catalog::ViewDef& view) {
+  const std::shared_ptr<const catalog::State> state = context.catalog.state();
+  return !view.dimensions.empty() &&
+         (catalog::saved_windows_of(*state, view.id) || catalog::rollup_under(*state, view));
+}
 
 }  // namespace
 
@@ -142,6 +151,7 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
     const EndSet erased = take_changes(marks.restatements.erased_windows);
     for (const TimeRange ends : erased.ranges()) next.to_read.add(ends);
   }
+  if (may_revert(context_, *view_->def)) next.to_read.merge(take_changes(marks.restatements.cut_windows));
   for (Stamp place = next.place; follows_rows; next.place = place) {
     const SharedRowChanges changes = result_log.next_changes(cursor.restated, place);
     if (!changes || changes->number > next.number) break;
@@ -245,6 +255,8 @@ Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
   const partition::RestatementLog& log = channel_.marks().restatements;
   std::vector<partition::Change> changes = log.changes.after(cursor.restated, number);
   std::ranges::copy(log.erased_windows.after(cursor.restated, number), std::back_inserter(changes));
+  if (may_revert(context_, *view_->def))
+    std::ranges::copy(log.cut_windows.after(cursor.restated, number), std::back_inserter(changes));
   // A new record too can take rows from a stacked view's source.
   if (!view_->is_stacked())
     std::erase_if(changes, [](const partition::Change& change) { return !change.removes; });
@@ -312,6 +324,7 @@ Task<> ChangeFollower::announce_overdue() {
       altered.add(changes, view_->windows);
       if (shows_erasable_windows(*context_.catalog.state(), *view_->def))
         altered.add(log.erased_windows.after(told), view_->windows);
+      if (may_revert(context_, *view_->def)) altered.add(log.cut_windows.after(told), view_->windows);
       told = log.done;
       if (!altered.empty()) co_await sender_.send_changed(period_of(altered), kBeginningOfTime);
       co_await sender_.announce_exchange(to_exchange(changes), kBeginningOfTime);
