@@ -23,6 +23,7 @@ SmallGroup::SmallGroup(Host& host, GroupId id, const GroupOptions& options, std:
     }
   } catch (const Error& error) {
     if (!error.is(sqlstate::kDamaged) && !error.is(sqlstate::kIo)) throw;
+    was_unread_ = error.is(sqlstate::kIo);
     // Starting from nothing is right: the group replays its whole log if it has that, or else asks a peer.
     spdlog::error("{}; rebuilding it", error.message());
     ++host.runtime().metrics()["raft_small_states_damaged_total"];
@@ -83,7 +84,7 @@ void SmallGroup::persist_through(LogIndex index) {
 Task<> SmallGroup::keep_file_young() {
   for (;;) {
     co_await sleep(host_.runtime(), host_.options().file_age_max);
-    if (!writing_) co_await persist(durable_);
+    if (!writing_ && (!was_unread_ || durable_.index > 0)) co_await persist(durable_);
   }
 }
 

@@ -69,6 +69,7 @@ class SmallGroup : private StateMachine {
   Saved durable_;
   LogIndex applied_ = 0;
   bool writing_ = false;
+  bool was_unread_ = false;  // The file could not be read at the start, and may be sound.
   Timer save_timer_;
   Signal written_;
   std::map<LogIndex, Future<Result<Bytes>>> proposals_;

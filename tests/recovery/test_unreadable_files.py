@@ -9,12 +9,9 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.erasure import Customers, record
-from harness.known import known_issue, where_it_shows
 
 
 @pytest.mark.slow
-@known_issue("unreadable-1: a small group's file that could not be opened is overwritten with an empty state",
-             repeats=False)
 @pytest.mark.parametrize("name", ["tables/1/clock", "catalog-replica"])
 def test_a_cluster_is_whole_once_its_files_can_be_opened_again(make_cluster: Callable[..., Cluster],
                                                                name: str) -> None:
@@ -46,6 +43,5 @@ def test_a_cluster_is_whole_once_its_files_can_be_opened_again(make_cluster: Cal
     for node in cluster.nodes:
         node.start()
 
-    with where_it_shows():
-        cluster.run("status", "--wait", 15)
+    cluster.run("status", "--wait", 15)
     assert customers.sql("SELECT n, window_status FROM $t_total") == [(1, "final")]
