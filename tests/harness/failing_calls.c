@@ -1,6 +1,6 @@
 // Preloaded into a node, this fails every other call of one kind on the files under $FAILING_DATA, at random.
 // The kind is the target of the link $FAILING_CALLS, while that exists. Each failure adds a byte to the file
-// $FAILED_CALLS.
+// $FAILED_CALLS. The first such call always fails.
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>
@@ -17,6 +17,7 @@
 #include <unistd.h>
 
 static int tally;
+static _Atomic int calls;
 
 __attribute__((constructor)) static void open_tally(void) {
   tally = (int)syscall(SYS_openat, AT_FDCWD, getenv("FAILED_CALLS"), O_WRONLY | O_CREAT | O_APPEND, 0600);
@@ -30,8 +31,9 @@ static int fails(const char* kind, int file, const char* path, int error) {
   char target[PATH_MAX] = "";
   snprintf(name, sizeof name, "/proc/self/fd/%d", file);
   if (path[0] != '/' && readlink(name, target, sizeof target - 1) > 0) path = target;
-  if (strstr(path, getenv("FAILING_DATA")) != path || random() % 2 == 0 || write(tally, "x", 1) != 1)
-    return 0;
+  if (strstr(path, getenv("FAILING_DATA")) != path) return 0;
+  const int is_spared = random() % 2 == 0;
+  if ((calls++ > 0 && is_spared) || write(tally, "x", 1) != 1) return 0;
   errno = error;
   return 1;
 }

@@ -56,9 +56,15 @@ def test_the_node_stays_up_and_gets_over_it(make_cluster: Callable[..., Cluster]
     with suppress(psycopg.OperationalError), other.connect() as session:
         session.execute("SET statement_timeout = '4s'")
         session.execute("VACUUM old")
-    with suppress(psycopg.OperationalError):
-        victim.sql("SELECT count(*) FROM millrace.audit_log")   # Every node reads its files.
-    eventually(lambda: failed.stat().st_size > 0, 20)
+
+    def has_failed() -> bool:
+        # Only this reads a file. Each segment comes from the first node to offer its longest copy, so the
+        # victim is passed over while it lags.
+        with suppress(psycopg.OperationalError):
+            victim.sql("SELECT count(*) FROM millrace.audit_log")
+        return failed.stat().st_size > 0
+
+    eventually(has_failed, 20)
     failing.unlink()
 
     victim.assert_alive()
