@@ -6,10 +6,8 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.erasure import Customers, previous_release, record, upgrade
-from harness.known import known_issue, where_it_shows
 
 
-@known_issue("guessed-1: a plain view of 0.5.0 loses aside_cause if it can be bound without it")
 @pytest.mark.parametrize("rest", [
     "NATURAL JOIN $t_aside", "WHERE EXISTS (SELECT 1 FROM $t_aside WHERE aside_cause = advice.aside_cause)",
     "WHERE aside_cause IN (SELECT aside_cause FROM $t_aside)"], ids=["natural", "exists", "in"])
@@ -24,5 +22,4 @@ def test_a_view_keeps_its_answer_through_an_upgrade(make_cluster: Callable[..., 
     assert customers.sql("TABLE remedies") == [("needed",)]
     upgrade(cluster)
     rows = customers.sql("TABLE remedies")
-    with where_it_shows():
-        assert rows == [("needed",)]
+    assert rows == [("needed",)]

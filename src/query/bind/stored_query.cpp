@@ -73,7 +73,7 @@ Query bind_within(Binder& binder, Environment inner, const Statement& create, co
   return bind_select(binder, nullptr, *query.select_stmt).close();
 }
 
-// A view that does not say which release defined it is taken for one of the earliest that gives it its
+// A view that does not say which release defined it is taken for one of the latest that gives it its
 // columns.
 Query bind_as_defined(Binder& binder, Environment inner, const PlainView& view) {
   const Statement create = Statement::parse(view.sql).at(0);
@@ -82,17 +82,20 @@ Query bind_as_defined(Binder& binder, Environment inner, const PlainView& view) 
     return bind_within(binder, inner, create, *create.tree().view_stmt->query);
   };
   const auto kind = [](const Field& column) { return column.type.id; };
+  std::optional<Query> latest;
   for (const uint32_t layout : FormerColumns::kUnnamedLayouts) {
     if (view.layout != 0) break;
     FormerColumns guess(layout);
     try {
       Query rows = bind_with(guess);
-      if (!guess.have_mattered() || std::ranges::equal(rows.columns(), view.columns, {}, kind, kind))
-        return rows;
+      const bool fits = std::ranges::equal(rows.columns(), view.columns, {}, kind, kind);
+      if (fits || (!latest && !guess.have_mattered())) latest.emplace(std::move(rows));
     } catch (const Error&) {
-      if (!guess.have_mattered()) throw;
+      if (!latest && !guess.have_mattered()) throw;
     }
+    if (!guess.have_mattered()) break;
   }
+  if (latest) return std::move(*latest);
   FormerColumns known(view.layout != 0 ? view.layout : newest_layout());
   return bind_with(known);
 }
