@@ -34,6 +34,7 @@ Batch distinct(const Batch& keys) {
 struct Found {
   Timestamp earliest = kEndOfTime;
   uint64_t rows = 0;
+  Timestamp before = kBeginningOfTime;
 };
 
 // Sends each partition an Action with its keys, and then `others`. Saved windows and invalid rows are not
@@ -61,7 +62,8 @@ Task<Found> send_keys(Context context, const TableDef& table, Erase all, auto...
           left = left.subspan(count);
           const ErasureCommand::Answer answer = co_await send(
               context.router, ErasureCommand{table.id, partition, Action{std::move(some), others...}});
-          found = {std::min(found.earliest, answer.earliest), found.rows + answer.rows};
+          found = {std::min(found.earliest, answer.earliest), found.rows + answer.rows,
+                   std::max(found.before, answer.found_before)};
         }
       });
   co_return found;
@@ -80,6 +82,12 @@ class Erasure {
     const std::vector<Rollup> rollups = rollups_of(*state_, table_->id);
     if (!rollups.empty()) judge_by(co_await hold(table_->id));
     for (const Rollup& rollup : rollups) co_await check_cut(rollup);
+    // A saver of 0.5.0 would leave them as they are.
+    if (!recomputed_.empty() && active_layout() < 7) {
+      throw Error(sqlstate::kUnsupported,
+                  R"("before" cuts a saved window whose records have expired; nothing was erased: )"
+                  "finalize the upgrade first, or choose a time that cuts no such window");
+    }
 
     const Found records = co_await send_keys<Erase>(context_, *table_, erase_);
     state_ = context_.catalog.state();
@@ -195,7 +203,9 @@ class Erasure {
 
   Task<> erase_invalid() {
     if (active_layout() < 7) co_return;
-    const uint64_t rows = (co_await send_keys<ErasureCommand::EraseInvalid>(context_, *table_, erase_)).rows;
+    uint64_t rows = (co_await send_keys<ErasureCommand::EraseInvalid>(context_, *table_, erase_)).rows;
+    for (const partition::TablePtr& dimension : colocated_with(*state_, table_->id))
+      rows += (co_await send_keys<ErasureCommand::EraseInvalid>(context_, *dimension, erase_)).rows;
     if (rows == 0) co_return;
     warnings_.push_back(
         fmt::format("invalid rows whose text mentions an erased key were erased too: {}", rows));
@@ -273,17 +283,24 @@ class Erasure {
 
 Task<std::vector<std::string>> erase(Context context, partition::TablePtr table, Batch keys,
                                      std::optional<Timestamp> before) {
-  const auto [by_clocks, now] = co_await present_time(context, table->id);
+  auto [by_clocks, now] = co_await present_time(context, table->id);
   if (before > by_clocks + table->options.max_ahead)
     throw Error(sqlstate::kInvalidParameter, "\"before\" is further ahead than the table's max_ahead");
   if (keys.rows == 0) co_return {};
+  keys = co_await offload(context.runtime(), Priority::kScan, [keys] { return distinct(keys); });
+  // A long outage looks like a leap, so the keys' own records confirm the time too.
+  if (!before && now < by_clocks && !table->valid_from && active_layout() >= 7) {
+    const Found found = co_await send_keys<ErasureCommand::Find>(
+        context, *table, {keys, now, now, table->hash_key}, TimeRange{now, by_clocks});
+    now = std::max(now, found.before);
+  }
   Erasure erasure(context, table,
-                  {co_await offload(context.runtime(), Priority::kScan, [keys] { return distinct(keys); }),
-                   before.value_or(now), before == now ? now + 1us : now, table->hash_key});
+                  {keys, before.value_or(now), before == now ? now + 1us : now, table->hash_key});
   std::vector<std::string> warnings = co_await erasure.run();
   if (!before && now < by_clocks) {
     warnings.push_back(fmt::format(
-        "after a leap of the cluster's clock, only records before {} are refused if they come again",
+        "after a long outage or a leap of the cluster's clock, only records before {} are refused if they "
+        "come again",
         as_text(now)));
   }
   co_return warnings;

@@ -69,3 +69,31 @@ def test_a_disk_that_goes_back_is_purged_again(cluster: Cluster) -> None:
     cluster[2].start()
     eventually(lambda: customers.states() == [("purged", None)])
     assert traces(1, cluster) == set()
+
+
+def with_invalid_homes(cluster: Cluster, *numbers: int) -> Customers:
+    customers = Customers(cluster[0])
+    customers.dimension("homes")
+    customers.send(({"meter": meter(number), "since": "never", "owner": owner(number), "version": 1}
+                    for number in numbers), "_homes")
+    return customers
+
+
+def test_invalid_rows_of_a_colocated_dimension_go_too(shared_cluster: Cluster) -> None:
+    customers = with_invalid_homes(shared_cluster, 61, 62)
+    warnings = customers.erase(61)
+    assert [meter(62) in raw for (raw,) in customers.sql("SELECT aside_raw FROM $t_homes_aside")] == [True]
+    assert warnings[0].endswith(": 1")
+    customers.sql("VACUUM $t")
+    assert traces(61, shared_cluster) == set()
+
+
+@known_issue("erase-8: a restore of an earlier backup brings back a dimension's erased invalid rows")
+def test_a_restored_dimension_loses_its_invalid_rows(shared_cluster: Cluster, tmp_path: Path) -> None:
+    customers = with_invalid_homes(shared_cluster, 63)
+    shared_cluster.run("backup", tmp_path)
+    customers.erase(63)
+    customers.sql("DROP TABLE $t CASCADE")
+    shared_cluster.run("restore", tmp_path, "--table", customers.table)
+    with where_it_shows():
+        assert customers.sql("SELECT aside_raw FROM $t_homes_aside") == []

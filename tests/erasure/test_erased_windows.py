@@ -148,3 +148,25 @@ def test_the_error_of_a_saved_window_no_longer_quotes_the_key(shared_cluster: Cl
     customers.sql("DROP TABLE $t CASCADE")
     shared_cluster.run("restore", tmp_path, "--backup", first.name, "--table", customers.table)
     assert meter(31) not in error()
+
+
+@pytest.mark.slow
+def test_a_restore_takes_the_share_from_a_total_that_has_lost_only_some_records(shared_cluster: Cluster,
+                                                                                tmp_path: Path) -> None:
+    day = 24 * 3600
+    customers = Customers(shared_cluster[0])
+    [(start, age)] = customers.sql(f"""
+        SELECT extract(epoch FROM t - timestamptz '{at(0)}')::int, extract(epoch FROM now() - t)::int
+        FROM (SELECT date_bin('4 days', now(), '1970-01-01Z') - interval '8 days' AS t) AS edge""")
+    customers.send([*(record(0, start + days * day) for days in range(4)), record(1, start + 3 * day)])
+    customers.view("each", "count(*) AS n", "meter", KEPT, size="1 day")
+    customers.stack("total", "each", options=KEPT, size="4 days")
+    customers.seal(start + 8 * day)
+    customers.sql(f"ALTER TABLE $t SET (retention = '{age - day * 3 // 2} seconds')")
+    eventually(lambda: customers.counts()[0] < 4, 60)
+    shared_cluster.run("backup", tmp_path)
+    customers.erase(1)
+    assert customers.sql("SELECT n FROM $t_total") == [(4,)]
+    customers.sql("DROP TABLE $t CASCADE")
+    shared_cluster.run("restore", tmp_path, "--table", customers.table)
+    assert customers.sql("SELECT n FROM $t_total") == [(4,)]

@@ -1,6 +1,7 @@
 """An erasure takes what was stored before it, and nothing of the key's next customer."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
@@ -9,6 +10,8 @@ import pytest
 
 from harness.cluster import Cluster, eventually
 from harness.erasure import Customers, at, meter, owner, previous_release, record, traces, upgrade
+from harness.known import known_issue, where_it_shows
+from harness.programs import PREVIOUS
 from harness.shims import form_with_shims, set_shims
 
 YEARS = range(2100, 2124)
@@ -125,6 +128,43 @@ def test_an_erasure_during_a_leap_of_the_clocks_spares_the_records_that_follow(
     # It is expired until the leader too has the right time.
     eventually(lambda: customers.send([record(1, 0), new]) == {"erased": 1, "saved": 1}, 20)
     assert "leap" in warnings[0]
+
+
+def test_records_of_the_time_of_a_long_outage_stay_erased(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    form_with_shims(cluster)
+    customers = Customers(cluster[0], "partitions = 1, retention = '30 days'")
+    customers.send([record(1, 0)])
+    set_shims(cluster.nodes, "clock_shift_s", 3 * 3600)  # To a table, an outage looks just like this.
+    eventually(lambda: "leap" in str(customers.sql("SELECT retention_held_by FROM millrace.tables")))
+    now = datetime.now(timezone.utc)
+    backlog = [record(1, 0) | {"ts": (now + timedelta(minutes=n)).isoformat()} for n in range(-50, 10)]
+    assert customers.send(backlog) == {"saved": 60}
+    customers.erase(1)
+    assert customers.send(backlog) == {"erased": 60}
+
+
+@known_issue("record-13: an erasure that 0.5.0 made during a leap of the clocks still drops new records")
+def test_an_upgrade_ends_an_erasure_from_a_leap_of_the_clocks(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    for node in cluster.nodes:
+        node.program = PREVIOUS
+    form_with_shims(cluster)
+    customers = Customers(cluster[0], "partitions = 1")
+    set_shims(cluster.nodes, "clock_shift_s", 365 * 86_400)
+
+    def erases_a_year() -> bool:
+        with suppress(psycopg.errors.CannotConnectNow):  # Until the nodes agree on the time.
+            customers.erase(1)
+        return bool(customers.sql(f"SELECT 1 FROM millrace.erasures WHERE before > '{at(300 * 86_400)}'"))
+
+    eventually(erases_a_year)
+    set_shims(cluster.nodes, "clock_shift_s", 0)
+    upgrade(cluster)
+    customers.sql("VACUUM $t")
+    outcomes = customers.send([record(1, 0) | {"ts": datetime.now(timezone.utc).isoformat()}])
+    with where_it_shows():
+        assert outcomes == {"saved": 1}
 
 
 def test_a_value_is_not_rounded_to_another_key(shared_cluster: Cluster) -> None:

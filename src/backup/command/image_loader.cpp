@@ -58,6 +58,8 @@ class ImageLoader final : public Loader {
   // Its table's clock had not heard of it yet.
   Task<bool> has_saved_windows(const TableDef& /*original*/, TimeRange /*ends*/) override { co_return false; }
 
+  bool erases_from(const TableDef& original) const override { return later_.erase_from(original.id); }
+
  private:
   // One replica fetches the image, and the others copy it from there.
   Task<> load(NewTable& table, RestorePartition request) {

@@ -1,5 +1,6 @@
 #include "backup/command/later_backups.h"
 
+#include "backup/node/later_erasures.h"
 #include "window/export/compaction.h"
 #include "window/read/old_pages.h"
 
@@ -13,6 +14,18 @@ Task<> LaterBackups::read(const Session& session, const Archive* archive, std::s
     tables.push_back(catalog::find(contents_.catalog.tables, table->id));
   tables_ = co_await find_known_erasures(session, archive, std::move(backup), contents_.catalog.cluster,
                                          std::move(tables));
+  for (const auto& [id, known] : tables_) {
+    const partition::TablePtr table = catalog::find(contents_.catalog.tables, id);
+    const size_t partitions = table->partitions.size();
+    for (partition::PartitionId partition = 0; partition < partitions && !erase_from(id); ++partition) {
+      const LaterErasures erasures = erasures_in(*table, partition);
+      if (archive == nullptr) {
+        if (std::ranges::any_of(erasures.given, &Batch::rows)) erased_.insert(id);
+      } else if ((co_await read_receipts(*archive, erasures)).rows > 0) {
+        erased_.insert(id);
+      }
+    }
+  }
 }
 
 LaterErasures LaterBackups::erasures_in(const partition::TableDef& table,

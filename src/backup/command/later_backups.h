@@ -1,6 +1,8 @@
 // Tells each partition of a restore which erasures to apply.
 #pragma once
 
+#include <set>
+
 #include "backup/command/known_erasures.h"
 #include "backup/node/protocol.h"
 
@@ -17,10 +19,14 @@ class LaterBackups {
 
   LaterErasures erasures_in(const partition::TableDef& table, partition::PartitionId partition) const;
 
+  // Whether the table, which has records, gets any erasure that its backup lacks.
+  bool erase_from(partition::TableId table) const { return erased_.contains(table); }
+
  private:
   const Contents& contents_;
   Timestamp began_at_ = kBeginningOfTime;  // Their backup. One of 0.4.0 is older than any erasure.
   std::map<partition::TableId, KnownReceipts> tables_;
+  std::set<partition::TableId> erased_;
 };
 
 }  // namespace millrace::backup

@@ -190,6 +190,8 @@ class TableRestorer {
         std::min(contents_.tables.at(saved_windows.id).watermark, saved_.watermark);
     if (!through || window::places_of_hash_key(contents_.catalog, view)) return kBeginningOfTime;
     Timestamp end = std::min(*through + 1us, window::first_whole_end(windows, saved_.cutoff));
+    // An erasure spares only those that have lost all their records.
+    if (loader_.erases_from(original_)) end = std::min(end, saved_.cutoff + 1us);
     const auto known = saved_.saved_restated.find(saved_windows.id);
     const Timestamp unsaved =
         saved_.changes.earliest_after(known == saved_.saved_restated.end() ? 0 : known->second);

@@ -99,6 +99,8 @@ class RowLoader final : public Loader {
     co_return has_any;
   }
 
+  bool erases_from(const TableDef& original) const override { return later_.erase_from(original.id); }
+
  private:
   Task<> each_batch(const TableDef& table, bool aside, const Visit& send) {
     const std::vector<SavedPartition>& saved = manifest_.tables.at(table.id).partitions;

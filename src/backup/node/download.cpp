@@ -126,10 +126,11 @@ class Download {
       for (const Type type :
            whole.of(*dimension)->records().shape().types | std::views::drop(attached.types.size()))
         dimension->schema.push_back({.type = type});
-      receipts = co_await offload(runtime_, Priority::kScan,
-                                  std::bind_front(receipts_for_dimension, whole.records().disk_snapshot(),
-                                                  whole.of(*dimension)->records().disk_snapshot()));
-      co_await erase_in(whole, dimension, receipts, erasures.began_at);
+      const Batch lacking = co_await offload(
+          runtime_, Priority::kScan,
+          std::bind_front(receipts_for_dimension, receipts, whole.records().disk_snapshot(),
+                          whole.of(*dimension)->records().disk_snapshot(), attached.attached_at));
+      co_await erase_in(whole, dimension, lacking, erasures.began_at);
     }
   }
 

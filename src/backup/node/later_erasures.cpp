@@ -6,6 +6,7 @@
 #include "partition/replica/aside.h"
 #include "partition/replica/erasure_plan.h"
 #include "window/definition/erasures.h"
+#include "window/definition/marks.h"
 #include "window/read/old_pages.h"
 
 namespace millrace::backup {
@@ -90,6 +91,17 @@ Column heads_without_values(const Batch& records, Timestamp erased_before) {
   return heads.view();
 }
 
+// A restore copies only the windows that it cannot compute. If a later erasure cuts one of those, either the
+// key had no row in it, or 0.5.0 blanked that row. After an earlier one, the row has only the share that must
+// stay.
+Timestamp end_of_blanked(const RuleTerms& erasure, bool is_in_backup, const LaterErasures& erasures) {
+  const Timestamp before = erasure.times.end;
+  const bool is_earlier =
+      is_in_backup || (erasures.began_at < kEndOfTime && erasure.made_at < erasures.began_at);
+  if (is_earlier || !window::kUsableTime.contains(before)) return before + 1us;
+  return std::max(before + 1us, window::first_whole_end(window::Windows(erasures.window.value()), before));
+}
+
 }  // namespace
 
 Batch receipts_to_apply(std::span<const Bytes> applied, std::span<const Bytes> later,
@@ -105,8 +117,7 @@ Batch receipts_to_apply(std::span<const Bytes> applied, std::span<const Bytes> l
       const bool is_known = known.has(receipts, row);
       if (is_for_windows ? terms.times.begin > kBeginningOfTime : is_known) continue;
       // An erasure reaches the records first, so the backup may have its receipt and still have the windows.
-      // One that also counts later records must stay. The restore computes it again, as the erasure did.
-      if (is_for_windows) terms.times.end += 1us;
+      if (is_for_windows) terms.times.end = end_of_blanked(terms, is_known, erasures);
       terms.position = 0;
       found[0].append(receipts.columns[0], row, row + 1);
       terms.add_to(found, 1);
@@ -131,9 +142,13 @@ Task<Batch> read_receipts(const Archive& archive, LaterErasures erasures) {
   });
 }
 
-Batch receipts_for_dimension(const lsm::Snapshot& table, const lsm::Snapshot& dimension) {
+Batch receipts_for_dimension(const Batch& later, const lsm::Snapshot& table, const lsm::Snapshot& dimension,
+                             lsm::Position attached_at) {
+  const Batch all = lsm::receipts_of(table);
+  const Batch since = all.take(
+      rows_where(all.rows, [&](size_t row) { return RuleTerms::of(all, row).position > attached_at; }));
   return receipts_to_apply(std::array{to_stored(lsm::receipts_of(dimension))},
-                           std::array{to_stored(lsm::receipts_of(table))}, {});
+                           std::array{to_stored(since), to_stored(later)}, {});
 }
 
 ErasingEntries entries_for(const Batch& receipts, const partition::TableDef& table,

@@ -13,9 +13,10 @@ Batch receipts_to_apply(std::span<const Bytes> applied, std::span<const Bytes> l
                         const LaterErasures& erasures);
 Task<Batch> read_receipts(const Archive& archive, LaterErasures erasures);
 
-// Those of a table that its colocated dimension lacks: the later ones, once they are applied to the table,
-// and any whose erasure was under way during the backup. It is for a worker.
-Batch receipts_for_dimension(const lsm::Snapshot& table, const lsm::Snapshot& dimension);
+// Those of a table that its colocated dimension lacks: the `later` ones, and any whose erasure was under way
+// during the backup. One from before it was attached has erased none of its rows. It is for a worker.
+Batch receipts_for_dimension(const Batch& later, const lsm::Snapshot& table, const lsm::Snapshot& dimension,
+                             lsm::Position attached_at);
 
 struct ErasingEntries {
   std::vector<partition::Entry> entries;

@@ -26,8 +26,9 @@ Batch receipt_for(int64_t meter, Timestamp before, const lsm::ErasedKeys& hasher
 }
 
 // Of a key's windows that end at minutes 1, 2 and 3, those that a restore blanks.
-Rows blanked_windows(Timestamp before, bool backup_has_receipt) {
-  const LaterErasures erasures{.secret = 7, .window = window::WindowSpec{.size = 1min, .slide = 1min}};
+Rows blanked_windows(Timestamp before, bool backup_has_receipt, Timestamp backup_began_at = {}) {
+  const LaterErasures erasures{
+      .secret = 7, .window = window::WindowSpec{.size = 1min, .slide = 1min}, .began_at = backup_began_at};
   BatchBuilder windows(std::array{Type{TypeId::kBigint}, Type{TypeId::kTimestamp}});
   for (const Duration end : {1min, 2min, 3min}) {
     windows[0].add(int64_t{4711});
@@ -42,7 +43,12 @@ Rows blanked_windows(Timestamp before, bool backup_has_receipt) {
 }
 
 TEST(LaterErasures, SpareAWindowThatAlsoCountsLaterRecords) {
-  EXPECT_THAT(blanked_windows(Timestamp(90s), false), ElementsAre(0));
+  EXPECT_THAT(blanked_windows(Timestamp(90s), false, Timestamp(5min)), ElementsAre(0));
+  EXPECT_THAT(blanked_windows(Timestamp(2min), false, Timestamp(5min)), ElementsAre(0, 1));
+}
+
+TEST(LaterErasures, BlankACutWindowThatWasBackedUpBeforeThem) {
+  EXPECT_THAT(blanked_windows(Timestamp(90s), false), ElementsAre(0, 1));
   EXPECT_THAT(blanked_windows(Timestamp(2min), false), ElementsAre(0, 1));
 }
 

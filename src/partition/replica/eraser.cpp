@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "column/flags.h"
 #include "lsm/erasure.h"
 #include "lsm/rows/logged_rows.h"
@@ -31,6 +33,25 @@ Batch receipts_through(const lsm::Snapshot& records, lsm::Position position) {
     const lsm::RuleTerms rule = lsm::RuleTerms::of(all, row);
     return rule.position <= position && rule.times.begin == kBeginningOfTime;
   }));
+}
+
+// 0.5.0 let a dimension store rows that its table's earlier receipts cover. Those rows must stay changeable.
+Batch without_stored_keys(const Batch& receipts, const TableDef& dimension, const lsm::Snapshot& stored) {
+  lsm::ErasedKeys erased(dimension.erasure_secret);
+  erased.add(receipts);
+  Rows columns = dimension.hash_key;
+  columns.push_back(dimension.event_time);
+  std::set<Int128> digests;
+  for (const std::unique_ptr<lsm::Cursor>& cursor : stored.scan({.columns = columns})) {
+    while (const std::optional<Batch> rows = cursor->next()) {
+      if (rows->rows == 0) continue;
+      const Batch keys = lsm::project(*rows, lsm::consecutive(dimension.hash_key.size()));
+      for (const uint32_t row : erased.among(keys, rows->columns.back()))
+        digests.insert(erased.digest_of(keys, row));
+    }
+  }
+  return receipts.take(rows_where(
+      receipts.rows, [&](size_t row) { return !digests.contains(receipts.columns[0].as<Int128>()[row]); }));
 }
 
 // The keys that a leader refuses, and those that must wait.
@@ -98,19 +119,29 @@ void Eraser::mend_header(PartitionState& header) const {
   if (!lapsing_.empty()) progress.unpurged_since = kBeginningOfTime;
 }
 
+Task<Batch> Eraser::read_inherited() const {
+  const ColocatedStore* own = of_table_ != nullptr ? of_table_->colocated(context_.table->id) : nullptr;
+  if (own == nullptr) co_return {};
+  const Batch receipts = co_await offload(
+      context_.runtime, Priority::kIntake,
+      std::bind_front(receipts_through, of_table_->records().disk_snapshot(), own->attached.attached_at));
+  if (receipts.rows == 0) co_return {};
+  co_return co_await offload(context_.runtime, Priority::kIntake,
+                             [receipts, table = context_.table, stored = store_.records().snapshot()] {
+                               return without_stored_keys(receipts, *table, stored);
+                             });
+}
+
 Task<> Eraser::read_receipts() {
   for (;; co_await sleep(context_.runtime, 100ms)) {
-    std::function<Batch()> inherited;
-    if (const ColocatedStore* own = of_table_ != nullptr ? of_table_->colocated(context_.table->id) : nullptr)
-      inherited =
-          std::bind_front(receipts_through, of_table_->records().disk_snapshot(), own->attached.attached_at);
     try {
+      const Batch inherited = co_await read_inherited();
       std::tie(erased_, lapsing_) =
           co_await offload(context_.runtime, Priority::kIntake,
                            [table = context_.table, records = store_.records().disk_snapshot(),
                             purged = store_.header().erasures.purged_through, inherited] {
                              auto keys = in_force(*table, records, purged);
-                             if (inherited) keys.first.add(inherited());
+                             if (inherited.rows > 0) keys.first.add(inherited);
                              return keys;
                            });
       break;
@@ -210,16 +241,18 @@ Task<> Eraser::carry_out(ErasureCommand::Read read, Answer& answer) const {
 }
 
 Task<> Eraser::carry_out(ErasureCommand::Find find, Answer& answer) const {
-  answer.earliest = co_await offload(
+  const TimeRange found = co_await offload(
       context_.runtime, Priority::kScan,
       [table = context_.table, find, records = store_.records().snapshot()] {
-        Timestamp earliest = kEndOfTime;
-        lsm::for_each_covered(
-            records, rules_for(*table, find.of, find.times), table->schema.size(), [&](const Batch& rows) {
-              earliest = std::min(earliest, lsm::extent_of(rows.columns[table->event_time]).begin);
-            });
-        return earliest;
+        TimeRange times{kEndOfTime, kBeginningOfTime};
+        lsm::for_each_covered(records, rules_for(*table, find.of, find.times), table->schema.size(),
+                              [&](const Batch& rows) {
+                                times = lsm::hull(times, lsm::extent_of(rows.columns[table->event_time]));
+                              });
+        return times;
       });
+  answer.earliest = found.begin;
+  answer.found_before = found.end;
 }
 
 Task<> Eraser::carry_out(ErasureCommand::EraseInvalid invalid, Answer& answer) {

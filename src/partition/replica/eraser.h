@@ -46,6 +46,7 @@ class Eraser {
 
   Task<> begin();
   void mend_header(PartitionState& header) const;
+  Task<Batch> read_inherited() const;
   Task<> read_receipts();
   void follow_secret();
   // Of the part's whole frame, in order.

@@ -64,6 +64,7 @@ struct ErasureCommand {
     // Of the rows that the action has erased or found: none is earlier, and there were at least so many.
     Timestamp earliest = kBeginningOfTime;
     uint64_t rows = 0;
+    Timestamp found_before = kBeginningOfTime;  // Just past the latest row that Find has found.
   };
 
   static constexpr std::string_view kName = "partition.erasure";

@@ -1,0 +1,74 @@
+"""What the previous release has erased stays erased, and what it has kept is kept."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness.cluster import Cluster, eventually
+from harness.erasure import KEPT, Customers, at, meter, previous_release, record, upgrade
+
+
+def test_a_dimension_keeps_the_rows_that_it_took_after_an_erasure(make_cluster: Callable[..., Cluster],
+                                                                  tmp_path: Path) -> None:
+    cluster = previous_release(make_cluster())
+    customers = Customers(cluster[0])
+    customers.erase(1, 2)
+    customers.dimension("homes")
+    home = {"meter": meter(1), "since": at(0), "owner": "next", "version": 1}
+    assert customers.send([home], "_homes") == {"saved": 1}
+    upgrade(cluster)
+    for version in 2, 4:
+        assert customers.send([home | {"version": version}, home | {"meter": meter(2)}], "_homes") == {
+            "corrected": 1, "erased": 1}
+        customers.sql("UPDATE $t_homes SET owner = 'renamed', version = version + 1")
+        cluster.run("backup", tmp_path / "saved")
+        customers.sql("DROP TABLE $t CASCADE")
+        cluster.run("restore", tmp_path / "saved", "--table", customers.table)
+        assert customers.sql("SELECT owner, version FROM $t_homes") == [("renamed", version + 1)]
+
+
+def with_only_rollups_left(cluster: Cluster) -> Customers:
+    """Meter 1 has records in the first two windows of three."""
+    customers = Customers(cluster[0])
+    customers.send([record(0, 0), record(0, 300), record(1, 0), record(1, 130)])
+    customers.view("each", "count(*) AS n", "meter", KEPT)
+    customers.stack("coarse", "each", "meter", KEPT)
+    customers.expire_all()
+    return customers
+
+
+@pytest.mark.slow
+def test_a_restore_blanks_the_cut_window_that_it_blanked(make_cluster: Callable[..., Cluster],
+                                                         tmp_path: Path) -> None:
+    cluster = previous_release(make_cluster())
+    customers = with_only_rollups_left(cluster)
+    saved = tmp_path / "saved"
+    cluster.run("backup", saved)
+    [first] = saved.glob("backups/*")
+    customers.erase(1, before=150)
+    cluster.run("backup", saved)
+    upgrade(cluster)
+    customers.sql("DROP TABLE $t CASCADE")
+    cluster.run("restore", saved, "--backup", first.name, "--table", customers.table)
+    for view in "each", "coarse":
+        assert customers.counts(f"$t_{view}", "sum(n)") == {0: 2}
+
+
+@pytest.mark.slow
+def test_a_cut_that_its_savers_would_not_follow_waits_for_the_upgrade(
+        make_cluster: Callable[..., Cluster]) -> None:
+    cluster = previous_release(make_cluster())
+    customers = with_only_rollups_left(cluster)
+    cluster[0].kill()
+    cluster[0].program = None
+    cluster[0].start()
+    eventually(lambda: customers.counts("$t_coarse", "sum(n)") == {0: 2, 1: 2})
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="finalize the upgrade first"):
+        customers.erase(1, before=120)
+    assert customers.states() == []
+    upgrade(cluster)
+    customers.erase(1, before=120)
+    for view in "each", "coarse":
+        assert customers.counts(f"$t_{view}", "sum(n)") == {0: 2, 1: 1}
