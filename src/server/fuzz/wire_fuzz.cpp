@@ -63,7 +63,7 @@ class Cluster {
     world_.run_until([&] { return node->ready(); });
     services_.emplace(node->rpc.runtime(), node->catalog, node->feeds, node->windows, node->queries,
                       [] { return true; });
-    sql_.emplace(*services_, nullptr);
+    sql_.emplace(*services_, nullptr, SIZE_MAX);
     http_.emplace(*services_, nullptr);
 
     query::Session session(node->queries, "millrace");
