@@ -123,6 +123,7 @@ Entries use the names that the code had when they were written.
 - [What cannot be confirmed is refused](what-cannot-be-confirmed.md)
 - [What followers keep](what-followers-keep.md)
 - [What the fixes of 0.4.0 cost](what-the-fixes-cost.md)
+- [What the fixes of 0.5.1 cost](what-the-fixes-of-0.5.1-cost.md)
 - [A witness outside the machine](witness-outside.md)
 - [The write path: where a record's time goes](write-path.md)
 - [A table's zone places stored times, and no more](table-zone.md)
