@@ -6,5 +6,8 @@
   It makes no difference that a window had been exchanged before. 0.5.0 removes those rows, and so does this release if the windows stay.
 - **Cause.** `Sender::begin_exchange` drops every altered window through `former_edges_through`, also those of `erased_windows`. It puts back only the exchanged ones after `FormerEdges::cut_by`,
   which lies up to one old window after the cutoff. The publication gets a notice for the others, which it does not pass on. This came with the fix of field-1.
-- **Fix.** None: it is open.
+- **Fix.** A publication also exchanges the windows of `erased_windows`, and a roll-up's cut lies where its saved windows begin. Unless both the old and the new windows tumble, altered windows before the cut are sent too.
+  Between tumbling windows that would put new ones beside the old one that retention has cut, and count their records twice.
+- **Cost.** An erasure has a replaced view's saved windows sent again. A new window takes the place of an old sliding one with the same end, even if retention has cut that.
+- **Still open.** If an old tumbling window was exchanged before retention cut it, changes and erasures do not reach the new ones up to the next common edge. The cursor cannot tell that it was exchanged.
 - **Test.** `publications/test_replaced_views_and_retention.py`.

@@ -1,5 +1,7 @@
 """A published view gets other windows, and retention then takes some of its records."""
 
+from collections.abc import Callable
+
 import pytest
 
 from harness.cluster import Cluster, eventually
@@ -7,7 +9,7 @@ from harness.known import known_issue, where_it_shows
 from harness.meters import START, at, reading
 from harness.published import Alarms, Destinations, copy_at
 
-pytestmark = [pytest.mark.slow, known_issue("exchange-1: destinations keep erased rows of a replaced view")]
+pytestmark = pytest.mark.slow
 DAY = 86_400
 MIDNIGHT = -int(START.timestamp() % DAY)
 
@@ -30,13 +32,17 @@ def expire(alarms: Alarms, days: int) -> None:
     eventually(lambda: alarms.count() <= 2 * (days + 4))
 
 
-def check_erasure(alarms: Alarms, destinations: Destinations) -> None:
+def erase(alarms: Alarms, destinations: Destinations) -> Callable[[], bool]:
+    """Returns a check that the destinations have lost the rows that the view has."""
     shown = {key for key in alarms.rows() if key[1] == 1}
     assert shown & copy_at(destinations.receiver).keys()
     alarms.node.sql(f"""CALL erase('{alarms.table}', '{{"meter": 1}}')""")
     assert not shown & alarms.rows().keys()
-    with where_it_shows():
-        eventually(lambda: not shown & {*copy_at(destinations.receiver), *destinations.in_topic()}, 10)
+    return lambda: not shown & {*copy_at(destinations.receiver), *destinations.in_topic()}
+
+
+def check_erasure(alarms: Alarms, destinations: Destinations) -> None:
+    eventually(erase(alarms, destinations), 10)
 
 
 @pytest.mark.parametrize("exchanged", [False, True])
@@ -76,3 +82,36 @@ def test_an_erasure_reaches_whole_windows_within_an_old_one_that_retention_has_c
     eventually(lambda: copy_at(destinations.receiver).get((at(MIDNIGHT - 22 * DAY), 1)) == 11)
     expire(alarms, 40)
     check_erasure(alarms, destinations)
+
+
+def replace_fortnights(alarms: Alarms, destinations: Destinations) -> int:
+    """Goes from 14 days to single ones. Returns how many days ago one of the old windows ended."""
+    replace(alarms, "TUMBLE({table}, ts, '14 days')")
+    fill(alarms, destinations)
+    rows = alarms.rows()
+    replace(alarms, "TUMBLE({table}, ts, '1 day')")
+    return next(age for age in range(28, 42) if (at(MIDNIGHT - age * DAY), 1) in rows)
+
+
+def test_no_window_is_sent_beside_a_tumbling_one_that_retention_has_cut(
+        cluster: Cluster, destinations: Destinations) -> None:
+    alarms = Alarms(cluster[0])
+    expire(alarms, replace_fortnights(alarms, destinations) + 7)
+    erase(alarms, destinations)
+    for copy in (lambda: copy_at(destinations.receiver), destinations.in_topic):
+        eventually(lambda: all(meter == 2 for end, meter in copy() if end > at(MIDNIGHT - 28 * DAY)))
+        eventually(lambda: sum(kw for (_, meter), kw in copy().items() if meter == 2) == 600, 10)
+
+
+@known_issue("exchange-1: erased rows stay in exchanged windows within an old tumbling one that is cut")
+def test_an_erasure_reaches_exchanged_windows_within_a_tumbling_one_that_retention_has_cut(
+        cluster: Cluster, destinations: Destinations) -> None:
+    alarms = Alarms(cluster[0])
+    age = replace_fortnights(alarms, destinations)
+    end = at(MIDNIGHT - age * DAY)
+    alarms.node.sql(f"UPDATE {alarms.table} SET kw = 11 WHERE ts < '{end}'")
+    eventually(lambda: copy_at(destinations.receiver).get((end, 1)) == 11)
+    expire(alarms, age + 7)
+    is_erased = erase(alarms, destinations)
+    with where_it_shows():
+        eventually(is_erased, 10)

@@ -150,6 +150,8 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
       shows_erasable_windows(*context_.catalog.state(), *view_->def)) {
     const EndSet erased = take_changes(marks.restatements.erased_windows);
     for (const TimeRange ends : erased.ranges()) next.to_read.add(ends);
+    if (sender_.keeps_copy())
+      next.exchanged.merge(to_exchange(marks.restatements.erased_windows.after(followed(), next.number)));
   }
   if (may_revert(context_, *view_->def)) next.to_read.merge(take_changes(marks.restatements.cut_windows));
   for (Stamp place = next.place; follows_rows; next.place = place) {

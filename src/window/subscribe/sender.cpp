@@ -24,6 +24,19 @@ SentWindow::State state_after(bool has_failed) {
   return has_failed ? SentWindow::State::kInDoubt : SentWindow::State::kSent;
 }
 
+// The first edge from `from` on that all the tumbling windows share, or `last` if that comes sooner.
+Timestamp first_common_edge(const FormerEdges& former, Timestamp from, Timestamp last) {
+  for (Timestamp first = from; first < last;) {
+    const Timestamp middle = first + (last - first) / 2;
+    if (former.seam_at(middle).begin > from) {
+      last = middle;
+    } else {
+      first = middle + 1us;
+    }
+  }
+  return last;
+}
+
 }  // namespace
 
 Sender::Sender(const Context& context, Outbox& outbox, Options options)
@@ -315,10 +328,18 @@ Task<> Sender::announce_exchange(EndSet exchanged, Timestamp restating_through) 
 Task<EndSet> Sender::begin_exchange(EndSet exchanged, EndSet altered) {
   if (exchanged.empty()) co_return altered;
   const Turns::Turn turn = co_await take_turn();
-  const Timestamp cut = former_.cut_by(input_cutoff(context_, *view_, clock_->reading().marks));
+  Timestamp shown_from = input_cutoff(context_, *view_, clock_->reading().marks);
+  if (const partition::RollupMark* rollup = clock_->reading().marks.rollups.of_view(view_->def->plan_id())) {
+    const Timestamp cutoff = context_.partitions.clock(rollup->saved_in)->reading().marks.cutoff;
+    shown_from = std::min(shown_from, saved_from(view_->windows, *rollup, cutoff));
+  }
+  const Timestamp cut = former_.cut_by(shown_from);
   if (const EndSet retired = exchanged.within({.end = cut + 1us}); !retired.empty())
     notify_changed(former_.covered_by(retired.hull()));
+  // A window sent beside a former tumbling one that retention has cut would count records twice.
+  const EndSet before_cut = altered.within({first_common_edge(former_, shown_from, cut) + 1us, cut + 1us});
   altered = altered.within({.begin = cursor_.former_edges_through + 1us});
+  altered.merge(before_cut);
   exchanged = exchanged.within({.begin = cut + 1us});
   for (const TimeRange ends : exchanged.ranges()) {
     altered.add(intersection(ends, {.end = cursor_.through + 1us}));
