@@ -84,8 +84,9 @@ Task<> await_epoch(partition::Router& router, partition::TablePtr old, partition
   const auto await = std::bind_front(partition::await_level, std::ref(router), table->id);
   if (const auto left = co_await await(partition::ReadLevel{.epoch = table->epoch}, kPatience); !left.empty())
     throw unfinished(*table, left);
-  // Reads of such a table's views look for no changes that are pending.
-  if (table->options.allowed_lateness == 0s &&
+  // Reads of such a table's views look for no changes that are pending. One under restore has no readers and
+  // refuses restatements: the change that opens it waits for one.
+  if (table->options.allowed_lateness == 0s && !table->is_restoring &&
       (old->options.allowed_lateness != 0s || may_be_repeated(*old, *table)))
     co_await partition::await_restatement(router, table->id);
   if (old->options.retention == table->options.retention && !may_be_repeated(*old, *table)) co_return;

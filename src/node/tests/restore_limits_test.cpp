@@ -53,6 +53,19 @@ TEST_F(RestoreLimitsTest, ItsOwnFeedIsClosedBeforeThoseOfTheBackupOpen) {
   EXPECT_THAT(open_feeds(), ElementsAre("restore"));
 }
 
+TEST_F(RestoreLimitsTest, AnAlterationMayBeRepeatedOnATableThatAllowsNoLateness) {
+  const auto administer = [&](catalog::Administer request) {
+    cluster.world.run(catalog::administer(session.rpc, session.seeds, std::move(request)));
+  };
+  partition::TableDef table = *cluster.world.run(session.state()).stream_table("t");
+  table.name = "u";
+  table.is_restoring = true;
+  table.options.allowed_lateness = 0s;
+  administer({catalog::CreateTable{table, 1}});
+  table = *cluster.world.run(session.state()).stream_table("u");
+  EXPECT_NO_THROW(administer({catalog::AlterTable{table}}));
+}
+
 TEST_F(RestoreLimitsTest, TheFeedOfAnUnnamedLoadIsNotRestored) {
   cluster.world.run(partition::lease_feed(cluster[0].router, id(), "load"));
   cluster.sql("CALL open_feed('t', 'named')");
