@@ -1,5 +1,6 @@
 #include "cluster_sim/model.h"
 
+#include <spdlog/spdlog.h>
 #include <numeric>
 
 namespace millrace::simulation {
@@ -125,6 +126,22 @@ void Model::check_scan(const std::vector<Reading>& rows, Timestamp from, Moment 
     require(!record.saved_at || *record.saved_at > began || seen.contains(key),
             "a query missed {}, which was saved before it began", show(key));
   }
+}
+
+void Model::note_created(const ViewSpec& view) {
+  if (created_at_.try_emplace(view.name, world_.elapsed()).second) spdlog::debug("{} exists", view.name);
+}
+
+Timestamp Model::kept_from(const ViewSpec& view) const {
+  if (!view.is_rollup) return kept_from();
+  if (!view.source) return kBeginningOfTime;  // It is older than every record.
+  // A stacked roll-up begins with what the table, or a roll-up under it, still had when it was created.
+  const auto created = created_at_.find(view.name);
+  Timestamp from = created == created_at_.end() ? kept_from() : scenario_.kept_from(created->second);
+  for (std::optional<size_t> under = view.source; under; under = scenario_.views[*under].source) {
+    if (scenario_.views[*under].is_rollup) from = std::min(from, kept_from(scenario_.views[*under]));
+  }
+  return from;
 }
 
 void Model::close() { known_from_ = kept_from(); }

@@ -64,7 +64,9 @@ class Model {
   Moment now() const { return moment_; }
   Timestamp kept_from() const { return scenario_.kept_from(world_.elapsed()); }
   // The view still has all windows that start from here on.
-  Timestamp kept_from(const ViewSpec& view) const { return view.is_rollup ? kBeginningOfTime : kept_from(); }
+  Timestamp kept_from(const ViewSpec& view) const;
+  // Some node has the view in its catalog.
+  void note_created(const ViewSpec& view);
 
   // False if the key is taken.
   bool offer(const Reading& reading, bool may_be_late);
@@ -114,6 +116,7 @@ class Model {
   Moment moment_ = 0;
   Timestamp watermark_max_ = kEndOfTime;
   Timestamp known_from_ = kEndOfTime;
+  std::map<std::string, Duration> created_at_;  // By the view's name.
 };
 
 }  // namespace millrace::simulation

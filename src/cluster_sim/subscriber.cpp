@@ -23,6 +23,11 @@ Subscriber::Subscriber(Stage& stage, const ViewSpec& view)
       seat_(stage) {}
 
 void Subscriber::tick() {
+  for (size_t at = 0; at < stage_.nodes.size(); ++at) {
+    const auto& node = stage_.nodes.node(at);
+    if (node && node->ready() && catalog::find(node->catalog.state()->views, view_.name))
+      stage_.model.note_created(view_);
+  }
   const uint64_t seat = seat_.number();
   if (!seat_.keep()) {
     if (seat_.number() != seat) reading_on_.reset();
