@@ -20,7 +20,7 @@ def test_a_record_that_grows_past_a_message_is_refused(make_cluster: Callable[..
     for node in cluster.nodes[:2]:  # One of them is not the leader.
         reply = node.http("/v1/tables/t/records", record, {"Content-Type": "application/x-ndjson"})
         assert b"54000" in reply.body
-        with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="too large to send"):
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="a record of over 1 MiB"):
             node.sql(f"INSERT INTO t SELECT now(), j, j, j, j, j FROM (SELECT '[{numbers}]'::jsonb AS j) s")
     assert cluster[2].sql("SELECT count(*) FROM t") == [(0,)]
 
