@@ -16,11 +16,9 @@ class ViewClient {
     const catalog::State state = runtime().run(catalog::fetch_state_with(client_.rpc, client_.seeds, name));
     view_ = catalog::find(state.views, name);
     if (!view_) throw Error(sqlstate::kUndefinedTable, "view \"{}\" does not exist", name);
-    table_ = catalog::find(state.tables, view_->table);
     nodes_ = client_.seeds;
-    for (const catalog::NodeDef& node : state.nodes) {
-      if (std::ranges::count(nodes_, node.address) == 0) nodes_.push_back(node.address);
-    }
+    learn(state);
+    following_.spawn(follow());
   }
 
   SystemRuntime& runtime() { return client_.runtime; }
@@ -36,6 +34,7 @@ class ViewClient {
     if (++failures_ % nodes_.size() == 0)
       or_throw(runtime().run(catalog::check_same_cluster(client_.rpc, nodes_)));
     std::ranges::rotate(nodes_, nodes_.begin() + 1);
+    moved_on_.notify();
     runtime().run(sleep(runtime(), 100ms));
     return std::nullopt;
   }
@@ -43,6 +42,27 @@ class ViewClient {
   const std::string& last_failure() const { return last_failure_; }
 
  private:
+  // The node in use stays in front. Of the others, those that have left are forgotten, unless they are seeds.
+  void learn(const catalog::State& state) {
+    if (state.version < version_) return;
+    version_ = state.version;
+    table_ = catalog::find(state.tables, view_->table);
+    const auto has_left = [&](const Address& node) {
+      return !state.find_node(node) && std::ranges::count(client_.seeds, node) == 0;
+    };
+    nodes_.erase(std::remove_if(nodes_.begin() + 1, nodes_.end(), has_left), nodes_.end());
+    for (const catalog::NodeDef& node : state.nodes) {
+      if (std::ranges::count(nodes_, node.address) == 0) nodes_.push_back(node.address);
+    }
+  }
+
+  Task<> follow() {
+    while (true) {
+      co_await moved_on_.wait_for(5s);
+      if (const auto state = co_await catalog::fetch_state(client_.rpc, nodes_, 0s)) learn(*state);
+    }
+  }
+
   template <class Request>
   Task<Result<typename Request::Reply>> call_first(const Request& request, Duration timeout) {
     TaskScope tasks;
@@ -70,6 +90,9 @@ class ViewClient {
   std::vector<Address> nodes_;
   size_t failures_ = 0;
   std::string last_failure_;
+  uint64_t version_ = 0;  // Of the newest catalog that was seen.
+  Signal moved_on_{client_.runtime};
+  TaskScope following_;
 };
 
 inline std::optional<Timestamp> parse_time_option(const std::string& text) {

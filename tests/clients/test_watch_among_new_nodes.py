@@ -5,12 +5,10 @@ import subprocess
 import pytest
 
 from harness.cluster import PROGRAM, Cluster, eventually
-from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, at, reading
 
 
 @pytest.mark.slow
-@known_issue("wires-6: watch never learns of new nodes")
 def test_watch_goes_on_after_every_node_is_replaced(cluster: Cluster) -> None:
     meters, old = Meters(cluster[0], partitions=1), list(cluster.nodes)
     meters.save(reading(1, 1), progress=at(10))
@@ -24,7 +22,6 @@ def test_watch_goes_on_after_every_node_is_replaced(cluster: Cluster) -> None:
                 cluster.run("drain", "--remove", node.address)
                 node.kill()
             meters.save(reading(1, 11), progress=at(20))
-            with where_it_shows(subprocess.TimeoutExpired):
-                assert watch.wait(10) == 0
+            assert watch.wait(30) == 0
         finally:
             watch.kill()
