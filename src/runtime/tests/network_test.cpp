@@ -104,22 +104,15 @@ class SlowLine {
 
   Address address() const { return fmt::format("127.0.0.1:{}", acceptor_.local_endpoint().port()); }
 
-  // How often nothing has passed for a while, up to now. A busy machine adds to these.
-  int count_stalls() {
-    const auto now = std::chrono::steady_clock::now();
-    return stalls_ += now - moved_at_.exchange(now) > 150ms ? 1 : 0;
-  }
-
  private:
   using Socket = boost::asio::ip::tcp::socket;
 
-  void pass(Socket& from, Socket& to, Duration stall) {
+  static void pass(Socket& from, Socket& to, Duration stall) {
     size_t total = 0;
     std::array<char, 1000> piece{};
     for (boost::system::error_code error; !error; std::this_thread::sleep_for(10ms)) {
       const size_t size = from.read_some(boost::asio::buffer(piece), error);
       if (!error) boost::asio::write(to, boost::asio::buffer(piece, size), error);
-      count_stalls();
       total += size;
       if (total > 50'000) std::this_thread::sleep_for(std::exchange(stall, {}));
     }
@@ -128,29 +121,45 @@ class SlowLine {
 
   boost::asio::io_context io_;
   boost::asio::ip::tcp::acceptor acceptor_ = listen_on(io_, "127.0.0.1:0");
-  std::atomic<std::chrono::steady_clock::time_point> moved_at_ = std::chrono::steady_clock::now();
-  std::atomic<int> stalls_ = 0;
   std::jthread thread_;
+};
+
+// Notices a busy machine by a thread of its own, so that code which stops sending cannot pass for one.
+class Starvation {
+ public:
+  bool was_seen() const { return was_seen_; }
+
+ private:
+  std::atomic<bool> was_seen_ = false;
+  std::jthread thread_{[this](const std::stop_token& stop) {
+    for (auto before = std::chrono::steady_clock::now(); !stop.stop_requested();) {
+      std::this_thread::sleep_for(10ms);
+      const auto now = std::chrono::steady_clock::now();
+      if (now - std::exchange(before, now) > 150ms) was_seen_ = true;
+    }
+  }};
 };
 
 TEST(NetworkTest, AClientsCallOutlastsItsTimeoutWhileItsBytesAreOnTheirWay) {
   const Server server;
-  SlowLine line(server.address());
+  const SlowLine line(server.address());
+  const Starvation starvation;
   SystemRuntime runtime({});
   Rpc rpc(runtime);
   const auto reply =
       runtime.run(rpc.call(line.address(), ImpatientEcho{Bytes::copy_of(std::string(300'000, 'x'))}, 2s));
-  EXPECT_TRUE(reply || line.count_stalls() > 0) << reply.error().message();
+  EXPECT_TRUE(reply || starvation.was_seen()) << reply.error().message();
 }
 
 TEST(NetworkTest, AClientsCallOutlastsAStallInTheMiddleOfItsReply) {
   const Server server;
-  SlowLine line(server.address(), 2s);
+  const SlowLine line(server.address(), 2s);
+  const Starvation starvation;
   SystemRuntime runtime({});
   Rpc rpc(runtime);
   const auto reply =
       runtime.run(rpc.call(line.address(), ImpatientEcho{Bytes::copy_of(std::string(100'000, 'x'))}, 30s));
-  EXPECT_TRUE(reply || line.count_stalls() > 1) << reply.error().message();
+  EXPECT_TRUE(reply || starvation.was_seen()) << reply.error().message();
 }
 
 TEST(NetworkTest, ANodeThatStoodStillDropsTheRequestsOfAClientThatHasGone) {
