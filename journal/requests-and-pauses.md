@@ -11,6 +11,7 @@ A close may never arrive, and a request may have been read before the pause.
 ## The decision
 
 The loop notes each gap of over a second. Input that is read within a second after one, or that lies behind such input, is dated at the gap's beginning.
+A connection whose handshake came after the gap is exempt ([stalls-1](bugs/stalls-1-new-requests-refused-after-a-pause.md)).
 
 - A change of the catalog from before a pause carries the version that its node had then. The catalog's leader refuses it if a statement has been committed or proposed through another node since.
 - `progress=now` counts from that date.

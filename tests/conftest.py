@@ -1,5 +1,5 @@
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -8,11 +8,24 @@ import pytest
 from harness.cluster import Cluster
 from harness.published import Destinations
 from harness.s3 import StandIn
+from harness.stalls import stalling
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--stalls", metavar="SEED", help="stop the tests' nodes now and then")
+    parser.addoption("--longest-stall", metavar="SECONDS", type=float, default=1.5)
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     """The longest chains of tests begin first."""
     items.sort(key=lambda item: item.path.parent.name not in ("faults", "upgrade"))
+
+
+@pytest.fixture(autouse=True)
+def stalls(request: pytest.FixtureRequest) -> Iterator[None]:
+    seed, longest = map(request.config.getoption, ("--stalls", "--longest-stall"))
+    with stalling(seed + request.node.nodeid, longest) if seed else nullcontext():
+        yield
 
 
 @pytest.fixture

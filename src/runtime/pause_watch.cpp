@@ -1,5 +1,7 @@
 #include "runtime/pause_watch.h"
 
+#include <spdlog/spdlog.h>
+
 namespace millrace {
 
 void PauseWatch::start() {
@@ -15,7 +17,10 @@ void PauseWatch::start() {
 Pause PauseWatch::last_pause() {
   if (!ran_at_) return last_;
   const Instant before = *std::exchange(ran_at_, now());
-  if (*ran_at_ - before > Pause::kLengthMin) last_.add(before, *ran_at_);
+  if (*ran_at_ - before > Pause::kLengthMin) {
+    last_.add(before, *ran_at_);
+    spdlog::info("this node stood still for {} ms", (*ran_at_ - before) / 1ms);
+  }
   return last_;
 }
 

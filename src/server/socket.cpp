@@ -116,12 +116,25 @@ class TcpSocket final : public Socket {
   bool encrypted() const { return tls_ != nullptr; }
   int descriptor() { return socket_.native_handle(); }
 
+  // Before anything is sent, the kernel counts from the handshake. Its clock ticks at least every 10 ms.
+  Instant earliest_handshake() {
+    const Instant now = runtime_.now();
+    const std::optional<Duration> age = time_since(descriptor(), &tcp_info::tcpi_last_data_sent);
+    return age ? now - *age - 10ms : Instant::min();
+  }
+
+  // Nothing on a connection has waited through a pause that ended before its handshake.
+  Pause last_pause() {
+    const Pause pause = runtime_.last_pause();
+    return pause.ended < connected_at_ ? Pause{} : pause;
+  }
+
   Task<bool> wait_for_input(Instant deadline) {
     // Requests can lie behind the peer's earlier ones for long after a pause.
-    const bool is_backlog = input_arrived_at_ < runtime_.last_pause().ended && has_input(descriptor());
+    const bool is_backlog = input_arrived_at_ < last_pause().ended && has_input(descriptor());
     if (!co_await wait(tcp::socket::wait_read, deadline)) co_return false;
     const Instant now = runtime_.now();
-    const Pause pause = runtime_.last_pause();
+    const Pause pause = last_pause();
     input_arrived_at_ = is_backlog ? pause.began : pause.date_input(now);
     has_outlived_pause_ = input_arrived_at_ < now;
     co_return true;
@@ -217,7 +230,8 @@ class TcpSocket final : public Socket {
   bool from_loopback_ = false;
   std::string client_;
   std::optional<Instant> idle_since_;
-  Instant input_arrived_at_ = runtime_.last_pause().date_input(runtime_.now());
+  Instant connected_at_ = earliest_handshake();
+  Instant input_arrived_at_ = last_pause().date_input(runtime_.now());
   bool has_outlived_pause_ = false;
   size_t read_bytes_ = kReadBytesMin;  // Follows the sender's pace, so that quiet connections stay small.
 };

@@ -8,15 +8,16 @@ import shutil
 import signal
 import socket
 import subprocess
+import threading
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from itertools import zip_longest
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, Any, ClassVar, TypeVar
 
 if TYPE_CHECKING:
     import psycopg
@@ -25,6 +26,7 @@ ROOT = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("MILLRACE_BIN", ROOT / "build/release/bin/millrace"))
 # Below the ports that the kernel hands out, so that a killed node finds its own still free.
 PORTS = range(*map(int, os.environ.get("MILLRACE_TEST_PORTS", "24000-32000").split("-")))
+KERNEL_TICKS = 0.03  # A node knows a connection's age no better than this, in seconds.
 
 T = TypeVar("T")
 
@@ -107,6 +109,8 @@ def fetch(url: str, body: str | bytes | None = None, headers: dict[str, str] | N
 
 
 class Node:
+    running: ClassVar[set[Node]] = set()  # And not paused.
+
     def __init__(self, directory: Path, arguments: Sequence[object], port: Port | None = None) -> None:
         self._ports = [port or Port(), Port(), Port()]
         self.address, self.sql_address, self.http_address = map(str, self._ports)
@@ -121,6 +125,8 @@ class Node:
         self.program: Path | None = None  # In place of PROGRAM.
         self.environment: dict[str, str] = {}
         self.process: subprocess.Popen[bytes] | None = None
+        self._pauses_excused = 0
+        self._signalling = threading.Lock()
         self.forget_witness()
 
     def start(self) -> None:
@@ -131,6 +137,7 @@ class Node:
                 [*self.launcher, self.program or PROGRAM, "node", *map(str, self.arguments)],
                 stdout=log, stderr=log, env=os.environ | self.environment)
         eventually(self._listens)
+        Node.running.add(self)
 
     def _listens(self) -> bool:
         self.assert_alive()
@@ -147,6 +154,7 @@ class Node:
         assert status is None, f"the node has ended with status {status}:\n{self.log.read_text()[-8000:]}"
 
     def kill(self) -> None:
+        Node.running.discard(self)
         if self.process:
             self.process.kill()
             self.process.wait()
@@ -178,13 +186,27 @@ class Node:
     def pause(self) -> None:
         """Returns once all its threads have stopped, which on a busy machine takes a while."""
         assert self.process
-        self.process.send_signal(signal.SIGSTOP)
+        with self._signalling:
+            Node.running.discard(self)
+            self.process.send_signal(signal.SIGSTOP)
         if self.process.returncode is None:
             os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def resume(self) -> None:
         assert self.process
         self.process.send_signal(signal.SIGCONT)
+        Node.running.add(self)
+
+    @contextmanager
+    def stalled(self) -> Iterator[None]:
+        """For another thread than the test's. It leaves alone a node that the test has paused or killed."""
+        with self._signalling:
+            process = self.process if self in Node.running else None
+            if process:
+                process.send_signal(signal.SIGSTOP)
+            yield
+            if process:
+                process.send_signal(signal.SIGCONT)
 
     def wipe(self) -> None:
         self.kill()
@@ -238,8 +260,8 @@ class Node:
     def sql(self, statement: str, **options: Any) -> list[tuple[Any, ...]]:
         """Runs a statement on a new connection. `options` go to connect().
 
-        By promise 6, a node that has stalled refuses a change of the catalog that follows another node's.
-        That is sent again, once. Any other error is raised.
+        By promise 6, a change of the catalog that waited for a stalled node can be refused.
+        That is sent again, once for each stall in the node's log. Any other error is raised.
         """
         import psycopg
 
@@ -248,13 +270,15 @@ class Node:
                 cursor = connection.execute(statement.encode())
                 return cursor.fetchall() if cursor.description else []
 
-        try:
-            return run()
-        except psycopg.errors.CannotConnectNow as refusal:
-            if "the node stood still with this request" not in str(refusal):
-                raise
-        time.sleep(1.5)  # For a second after a stall, the node takes new requests for old ones.
-        return run()
+        while True:
+            try:
+                return run()
+            except psycopg.errors.CannotConnectNow as refusal:
+                pauses = self.log.read_text().count("this node stood still for")
+                if "stood still with this request" not in str(refusal) or pauses <= self._pauses_excused:
+                    raise
+            self._pauses_excused = pauses
+            time.sleep(KERNEL_TICKS)
 
 
 class Cluster:

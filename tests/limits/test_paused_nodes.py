@@ -12,7 +12,7 @@ from datetime import datetime, timedelta, timezone
 import psycopg
 import pytest
 
-from harness.cluster import Cluster, Node, eventually
+from harness.cluster import KERNEL_TICKS, Cluster, Node, eventually
 from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, at, ndjson, next_with, reading, subscribe
 
@@ -163,6 +163,17 @@ def test_statements_that_outlive_a_pause_run_if_no_other_node_has_had_any(cluste
     with standing_still(cluster[2]):
         session.sendall(query("CREATE VIEW a AS SELECT 1") + query("CREATE VIEW b AS SELECT 2") + TERMINATE)
     assert rest_of(session).count(b"CREATE VIEW") == 2
+
+
+def test_a_client_that_connects_just_after_a_pause_is_not_refused(cluster: Cluster) -> None:
+    cluster.await_health()
+    with standing_still(cluster[2]):
+        eventually(lambda: cluster[0].http("/v1/sql", "CREATE OR REPLACE VIEW a AS SELECT 1").status == 200)
+    cluster[2].http("/health")
+    logged = len(cluster[2].log.read_text())
+    time.sleep(KERNEL_TICKS)
+    response = cluster[2].http("/v1/sql", "CREATE VIEW b AS SELECT 2")
+    assert response.status == 200 or "stood still for" in cluster[2].log.read_text()[logged:]
 
 
 def test_a_client_may_close_its_end_behind_slow_statements(shared_cluster: Cluster) -> None:
