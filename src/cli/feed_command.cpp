@@ -117,7 +117,7 @@ class Feeder {
   // Returns the exit status.
   Task<int> run() {
     co_await table_.open(options_.table);
-    read_under_ = table_.definition();
+    read_under_ = generations_.emplace_back(table_.definition());
     feed_.emplace(feeds_, read_under_,
                   LoadFeed::Options{options_.name, is_live_, options_.keep_open, options_.resend});
     client_.runtime.on_interrupt([this] { interruption_.spawn(exit_interrupted()); });
@@ -176,19 +176,21 @@ class Feeder {
     co_await end_request();
   }
 
-  format::ReadOptions read_options() const {
-    return server::read_options_for(*read_under_, options_.values, options_.conventions);
+  format::ReadOptions read_options(const partition::TableDef& table) const {
+    return server::read_options_for(table, options_.values, options_.conventions);
   }
 
   Task<> send(std::shared_ptr<const Input> input, bool endless) {
-    format::ReadOptions reading = read_options();
+    format::ReadOptions reading = read_options(*read_under_);
     reading.syntax = kSyntaxes.at(options_.format);
     reading.keep_invalid = options_.on_error == "aside";
     reading.read_again = input->read_again();
     reading.may_be_cut = !reading.read_again;
+    reading.may_gain_columns = endless;
     reading.make_spool_file = [] { return std::make_unique<TemporaryFile>(); };
     server::RecordStream stream(client_.runtime, std::move(reading),
                                 [&](size_t bytes) { return read(input, bytes, endless, stream); });
+    stream.on_new_field([&] { return look_up_columns(stream); });
     bool has_begun = false;
     while (std::optional<format::Records> records = co_await stream.next()) {
       for (const format::InvalidRecord& invalid : records->invalid) {
@@ -199,9 +201,33 @@ class Feeder {
         co_await stop_if_interrupted();
         co_await feed_->begin_input(records->batch);
       }
+      if (read_under_ != generations_[records->generation]) {
+        co_await end_request();
+        read_under_ = generations_[records->generation];
+      }
       if (!upload_) co_await begin_request();
       co_await upload_->add(std::move(*records), feed::Request::kForever);
     }
+  }
+
+  Task<> look_up_columns(server::RecordStream& stream) {
+    co_await table_.router().refresh();
+    take_new_columns(stream);
+  }
+
+  void take_new_columns(server::RecordStream& stream) {
+    const partition::TableDef& before = *generations_.back();
+    const partition::TableDef& now = *table_.definition();
+    if (now.schema.size() == before.schema.size() && now.options.open_column == before.options.open_column)
+      return;
+    const auto next = std::make_shared<partition::TableDef>(now);
+    if (now.options.zone != before.options.zone) {
+      // One input has one zone, so its sender must go on noticing that the table has another.
+      next->options.zone = before.options.zone;
+      next->epoch = before.epoch;
+    }
+    generations_.push_back(next);
+    stream.set_columns(read_options(*next));
   }
 
   Task<Bytes> read(std::shared_ptr<const Input> input, size_t bytes, bool endless,
@@ -223,6 +249,7 @@ class Feeder {
       if (endless && stream.awaits_checksum()) awaited_checksum_ += client_.runtime.now() - began;
       if (data) {
         read_bytes_ += data->size();
+        if (endless) take_new_columns(stream);
         co_return *data;
       }
     }
@@ -231,8 +258,10 @@ class Feeder {
   Task<> begin_request() {
     co_await stop_if_interrupted();
     request_began_ = client_.runtime.now();
+    feed::Terms terms = server::terms_for(read_options(*read_under_));
+    terms.cannot_read_again = is_live_;
     upload_.emplace(client_.runtime,
-                    feeds_.begin(read_under_, feed_->name(), server::terms_for(read_options()),
+                    feeds_.begin(read_under_, feed_->name(), std::move(terms),
                                  options_.resend ? feed::Purpose::kResend : feed::Purpose::kDeliver),
                     [this](std::span<const Outcome> outcomes) { tally_.add(outcomes); });
   }
@@ -300,7 +329,8 @@ class Feeder {
   Client& client_;
   bool is_live_ = is_live(options_);
   catalog::RemoteTable table_{client_.rpc, client_.seeds};
-  partition::TablePtr read_under_;
+  std::vector<partition::TablePtr> generations_;  // As in format::Records.
+  partition::TablePtr read_under_;                // That of the records which are being sent.
   feed::Client feeds_{table_.router()};
   std::optional<LoadFeed> feed_;
   std::optional<server::Upload> upload_;

@@ -6,7 +6,7 @@ namespace millrace::feed {
 
 Batch match_fields_again(Batch rows, const format::Spellings& spellings,
                          const partition::TableDef& read_under, const partition::TableDef& now,
-                         const format::FieldReading& reading) {
+                         const format::FieldReading& reading, bool leaves_misfits) {
   const std::optional<uint32_t> open = read_under.options.open_column;
   if (!open) return rows;
   if (open != now.options.open_column) throw columns_changed(now);
@@ -16,7 +16,7 @@ Batch match_fields_again(Batch rows, const format::Spellings& spellings,
     return format::Matching{read_under.schema.size(), reading, spellings[row]};
   });
   // The reader will then say which line is at fault, or set it aside.
-  if (moved.has_left) throw columns_changed(now);
+  if (moved.has_left && !leaves_misfits) throw columns_changed(now);
   return std::move(moved.records);
 }
 

@@ -12,10 +12,11 @@ namespace millrace::feed {
 inline constexpr std::string_view kUnknownField = "42703";
 
 // The rows that reading the same input under `now` would have given: a column that has been added takes its
-// field out of the open column. Throws columns_changed() if only the input itself could tell.
+// field out of the open column. Throws columns_changed() if only the input itself could tell. With
+// `leaves_misfits`, a value that does not fit its new column stays in the open column, as in a stored row.
 Batch match_fields_again(Batch rows, const format::Spellings& spellings,
                          const partition::TableDef& read_under, const partition::TableDef& now,
-                         const format::FieldReading& reading);
+                         const format::FieldReading& reading, bool leaves_misfits);
 
 // Asks a sender to send its input again.
 Error columns_changed(const partition::TableDef& table);

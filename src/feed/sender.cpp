@@ -75,9 +75,10 @@ Shipment Sender::as_of_now(Shipment write, Origin origin) const {
   if (current_ == read_under_) return write;
   if (!write.unparsed()) {
     write.rows = match_fields_again(std::move(write.rows), write.spellings, *read_under_, *current_,
-                                    reading_of(origin));
-  } else if (origin.has_unknown_fields && (current_->schema.size() > read_under_->schema.size() ||
-                                           current_->options.open_column.has_value())) {
+                                    reading_of(origin), terms_.cannot_read_again);
+  } else if (origin.has_unknown_fields && !terms_.cannot_read_again &&
+             (current_->schema.size() > read_under_->schema.size() ||
+              current_->options.open_column.has_value())) {
     throw columns_changed(*current_);
   }
   return write;

@@ -26,6 +26,8 @@ struct Terms {
   // If a try that got no answer may have stored it, the row is unacknowledged instead.
   bool keeps_conflicts_out = false;
   std::optional<uint32_t> fencing_token;  // As in WriteRows.
+  // Rows that were read before a column was added are treated as if they had been stored before it too.
+  bool cannot_read_again = false;
 };
 
 // What only the reader knows of some rows.

@@ -41,7 +41,7 @@ RecordStream::RecordStream(Runtime& runtime, format::ReadOptions options, Source
                            InputCharge::OnWait on_wait)
     : runtime_(runtime),
       streams_(runtime.metrics()["intake_streams"]),
-      no_rows_(BatchBuilder(types_of(options.schema)).view()),
+      no_records_{.batch = BatchBuilder(types_of(options.schema)).view()},
       reader_(std::make_shared<format::RecordReader>(std::move(options))),
       source_(std::move(source)),
       on_wait_(std::move(on_wait)) {
@@ -77,8 +77,7 @@ Task<Bytes> RecordStream::receive() {
 Task<std::optional<format::Records>> RecordStream::next() {
   constexpr Duration kSilenceMax = 200ms;
   for (const Instant began = runtime_.now();;) {
-    if (runtime_.now() - began >= kSilenceMax && holds_records())
-      co_return format::Records{.batch = no_rows_};
+    if (runtime_.now() - began >= kSilenceMax && holds_records()) co_return no_records_;
     co_await make_room();
     // A source may overshoot, which should not leave a sliver for a batch of its own.
     const auto step = [reader = reader_, bytes = 2 * piece_bytes()] { return reader->next(bytes); };
@@ -89,10 +88,17 @@ Task<std::optional<format::Records>> RecordStream::next() {
       records = step();  // Cheaper than waking a worker.
     }
     if (records && records->size() > 0) {
+      if (records->generation != no_records_.generation)
+        no_records_ = {.batch = records->batch.take(Rows{}), .generation = records->generation};
       if (long_record_) keep_with(records->batch, std::move(long_record_));
       co_return records;
     }
     if (records) continue;
+    if (reader_->awaits_columns()) {
+      co_await look_up_columns_();
+      reader_->resume();
+      continue;
+    }
     if (ended_) co_return std::nullopt;
     co_await make_room();  // Input that gave no text yet has taken some too.
     Bytes chunk = co_await receive();

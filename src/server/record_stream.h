@@ -36,6 +36,12 @@ class RecordStream {
   // These are for the source, and as in format::RecordReader.
   bool holds_records() const { return reader_->holds_records(); }
   bool awaits_checksum() const { return reader_->awaits_checksum(); }
+  // Takes them from `options`. Only the source and `look_up` may call it.
+  void set_columns(format::ReadOptions options) {
+    reader_->set_columns(std::move(options.schema), std::move(options.rules), options.open_column);
+  }
+  // Needed with ReadOptions::may_gain_columns. The reading goes on once `look_up` has ended.
+  void on_new_field(std::function<Task<>()> look_up) { look_up_columns_ = std::move(look_up); }
 
  private:
   size_t piece_bytes() const;
@@ -44,9 +50,10 @@ class RecordStream {
 
   Runtime& runtime_;
   Metrics::Value& streams_;
-  Batch no_rows_;
+  format::Records no_records_;  // With the columns of the last that were given.
   std::shared_ptr<format::RecordReader> reader_;
   Source source_;
+  std::function<Task<>()> look_up_columns_;
   InputCharge::OnWait on_wait_;
   InputCharge window_{runtime_, InputKind::kCompressionWindow};
   std::shared_ptr<InputCharge> long_record_;  // While one that is longer than a piece is arriving.

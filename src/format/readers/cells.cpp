@@ -117,26 +117,38 @@ void refuse_span_of_time(std::string_view text, const Options& values) {
   }
 }
 
-Cells::Cells(const ReadOptions& options)
-    : options_(options),
-      width_(options.schema.size()),
-      block_rows_(std::clamp<size_t>(kBlockCellsMax / std::max<size_t>(width_, 1), 1, kBlockRowsMax)),
-      builder_(types_of(options.schema)),
-      cells_(block_rows_ * width_) {
+Cells::Cells(const ReadOptions& options) : options_(options) {
+  if (options.event_time && options.values.zone != absl::UTCTimeZone())
+    local_times_.emplace(options.values, options.conventions);
+  lay_out_columns();
+}
+
+void Cells::take_new_columns() {
+  ++generation_;
+  builder_ = BatchBuilder(types_of(options_.schema));
+  lay_out_columns();
+}
+
+void Cells::lay_out_columns() {
+  names_.emplace(options_.schema, options_.conventions);
+  width_ = options_.schema.size();
+  block_rows_ = std::clamp<size_t>(kBlockCellsMax / std::max<size_t>(width_, 1), 1, kBlockRowsMax);
+  cells_.resize(block_rows_ * width_);
+  readers_.clear();
   readers_.reserve(width_);
-  for (const Field& field : options.schema)
-    readers_.push_back(
-        {ValueParser(field.type, options.values), rule_of(options.rules, readers_.size()).length_max});
-  write_out_defaults();
-  if (!options.event_time || options.values.zone == absl::UTCTimeZone()) return;
-  local_times_.emplace(options.values, options.conventions);
+  other_time_columns_.clear();
   for (size_t column = 0; column < width_; ++column) {
-    if (column != options.event_time && options.schema[column].type.id == TypeId::kTimestamp)
+    const Type type = options_.schema[column].type;
+    readers_.push_back({ValueParser(type, options_.values), rule_of(options_.rules, column).length_max});
+    if (local_times_ && column != options_.event_time && type.id == TypeId::kTimestamp)
       other_time_columns_.push_back(column);
   }
+  write_out_defaults();
 }
 
 void Cells::write_out_defaults() {
+  defaults_.truncate(0);
+  default_string_bytes_ = 0;
   std::map<uint32_t, std::pair<size_t, size_t>> places;
   for (const auto& [column, rule] : options_.rules) {
     if (!rule.default_value) continue;
@@ -146,7 +158,7 @@ void Cells::write_out_defaults() {
     defaults_.put('\n');  // So that an empty one has a place too.
     if (rule.default_value->type.layout() == Layout::kString) default_string_bytes_ += text.size();
   }
-  absent_.resize(width_);
+  absent_.assign(width_, {});
   for (const auto& [column, place] : places)
     absent_[column] = defaults_.view().substr(place.first, place.second);
   if (default_string_bytes_ > 0)
@@ -177,6 +189,7 @@ std::string_view Cells::keep(std::string_view text) {
 }
 
 void Cells::add_undeclared(std::string_view name, std::string_view json) {
+  new_fields_.note_undeclared(name);
   if (!options_.open_column) return reject(undeclared_field(name));
   undeclared_.put(undeclared_.empty() ? '{' : ',');
   print_json_string(undeclared_, name);
@@ -191,12 +204,12 @@ void Cells::add_part(size_t part, std::string_view text) {
     return reject(
         Error(kRepeatedField, "field \"{}\" is given twice", options_.conventions.sources[part].field));
   if (!is_null_word(text)) parts_[part] = trim(text);
-  const size_t column = names_.source_columns()[part];
+  const size_t column = names_->source_columns()[part];
   if (std::string_view& cell = cells_[rows_ * width_ + column]; !is_given(cell, column)) cell = {};
 }
 
 void Cells::join_parts() {
-  const std::vector<size_t>& columns = names_.source_columns();
+  const std::vector<size_t>& columns = names_->source_columns();
   for (size_t first = 0; first < parts_.size(); ++first) {
     std::string_view& cell = cells_[rows_ * width_ + columns[first]];
     if (parts_[first].empty() || cell.data() != nullptr) continue;
@@ -518,6 +531,7 @@ Records Cells::take() {
   if (kept_.capacity() > 2 * kKeptPieceBytes) kept_ = {};
   records_.batch = std::exchange(builder_, BatchBuilder(types_of(options_.schema))).view();
   records_.need_no_zone = !has_used_zone_;
+  records_.generation = generation_;
   records_.from_csv = options_.syntax == Syntax::kCsv;
   if (!records_.invalid.empty()) {
     Rows valid;

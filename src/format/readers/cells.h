@@ -9,6 +9,7 @@
 #include "format/parse.h"
 #include "format/printable.h"
 #include "format/readers/field_names.h"
+#include "format/readers/new_fields.h"
 #include "format/readers/other_times.h"
 #include "format/readers/plain_values.h"
 #include "format/readers/record_reader.h"
@@ -32,7 +33,11 @@ class Cells {
  public:
   explicit Cells(const ReadOptions& options);
 
-  const FieldNames& names() const { return names_; }
+  // Call between two steps, when the options have got more columns.
+  void take_new_columns();
+
+  const FieldNames& names() const { return *names_; }
+  NewFields& new_fields() { return new_fields_; }
   // What it holds from one step to the next.
   size_t remembered_bytes() const {
     return (local_times_ ? local_times_->memory_bytes() : 0) + other_times_.memory_bytes();
@@ -155,6 +160,7 @@ class Cells {
     std::unique_ptr<KnownStrings> strings;
   };
 
+  void lay_out_columns();
   void write_out_defaults();
   // Whether it is neither NULL nor the default.
   bool is_given(std::string_view cell, size_t column) const {
@@ -184,13 +190,15 @@ class Cells {
   Error located(size_t row, const Fault& fault) const;
 
   const ReadOptions& options_;
-  size_t width_;
-  size_t block_rows_;
+  size_t generation_ = 0;
+  size_t width_ = 0;
+  size_t block_rows_ = 0;
   std::vector<Reader> readers_;
   Buffer defaults_;                       // As text.
   std::vector<std::string_view> absent_;  // The cells of a record without fields.
   size_t default_string_bytes_ = 0;
-  FieldNames names_{options_.schema, options_.conventions};
+  std::optional<FieldNames> names_;
+  NewFields new_fields_{options_};
   std::optional<LocalTimes> local_times_;  // Unless the zone is UTC.
   bool has_used_zone_ = false;
   std::vector<size_t> other_time_columns_;
@@ -201,7 +209,7 @@ class Cells {
 
   // Of the step.
   Records records_;
-  BatchBuilder builder_;
+  BatchBuilder builder_{types_of(options_.schema)};
   size_t step_rows_max_ = 0;
   size_t step_invalid_max_ = 0;
   size_t converted_rows_ = 0;

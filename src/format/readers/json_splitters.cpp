@@ -14,8 +14,9 @@ class NdjsonSplitter final : public Splitter {
   using Splitter::Splitter;
 
   size_t split(std::string_view text, bool last) override {
-    if (const size_t taken = layout_.add_lines(text, line_); taken > 0) return taken;
-    if (const size_t size = objects_.read_flat(text); size > 0) {
+    if (const size_t taken = layout_->add_lines(text, line_); taken > 0) return taken;
+    if (const size_t size = objects_->read_flat(text); size > 0) {
+      if (cells_.new_fields().is_waiting()) return 0;
       const size_t end = size + (text.data()[size] == '\r' ? 1 : 0);
       if (end < text.size() && text[end] == '\n') {
         cells_.end_record(line_++, text.substr(0, size));
@@ -26,16 +27,22 @@ class NdjsonSplitter final : public Splitter {
     if (end == std::string_view::npos && !last) return 0;
     const std::string_view record = trim(text.substr(0, end));
     if (!record.empty()) {
-      objects_.read(record);
+      objects_->read(record);
+      if (cells_.new_fields().is_waiting()) return 0;
       cells_.end_record(line_, record);
     }
     ++line_;
     return end == std::string_view::npos ? text.size() : end + 1;
   }
 
+  void take_new_columns() override {
+    layout_.emplace(options_, cells_);
+    objects_.emplace(options_, cells_);
+  }
+
  private:
-  JsonLayout layout_{options_, cells_};
-  JsonObjectReader objects_{options_, cells_};
+  std::optional<JsonLayout> layout_{std::in_place, options_, cells_};
+  std::optional<JsonObjectReader> objects_{std::in_place, options_, cells_};
 };
 
 class JsonSplitter final : public Splitter {
@@ -66,18 +73,20 @@ class JsonSplitter final : public Splitter {
   }
 
   bool has_lines() const override { return false; }
+  void take_new_columns() override { objects_.emplace(options_, cells_); }
 
  private:
   enum class Place : uint8_t { kOutside, kOpened, kAfterElement, kAfterComma };
 
   size_t split_element(std::string_view text, bool last) {
-    size_t size = objects_.read_flat(text);
+    size_t size = objects_->read_flat(text);
     const bool flat = size > 0;
     if (!flat) size = element_size(text);
     if (size == 0 && !last) return 0;
     if (size == 0) throw Error(sqlstate::kInvalidText, "line {}: invalid JSON: the record never ends", line_);
     const std::string_view record = text.substr(0, size);
-    if (!flat) objects_.read(record);
+    if (!flat) objects_->read(record);
+    if (cells_.new_fields().is_waiting()) return 0;
     cells_.end_record(line_, record);
     if (!flat && record.contains('\n')) line_ += std::ranges::count(record, '\n');
     if (place_ != Place::kOutside) place_ = Place::kAfterElement;
@@ -100,7 +109,7 @@ class JsonSplitter final : public Splitter {
     return at < text.size() ? at + 1 : 0;
   }
 
-  JsonObjectReader objects_{options_, cells_};
+  std::optional<JsonObjectReader> objects_{std::in_place, options_, cells_};
   Place place_ = Place::kOutside;
 };
 

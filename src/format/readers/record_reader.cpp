@@ -52,7 +52,27 @@ class RecordReader::Impl {
     if (LocalTimes* const times = cells_.local_times()) held_.emplace(options_, *times, cells_.other_times());
   }
 
-  void push(Bytes chunk) { input_.push(std::move(chunk)); }
+  void push(Bytes chunk) {
+    input_.push(std::move(chunk));
+    cells_.new_fields().note_input();
+  }
+
+  bool awaits_columns() { return cells_.new_fields().is_waiting(); }
+
+  void resume() {
+    cells_.new_fields().resume();
+    starved_ = false;
+  }
+
+  void set_columns(Schema schema, ColumnRules rules, std::optional<size_t> open_column) {
+    // A header has settled what each field means.
+    if (options_.syntax == Syntax::kCsv) return;
+    options_.schema = std::move(schema);
+    options_.rules = std::move(rules);
+    options_.open_column = open_column;
+    cells_.take_new_columns();
+    if (splitter_) splitter_->take_new_columns();
+  }
 
   void finish() {
     input_.finish();
@@ -61,6 +81,7 @@ class RecordReader::Impl {
 
   std::optional<Records> next(size_t text_bytes) {
     if (std::optional<Records> released = release()) return released;
+    if (awaits_columns()) return std::nullopt;
     if (starved_ && !refill(text_bytes)) {
       if (!last_ || !held_) return std::nullopt;
       cells_.local_times()->settle();
@@ -174,7 +195,7 @@ class RecordReader::Impl {
       starved_ = taken == 0;
     }
     // One byte more may be the first half of a CRLF.
-    if (starved_ && rest().size() > kRecordBytesMax + 1) reject_endless_record();
+    if (starved_ && !awaits_columns() && rest().size() > kRecordBytesMax + 1) reject_endless_record();
   }
 
   void reject_endless_record() {
@@ -224,6 +245,11 @@ size_t RecordReader::window_bytes() const { return impl_->window_bytes(); }
 bool RecordReader::holds_records() const { return impl_->holds_records(); }
 std::optional<int64_t> RecordReader::awaited_change() const { return impl_->awaited_change(); }
 bool RecordReader::awaits_checksum() const { return impl_->awaits_checksum(); }
+bool RecordReader::awaits_columns() const { return impl_->awaits_columns(); }
+void RecordReader::resume() { impl_->resume(); }
+void RecordReader::set_columns(Schema schema, ColumnRules rules, std::optional<size_t> open_column) {
+  impl_->set_columns(std::move(schema), std::move(rules), open_column);
+}
 bool RecordReader::has_much_to_do() const { return impl_->has_much_to_do(); }
 
 }  // namespace millrace::format

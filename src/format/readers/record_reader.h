@@ -56,6 +56,8 @@ struct ReadOptions {
   // Whether the input would also end if its writer were killed, so that only a line end shows a row to be
   // whole.
   bool may_be_cut = false;
+  // Whether JSON waits at a field that may have become a column: see RecordReader::awaits_columns().
+  bool may_gain_columns = false;
   ReadAgain read_again;           // If the input allows it.
   MakeSpoolFile make_spool_file;  // For input that has to wait. Without it, that stays in memory.
 };
@@ -87,6 +89,7 @@ struct Records {
   // Whether some of them could be read differently in a part of the input.
   bool rest_on_others = false;
   bool need_no_zone = false;  // So far, every timestamp of the input has said where it is.
+  size_t generation = 0;      // How often the reader had been given new columns.
 
   size_t size() const { return batch.rows + invalid.size(); }
   // The number, in the whole input, of a row of `batch`.
@@ -116,6 +119,12 @@ class RecordReader {
   // The change of the clocks, in microseconds, past which the input has yet to go.
   std::optional<int64_t> awaited_change() const;
   bool awaits_checksum() const;
+  // Whether it has stopped before a record with an undeclared field, until resume(). It does so once for each
+  // piece of input, and under an open column only at a name that it has not met.
+  bool awaits_columns() const;
+  void resume();
+  // For the records that have yet to be read. The old columns must keep their places.
+  void set_columns(Schema schema, ColumnRules rules, std::optional<size_t> open_column);
   // If not, next() takes microseconds, and is not worth handing to another thread.
   bool has_much_to_do() const;
 

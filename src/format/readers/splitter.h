@@ -16,6 +16,9 @@ class Splitter {
   // and is padded like a Buffer. Throws only where nothing further can be read.
   virtual size_t split(std::string_view text, bool last) = 0;
 
+  // Called between two records.
+  virtual void take_new_columns() {}
+
   // Called at the end of the input. Throws if it may not end here.
   virtual void check_end() const {}
 
