@@ -113,6 +113,7 @@ Entries use the names that the code had when they were written.
 - [Transactions over the catalog](transactions.md)
 - [Input that can be read in two ways](unclear-input.md)
 - [Memory that nothing counted: uploads in flight, and lists of changed groups](uploads-in-flight.md)
+- [Whoever allocates makes the room](free-pages.md)
 - [Reading and printing values](value-formats.md)
 - [A view on a view is recomputed from its source's rows](views-on-views.md)
 - [Standing queries](views.md)

@@ -10,4 +10,5 @@ endforeach()
 if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   find_library(JEMALLOC libjemalloc_pic.a REQUIRED)
   target_link_libraries(millrace PRIVATE ${JEMALLOC})
+  target_link_options(millrace PRIVATE LINKER:--wrap=_Znwm,--wrap=posix_memalign)  # See allocator.cpp.
 endif()

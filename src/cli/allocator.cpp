@@ -20,6 +20,8 @@ const char* malloc_conf =
                           size_t new_size);
 [[gnu::weak]] void* mallocx(size_t size, int flags);
 [[gnu::weak]] void dallocx(void* memory, int flags);
+[[gnu::weak]] void* real_new(size_t bytes) asm("__real__Znwm");
+[[gnu::weak]] int real_memalign(void** memory, size_t alignment, size_t bytes) asm("__real_posix_memalign");
 }
 
 namespace millrace::cli {
@@ -33,7 +35,14 @@ constexpr size_t kCachedBytesPerCore = 96 << 20;  // By the threads of all pools
 constexpr size_t kPageBytes = 4096;
 constexpr int kInLoopArena = 1 << 20;  // MALLOCX_ARENA(0), where every thread begins.
 
+// What all threads together may allocate before one of them looks at the process's size, and may have
+// allocated and not touched yet.
+constexpr size_t kUnseenBytesMax = 128 << 20;
+constexpr size_t kLookEveryBytesMin = 1 << 20;
+
 std::atomic<bool> memory_is_tight = false;
+// Beyond this the process does not grow while the allocator has free pages.
+std::atomic<size_t> resident_bytes_max = SIZE_MAX;
 
 uint64_t bytes_allocated_by_this_thread() {
   uint64_t bytes = 0;
@@ -75,6 +84,27 @@ void trim_thread_cache() {
   if (memory_is_tight) mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0);
 }
 
+// Free pages often do not suit a request, and busy workers touch tens of megabytes sooner than any other
+// thread would notice. So whoever allocates makes the room. Returns how much it may allocate before it looks
+// again.
+[[gnu::noinline]] size_t make_room_for(size_t bytes) {
+  const size_t bytes_max = resident_bytes_max;
+  if (bytes_max == SIZE_MAX) return kLookEveryBytesMin;
+  if (const size_t needed = resident_bytes() + bytes; needed < bytes_max)
+    return std::max(kLookEveryBytesMin, (bytes_max - needed) / 64);
+  mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0);
+  // The allocator would let a second thread go on while the first one's pages are still resident.
+  static std::mutex purging;
+  const std::scoped_lock lock(purging);
+  if (resident_bytes() + bytes >= bytes_max) mallctl(kPurgeAllArenas, nullptr, nullptr, nullptr, 0);
+  return kLookEveryBytesMin;
+}
+
+void before_allocating(size_t bytes) {
+  thread_local size_t allowed_bytes = 0;
+  allowed_bytes = bytes < allowed_bytes ? allowed_bytes - bytes : make_room_for(bytes);
+}
+
 bool is_near_limit(Runtime& runtime, size_t percent) {
   return resident_bytes() >= runtime.memory().limit_bytes() / 100 * percent;
 }
@@ -104,8 +134,10 @@ void tune_allocator() {
 
 // On a thread of its own, since the loop and the workers are at their slowest just when it is needed.
 std::jthread keep_within_memory(Runtime& runtime) {
+  const size_t limit = runtime.memory().limit_bytes();
+  resident_bytes_max = limit - std::min(limit / 4, kUnseenBytesMax);
   // A huge page is resident once any of it is touched, which a small node cannot afford.
-  if (runtime.memory().limit_bytes() <= kSmallNodeBytes) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  if (limit <= kSmallNodeBytes) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
   return std::jthread([&runtime](const std::stop_token& stop) {
     while (mallctl != nullptr && !stop.stop_requested()) {
       std::this_thread::sleep_for(time_to_fill(runtime));
@@ -141,3 +173,16 @@ Task<> keep_pages_ready(Runtime& runtime) {
 }
 
 }  // namespace millrace::cli
+
+// The linker sends the program's calls of `operator new` and posix_memalign() here.
+void* wrapped_new(size_t bytes) asm("__wrap__Znwm");
+void* wrapped_new(size_t bytes) {
+  millrace::cli::before_allocating(bytes);
+  return real_new(bytes);
+}
+
+int wrapped_memalign(void** memory, size_t alignment, size_t bytes) asm("__wrap_posix_memalign");
+int wrapped_memalign(void** memory, size_t alignment, size_t bytes) {
+  millrace::cli::before_allocating(bytes);
+  return real_memalign(memory, alignment, bytes);
+}

@@ -12,6 +12,7 @@ namespace millrace::cli {
 void tune_allocator();
 
 // Freed pages are kept for minutes. This gives them back at once whenever the process nears its memory limit.
+// From then on, so does any thread before an allocation that would take it too near.
 [[nodiscard]] std::jthread keep_within_memory(Runtime& runtime);
 
 // Call on a worker after each job. It chooses the thread's arena, and empties its cache while memory is

@@ -1,10 +1,12 @@
 #include "runtime/cpu_meter.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <pthread.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <cstring>
 #include <fstream>
 
 namespace millrace {
@@ -39,10 +41,11 @@ int64_t waiting_micros(pid_t thread) {
 }  // namespace
 
 size_t resident_bytes() {
-  size_t mapped_pages = 0;
-  size_t resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
-  return resident_pages * sysconf(_SC_PAGESIZE);
+  static const int kFile = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
+  std::array<char, 64> text{};
+  std::ignore = pread(kFile, text.data(), text.size() - 1, 0);
+  const char* const second_number = std::strchr(text.data(), ' ');
+  return second_number == nullptr ? 0 : std::strtoul(second_number, nullptr, 10) * sysconf(_SC_PAGESIZE);
 }
 
 Duration thread_cpu_time() { return Duration(read_micros(CLOCK_THREAD_CPUTIME_ID)); }

@@ -7,6 +7,7 @@
 
 namespace millrace {
 
+// Allocates nothing.
 size_t resident_bytes();
 // What the calling thread has used.
 Duration thread_cpu_time();
