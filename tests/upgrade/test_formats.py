@@ -225,6 +225,10 @@ def test_an_upgraded_cluster_applies_its_erasures_to_a_backup_of_0_4(tmp_path: P
         stored.run_as_admin(cluster, "restore", tmp_path / "backup", "--table", "readings", "--as", "copy")
         for rows in "SELECT id, ts FROM {} ORDER BY 1, 2", "SELECT id, ts FROM {}_aside ORDER BY 1, 2":
             assert ask(rows.format("copy")) == ask(rows.format("readings"))
+        key, ts = stored.RECORDS[5][:2]
+        ask(f"INSERT INTO copy VALUES ({key}, '{ts}', 0)", options="-c millrace.on_error=aside")
+        for table in "copy", "copy_aside":
+            assert ask(f"SELECT id FROM {table} WHERE id = {key}") == []
 
 
 @pytest.mark.parametrize("archive", sorted(stored_move.ARCHIVES.glob("*.tar.xz")), ids=lambda path: path.name)

@@ -1,6 +1,7 @@
 // Restores a backup's partitions by having their nodes install its files.
 #include "backup/archive/lease.h"
 #include "backup/command/dispatcher.h"
+#include "backup/command/install.h"
 #include "backup/command/later_backups.h"
 #include "backup/command/loader.h"
 
@@ -8,24 +9,6 @@ namespace millrace::backup {
 namespace {
 
 using partition::TableDef;
-
-constexpr Duration kPollInterval = 50ms;
-constexpr Duration kCheckTimeout = 5s;
-// For a majority of a partition's replicas to have it, beyond the time that copying takes at the lowest rate.
-constexpr Duration kPatience = 5min;
-constexpr uint64_t kBytesPerSecondMin = 1 << 20;
-// For the others. They catch up by themselves, but a cluster is healthier if a restore does not outrun them.
-constexpr Duration kStragglerPatience = 10s;
-// For a partition whose replicas all answer, but neither have the image nor can take it. The only one that
-// had it may have lost its disk.
-constexpr Duration kStuckPatience = 30s;
-
-struct Progress {
-  size_t replicas = 0;
-  size_t answering = 0;
-  size_t restored = 0;
-  std::optional<Address> willing;
-};
 
 class ImageLoader final : public Loader {
  public:
@@ -41,12 +24,14 @@ class ImageLoader final : public Loader {
     if (kept.begin >= kept.end) co_return 0;
     const SavedTable& saved = contents_.tables.at(original.id);
     const size_t at_once = kPartitionsPerNode * (co_await session_.state()).nodes.size();
-    co_await for_each_index(runtime_, saved.partitions.size(), at_once,
-                            [&](partition::PartitionId partition) {
-                              return load(table, {table.def->id, partition, saved.partitions[partition],
-                                                  original.rollup ? std::optional(kept) : std::nullopt,
-                                                  table.dimensions, later_.erasures_in(original, partition)});
-                            });
+    co_await for_each_index(
+        runtime_, saved.partitions.size(), at_once, [&](partition::PartitionId partition) {
+          return install_image(session_, table,
+                               {table.def->id, partition, saved.partitions[partition],
+                                original.rollup ? std::optional(kept) : std::nullopt, table.dimensions,
+                                later_.erasures_in(original, partition)},
+                               std::bind_front(&Dispatcher::call<RestorePartition>, &dispatcher_));
+        });
     co_return saved.total(&SavedPartition::records);
   }
 
@@ -61,49 +46,6 @@ class ImageLoader final : public Loader {
   bool erases_from(const TableDef& original) const override { return later_.erase_from(original.id); }
 
  private:
-  // One replica fetches the image, and the others copy it from there.
-  Task<> load(NewTable& table, RestorePartition request) {
-    const Duration patience = kPatience + std::chrono::seconds(request.saved.bytes / kBytesPerSecondMin);
-    Instant deadline = runtime_.now() + patience;
-    Instant had_hope_at = runtime_.now();
-    for (;; co_await sleep(runtime_, kPollInterval)) {
-      const Progress progress = co_await check(table.def, request.partition);
-      if (progress.restored > 0 || progress.willing || progress.answering < progress.replicas)
-        had_hope_at = runtime_.now();
-      if (2 * progress.restored > progress.replicas) {
-        deadline = std::min(deadline, runtime_.now() + kStragglerPatience);
-        if (progress.restored == progress.answering || runtime_.now() > deadline) co_return;
-      } else if (runtime_.now() > std::min(deadline, had_hope_at + kStuckPatience)) {
-        throw Error(sqlstate::kUnavailable,
-                    "only {} of the {} replicas of partition {} of {} have taken it; run the restore again",
-                    progress.restored, progress.replicas, request.partition, table.def->name);
-      } else if (progress.restored == 0 && progress.willing) {
-        const Instant asked_at = runtime_.now();
-        const auto done = co_await dispatcher_.call(*progress.willing, request);
-        deadline += runtime_.now() - asked_at;  // The store may be as slow as it likes.
-        had_hope_at = runtime_.now();
-        if (!done && !done.error().is(sqlstate::kUnavailable))
-          throw Error(done.error().code(), "{} (table {}, on node {})", done.error().message(),
-                      table.def->name, *progress.willing);
-      }
-      co_await table.follow_moves();
-    }
-  }
-
-  Task<Progress> check(partition::TablePtr table, partition::PartitionId partition) {
-    Progress progress;
-    for (const Address& node : table->replicas(partition)) {
-      ++progress.replicas;
-      if (session_.rpc.suspects(node)) continue;
-      const auto reply = co_await session_.rpc.call(node, CheckRestored{table->id, partition}, kCheckTimeout);
-      if (!reply && reply.error().is(sqlstate::kUnavailable)) continue;
-      ++progress.answering;
-      progress.restored += or_throw(reply).is_restored ? 1 : 0;
-      if (reply->can_restore && !progress.willing) progress.willing = node;
-    }
-    co_return progress;
-  }
-
   const Session& session_;
   Runtime& runtime_;
   const Contents& contents_;

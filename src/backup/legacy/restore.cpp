@@ -1,5 +1,6 @@
 #include "backup/legacy/restore.h"
 
+#include "backup/command/install.h"
 #include "backup/command/later_backups.h"
 #include "backup/command/loader.h"
 #include "backup/legacy/chunks.h"
@@ -70,10 +71,11 @@ Batch without_erased(Batch rows, const TableDef& table, const lsm::ErasedKeys& e
 // Sends the rows as any feed would.
 class RowLoader final : public Loader {
  public:
-  RowLoader(Runtime& runtime, const Manifest& manifest, const LaterBackups& later)
-      : runtime_(runtime), manifest_(manifest), later_(later) {}
+  RowLoader(const Session& session, const Manifest& manifest, const LaterBackups& later)
+      : session_(session), runtime_(session.runtime()), manifest_(manifest), later_(later) {}
 
   Task<uint64_t> load_records(const TableDef& original, NewTable& table, TimeRange kept) override {
+    if (later_.erase_from(original.id)) co_await give_receipts(original, table);
     feed::Request request = table.feeds.begin(table.def, original.rollup ? "" : kFeed, {.is_restored = true});
     co_await each_batch(original, false,
                         [&](const Batch& batch) { return send_records(original, request, batch, kept); });
@@ -102,6 +104,24 @@ class RowLoader final : public Loader {
   bool erases_from(const TableDef& original) const override { return later_.erase_from(original.id); }
 
  private:
+  // Or erased records would be saved when they are sent again. The receipts go in an image without rows.
+  Task<> give_receipts(const TableDef& original, NewTable& table) {
+    const AskToRestore ask = [this](Address node,
+                                    RestorePartition request) -> Task<Result<RestorePartition::Reply>> {
+      co_return co_await session_.rpc.call(node, request, kWritePatience);
+    };
+    co_await for_each_index(runtime_, original.partitions.size(), kPartitionsAtOnce,
+                            [&](partition::PartitionId partition) -> Task<> {
+                              const RestorePartition request{
+                                  .table = table.def->id,
+                                  .partition = partition,
+                                  .erasures = later_.erasures_in(original, partition),
+                                  .access = Relayed{runtime_.random()}};
+                              if (!request.erasures.given.empty())
+                                co_await install_image(session_, table, request, ask);
+                            });
+  }
+
   Task<> each_batch(const TableDef& table, bool aside, const Visit& send) {
     const std::vector<SavedPartition>& saved = manifest_.tables.at(table.id).partitions;
     co_await for_each_index(runtime_, saved.size(), kPartitionsAtOnce, [&](size_t partition) -> Task<> {
@@ -117,6 +137,7 @@ class RowLoader final : public Loader {
     });
   }
 
+  const Session& session_;
   Runtime& runtime_;
   const Manifest& manifest_;
   const LaterBackups& later_;
@@ -180,7 +201,7 @@ Task<> restore(Session session, RestoreOptions options) {
   if (stored_reader(*document).layout() < 3) add_unknown_feeds(contents, session.report);
   LaterBackups later(all);
   co_await later.read(session, nullptr, "", contents.catalog);
-  RowLoader loader(session.runtime(), manifest, later);
+  RowLoader loader(session, manifest, later);
   co_await restore_contents(session, std::move(contents), loader);
 }
 

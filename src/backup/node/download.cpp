@@ -26,18 +26,11 @@ class Download {
         directory_(std::move(directory)) {}
 
   Task<consensus::ReceivedSnapshot> run(const RestorePartition& request) {
-    const SavedImage image = co_await context_.archive.read<SavedImage>(request.saved.image);
     require_room(runtime_.disk(), request.saved.bytes, kFreeBytesMin);
     co_await on_disk([directory = directory_](Disk& disk) { disk.make_directory(directory); });
-    const std::vector<StoredFile> files = image.files();
-    co_await for_each_index(runtime_, files.size(), kFilesAtOnce, [&](size_t i) { return fetch(files[i]); });
-
     const std::unique_ptr<partition::Store> whole = make_store("whole");
-    consensus::ReceivedSnapshot stored{.meta = image.meta};
-    for (const StoredFile& file : image.components) stored.paths.push_back(path_of(file));
-    co_await whole->install(std::move(stored));
-    whole->widen(*table_);
-    co_await replay(*whole, image, request.saved.header);
+    // A backup of 0.4.0 has no image. Its rows follow the receipts, as a feed's.
+    if (!request.saved.image.name.empty()) co_await fill(*whole, request.saved);
     const Batch receipts = co_await read_receipts(context_.archive, request.erasures);
     if (!request.only) {
       co_await erase(*whole, receipts, request.erasures);
@@ -57,6 +50,18 @@ class Download {
 
   std::string path_of(const StoredFile& file) const {
     return fmt::format("{}/{}", directory_, std::filesystem::path(file.name).filename().native());
+  }
+
+  Task<> fill(partition::Store& store, const SavedPartition& saved) {
+    const SavedImage image = co_await context_.archive.read<SavedImage>(saved.image);
+    const std::vector<StoredFile> files = image.files();
+    co_await for_each_index(runtime_, files.size(), kFilesAtOnce, [&](size_t i) { return fetch(files[i]); });
+
+    consensus::ReceivedSnapshot stored{.meta = image.meta};
+    for (const StoredFile& file : image.components) stored.paths.push_back(path_of(file));
+    co_await store.install(std::move(stored));
+    store.widen(*table_);
+    co_await replay(store, image, saved.header);
   }
 
   Task<> fetch(StoredFile stored) {
