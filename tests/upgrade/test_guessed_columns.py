@@ -23,3 +23,15 @@ def test_a_view_keeps_its_answer_through_an_upgrade(make_cluster: Callable[..., 
     upgrade(cluster)
     rows = customers.sql("TABLE remedies")
     assert rows == [("needed",)]
+
+
+def test_nested_views_are_not_too_complex_after_an_upgrade(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = previous_release(make_cluster())
+    customers = Customers(cluster[0])
+    customers.send([record(1, 0)])
+    customers.sql("CREATE VIEW sound_0 AS SELECT kw FROM $t")
+    for level in range(10):
+        customers.sql(f"""CREATE VIEW sound_{level + 1} AS SELECT kw FROM sound_{level}
+                          WHERE kw NOT IN (SELECT kw FROM $t_aside WHERE version = {level})""")
+    upgrade(cluster)
+    assert customers.sql("TABLE sound_10") == [(1,)]

@@ -52,18 +52,22 @@ constexpr Former kFormer[] = {
 }  // namespace
 
 void FormerColumns::narrow_aside(Schema& columns) {
-  if (layout_ >= 6) return;
-  columns.pop_back();  // aside_cause
-  have_mattered_ = true;
+  if (layout_ >= 6) {
+    were_others_before_ = true;
+  } else {
+    columns.pop_back();  // aside_cause
+  }
 }
 
 void FormerColumns::narrow(const VirtualTable& table, Query& rows) {
   const std::string relation = table.schema + "." + table.name;
+  were_others_before_ |= std::ranges::any_of(kFormer, [&](const Former& each) {
+    return each.through_layout < layout_ && each.relation == relation;
+  });
   const auto* former = std::ranges::find_if(kFormer, [&](const Former& each) {
     return each.through_layout >= layout_ && each.relation == relation;
   });
   if (former == std::end(kFormer)) return;
-  have_mattered_ = true;
   rows.names = absl::StrSplit(former->columns, ' ');
   Project known;
   for (const std::string& name : rows.names) {

@@ -8,9 +8,9 @@ namespace millrace::query {
 
 class FormerColumns {
  public:
-  // The newest layouts of 0.3.0, which brought plain views, of 0.4.0 and of 0.5.0. Their views do not name
+  // The newest layouts of 0.5.0, of 0.4.0 and of 0.3.0, which brought plain views. Their views do not name
   // it.
-  static constexpr std::array<uint32_t, 3> kUnnamedLayouts{2, 5, 6};
+  static constexpr std::array<uint32_t, 3> kUnnamedLayouts{6, 5, 2};
 
   explicit FormerColumns(uint32_t layout) : layout_(layout) {}
 
@@ -19,12 +19,12 @@ class FormerColumns {
   // Given all of the table's columns.
   void narrow(const VirtualTable& table, Query& rows);
 
-  // Whether either has changed anything.
-  bool have_mattered() const { return have_mattered_; }
+  // Whether either has met a relation whose columns differed in a still earlier release.
+  bool were_others_before() const { return were_others_before_; }
 
  private:
   uint32_t layout_;
-  bool have_mattered_ = false;
+  bool were_others_before_ = false;
 };
 
 }  // namespace millrace::query

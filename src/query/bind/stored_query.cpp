@@ -77,27 +77,21 @@ Query bind_within(Binder& binder, Environment inner, const Statement& create, co
 // columns.
 Query bind_as_defined(Binder& binder, Environment inner, const PlainView& view) {
   const Statement create = Statement::parse(view.sql).at(0);
-  const auto bind_with = [&](FormerColumns& columns) {
-    inner.former_columns = &columns;
-    return bind_within(binder, inner, create, *create.tree().view_stmt->query);
-  };
   const auto kind = [](const Field& column) { return column.type.id; };
-  std::optional<Query> latest;
+  std::optional<Result<Query>> latest;
   for (const uint32_t layout : FormerColumns::kUnnamedLayouts) {
-    if (view.layout != 0) break;
-    FormerColumns guess(layout);
+    FormerColumns columns(view.layout != 0 ? view.layout : layout);
+    inner.former_columns = &columns;
     try {
-      Query rows = bind_with(guess);
-      const bool fits = std::ranges::equal(rows.columns(), view.columns, {}, kind, kind);
-      if (fits || (!latest && !guess.have_mattered())) latest.emplace(std::move(rows));
-    } catch (const Error&) {
-      if (!latest && !guess.have_mattered()) throw;
+      Query rows = bind_within(binder, inner, create, *create.tree().view_stmt->query);
+      if (std::ranges::equal(rows.columns(), view.columns, {}, kind, kind)) return rows;
+      if (!latest) latest.emplace(std::move(rows));
+    } catch (const Error& error) {
+      if (!latest) latest.emplace(std::unexpected(error));
     }
-    if (!guess.have_mattered()) break;
+    if (view.layout != 0 || !columns.were_others_before()) break;
   }
-  if (latest) return std::move(*latest);
-  FormerColumns known(view.layout != 0 ? view.layout : newest_layout());
-  return bind_with(known);
+  return or_throw(std::move(latest).value());
 }
 
 void add_top(Plan& groups, const ViewPlan& view) {
