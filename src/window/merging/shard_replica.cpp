@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/model/shards.h"
+#include "window/merging/purge.h"
 #include "window/scan/filler.h"
 
 namespace millrace::window {
@@ -266,6 +267,9 @@ Task<> ShardReplica::tend() {
     co_await sleep(context_.runtime, jittered(context_.runtime, kCopyEvery));
     if (const Address leader = group_->leader();
         !shard_leader_ && !leader.empty() && leader != context_.rpc.self()) {
+      // A node that repeats a purge after its start does so alone.
+      if (const uint32_t restated = std::exchange(purge_to_ask_, 0))
+        std::ignore = co_await context_.rpc.call(leader, PurgePanes{table_, restated}, kWaitMax);
       const auto all = std::views::values(sets_);
       for (const std::vector<SharedSet> sets(all.begin(), all.end()); co_await copy_from(leader, sets);)
         continue;
@@ -388,7 +392,10 @@ bool ShardReplica::purge_through(uint32_t restated) {
     return !set->is_loading &&
            (set->sealed_set.panes().empty() || set->sealed_set.reach().purged >= restated);
   };
-  if (!std::ranges::all_of(std::views::values(sets_), is_purged)) return false;
+  if (!std::ranges::all_of(std::views::values(sets_), is_purged)) {
+    purge_to_ask_ = std::max(purge_to_ask_, restated);
+    return false;
+  }
   if (files_purged_ >= restated) return true;
   purge_wanted_ = std::max(purge_wanted_, restated);
   purge_asked_.notify();

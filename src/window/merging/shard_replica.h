@@ -98,6 +98,7 @@ class ShardReplica {
   std::set<PaneSetId> damaged_;             // There.
   uint32_t files_purged_ = 0;               // The least ChangesHeld::purged of the panes that they may have.
   uint32_t purge_wanted_ = 0;               // They are to be removed if that is less.
+  uint32_t purge_to_ask_ = 0;               // Of the leader, whose panes this replica copies.
 
   std::optional<consensus::Term> term_;
   std::shared_ptr<ShardLeader> shard_leader_;
