@@ -15,12 +15,12 @@ import pytest
 from harness.cluster import PROGRAM, Cluster, Port, eventually
 from faults.network import Link, Network
 from harness.known import known_issue, where_it_shows
-from harness.meters import Meters, at, ndjson, reading
+from harness.meters import Meters, StrictMeters, at, ndjson, reading
 
 
 @pytest.fixture
 def meters(shared_cluster: Cluster) -> Meters:
-    return Meters(shared_cluster[0])
+    return StrictMeters(shared_cluster[0])
 
 
 def feeds(meters: Meters) -> list[tuple[str, ...]]:

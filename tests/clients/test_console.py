@@ -8,7 +8,7 @@ from selenium.webdriver.common.keys import Keys
 
 from harness.browser import MARKUP, Page, open_browser
 from harness.cluster import Cluster, Node, eventually
-from harness.meters import Meters, at, reading
+from harness.meters import Meters, StrictMeters, at, reading
 
 
 @pytest.fixture
@@ -25,7 +25,7 @@ def node(cluster: Cluster) -> Node:
 def test_results_feeds_and_sql_are_shown_as_text(cluster: Cluster, page: Page) -> None:
     page.browser.get(cluster[0].url)
     page.shows("#health", "3 of 3 nodes up")
-    meters = Meters(cluster[0])
+    meters = StrictMeters(cluster[0])
     meters.send(reading(1, 1, 2), reading(2, 2, 3), MARKUP, feed=MARKUP, on_error="aside")
     page.shows("#window", "provisional")
     meters.send(reading(1, 3, 10), feed=MARKUP)
@@ -47,7 +47,7 @@ def test_results_feeds_and_sql_are_shown_as_text(cluster: Cluster, page: Page) -
 
 
 def test_failures_are_there_to_watch(cluster: Cluster, page: Page) -> None:
-    meters = Meters(cluster[0])
+    meters = StrictMeters(cluster[0])
     meters.send(reading(1, 1), feed="north")
     page.browser.get(cluster[0].url)
     page.shows("#window", "provisional")
@@ -70,7 +70,7 @@ def create_view(meters: Meters, columns: str, seconds: int = 10) -> None:
 
 
 def test_groups_that_a_view_does_not_select_are_all_counted(node: Node, page: Page) -> None:
-    meters = Meters(node, view=False)
+    meters = StrictMeters(node, view=False)
     create_view(meters, "window_end, sum(kw) AS kw")
     page.browser.get(node.url)
     meters.send(reading(1, 1, 2), reading(2, 1, 2), reading(3, 1, 5), feed="north")
@@ -84,7 +84,7 @@ def test_groups_that_a_view_does_not_select_are_all_counted(node: Node, page: Pa
 
 
 def test_a_large_view_has_its_true_total_or_none_and_can_be_searched(node: Node, page: Page) -> None:
-    meters = Meters(node)
+    meters = StrictMeters(node)
     node.sql(f"CALL open_feed('{meters.table}', 'north')")
     node.sql(f"INSERT INTO {meters.table} SELECT m, '{at(1)}', m FROM generate_series(1, 120000) AS m")
     total = 120000 * 120001 // 2
@@ -103,7 +103,7 @@ def test_a_large_view_has_its_true_total_or_none_and_can_be_searched(node: Node,
 
 
 def test_a_sparse_view_keeps_its_finals_across_a_reload_and_a_restart(cluster: Cluster, page: Page) -> None:
-    meters = Meters(cluster[0])
+    meters = StrictMeters(cluster[0])
     meters.send(reading(1, 1, 2), reading(1, 31, 3), feed="north", progress=at(1800))
     page.browser.get(cluster[0].url)
     page.draws(2, None, None, 3)
@@ -116,7 +116,7 @@ def test_a_sparse_view_keeps_its_finals_across_a_reload_and_a_restart(cluster: C
 
 @pytest.mark.slow
 def test_figures_that_cannot_be_known_are_not_shown(cluster: Cluster, page: Page) -> None:
-    meters = Meters(cluster[0])
+    meters = StrictMeters(cluster[0])
     meters.send(reading(1, 1), feed="north", progress=at(10))
     page.browser.get(cluster[0].url)
     page.shows("#feeds", "north")
@@ -180,7 +180,7 @@ def test_one_gesture_runs_a_statement_once(shared_cluster: Cluster, page: Page, 
 
 
 def test_a_group_is_found_by_search_or_keys_and_the_address_remembers(node: Node, page: Page) -> None:
-    meters = Meters(node, view=False)
+    meters = StrictMeters(node, view=False)
     create_view(meters, "window_end AS time, meter, sum(kw) AS kw")
     meters.send(*(reading(meter, second, meter) for meter in range(1, 201) for second in (1, 11)),
                 feed="north", progress=at(20))
@@ -203,7 +203,7 @@ def test_a_group_is_found_by_search_or_keys_and_the_address_remembers(node: Node
 
 
 def test_finals_stay_beside_many_open_windows_and_a_selection_holds(node: Node, page: Page) -> None:
-    meters = Meters(node, view=False)
+    meters = StrictMeters(node, view=False)
     create_view(meters, "window_end, meter, sum(kw) AS kw", seconds=1)
     meters.send(*(reading(1, second, 1 + (second > 4)) for second in range(45)), feed="north", progress=at(5))
     meters.send(reading(1, 44, 2), feed="north", progress=at(5))
@@ -220,7 +220,7 @@ def test_finals_stay_beside_many_open_windows_and_a_selection_holds(node: Node, 
 
 @pytest.mark.slow
 def test_as_many_pages_as_the_browser_has_connections_all_work(node: Node, page: Page) -> None:
-    meters = Meters(node)
+    meters = StrictMeters(node)
     meters.send(reading(1, 1, 2), feed="north")
     for number in range(6):
         if number:
@@ -258,7 +258,7 @@ def shown_view(meters: Meters, columns: str = "meter, sum(kw) AS kw", where: str
 
 
 def test_a_replaced_view_is_read_again(node: Node, page: Page) -> None:
-    meters = Meters(node, view=False)
+    meters = StrictMeters(node, view=False)
     node.sql(shown_view(meters))
     meters.save(reading(1, 1, 2), reading(2, 1, 3), reading(2, 11, 4), feed="north", progress=at(10))
     page.browser.get(node.url)
@@ -269,7 +269,7 @@ def test_a_replaced_view_is_read_again(node: Node, page: Page) -> None:
 
 
 def test_an_alarm_that_cleared_while_the_node_was_away_goes(cluster: Cluster, page: Page) -> None:
-    meters = Meters(cluster[1], view=False)
+    meters = StrictMeters(cluster[1], view=False)
     meters.node.sql(shown_view(meters, group="meter HAVING sum(kw) < 5"))
     meters.save(reading(1, 1, 2), feed="north")
     page.browser.get(cluster[0].url)
@@ -282,7 +282,7 @@ def test_an_alarm_that_cleared_while_the_node_was_away_goes(cluster: Cluster, pa
 
 
 def test_a_table_that_is_made_anew_has_none_of_the_old_windows(node: Node, page: Page) -> None:
-    meters = Meters(node, view=False)
+    meters = StrictMeters(node, view=False)
     node.sql(shown_view(meters))
     meters.save(reading(1, 1, 2), feed="north", progress=at(10))
     page.browser.get(node.url)
@@ -295,7 +295,7 @@ def test_a_table_that_is_made_anew_has_none_of_the_old_windows(node: Node, page:
 
 
 def test_a_right_to_a_view_alone_shows_it(node: Node, page: Page) -> None:
-    meters = Meters(node)
+    meters = StrictMeters(node)
     meters.save(reading(1, 1, 2), feed="north", progress=at(10))
     node.sql(f"""CREATE USER admin SUPERUSER PASSWORD 'adm1n'; CREATE USER ana PASSWORD 'pw';
                  GRANT SELECT ON {meters.view} TO ana""")
@@ -305,7 +305,7 @@ def test_a_right_to_a_view_alone_shows_it(node: Node, page: Page) -> None:
 
 
 def test_an_open_window_that_fails_says_so_until_it_is_mended(node: Node, page: Page) -> None:
-    meters = Meters(node, view=False)
+    meters = StrictMeters(node, view=False)
     node.sql(shown_view(meters, "meter, 100 / sum(kw) AS share"))
     meters.save(reading(1, 1, 2), reading(2, 1, 4), feed="north")
     page.browser.get(node.url)
@@ -322,7 +322,7 @@ def test_an_open_window_that_fails_says_so_until_it_is_mended(node: Node, page: 
 
 
 def test_a_search_compares_numbers_and_names_its_faults(node: Node, page: Page) -> None:
-    meters = Meters(node, view=False)
+    meters = StrictMeters(node, view=False)
     node.sql(shown_view(meters, "kw, note, count(*) AS n", group="kw, note"))
     meters.save(reading(1, 1, 3, note="St Ives"), reading(2, 1, 30), reading(3, 1, 30), feed="north")
     page.browser.get(node.url)
@@ -337,7 +337,7 @@ def test_a_search_compares_numbers_and_names_its_faults(node: Node, page: Page) 
 
 
 def test_numbers_in_json_are_shown_as_numbers(node: Node, page: Page) -> None:
-    meters = Meters(node, view=False)
+    meters = StrictMeters(node, view=False)
     node.sql(f"CALL seal('{meters.table}', '{at(10)}')")
     meters.send(reading(1, 1, 1.5), on_error="aside")
     page.browser.get(node.url)
@@ -349,7 +349,7 @@ def test_numbers_in_json_are_shown_as_numbers(node: Node, page: Page) -> None:
 
 
 def test_what_is_being_read_does_not_stay_under_another_table(node: Node, page: Page) -> None:
-    first, second = sorted((Meters(node), Meters(node)), key=lambda meters: meters.table)
+    first, second = sorted((StrictMeters(node), StrictMeters(node)), key=lambda meters: meters.table)
     first.send(reading(1, 1, 2), "x" * 100, feed="north", on_error="aside")
     second.save(reading(1, 1, 7), feed="south")
     page.browser.get(node.url)
@@ -366,7 +366,7 @@ def test_what_is_being_read_does_not_stay_under_another_table(node: Node, page: 
 
 
 def test_the_page_says_what_it_left_out_and_what_changed(node: Node, page: Page) -> None:
-    meters = Meters(node, view=False)
+    meters = StrictMeters(node, view=False)
     for name in "other", "shown":
         node.sql(shown_view(meters, name=name))
     meters.save(reading(1, 1, 2), reading(1, 11, 3), feed="north", progress=at(20))
@@ -390,7 +390,7 @@ def test_the_page_says_what_it_left_out_and_what_changed(node: Node, page: Page)
 
 
 def test_rows_from_before_the_chart_are_not_denied_and_can_be_reached(node: Node, page: Page) -> None:
-    meters = Meters(node, view=False)
+    meters = StrictMeters(node, view=False)
     node.sql(shown_view(meters, group="meter HAVING sum(kw) > 5"))
     meters.save(reading(1, 1, 9), reading(1, 1001, 1), feed="north", progress=at(1010))
     page.browser.get(node.url)
@@ -400,7 +400,7 @@ def test_rows_from_before_the_chart_are_not_denied_and_can_be_reached(node: Node
 
 
 def test_an_alarm_that_has_cleared_is_not_the_newest_result(node: Node, page: Page) -> None:
-    meters = Meters(node, view=False)
+    meters = StrictMeters(node, view=False)
     node.sql(shown_view(meters, group="meter HAVING sum(kw) > 5"))
     meters.save(reading(1, 1, 9), feed="north", progress=at(10))
     page.browser.get(node.url)
@@ -427,7 +427,7 @@ TAP = """
 
 
 def test_a_subscription_that_goes_silent_is_marked_and_made_anew(node: Node, page: Page) -> None:
-    meters = Meters(node)
+    meters = StrictMeters(node)
     meters.save(reading(1, 1, 2), feed="north")
     page.browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": TAP})
     page.browser.get(node.url)
@@ -444,7 +444,7 @@ def test_a_subscription_that_goes_silent_is_marked_and_made_anew(node: Node, pag
 
 
 def test_a_link_opens_the_view_that_it_names_or_none(node: Node, page: Page) -> None:
-    first, second = sorted((Meters(node), Meters(node)), key=lambda meters: meters.table)
+    first, second = sorted((StrictMeters(node), StrictMeters(node)), key=lambda meters: meters.table)
     first.save(reading(1, 1, 2), feed="north")
     second.save(reading(1, 1, 7), feed="north")
     page.browser.get(f"{node.url}/#view=shown")
@@ -462,7 +462,7 @@ def test_a_link_opens_the_view_that_it_names_or_none(node: Node, page: Page) -> 
 
 
 def test_a_new_address_is_not_overwritten_by_the_last_choice(node: Node, page: Page) -> None:
-    Meters(node).save(reading(1, 1, 2), feed="north")
+    StrictMeters(node).save(reading(1, 1, 2), feed="north")
     page.browser.get(node.url)
     address = page.browser.execute_async_script("""
         const done = arguments[0];
@@ -476,7 +476,7 @@ def test_a_new_address_is_not_overwritten_by_the_last_choice(node: Node, page: P
 
 
 def test_a_row_that_no_longer_meets_the_search_goes(node: Node, page: Page) -> None:
-    meters = Meters(node, view=False)
+    meters = StrictMeters(node, view=False)
     node.sql(shown_view(meters, "meter, count(*) AS n"))
     meters.save(reading(1, 1), reading(2, 1), feed="north")
     page.browser.get(f"{node.url}/#view=shown&search=n%3D1")
@@ -517,7 +517,7 @@ def test_a_period_that_has_changed_is_read_again(node: Node, page: Page) -> None
 
 
 def test_an_event_source_outlasts_a_node_that_cannot_serve_it(cluster: Cluster, page: Page) -> None:
-    meters = Meters(cluster[0])
+    meters = StrictMeters(cluster[0])
     meters.save(reading(1, 1, 2), feed="north")
     page.browser.get(f"{cluster[0].url}/health")
     page.browser.execute_script("""window.got = [];

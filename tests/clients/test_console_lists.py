@@ -7,7 +7,7 @@ import pytest
 
 from harness.browser import MARKUP, Page, open_browser
 from harness.cluster import Cluster, Port, eventually
-from harness.meters import Meters, at, reading
+from harness.meters import Meters, StrictMeters, at, reading
 from harness.s3 import URL, StandIn, held_up
 
 
@@ -19,7 +19,7 @@ def page(tmp_path: Path) -> Iterator[Page]:
 
 
 def test_views_are_searched_sorted_and_opened(cluster: Cluster, page: Page) -> None:
-    meters = Meters(cluster[0], view=False)
+    meters = StrictMeters(cluster[0], view=False)
     query = meters.select("TUMBLE({table}, ts, INTERVAL '10 seconds')")
     names = [f"v{number:03}" for number in range(120)] + [f"z{MARKUP}"]
     meters.node.sql("; ".join(f'CREATE MATERIALIZED VIEW "{name}" AS {query} HAVING sum(kw) > {1000 + number}'
@@ -69,7 +69,7 @@ def test_the_list_of_views_is_sent_only_when_the_catalog_has_changed(cluster: Cl
 
 
 def test_records_set_aside_have_causes_and_filters(cluster: Cluster, page: Page) -> None:
-    meters = Meters(cluster[0], view=False)
+    meters = StrictMeters(cluster[0], view=False)
     meters.save(reading(1, 21), feed="north")
     meters.node.sql(f"CALL seal('{meters.table}', '{at(10)}')")
     meters.send(reading(4711, 1), reading(1, 21, 2), feed="north", on_error="aside")
@@ -97,7 +97,7 @@ def test_records_set_aside_have_causes_and_filters(cluster: Cluster, page: Page)
 
 
 def test_tables_publications_and_their_troubles_are_listed(cluster: Cluster, page: Page) -> None:
-    meters, closed = Meters(cluster[0]), Port()
+    meters, closed = StrictMeters(cluster[0]), Port()
     for name, more in ("topology", f", colocate_with = '{meters.table}'"), (MARKUP, ""):
         meters.node.sql(f"""CREATE TABLE "{name}" (meter bigint, since timestamptz,
                             PRIMARY KEY (meter, since)) WITH (valid_from = 'since'{more})""")

@@ -21,7 +21,7 @@ import pyodbc  # type: ignore
 import pytest
 
 from harness.cluster import ROOT, Cluster, Node, eventually
-from harness.meters import START, Meters, at, reading
+from harness.meters import START, Meters, StrictMeters, at, reading
 
 CLIENTS = Path(__file__).parent
 TYPES = {
@@ -81,7 +81,7 @@ def test_psycopg_goes_on_after_errors_and_resets(node: Node) -> None:
 
 
 def test_iterating_a_psycopg_cursor_over_a_subscription_does_not_end(node: Node) -> None:
-    meters = Meters(node)
+    meters = StrictMeters(node)
     meters.save(reading(0, 1), feed="north", progress=at(10))
     with (node.connect(autocommit=False) as connection, connection.cursor("finals") as cursor,
           ThreadPoolExecutor() as pool):
@@ -149,7 +149,7 @@ def test_a_long_insert_means_what_a_short_one_does(node: Node, type_name: str, l
 
 
 def test_a_failed_copy_names_its_line_and_leaves_the_connection_usable(node: Node) -> None:
-    meters = Meters(node, view=False)
+    meters = StrictMeters(node, view=False)
     data = "".join(f"{meter},{at(0)}\n" for meter in [1, "x", *range(2, 100_000)])
     warnings: list[Any] = []
     with node.connect() as connection:
@@ -167,7 +167,7 @@ def test_a_failed_copy_names_its_line_and_leaves_the_connection_usable(node: Nod
 
 
 def test_a_subscription_through_copy_runs_until_it_is_cancelled(node: Node) -> None:
-    meters = Meters(node)
+    meters = StrictMeters(node)
     with node.connect() as connection, pytest.raises(psycopg.errors.QueryCanceled):
         query = f"""COPY (SELECT meter, kw, window_status FROM subscribe('{meters.view}', emit => 'final'))
                     TO STDOUT"""
@@ -193,7 +193,7 @@ def test_asyncpg_prepares_a_statement_again_after_a_new_column(node: Node) -> No
 
 def test_asyncpg(node: Node) -> None:
     create_typed_table(node, "asyncpg")
-    meters = Meters(node)
+    meters = StrictMeters(node)
     meters.send(reading(7, 1, extra={"a": 1}), feed="north", progress=at(10))
 
     async def run() -> None:
@@ -335,7 +335,7 @@ IN_SEARCH_PATH = """quote_ident(table_schema) IN (
 
 
 def test_the_queries_that_grafana_sends(node: Node) -> None:
-    meters = Meters(node)
+    meters = StrictMeters(node)
     meters.send(reading(7, 1, 2), reading(7, 61, 4), feed="north", progress=at(70))
     assert node.sql("SELECT current_setting('server_version_num')::int/100 as version") == [(1500,)]
     assert node.sql("SELECT extversion FROM pg_extension WHERE extname = 'timescaledb'") == []

@@ -14,7 +14,7 @@ from typing import Any
 import pytest
 
 from harness.cluster import Cluster, Node, eventually
-from harness.meters import Meters, at, next_with, reading, stream, subscribe
+from harness.meters import Meters, StrictMeters, at, next_with, reading, stream, subscribe
 
 
 @pytest.fixture
@@ -40,7 +40,7 @@ def test_sql_gives_columns_and_exact_values(node: Node) -> None:
 
 
 def test_statements_of_one_body_share_a_session(node: Node) -> None:
-    meters = Meters(node, view=False)
+    meters = StrictMeters(node, view=False)
     reply = node.http("/v1/sql", f"""SET millrace.on_error = 'aside';
         INSERT INTO {meters.table} (meter, ts, kw) VALUES (1, '{at(0)}', 1), (1, '{at(0)}', 2)""")
     assert reply.status == 200 and "1 conflict" in reply.json()["warnings"][0]["message"]
@@ -69,7 +69,7 @@ def test_a_large_result_is_streamed_whole(node: Node) -> None:
 
 
 def test_a_window_is_revised_and_then_final(node: Node) -> None:
-    meters = Meters(node)
+    meters = StrictMeters(node)
     with subscribe(node, view=meters.view) as messages:
         meters.send(reading(1, 1), reading(2, 2), feed="north")
         first = next_with(messages, status="provisional")
@@ -85,7 +85,7 @@ def test_a_window_is_revised_and_then_final(node: Node) -> None:
 
 
 def test_a_subscription_starts_where_it_is_told_on_any_node(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = StrictMeters(shared_cluster[0])
     meters.send(*(reading(1, second) for second in range(0, 40, 10)), feed="north", progress=at(40))
     with subscribe(shared_cluster[0], view=meters.view, emit="final", since=at(10)) as messages:
         finals = [next_with(messages, type="window") for _ in range(3)]
@@ -97,7 +97,7 @@ def test_a_subscription_starts_where_it_is_told_on_any_node(shared_cluster: Clus
 
 
 def test_server_sent_events_resume_every_view_from_the_last_id(node: Node) -> None:
-    both = [Meters(node), Meters(node)]
+    both = [StrictMeters(node), StrictMeters(node)]
     path = f"/v1/subscribe?view={both[0].view}&view={both[1].view}&emit=final&from={at(0)}"
 
     def read_windows(count: int, headers: dict[str, str]) -> tuple[list[tuple[str, str]], str]:
@@ -121,7 +121,7 @@ def test_server_sent_events_resume_every_view_from_the_last_id(node: Node) -> No
 
 
 def test_server_sent_events_resume_from_before_the_first_window(node: Node) -> None:
-    meters = Meters(node)
+    meters = StrictMeters(node)
     path = f"/v1/subscribe?view={meters.view}&emit=final"
     with stream(node, path, {"Accept": "text/event-stream"}) as response:
         first_id = next(line for line in itertools.islice(response, 30) if line.startswith(b"id: "))
@@ -132,7 +132,7 @@ def test_server_sent_events_resume_from_before_the_first_window(node: Node) -> N
 
 
 def test_the_id_of_server_sent_events_keeps_up_while_no_window_has_rows(node: Node) -> None:
-    meters = Meters(node)
+    meters = StrictMeters(node)
     meters.send(feed="north", progress=at(10))
     path = f"/v1/subscribe?view={meters.view}&emit=final"
     with stream(node, path, {"Accept": "text/event-stream"}) as response:
@@ -154,7 +154,7 @@ def test_a_dropped_view_ends_its_subscription_with_an_error(node: Node) -> None:
 
 
 def test_a_subscriber_that_stops_reading_slows_nobody_and_misses_nothing(node: Node) -> None:
-    meters = Meters(node)
+    meters = StrictMeters(node)
     ends = [at(second) for second in range(10, 90, 10)]
 
     def rows_by_window(messages: Iterator[Any]) -> Counter[str]:

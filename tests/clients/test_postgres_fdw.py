@@ -4,12 +4,12 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster
-from harness.meters import Meters, at, reading
+from harness.meters import Meters, StrictMeters, at, reading
 from harness.postgres import running_postgres
 
 
 def test_a_schema_is_imported_and_read(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = StrictMeters(shared_cluster[0])
     meters.save(*(reading(meter, 1, meter) for meter in range(1, 251)), feed="north", progress=at(10))
     with running_postgres() as dsn, psycopg.connect(dsn, autocommit=True) as postgres:
         postgres.execute(f"""
@@ -35,7 +35,7 @@ def test_a_schema_is_imported_and_read(shared_cluster: Cluster) -> None:
 
 
 def test_repeatable_read_allows_one_read_and_no_write(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = StrictMeters(shared_cluster[0])
     read, write = f"SELECT count(*) FROM {meters.table}", f"INSERT INTO {meters.table} VALUES (1, '{at(1)}')"
     with meters.node.connect() as connection:
         for refused in (read, f"RESET ALL; {read}", f"SELECT * FROM {meters.view}", write,

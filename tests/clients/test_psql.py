@@ -8,12 +8,12 @@ import pytest
 
 from harness.cluster import Cluster, Node
 from harness.known import known_issue, where_it_shows
-from harness.meters import Meters, at
+from harness.meters import Meters, StrictMeters, at
 
 
 @pytest.fixture(scope="module")
 def meters(shared_cluster: Cluster) -> Meters:
-    return Meters(shared_cluster[0])
+    return StrictMeters(shared_cluster[0])
 
 
 def psql(node: Node, *commands: str) -> str:

@@ -32,14 +32,10 @@ def ndjson(records: Iterable[object]) -> str:
 
 
 class Meters:
-    """Unless `options` say otherwise it saves no late records, so that a watermark which ran ahead shows."""
-
     def __init__(self, node: Node, options: str = "", view: bool = True, partitions: int = 4) -> None:
         self.node = node
         self.table = f"readings_{next(_numbers)}"
         self.view = f"{self.table}_load"
-        if "allowed_lateness" not in options:
-            options += ", allowed_lateness = '0'"
         node.sql(f"""CREATE TABLE {self.table} (
                        meter bigint, ts timestamptz, kw numeric(9,3), note text, extra jsonb,
                        PRIMARY KEY (meter, ts)
@@ -93,6 +89,15 @@ class Meters:
     def await_watermark(self, time: str) -> None:
         """An election delays it. This gives up before any hold or feed that is in its way would time out."""
         eventually(lambda: self.watermark() == time, 20)
+
+
+class StrictMeters(Meters):
+    """Unless `options` say otherwise it saves no late records, so that a watermark which ran ahead shows."""
+
+    def __init__(self, node: Node, options: str = "", view: bool = True, partitions: int = 4) -> None:
+        if "allowed_lateness" not in options:
+            options += ", allowed_lateness = '0'"
+        super().__init__(node, options, view, partitions)
 
 
 @contextmanager

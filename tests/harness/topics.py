@@ -8,20 +8,20 @@ from typing import Any
 from harness.broker import Broker
 from harness.changing_broker import ChangingBroker
 from harness.cluster import Cluster, Node, eventually
-from harness.meters import Meters, reading
+from harness.meters import StrictMeters, reading
 
 
 def readers_started(cluster: Cluster) -> int:
     return sum(node.metric("millrace_kafka_readers_started_total") for node in cluster.nodes)
 
 
-def first_reader(cluster: Cluster, topic: Meters) -> Node:
+def first_reader(cluster: Cluster, topic: StrictMeters) -> Node:
     [(address,)] = eventually(lambda: topic.node.sql(f"""SELECT node FROM millrace.subscriptions
         WHERE subscription = '{topic.table}' AND reader = 0 AND node IS NOT NULL"""))
     return next(node for node in cluster.nodes if node.address == address)
 
 
-class Topic(Meters):
+class Topic(StrictMeters):
     """A table, with a topic, a subscription and a consumer group of the same name."""
 
     def __init__(self, node: Node, broker: Broker, partitions: int, options: str = "") -> None:
@@ -60,7 +60,7 @@ class Topic(Meters):
         return self.broker.committed(self.table, partition, group=self.table)
 
 
-class ChangingTopic(Meters):
+class ChangingTopic(StrictMeters):
     """The same on a broker whose logs a test can replace."""
 
     def __init__(self, node: Node, broker: ChangingBroker) -> None:

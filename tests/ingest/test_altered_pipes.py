@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 from harness.cluster import PROGRAM, Cluster, eventually
-from harness.meters import Meters, at, ndjson, reading
+from harness.meters import Meters, StrictMeters, at, ndjson, reading
 
 
 def pipe_across(meters: Meters, change: str, later: list[object], *flags: str,
@@ -34,7 +34,7 @@ def test_only_a_pipe_of_times_with_offsets_outlasts_a_change_of_zone(shared_clus
 
 @pytest.mark.parametrize("options", ["", ", open_column = 'extra'"])
 def test_a_pipe_takes_up_a_new_column(shared_cluster: Cluster, options: str) -> None:
-    meters = Meters(shared_cluster[0], options, view=False)
+    meters = StrictMeters(shared_cluster[0], options, view=False)
     later: list[object] = [reading(2, 0), reading(3, 0, volts=230), reading(4, 0, volts="n/a"), reading(5, 0)]
     assert pipe_across(meters, "ADD COLUMN volts int", later, "--on-error", "aside") == (0, 4)
     assert meters.node.sql(f"SELECT meter, volts FROM {meters.table} WHERE volts > 0") == [(3, 230)]
@@ -48,7 +48,7 @@ def test_a_pipe_ends_only_at_a_field_that_is_still_no_column(shared_cluster: Clu
 
 
 def test_a_pipe_keeps_a_value_that_does_not_fit_the_column_of_its_old_field(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], ", open_column = 'extra'", view=False)
+    meters = StrictMeters(shared_cluster[0], ", open_column = 'extra'", view=False)
     later: list[object] = [reading(2, 0, volts="n/a"), reading(3, 0, volts=230)]
     assert pipe_across(meters, "ADD COLUMN volts int", later, "--on-error", "aside", volts=229)[0] == 0
     assert meters.node.sql(f"SELECT volts FROM {meters.table} WHERE meter = 3") == [(230,)]

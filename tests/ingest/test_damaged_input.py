@@ -13,7 +13,7 @@ from contextlib import closing
 import pytest
 
 from harness.cluster import PROGRAM, Cluster, eventually
-from harness.meters import Meters, at
+from harness.meters import Meters, StrictMeters, at
 
 NINE = "2026-02-02T09:00:00Z"
 
@@ -67,7 +67,7 @@ def test_a_pipe_that_ends_within_a_line_saves_no_part_of_a_value(shared_cluster:
 
 
 def test_a_load_goes_on_when_nobody_reads_its_messages(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], view=False)
+    meters = StrictMeters(shared_cluster[0], view=False)
     unread, messages = os.pipe()
     os.close(unread)
     with open(messages, "wb") as lost:
@@ -81,7 +81,7 @@ def test_a_load_goes_on_when_nobody_reads_its_messages(shared_cluster: Cluster) 
 
 @pytest.mark.parametrize("way", ["pipe", "http"])
 def test_a_feed_is_not_silent_while_its_input_waits_for_a_checksum(shared_cluster: Cluster, way: str) -> None:
-    meters = Meters(shared_cluster[0], ", feed_timeout = '3 seconds'")
+    meters = StrictMeters(shared_cluster[0], ", feed_timeout = '3 seconds'")
     data = gzip.compress("".join(["meter,ts\n", *(f"{meter},{at(1)}\n" for meter in range(100))]).encode(), 0)
     feeds = f"SELECT feed FROM millrace.feeds WHERE table_name = '{meters.table}'"
 
@@ -106,7 +106,7 @@ def test_a_feed_is_not_silent_while_its_input_waits_for_a_checksum(shared_cluste
 
 @pytest.mark.parametrize("members", [1, 8])
 def test_an_unnamed_upload_is_waited_for_until_it_can_deliver(shared_cluster: Cluster, members: int) -> None:
-    meters = Meters(shared_cluster[0], ", feed_timeout = '3 seconds'")
+    meters = StrictMeters(shared_cluster[0], ", feed_timeout = '3 seconds'")
     rows = ["meter,ts\n", *(f"{meter},{at(1000)}\n" for meter in range(159))]
     size = len(rows) // members
     data = b"".join(gzip.compress("".join(rows[i:i + size]).encode(), 0) for i in range(0, len(rows), size))

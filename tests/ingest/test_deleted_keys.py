@@ -5,7 +5,7 @@ from collections.abc import Callable
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.meters import Meters, at
+from harness.meters import StrictMeters, at
 from harness.postgres import ask
 from harness.programs import PREVIOUS
 
@@ -37,7 +37,7 @@ def test_a_replay_revives_no_deleted_version_over_a_lower_one(shared_cluster: Cl
 
 
 def test_restate_saves_a_late_insert_that_followed_the_deletion(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], partitions=1)
+    meters = StrictMeters(shared_cluster[0], partitions=1)
     table = meters.table
 
     def insert(meter: int, kw: int) -> str:

@@ -15,12 +15,12 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.meters import Meters, at, ndjson, reading
+from harness.meters import Meters, StrictMeters, at, ndjson, reading
 
 
 @pytest.fixture
 def meters(shared_cluster: Cluster) -> Meters:
-    return Meters(shared_cluster[0])
+    return StrictMeters(shared_cluster[0])
 
 
 def test_a_record_is_saved_once_through_any_node(meters: Meters, shared_cluster: Cluster) -> None:
@@ -34,7 +34,7 @@ def test_a_record_is_saved_once_through_any_node(meters: Meters, shared_cluster:
 
 
 def test_rows_set_aside_are_listed_and_are_an_error_unless_expected(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], ", retention = '1 day'")
+    meters = StrictMeters(shared_cluster[0], ", retention = '1 day'")
     assert meters.send(reading(1, 0)).status == 200
     meters.node.sql(f"CALL seal('{meters.table}', timestamptz '{at(60)}')")
     eventually(lambda: meters.send(reading(9, -200_000)).json()["aside"] == [{"row": 1, "reason": "expired"}])
@@ -177,7 +177,7 @@ def test_mistaken_requests_say_what_is_wrong(meters: Meters) -> None:
 
 @pytest.mark.slow
 def test_without_a_majority_rows_are_unacknowledged_and_safe_to_send_again(cluster: Cluster) -> None:
-    meters = Meters(cluster[0])
+    meters = StrictMeters(cluster[0])
     records = [reading(meter, 0) for meter in range(20)]
     cluster[1].kill()
     cluster[2].kill()

@@ -10,7 +10,7 @@ import pytest
 
 from harness.cluster import Cluster, eventually
 from harness.files import files_under
-from harness.meters import Meters
+from harness.meters import Meters, StrictMeters
 
 # Sends a file with the options given, and returns the error if there is one.
 Load = Callable[..., str | None]
@@ -105,7 +105,7 @@ def test_copy_keeps_both_readings_of_an_hour_that_comes_twice(meters: Meters) ->
 
 @pytest.mark.parametrize("place", ["memory", "disk"])
 def test_a_resend_is_a_duplicate_however_its_values_are_held(cluster: Cluster, place: str) -> None:
-    meters = Meters(cluster[0], ", open_column = 'extra'", view=False, partitions=1)
+    meters = StrictMeters(cluster[0], ", open_column = 'extra'", view=False, partitions=1)
 
     def outcomes(*records: dict[str, object]) -> list[str]:
         reply = meters.send(*(record | {"ts": NINE} for record in records), epoch="ms").json()

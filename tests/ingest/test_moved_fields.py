@@ -9,7 +9,7 @@ import pytest
 
 from harness.cluster import Cluster, eventually
 from harness.files import files_under
-from harness.meters import Meters
+from harness.meters import Meters, StrictMeters
 
 NINE = "2026-02-02T09:00:00Z"
 GERMAN = {"decimal": "comma", "zone": "Europe/Berlin", "date_order": "dmy", "null": "n.v.",
@@ -60,7 +60,7 @@ def test_a_number_is_the_same_however_it_was_spelt(shared_cluster: Cluster) -> N
 
 
 def test_a_late_record_is_shown_once_and_restated_with_its_fields_moved(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], ", open_column = 'extra'", view=False)
+    meters = StrictMeters(shared_cluster[0], ", open_column = 'extra'", view=False)
     meters.node.sql(f"CALL seal('{meters.table}', '2026-02-03')")
     assert outcomes(meters, row(1), row(2), row(3, kwh="many")) == ["late"] * 3
     add_columns(meters)
@@ -92,12 +92,12 @@ def test_a_null_word_with_an_exponent_is_not_restated_as_a_value(shared_cluster:
 
 
 def test_a_number_with_an_exponent_is_restated_into_text_as_it_was_spelt(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], ", open_column = 'extra'", view=False)
+    meters = StrictMeters(shared_cluster[0], ", open_column = 'extra'", view=False)
     assert restated_number(meters, "1e3", "text") == ("1e3", 1)
 
 
 def test_each_late_record_keeps_its_own_spellings(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], ", open_column = 'extra'", view=False)
+    meters = StrictMeters(shared_cluster[0], ", open_column = 'extra'", view=False)
     spellings = ["1e3", "1000", "1E+3", "-0.0", "10e2"]
     sent = [(meter, spellings[meter % 5], spellings[meter % 3]) for meter in range(200) if meter % 7]
     body = "".join(f'{{"meter": {meter}, "ts": "{NINE if meter % 7 else "never"}", '
@@ -118,14 +118,14 @@ def test_each_late_record_keeps_its_own_spellings(shared_cluster: Cluster) -> No
 
 
 def test_an_empty_open_column_is_not_null(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], ", open_column = 'extra'", view=False)
+    meters = StrictMeters(shared_cluster[0], ", open_column = 'extra'", view=False)
     bodies = [f'{{"meter": 1, "ts": "{NINE}"{rest}}}' for rest in ("", ', "extra": {}')]
     replies = [meters.post(body, "application/x-ndjson", on_error="aside").json() for body in bodies]
     assert (replies[0]["saved"], replies[1]["duplicate"]) == (1, 0)
 
 
 def test_a_field_is_not_read_by_the_only_convention_that_fits(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], ", open_column = 'extra'", view=False)
+    meters = StrictMeters(shared_cluster[0], ", open_column = 'extra'", view=False)
     meters.post(f"meter,ts,f\n1,{NINE},1.250\n", "text/csv")
     meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN f int")
     reply = meters.post(f"meter,ts,f\n1,{NINE},1250\n", "text/csv", on_error="aside").json()
@@ -135,7 +135,7 @@ def test_a_field_is_not_read_by_the_only_convention_that_fits(shared_cluster: Cl
 @pytest.mark.parametrize("added_before", [True, False])
 def test_a_late_record_keeps_its_meaning_through_a_restore(
         make_cluster: Callable[..., Cluster], cluster: Cluster, tmp_path: Path, added_before: bool) -> None:
-    meters = Meters(cluster[0], ", open_column = 'extra'", view=False)
+    meters = StrictMeters(cluster[0], ", open_column = 'extra'", view=False)
     meters.node.sql(f"CALL seal('{meters.table}', '2026-02-03')")
     assert outcomes(meters, row(1)) == ["late"]
     if added_before:
@@ -168,7 +168,7 @@ def test_a_restore_keeps_which_column_was_open_for_a_late_record(
 
 
 def test_a_resend_is_a_duplicate_after_the_open_column_is_reset(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], ", open_column = 'extra'", view=False)
+    meters = StrictMeters(shared_cluster[0], ", open_column = 'extra'", view=False)
     meters.save({"meter": 1, "ts": NINE, "x": 1})
     meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN x int")
     meters.node.sql(f"ALTER TABLE {meters.table} RESET (open_column)")

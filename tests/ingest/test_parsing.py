@@ -16,7 +16,7 @@ import psycopg
 import pytest
 
 from harness.cluster import PROGRAM, Cluster, eventually
-from harness.meters import Meters
+from harness.meters import Meters, StrictMeters
 
 NINE = "2026-02-02T09:00:00Z"
 
@@ -44,7 +44,7 @@ def piped(cluster: Cluster, meters: Meters, *options: str) -> Iterator[Callable[
 
 @pytest.mark.parametrize("times", ["11:00 12:00 13:00 14:00", "01:00 02:00 02:00 03:00"])
 def test_sending_the_listed_rows_again_saves_every_reading(cluster: Cluster, times: str) -> None:
-    meters = Meters(cluster[0], view=False)
+    meters = StrictMeters(cluster[0], view=False)
     hours = [[f"{meter},2025-10-26 {time},{kw}\n" for meter in range(10)] + [",\n", " \n"]
              for kw, time in enumerate(times.split())]
     rows = [line for hour in hours for line in hour if line.strip()]
@@ -73,7 +73,7 @@ def test_sending_the_listed_rows_again_saves_every_reading(cluster: Cluster, tim
 
 
 def test_a_line_of_separators_counts_as_a_row(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], view=False)
+    meters = StrictMeters(shared_cluster[0], view=False)
     body = f',\nmeter,ts\n,\n\n1,{NINE}\n"",\n , \n \nx,{NINE}\n,\ny,{NINE}\n,\n'
     reply = meters.post(body, "text/csv", on_error="aside").json()
     assert [[entry["row"] for entry in reply[part]] for part in ("aside", "causes")] == [[5, 7], [5, 7]]
@@ -81,7 +81,7 @@ def test_a_line_of_separators_counts_as_a_row(shared_cluster: Cluster) -> None:
 
 @pytest.mark.parametrize("way", ["feed", "http", "copy"])
 def test_a_night_of_many_meters_loads_whole(shared_cluster: Cluster, way: str) -> None:
-    meters = Meters(shared_cluster[0], view=False)
+    meters = StrictMeters(shared_cluster[0], view=False)
     times = ("01:30", "02:00", "02:30", "02:00", "02:30", "03:00")
     text = "meter,ts,kw\n" + "".join(f"{meter},2025-10-26 {time},{number}\n"
                                      for number, time in enumerate(times) for meter in range(20_000))
@@ -100,7 +100,7 @@ def test_a_night_of_many_meters_loads_whole(shared_cluster: Cluster, way: str) -
 
 
 def test_a_pipe_is_waited_for_while_it_is_in_the_repeated_hour(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], ", feed_timeout = '5 seconds'", view=False)
+    meters = StrictMeters(shared_cluster[0], ", feed_timeout = '5 seconds'", view=False)
     feeds = f"SELECT feed, state FROM millrace.feeds WHERE table_name = '{meters.table}' ORDER BY 1"
     with piped(shared_cluster, meters, "--zone", "Europe/Berlin", "--name", "north") as write:
         write("meter,ts,kw\n7,2025-10-26 01:00,1\n")
@@ -180,7 +180,7 @@ def test_insert_refuses_a_local_time_that_comes_twice_or_never(shared_cluster: C
 
 @pytest.mark.parametrize("zone", ["Europe/Berlin", "UTC", "America/New_York"])
 def test_a_time_that_names_its_zone_is_right_or_refused(shared_cluster: Cluster, zone: str) -> None:
-    meters = Meters(shared_cluster[0], view=False)
+    meters = StrictMeters(shared_cluster[0], view=False)
     times = [f"{hour:02}:{minute:02}:00" for hour in (1, 2, 2, 3) for minute in (0, 15, 30, 45)]
     rows = "".join(f"7,2025-10-26 {time} Europe/Berlin,{step}\n" for step, time in enumerate(times))
     spring = "8,2025-03-30 02:30:00 Europe/Berlin,0\n"
@@ -278,7 +278,7 @@ def test_another_timestamp_that_is_an_hour_off_its_usual_distance_is_not_misplac
 
 
 def test_an_open_field_in_the_repeated_hour_is_not_restated_by_a_guess(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], ", open_column = 'extra'", view=False)
+    meters = StrictMeters(shared_cluster[0], ", open_column = 'extra'", view=False)
     rows = "meter,ts,until\n1,2025-10-26 01:30,2025-10-26 01:45\n1,2025-10-26 01:45,2025-10-26 02:00\n"
     meters.node.sql(f"CALL seal('{meters.table}', '2025-10-27')")
     meters.post(rows, "text/csv", zone="Europe/Berlin")
@@ -290,7 +290,7 @@ def test_an_open_field_in_the_repeated_hour_is_not_restated_by_a_guess(shared_cl
 
 
 def test_the_watermark_is_not_moved_to_the_later_of_two_times(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = StrictMeters(shared_cluster[0])
     meters.send(feed="north", zone="Europe/Berlin", progress="2025-10-26 02:30")
     with meters.node.connect() as connection:
         connection.execute("SET TIME ZONE 'Europe/Berlin'")

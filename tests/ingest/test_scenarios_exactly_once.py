@@ -6,11 +6,11 @@ from contextlib import closing
 from http.client import HTTPConnection
 
 from harness.cluster import Cluster, eventually
-from harness.meters import Meters, at, ndjson, reading
+from harness.meters import StrictMeters, at, ndjson, reading
 
 
 def test_a_batch_whose_reply_was_lost_in_a_failover_counts_once(cluster: Cluster) -> None:
-    meters = Meters(cluster[0])
+    meters = StrictMeters(cluster[0])
     records = [reading(meter, second) for meter in range(20) for second in range(10)]
     with closing(HTTPConnection(cluster[0].http_address)) as unread:
         unread.request("POST", meters.path(feed="north"), ndjson(records))
@@ -24,7 +24,7 @@ def test_a_batch_whose_reply_was_lost_in_a_failover_counts_once(cluster: Cluster
 
 
 def test_of_a_half_repeated_batch_exactly_the_new_records_count(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = StrictMeters(shared_cluster[0])
     records = [reading(meter, second) for second in range(10) for meter in range(20)]
     meters.send(*records[:100], feed="north", progress=at(0))
     random.Random(1).shuffle(records)
@@ -35,7 +35,7 @@ def test_of_a_half_repeated_batch_exactly_the_new_records_count(shared_cluster: 
 
 
 def test_restarts_multiply_no_row_of_a_view(cluster: Cluster) -> None:
-    meters = Meters(cluster[0])
+    meters = StrictMeters(cluster[0])
     meters.send(*(reading(meter, second) for meter in (1, 2) for second in (0, 5, 10)),
                 feed="north", progress=at(10))
     query = f"SELECT meter, kw, window_status FROM {meters.view} ORDER BY window_end, meter"
@@ -46,7 +46,7 @@ def test_restarts_multiply_no_row_of_a_view(cluster: Cluster) -> None:
 
 
 def test_an_open_window_remembers_its_records_across_a_crash(cluster: Cluster) -> None:
-    meters = Meters(cluster[0])
+    meters = StrictMeters(cluster[0])
     assert meters.send(*(reading(1, second) for second in range(5)), feed="north").status == 200
     cluster.restart()
     assert meters.send(reading(1, 5), reading(1, 6), feed="north", progress=at(10)).status == 200
@@ -55,7 +55,7 @@ def test_an_open_window_remembers_its_records_across_a_crash(cluster: Cluster) -
 
 
 def test_views_made_before_during_and_after_ingest_agree(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], view=False)
+    meters = StrictMeters(shared_cluster[0], view=False)
     window = "HOP({table}, ts, INTERVAL '5 seconds', INTERVAL '20 seconds')"
 
     def ingest() -> None:

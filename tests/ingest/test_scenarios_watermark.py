@@ -12,13 +12,13 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.meters import START, Meters, at, ndjson, next_with, reading, subscribe
+from harness.meters import START, Meters, StrictMeters, at, ndjson, next_with, reading, subscribe
 
 STRICT = ", allowed_lateness = '0'"
 
 
 def test_the_last_window_of_a_quiet_stream_closes_under_idle_advance(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], ", idle_advance = '1 second'")
+    meters = StrictMeters(shared_cluster[0], ", idle_advance = '1 second'")
     with subscribe(meters.node, view=meters.view, emit="final", since=at(0)) as messages:
         assert meters.send(reading(1, 1), reading(1, 2), reading(1, 3), feed="north").status == 200
         assert [row["kw"] for row in next_with(messages, status="final")["rows"]] == [3]
@@ -28,7 +28,7 @@ def test_empty_partitions_hold_no_window_but_one_without_a_majority_does(
         make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(5)
     cluster.form()
-    meters = Meters(cluster[0], partitions=64)
+    meters = StrictMeters(cluster[0], partitions=64)
     meters.send(reading(1, 1), reading(1, 11), feed="north", progress=at(10))
     meters.await_watermark(at(10))
     assert meters.finals() == [(at(10), 1, 1)]
@@ -102,7 +102,7 @@ def test_a_request_of_nothing_but_wrong_clocks_closes_no_window(cluster: Cluster
 
 
 def test_a_daily_view_shows_what_arrives_on_the_day_it_is_created(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], view=False)
+    meters = StrictMeters(shared_cluster[0], view=False)
     meters.create_view(meters.view, "TUMBLE({table}, ts, INTERVAL '1 day')")
     now = datetime.now(timezone.utc)
     meters.node.sql(f"INSERT INTO {meters.table} VALUES (1, '{now}', 7)")

@@ -14,7 +14,7 @@ import pytest
 
 from harness.cluster import PROGRAM, Cluster, eventually
 from harness.known import known_issue, where_it_shows
-from harness.meters import Meters, at, ndjson, reading
+from harness.meters import Meters, StrictMeters, at, ndjson, reading
 
 # Such a table shows every record that the watermark passes, by setting it aside.
 STRICT = ", allowed_lateness = '0'"
@@ -296,7 +296,7 @@ def test_a_restored_table_waits_for_the_feeds_that_were_open(make_cluster: Calla
     old, new = make_cluster(), make_cluster()
     old.form()
     new.form()
-    meters = Meters(old[0])
+    meters = StrictMeters(old[0])
     for feed in ("south", "north"):
         meters.save(reading(1, 0), feed=feed, progress=at(10))
     old.run("backup", tmp_path / "backup")
@@ -330,7 +330,7 @@ def test_overlapping_transactions_hold_the_watermark_behind_their_records(shared
     "clients-11: from the fifth of a chain, a write lets the watermark move"))])
 def test_the_last_of_a_long_chain_of_writes_may_go_back_in_time(shared_cluster: Cluster,
                                                                 options: str) -> None:
-    meters = Meters(shared_cluster[0], options)
+    meters = StrictMeters(shared_cluster[0], options)
     insert = f"INSERT INTO {meters.table} (meter, ts) SELECT generate_series(1, 5), %s::timestamptz".encode()
     with meters.node.connect() as one, meters.node.connect() as other:
         one.execute("BEGIN")
@@ -364,7 +364,7 @@ def test_a_transaction_is_shown_to_hold_the_watermark(shared_cluster: Cluster) -
 
 @pytest.mark.parametrize("number", range(3))  # One of them leads the clock.
 def test_a_stopped_node_does_not_leave_its_transactions_holding(cluster: Cluster, number: int) -> None:
-    meters, node = Meters(cluster[number - 1]), cluster[number]
+    meters, node = StrictMeters(cluster[number - 1]), cluster[number]
     with closing(node.connect()) as connection:
         connection.execute("BEGIN")
         connection.execute(f"INSERT INTO {meters.table} (meter, ts) VALUES (1, '{at(0)}')".encode())
@@ -394,7 +394,7 @@ def open_feeds(meters: Meters) -> list[str]:
 
 @pytest.mark.parametrize("options", [STRICT, FORGIVING])
 def test_finals_wait_for_a_failed_load_until_it_is_sent_whole(shared_cluster: Cluster, options: str) -> None:
-    meters = Meters(shared_cluster[0], options)
+    meters = StrictMeters(shared_cluster[0], options)
     meters.save(feed="north", progress=at(5))
     fail_part_way(shared_cluster, meters, 10)
     meters.save(feed="north", progress=at(500))
@@ -470,7 +470,7 @@ def test_pipes_that_are_loaded_as_files_close_their_named_feeds(shared_cluster: 
 @pytest.mark.parametrize("options", [STRICT, FORGIVING])
 def test_a_write_that_begins_while_another_holds_the_watermark_holds_it_there(shared_cluster: Cluster,
                                                                               options: str) -> None:
-    meters = Meters(shared_cluster[0], options)
+    meters = StrictMeters(shared_cluster[0], options)
     meters.save(feed="north", progress=at(5))
     meters.await_watermark(at(5))
     with meters.node.connect(autocommit=False) as first, meters.node.connect(autocommit=False) as second:

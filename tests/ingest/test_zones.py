@@ -9,7 +9,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster
-from harness.meters import Meters
+from harness.meters import Meters, StrictMeters
 
 LOCAL = "2025-07-01 12:00:00"
 BERLIN = ", zone = 'Europe/Berlin'"
@@ -169,7 +169,7 @@ def test_only_the_event_time_needs_a_zone(shared_cluster: Cluster) -> None:
 
 @pytest.mark.parametrize("way", ["feed", "http"])
 def test_a_load_goes_by_its_option_and_then_by_the_table(shared_cluster: Cluster, way: str) -> None:
-    meters = Meters(shared_cluster[0], view=False, partitions=1)
+    meters = StrictMeters(shared_cluster[0], view=False, partitions=1)
 
     def load(time: str, **options: str) -> str:
         """Gives the error."""
@@ -200,7 +200,7 @@ def test_a_running_load_stops_when_the_tables_zone_changes(shared_cluster: Clust
 
 
 def test_a_seal_is_in_the_tables_zone(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], BERLIN, partitions=1)
+    meters = StrictMeters(shared_cluster[0], BERLIN, partitions=1)
     with meters.node.connect() as connection:
         connection.execute(f"CALL seal('{meters.table}', '{LOCAL}')".encode())
         assert meters.watermark() == "2025-07-01T10:00:00Z"

@@ -8,7 +8,7 @@ import pytest
 
 from harness.cluster import Cluster, Node, eventually
 from harness.files import files_under
-from harness.meters import Meters, reading
+from harness.meters import Meters, StrictMeters, reading
 from harness.shims import form_with_shims, set_shims
 
 
@@ -74,7 +74,7 @@ def test_retention_goes_on(full: Cluster) -> None:
 def test_a_restatement_is_refused_until_there_is_room(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster()
     form_with_shims(cluster)
-    meters = Meters(cluster[0])
+    meters = StrictMeters(cluster[0])
     meters.save(reading(1, 1))
     cluster[0].sql(f"CALL seal('{meters.table}', now())")
     eventually(meters.finals)   # Until then, the record might be saved.

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.meters import Meters, at, ndjson, reading
+from harness.meters import StrictMeters, at, ndjson, reading
 
 FEED = 'north "east"'
 
@@ -19,7 +19,7 @@ def test_an_operator_sees_which_feed_is_slowed_and_why(make_cluster: Callable[..
     cluster = make_cluster()
     cluster.slow_down_disks()
     cluster.form()
-    meters = Meters(cluster[0], view=view)
+    meters = StrictMeters(cluster[0], view=view)
     body = "meter,ts,note\n" + "".join(f"{meter},{at(0)},{meter:0999}\n" for meter in range(4000))
     seen = threading.Event()
 
@@ -52,7 +52,7 @@ def test_an_operator_sees_which_feed_is_slowed_and_why(make_cluster: Callable[..
 
 
 def test_a_resend_opens_no_feed_and_moves_no_progress(shared_cluster: Cluster, tmp_path: Path) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = StrictMeters(shared_cluster[0])
     meters.send(reading(1, 0), feed="live", progress=at(10))
     eventually(meters.finals)
     meters.node.sql(f"CALL close_feed('{meters.table}', 'live')")

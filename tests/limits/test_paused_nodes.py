@@ -14,7 +14,7 @@ import pytest
 
 from harness.cluster import KERNEL_TICKS, Cluster, Node, eventually
 from harness.known import known_issue, where_it_shows
-from harness.meters import Meters, at, ndjson, next_with, reading, subscribe
+from harness.meters import Meters, StrictMeters, at, ndjson, next_with, reading, subscribe
 
 LONG_WAIT = 1.5  # Longer than a node may keep a request waiting and still take it for wanted.
 STARTUP = b"\0\0\0\x17\0\3\0\0user\0millrace\0\0"
@@ -66,7 +66,7 @@ def standing_still(node: Node) -> Iterator[None]:
 
 @pytest.fixture
 def meters(cluster: Cluster) -> Meters:
-    return Meters(cluster[2])
+    return StrictMeters(cluster[2])
 
 
 def test_a_resumed_node_drops_what_its_clients_gave_up(meters: Meters) -> None:
@@ -135,7 +135,7 @@ def test_a_statement_that_outlives_a_pause_does_not_undo_its_second_try(cluster:
     sound, paused = cluster[0], cluster[2]
     connection = connect(paused.http_port) if way == "http" else log_in(paused)
     if way == "read before":
-        gate = Meters(sound)
+        gate = StrictMeters(sound)
         gate.save(reading(1, 0), feed="f")
         final = f"SELECT kw FROM subscribe('{gate.view}', emit => 'final', since => '{at(0)}') LIMIT 1"
         connection.sendall(query(f"{final}; {script}") + TERMINATE)
@@ -208,7 +208,7 @@ def test_now_is_when_the_request_arrived(meters: Meters, kept_alive: bool, trick
 
 
 def test_a_feed_goes_on_without_a_stalled_request_and_finals_say_so(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], ", feed_timeout = '1 second'", partitions=1)
+    meters = StrictMeters(shared_cluster[0], ", feed_timeout = '1 second'", partitions=1)
     meters.save(reading(1, 0), feed="f", progress=at(0))
     first, rest = ndjson([reading(1, 1)]), ndjson([reading(2, 2)])
     with connect(meters.node.http_port) as stalled:
@@ -229,7 +229,7 @@ def test_a_feed_goes_on_without_a_stalled_request_and_finals_say_so(shared_clust
 @pytest.mark.parametrize("is_closed", [False, True])
 def test_finals_name_a_stalled_request_though_its_feed_has_been_away(shared_cluster: Cluster,
                                                                      is_closed: bool) -> None:
-    meters = Meters(shared_cluster[0], ", feed_timeout = '1 second'", partitions=1)
+    meters = StrictMeters(shared_cluster[0], ", feed_timeout = '1 second'", partitions=1)
     meters.save(feed="f", progress=at(0))
     first, rest = ndjson([reading(1, 1)]), ndjson([reading(2, 2)])
     state = f"SELECT state FROM millrace.feeds WHERE table_name = '{meters.table}' AND feed = 'f'"
@@ -256,7 +256,7 @@ def test_finals_name_a_stalled_request_though_its_feed_has_been_away(shared_clus
 
 def test_finals_do_not_name_a_stalled_request_that_ended_in_time(shared_cluster: Cluster) -> None:
     for _ in range(2):  # On a busy machine it may not be passed.
-        meters = Meters(shared_cluster[0], ", feed_timeout = '1 second'", partitions=1)
+        meters = StrictMeters(shared_cluster[0], ", feed_timeout = '1 second'", partitions=1)
         meters.save(feed="f", progress=at(0))
         first, rest = ndjson([reading(1, 1)]), ndjson([reading(2, 2)])
         with connect(meters.node.http_port) as stalled:
@@ -277,7 +277,7 @@ def test_an_upload_that_waits_for_memory_is_not_taken_for_stalled(
     cluster = make_cluster(arguments=["--memory", "256MiB"])
     cluster.form()
     node = cluster[0]
-    meters, other = Meters(node, ", feed_timeout = '1 second'"), Meters(node, view=False)
+    meters, other = StrictMeters(node, ", feed_timeout = '1 second'"), StrictMeters(node, view=False)
 
     def compressed(note: str) -> bytes:
         rows = ndjson(reading(meter, 1, note=note) for meter in range(20_000))
@@ -304,7 +304,7 @@ def long_records(node: Node, metric: str) -> int:
 @contextmanager
 def no_room_for_long_records(node: Node) -> Iterator[Callable[[], None]]:
     """Two slow uploads take that of 128 MiB. They keep it for as long as the result is called."""
-    path = Meters(node, view=False).path()
+    path = StrictMeters(node, view=False).path()
     with connect(node.http_port) as first, connect(node.http_port) as second:
         def keep() -> None:
             time.sleep(0.25)
@@ -330,7 +330,7 @@ def copy_a_long_row(meters: Meters, setting: str) -> None:
 def test_a_copy_that_waits_for_memory_is_not_taken_for_stalled(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(arguments=["--memory", "128MiB"])
     cluster.form()
-    meters = Meters(cluster[0], ", feed_timeout = '2 seconds'")  # More than one stall can count for.
+    meters = StrictMeters(cluster[0], ", feed_timeout = '2 seconds'")  # More than one stall can count for.
     meters.save(feed="f", progress=at(0))
     with ThreadPoolExecutor(1) as pool, no_room_for_long_records(meters.node) as keep:
         waiting = pool.submit(copy_a_long_row, meters, "millrace.feed = 'f'")

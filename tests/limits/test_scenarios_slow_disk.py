@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.meters import Meters, at, reading
+from harness.meters import Meters, StrictMeters, at, reading
 
 MEMORY_BYTES = 256 << 20
 ROWS_A_BATCH = 2000
@@ -49,7 +49,7 @@ def test_writers_are_slowed_and_nothing_acknowledged_is_lost(cluster: Cluster) -
 
 
 def test_an_acknowledged_row_is_seen_at_once_on_another_node_while_storage_lags(cluster: Cluster) -> None:
-    meters = Meters(cluster[0], partitions=1)
+    meters = StrictMeters(cluster[0], partitions=1)
     meters.node.sql(f"CALL open_feed('{meters.table}', 'probe')")
     done = False
     with ThreadPoolExecutor() as pool:

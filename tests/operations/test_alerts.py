@@ -3,7 +3,7 @@
 import re
 
 from harness.cluster import ROOT, Cluster, eventually
-from harness.meters import Meters, at, reading
+from harness.meters import Meters, StrictMeters, at, reading
 
 
 def test_the_alerts_name_only_metrics_that_a_node_has(cluster: Cluster) -> None:
@@ -24,7 +24,7 @@ def test_gauges_show_a_held_watermark_and_a_lost_majority(cluster: Cluster) -> N
     def lag() -> int:
         return max(node.metric("millrace_watermark_lag_seconds") for node in cluster.nodes)
 
-    meters = Meters(cluster[0])
+    meters = StrictMeters(cluster[0])
     meters.send(feed="north", progress=at(0))
     eventually(lambda: lag() > 3000)
     meters.send(feed="north", progress="now")

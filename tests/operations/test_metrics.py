@@ -8,7 +8,7 @@ from typing import Any
 from prometheus_client.parser import text_string_to_metric_families
 
 from harness.cluster import ROOT, Cluster, Node, eventually
-from harness.meters import Meters, at, reading
+from harness.meters import Meters, StrictMeters, at, reading
 
 
 def families(node: Node, user: str = "") -> list[Any]:
@@ -52,7 +52,7 @@ def test_all_that_a_busy_cluster_exposes_has_a_help_text(cluster: Cluster, tmp_p
 
 
 def test_records_acknowledgements_and_finals_are_measured_by_table(cluster: Cluster) -> None:
-    meters, idle = Meters(cluster[0], partitions=1), Meters(cluster[0])
+    meters, idle = StrictMeters(cluster[0], partitions=1), StrictMeters(cluster[0])
     table = meters.table
     meters.save(reading(1, 1), reading(2, 1), feed="north", progress=at(10))
     meters.send(reading(3, 1), feed="north", on_error="aside")

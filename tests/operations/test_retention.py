@@ -4,12 +4,12 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.meters import Meters, at, reading
+from harness.meters import StrictMeters, at, reading
 
 
 def test_only_present_views_hold_retention(cluster: Cluster) -> None:
     node = cluster[0]
-    meters = Meters(node, view=False)
+    meters = StrictMeters(node, view=False)
     meters.create_view("yearly", "TUMBLE({table}, ts, INTERVAL '365 days')")
     node.sql(f"INSERT INTO {meters.table} (meter, ts) VALUES (1, now())")
     node.sql(f"CALL seal('{meters.table}', now())")
@@ -28,7 +28,7 @@ def test_only_present_views_hold_retention(cluster: Cluster) -> None:
 
 def test_a_longer_retention_takes_older_records_but_none_that_it_may_have_deleted(cluster: Cluster) -> None:
     node = cluster[0]
-    emptied, unused = Meters(node, view=False), Meters(node, view=False)
+    emptied, unused = StrictMeters(node, view=False), StrictMeters(node, view=False)
     assert emptied.send(reading(1, 1), reading(1, 11)).status == 200
     for meters in emptied, unused:
         node.sql(f"ALTER TABLE {meters.table} SET (retention = '2 seconds')")
@@ -54,7 +54,7 @@ def test_older_records_stay_though_the_clock_has_yet_to_hear_of_a_longer_retenti
     """The clock hears within a round, so it takes several tries to kill it sooner."""
     node = cluster[0]
     changes = ["SET (retention = '1 day')", "RESET (retention)"] * 5
-    tables = [Meters(node, ", retention = '2 seconds'", view=False) for _ in changes]
+    tables = [StrictMeters(node, ", retention = '2 seconds'", view=False) for _ in changes]
     for meters in tables:
         assert meters.send(reading(1, 0)).json()["aside"] == [{"row": 1, "reason": "expired"}]
     eventually(lambda: all(meters.aside() == [] for meters in tables))

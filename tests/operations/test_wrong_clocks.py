@@ -8,7 +8,7 @@ from typing import Any
 
 from harness.cluster import Cluster, Node, eventually
 from harness.known import known_issue, where_it_shows
-from harness.meters import Meters, at, reading
+from harness.meters import StrictMeters, at, reading
 from harness.shims import form_with_shims, set_shims
 
 TABLE = """CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
@@ -108,7 +108,7 @@ def test_the_watermark_ignores_a_short_leap_that_spans_an_election(
 def test_rows_set_aside_after_a_leap_get_the_right_time(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster()
     form_with_shims(cluster)
-    meters, numbers = Meters(cluster[0], view=False, partitions=1), itertools.count()
+    meters, numbers = StrictMeters(cluster[0], view=False, partitions=1), itertools.count()
 
     def stamp_of_future_row(days_ahead: int) -> float:
         eventually(lambda: meters.send(reading(next(numbers), days_ahead * 86_400), feed="f", progress=at(0),

@@ -7,7 +7,7 @@ from collections.abc import Callable
 import pytest
 
 from harness.cluster import Cluster, Node, eventually
-from harness.meters import Meters, at
+from harness.meters import StrictMeters, at
 from harness.published import Alarms, Destinations
 from harness.shims import form_with_shims, set_shims
 
@@ -66,7 +66,7 @@ def keep_apart_from_the_catalog(cluster: Cluster, partitions: int) -> tuple[Alar
         if set(alarms.node.sql(replicas)) == {(node.address,) for node in others}:
             return alarms, others
         alarms.node.sql(f"DROP TABLE {alarms.table} CASCADE")
-        Meters(keepers[0], view=False, partitions=1)   # Placement goes by what the nodes have.
+        StrictMeters(keepers[0], view=False, partitions=1)   # Placement goes by what the nodes have.
     raise AssertionError("no table was placed so")
 
 

@@ -10,13 +10,13 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.meters import Meters, at
+from harness.meters import StrictMeters, at
 
 
 def test_a_replica_whose_folder_is_gone_is_rebuilt(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(arguments=["--scrub-every", 2])
     cluster.form()
-    meters = Meters(cluster[0], partitions=1)
+    meters = StrictMeters(cluster[0], partitions=1)
     body = "meter,ts,kw\n" + "".join(f"{meter},{at(1)},1\n" for meter in range(20000))
     assert meters.post(body, "text/csv", feed="north", progress=at(60)).status == 200
     eventually(lambda: all(list(node.data.glob("tables/*/0/*.component")) for node in cluster.nodes))

@@ -9,7 +9,7 @@ from hashlib import md5
 import psycopg
 
 from harness.cluster import Cluster, eventually
-from harness.meters import Meters, at, reading
+from harness.meters import StrictMeters, at, reading
 
 
 def test_finals_leave_a_node_whose_disk_hangs(make_cluster: Callable[..., Cluster]) -> None:
@@ -17,7 +17,7 @@ def test_finals_leave_a_node_whose_disk_hangs(make_cluster: Callable[..., Cluste
     sound, hung = cluster[0], cluster[1]
     stall = cluster.let_disk_hang(hung)
     cluster.form()
-    meters = Meters(sound, view=False, partitions=12)
+    meters = StrictMeters(sound, view=False, partitions=12)
     old = [reading(meter, 1, note=md5(str(meter).encode()).hexdigest()) for meter in range(200000)]
     meters.save(*old, feed="live", progress=at(100))
     eventually(lambda: all(list(hung.data.glob(f"tables/*/{each}/*.component")) for each in range(12)), 180)

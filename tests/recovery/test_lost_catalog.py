@@ -9,7 +9,7 @@ from typing import Any
 import pytest
 
 from harness.cluster import Cluster, Node, eventually
-from harness.meters import Meters
+from harness.meters import Meters, StrictMeters
 from harness.shims import form_with_shims, set_shims
 
 
@@ -155,13 +155,13 @@ def test_keepers_whose_disks_are_old_do_not_split_the_catalog(make_cluster: Call
     keepers = [node for node in cluster.nodes if re.search(rf"{node.address} +- +up +1 ", status)]
     old, empty, behind = keepers
     [other] = (node for node in cluster.nodes if node not in keepers)
-    kept = Meters(other, ", retention = '1 day'", view=False)
+    kept = StrictMeters(other, ", retention = '1 day'", view=False)
     old.kill()
     shutil.copytree(old.data, tmp_path / "old")
     old.start()
     cluster.await_health()
     behind.kill()
-    older = Meters(other, view=False)
+    older = StrictMeters(other, view=False)
     for node in [] if others_run else [other]:
         node.kill()
     for node in old, empty:

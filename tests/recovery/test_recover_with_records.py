@@ -14,14 +14,14 @@ import pytest
 
 from harness.cluster import Cluster, Node, eventually
 from harness.known import known_issue, where_it_shows
-from harness.meters import START, Meters, at, next_with, reading, subscribe
+from harness.meters import START, Meters, StrictMeters, at, next_with, reading, subscribe
 
 METERS = 50
 
 
 def create(node: Node) -> Meters:
     """A feed that never sends holds the watermark, so that nothing sent again is late."""
-    meters = Meters(node)
+    meters = StrictMeters(node)
     node.sql(f"CALL open_feed('{meters.table}', 'idle')")
     return meters
 
@@ -106,7 +106,7 @@ def test_what_a_survivor_had_missed_is_lost_and_can_be_sent_again(cluster: Clust
 
 
 def test_a_subscriber_is_told_of_finals_that_the_clock_has_lost_too(cluster: Cluster) -> None:
-    meters = Meters(cluster[0])
+    meters = StrictMeters(cluster[0])
     meters.send(reading(1, 1), feed="north", progress=at(10))
     cluster.await_health()
     cluster[2].kill()
@@ -169,7 +169,7 @@ def test_a_subscriber_that_resumes_after_the_clocks_loss_gets_nothing_from_befor
 
 
 def test_lost_saved_windows_bring_a_subscriber_nothing_from_before_it_began(cluster: Cluster) -> None:
-    meters = Meters(cluster[2])
+    meters = StrictMeters(cluster[2])
     meters.node.sql(f"ALTER MATERIALIZED VIEW {meters.view} SET (retention = 'forever')")
     meters.save(*(reading(1, second) for second in range(1, 50, 10)), progress=at(50))
     eventually(lambda: meters.node.sql("SELECT saved_through FROM millrace.views")[0][0])
@@ -187,7 +187,7 @@ def test_views_lose_what_their_table_has_lost(tmp_path: Path, partition: int) ->
     """The other nodes, with their panes and perhaps the table's clock, are never stopped."""
     with closing(Cluster(tmp_path, 6)) as cluster:
         cluster.form()
-        meters = Meters(cluster[0], partitions=2)
+        meters = StrictMeters(cluster[0], partitions=2)
         meters.create_view("hopping", "HOP({table}, ts, INTERVAL '10 seconds', INTERVAL '1 hour')")
         cluster.await_health()
         held = cluster[0].sql(f"SELECT node FROM millrace.replicas WHERE partition_id = {partition}")
@@ -267,7 +267,7 @@ def test_a_restatement_that_the_clock_has_lost_leaves_no_wrong_window(
         make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(6)
     cluster.form()
-    meters = Meters(cluster[0], partitions=2)
+    meters = StrictMeters(cluster[0], partitions=2)
     cluster.await_health()
     with_clock = cluster[0].sql("SELECT node FROM millrace.replicas WHERE partition_id = 0")
     behind, *lost = (node for node in cluster.nodes if (node.address,) in with_clock)
@@ -411,7 +411,7 @@ def test_a_final_is_restated_if_a_power_failure_takes_only_its_last_records(
         make_cluster: Callable[..., Cluster], is_late: bool) -> None:
     cluster = make_cluster(6)
     cluster.form()
-    meters = Meters(cluster[0], partitions=2)
+    meters = StrictMeters(cluster[0], partitions=2)
     meters.node.sql(f"ALTER TABLE {meters.table} SET (allowed_lateness = 'forever')")
     cluster.await_health()
     held = cluster[0].sql("SELECT node FROM millrace.replicas WHERE partition_id = 1")
@@ -442,7 +442,7 @@ def test_a_final_is_restated_if_a_power_failure_takes_only_its_last_records(
 
 
 def test_a_subscriber_is_told_when_no_node_remembers_what_was_lost(cluster: Cluster) -> None:
-    meters = Meters(cluster[0], partitions=1)
+    meters = StrictMeters(cluster[0], partitions=1)
     put_backs = [save_disk(cluster, node) for node in cluster.nodes[:2]]
     cluster[2].kill()
     meters.save(reading(1, 1), feed="north", progress=at(10))
@@ -642,7 +642,7 @@ def test_a_lone_survivor_that_reboots_waits_for_the_operator_again(cluster: Clus
 
 @pytest.mark.parametrize("when", ["after", "during"])
 def test_a_first_view_made_around_recover_sends_each_final_once(cluster: Cluster, when: str) -> None:
-    meters = Meters(cluster[2], view=False, partitions=16)
+    meters = StrictMeters(cluster[2], view=False, partitions=16)
     meters.save(reading(1, 1), reading(1, 11), feed="north", progress=at(30))
     cluster.restart()   # So that the survivor surely has the records.
     for node in cluster.nodes[:2]:

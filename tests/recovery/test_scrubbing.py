@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import Cluster, Node, eventually
-from harness.meters import Meters, at
+from harness.meters import StrictMeters, at
 
 METERS = 20_000
 
@@ -28,7 +28,7 @@ def components(node: Node) -> list[Path]:
 def test_each_node_in_turn_repairs_its_files(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(arguments=["--scrub-every", 2])
     cluster.form()
-    meters = Meters(cluster[0], partitions=1)
+    meters = StrictMeters(cluster[0], partitions=1)
     body = "meter,ts,kw\n" + "".join(f"{meter},{at(1)},{meter}\n" for meter in range(METERS))
     assert meters.post(body, "text/csv", feed="north", progress=at(60)).status == 200
     eventually(lambda: all(components(node) for node in cluster.nodes))
@@ -62,7 +62,7 @@ def test_a_disk_that_lacks_files_is_healthy_only_once_it_has_them_again(
         make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(arguments=["--scrub-every", 2])   # So that records soon leave the log for files.
     cluster.form()
-    meters = Meters(cluster[0], view=False, partitions=1)
+    meters = StrictMeters(cluster[0], view=False, partitions=1)
     body = "meter,ts,kw\n" + "".join(f"{meter},{at(-86400 * (meter % 3))},1\n" for meter in range(METERS))
     assert meters.post(body, "text/csv", feed="north", progress=at(60)).status == 200
     cluster.await_health()

@@ -10,7 +10,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.meters import Meters, at, next_with, reading, subscribe
+from harness.meters import Meters, StrictMeters, at, next_with, reading, subscribe
 from harness.postgres import ask, running_postgres
 
 COLUMNS = "id int, ts timestamptz, kw int, grp text, PRIMARY KEY (id, ts)"
@@ -120,7 +120,7 @@ def test_an_error_that_invites_a_retry_has_changed_nothing(cluster: Cluster) -> 
 def test_a_text_whose_update_took_effect_invites_no_retry(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(6)
     cluster.form()
-    near, wide = Meters(cluster[0], SAVES_LATE, partitions=1), Meters(cluster[0], partitions=6)
+    near, wide = Meters(cluster[0], SAVES_LATE, partitions=1), StrictMeters(cluster[0], partitions=6)
     near.save(reading(1, 1, 1))
     held = cluster[0].sql(f"SELECT node FROM millrace.replicas WHERE table_name = '{near.table}'")
     others = [node for node in cluster.nodes if (node.address,) not in held]

@@ -9,7 +9,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, Node, eventually
-from harness.meters import Meters, at, next_with, reading, subscribe
+from harness.meters import StrictMeters, at, next_with, reading, subscribe
 
 TICK = timedelta(microseconds=1)
 FIRST = datetime(2025, 10, 24, 22, tzinfo=timezone.utc)  # Midnight in Berlin. Its clocks go back next day.
@@ -79,7 +79,7 @@ def test_views_and_queries_agree(shared_cluster: Cluster, node: Node, window: st
 
 
 def test_a_subscriber_gets_a_final_once_its_last_instant_is_sealed(node: Node) -> None:
-    meters = Meters(node, view=False)
+    meters = StrictMeters(node, view=False)
     meters.create_view(meters.view, "TUMBLE({table}, ts, '10 seconds', closed => 'right')")
     meters.save(reading(1, 10, 1), reading(1, 20, 2), feed="north", progress=at(20))
     with subscribe(node, view=meters.view, emit="final", since=at(10)) as messages:
@@ -92,7 +92,7 @@ def test_a_subscriber_gets_a_final_once_its_last_instant_is_sealed(node: Node) -
 
 
 def test_a_rollup_saves_such_windows(node: Node) -> None:
-    meters = Meters(node, view=False)
+    meters = StrictMeters(node, view=False)
     select = meters.select("TUMBLE({table}, ts, '10 seconds', closed => 'right')")
     node.sql(f"CREATE MATERIALIZED VIEW {meters.view} WITH (retention = '1 day') AS {select}")
     meters.save(*(reading(1, second, second) for second in (5, 10, 11, 20)), feed="north", progress=at(21))

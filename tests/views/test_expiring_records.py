@@ -13,7 +13,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, Node, eventually
-from harness.meters import Meters, at, reading, subscribe
+from harness.meters import Meters, StrictMeters, at, reading, subscribe
 from harness.shims import form_with_shims, set_shims
 
 pytestmark = pytest.mark.slow   # Subscribers get 20 s before a table's first records expire.
@@ -231,7 +231,7 @@ def test_rows_set_aside_under_slow_clocks_stay_for_the_retention(
         make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster()
     form_with_shims(cluster)
-    readings = Meters(cluster[0], view=False, partitions=1)
+    readings = StrictMeters(cluster[0], view=False, partitions=1)
     readings.save(reading(1, -10 * 86_400), reading(1, 0), progress=at(1))
     readings.await_watermark(at(1))
     set_shims(cluster.nodes, "clock_shift_s", -8 * 86_400)

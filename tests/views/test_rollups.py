@@ -13,7 +13,7 @@ import pytest
 
 from harness.cluster import Cluster, Node, eventually
 from harness.known import known_issue, where_it_shows
-from harness.meters import Meters, at, next_with, reading, subscribe
+from harness.meters import Meters, StrictMeters, at, next_with, reading, subscribe
 
 TUMBLE = "TUMBLE({table}, ts, INTERVAL '10 seconds')"
 PANELESS = """SELECT window_end, count(*) FILTER (WHERE ts >= window_start) AS n
@@ -38,7 +38,7 @@ def expire_records(meters: Meters) -> None:
 def test_windows_outlive_records_nodes_disks_and_the_cluster(
         cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     node = cluster[0]
-    meters = Meters(node, view=False)
+    meters = StrictMeters(node, view=False)
     create_rollup(meters, "HAVING sum(kw) > 0")
     # The last window is saved in pages.
     large = "".join(f"{meter},{at(35)},{meter % 1000 + 1}\n" for meter in range(60_000))
@@ -95,7 +95,7 @@ def test_saved_windows_follow_an_accepted_loss(make_cluster: Callable[..., Clust
     """The saved windows are lost with partition 1, whose survivor knows that it has the first records."""
     cluster = make_cluster(6)
     cluster.form()
-    meters = Meters(cluster[0], partitions=2)
+    meters = StrictMeters(cluster[0], partitions=2)
     cluster.await_health()
     held = cluster[0].sql(f"SELECT node FROM millrace.replicas WHERE partition_id = {partition}")
     behind, *wiped = (node for node in cluster.nodes if (node.address,) in held)
@@ -464,7 +464,7 @@ def test_without_its_clock_a_node_reads_a_saved_window_only_if_it_missed_no_rest
         make_cluster: Callable[..., Cluster], is_restated: bool) -> None:
     cluster = make_cluster(6)
     cluster.form()
-    meters = Meters(cluster[0], view=False, partitions=2)
+    meters = StrictMeters(cluster[0], view=False, partitions=2)
     query = PANELESS.format(meters.table)  # So no merger tells the reader that it is behind.
     meters.node.sql(f"CREATE MATERIALIZED VIEW r WITH (retention = 'forever') AS {query}")
     cluster.await_health()

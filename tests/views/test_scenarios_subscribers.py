@@ -10,7 +10,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.meters import START, Meters, at, next_with, reading, subscribe
+from harness.meters import START, Meters, StrictMeters, at, next_with, reading, subscribe
 
 
 def send_window(meters: Meters, second: int, count: int) -> None:
@@ -43,7 +43,7 @@ def test_a_window_cut_off_by_a_killed_node_comes_whole_from_another(cluster: Clu
 
 @pytest.mark.slow
 def test_a_cursor_from_before_retention_is_an_error(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = StrictMeters(shared_cluster[0])
     meters.send(reading(1, 0), reading(1, 10), feed="north", progress=at(100))
     with subscribe(meters.node, view=meters.view, emit="final", since=at(0)) as messages:
         _, _, cursor = whole_final(messages)
@@ -71,7 +71,7 @@ def test_a_subscriber_is_never_left_silent_when_nodes_stop(cluster: Cluster) -> 
 
 
 def test_one_stalled_subscriber_of_400_holds_up_no_other_and_can_resume(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = StrictMeters(shared_cluster[0])
     meters.node.sql(f"""CREATE MATERIALIZED VIEW bulky AS
                         SELECT window_end, meter, repeat('x', 1000) AS padding
                         FROM TUMBLE({meters.table}, ts, INTERVAL '10 seconds') GROUP BY window_end, meter""")
@@ -90,7 +90,7 @@ def test_one_stalled_subscriber_of_400_holds_up_no_other_and_can_resume(shared_c
 
 
 def test_a_wider_view_has_all_the_history_that_retention_has_left_whole(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], view=False)
+    meters = StrictMeters(shared_cluster[0], view=False)
     now = int((datetime.now(timezone.utc) - START).total_seconds())
     meters.send(*(reading(1, second) for second in range(now - 100, now)), feed="north", progress=at(now))
     meters.node.sql(f"ALTER TABLE {meters.table} SET (retention = '40 seconds')")
@@ -106,7 +106,7 @@ def test_a_wider_view_has_all_the_history_that_retention_has_left_whole(shared_c
 
 
 def test_a_subscriber_keeps_right_rows_or_is_told_when_the_schema_changes(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0])
+    meters = StrictMeters(shared_cluster[0])
     node = meters.node
     with subscribe(shared_cluster[1], view=meters.view, emit="final", since=at(0)) as messages:
         meters.send(reading(1, 0, 2), feed="north")
@@ -129,7 +129,7 @@ def test_a_subscriber_keeps_right_rows_or_is_told_when_the_schema_changes(shared
 
 
 def test_a_sql_subscriber_is_told_that_a_window_has_become_empty(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], view=False)
+    meters = StrictMeters(shared_cluster[0], view=False)
     meters.node.sql(f"""CREATE MATERIALIZED VIEW {meters.view} WITH (revise_every = '1 hour') AS
                         {meters.select("TUMBLE({table}, ts, INTERVAL '10 seconds')")} HAVING count(*) < 2""")
     meters.send(reading(1, 1), feed="north", progress=at(0))
@@ -156,7 +156,7 @@ def test_a_sql_subscriber_is_told_that_a_window_has_become_empty(shared_cluster:
 
 
 def test_reading_a_view_shows_that_a_feed_was_missing(shared_cluster: Cluster) -> None:
-    meters = Meters(shared_cluster[0], ", feed_timeout = '1 second'")
+    meters = StrictMeters(shared_cluster[0], ", feed_timeout = '1 second'")
     meters.send(reading(1, 1), feed="south", progress=at(10))
     eventually(lambda: meters.send(reading(2, 11), feed="north", progress=at(20)).status == 200
                and meters.watermark() == at(20))

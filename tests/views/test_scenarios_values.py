@@ -8,7 +8,7 @@ from zoneinfo import ZoneInfo
 import pytest
 
 from harness.cluster import Cluster, Node
-from harness.meters import Meters, at, next_with, reading, subscribe
+from harness.meters import Meters, StrictMeters, at, next_with, reading, subscribe
 
 BERLIN = ZoneInfo("Europe/Berlin")
 
@@ -24,7 +24,7 @@ def utc(text: str) -> datetime:
 
 def local_windows(node: Node, size: str, times: list[datetime]) -> list[tuple[str, float, int]]:
     """Each window's start in Berlin, its hours and its records, which a view and a query agree on."""
-    meters = Meters(node, view=False)
+    meters = StrictMeters(node, view=False)
     window = f"TUMBLE({{table}}, ts, INTERVAL '{size}', zone => 'Europe/Berlin')"
     meters.create_view(meters.view, window)
     records = ({"meter": 1, "ts": time.isoformat(), "kw": 1} for time in times)
@@ -57,7 +57,7 @@ def test_a_float_sum_is_the_exact_sum_in_any_order(node: Node, partitions: int) 
     large = [dice.uniform(-1, 1) * 10.0 ** dice.randint(0, 200) for _ in range(5000)]
     values = [*large, *(-value for value in large), *(dice.random() / 10**9 for _ in range(10_000))]
     random.Random(partitions).shuffle(values)
-    meters = Meters(node, view=False, partitions=partitions)
+    meters = StrictMeters(node, view=False, partitions=partitions)
     node.sql(f"ALTER TABLE {meters.table} ADD COLUMN volts double precision")
     select = f"""SELECT window_end, sum(volts) AS volts
                  FROM HOP({meters.table}, ts, INTERVAL '10 seconds', INTERVAL '1 minute')
@@ -71,7 +71,7 @@ def test_a_float_sum_is_the_exact_sum_in_any_order(node: Node, partitions: int) 
 
 
 def test_a_sum_beyond_its_type_is_exact_or_fails_only_its_own_window(node: Node) -> None:
-    meters = Meters(node)
+    meters = StrictMeters(node)
     node.sql(f"ALTER TABLE {meters.table} ADD COLUMN big bigint, ADD COLUMN huge numeric(38,0)")
     for view, total in {"sum_big": "sum(big)", "sum_huge": "sum(huge)", "narrow": "sum(big)::bigint"}.items():
         node.sql(f"""CREATE MATERIALIZED VIEW {view} AS SELECT window_end, {total} AS total

@@ -10,7 +10,7 @@ import pytest
 
 from harness.cluster import Cluster, Node, eventually
 from harness.memory import LIMIT_MIB, within_memory
-from harness.meters import Meters, at, next_with, reading, subscribe
+from harness.meters import Meters, StrictMeters, at, next_with, reading, subscribe
 
 BERLIN = "zone => 'Europe/Berlin'"
 
@@ -173,7 +173,7 @@ def test_more_groups_than_memory_holds(make_cluster: Callable[..., Cluster]) -> 
     cluster = make_cluster(3, ["--memory", f"{LIMIT_MIB}MiB"])
     cluster.form()
     node = cluster[0]
-    meters = Meters(node, view=False)
+    meters = StrictMeters(node, view=False)
     stack(node, "fine", f"TUMBLE({meters.table}, ts, '10 seconds')", "retention = '1 year'")
     stack(node, "coarse", "TUMBLE(fine, window_start, '1 minute')", "retention = '1 year'")
     for second in (1, 11):
