@@ -1,11 +1,12 @@
 """SQL stores no larger records than loads do, and those that an earlier release stored stay usable."""
 
+import json
 from collections.abc import Callable
 
 import psycopg
 import pytest
 
-from harness.cluster import Cluster
+from harness.cluster import Cluster, eventually
 from harness.meters import Meters, at
 from harness.postgres import ask
 from harness.programs import PREVIOUS
@@ -45,3 +46,12 @@ def test_larger_records_of_the_previous_release_can_be_changed(make_cluster: Cal
         assert ask(client, f"UPDATE {table} SET kw = 2").error == "54000"  # The last is too large to send.
         assert ask(client, f"UPDATE {table} SET kw = 3 WHERE kw = 1 AND meter < 3").message == "UPDATE 2"
         assert ask(client, f"DELETE FROM {table}").message == "DELETE 3"
+
+
+def test_a_loaded_record_that_grew_by_its_spaces_can_be_changed_and_copied(shared_cluster: Cluster) -> None:
+    meters, archive = (Meters(shared_cluster[0], OPEN, view=False, partitions=1) for _ in range(2))
+    line = json.dumps({"meter": 1, "ts": at(1), "extra": [1] * 400_000}, separators=(",", ":"))
+    eventually(lambda: meters.post(line, "application/json").status == 200)
+    meters.node.sql(f"UPDATE {meters.table} SET note = 'checked'")
+    meters.node.sql(f"INSERT INTO {archive.table} TABLE {meters.table}")
+    assert meters.node.sql(f"SELECT note FROM {archive.table}") == [("checked",)]
