@@ -97,3 +97,9 @@ def test_an_insert_whose_keys_follow_the_clock_invites_no_retry(shared_cluster: 
 def test_an_error_over_http_hides_no_update(shared_cluster: Cluster, text: str) -> None:
     update = f"UPDATE {filled(shared_cluster[0])} SET kw = kw * 10"
     assert shared_cluster[0].http("/v1/sql", text.format(update)).json()["error"]["code"] == "40003"
+
+
+def test_a_row_that_was_never_sent_keeps_its_error(shared_cluster: Cluster) -> None:
+    table = Meters(shared_cluster[0], view=False, partitions=1).table
+    with shared_cluster[0].connect() as client:
+        assert ask(client, f"INSERT INTO {table} VALUES (NULL, now())").error == "23502"

@@ -43,6 +43,7 @@ class StreamWriter : public Writer {
 
   Task<> write(Batch rows) override {
     rows = fit_lengths(std::move(rows), request_.table()->rules);
+    partition::check_records(*request_.table(), rows);  // A write that fails later counts as perhaps made.
     const auto send = [this, rows](Duration /*waited*/) mutable {
       return request_.write(std::move(rows), kWritePatience);
     };
