@@ -315,7 +315,7 @@ void Session::set_cancel_key(uint32_t key) { state_->activity.cancel_key = key; 
 
 void Session::audit_to(audit::Log* log, audit::Actor actor) { state_->audit.open(log, std::move(actor)); }
 
-void Session::audit_failure(const Error& error) { state_->audit.fail(error); }
+void Session::audit_failure(const Error& cause, const Error& told) { state_->audit.fail(cause, told); }
 
 Task<> Session::admit() {
   const CatalogPtr catalog = state_->engine.catalog.state();

@@ -81,8 +81,8 @@ class Session {
   void prolong_group();
   // Call for every error that the client is sent, wherever it arose. It undoes the transaction's changes.
   void note_failure();
-  // Likewise, and before that. It tells the audit log.
-  void audit_failure(const Error& error);
+  // Likewise, and before that. It tells the audit log, in which a refusal stays one whatever is `told`.
+  void audit_failure(const Error& cause, const Error& told);
   // Call before that. An error that would hide changes of records, or invite a harmful retry, becomes 40003.
   // Unless the client `can_roll_back`, a block has no other way to tell what stays.
   Error as_told(const Error& error, bool can_roll_back = true) const;

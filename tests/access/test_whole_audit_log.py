@@ -1,5 +1,6 @@
 """The audit log has what really happened, whatever the size of a commit, and keeps it through damage."""
 
+from base64 import b64encode
 from collections.abc import Callable
 from pathlib import Path
 
@@ -91,3 +92,15 @@ def test_a_correction_by_version_has_a_row(cluster: Cluster) -> None:
     rows = staff.audited("action", "object = 't' AND action <> 'CREATE TABLE'")
     with where_it_shows():
         assert rows
+
+
+def test_a_refusal_has_its_row_though_the_client_is_told_of_an_earlier_write(cluster: Cluster) -> None:
+    staff = Staff(cluster)
+    staff.run("GRANT INSERT ON readings TO ann")
+    login = {"Authorization": "Basic " + b64encode(b"ann:ann").decode()}
+    for refused in ("TABLE places", "DROP TABLE places"):
+        text = f"INSERT INTO readings VALUES (1, now(), 1); {refused}"
+        assert staff.refusal(text, "ann") == "40003"
+        assert cluster[0].http("/v1/sql", text, login).json()["error"]["code"] == "40003"
+    assert set(staff.audited("port, action", "outcome = 'refused' AND object = 'places'")) == {
+        (port, action) for port in ("sql", "http") for action in ("SELECT", "DROP TABLE")}

@@ -1,6 +1,7 @@
 #include "query/command/session_audit.h"
 
 #include "audit/log.h"
+#include "base/client_event.h"
 #include "catalog/access/denial.h"
 #include "query/bind/binder.h"
 #include "query/command/audited_actions.h"
@@ -61,12 +62,12 @@ bool SessionAudit::finish(bool has_draft) {
   return has_ended;
 }
 
-void SessionAudit::fail(const Error& error) {
+void SessionAudit::fail(const Error& cause, const Error& told) {
   if (log_ == nullptr) return;
-  if (running_.empty() && !verb_.empty()) log_->note_refusal(actor_, verb_, error);
+  if (running_.empty() && !verb_.empty()) log_->note_refusal(actor_, verb_, cause);
   for (audit::Attempt& attempt : std::exchange(running_, {})) {
-    if (attempt.action().object.empty()) attempt.set_object(catalog::relation_denied(*log_->state(), error));
-    attempt.fail(error);
+    if (attempt.action().object.empty()) attempt.set_object(catalog::relation_denied(*log_->state(), cause));
+    attempt.fail(is_refusal(cause) && !attempt.has_begun() ? cause : told);
   }
 }
 

@@ -27,7 +27,7 @@ class SessionAudit {
   void forget() { running_.clear(); }
   // It has succeeded. Returns whether to await saved().
   bool finish(bool has_draft);
-  void fail(const Error& error);
+  void fail(const Error& cause, const Error& told);
   void refuse_session(const Error& error);
 
   bool awaits_commit() const { return !drafted_.empty(); }

@@ -67,8 +67,8 @@ class SqlCall {
     std::optional<Error> error = co_await failure_of(answer());
     if (!error) co_return co_await body_.finish();
     co_await session_.await_edits();
-    error = session_.as_told(*error, /*can_roll_back=*/false);
-    session_.audit_failure(*error);
+    const Error cause = *std::exchange(error, session_.as_told(*error, /*can_roll_back=*/false));
+    session_.audit_failure(cause, *error);
     const std::string members = fmt::format(R"("error":{},"completed":[{}])", to_json(*error), completed_);
     if (!call_.connection.has_responded()) {
       if (completed_.empty()) throw Error(*error);

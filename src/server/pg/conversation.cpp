@@ -129,8 +129,8 @@ Task<> Conversation::converse() {
     runner_.send_warnings();
     if (error) {
       co_await session_.await_edits();
-      error = session_.as_told(*error);
-      session_.audit_failure(*error);
+      const Error cause = *std::exchange(error, session_.as_told(*error));
+      session_.audit_failure(cause, *error);
       if (parts_.awaits_next) co_await end_batch();  // The batch has no part in the error.
       parts_ = {};
       session_.note_failure();
