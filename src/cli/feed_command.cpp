@@ -187,6 +187,7 @@ class Feeder {
     reading.read_again = input->read_again();
     reading.may_be_cut = !reading.read_again;
     reading.may_gain_columns = endless;
+    if (endless) reading.now = [&runtime = client_.runtime] { return runtime.wall_time(); };
     reading.make_spool_file = [] { return std::make_unique<TemporaryFile>(); };
     server::RecordStream stream(client_.runtime, std::move(reading),
                                 [&](size_t bytes) { return read(input, bytes, endless, stream); });
@@ -211,7 +212,7 @@ class Feeder {
   }
 
   Task<> look_up_columns(server::RecordStream& stream) {
-    co_await table_.router().refresh();
+    co_await table_.refresh_from_replicas();
     take_new_columns(stream);
   }
 

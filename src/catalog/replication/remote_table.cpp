@@ -31,14 +31,36 @@ Task<bool> RemoteTable::refresh() {
   std::ranges::rotate(nodes, nodes.begin() + ++refreshes_ % nodes.size());
   const Result<State> state = co_await fetch_state(rpc_, std::move(nodes));
   if (!state && state.error().is(sqlstate::kOtherCluster)) replaced_ = state.error();
-  if (!state || state->version < version_) co_return false;
-  version_ = state->version;
-  if (partition::TablePtr newer = find(state->tables, table_->id)) {
+  if (state) learn(*state);
+  co_return false;
+}
+
+Task<> RemoteTable::refresh_from_replicas() {
+  const std::vector<Address> nodes = table_->replicas(0);
+  size_t ended = 0;
+  size_t answered = 0;
+  Signal ended_one(rpc_.runtime());
+  const auto ask = [&](Address node) -> Task<> {
+    if (const Result<State> state = co_await fetch_state(rpc_, {node}, 0s)) {
+      learn(*state);
+      ++answered;
+    }
+    ++ended;
+    ended_one.notify();
+  };
+  TaskScope asking;
+  for (const Address& node : nodes) asking.spawn(ask(node));
+  while (ended < nodes.size() && 2 * answered <= nodes.size()) co_await ended_one.wait();
+}
+
+void RemoteTable::learn(const State& state) {
+  if (state.version < version_) return;
+  version_ = state.version;
+  if (partition::TablePtr newer = find(state.tables, table_->id)) {
     table_ = std::move(newer);
-  } else if (table_->id < state->next_id) {
+  } else if (table_->id < state.next_id) {
     dropped_ = true;
   }
-  co_return false;
 }
 
 }  // namespace millrace::catalog

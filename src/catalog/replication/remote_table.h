@@ -5,6 +5,8 @@
 
 namespace millrace::catalog {
 
+struct State;
+
 // Keeps the definition current, since replicas may move during a long load.
 class RemoteTable {
  public:
@@ -16,12 +18,15 @@ class RemoteTable {
   // The newest that was seen, even if the table has been dropped since.
   const partition::TablePtr& definition() const { return table_; }
   partition::Router& router() { return router_; }
+  // Hears most replicas of a partition, so that no single one can hide a change or delay the answer.
+  Task<> refresh_from_replicas();
 
  private:
   partition::TablePtr look_up() const;
   Task<> follow();
   // Nodes do not say whether the catalog confirmed what they told, so this gives false.
   Task<bool> refresh();
+  void learn(const State& state);
 
   Rpc& rpc_;
   std::vector<Address> seeds_;

@@ -119,7 +119,7 @@ void refuse_span_of_time(std::string_view text, const Options& values) {
 
 Cells::Cells(const ReadOptions& options) : options_(options) {
   if (options.event_time && options.values.zone != absl::UTCTimeZone())
-    local_times_.emplace(options.values, options.conventions);
+    local_times_.emplace(options.values, options.conventions, options.now);
   lay_out_columns();
 }
 

@@ -121,6 +121,10 @@ std::optional<Doubt> LocalTimes::observe(uint64_t row, std::string_view line, st
   const auto [at, length] = open_->change;
   if (micros < at - length) {
     open_->rows.add_before(series(), micros - at + length);
+    // The input has turned back from an hour that is yet to come, and no row may pass it until then.
+    if (now_ && !RepeatedHour::is_close_before(micros - at + length, length) &&
+        now_() < timestamp(at - 2 * length))
+      settle();
   } else if (micros > at + length) {
     open_->rows.add_after(series(), micros - at);
     if (!open_->rows.is_open()) settle();

@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "base/error.h"
+#include "base/time.h"
 #include "format/readers/conventions.h"
 #include "format/readers/repeated_hour.h"
 
@@ -68,8 +69,9 @@ struct Doubt {
 // tell more about its rows in an hour that comes twice.
 class LocalTimes {
  public:
-  LocalTimes(const Options& values, const Conventions& conventions)
-      : values_(values), conventions_(conventions) {}
+  // `now` is as in ReadOptions.
+  LocalTimes(const Options& values, const Conventions& conventions, std::function<Timestamp()> now)
+      : values_(values), conventions_(conventions), now_(std::move(now)) {}
 
   // Throws if the clocks skipped the time. One that `may_be_end` of an interval can be the time at which they
   // went forward, which is one instant by either offset. `text` was parsed as `micros`, here and below.
@@ -109,6 +111,7 @@ class LocalTimes {
 
   const Options& values_;
   const Conventions& conventions_;
+  std::function<Timestamp()> now_;
   ClockChanges changes_{values_.zone};
   std::optional<Stretch> open_;
   std::deque<Stretch> settled_;  // Only those with doubts count.

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/codec.h"
+#include "base/time.h"
 #include "column/column.h"
 #include "column/rules.h"
 #include "format/readers/conventions.h"
@@ -58,6 +59,8 @@ struct ReadOptions {
   bool may_be_cut = false;
   // Whether JSON waits at a field that may have become a column: see RecordReader::awaits_columns().
   bool may_gain_columns = false;
+  // For an input that has no end, so that a wrong clock cannot make it wait for an hour that is months ahead.
+  std::function<Timestamp()> now;
   ReadAgain read_again;           // If the input allows it.
   MakeSpoolFile make_spool_file;  // For input that has to wait. Without it, that stays in memory.
 };
