@@ -165,6 +165,13 @@ void name_retentions_in_doubt(const catalog::State& state, std::ostream& out) {
              fmt::join(names, ", "));
 }
 
+void name_disabled_publications(const catalog::State& state, std::ostream& out) {
+  for (const auto& [name, publication] : state.publications) {
+    if (!publication->is_enabled)
+      fmt::print(out, "Publication {} is disabled. Enable it only if no other cluster sends it.\n", name);
+  }
+}
+
 }  // namespace
 
 Task<int> recover(Rpc& rpc, RecoverOptions options, std::ostream& out) {
@@ -179,6 +186,7 @@ Task<int> recover(Rpc& rpc, RecoverOptions options, std::ostream& out) {
   if (found.stuck.empty()) {
     fmt::print(out, "No group is waiting for a replica that is gone, so nothing was changed.\n");
     name_retentions_in_doubt(found.survey.state, out);
+    name_disabled_publications(found.survey.state, out);
     co_return 0;
   }
   describe(found, out);
@@ -212,6 +220,7 @@ Task<int> recover(Rpc& rpc, RecoverOptions options, std::ostream& out) {
              waiting == 0 ? fmt::format("All {} groups have resumed.", plan.groups.size())
                           : "Run this command again.");
   name_retentions_in_doubt(after.survey.state, out);
+  name_disabled_publications(after.survey.state, out);
   if (plan.groups.contains({catalog::kKeepers, 0}))
     fmt::print(out, "If the cluster has users, they are all locked. Review them with `millrace unlock`.\n");
   co_return waiting == 0 ? 0 : 1;
