@@ -7,6 +7,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, Node, eventually
+from harness.erasure import KEPT, Customers, record
 from harness.files import files_under
 from harness.meters import Meters, StrictMeters, reading
 from harness.shims import form_with_shims, set_shims
@@ -154,3 +155,25 @@ def test_a_new_view_can_be_read(make_cluster: Callable[..., Cluster]) -> None:
     cluster[0].sql(f"""CREATE MATERIALIZED VIEW later AS
                        SELECT window_end, count(*) FROM TUMBLE({meters.table}, ts, '1 hour') GROUP BY 1""")
     assert cluster[0].sql("SELECT count FROM later", options="-c statement_timeout=10s") == [(1,)]
+
+
+def test_an_erasure_is_refused_until_there_is_room(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    form_with_shims(cluster)
+    customers = Customers(cluster[0])
+    customers.send([record(1, 0)])
+    customers.view("each", "count(*) AS n", "meter", KEPT)
+
+    def is_refused() -> bool:
+        try:
+            cluster[0].sql(f"""CALL erase('{customers.table}', '{{"meter": "gone"}}')""",
+                           options="-c statement_timeout=30s")
+        except psycopg.errors.CannotConnectNow as error:
+            return "too full for an erasure" in str(error)
+        return False
+
+    set_shims(cluster.nodes, "free_bytes", 200 << 20)
+    eventually(lambda: all(node.metric("millrace_disk_free_bytes") <= 200 << 20 for node in cluster.nodes))
+    eventually(is_refused)
+    set_shims(cluster.nodes, "free_bytes", 100 << 30)
+    eventually(lambda: not is_refused() and customers.states())

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/spill_space.h"
 #include "partition/clock/client.h"
 #include "partition/clock/closed_time.h"
 #include "partition/table/placement.h"
@@ -433,8 +434,26 @@ Task<ErasureCommand::Reply> HostedTable::answer(ErasureCommand command) {
   const PartitionId partition = command.partition;
   std::optional<ErasureCommand::Answer> answer;
   const bool leads = !(co_await read(command.table, {partition}, {.confirmed = true})).served.empty();
-  if (Leader* leader = leader_of(command.table, partition); leads && leader != nullptr)
-    answer = or_throw(co_await leader->eraser().start(std::move(command.action)));
+  if (Leader* leader = leader_of(command.table, partition); leads && leader != nullptr) {
+    // Their caller holds retention, which may be what would make room.
+    const bool cannot_wait = std::holds_alternative<ErasureCommand::Erase>(command.action) ||
+                             std::holds_alternative<ErasureCommand::EraseInvalid>(command.action);
+    const auto must_refuse = [&] {
+      const auto held = replicas_.find(partition);
+      return cannot_wait && held != replicas_.end() &&
+             (!context_.scheduler.has_disk_room() || held->second->group().lives_on_reserve());
+    };
+    const Error refusal(SpillSpace::kDiskFull, "the table's disks are too full for an erasure");
+    if (must_refuse()) throw Error(refusal);
+    const auto outcome = leader->eraser().start(std::move(command.action));
+    const auto watch_disks = [&] -> Task<> {
+      while (!must_refuse()) co_await sleep(context_.runtime, 1s);
+      outcome.set(std::unexpected(refusal));
+    };
+    TaskScope watching;
+    watching.spawn(watch_disks());
+    answer = or_throw(co_await outcome);
+  }
   if (answer) co_return {std::move(answer)};
   Redirect elsewhere = redirect(partition);
   co_return {std::nullopt, std::move(elsewhere.leader), std::move(elsewhere.whereabouts)};
