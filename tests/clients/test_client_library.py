@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import ROOT, Cluster, eventually
-from harness.meters import Meters
+from harness.meters import StrictMeters
 
 
 @pytest.fixture(scope="module")
@@ -22,13 +22,13 @@ def example(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return build / "send_readings"
 
 
-def start(example: Path, meters: Meters, count: int) -> subprocess.Popen[str]:
+def start(example: Path, meters: StrictMeters, count: int) -> subprocess.Popen[str]:
     return subprocess.Popen([example, meters.node.address, meters.table, str(count)],
                             stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
 
 def test_records_count_once_though_a_node_is_killed(example: Path, cluster: Cluster) -> None:
-    meters = Meters(cluster[0])
+    meters = StrictMeters(cluster[0])
     with start(example, meters, 20_000) as sender:
         eventually(meters.count)
         cluster[1].kill()
@@ -46,7 +46,7 @@ def test_records_count_once_though_a_node_is_killed(example: Path, cluster: Clus
     ("kw real, note text", "22000: 60 rows were set aside (60 conflict)"),
 ])
 def test_mistakes_are_thrown(example: Path, shared_cluster: Cluster, columns: str, message: str) -> None:
-    meters = Meters(shared_cluster[0], view=False)
+    meters = StrictMeters(shared_cluster[0], view=False)
     meters.node.sql(f"""DROP TABLE {meters.table};
                         CREATE TABLE {meters.table} (meter int, ts timestamptz, {columns}, PRIMARY KEY (ts))
                         WITH (event_time = 'ts', partitions = 2)""")
