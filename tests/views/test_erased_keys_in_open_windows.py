@@ -3,11 +3,9 @@
 import pytest
 
 from harness.cluster import Cluster
-from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, at, next_with, reading, subscribe
 
 
-@known_issue("revisions-1: an open window keeps an erased key until its next revision", repeats=False)
 @pytest.mark.parametrize("window", ["TUMBLE({table}, ts, '1 minute')",
                                     "HOP({table}, ts, '10 seconds', '30 seconds')"], ids=["tumble", "hop"])
 def test_a_new_subscriber_gets_no_key_that_was_erased_behind_the_watermark(shared_cluster: Cluster,
@@ -22,5 +20,4 @@ def test_a_new_subscriber_gets_no_key_that_was_erased_behind_the_watermark(share
         meters.node.sql(f"""CALL erase('{meters.table}', '{{"meter": 1}}')""")
         with subscribe(meters.node, view=meters.view) as later:
             rows = next_with(later, status="provisional")["rows"]
-    with where_it_shows():
-        assert [row["meter"] for row in rows] == [2]
+    assert [row["meter"] for row in rows] == [2]

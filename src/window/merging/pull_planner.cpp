@@ -151,6 +151,8 @@ Edit PullPlanner::start(Progress& progress, PaneCopy sealed, Timestamp watermark
   progress.held_from = progress.needed_from = range.begin;
   progress.changes = std::move(sealed.state.changes);
   progress.owed = progress.changes.stale.within(range);
+  progress.wholly_restated = progress.owed.empty() ? progress.changes.restated : 0;
+  progress.erased_from = kBeginningOfTime;
   progress.may_be_thinned = sealed.state.thinned_before != kBeginningOfTime;
   progress.sealable.reset();
   progress.stretches = Stretches(*progress.set);
@@ -174,7 +176,11 @@ void PullPlanner::forget_open(Progress& progress) const {
 // A seal that is under way counts on the open panes of its own range.
 Edit PullPlanner::drop_open(Progress& progress) const {
   forget_open(progress);
-  return {progress.set->id, Edit::Kind::kRefresh, {.end = progress.sealed_through}, progress.frontier()};
+  return {.set = progress.set->id,
+          .kind = Edit::Kind::kRefresh,
+          .sealed = {.end = progress.sealed_through},
+          .dropped_from = progress.frontier(),
+          .last_erasure = progress.last_erasure};
 }
 
 Edit PullPlanner::set_apart(Progress& progress) const {
@@ -366,8 +372,10 @@ Instant PullPlanner::refresh_due(const Progress& progress, Lane lane, const Mome
   Instant due = Instant::max();
   if (!is_behind(progress.set->id, marks.seal())) {
     due = progress.refreshes.is_wanted ? moment.now : std::max(progress.demand.revise_at, revises_from_);
-    if (progress.demand.revise_at != Instant::max() && progress.last_erasure != last_erasure(marks))
-      due = moment.now;
+    const bool follows_erasure =
+        progress.open_erasure != last_erasure(marks) ||
+        (progress.last_erasure != progress.open_erasure && progress.has_sealed_erasure());
+    if (progress.demand.revise_at != Instant::max() && follows_erasure) due = moment.now;
     if (progress.sealed_through != kBeginningOfTime) due = std::min(due, progress.refresh_at);
   }
   // A partition that is lost or back changes the status of every window, which should not wait its turn.
@@ -396,7 +404,7 @@ void PullPlanner::start_refresh(Lane lane, std::span<Progress* const> sets, cons
     pull.sets.push_back(
         {progress.set, {.begin = progress.frontier()}, progress.receipts, progress.is_unprivileged});
     pull.terms.age_max = std::min(pull.terms.age_max, progress.demand.revise_every / 4);
-    if (progress.last_erasure != last_erasure(moment.clock.marks)) pull.terms.age_max = 0us;
+    if (progress.open_erasure != last_erasure(moment.clock.marks)) pull.terms.age_max = 0us;
     if (!progress.refreshes.begin(next_round())) continue;
     pull.terms.level.confirmed = true;
     pull.terms.age_max = 0us;
@@ -519,6 +527,7 @@ void PullPlanner::absorb_changes(Progress& progress, const Round& round, const P
   changes.stale = changes.stale.within(edit.sealed);
   progress.owed.remove(asked.held.stale);
   progress.owed = goes_forward ? changes.stale : progress.owed.within(edit.sealed);
+  if (progress.owed.empty()) progress.wholly_restated = changes.restated;
   edit.may_thin = progress.may_be_thinned && changes.stale.empty();
   edit.deltas = std::move(found.deltas);
   edit.removals = std::move(found.removals);
@@ -538,7 +547,9 @@ std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round&
 
   if (progress.phase == Phase::kCaughtUp) progress.phase = Phase::kLive;
   progress.refresh_at = moment.cadence.after(round.started, kRefreshPeriod / 2, kRefreshPeriod);
-  progress.last_erasure = round.last_erasure;
+  if (std::exchange(progress.open_erasure, round.last_erasure) != round.last_erasure)
+    progress.erased_from = frontier;
+  if (progress.has_sealed_erasure()) progress.last_erasure = progress.open_erasure;
   progress.refreshes.absorb(round.id);
   if (progress.refreshes.absorbed == round.id)
     progress.lacked_changes = lacks_any(progress.changes, found.changes.positions);
@@ -552,14 +563,16 @@ std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round&
   progress.receipts = std::move(found.receipts);
   progress.receipts_since = last_round_;
   const bool adds = found.receipts_honoured == asked.receipts.size();
-  return Edit{progress.set->id,
-              Edit::Kind::kRefresh,
-              {.end = progress.sealed_through},
-              adds ? kEndOfTime : frontier,
-              std::move(found.panes),
-              missing_.empty()
-                  ? std::optional(Freshness{progress.refreshes.absorbed, frontier, progress.lacked_changes})
-                  : std::nullopt};
+  Edit edit{progress.set->id,
+            Edit::Kind::kRefresh,
+            {.end = progress.sealed_through},
+            adds ? kEndOfTime : frontier,
+            std::move(found.panes),
+            missing_.empty()
+                ? std::optional(Freshness{progress.refreshes.absorbed, frontier, progress.lacked_changes})
+                : std::nullopt};
+  edit.last_erasure = progress.last_erasure;
+  return edit;
 }
 
 void PullPlanner::end(const Round& round, const Moment& moment) {

@@ -84,7 +84,8 @@ struct Edit {
   TimeRanges read_again;           // `added` replace those of these stretches.
   bool may_thin = false;
   std::vector<Removal> removals;
-  bool purges = false;  // See purge.h.
+  bool purges = false;        // See purge.h.
+  uint32_t last_erasure = 0;  // With kRefresh: no pane, sealed or open, then has what that erasure took.
 };
 
 class PullPlanner {
@@ -199,6 +200,10 @@ class PullPlanner {
     Timestamp frontier() const { return sealing_by ? sealing_through : sealed_through; }
     // As sealable(). Every step asks, and the watermark has mostly not moved past an edge.
     Timestamp sealable_under(Timestamp watermark) const;
+    // Whether `open_erasure` has reached the other panes too.
+    bool has_sealed_erasure() const {
+      return wholly_restated >= open_erasure && sealed_through >= erased_from;
+    }
 
     SharedPaneSet set;
     mutable TimeRange around_watermark{kEndOfTime, kEndOfTime};  // For which that is its beginning.
@@ -219,6 +224,7 @@ class PullPlanner {
     // The stretches that were stale when it last went forward. Later ones wait their turn, or a long load of
     // history would hold up its finals for good.
     TimeRanges owed;
+    uint32_t wholly_restated = 0;  // That of `changes`, when nothing was last owed.
     ReaderRounds confirmations;
     Instant restates_from;              // Until then, a restatement alone is no reason for a round.
     std::optional<Timestamp> sealable;  // As in SealedStatus.
@@ -234,7 +240,10 @@ class PullPlanner {
     bool lacked_changes = false;  // At the last of those.
     Instant refresh_at;           // Even if nobody wants revisions.
     Instant refresh_from;
-    uint32_t last_erasure = 0;  // Of the last refresh.
+    // That of the last refresh, which has reached the panes from `erased_from` on.
+    uint32_t open_erasure = 0;
+    Timestamp erased_from = kBeginningOfTime;
+    uint32_t last_erasure = 0;  // As in Edit.
   };
 
   void ask(ReaderRounds& rounds, RoundId after);

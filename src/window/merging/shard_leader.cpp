@@ -538,10 +538,11 @@ Task<> ShardLeader::publish_soon(SharedSet set) {
 Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& round, bool is_idle) {
   const bool is_whole = merger_.missing().empty();
   const bool revises = !merger_.drops_revisions(context_.runtime.now());
+  const uint32_t erasure = edit.last_erasure;
   const auto is_due = [&](const Served& view) {
     const auto is_outdated = [&](const auto& window_version) {
       const Basis& basis = window_version.second->basis;
-      return (is_whole && !basis.is_whole) || basis.restated < round.last_erasure;
+      return (is_whole && !basis.is_whole) || basis.restated < erasure;
     };
     return view.outlet->wants_revisions() &&
            ((revises && Cadence::has_come(view.outlet->revise_at, round.started)) ||
@@ -554,7 +555,7 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
   if (due.empty() || !is_current(*set) || merger_.is_crowded(set->set->id, context_.runtime.now())) co_return;
 
   PaneSnapshot holding = set->holding;
-  holding.last_erasure = round.last_erasure;
+  holding.last_erasure = erasure;
   // A revision can be skipped. A final or a read cannot, and the limit on the set bounds what it takes.
   const size_t bytes = assembly_bytes(*holding.panes, due);
   if (!context_.memory->has_room_for(bytes)) {

@@ -157,6 +157,34 @@ TEST_F(Decisions, ARestatementPullsOnlyTheChangesAfterThoseHeld) {
   EXPECT_EQ(next.receipts.size(), 1);
 }
 
+TEST_F(Decisions, ARevisionClaimsAnErasureOnlyOnceTheSealedPanesHaveIt) {
+  merger.set_demand(add({1min, 10s}, kStart), {.revise_at = now + 1h});
+  clock.marks.restatements = {.issued = 1, .done = 1, .last_erasure = 1};
+  const auto rounds = step();
+  EXPECT_EQ(answer(rounds.at(Lane::kRevisions), {}).at(0).last_erasure, 0);
+  TimeRanges marked;
+  marked.add(TimeRange{kStart - 10s, kStart});
+  answer(rounds.at(Lane::kFinals), with_changes(1, {}, marked));
+  now += 1s;
+  const auto rereading = step();
+  EXPECT_FALSE(rereading.contains(Lane::kRevisions));
+  answer(rereading.at(Lane::kBacklog), with_changes(1, {}));
+  EXPECT_EQ(answer(step().at(Lane::kRevisions), {}).at(0).last_erasure, 1);
+}
+
+TEST_F(Decisions, ARevisionClaimsNoErasureWhileOlderOpenPanesAreBeingSealed) {
+  merger.set_demand(add({1min, 10s}, kStart), {.revise_at = now + 1h});
+  clock.marks.restatements = {.issued = 1, .done = 1, .last_erasure = 1};
+  const auto rounds = step();
+  answer(rounds.at(Lane::kFinals), {});
+  clock.marks.watermark = kStart + 10s;
+  const PullPlanner::Round seal = step().at(Lane::kFinals);
+  EXPECT_EQ(answer(rounds.at(Lane::kRevisions), {}).at(0).last_erasure, 0);
+  answer(seal, {});
+  now += 1s;
+  EXPECT_EQ(answer(step().at(Lane::kRevisions), {}).at(0).last_erasure, 1);
+}
+
 TEST_F(Decisions, ManySetsTakeInRestatementsTogetherUnlessAReaderWaits) {
   const PaneSetId read = add({10s, 10s}, kStart);
   for (int slides = 2; slides <= 300; ++slides) add({slides * 10s, 10s}, kStart);
