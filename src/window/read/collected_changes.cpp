@@ -1,5 +1,6 @@
 #include "window/read/collected_changes.h"
 
+#include "window/definition/attribute.h"
 #include "window/definition/erasures.h"
 #include "window/definition/marks.h"
 #include "window/definition/stacking.h"
@@ -11,6 +12,21 @@ namespace millrace::window {
 namespace {
 
 constexpr Duration kPatience = 4s;
+constexpr uint32_t kAll = Head::kNoStates - 1;
+
+// A record keeps its primary key.
+bool can_change_groups(const ViewPlan& plan, const partition::TableDef& table) {
+  const auto is_fixed = [&](uint32_t column) { return std::ranges::count(table.key, column) > 0; };
+  return std::ranges::any_of(plan.keys, [&](const expr::Expr& key) {
+    return has_attributes(key) || !std::ranges::all_of(expr::columns_used(key), is_fixed);
+  });
+}
+
+uint64_t records_in(std::span<const PackedPane> panes, TimeRange window) {
+  uint64_t records = 0;
+  for (const PackedPane& pane : panes) records += pane.range.overlaps(window) ? pane.records : 0;
+  return records;
+}
 
 }  // namespace
 
@@ -41,7 +57,24 @@ Task<> CollectedChanges::collect(partition::ClockState marks) {
 Task<> CollectedChanges::collect_all(TimeRange ends, partition::ClockState marks) {
   EndSet altered;
   altered.add(ends);
-  co_await add(std::move(altered), Head::kNoStates - 1, marks);
+  co_await add(std::move(altered), kAll, marks);
+}
+
+bool CollectedChanges::has_pending() const { return through_ == kAll; }
+
+Task<std::set<TimeRange>> CollectedChanges::find_later_moves(std::vector<TimeRange> windows,
+                                                             partition::ClockState marks) const {
+  if (windows.empty() || !can_change_groups(states_view_->plan, *context_.router.table(view_->table())))
+    co_return {};
+  // Pending changes have no number of their own, so only their count tells the later ones apart.
+  const std::vector<PanesFound> found = co_await pull_changes(
+      context_, set_, intersection(hull(windows.front(), windows.back()), {.begin = marks.cutoff}),
+      {ChangesWanted{.after = has_pending() ? after_ : through_, .removed = true}}, marks);
+  std::erase_if(windows, [&, &later = found.front()](TimeRange window) {
+    return !later.is_too_much && !later.changes.marked.overlaps(window) &&
+           records_in(later.panes, window) == (has_pending() ? records_in(removed(), window) : 0);
+  });
+  co_return {windows.begin(), windows.end()};
 }
 
 Task<> CollectedChanges::add(EndSet altered, uint32_t through, const partition::ClockState& marks) {

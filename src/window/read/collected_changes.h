@@ -1,6 +1,8 @@
 // A view's changes since some restatement, taken from the partitions' change logs before those forget them.
 #pragma once
 
+#include <set>
+
 #include "window/definition/end_set.h"
 #include "window/source/pull.h"
 
@@ -24,8 +26,13 @@ class CollectedChanges {
   // Instead, and only once: all that has changed in the windows that end in `ends`, pending or not.
   Task<> collect_all(TimeRange ends, partition::ClockState marks);
 
+  // Those of `windows` in which a change that it lacks may by now have moved a record to another group.
+  Task<std::set<TimeRange>> find_later_moves(std::vector<TimeRange> windows,
+                                             partition::ClockState marks) const;
+
   uint32_t after() const { return after_; }
   uint32_t through() const { return through_; }
+  bool has_pending() const;  // After collect_all().
   // The windows whose changes it lacks. It has all that alter the others, if those have their records.
   const EndSet& unknown() const { return unknown_; }
 

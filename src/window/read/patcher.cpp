@@ -43,9 +43,10 @@ struct Patcher::Touched {
   std::optional<SavedWindow> saved;  // Nothing if it needs no patch.
   WindowResult before;               // Its rows of those groups, and perhaps of others.
 
-  GroupStates after;      // Of the groups that still have records.
-  Batch to_read;          // The keys of the groups that this lacks so far.
-  bool can_undo = false;  // Whether changes after the patch's own may be taken out of what is read.
+  GroupStates after;       // Of the groups that still have records.
+  Batch to_read;           // The keys of the groups that this lacks so far.
+  bool can_undo = false;   // Whether changes after the patch's own may be taken out of what is read.
+  bool is_undone = false;  // They have been.
   uint32_t counted_through = 0;
   Batch patch;
 };
@@ -78,6 +79,7 @@ void Patcher::Touched::take_stored(const View& view, const GroupStates& stored,
   if (can_undo) undone = adjusted(view.plan, found, own(removed_since), own(added_since));
   if (undone && undone->unknown.rows == 0) {
     found = std::move(undone->groups);
+    is_undone = true;
   } else {
     counted_through = std::max(counted_through, last);
   }
@@ -124,6 +126,7 @@ Task<Patcher::Stretch> Patcher::patch_some(TimeRange ends) {
   });
   if (is_held_) co_await leave_to_mergers(work);
   co_await (view_->is_stacked() ? read_source_again(work) : read_again(work));
+  co_await give_up_if_records_moved(work);
   co_await for_each(work, [view = view_](Touched& touched) { touched.make_patch(*view); });
   Stretch stretch{.rest = {work->back().window.end + 1us, ends.end}};
   for (Touched& touched : *work) {
@@ -197,7 +200,7 @@ Task<> Patcher::load_saved(Work work) {
       Touched& touched = *found.mapped();
       touched.needs_computing = window.record.is_old() || window.head.error;
       if (touched.needs_computing || touched.keys.rows == 0) continue;
-      touched.can_undo = window.head.counted_through <= restated;
+      touched.can_undo = !changes_.has_pending() && window.head.counted_through <= restated;
       touched.counted_through = std::max(window.head.counted_through, restated);
       theirs.push_back(&touched);
       windows.push_back(std::move(window));
@@ -288,6 +291,18 @@ Task<> Patcher::read_source_again(Work work) {
       return GroupStates{found.keys, found.rows}.take(rows_among(found.keys, keys));
     });
   }
+}
+
+// The groups that were read again are of a later moment than the others. A record that has gone from the ones
+// to the others in between would count twice, or not at all.
+Task<> Patcher::give_up_if_records_moved(Work work) {
+  std::vector<TimeRange> windows;
+  for (const Touched& touched : *work) {
+    if (!touched.needs_computing && touched.to_read.rows > 0 && !touched.is_undone)
+      windows.push_back(touched.window);
+  }
+  const std::set<TimeRange> moved = co_await changes_.find_later_moves(std::move(windows), marks_);
+  for (Touched& touched : *work) touched.needs_computing |= moved.contains(touched.window);
 }
 
 }  // namespace millrace::window

@@ -54,6 +54,7 @@ class Patcher {
   Task<> leave_to_mergers(Work work);
   Task<> read_again(Work work);
   Task<> read_source_again(Work work);
+  Task<> give_up_if_records_moved(Work work);
 
   const Context& context_;
   SharedView view_;
