@@ -132,3 +132,4 @@ Entries use the names that the code had when they were written.
 - [Judging a changed record again](judging-again.md)
 - [An edit has an identity](edit-identities.md)
 - [What receivers hold](what-receivers-hold.md)
+- [When most clocks are wrong](wrong-clocks.md)

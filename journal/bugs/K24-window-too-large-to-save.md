@@ -1,7 +1,7 @@
 # A roll-up could not save a window that was too large for one node
 
 - **Found by** the project's own list of known issues.
-- **How it showed.** Nothing more was saved, and no record expired.
+- **How it showed.** Nothing more was saved, and no record expired. For a top, this is also N15.
 - **Cause.** A window that the mergers no longer held was computed whole, on one node.
 - **Fix.** It is saved in parts. Slices go by hash and a final's rows by key, so each part scans all slices and keeps the next rows that fit.
   A top's parts go in the order of its ranks, and each takes up the count where the last left off.

@@ -194,11 +194,24 @@ class Erasure {
     }
     if (end >= ends.end) co_return;
     const TimeRange cut = window::Windows(window::window_of(view->plan)).last_ending_by(end);
+    const Timestamp safe = co_await end_of_indivisible();
     throw Error(
         sqlstate::kInvalidParameter,
         R"("before" cuts the window of "{}" from {} to {}, whose records have expired, so its rows cannot be divided; )"
-        R"(nothing was erased: choose a time that cuts no such window, or leave "before" out)",
-        view->name, as_text(cut.begin), as_text(cut.end));
+        R"(nothing was erased: choose a time that cuts no such window, as any from {} on does, or leave "before" out)",
+        view->name, as_text(cut.begin), as_text(cut.end), as_text(safe));
+  }
+
+  // Of the last window that check_cut() may refuse. An earlier edge can cut a window that overlaps, or one of
+  // another roll-up.
+  Task<Timestamp> end_of_indivisible() {
+    Timestamp end = kBeginningOfTime;
+    for (const auto& [view, saved_in] : rollups_of(*state_, table_->id)) {
+      if (!window::saved_columns_of_hash_key(*state_, *view)) continue;
+      if (const Timestamp from = co_await hold_input(*view); from > window::kUsableTime.begin)
+        end = std::max(end, window::Windows(window::window_of(view->plan)).last_starting_by(from - 1us).end);
+    }
+    co_return end;
   }
 
   Task<> erase_invalid() {

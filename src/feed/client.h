@@ -81,9 +81,9 @@ class Request {
   Task<std::vector<Outcome>> write(Batch records, Duration patience, Origin origin = {},
                                    format::Spellings spellings = {});
 
-  // Sets aside rows that could not be parsed, given their raw bytes: each is kInvalid or kUnacknowledged. If
-  // some have a field that is no column, this throws if the table has gained one. `causes` has one for each
-  // row, or none.
+  // Sets aside rows that could not be parsed, given their raw bytes: each is kInvalid, kErased or
+  // kUnacknowledged. If some have a field that is no column, this throws if the table has gained one.
+  // `causes` has one for each row, or none.
   Task<std::vector<Outcome>> write_invalid(std::vector<std::string> raw_rows, Duration patience,
                                            bool has_unknown_fields = false,
                                            std::vector<std::string> causes = {});

@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 from harness.cluster import Cluster, eventually
 from harness.erasure import Customers, at, meter, owner, record, traces
 from harness.known import known_issue, where_it_shows
@@ -29,15 +31,23 @@ def test_invalid_rows_that_mention_the_key_go_too(shared_cluster: Cluster, tmp_p
     eventually(lambda: not traces(41, shared_cluster))
 
 
-@known_issue("erase-7: an erased invalid row that is sent again is set aside again")
-def test_an_invalid_row_stays_out_when_it_is_sent_again(shared_cluster: Cluster) -> None:
-    customers = Customers(shared_cluster[0])
-    invalid = [record(44, 0) | {"kw": "none"}]
-    assert customers.send(invalid)["aside"] == 1
+@pytest.mark.parametrize("suffix", ["", "_homes"], ids=["table", "dimension"])
+def test_an_invalid_row_stays_out_when_it_is_sent_again(cluster: Cluster, suffix: str) -> None:
+    customers = Customers(cluster[0], "partitions = 4")
+    customers.dimension("homes")
+    invalid = [{"meter": meter(44), "owner": owner(44), "version": f"v{n}"} for n in range(10)]
+    assert customers.send(invalid, suffix)["aside"] == 10
     customers.erase(44)
-    customers.send(invalid)
-    with where_it_shows():
-        assert customers.sql("SELECT aside_raw FROM $t_aside") == []
+    assert customers.send(invalid, suffix) == {"erased": 10}
+    customers.sql("VACUUM $t")
+    cluster.restart()
+    cluster.await_health()
+    assert customers.send(invalid, suffix) == {"erased": 10}
+    assert traces(44, cluster) == set()
+
+    customers.send([invalid[0] | {"owner": "the next"}, *invalid], suffix)
+    [(raw,)] = customers.sql(f"SELECT aside_raw FROM $t{suffix}_aside")
+    assert "the next" in raw
 
 
 def test_a_restored_dimension_loses_its_audit_trail(shared_cluster: Cluster, tmp_path: Path) -> None:
@@ -71,11 +81,14 @@ def test_a_disk_that_goes_back_is_purged_again(cluster: Cluster) -> None:
     assert traces(1, cluster) == set()
 
 
+def invalid_home(number: int) -> dict[str, object]:
+    return {"meter": meter(number), "since": "never", "owner": owner(number), "version": 1}
+
+
 def with_invalid_homes(cluster: Cluster, *numbers: int) -> Customers:
     customers = Customers(cluster[0])
     customers.dimension("homes")
-    customers.send(({"meter": meter(number), "since": "never", "owner": owner(number), "version": 1}
-                    for number in numbers), "_homes")
+    customers.send(map(invalid_home, numbers), "_homes")
     return customers
 
 
@@ -88,12 +101,31 @@ def test_invalid_rows_of_a_colocated_dimension_go_too(shared_cluster: Cluster) -
     assert traces(61, shared_cluster) == set()
 
 
-@known_issue("erase-8: a restore of an earlier backup brings back a dimension's erased invalid rows")
 def test_a_restored_dimension_loses_its_invalid_rows(shared_cluster: Cluster, tmp_path: Path) -> None:
-    customers = with_invalid_homes(shared_cluster, 63)
+    customers = with_invalid_homes(shared_cluster, 63, 64)
     shared_cluster.run("backup", tmp_path)
     customers.erase(63)
     customers.sql("DROP TABLE $t CASCADE")
     shared_cluster.run("restore", tmp_path, "--table", customers.table)
+    assert [meter(64) in raw for (raw,) in customers.sql("SELECT aside_raw FROM $t_homes_aside")] == [True]
+    assert customers.send([invalid_home(63)], "_homes") == {"erased": 1}
+    assert customers.states() != [("purged", None)] or not traces(63, shared_cluster)
+    customers.sql("VACUUM $t")
+    assert traces(63, shared_cluster) == set()
+
+
+@known_issue("erase-11: a restore brings back an invalid row that had expired before the erasure")
+def test_a_restore_lacks_an_invalid_row_that_had_expired_before_the_erasure(shared_cluster: Cluster,
+                                                                            tmp_path: Path) -> None:
+    customers = Customers(shared_cluster[0], "partitions = 1")
+    customers.send([record(65, 0) | {"kw": "none"}])
+    shared_cluster.run("backup", tmp_path)
+    customers.sql("ALTER TABLE $t SET (retention = '1 second')")
+    eventually(lambda: not customers.sql("SELECT 1 FROM $t_aside"))
+    customers.erase(66)
+    customers.sql("VACUUM $t")  # Until its files are written again, an erasure still finds the row.
+    customers.erase(65)
+    customers.sql("DROP TABLE $t")
+    shared_cluster.run("restore", tmp_path, "--table", customers.table)
     with where_it_shows():
-        assert customers.sql("SELECT aside_raw FROM $t_homes_aside") == []
+        assert customers.sql("SELECT aside_raw FROM $t_aside") == []

@@ -1,5 +1,6 @@
 """Saved windows lose the erased share and no other, however they are read."""
 
+import re
 from collections.abc import Callable
 from pathlib import Path
 
@@ -170,3 +171,30 @@ def test_a_restore_takes_the_share_from_a_total_that_has_lost_only_some_records(
     customers.sql("DROP TABLE $t CASCADE")
     shared_cluster.run("restore", tmp_path, "--table", customers.table)
     assert customers.sql("SELECT n FROM $t_total") == [(4,)]
+
+
+@pytest.mark.slow
+def test_the_time_that_a_refusal_advises_erases_a_sliding_rollup_by_a_dimensions_key(
+        shared_cluster: Cluster) -> None:
+    """The dimension spells its keys otherwise."""
+    node = shared_cluster[0]
+    node.sql("""CREATE TABLE bills (id numeric, ts timestamptz, PRIMARY KEY (id, ts))
+                WITH (event_time = 'ts', partitions = 1)""")
+    node.sql("""CREATE TABLE payers (id numeric, since timestamptz, PRIMARY KEY (id, since))
+                WITH (valid_from = 'since', colocate_with = 'bills')""")
+    node.sql("INSERT INTO payers VALUES (1.0, '2020-01-01Z'), (2.0, '2020-01-01Z')")
+    node.sql(f"""INSERT INTO bills SELECT id, timestamptz '{at(0)}' + m * interval '1 minute'
+                 FROM generate_series(1, 2) id, generate_series(0, 9) m""")
+    node.sql(f"""CREATE MATERIALIZED VIEW sliding WITH ({KEPT}) AS SELECT window_end, p.id, count(*)
+                 FROM HOP(bills, ts, '1 minute', '3 minutes') b JOIN AS_OF(payers, b.ts) p ON p.id = b.id
+                 GROUP BY 1, 2""")
+    node.sql("CALL seal('bills', now()); ALTER TABLE bills SET (retention = '2 seconds')")
+    eventually(lambda: not node.sql("SELECT 1 FROM bills"))
+
+    erase = """CALL erase('bills', '{"id": 1}', before => '%s')"""
+    with pytest.raises(psycopg.errors.InvalidParameterValue) as refusal:
+        node.sql(erase % at(150))
+    [advised] = re.findall(r"any from (\S+) on", str(refusal.value))
+    assert advised == f"{at(720)[:19]}Z"
+    node.sql(erase % advised)
+    assert node.sql("SELECT DISTINCT id FROM sliding") == [(2,)]

@@ -89,3 +89,17 @@ def test_no_read_and_no_file_has_them_once_they_are_purged(make_cluster: Callabl
     restored.run("restore", tmp_path, "--backup", first.name)
     customers.node = restored[0]
     check_purged(customers, restored)
+
+
+def test_they_leave_a_file_in_which_they_are_compressed(cluster: Cluster, tmp_path: Path) -> None:
+    customers = Customers(cluster[0], "partitions = 1")
+    customers.send([record(ERASED, 0)])
+    customers.sql("""INSERT INTO $t SELECT left(meter, 11) || rest, ts, left(owner, 11) || rest, 9, 1
+                     FROM $t, (SELECT CASE WHEN g % 2 = 0 THEN ' ' ELSE '~~' END || g AS rest
+                               FROM generate_series(1, 20000) g) others""")
+    cluster.run("backup", tmp_path)  # That flushes.
+    eventually(lambda: traces(ERASED, cluster) - traces(ERASED, cluster, decodes=False))
+    customers.erase(ERASED)
+    customers.sql("VACUUM $t")
+    assert customers.states() == [("purged", None)] and traces(ERASED, cluster) == set()
+    assert customers.sql("SELECT count(*) FROM $t") == [(20000,)]

@@ -130,13 +130,17 @@ def test_an_erasure_during_a_leap_of_the_clocks_spares_the_records_that_follow(
     assert "leap" in warnings[0]
 
 
-def test_records_of_the_time_of_a_long_outage_stay_erased(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = make_cluster()
+def after_an_outage(cluster: Cluster) -> Customers:
     form_with_shims(cluster)
     customers = Customers(cluster[0], "partitions = 1, retention = '30 days'")
     customers.send([record(1, 0)])
     set_shims(cluster.nodes, "clock_shift_s", 3 * 3600)  # To a table, an outage looks just like this.
     eventually(lambda: "leap" in str(customers.sql("SELECT retention_held_by FROM millrace.tables")))
+    return customers
+
+
+def test_records_of_the_time_of_a_long_outage_stay_erased(make_cluster: Callable[..., Cluster]) -> None:
+    customers = after_an_outage(make_cluster())
     now = datetime.now(timezone.utc)
     backlog = [record(1, 0) | {"ts": (now + timedelta(minutes=n)).isoformat()} for n in range(-50, 10)]
     assert customers.send(backlog) == {"saved": 60}
@@ -144,8 +148,37 @@ def test_records_of_the_time_of_a_long_outage_stay_erased(make_cluster: Callable
     assert customers.send(backlog) == {"erased": 60}
 
 
-@known_issue("record-13: an erasure that 0.5.0 made during a leap of the clocks still drops new records")
-def test_an_upgrade_ends_an_erasure_from_a_leap_of_the_clocks(make_cluster: Callable[..., Cluster]) -> None:
+@known_issue("record-13: an erasure in a leap that a stored record confirms refuses new rows up to that one")
+def test_records_are_saved_after_an_erasure_in_a_leap_that_looked_like_an_outage(
+        make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    customers = after_an_outage(cluster)
+    new, ahead = (record(1, 0) | {"ts": (datetime.now(timezone.utc) + timedelta(minutes=n)).isoformat()}
+                  for n in (5, 9))
+    assert customers.send([ahead]) == {"saved": 1}
+    customers.erase(1)
+    set_shims(cluster.nodes, "clock_shift_s", 0)
+    outcomes = customers.send([new])
+    with where_it_shows():
+        assert outcomes == {"saved": 1}
+
+
+def test_a_restore_applies_an_erasure_that_followed_an_outage(make_cluster: Callable[..., Cluster],
+                                                              tmp_path: Path) -> None:
+    cluster = make_cluster()
+    customers = after_an_outage(cluster)
+    customers.dimension("tariffs")
+    assert customers.send(tariffs(1, in_month(1)), "_tariffs") == {"saved": len(YEARS)}
+    cluster.command_environment = cluster[0].environment
+    cluster.run("backup", tmp_path)
+    customers.erase(1)
+    customers.sql("DROP TABLE $t CASCADE")
+    cluster.run("restore", tmp_path)
+    assert customers.counts("$t_tariffs") == {}
+
+
+def test_an_upgrade_ends_an_erasure_from_a_leap_of_the_clocks(make_cluster: Callable[..., Cluster],
+                                                              tmp_path: Path) -> None:
     cluster = make_cluster()
     for node in cluster.nodes:
         node.program = PREVIOUS
@@ -161,10 +194,15 @@ def test_an_upgrade_ends_an_erasure_from_a_leap_of_the_clocks(make_cluster: Call
     eventually(erases_a_year)
     set_shims(cluster.nodes, "clock_shift_s", 0)
     upgrade(cluster)
+    eventually(lambda: customers.sql("SELECT max(before) < now() FROM millrace.erasures") == [(True,)], 20)
     customers.sql("VACUUM $t")
-    outcomes = customers.send([record(1, 0) | {"ts": datetime.now(timezone.utc).isoformat()}])
-    with where_it_shows():
-        assert outcomes == {"saved": 1}
+    old_and_new = [record(1, 0), record(1, 0) | {"ts": datetime.now(timezone.utc).isoformat()}]
+    assert customers.send(old_and_new) == {"erased": 1, "saved": 1}
+
+    cluster.run("backup", tmp_path)
+    customers.sql("DROP TABLE $t")
+    cluster.run("restore", tmp_path, "--table", customers.table)
+    assert customers.send(old_and_new) == {"erased": 1, "duplicate": 1}
 
 
 def test_a_value_is_not_rounded_to_another_key(shared_cluster: Cluster) -> None:

@@ -1,10 +1,13 @@
 """A table whose records can be told by their bytes."""
 
+import ctypes
 import hashlib
 import itertools
 import json
+import re
+import struct
 import subprocess
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from datetime import timedelta
 from pathlib import Path
@@ -17,6 +20,8 @@ from .programs import PREVIOUS
 
 KEPT = "retention = '10 years'"
 _numbers = itertools.count()
+_zstd = ctypes.CDLL("libzstd.so.1")
+_zstd.ZSTD_getFrameContentSize.restype = ctypes.c_ulonglong
 
 
 def at(seconds: float) -> str:
@@ -42,19 +47,33 @@ def record(number: int, seconds: float, kw: int = 1, version: int = 1) -> dict[s
     return {"meter": meter(number), "ts": at(seconds), "owner": owner(number), "kw": kw, "version": version}
 
 
-def files_with(number: int, directories: Iterable[Path]) -> set[Path]:
+def unpacked_texts(contents: bytes) -> Iterator[bytes]:
+    """Every format keeps a column's characters as they are, or as a Zstandard frame after its size."""
+    for frame in re.finditer(re.escape(b"\x28\xb5\x2f\xfd"), contents[4:]):
+        [size] = struct.unpack_from("<I", contents, frame.start())
+        packed = contents[frame.start() + 4:frame.start() + 4 + size]
+        length = _zstd.ZSTD_getFrameContentSize(packed, ctypes.c_size_t(len(packed)))
+        if len(packed) == size and length < 2**30:  # Otherwise other bytes only look like one.
+            text = ctypes.create_string_buffer(length)
+            _zstd.ZSTD_decompress(text, ctypes.c_size_t(length), packed, ctypes.c_size_t(size))
+            yield text.raw
+
+
+def files_with(number: int, directories: Iterable[Path], decodes: bool = True) -> set[Path]:
     """Those that have the meter's key, or its owner's name."""
+    texts = meter(number).encode(), owner(number).encode()
     found = set()
     for path in (path for directory in directories for path in files_under(directory)):
         with suppress(FileNotFoundError, IsADirectoryError):
             contents = path.read_bytes()
-            if any(text.encode() in contents for text in (meter(number), owner(number))):
+            forms = [contents, *unpacked_texts(contents)] if decodes else [contents]
+            if any(text in form for form in forms for text in texts):
                 found.add(path)
     return found
 
 
-def traces(number: int, cluster: Cluster) -> set[Path]:
-    return files_with(number, (node.data for node in cluster.nodes))
+def traces(number: int, cluster: Cluster, decodes: bool = True) -> set[Path]:
+    return files_with(number, (node.data for node in cluster.nodes), decodes)
 
 
 def previous_release(cluster: Cluster) -> Cluster:
@@ -111,7 +130,8 @@ class Customers:
         response = self.post(records, suffix)
         assert response.status in (200, 207), response.body
         reply = response.json()
-        return {name: count for name, count in (reply | {"aside": len(reply["aside"])}).items() if count}
+        counts = reply | {"aside": len(reply["aside"]), "causes": 0}
+        return {name: count for name, count in counts.items() if count}
 
     def seal(self, seconds: float) -> None:
         self.sql(f"CALL seal('$t', '{at(seconds)}')")

@@ -1,8 +1,9 @@
 """A table of meters whose alarms are published."""
 
 import json
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from datetime import datetime
+from functools import reduce
 from typing import Any
 
 from harness.cluster import Cluster, Node, eventually
@@ -13,12 +14,15 @@ from harness.transactional_broker import TransactionalBroker
 Rows = dict[tuple[str, int], float]  # The load, by the window's end and the meter.
 
 
+def clears(message: Any, window_end: str) -> bool:
+    time = datetime.fromisoformat
+    after = time(message["after"] or "0001-01-01T00:00Z")
+    return after < time(window_end) < time(message["before"] or "9999-01-01T00:00Z")
+
+
 def with_message(rows: Rows, message: Any) -> Rows:
     if message["type"] == "clear":
-        time = datetime.fromisoformat
-        after = time(message["after"] or "0001-01-01T00:00Z")
-        before = time(message["before"] or "9999-01-01T00:00Z")
-        return {key: kw for key, kw in rows.items() if not after < time(key[0]) < before}
+        return {key: kw for key, kw in rows.items() if not clears(message, key[0])}
     end = message["window_end"]
     removed = {row["meter"] for row in message["removed"]}
     kept = {key: kw for key, kw in rows.items()
@@ -26,15 +30,17 @@ def with_message(rows: Rows, message: Any) -> Rows:
     return kept | {(end, row["meter"]): row["kw"] for row in message["rows"]}
 
 
+def messages_in(posts: Iterable[Post]) -> Iterator[Any]:
+    """But for those of batches that are repeats."""
+    sequence = 0
+    for batch in map(Post.json, posts):
+        yield from batch["messages"] if batch["sequence"] > sequence else []
+        sequence = max(sequence, batch["sequence"])
+
+
 def copy_at(receiver: Receiver) -> Rows:
     """What it has if it does as the manual says."""
-    rows: Rows = {}
-    sequence = 0
-    for batch in map(Post.json, list(receiver.posts)):
-        for message in batch["messages"] if batch["sequence"] > sequence else []:
-            rows = with_message(rows, message)
-        sequence = max(sequence, batch["sequence"])
-    return rows
+    return reduce(with_message, messages_in(list(receiver.posts)), {})
 
 
 class Alarms(Meters):

@@ -107,8 +107,10 @@ def test_saved_totals_keep_an_erased_share_through_a_restore(make_cluster: Calla
     customers.view("each", "sum(kw) AS kw", "meter", "retention = 'forever'", "1 minute")
     customers.sql("""CREATE MATERIALIZED VIEW $t_total WITH (retention = 'forever') AS SELECT window_start,
                      sum(kw) AS kw FROM TUMBLE($t_each, window_start, '10 minutes') GROUP BY 1""")
-    customers.send([*(record(1, minute * 60) for minute in range(30)), record(2, 0), record(2, 600)])
+    customers.send([*(record(1, minute * 60) for minute in range(1, 30)), record(2, 0), record(2, 600)])
     customers.seal(25 * 60)
+    customers.await_saved("total", 20 * 60)
+    customers.send([record(1, 0)])  # An older backup does not say that this change was saved.
     expire_before(customers, 14 * 60)
     customers.await_saved("total", 20 * 60)
     customers.erase(2)

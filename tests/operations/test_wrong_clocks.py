@@ -6,9 +6,10 @@ from collections.abc import Callable
 from datetime import datetime, timedelta, timezone
 from typing import Any
 
+import psycopg
+
 from harness.cluster import Cluster, Node, eventually
-from harness.known import known_issue, where_it_shows
-from harness.meters import StrictMeters, at, reading
+from harness.meters import Meters, at, reading
 from harness.shims import form_with_shims, set_shims
 
 TABLE = """CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
@@ -87,7 +88,6 @@ def test_retention_ignores_a_leap_until_a_record_confirms_it(make_cluster: Calla
     eventually(lambda: cluster[0].sql("SELECT count(*) FROM t") == [(1,)], 60)
 
 
-@known_issue("record-14: a new leader of the table's clock follows a leap at once, which pins the watermark")
 def test_the_watermark_ignores_a_short_leap_that_spans_an_election(
         make_cluster: Callable[..., Cluster]) -> None:
     cluster = form_with_records(make_cluster())
@@ -100,15 +100,13 @@ def test_the_watermark_ignores_a_short_leap_that_spans_an_election(
     eventually(lambda: cluster[0].sql(moved))
     set_shims(cluster.nodes, "clock_shift_s", 0)
     [(watermark,)] = eventually(lambda: cluster[0].sql(moved))
-    with where_it_shows():
-        assert watermark.timestamp() < time.time() + 3600
+    assert watermark.timestamp() < time.time() + 3600
 
 
-@known_issue("record-12: rows that are set aside after a leap ahead has ended still get its time")
 def test_rows_set_aside_after_a_leap_get_the_right_time(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster()
     form_with_shims(cluster)
-    meters, numbers = StrictMeters(cluster[0], view=False, partitions=1), itertools.count()
+    meters, numbers = Meters(cluster[0], ", retention = '1 day'", view=False, partitions=1), itertools.count()
 
     def stamp_of_future_row(days_ahead: int) -> float:
         eventually(lambda: meters.send(reading(next(numbers), days_ahead * 86_400), feed="f", progress=at(0),
@@ -117,12 +115,40 @@ def test_rows_set_aside_after_a_leap_get_the_right_time(make_cluster: Callable[.
         assert reason == "future"
         return float(stamp.timestamp())
 
+    first = stamp_of_future_row(400)
     set_shims(cluster.nodes, "clock_shift_s", 365 * 86_400)
     eventually(lambda: stamp_of_future_row(400) > time.time() + 3600)
     set_shims(cluster.nodes, "clock_shift_s", 0)
-    stamp = stamp_of_future_row(1)
-    with where_it_shows():
-        assert stamp < time.time() + 3600
+    eventually(lambda: stamp_of_future_row(400) < time.time() + 3600)
+    stamps = [stamp.timestamp() for _, stamp in meters.aside("meter, aside_at")]
+    assert first in stamps and stamps == sorted(stamps)
+
+    meters.node.sql(f"ALTER TABLE {meters.table} SET (retention = '1 second')")
+    eventually(lambda: not meters.aside("meter, aside_at"))
+
+
+def test_rows_set_aside_under_slow_clocks_get_the_right_time_on_an_idle_table(
+        make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    form_with_shims(cluster)
+    node = cluster[0]
+    node.sql("""CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
+                WITH (event_time = 'ts', partitions = 1, retention = '1 day')""")
+    node.sql("CALL open_feed('t', 'other')")  # So the table's clock has read the time.
+    set_shims(cluster.nodes, "clock_shift_s", -8 * 86_400)
+
+    def is_slow() -> bool:
+        try:
+            node.sql(f"CALL seal('t', '{at(-5 * 86_400)}')")
+        except psycopg.errors.InvalidParameterValue:
+            return True
+        return False
+
+    eventually(is_slow)
+    cluster.restart()
+    eventually(lambda: send(node, 0).get("aside"))
+    [(reason, stamp)] = node.sql("SELECT aside_reason, min(aside_at) FROM t_aside GROUP BY 1")
+    assert reason == "future" and abs(stamp.timestamp() - time.time()) < 600
 
 
 def create_with_view(cluster: Cluster, partitions: int) -> None:

@@ -13,6 +13,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, Node, eventually
+from harness.erasure import previous_release, upgrade
 from harness.meters import Meters, StrictMeters, at, reading, subscribe
 from harness.shims import form_with_shims, set_shims
 
@@ -247,9 +248,15 @@ def test_rows_set_aside_under_slow_clocks_stay_for_the_retention(
     assert readings.aside("ts") == aside
 
 
-def test_saved_windows_that_a_loss_took_whole_fail(make_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.parametrize("release", ["this", "finalized", "not finalized"])
+def test_saved_windows_that_a_loss_took_whole_fail(make_cluster: Callable[..., Cluster],
+                                                   release: str) -> None:
+    """Unless it is this release that saves them, the previous one does."""
     cluster = make_cluster(6)
-    cluster.form()
+    if release == "this":
+        cluster.form()
+    else:
+        previous_release(cluster)
     readings = Readings(cluster[0])
     readings.add_view("hourly", "", "1 hour", "5 years")
     readings.load(range(10), feed="north", progress=(FIRST + 10 * HOUR).isoformat())
@@ -259,9 +266,20 @@ def test_saved_windows_that_a_loss_took_whole_fail(make_cluster: Callable[..., C
     behind, *wiped = (node for node in cluster.nodes if (node.address,) in held)
     readings.node = next(node for node in cluster.nodes if (node.address,) not in held)
     behind.kill()
+    if release == "finalized":  # That needs all nodes.
+        behind.change_machine()
     readings.load(range(10, 20), feed="north")
     readings.keep("2 days")
     eventually(lambda: readings.count() == 0)
+    if release == "finalized":
+        upgrade(cluster)
+        behind.return_to_old_machine()
+    elif release == "not finalized":
+        for node in cluster.nodes:
+            node.program = None
+            if node is not behind:
+                node.kill()
+                node.start()
     for node in wiped:
         node.wipe()
     behind.start()
@@ -275,3 +293,26 @@ def test_saved_windows_that_a_loss_took_whole_fail(make_cluster: Callable[..., C
         with pytest.raises(psycopg.errors.DataCorrupted):
             total(*hours)
     assert (total(0, 9), total(20, 30)) == ([(10,)], [(None,)])
+
+
+def test_an_erased_share_stays_out_of_windows_whose_records_expire_just_afterwards(
+        shared_cluster: Cluster) -> None:
+    readings = Readings(shared_cluster[0])
+    node, table, meters = readings.node, readings.table, 200
+    node.sql(f"""INSERT INTO {table} (meter, ts, kw)
+                 SELECT m, timestamptz '{FIRST}' + d * interval '24 hours', m
+                 FROM generate_series(1, {meters}) m, generate_series(0, 29) d""")
+    node.sql(f"""CREATE MATERIALIZED VIEW {table}_daily WITH (retention = '5 years') AS
+                 SELECT window_end, kw, count(*) FROM TUMBLE({table}, ts, '1 day') GROUP BY 1, 2""")
+    readings.keep("2 days")
+
+    warnings: list[object] = []
+    with node.connect() as connection:
+        connection.add_notice_handler(warnings.append)
+        for meter in range(1, meters + 1):
+            connection.execute("CALL erase(%s, %s)", [table, f'{{"meter": {meter}}}'])
+            if warnings:
+                break
+            time.sleep(0.2)
+    eventually(lambda: readings.count() == 0)
+    assert meter > 1 and node.sql(f"SELECT DISTINCT kw FROM {table}_daily WHERE kw < {meter}") == []

@@ -1,15 +1,12 @@
 """Which windows a dimension's change labels, and which stacks are refused."""
 
-from contextlib import suppress
-
 import psycopg
+import pytest
 
-from harness.cluster import Cluster
-from harness.known import known_issue, where_it_shows
-from harness.meters import Meters, at, reading
+from harness.cluster import Cluster, eventually
+from harness.meters import Meters, at, reading, subscribe
 
 
-@known_issue("joins-2: a dimension's change labels the windows of views that do not join it as restated")
 def test_a_change_of_a_dimension_leaves_other_views_final(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], ", allowed_lateness = 'forever'")
     node, table = meters.node, meters.table
@@ -22,11 +19,19 @@ def test_a_change_of_a_dimension_leaves_other_views_final(shared_cluster: Cluste
     node.sql(f"CALL seal('{table}', '{at(10)}')")
     node.sql("INSERT INTO homes VALUES (1, '2020-01-01Z', 7)")
     assert node.sql("SELECT window_status FROM towns") == [("restated",)]
-    with where_it_shows():
-        assert node.sql(f"SELECT window_status FROM {meters.view}") == [("final",)]
+    assert node.sql(f"SELECT window_status FROM {meters.view}") == [("final",)]
+
+    def status_for_subscriber(view: str) -> object:
+        with subscribe(node, view=view, **{"from": at(0)}) as stream:
+            return next(message["status"] for message in stream if message.get("rows"))
+
+    eventually(lambda: status_for_subscriber("towns") == "restated")
+    assert status_for_subscriber(meters.view) == "final"
+    assert node.sql(f"SELECT window_status FROM {meters.view}") == [("final",)]
+    meters.save(reading(2, 0))
+    assert node.sql(f"SELECT DISTINCT window_status FROM {meters.view}") == [("restated",)]
 
 
-@known_issue("stack-1: whether a stack cuts the windows of its source is checked only from 2024 on")
 def test_a_stack_is_refused_if_it_would_cut_the_windows_of_old_records(shared_cluster: Cluster) -> None:
     """Mexico City had summer time until 2022."""
     meters = Meters(shared_cluster[0], ", allowed_lateness = 'forever'", view=False)
@@ -36,7 +41,6 @@ def test_a_stack_is_refused_if_it_would_cut_the_windows_of_old_records(shared_cl
     meters.node.sql(f"INSERT INTO {meters.table} VALUES (1, '2023-07-01Z', 1)")
     meters.node.sql(f"CREATE MATERIALIZED VIEW fits AS {days}")
     meters.node.sql(f"INSERT INTO {meters.table} VALUES (1, '2022-07-01Z', 1)")
-    with suppress(psycopg.errors.InvalidParameterValue):
+    with pytest.raises(psycopg.errors.InvalidParameterValue, match="from 2022-.* would be cut"):
         meters.node.sql(f"CREATE MATERIALIZED VIEW cuts AS {days}")
-    with where_it_shows():
-        assert meters.node.sql("SELECT 1 FROM millrace.views WHERE view_name = 'cuts'") == []
+    assert meters.node.sql("SELECT 1 FROM millrace.views WHERE view_name = 'cuts'") == []

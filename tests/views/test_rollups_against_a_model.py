@@ -1,10 +1,11 @@
-"""Every kind of change, drawn at random onto one table. Reads, subscribers and a restore equal one model."""
+"""Every kind of change, drawn onto one table. Reads, subscribers, webhooks and a restore equal one model."""
 
 import random
 import threading
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 from typing import Any
@@ -14,6 +15,8 @@ import pytest
 
 from harness.cluster import Cluster, Node, eventually
 from harness.meters import subscribe
+from harness.published import clears, messages_in
+from harness.receiver import Receiver
 
 DAYS, METERS, FEEDERS = 12, 8, 3
 HOURS = 24 * DAYS
@@ -27,6 +30,7 @@ VIEWS = {  # The options, the keys and the source of each.
     "days": (KEPT, "meter", "TUMBLE(shifts, window_start, '1 day')"),
     "periods": ("", "customer", "TUMBLE(shifts, window_start, '3 days')"),
     "districts": (KEPT, "district", "TUMBLE(r, ts, '1 day') r JOIN AS_OF(feeders, r.ts) f USING (feeder)")}
+WINDOW_HOURS = {"shifts": 6, "days": 24, "periods": 72, "districts": 24}
 
 Rows = dict[tuple[int, ...], int]   # The energy, by the window's start and the keys.
 
@@ -202,21 +206,36 @@ class Utility:
         eventually(lambda: self.cluster[0].sql("SELECT count(*) FROM r") == [(len(self.model.records),)])
 
 
-def follow(node: Node, view: str, copies: dict[str, Rows], is_over: threading.Event) -> None:
+def with_window(copy: Rows, view: str, message: Any) -> Rows:
     def keyed(rows: list[Any]) -> Rows:
         keys = VIEWS[view][1].split(", ")
         return {(int(hour_of(row["window_start"])), *(row[key] for key in keys)): row["kwh"] for row in rows}
 
+    start, removed = hour_of(message["window_start"]), keyed(message["removed"])
+    return {row: kwh for row, kwh in copy.items()
+            if row not in removed and not (message["whole"] and row[0] == start)} | keyed(message["rows"])
+
+
+def follow(node: Node, view: str, copies: dict[str, Rows], is_over: threading.Event) -> None:
     with subscribe(node, view=view, emit="changes", since=at(0)) as messages:
         for message in messages:
             assert "error" not in message
             if is_over.is_set():
                 return
             if message["type"] == "window":
-                start, removed = hour_of(message["window_start"]), keyed(message["removed"])
-                kept = {row: kwh for row, kwh in copies[view].items()
-                        if row not in removed and not (message["whole"] and row[0] == start)}
-                copies[view] = kept | keyed(message["rows"])
+                copies[view] = with_window(copies[view], view, message)
+
+
+def published(receiver: Receiver) -> dict[str, Rows]:
+    copies: dict[str, Rows] = {view: {} for view in VIEWS}
+    for view, hours in WINDOW_HOURS.items():
+        for message in messages_in(post for post in list(receiver.posts) if post.path == f"/{view}"):
+            if message["type"] == "clear":
+                copies[view] = {row: kwh for row, kwh in copies[view].items()
+                                if not clears(message, at(row[0] + hours))}
+            else:
+                copies[view] = with_window(copies[view], view, message)
+    return copies
 
 
 @pytest.mark.slow
@@ -225,7 +244,10 @@ def test_reads_subscribers_and_a_restore_equal_the_model(cluster: Cluster, tmp_p
     utility = Utility(cluster, seed)
     copies: dict[str, Rows] = {view: {} for view in VIEWS}
     is_over = threading.Event()
-    with ThreadPoolExecutor(len(VIEWS)) as pool:
+    with ThreadPoolExecutor(len(VIEWS)) as pool, closing(Receiver()) as receiver:
+        for view in VIEWS:
+            utility.sql(f"""CREATE PUBLICATION {view} FOR TABLE {view}
+                            WITH (connector = webhook, url = '{receiver.url}/{view}', "from" = '{at(0)}')""")
         followers = [pool.submit(follow, cluster[2], view, copies, is_over) for view in VIEWS]
         try:
             utility.change_some(40)
@@ -237,9 +259,11 @@ def test_reads_subscribers_and_a_restore_equal_the_model(cluster: Cluster, tmp_p
             cluster.run("backup", tmp_path)
             expected = {view: utility.model.rows(view) for view in VIEWS}
             try:
-                eventually(lambda: copies == expected or any(follower.done() for follower in followers))
+                eventually(lambda: copies == expected == published(receiver)
+                           or any(follower.done() for follower in followers))
             finally:
                 assert copies == expected
+                assert published(receiver) == expected
         finally:
             is_over.set()
             for follower in followers:

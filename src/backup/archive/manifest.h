@@ -50,6 +50,8 @@ struct SavedTable {
   std::vector<SavedPartition> partitions;
   Since<7> since_7;
   std::map<partition::TableId, uint32_t> saved_restated;  // As `saved_from`, for SavedWindows::restated.
+  // If its clock doubted the time: what erasures were dated by instead.
+  std::optional<Timestamp> confirmed_time;
 
   uint64_t total(uint64_t SavedPartition::* count) const;
 };

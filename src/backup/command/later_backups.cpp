@@ -44,6 +44,9 @@ LaterErasures LaterBackups::erasures_in(const partition::TableDef& table,
   }
   erasures.secret = catalog::find(state.tables, source)->erasure_secret;
   erasures.began_at = began_at_;
+  // A new leader of the clock goes on from a coarse record of that time.
+  if (const std::optional<Timestamp> confirmed = contents_.tables.at(source).confirmed_time)
+    erasures.began_at = std::min(began_at_, *confirmed - 2min);
   for (const auto& [name, dimension] : state.tables) {
     if (dimension->colocate_with == table.id && dimension->options.version_column)
       erasures.version_columns[dimension->id] = *dimension->options.version_column;

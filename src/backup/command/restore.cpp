@@ -182,6 +182,19 @@ class TableRestorer {
     for (NewTable& rollup : rollups) co_await rollup.alter(mark_whole);
   }
 
+  // The last restatement that they had saved. A backup of layout 6 shows only the last that their saver had
+  // begun on. Computing them again is then the safer choice, unless a key has been erased.
+  uint32_t restated_in(const TableDef& saved_windows) const {
+    if (const auto known = saved_.saved_restated.find(saved_windows.id); known != saved_.saved_restated.end())
+      return known->second;
+    const auto has_receipts = [](const SavedPartition& partition) { return partition.receipts.has_value(); };
+    if (!loader_.erases_from(original_) && std::ranges::none_of(saved_.partitions, has_receipts)) return 0;
+    uint32_t begun = 0;
+    for (const SavedPartition& partition : contents_.tables.at(saved_windows.id).partitions)
+      begun = std::max(begun, partition.header.fence);
+    return begun;
+  }
+
   // Totals on top of a roll-up keep the share of a key that has been erased from it, so they cannot be
   // computed again. Those that end before the result have lost records, were saved, and lack no change.
   Timestamp end_of_settled_totals(const TableDef& saved_windows, const window::Windows& windows) const {
@@ -192,9 +205,7 @@ class TableRestorer {
     Timestamp end = std::min(*through + 1us, window::first_whole_end(windows, saved_.cutoff));
     // An erasure spares only those that have lost all their records.
     if (loader_.erases_from(original_)) end = std::min(end, saved_.cutoff + 1us);
-    const auto known = saved_.saved_restated.find(saved_windows.id);
-    const Timestamp unsaved =
-        saved_.changes.earliest_after(known == saved_.saved_restated.end() ? 0 : known->second);
+    const Timestamp unsaved = saved_.changes.earliest_after(restated_in(saved_windows));
     if (unsaved < end) end = unsaved + 1us;
     return end;
   }

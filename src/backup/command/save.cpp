@@ -74,6 +74,7 @@ class TableSaver {
               .losses = {catalog_.incarnations.empty() ? 0 : catalog_.incarnations.back().id,
                          restatements.resumed_in(),
                          restatements.losses.empty() ? 0 : restatements.losses.back().number}};
+    if (clock.confirmed_time < clock.time.earliest - 1min) saved_.confirmed_time = clock.confirmed_time;
     for (const auto& view : std::views::values(catalog_.views)) {
       if (const partition::RollupMark* rollup = marks_.rollups.of_view(view->plan_id())) {
         saved_.saved_from[rollup->saved_in] = rollup->from;

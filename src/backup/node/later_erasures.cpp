@@ -59,16 +59,12 @@ class RuleFinder {
 };
 
 // Those rules need no key.
-lsm::Erasure of_invalid_rows(const Batch& receipts, const partition::TableDef& table) {
+Batch rules_of_texts(const Batch& receipts, const partition::TableDef& table) {
   const Batch terms = receipts.take(
       rows_where(receipts.rows, [&](size_t row) { return RuleTerms::of(receipts, row).names_arrivals(); }));
-  Batch rules{.rows = terms.rows};
-  for (const uint32_t column : table.hash_key)
-    rules.columns.push_back(Column::all_null(table.schema[column].type, terms.rows));
+  Batch rules = partition::dummy_keys(table, terms.rows);
   std::ranges::copy(terms.columns | std::views::drop(1), std::back_inserter(rules.columns));
-  return {terms.rows,
-          {TimeRange()},
-          {partition::in_aside(table, partition::erasure_shape(table, table.hash_key)), rules}};
+  return rules;
 }
 
 // With the errors of failed windows as an erasure leaves them.
@@ -107,11 +103,15 @@ Timestamp end_of_blanked(const RuleTerms& erasure, bool is_in_backup, const Late
 Batch receipts_to_apply(std::span<const Bytes> applied, std::span<const Bytes> later,
                         const LaterErasures& erasures) {
   lsm::ErasedKeys known(erasures.secret);
-  for (const Bytes& file : applied) known.add(from_stored<Batch>(file));
+  lsm::Redating redating;
+  for (const std::span<const Bytes> files : {applied, later}) {
+    for (const Bytes& file : files) redating.add(from_stored<Batch>(file));
+  }
+  for (const Bytes& file : applied) known.add(redating.applied_to(from_stored<Batch>(file)));
   const bool is_for_windows = erasures.window.has_value();
   BatchBuilder found(lsm::receipt_shape().types);
   for (const Bytes& file : later) {
-    const auto receipts = from_stored<Batch>(file);
+    const Batch receipts = redating.applied_to(from_stored<Batch>(file));
     for (size_t row = 0; row < receipts.rows; ++row) {
       RuleTerms terms = RuleTerms::of(receipts, row);
       const bool is_known = known.has(receipts, row);
@@ -153,6 +153,11 @@ Batch receipts_for_dimension(const Batch& later, const lsm::Snapshot& table, con
 
 ErasingEntries entries_for(const Batch& receipts, const partition::TableDef& table,
                            const partition::Snapshot& image, Timestamp began_at) {
+  if (const lsm::Erasure invalid =
+          partition::plan_for_invalid(table, image.aside, rules_of_texts(receipts, table));
+      invalid.rows > 0)
+    return {{{.aside = lsm::encode_erasure(invalid)}}};
+
   std::vector<Type> key_types;
   key_types.reserve(table.hash_key.size());
   for (const uint32_t column : table.hash_key) key_types.push_back(table.schema[column].type);
@@ -185,8 +190,6 @@ ErasingEntries entries_for(const Batch& receipts, const partition::TableDef& tab
     lsm::for_each_covered(image.records, rules, std::ranges::max(table.key) + 1,
                           [&](const Batch& rows) { erasure.rows += rows.rows; });
   }
-  if (const lsm::Erasure invalid = of_invalid_rows(own, table); !invalid.rules.empty())
-    all.entries.push_back({.aside = lsm::encode_erasure(invalid)});
   erasure.begins_sweep = true;
   all.entries.push_back({.records = lsm::encode_erasure(erasure),
                          .aside = lsm::encode_erasure(partition::in_aside(table, erasure, kEndOfTime))});

@@ -115,7 +115,8 @@ class Service::Impl {
          partition::AttachedDimension& dimension : request.saved.header.colocated)
       dimension.id =
           request.dimensions.contains(dimension.id) ? request.dimensions.at(dimension.id) : unused--;
-    co_await held.replica->restore(std::move(files), request.saved.header);
+    // Receipts in no file are those of a table that this cluster has, or that was dropped.
+    co_await held.replica->restore(std::move(files), request.saved.header, !request.erasures.given.empty());
     co_return {};
   }
 

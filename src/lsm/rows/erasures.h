@@ -27,9 +27,16 @@ struct RuleTerms {
   // Whether it is of an erasure without `before`, which also deletes the key's later rows that are stored.
   bool is_whole() const { return times == TimeRange{.end = made_at}; }
   // For a tree with ErasureShape::arrival: covers all rows that arrived at these times, whatever their keys.
-  // In any other tree it covers nothing, and only leaves its receipt.
   static RuleTerms for_arrivals(TimeRange times) { return {times, kBeginningOfTime}; }
+  // In any other tree such a rule covers nothing. Its receipt holds an ErasedKeys::text_digest().
+  static RuleTerms for_text(int64_t digest) {
+    return for_arrivals({timestamp(digest), timestamp(digest + 1)});
+  }
+  int64_t text_digest() const { return micros(times.begin); }
   bool names_arrivals() const { return made_at == kBeginningOfTime; }
+  // It covers nothing, and says that the rules with that `made_at` were really made by `time`. See Redating.
+  static RuleTerms redating(Timestamp made_at, Timestamp time) { return {{time, time}, made_at}; }
+  bool redates() const { return times.begin == times.end && times.begin > kBeginningOfTime; }
 
   TimeRange times;
   Timestamp made_at;

@@ -21,6 +21,15 @@ bool has_one_spelling(Type type) {
   return type.layout() != Layout::kDouble && type.id != TypeId::kInterval;
 }
 
+// Its first half.
+Int128 sha256_of(const Buffer& message) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> bytes{};
+  SHA256(reinterpret_cast<const unsigned char*>(message.data()), message.size(), bytes.data());
+  Int128 digest = 0;
+  std::memcpy(&digest, bytes.data(), sizeof digest);
+  return digest;
+}
+
 }  // namespace
 
 Shape receipt_shape() { return {.types = RuleTerms::after({{TypeId::kUuid}}), .time = 3}; }
@@ -36,6 +45,31 @@ Batch receipts_for(const ErasureRules& rules) {
   return receipts.view();
 }
 
+void Redating::add(const Batch& receipts) {
+  for (size_t row = 0; row < receipts.rows; ++row) {
+    const RuleTerms terms = RuleTerms::of(receipts, row);
+    if (!terms.redates()) continue;
+    Timestamp& time = made_by_.try_emplace(terms.made_at, kEndOfTime).first->second;
+    time = std::min(time, terms.times.end);
+  }
+}
+
+Batch Redating::applied_to(Batch receipts) const {
+  if (made_by_.empty()) return receipts;
+  const Batch digests{{receipts.columns[0]}, receipts.rows};
+  BatchBuilder redated(receipt_shape().types);
+  for (size_t row = 0; row < receipts.rows; ++row) {
+    RuleTerms terms = RuleTerms::of(receipts, row);
+    if (const auto time = made_by_.find(terms.made_at);
+        time != made_by_.end() && terms.times.begin == kBeginningOfTime) {
+      terms.made_at = time->second;
+      terms.times.end = std::min(terms.times.end, terms.made_at);
+    }
+    terms.add_with_key(redated, digests, row);
+  }
+  return redated.view();
+}
+
 Int128 ErasedKeys::digest_of(const Batch& keys, size_t row) const {
   uint64_t hash = 0;
   Buffer message;
@@ -47,11 +81,14 @@ Int128 ErasedKeys::digest_of(const Batch& keys, size_t row) const {
       encode(message, value.type.layout() == Layout::kString ? value.string(0) : value.values.view());
   }
   message.put(hash);
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> bytes{};
-  SHA256(reinterpret_cast<const unsigned char*>(message.data()), message.size(), bytes.data());
-  Int128 digest = 0;
-  std::memcpy(&digest, bytes.data(), sizeof digest);
-  return (digest & ~Int128{UINT32_MAX}) | tag_of(secret_, static_cast<uint32_t>(hash));
+  return (sha256_of(message) & ~Int128{UINT32_MAX}) | tag_of(secret_, static_cast<uint32_t>(hash));
+}
+
+int64_t ErasedKeys::text_digest(std::string_view text) const {
+  Buffer message;
+  message.put(secret_);
+  message.append(text);
+  return static_cast<int64_t>(sha256_of(message)) & (micros(kEndOfTime) - 1);
 }
 
 void ErasedKeys::note_latest(uint32_t tag, Timestamp end) {
@@ -69,8 +106,13 @@ void ErasedKeys::note_latest(uint32_t tag, Timestamp end) {
 void ErasedKeys::add(const Batch& receipts) {
   for (size_t row = 0; row < receipts.rows; ++row) {
     const Int128 digest = receipts.columns[0].as<Int128>()[row];
-    const TimeRange times = RuleTerms::of(receipts, row).times;
+    const RuleTerms terms = RuleTerms::of(receipts, row);
     if (!fingerprints_.insert(fingerprint_of(receipts, row)).second) continue;
+    if (terms.names_arrivals()) {
+      texts_.insert(terms.text_digest());
+      continue;
+    }
+    const TimeRange times = terms.times;
     if (times.begin == kBeginningOfTime) {
       Timestamp& before = before_.try_emplace(digest, times.end).first->second;
       before = std::max(before, times.end);
@@ -92,7 +134,8 @@ size_t ErasedKeys::memory_bytes() const {
     return table.bucket_count() * (sizeof(typename Table::value_type) + 1);
   };
   constexpr size_t kNodeBytes = 64;
-  return bytes_of(before_) + bytes_of(fingerprints_) + bytes_of(tags_) + later_.size() * kNodeBytes;
+  return bytes_of(before_) + bytes_of(fingerprints_) + bytes_of(tags_) + bytes_of(texts_) +
+         later_.size() * kNodeBytes;
 }
 
 Rows ErasedKeys::with_known_tags(const Batch& keys) const {

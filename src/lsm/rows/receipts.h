@@ -18,6 +18,22 @@ Shape receipt_shape();
 // Their shape must have a secret, unless there are none.
 Batch receipts_for(const ErasureRules& rules);
 
+// 0.5.0 dated its erasures by clocks that may have leapt ahead, so that they would refuse a key's new rows.
+// Receipts never change, so further ones tell of that.
+class Redating {
+ public:
+  Redating() = default;
+  explicit Redating(const Batch& receipts) { add(receipts); }
+
+  // Notes those from RuleTerms::redating().
+  void add(const Batch& receipts);
+  // The same rows, as they would have been with the right time.
+  Batch applied_to(Batch receipts) const;
+
+ private:
+  std::map<Timestamp, Timestamp> made_by_;
+};
+
 // Says which rows some receipts cover.
 class ErasedKeys {
  public:
@@ -45,6 +61,10 @@ class ErasedKeys {
   // The rows whose keys may have a receipt, whatever its times.
   Rows with_known_tags(const Batch& keys) const;
 
+  // Of an erased row that had no key, only its text. See RuleTerms::for_text().
+  int64_t text_digest(std::string_view text) const;
+  bool has_text(std::string_view text) const { return !texts_.empty() && texts_.contains(text_digest(text)); }
+
  private:
   static uint32_t tag_of(Int128 secret, uint32_t hash) {
     const uint64_t mixed = (hash ^ static_cast<uint64_t>(secret)) * 0x9e3779b97f4a7c15;
@@ -58,6 +78,7 @@ class ErasedKeys {
   std::multimap<Int128, TimeRange> later_;
   boost::unordered_flat_set<uint64_t> fingerprints_;  // Of each receipt.
   boost::unordered_flat_set<uint32_t> tags_;
+  boost::unordered_flat_set<int64_t> texts_;
   boost::unordered_flat_map<uint32_t, Timestamp> latest_;  // The tags of those that end after `older_end_`.
   Timestamp older_end_ = kBeginningOfTime;
   Timestamp end_ = kBeginningOfTime;

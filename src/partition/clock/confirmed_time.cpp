@@ -3,8 +3,6 @@
 namespace millrace::partition {
 namespace {
 
-// More than a failover and the record's rounding can lose.
-constexpr Duration kLeapMin = 10min;
 constexpr Duration kLeapBelievedAfter = 10min;
 
 }  // namespace
@@ -24,7 +22,20 @@ Timestamp ConfirmedTime::at(const Moment& moment) const {
   return moment.cluster_time > confirmed + kLeapMin ? confirmed : moment.cluster_time;
 }
 
+bool ConfirmedTime::has_records_of(Timestamp time) const {
+  return TimeRange{time - kLeapMin, time + kLeapMin}.contains(newest_saved_);
+}
+
+Duration ConfirmedTime::set_back(const Moment& moment) const {
+  const std::optional<Timestamp> carried = carried_to(moment.now);
+  if (!carried || !moment.knows_time()) return set_back_;
+  const Duration step = at(moment) - *carried;
+  const Duration back = set_back_ - (std::chrono::abs(step) > kLeapMin ? step : 0s);
+  return back <= kLeapMin || has_records_of(moment.cluster_time) ? 0s : back;
+}
+
 void ConfirmedTime::advance(const Moment& moment) {
+  if (moment.time_is_sure) set_back_ = set_back(moment);
   // A time that is not sure may be far behind, and the true one would then look like a leap.
   time_ = moment.time_is_sure ? at(moment) : carried_to(moment.now);
   at_ = moment.now;
@@ -36,8 +47,8 @@ std::optional<Timestamp> ConfirmedTime::to_record() const {
 }
 
 void SteadyTime::advance(const Moment& moment) {
-  if (at(moment) == moment.cluster_time) agreed_at_ = moment.now;
-  if (moment.now - agreed_at_ >= kLeapBelievedAfter) time_ = {std::nullopt, moment.now};
+  if (at(moment) == moment.cluster_time || time_.has_records_of(at(moment))) confirmed_at_ = moment.now;
+  if (moment.now - confirmed_at_ >= kLeapBelievedAfter) time_ = {std::nullopt, moment.now};
   time_.advance(moment);
 }
 

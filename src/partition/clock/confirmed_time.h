@@ -10,8 +10,12 @@ namespace millrace::partition {
 // where it was, and catches up only as far as saved records do. A long outage looks like a leap.
 class ConfirmedTime {
  public:
+  // More than a failover and the record's rounding can lose.
+  static constexpr Duration kLeapMin = 10min;
+
   // `last` is what to_record() gave in an earlier term.
-  ConfirmedTime(std::optional<Timestamp> last, Instant now) : time_(last), at_(now) {}
+  ConfirmedTime(std::optional<Timestamp> last, Instant now, Duration set_back = 0s)
+      : time_(last), at_(now), set_back_(set_back) {}
 
   void hear(const FeedReport& report);
   void advance(const Moment& moment);
@@ -20,26 +24,35 @@ class ConfirmedTime {
   Timestamp at(const Moment& moment) const;
   // Coarse, or every round would be a log entry.
   std::optional<Timestamp> to_record() const;
+  // How far it has followed the clocks back, in leaps that no saved record has confirmed.
+  Duration set_back(const Moment& moment) const;
+  // Whether the records that were saved since the last advance() are of about that time.
+  bool has_records_of(Timestamp time) const;
 
  private:
   std::optional<Timestamp> carried_to(Instant now) const;
 
   std::optional<Timestamp> time_;  // At `at_`.
   Instant at_;
+  Duration set_back_;
   Timestamp newest_saved_ = kBeginningOfTime;  // Since `at_`.
 };
 
 // The time by which the watermark moves without records. It could not move back after a leap that was a
-// mistake, so this follows one only as far as saved records do, or once it has lasted ten minutes.
+// mistake, so this follows one only as far as saved records do, or once it has lasted ten minutes in which no
+// record has contradicted it. A long outage looks like a leap here too.
 class SteadyTime {
  public:
+  SteadyTime(std::optional<Timestamp> last, Instant now) : time_(last, now), confirmed_at_(now) {}
+
   void hear(const FeedReport& report) { time_.hear(report); }
   void advance(const Moment& moment);
   Timestamp at(const Moment& moment) const { return time_.at(moment); }
+  std::optional<Timestamp> to_record() const { return time_.to_record(); }
 
  private:
-  ConfirmedTime time_{std::nullopt, {}};  // It begins anew in each term, so that an outage delays no final.
-  Instant agreed_at_;                     // With the cluster's time.
+  ConfirmedTime time_;
+  Instant confirmed_at_;  // By the cluster's time or by records.
 };
 
 }  // namespace millrace::partition

@@ -104,6 +104,7 @@ struct ClockReading {
   bool rests = false;  // Only for followers: nothing changes until they are sent WakeFollower.
   Since<7> since_7;
   Timestamp confirmed_time = kEndOfTime;  // What retention goes by. See ConfirmedTime.
+  Duration set_back{};                    // Likewise.
 };
 
 struct FeedStatus {

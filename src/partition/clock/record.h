@@ -99,6 +99,8 @@ struct ClockRecord {
   // The records from each time on stay until the roll-ups have saved that restatement.
   std::map<Timestamp, uint32_t> change_holds;
   std::optional<Timestamp> deleted_before;  // Just past the newest deleted record, if the cutoff is further.
+  Duration set_back{};                      // With `believed_time`.
+  std::optional<Timestamp> steady_time;     // If the clock never rests: see SteadyTime.
 
   static ClockRecord from_saved(Bytes saved);
 

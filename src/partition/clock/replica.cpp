@@ -271,6 +271,7 @@ ClockReading ClockReplica::reading(const Moment& moment) const {
   }
   reading.retention_held_by = term_->timekeeper.retention_held_by(moment);
   reading.confirmed_time = term_->timekeeper.confirmed_time(moment);
+  reading.set_back = term_->timekeeper.set_back(moment);
   reading.kept_for_dropped_view = committed_.dropped_size;
   if (!moment.partitions_available) reading.unavailable = term_->node_reports.unavailable(moment.now);
   return reading;

@@ -49,7 +49,11 @@ std::optional<T> published_value(RecentValues<T>& lately, T latest, Duration ste
 }  // namespace
 
 Retention::Retention(ClockRecord& record, Instant now)
-    : record_(record), cutoff_(record), began_at_(now), expired_at_(now), time_(record.believed_time, now) {}
+    : record_(record),
+      cutoff_(record),
+      began_at_(now),
+      expired_at_(now),
+      time_(record.believed_time, now, record.set_back) {}
 
 void Retention::hear_of_node(const NodeReport& report) {
   follow_views(report.views);
@@ -136,6 +140,7 @@ std::string Retention::held_by(const Moment& moment) const {
   if (former_size() > record_.window_size_max && watermark < due + former_size())
     return "a view whose windows were lately made shorter";
   if (watermark >= due && moment.merged_through < due) return "a view whose finals are behind";
+  if (waits_for_subscribers_) return "a recent change, which subscribers may have yet to get";
   if (watermark >= due + record_.window_size_max)
     return rollups.longest() != nullptr ? "view " + rollups.longest()->name : "";
   std::string view = "view " + record_.longest_view;
@@ -168,6 +173,8 @@ void Retention::advance(const Moment& moment) {
   review_dropped_view(moment);
   time_.advance(moment);
   record_.believed_time = moment.options.retention ? time_.to_record() : std::nullopt;
+  if (moment.time_is_sure && active_layout() >= 7)
+    record_.set_back = record_.believed_time ? time_.set_back(moment) : 0s;
   const std::optional<Duration> retention = moment.options.deletes_after();
   Timestamp due = retention && moment.knows_time() ? time_.at(moment) - *retention : kBeginningOfTime;
   ClockState& marks = record_.marks;
@@ -198,8 +205,13 @@ void Retention::advance(const Moment& moment) {
     for (ViewHold& hold : record_.shortened) {
       if (published >= hold.until) hold.until = kBeginningOfTime;
     }
-    due = std::min(due, std::min(published, lately_restated_from(counted)) - std::max(size, former_size()));
+    const Duration longest = std::max(size, former_size());
+    due = std::min(due, published - longest);
+    const Timestamp restated_from = lately_restated_from(counted) - longest;
+    waits_for_subscribers_ = restated_from < due;
+    due = std::min(due, restated_from);
   } else {
+    waits_for_subscribers_ = false;
     record_.published.clear();
     record_.restated.clear();
   }

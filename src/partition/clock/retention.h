@@ -18,6 +18,7 @@ class Retention {
   void advance(const Moment& moment);
   std::string held_by(const Moment& moment) const;
   Timestamp confirmed_time(const Moment& moment) const { return time_.at(moment); }
+  Duration set_back(const Moment& moment) const { return time_.set_back(moment); }
 
   void apply(const ClockCommand::FollowViews& command, const Moment& /*moment*/) {
     follow_views(command.views);
@@ -59,6 +60,7 @@ class Retention {
   ConfirmedTime time_;
   RecentValues<uint32_t> unlogged_restated_;  // Stands in for the record's until layout 7 is active.
   std::string holding_publication_;
+  bool waits_for_subscribers_ = false;  // To get a restatement.
 };
 
 }  // namespace millrace::partition

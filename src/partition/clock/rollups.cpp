@@ -38,7 +38,7 @@ void RollupMarks::note_saved(TableId saved_in, SavedWindows saved, Timestamp fro
                              std::optional<TimeRange> written) {
   const auto known = std::ranges::find(all_, saved_in, &RollupMark::saved_in);
   if (known == all_.end()) return;
-  if (written && saved >= known->saved) known->written = *written;
+  if (written && saved >= known->saved) known->written = written;
   known->saved = std::max(known->saved, saved);
   if (known->from == kEndOfTime) known->from = from;
 }

@@ -33,7 +33,8 @@ struct RollupMark {
   // Otherwise it is computed from another roll-up's windows, and only its saver can tell `from`.
   bool needs_records = true;
   Since<7> since_7;
-  TimeRange written = kNoneWritten;  // From the end of the first window that was saved to that of the last.
+  // From the end of the first window that was saved to that of the last, once a saver has told.
+  std::optional<TimeRange> written;
 
   // For ClockReading::retention_held_by.
   std::string as_holder() const;

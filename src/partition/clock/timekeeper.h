@@ -29,9 +29,10 @@ class Timekeeper {
 
   // Whether the watermark would be further on, but for unnamed writes or transactions.
   bool waits_for_writes() const { return watermark_.waits_for_writes(); }
-  // Both are as in ClockReading.
+  // These are as in ClockReading.
   std::string retention_held_by(const Moment& moment) const { return retention_.held_by(moment); }
   Timestamp confirmed_time(const Moment& moment) const { return retention_.confirmed_time(moment); }
+  Duration set_back(const Moment& moment) const { return retention_.set_back(moment); }
 
  private:
   std::unique_ptr<ClockRecord> record_;  // The parts refer to it, also after a move.

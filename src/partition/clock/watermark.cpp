@@ -49,6 +49,7 @@ void merge_old(std::vector<Absence>& absences) {
 
 Watermark::Watermark(ClockRecord& record, Instant now)
     : record_(record),
+      present_(record.steady_time, now),
       holds_renewed_at_(record_.unnamed ? now + kHoldRenewal : now),
       holds_(record_.holding_senders, now),
       delivered_at_(now) {
@@ -60,6 +61,9 @@ Watermark::Watermark(ClockRecord& record, Instant now)
 
 void Watermark::advance(const Moment& moment) {
   present_.advance(moment);
+  // A rest would look like a leap to the next leader.
+  const bool never_rests = !record_.longest_view.empty() || moment.options.idle_advance;
+  record_.steady_time = never_rests && active_layout() >= 7 ? present_.to_record() : std::nullopt;
   holds_.expire(moment.now, moment.options.feed_timeout);
   record_.holding_senders = holds_.senders();
   end_leases(moment.now);

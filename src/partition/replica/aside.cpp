@@ -237,9 +237,12 @@ std::optional<Batch> AsideReader::next() {
       shown.push_back(row);
   }
   Batch arranged = records_in(*stored);
-  for (const Stored column : {kReason, kFeed, kAt}) arranged.columns.push_back(stored->columns[column]);
+  ColumnBuilder arrivals({TypeId::kTimestamp});
+  for (size_t row = 0; row < stored->rows; ++row)
+    arrivals.add(micros(view_.header.aside_stamps.time_of(time_at(*stored, kAt, row))));
   const auto [texts, causes] = raw_texts_and_causes_in(*stored);
-  arranged.columns.insert(arranged.columns.end(), {texts, causes});
+  arranged.columns.insert(arranged.columns.end(),
+                          {stored->columns[kReason], stored->columns[kFeed], arrivals.view(), texts, causes});
   return arranged.take(shown);
 }
 

@@ -29,6 +29,7 @@ class ColocatedLeaders {
   // These are for the dimensions' leaders.
   Limits limits_at(ClusterTime time) const { return partition_.limits_at(time); }
   const Store& store() const { return partition_.store_; }
+  Eraser& eraser() const { return partition_.eraser(); }
   bool is_pending(TableId id) const;
   void log(TableId id, const Entry& entry, std::vector<PendingOutcomes> outcomes,
            std::optional<Future<>> committed);

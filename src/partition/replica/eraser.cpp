@@ -7,6 +7,7 @@
 #include "column/flags.h"
 #include "lsm/erasure.h"
 #include "lsm/rows/logged_rows.h"
+#include "partition/clock/confirmed_time.h"
 #include "partition/replica/colocated_leaders.h"
 #include "partition/replica/colocated_store.h"
 
@@ -16,9 +17,24 @@ namespace {
 // Every manifest has a tree's rules, so beyond this many an erasure waits for the sweep.
 constexpr size_t kRulesMax = 128 << 10;
 
+// For the rules that claim to have been made well after `now`.
+Batch redating_rules(const TableDef& table, const lsm::Snapshot& records, Timestamp now) {
+  const Batch receipts = lsm::receipts_of(records);
+  const Batch key = dummy_keys(table, 1);
+  BatchBuilder rules(lsm::RuleTerms::after(types_of(key)));
+  std::set<Timestamp> times;
+  for (size_t row = 0; row < receipts.rows; ++row) {
+    const Timestamp made_at = lsm::RuleTerms::of(receipts, row).made_at;
+    if (made_at > now + ConfirmedTime::kLeapMin && times.insert(made_at).second)
+      lsm::RuleTerms::redating(made_at, now).add_with_key(rules, key, 0);
+  }
+  return rules.view();
+}
+
 Batch latest_receipts(const lsm::Snapshot& records, size_t count_max) {
   Batch all = lsm::receipts_of(records);
   if (count_max == ErasureCommand::Read::kAll) return all;
+  all = lsm::Redating(all).applied_to(all);
   Rows rows = sorted_rows(all, std::array{SortKey{lsm::receipt_shape().time, true}});
   std::erase_if(rows,
                 [&](uint32_t row) { return lsm::RuleTerms::of(all, row).times.begin > kBeginningOfTime; });
@@ -26,12 +42,12 @@ Batch latest_receipts(const lsm::Snapshot& records, size_t count_max) {
   return all.take(rows);
 }
 
-// Of the rules that have no beginning.
-Batch receipts_through(const lsm::Snapshot& records, lsm::Position position) {
+// Of the rules through `position` that have no beginning, and of all texts.
+Batch inherited_receipts(const lsm::Snapshot& records, lsm::Position position) {
   const Batch all = lsm::receipts_of(records);
-  return all.take(rows_where(all.rows, [&](size_t row) {
+  return lsm::Redating(all).applied_to(all).take(rows_where(all.rows, [&](size_t row) {
     const lsm::RuleTerms rule = lsm::RuleTerms::of(all, row);
-    return rule.position <= position && rule.times.begin == kBeginningOfTime;
+    return rule.names_arrivals() || (rule.position <= position && rule.times.begin == kBeginningOfTime);
   }));
 }
 
@@ -50,27 +66,35 @@ Batch without_stored_keys(const Batch& receipts, const TableDef& dimension, cons
         digests.insert(erased.digest_of(keys, row));
     }
   }
-  return receipts.take(rows_where(
-      receipts.rows, [&](size_t row) { return !digests.contains(receipts.columns[0].as<Int128>()[row]); }));
+  return receipts.take(rows_where(receipts.rows, [&](size_t row) {
+    return lsm::RuleTerms::of(receipts, row).names_arrivals() ||
+           !digests.contains(receipts.columns[0].as<Int128>()[row]);
+  }));
 }
 
 // The keys that a leader refuses, and those that must wait.
 std::pair<lsm::ErasedKeys, lsm::ErasedKeys> in_force(const TableDef& table, const lsm::Snapshot& records,
                                                      lsm::Position purged_through) {
-  const Batch receipts = lsm::receipts_of(records);
+  const Batch logged = lsm::receipts_of(records);
+  const Batch receipts = lsm::Redating(logged).applied_to(logged);
   Rows erased;
   Rows lapsing;
   for (uint32_t row = 0; row < receipts.rows; ++row) {
     const lsm::RuleTerms rule = lsm::RuleTerms::of(receipts, row);
-    if (rule.names_arrivals()) continue;
-    const bool lies_ahead = rule.times.begin > kBeginningOfTime;
+    const bool lies_ahead = !rule.names_arrivals() && rule.times.begin > kBeginningOfTime;
     if (rule.position > purged_through || (!lies_ahead && !table.rollup))
       (lies_ahead ? lapsing : erased).push_back(row);
+    if (rule.position > purged_through && rule.times != lsm::RuleTerms::of(logged, row).times)
+      lapsing.push_back(row);
   }
   std::pair both(lsm::ErasedKeys{table.erasure_secret}, lsm::ErasedKeys{table.erasure_secret});
   both.first.add(receipts.take(erased));
-  both.second.add(receipts.take(lapsing));
+  both.second.add(logged.take(lapsing));
   return both;
+}
+
+lsm::ErasureRules by_hash_key(const TableDef& table, const Batch& rules) {
+  return {erasure_shape(table, table.hash_key), rules};
 }
 
 }  // namespace
@@ -84,10 +108,10 @@ Eraser::Eraser(TableContext& context, Leader& leader, Store& store, const Coloca
       erased_(context.table->erasure_secret),
       erasing_(erased_),
       lapsing_(erased_),
-      of_table_(through != nullptr ? &through->store() : nullptr),
+      through_(through),
       charge_(context.runtime.memory()),
       turn_(context.runtime, 1) {
-  if (of_table_ != nullptr || !lsm::rules_of(store.records().disk_snapshot()).shape().key.empty())
+  if (through_ != nullptr || !lsm::rules_of(store.records().disk_snapshot()).shape().key.empty())
     tasks_.spawn(begin());
 }
 
@@ -106,7 +130,7 @@ Task<> Eraser::begin() {
 void Eraser::mend_header(PartitionState& header) const {
   ErasureProgress& progress = header.erasures;
   // 0.5.0 forgot a colocated dimension's header when it installed a snapshot.
-  if (of_table_ != nullptr) {
+  if (through_ != nullptr) {
     if (const std::optional<TimeRange> set_aside = lsm::with_expired(store_.aside().snapshot()).extent())
       header.last_aside_at = std::max(header.last_aside_at, set_aside->end - 1us);
     if (progress.is_purged() &&
@@ -120,11 +144,12 @@ void Eraser::mend_header(PartitionState& header) const {
 }
 
 Task<Batch> Eraser::read_inherited() const {
-  const ColocatedStore* own = of_table_ != nullptr ? of_table_->colocated(context_.table->id) : nullptr;
+  const ColocatedStore* own = through_ != nullptr ? through_->store().colocated(context_.table->id) : nullptr;
   if (own == nullptr) co_return {};
-  const Batch receipts = co_await offload(
-      context_.runtime, Priority::kIntake,
-      std::bind_front(receipts_through, of_table_->records().disk_snapshot(), own->attached.attached_at));
+  const Batch receipts =
+      co_await offload(context_.runtime, Priority::kIntake,
+                       std::bind_front(inherited_receipts, through_->store().records().disk_snapshot(),
+                                       own->attached.attached_at));
   if (receipts.rows == 0) co_return {};
   co_return co_await offload(context_.runtime, Priority::kIntake,
                              [receipts, table = context_.table, stored = store_.records().snapshot()] {
@@ -152,6 +177,39 @@ Task<> Eraser::read_receipts() {
   }
   follow_secret();
   charge_.set(erased_.memory_bytes());
+}
+
+void Eraser::follow_clock() {
+  if (!store_.header().has_old_erasures() || context_.table->rollup || active_layout() < 7) return;
+  const ClusterTime time = context_.clock->time();
+  // Clocks that are slow would make a right erasure look like that.
+  const ClockReading& clock = context_.clock->reading();
+  if (!time.is_sure() || clock.set_back > 0s || std::exchange(is_redating_, true)) return;
+  tasks_.spawn(redate_old_rules(time.earliest));
+}
+
+Task<> Eraser::redate_old_rules(Timestamp now) {
+  const Semaphore::Permit turn = co_await turn_.acquire();
+  const TablePtr table = context_.table;
+  Batch rules;
+  try {
+    rules = co_await offload(context_.runtime, Priority::kScan,
+                             [table, records = store_.records().disk_snapshot(), now] {
+                               return redating_rules(*table, records, now);
+                             });
+  } catch (const Error& error) {
+    spdlog::warn("cannot read when {} has erased keys: {}", table->name, error.message());
+    is_redating_ = false;
+    co_return;
+  }
+  co_await log([&](DraftEntry& draft) {
+    draft.header.erasures.exact_through = std::max(draft.position, draft.header.erasures.last_rule);
+    if (rules.rows == 0) return;
+    draft.entry.records = store_.records().erase(draft.position, {.rules = by_hash_key(*table, rules)});
+    note_rule(draft, kBeginningOfTime);
+  });
+  if (rules.rows > 0) co_await read_receipts();
+  is_redating_ = false;
 }
 
 // A table from before 0.5.0 gets its secret while it has leaders.
@@ -256,23 +314,56 @@ Task<> Eraser::carry_out(ErasureCommand::Find find, Answer& answer) const {
 }
 
 Task<> Eraser::carry_out(ErasureCommand::EraseInvalid invalid, Answer& answer) {
+  follow_secret();
+  const TablePtr table = context_.table;
+  const Timestamp made_at = invalid.of.made_at;
   for (uint64_t rows = kInvalidRowsMax; rows == kInvalidRowsMax; answer.rows += rows) {
-    const lsm::Erasure erasure =
-        co_await offload(context_.runtime, Priority::kScan,
-                         [table = context_.table, keys = invalid.of.keys, aside = store_.aside().snapshot()] {
-                           return plan_for_invalid(*table, aside, keys);
-                         });
+    const Batch texts = co_await offload(context_.runtime, Priority::kScan,
+                                         [table, keys = invalid.of.keys, aside = store_.aside().snapshot()] {
+                                           return rules_for_texts(*table, aside, keys);
+                                         });
+    if (texts.rows == 0) break;
+    if (through_ == nullptr) {
+      co_await log_texts(texts, made_at);
+    } else {
+      const Future<> logged(context_.runtime);
+      Eraser& of_table = through_->eraser();
+      of_table.tasks_.spawn(of_table.log_texts_of_dimension(texts, made_at, logged));
+      co_await logged;
+      refuse_texts(texts);
+    }
+    // One of them may have been set aside once more meanwhile.
+    co_await log([](DraftEntry& /*empty*/) {});
+    const lsm::Erasure erasure = co_await offload(
+        context_.runtime, Priority::kScan,
+        [table, texts, aside = store_.aside().snapshot()] { return plan_for_invalid(*table, aside, texts); });
     rows = erasure.rows;
     if (rows == 0) break;
     co_await log([&](DraftEntry& draft) {
-      const TableDef& table = *context_.table;
       draft.entry.aside = lsm::encode_erasure(erasure);
-      // Their receipts let a restore find the rows.
-      draft.entry.records = store_.records().erase(
-          draft.position, {.rules = {erasure_shape(table, table.hash_key), erasure.rules.rows()}});
-      note_rule(draft, invalid.of.made_at);
+      note_rule(draft, made_at);
     });
   }
+}
+
+Task<> Eraser::log_texts_of_dimension(Batch rules, Timestamp made_at, Future<> logged) {
+  const Semaphore::Permit turn = co_await turn_.acquire();
+  co_await log_texts(std::move(rules), made_at);
+  logged.set();
+}
+
+Task<> Eraser::log_texts(Batch rules, Timestamp made_at) {
+  co_await log([&](DraftEntry& draft) {
+    draft.entry.records =
+        store_.records().erase(draft.position, {.rules = by_hash_key(*context_.table, rules)});
+    note_rule(draft, made_at);
+  });
+  refuse_texts(rules);
+}
+
+void Eraser::refuse_texts(const Batch& rules) {
+  erased_.add(lsm::receipts_for(by_hash_key(*context_.table, rules)));
+  charge_.set(erased_.memory_bytes());
 }
 
 Task<> Eraser::carry_out(ErasureCommand::Erase erase, Answer& answer) {
@@ -351,7 +442,7 @@ void Eraser::add_to(DraftEntry& draft, const ErasureCommand::Erase& erase, Erasu
 
 void Eraser::note_rule(DraftEntry& draft, Timestamp made_at) const {
   ErasureProgress& progress = draft.header.erasures;
-  if (context_.table->rollup && active_layout() >= 7 && progress.exact_through >= progress.last_rule)
+  if (active_layout() >= 7 && progress.exact_through >= progress.last_rule)
     progress.exact_through = draft.position;
   progress.last_rule = draft.position;
   progress.unpurged_since = std::min(progress.unpurged_since, made_at);

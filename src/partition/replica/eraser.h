@@ -38,6 +38,9 @@ class Eraser {
            !(covered(erased_, part).empty() && covered(erasing_, part).empty());
   }
 
+  bool has_erased(std::string_view invalid_row) const { return erased_.has_text(invalid_row); }
+
+  void follow_clock();
   // The action goes on even if nobody waits for it.
   Future<Outcome> start(ErasureCommand::Action action);
 
@@ -48,6 +51,7 @@ class Eraser {
   void mend_header(PartitionState& header) const;
   Task<Batch> read_inherited() const;
   Task<> read_receipts();
+  Task<> redate_old_rules(Timestamp now);
   void follow_secret();
   // Of the part's whole frame, in order.
   Rows covered(const lsm::ErasedKeys& keys, const Part& part) const;
@@ -60,6 +64,11 @@ class Eraser {
   Task<> carry_out(ErasureCommand::Read read, Answer& answer) const;
   Task<> carry_out(ErasureCommand::Find find, Answer& answer) const;
   Task<> carry_out(ErasureCommand::EraseInvalid invalid, Answer& answer);
+  // These take what rules_for_texts() gives. A table logs those of its dimensions too, since a restore of an
+  // earlier backup is given only its receipts.
+  Task<> log_texts_of_dimension(Batch rules, Timestamp made_at, Future<> logged);
+  Task<> log_texts(Batch rules, Timestamp made_at);
+  void refuse_texts(const Batch& rules);
   // Returns the earliest of their times.
   Task<Timestamp> delete_later_rows(lsm::ErasureRules rules);
   void note_rule(DraftEntry& draft, Timestamp made_at) const;
@@ -77,9 +86,10 @@ class Eraser {
   lsm::ErasedKeys erased_;
   lsm::ErasedKeys erasing_;
   lsm::ErasedKeys lapsing_;            // Their rows are not erased, but some replica may still hide them.
-  const Store* of_table_;              // If this is a colocated dimension.
+  const ColocatedLeaders* through_;    // If this is a colocated dimension.
   Instant began_at_ = Instant::min();  // The last erasure.
   std::optional<std::vector<Part>> waiting_;  // While the receipts are being read.
+  bool is_redating_ = false;
   MemoryCharge charge_;
   Semaphore turn_;
   TaskScope tasks_;

@@ -2,6 +2,7 @@
 
 #include "column/flags.h"
 #include "lsm/erasure.h"
+#include "lsm/rows/receipts.h"
 #include "lsm/rows/tombstones.h"
 #include "partition/replica/aside.h"
 #include "partition/replica/mentions.h"
@@ -100,6 +101,17 @@ Column lowest_versions(const Column& versions) {
 
 lsm::ErasureShape erasure_shape(const TableDef& table, Rows key, std::optional<uint32_t> blanked_from) {
   return {std::move(key), table.event_time, std::nullopt, blanked_from, table.erasure_secret};
+}
+
+Batch dummy_keys(const TableDef& table, size_t count) {
+  Batch keys{.rows = 1};
+  for (const uint32_t column : table.hash_key) {
+    const Type type = table.schema[column].type;
+    ColumnBuilder zero(type);
+    type.layout() == Layout::kString ? zero.add_string("0") : zero.add_null();
+    keys.columns.emplace_back(zero.view()).nulls = {};
+  }
+  return keys.take(Rows(count, 0));
 }
 
 lsm::ErasureRules rules_for(const TableDef& table, const ErasureCommand::Erase& erase, TimeRange times) {
@@ -217,16 +229,36 @@ lsm::Erasure in_aside(const TableDef& table, const lsm::Erasure& of_records, Tim
       0, {{.end = set_aside_before}}, {in_aside(table, rules.shape()), rows.view()}, of_records.begins_sweep};
 }
 
-lsm::Erasure plan_for_invalid(const TableDef& table, const lsm::Snapshot& aside, const Batch& keys) {
+Batch rules_for_texts(const TableDef& table, const lsm::Snapshot& aside, const Batch& keys) {
+  const lsm::ErasedKeys hasher(table.erasure_secret);
   std::optional<Mentions> mentions;
+  std::set<int64_t> digests;
   BatchBuilder rules(lsm::RuleTerms::after(types_of(keys)));
-  TimeCover touched;
-  for_each_invalid(aside, [&](Timestamp at, std::string_view raw, std::string_view cause) {
+  for_each_invalid(aside, [&](Timestamp /*at*/, std::string_view raw, std::string_view cause) {
     if (rules.size() == kInvalidRowsMax) return;
     if (!mentions) mentions.emplace(table, keys);
     const std::optional<uint32_t> key = mentions->key_in(raw, cause);
     if (!key) return;
-    lsm::RuleTerms::for_arrivals({at, at + 1us}).add_with_key(rules, keys, *key);
+    if (const int64_t digest = hasher.text_digest(raw); digests.insert(digest).second)
+      lsm::RuleTerms::for_text(digest).add_with_key(rules, keys, *key);
+  });
+  return rules.view();
+}
+
+lsm::Erasure plan_for_invalid(const TableDef& table, const lsm::Snapshot& aside, const Batch& text_rules) {
+  if (text_rules.rows == 0) return {};
+  std::map<int64_t, uint32_t> rule_of;
+  for (uint32_t rule = 0; rule < text_rules.rows; ++rule)
+    rule_of.emplace(lsm::RuleTerms::of(text_rules, rule).text_digest(), rule);
+  const Batch keys = lsm::project(text_rules, lsm::consecutive(table.hash_key.size()));
+  const lsm::ErasedKeys hasher(table.erasure_secret);
+  BatchBuilder rules(types_of(text_rules));
+  TimeCover touched;
+  for_each_invalid(aside, [&](Timestamp at, std::string_view raw, std::string_view /*cause*/) {
+    if (rules.size() == kInvalidRowsMax) return;
+    const auto rule = rule_of.find(hasher.text_digest(raw));
+    if (rule == rule_of.end()) return;
+    lsm::RuleTerms::for_arrivals({at, at + 1us}).add_with_key(rules, keys, rule->second);
     touched.add(micros(at));
   });
   return {rules.size(),

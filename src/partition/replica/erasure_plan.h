@@ -15,6 +15,8 @@ struct ErasurePlan {
 };
 
 lsm::ErasureShape erasure_shape(const TableDef& table, Rows key, std::optional<uint32_t> blanked_from = {});
+// For rules that go by no key. NULLs would upset the order of the others.
+Batch dummy_keys(const TableDef& table, size_t count);
 // One for each key.
 lsm::ErasureRules rules_for(const TableDef& table, const ErasureCommand::Erase& erase, TimeRange times);
 
@@ -42,7 +44,10 @@ lsm::ErasureShape in_aside(const TableDef& table, const lsm::ErasureShape& of_re
 lsm::Erasure in_aside(const TableDef& table, const lsm::Erasure& of_records, Timestamp set_aside_before);
 
 inline constexpr size_t kInvalidRowsMax = 32 << 10;
-// For that tree too: covers the invalid rows that mention the keys, up to so many. It reads them all.
-lsm::Erasure plan_for_invalid(const TableDef& table, const lsm::Snapshot& aside, const Batch& keys);
+// Rules for the records' tree, from lsm::RuleTerms::for_text(): of up to so many texts of invalid rows that
+// mention the keys. It reads them all, as does the next.
+Batch rules_for_texts(const TableDef& table, const lsm::Snapshot& aside, const Batch& keys);
+// For the tree of the rows that are set aside: covers up to so many invalid rows with those texts.
+lsm::Erasure plan_for_invalid(const TableDef& table, const lsm::Snapshot& aside, const Batch& text_rules);
 
 }  // namespace millrace::partition

@@ -84,7 +84,7 @@ bool Replica::is_restored() const {
   return !installing_ && restored_at > 0 && store_.durable_position() >= restored_at;
 }
 
-Task<> Replica::restore(consensus::ReceivedSnapshot files, PartitionState header) {
+Task<> Replica::restore(consensus::ReceivedSnapshot files, PartitionState header, bool needs_vacuum) {
   prepared_image_ = std::move(files);
   const auto until_done = on_release([this] { prepared_image_.reset(); });
   // Replicas that await a snapshot may let go of their logs, and nobody could then apply further entries.
@@ -95,10 +95,15 @@ Task<> Replica::restore(consensus::ReceivedSnapshot files, PartitionState header
         if (present.restored_at > 0) return;
         present = transplanted(header, present);
         present.restored_at = group_->next_index();
+        if (!header.has_old_erasures()) present.erasures.exact_through = present.restored_at;
         // Its replaced rows may have values of erased records, and only a VACUUM takes those out.
         if (context_.table->rollup) {
           present.erasures.last_rule = present.erasures.exact_through = present.restored_at;
           present.erasures.unpurged_since = context_.runtime.wall_time();
+        } else if (needs_vacuum) {
+          // Logs and panes may still have the keys, from a table that was dropped before its VACUUM.
+          present.erasures.last_rule = present.restored_at;
+          present.erasures.unpurged_since = kBeginningOfTime;
         }
       });
     }

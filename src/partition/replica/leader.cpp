@@ -19,15 +19,17 @@ constexpr size_t kEntryBytesMax = 16 << 20;
 constexpr Duration kSealingMargin = 1min;
 constexpr Duration kAsideExpiryStep = 10s;
 
-void set_aside(const Part& part, AsideWriter& aside) {
-  const Write& write = *part.write;
+void set_aside(const Part& part, const Eraser& eraser, AsideWriter& aside) {
+  Write& write = *part.write;
   if (write.replacements) return;
   BorrowedRow record;
   for (const uint32_t row : part.rows) {
     const Outcome outcome = write.outcomes.of_rows[row];
     if (!is_set_aside(outcome) || (outcome == Outcome::kConflict && !write.on_conflict.sets_aside)) continue;
     part.packed().load(row - write.rows.first_row(part.frame), write.types, record);
-    if (outcome == Outcome::kInvalid) {
+    if (outcome == Outcome::kInvalid && eraser.has_erased(record.cells[0].text)) {
+      write.outcomes.of_rows[row] = Outcome::kErased;
+    } else if (outcome == Outcome::kInvalid) {
       aside.add_unparsed(record.cells[0].text, write.feeds[row], write.spellings[row]);
     } else {
       const std::string_view spellings = write.spellings[row];
@@ -37,6 +39,8 @@ void set_aside(const Part& part, AsideWriter& aside) {
     }
   }
 }
+
+Timestamp time_without_leaps(const ClockReading& clock) { return clock.confirmed_time + clock.set_back; }
 
 }  // namespace
 
@@ -88,6 +92,8 @@ void Leader::follow_clock_as_colocated() {
 }
 
 void Leader::follow_clock() {
+  settle_aside_stamps();
+  eraser_.follow_clock();
   if (through_ != nullptr) return follow_clock_as_colocated();
   colocated_->follow();
   const ClockState& marks = context_.clock->reading().marks;
@@ -213,7 +219,11 @@ Bytes Leader::note_changes(const LateRows& late) {
   }
   small_dimensions_.mark_differences(logged, header_.cutoff,
                                      limits_at(context_.clock->time()).expired_before);
-  return to_bytes(logged);
+  // An entry names no layout, so each replica fills in Change::dimension.
+  Buffer out;
+  out.set_layout(kLayout);
+  encode(out, logged);
+  return out.share();
 }
 
 void Leader::propose() {
@@ -264,7 +274,7 @@ void Leader::propose_rows(std::vector<Part> parts, ClusterTime time) {
       return lsm::Finding{.searched = searched};
     });
     if (part.rows.empty()) continue;
-    if (!decide(part, limits)) set_aside(part, aside ? *aside : aside.emplace(start_aside(time)));
+    if (!decide(part, limits)) set_aside(part, eraser_, aside ? *aside : aside.emplace(start_aside(time)));
     late.add(part);
     // A repeat has met its own rows.
     for (const uint32_t row : part.write->ids ? part.rows : std::span<uint32_t>()) {
@@ -287,7 +297,7 @@ void Leader::propose_corrections(ClusterTime time) {
   const Bytes records = store_.records().correct(proposal.index, corrections.added, corrections.hidden);
   for (Part& part : corrections.undecided) search_later(std::move(part));
   for (Part& part : corrections.decided) {
-    set_aside(part, aside);
+    set_aside(part, eraser_, aside);
     header_changed_ |= write_memory_.note(part);
     proposal.pending_outcome_sets.emplace_back(std::move(part));
   }
@@ -311,11 +321,26 @@ void Leader::propose_draft(ClusterTime time) {
   log_entry({.index = draft.position, .entry = draft.entry, .committed = committed}, records, draft.late);
 }
 
-// The watermark shows how late it has already been, if the clocks have since been set back.
+// The clocks may have been set back by mistake, and a time that is too early would cut a row's retention
+// short.
+Timestamp Leader::arrival_time(ClusterTime time) const {
+  const ClockReading& clock = context_.clock->reading();
+  return std::max({time.earliest, clock.marks.watermark.value_or(kBeginningOfTime),
+                   clock.confirmed_time < kEndOfTime ? time_without_leaps(clock) : kBeginningOfTime});
+}
+
+void Leader::settle_aside_stamps() {
+  const Timestamp now = arrival_time(context_.clock->time());
+  if (header_.aside_stamps.can_settle(now, time_without_leaps(context_.clock->reading())))
+    amend([now](PartitionState& header) { header.aside_stamps.settle(now, header.last_aside_at); });
+}
+
 AsideWriter Leader::start_aside(ClusterTime time) {
-  const Timestamp watermark = context_.clock->reading().marks.watermark.value_or(kBeginningOfTime);
-  return {*context_.table, std::max({time.earliest, watermark, header_.aside_cutoff()}),
-          header_.last_aside_at};
+  settle_aside_stamps();
+  const Timestamp now = arrival_time(time);
+  AsideStamps& stamps = header_.aside_stamps;
+  if (active_layout() >= 7) stamps.note_use(now, time_without_leaps(context_.clock->reading()));
+  return {*context_.table, std::max(stamps.stamp_of(now), header_.aside_cutoff()), header_.last_aside_at};
 }
 
 // Even if every row is a duplicate there is an entry, so that only a majority can answer.

@@ -113,6 +113,8 @@ class Leader {
   void propose_rows(std::vector<Part> parts, ClusterTime time);
   void propose_corrections(ClusterTime time);
   void propose_draft(ClusterTime time);
+  Timestamp arrival_time(ClusterTime time) const;
+  void settle_aside_stamps();
   AsideWriter start_aside(ClusterTime time);
   void log_entry(Proposal proposal, const Bytes& records, const LateRows& late);
   LateRows start_late_rows() const;

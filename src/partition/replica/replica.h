@@ -53,7 +53,7 @@ class Replica : private consensus::StateMachine {
   bool can_restore() const { return group_ != nullptr && !is_restored() && (leader_ || awaited_image_); }
   // Gives the partition the contents of a Store::hand_over(), and the header that they had. It returns once
   // this replica has them or can no longer take them, so ask is_restored().
-  Task<> restore(consensus::ReceivedSnapshot files, PartitionState header);
+  Task<> restore(consensus::ReceivedSnapshot files, PartitionState header, bool needs_vacuum);
 
   // Stops the replica, which then leads nothing and whose reads end, and deletes its log and files.
   void destroy(lsm::TrashBatch& trash);

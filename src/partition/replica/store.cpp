@@ -161,6 +161,7 @@ Store::Effect Store::effect_of(lsm::Position position, const Entry& entry) const
   header.changes = header_.changes;
   header.rejoined = header_.rejoined;
   if (header.restated > header_.restated) header.changes.renumber(header_.restated, header.restated);
+  for (Change& change : logged.changes) change.dimension = logged.dimension;
   header.changes.add(header.restated + 1, logged.changes, PartitionState::kChangeLimits);
   for (const TimeRange times : logged.rejoined) header.rejoined.add(times, position);
   Effect effect{is_new, to_stored(header), {}, std::move(logged)};

@@ -5,6 +5,7 @@
 #include "partition/routing/change_log.h"
 #include "partition/routing/leading.h"
 #include "partition/routing/router.h"
+#include "partition/table/aside_stamps.h"
 
 namespace millrace::partition {
 
@@ -23,8 +24,8 @@ struct ErasureProgress {
   lsm::Position purged_through = 0;       // No node has any byte that the rules up to here have erased.
   Timestamp unpurged_since = kEndOfTime;  // No later rule is older.
   Since<7> since_7;
-  // Of saved windows. A rule from before layout 7 may have blanked a row that counts later records. None up
-  // to here has, or its windows have been computed again since.
+  // A rule from before layout 7 may have blanked a saved row that counts later records, or have been made in
+  // a leap of the clocks. None up to here has, or that has been mended since.
   lsm::Position exact_through = 0;
 
   bool is_purged() const { return last_rule <= purged_through; }
@@ -45,7 +46,7 @@ struct PartitionState {
   Retired<std::vector<TimeRange>, 6> changed;
   // The period whose late records CALL restate is moving in. A new leader goes on with that.
   std::optional<TimeRange> restating;
-  // The newest aside_at. Each row set aside gets a later one than the row before it.
+  // The newest stamp of a row that was set aside. See AsideStamps.
   Timestamp last_aside_at = kBeginningOfTime;
   std::vector<Moved> moved;
 
@@ -75,10 +76,13 @@ struct PartitionState {
 
   Since<7> since_7;
   AppliedWrites applied_writes;
+  AsideStamps aside_stamps;
 
   bool has_pending() const { return changes.earliest_after(restated) < kEndOfTime; }
-  // As `cutoff`, for the rows set aside, by their aside_at.
-  Timestamp aside_cutoff() const { return std::max(cutoff, expiring_before); }
+  // Whether it may have rules or receipts from before layout 7 that nobody has looked at since.
+  bool has_old_erasures() const { return erasures.exact_through < std::max(erasures.last_rule, restored_at); }
+  // As `cutoff`, for the rows set aside, by their stamps.
+  Timestamp aside_cutoff() const { return aside_stamps.stamp_of(std::max(cutoff, expiring_before)); }
   bool operator==(const PartitionState&) const = default;
 };
 

@@ -19,6 +19,8 @@ void join_within(std::vector<Change>& sorted, Duration gap) {
     Change& last = sorted[joined - 1];
     last.times.end = std::max(last.times.end, change.times.end);
     last.seal = std::max(last.seal, change.seal);
+    if (last.dimension != change.dimension)
+      last.dimension = last.dimension == 0 || change.dimension == 0 ? 0 : Change::kSeveralDimensions;
     last.removes |= change.removes;
     last.expired_before = std::min(last.expired_before, change.holds_from());
   }
@@ -44,6 +46,11 @@ std::span<const Entry> entries_after(std::span<const Entry> entries, uint32_t nu
 }
 
 }  // namespace
+
+bool Change::reaches(std::span<const uint32_t> dimensions) const {
+  if (dimension == kSeveralDimensions) return !dimensions.empty();
+  return dimension == 0 || std::ranges::count(dimensions, dimension) > 0;
+}
 
 void coalesce(std::vector<Change>& changes, size_t count_max) {
   std::ranges::sort(changes);
@@ -90,10 +97,10 @@ Timestamp ChangeHistory::retained_from_after(uint32_t number) const {
   return from;
 }
 
-bool ChangeHistory::alters_final(TimeRange window) const {
-  return std::ranges::any_of(entries, [&](const Entry& entry) {
-    return std::ranges::any_of(entry.changes, [&](const Change& one) { return one.alters_final(window); });
-  });
+bool ChangeHistory::alters_final(TimeRange window, std::span<const uint32_t> dimensions) const {
+  const auto alters = [&](const Change& one) { return one.alters_final(window) && one.reaches(dimensions); };
+  return std::ranges::any_of(entries,
+                             [&](const Entry& entry) { return std::ranges::any_of(entry.changes, alters); });
 }
 
 void ChangeHistory::add(uint32_t number, std::span<const Change> changes, Limits limits,

@@ -4,13 +4,18 @@
 #include <span>
 #include <vector>
 
+#include "base/codec.h"
 #include "base/time.h"
 
 namespace millrace::partition {
 
 struct Change {
+  static constexpr uint32_t kSeveralDimensions = UINT32_MAX;
+
   // A window's first final has every record that was logged before the seal passed its end.
   bool alters_final(TimeRange window) const { return window.end <= seal && times.overlaps(window); }
+  // Whether it matters to a view that joins those.
+  bool reaches(std::span<const uint32_t> dimensions) const;
   Timestamp holds_from() const { return std::max(times.begin, expired_before); }
 
   TimeRange times;
@@ -19,6 +24,8 @@ struct Change {
   // Retention does not wait for windows before this to be restated. An erasure reaches the oldest records,
   // so a steady stream of them would otherwise stop it.
   Timestamp expired_before = kBeginningOfTime;
+  Since<7> since_7;
+  uint32_t dimension = 0;  // If no record has changed, but only the rows that they join in this one.
 
   auto operator<=>(const Change&) const = default;
 };
@@ -57,8 +64,8 @@ struct ChangeHistory {
   Timestamp retained_from_after(uint32_t number) const;
   // The last restatement that has a change, or zero.
   uint32_t last() const { return entries.empty() ? 0 : entries.back().last; }
-  // Whether any restatement has changed the final of `window`.
-  bool alters_final(TimeRange window) const;
+  // Whether any restatement has changed the final of `window`, in a view that joins those dimensions.
+  bool alters_final(TimeRange window, std::span<const uint32_t> dimensions = {}) const;
 
   // `number` is no lower than any before it. The newest two entries are never folded.
   void add(uint32_t number, std::span<const Change> changes, Limits limits,

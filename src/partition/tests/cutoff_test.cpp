@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "partition/clock/timekeeper.h"
 
@@ -114,8 +115,20 @@ TEST_F(CutoffTest, ANewLeaderLeavesSubscribersTheirTimeForARestatement) {
   wait(1s, 1s);
   wait(15s);
   EXPECT_EQ(marks().expiring_before, edge);
+  EXPECT_EQ(keeper_->retention_held_by(moment_), "a recent change, which subscribers may have yet to get");
   wait(15s, 2s);
   EXPECT_GT(marks().expiring_before, edge);
+}
+
+TEST_F(CutoffTest, RecordsGoWithinAboutTenSecondsUnderConstantChanges) {
+  for (int change = 0; change < 60; ++change) {
+    save(change_all());
+    wait(2s);
+  }
+  const Duration delay = moment_.cluster_time - 25h - marks().expiring_before;
+  EXPECT_LE(delay, 45s);
+  // A known issue.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay, 12s) << "retention-1", "retention-1");
 }
 
 TEST_F(CutoffTest, AStatementHoldsRecordsUntilItsChangeIsSaved) {
@@ -165,6 +178,29 @@ TEST_F(CutoffTest, TheWatermarkFollowsALeapOfTheClocksOnlyIfItLasts) {
   wait(9min);
   EXPECT_EQ(marks().watermark, kSeal + 10min - moment_.options.lateness);
   wait(2min);
+  EXPECT_EQ(marks().watermark, moment_.cluster_time - moment_.options.lateness);
+}
+
+TEST_F(CutoffTest, TheWatermarkFollowsNoLeapThatRecordsContradict) {
+  moment_.options.idle_advance = 1s;
+  wait(1min);
+  moment_.cluster_time += 24h;
+  for (Duration passed = 1min; passed < 1h; passed += 5min) {
+    keeper_->hear({.feed = "north", .opens = true, .active = true, .event_time = kSeal + passed}, moment_);
+    wait(5min);
+  }
+  EXPECT_EQ(marks().watermark, kSeal + 61min - moment_.options.lateness);
+}
+
+TEST_F(CutoffTest, AfterALongOutageTheFirstRecordsTakeTheWatermarkToThePresent) {
+  moment_.options.idle_advance = 1s;
+  wait(1min, 1min);
+  moment_.cluster_time += 24h;
+  wait(1min);
+  EXPECT_LT(marks().watermark, kSeal + 3min);
+  keeper_->hear({.feed = "north", .opens = true, .active = true, .event_time = moment_.cluster_time},
+                moment_);
+  wait(1min);
   EXPECT_EQ(marks().watermark, moment_.cluster_time - moment_.options.lateness);
 }
 

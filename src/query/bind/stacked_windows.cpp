@@ -31,15 +31,20 @@ WindowSpec stacked_windows(const catalog::ViewDef& source, const Hop& hop) {
   }
   WindowSpec spec = hop.spec;
   spec.is_closed_right = plan.window.is_closed_right;
-  if (const auto cut = window::find_cut_window(window::Windows(plan.window), window::Windows(spec))) {
-    const TimeRange shown = plan.window.shown(*cut);
+  check_whole_windows(source, spec);
+  return spec;
+}
+
+void check_whole_windows(const catalog::ViewDef& source, const WindowSpec& windows, Timestamp from) {
+  const WindowSpec inner = window::window_of(source.plan);
+  if (const auto cut = window::find_cut_window(window::Windows(inner), window::Windows(windows), from)) {
+    const TimeRange shown = inner.shown(*cut);
     throw Error(
         sqlstate::kInvalidParameter,
         "each window of \"{}\" must lie inside whole windows of the new view, but the one from {} to {} "
         "would be cut; use multiples of its size, and its zone and offset",
         source.name, format::to_rfc3339(micros(shown.begin)), format::to_rfc3339(micros(shown.end)));
   }
-  return spec;
 }
 
 Hop hop_over(const catalog::ViewDef& source, WindowSpec windows) {

@@ -2,6 +2,8 @@
 #include "catalog/model/rollups.h"
 #include "catalog/model/stacked_views.h"
 #include "expr/rewrite.h"
+#include "partition/clock/client.h"
+#include "query/bind/stacked_windows.h"
 #include "query/bind/stored_query.h"
 #include "query/command/command.h"
 #include "query/command/open_fields.h"
@@ -10,6 +12,7 @@
 #include "query/parse/errors.h"
 #include "window/definition/demands.h"
 #include "window/definition/former_edges.h"
+#include "window/source/survey.h"
 
 namespace millrace::query {
 namespace {
@@ -165,6 +168,28 @@ catalog::ViewDef define_view(Binder& binder, const PgQuery__CreateTableAsStmt& c
   return view;
 }
 
+// A zone may have had other rules at the time of the oldest records or saved windows. If those cannot be
+// reached, or come later, the windows that are cut fail instead.
+Task<> check_old_windows(SessionState& session, const catalog::ViewDef& source, window::WindowSpec windows) {
+  constexpr Duration kPatience = 3s;
+  const partition::TablePtr table = catalog::find(session.engine.catalog.state()->tables, source.table);
+  if (!table || windows.zone == window::window_of(source.plan).zone) co_return;
+  partition::Router& router = session.engine.router();
+  Timestamp from = kEndOfTime;
+  try {
+    const window::Survey found = co_await window::survey_leaders(
+        router, {table->id, table->partition_ids(), window::kUsableTime, {.confirmed = true}}, kPatience);
+    if (found.extent) from = found.extent->begin;
+    const partition::ClockState marks = (co_await partition::read_clock(router, table->id)).marks;
+    if (const partition::RollupMark* rollup = marks.rollups.of_view(source.plan_id());
+        rollup != nullptr && rollup->written)
+      from = std::min(from, rollup->written->begin);
+  } catch (const Error& error) {
+    if (!error.is(sqlstate::kUnavailable)) throw;
+  }
+  check_whole_windows(source, windows, from);
+}
+
 Task<std::string> create_view(SessionState& session, Binder& binder, const Statement& statement) {
   const PgQuery__CreateTableAsStmt& create = *statement.tree().create_table_as_stmt;
   catalog::ViewDef view = define_view(binder, create);
@@ -192,6 +217,9 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
     const catalog::ViewDef& old = *environment.catalog->views.at(view.name);
     if (auto replace = with_new_options(old, view)) steps.emplace_back(std::move(*replace));
   }
+  if (source && !steps.empty() &&
+      !(create.if_not_exists && catalog::find(environment.catalog->views, view.name)))
+    co_await check_old_windows(session, *source, window::window_of(view.plan));
   if (!steps.empty()) expect_open_fields(*environment.catalog, view, steps);
   if (const auto old = catalog::find(environment.catalog->views, view.name); old && create.if_not_exists) {
     // It may be the repeat of a statement that could not tell the table's clock.

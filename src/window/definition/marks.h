@@ -7,15 +7,19 @@
 
 namespace millrace::window {
 
-inline bool is_restated(TimeRange window, const partition::ClockState& marks) {
-  return marks.restatements.changes.alters_final(window);
+// `dimensions` are those that the view joins.
+inline bool is_restated(TimeRange window, const partition::ClockState& marks,
+                        std::span<const uint32_t> dimensions) {
+  return marks.restatements.changes.alters_final(window, dimensions);
 }
 
 // Adds to a closed window what the clock knows of it. The marks' watermark has reached its end.
-inline void annotate(WindowResult& result, const partition::ClockState& marks) {
+inline void annotate(WindowResult& result, const partition::ClockState& marks,
+                     std::span<const uint32_t> dimensions) {
   if (!is_closed(result.status)) return;
   result.missing_feeds = marks.missing_feeds(result.window);
-  if (result.status == Status::kFinal && is_restated(result.window, marks)) result.status = Status::kRestated;
+  if (result.status == Status::kFinal && is_restated(result.window, marks, dimensions))
+    result.status = Status::kRestated;
 }
 
 // The end of the oldest window that retention has not cut into.

@@ -35,15 +35,28 @@ std::optional<Expr> unless_it_uses_bounds(std::optional<Expr> input, const ViewP
   return used.empty() || *used.rbegin() < plan.table_columns ? input : std::nullopt;
 }
 
+// Whether `value` is a dimension's key column that is matched with `key`. It is equal, but may be spelt
+// otherwise.
+bool is_joined_on(const catalog::State& state, const Expr& value, const Expr& key) {
+  if (!is_attribute(value)) return false;
+  const Attribute attribute = Attribute::of(value);
+  const partition::TablePtr dimension = catalog::find(state.tables, attribute.join.dimension);
+  if (!dimension || attribute.type != key.type) return false;
+  const auto place = static_cast<size_t>(std::ranges::find(dimension->hash_key, attribute.column) -
+                                         dimension->hash_key.begin());
+  return place < attribute.join.keys.size() && attribute.join.keys[place] == key;
+}
+
 }  // namespace
 
-std::optional<TimeRange> find_cut_window(const Windows& inner, const Windows& outer) {
+std::optional<TimeRange> find_cut_window(const Windows& inner, const Windows& outer, Timestamp from) {
   using std::chrono::January;
   constexpr int kFirstEdges = 1024;
+  constexpr Timestamp kFirstZones = std::chrono::sys_days(std::chrono::year(1840) / January / 1);
   constexpr Timestamp kFrom = std::chrono::sys_days(std::chrono::year(2024) / January / 1);
   constexpr Timestamp kUntil = std::chrono::sys_days(std::chrono::year(2040) / January / 1);
   // Even edges show a misfit at once. Others do as zones change their offsets, or months their lengths.
-  Timestamp edge = kFrom;
+  Timestamp edge = std::clamp(from, kFirstZones, kFrom);
   for (int edges = 0; edge < kUntil || edges < 4; ++edges) {
     edge = outer.between_edges(edges < kFirstEdges ? edge : edge + 23h).end;
     const TimeRange window = inner.last_starting_by(edge);
@@ -122,8 +135,9 @@ std::optional<Rows> places_of_hash_key(const catalog::State& state, const catalo
     const Expr own = expr::column(column, table->schema[column].type);
     // After a left join, a dimension's key is the record's or NULL.
     const auto key = std::ranges::find_if(keys, [&](const std::optional<Expr>& value) {
-      return value == own || (value && value->is_call("case") && value->args.size() == 3 &&
-                              value->args[1] == own && value->args[2].is_null());
+      return value == own || (value && is_joined_on(state, *value, own)) ||
+             (value && value->is_call("case") && value->args.size() == 3 && value->args[1] == own &&
+              value->args[2].is_null());
     });
     if (key == keys.end()) return std::nullopt;
     places.push_back(key - keys.begin());

@@ -6,8 +6,9 @@
 
 namespace millrace::window {
 
-// A window of `inner` that an edge of `outer` cuts, if any does in the present decades.
-std::optional<TimeRange> find_cut_window(const Windows& inner, const Windows& outer);
+// A window of `inner` that an edge of `outer` cuts, if any does in the present decades or from `from` on.
+std::optional<TimeRange> find_cut_window(const Windows& inner, const Windows& outer,
+                                         Timestamp from = kEndOfTime);
 
 // Throws if it has been dropped.
 SharedView source_of(const Context& context, const View& view);

@@ -173,6 +173,10 @@ class Savers::Saver {
     if (saved_.restated > marks.restatements_done()) co_return;
     if (changes_ && changes_->after() != saved_.restated) changes_ = nullptr;
     if (saved_.restated < marks.restatements_done()) co_await follow_restatements(marks);
+    if (!written_ && active_layout() >= 7) {
+      written_ = co_await find_written_windows(context_, view_, saved_in_);
+      if (saved_.through > kBeginningOfTime) co_await report(saved_);
+    }
     while (saved_.through < marks.seal()) co_await save_newer(marks, saved_.restated);
     co_await report_outlived(marks);
     if (!is_empty(unconverted_))
@@ -377,10 +381,9 @@ class Savers::Saver {
       const Timestamp first_whole = first_whole_end(view_->windows, input_cutoff(context_, *view_, marks));
       co_await save_as_lost(intersection(lost, {.end = first_whole}), next);
       changed.add(lost);
-      written_.end = std::clamp(first_whole, lost.begin, lost.end);
-      written_.end = view_->windows.last_ending_by(written_.end - 1us).end + 1us;
     }
     co_await save_again(changed, marks, next.through, []() -> Task<> { co_return; });
+    if (active_layout() >= 7) written_ = co_await find_written_windows(context_, view_, saved_in_);
     co_await report(next);
   }
 
@@ -451,7 +454,7 @@ class Savers::Saver {
 
   void note_written(const WindowVersion& window_version) {
     const Timestamp end = window_version.result.window.end;
-    written_ = {std::min(written_.begin, end), std::max(written_.end, end + 1us)};
+    if (written_) written_ = hull(*written_, {end, end + 1us});
   }
 
   const Context& context_;
@@ -463,7 +466,7 @@ class Savers::Saver {
   SourceHold hold_;
   std::shared_ptr<const Subtotals> subtotals_;
   SavedWindows saved_;
-  TimeRange written_ = partition::RollupMark::kNoneWritten;
+  std::optional<TimeRange> written_;               // As in RollupMark.
   std::unique_ptr<CollectedChanges> changes_;      // Since those were saved. It may be null.
   TimeRange unconverted_{kEndOfTime, kEndOfTime};  // Windows that end here may be of an earlier release.
   Rewriting wanted_;

@@ -189,7 +189,7 @@ Task<> Publisher::publish_finals(const PaneSnapshot& holding, const partition::C
         const std::optional<TimeRange> window = first_with_records(*panes, windows, ends);
         if (!window) break;
         WindowResult label{*window};
-        annotate(label, marks);
+        annotate(label, marks, {});
         track->slider.move_to(*panes, *window);
         const Basis basis = holding.basis_of(*window);
         for (std::optional<WindowResult>& result :
@@ -198,6 +198,8 @@ Task<> Publisher::publish_finals(const PaneSnapshot& holding, const partition::C
           if (!result) continue;
           if (result->error) failed.insert(window_versions.size() - 1);
           result->missing_feeds = label.missing_feeds;
+          const catalog::ViewDef& view = *bindings[(window_versions.size() - 1) % bindings.size()]->view->def;
+          if (!view.dimensions.empty()) annotate(*result, marks, view.dimensions);
           groups += result->rows.rows;
           window_version = encoded(std::move(*result), basis, bytes_max);
         }

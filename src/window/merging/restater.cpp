@@ -39,7 +39,7 @@ Step take_step(ChangeSweep& sweep, const partition::ClockState& marks, uint32_t 
                          after.keys.memory_bytes();
     if (!has_rows || step.bytes + bytes > bytes_max) continue;
     step.bytes += bytes;
-    annotate(after, marks);
+    annotate(after, marks, {});  // It is restated already.
     change.before = encoded(std::move(before), {}, SIZE_MAX);
     change.after = encoded(std::move(after), {.restated = restated}, SIZE_MAX);
   }

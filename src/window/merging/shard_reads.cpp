@@ -86,7 +86,7 @@ ReadWindows::Answer ShardRead::answer(Readiness ready, const partition::ClockSta
                            std::min(holding.sealed.end, request.watermark)};
   Chunk swept = Sweeper(*panes.set, binding).sweep(panes, sweep);
   for (WindowResult& result : swept.results) {
-    annotate(result, marks);
+    annotate(result, marks, binding->view->def->dimensions);
     Basis basis = holding.basis_of(result.window);
     basis.shows_states = request.shows_states;
     answer.window_versions.push_back(encoded(std::move(result), basis, piece_bytes_max));

@@ -6,8 +6,11 @@
 
 namespace millrace::window {
 
-// Their ends. A log loses its last entries, so they lie between the newest window that is left and the newest
-// that the table's clock knows of.
+// As RollupMark::written, by the heads that are stored.
+Task<TimeRange> find_written_windows(const Context& context, SharedView view, partition::TableId saved_in);
+
+// The ends of the lost ones. A log loses its last entries, so they lie between the newest window that is left
+// and the newest that the table's clock knows of.
 Task<TimeRange> find_lost_windows(const Context& context, SharedView view,
                                   const partition::ClockState& marks);
 

@@ -214,8 +214,15 @@ Task<> WindowReader::find_last_open() {
 void WindowReader::note_changes() {
   const partition::ClockState& marks = clock_.marks;
   // Whoever follows the restatements hears of the pending changes later.
-  altered_ = demands_.required ? EndSet() : pending_;
-  altered_.add(marks.restatements.changes.after(0), view_->windows);
+  std::vector<partition::Change> changes;
+  if (!demands_.required) changes = pending_changes_;
+  for (const partition::ChangeHistory::Entry& entry : marks.restatements.changes.entries)
+    std::ranges::copy(entry.changes, std::back_inserter(changes));
+  std::erase_if(changes,
+                [this](const partition::Change& one) { return !one.reaches(view_->def->dimensions); });
+  partition::coalesce(changes);
+  altered_ = {};
+  altered_.add(changes, view_->windows);
   const partition::RollupMark* rollup = marks.rollups.of_view(view_->def->plan_id());
   if (rollup == nullptr) return;
   const bool needs_all = !is_source_ || !demands_.required || demands_.required->counts_pending;
@@ -460,7 +467,7 @@ void WindowReader::make_some_ready() {
     if (end >= empty_due_.end) break;
     move_through(end);
     if (!ready_.empty() && ready_.back()->result.window.end == end) continue;
-    annotate(empty, clock_.marks);
+    annotate(empty, clock_.marks, view_->def->dimensions);
     ready_.push_back(std::make_shared<WindowVersion>(std::move(empty)));
   }
   if (is_empty(empty_due_)) move_through(kEndOfTime);

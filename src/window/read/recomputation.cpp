@@ -58,7 +58,7 @@ std::optional<Error> Recomputation::warning() const {
 }
 
 void Recomputation::annotate(WindowResult& result, const partition::ClockState& marks) const {
-  window::annotate(result, marks);
+  window::annotate(result, marks, view_->def->dimensions);
   if (source_) source_->annotate(result);
 }
 

@@ -238,7 +238,8 @@ Task<> ViewSubscription::send_final(SharedWindowVersion final, Priority priority
     const std::vector<partition::Change> later =
         co_await channels_.changes_after(view_->table(), channel_->marks().restatements.done);
     const auto alters = [&](const partition::Change& change) { return change.alters_final(result.window); };
-    if (is_restated(result.window, channel_->marks()) || std::ranges::any_of(later, alters)) {
+    if (is_restated(result.window, channel_->marks(), view_->def->dimensions) ||
+        std::ranges::any_of(later, alters)) {
       final = as_restated(*final);
     } else {
       passed_through_ = kBeginningOfTime;
