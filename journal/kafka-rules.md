@@ -9,18 +9,33 @@ After a change of zone beside a live topic, 12,940 messages made 13,562 records.
 
 | option | why not |
 |---|---|
-| Let the old reader finish and commit first | Kept. Alone, it does nothing for a refresh or a restore |
+| Let the old reader finish and commit first | It does nothing for a refresh or a restore |
 | Refresh only the offsets that `<table>_aside` names | It shows equal contents once, and two such messages may have different keys |
 | Keep the ranges of invalid offsets in the catalog, or in a commit's metadata | Scattered ones need a write each, or more than the metadata's 4 KiB. A restore has a new group, and so no metadata |
-| End the old rule at the log's end, which is safe whatever failed | The backlog of a disabled subscription would be read by the rule that was just corrected |
-| **Keep each rule with the offsets that it has read, and use it for them again** | Chosen |
+| **Keep each rule with the offsets that it has read, as a pass, and use it for them again** | Chosen |
 
-A message goes on to the next rule only if it is invalid as a whole. A rule is noted only before it first makes a record, so a first attempt that sets everything aside binds nothing.
-A pass ends with a landmark, or a topic that is made anew would be read by an old rule.
+## Where a pass ends
 
-## Cost, and what is left
+The first version ended it at the group's offset, and was patched twice. That offset says what is surely saved, but a pass must have all that may be. A lost commit and a replay each put it too low.
 
-There is one change of the catalog for each partition and rule. Messages of an earlier rule are decoded twice when they are read again.
+The invariant is now that the catalog has an offset in a pass before any record of it is written, and that no pass ends before the last offset which any reader may have written in it.
 
-A pass ends at the committed offset. If a reader's node dies, or its broker is away for 30 s, between saving a load and committing it, and the rule changes before that load is read again, it is saved twice.
-The same goes for all of a rule's messages in the restore of a backup that was taken after the change, but before any reader had started under the new rule.
+| option | why not |
+|---|---|
+| Store each load's offsets in the catalog before writing it | Up to 20 changes a second for each reader, and no reading without the catalog's majority |
+| Give each reader that starts a pass of its own | Exact after every move, but a failover would need the catalog |
+| Always end it at the log's end | What was produced while the subscription was disabled would go by the rule that was just corrected |
+| Look in the table for the old rule's keys | With regular readings, another message has the same key under a zone an hour away |
+| **The reader closes it where it stopped. If that reader is gone, or took over from another, the log's end bounds what is unknown** | Chosen |
+
+The log's end is a bound only if no deposed reader writes what it fetched later. So a reader confirms with a majority that it still leads, between fetching a load and writing it.
+
+A message goes on to the next rule only if it is invalid as a whole. That is judged by the columns that the table had when the pass was closed, or a new column would give the old rule a message that a later one has saved.
+A pass is opened only before its rule makes a record, so a first attempt that sets everything aside binds nothing. It has a witness, one message's checksum, or a topic that is made anew would be read by an old rule.
+
+Finalizing an upgrade from 0.5.0 gives each partition a pass from offset 0, as does restoring that release's backup. Until then a change of rule is refused.
+
+## Cost
+
+A round trip for each load, and two changes of the catalog for each reader and each change of a subscription. Messages of an earlier rule are decoded twice when they are read again.
+After a failover, the backlog of that moment goes by the rule of that moment, unless that refuses it. Rules that were changed under 0.5.0 are not known.

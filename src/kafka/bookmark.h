@@ -56,6 +56,7 @@ struct Digest {
 struct Bookmark {
   int64_t next_offset = 0;
   std::optional<Landmark> last_message;
+  bool is_foreign = false;  // No reader committed it.
 
   bool operator==(const Bookmark&) const = default;
 };

@@ -84,17 +84,17 @@ void add_whole(const rd_kafka_message_t& message, MessageList& list) {
 }
 
 // A landmark is committed as its offset's metadata, which Kafka's tools clear when they move an offset.
-std::string to_metadata(Landmark landmark) {
-  return fmt::format("millrace {} {}", landmark.offset, landmark.fingerprint);
+std::string to_metadata(const std::optional<Landmark>& landmark) {
+  return landmark ? fmt::format("millrace {} {}", landmark->offset, landmark->fingerprint) : "millrace";
 }
 
-std::optional<Landmark> from_metadata(absl::string_view text) {
-  const std::vector<absl::string_view> words = absl::StrSplit(text, ' ');
+Bookmark bookmark_of(int64_t offset, absl::string_view metadata) {
+  const std::vector<absl::string_view> words = absl::StrSplit(metadata, ' ');
+  if (words.empty() || words[0] != "millrace") return {.next_offset = offset, .is_foreign = true};
   Landmark landmark;
-  const bool ours = words.size() == 3 && words[0] == "millrace" &&
-                    absl::SimpleAtoi(words[1], &landmark.offset) &&
-                    absl::SimpleAtoi(words[2], &landmark.fingerprint);
-  return ours ? std::optional(landmark) : std::nullopt;
+  const bool has_one = words.size() == 3 && absl::SimpleAtoi(words[1], &landmark.offset) &&
+                       absl::SimpleAtoi(words[2], &landmark.fingerprint);
+  return {offset, has_one ? std::optional(landmark) : std::nullopt};
 }
 
 TopicPartition partition_of(const rd_kafka_message_t& message) {
@@ -119,8 +119,7 @@ PartitionList list_of(const Bookmarks& bookmarks) {
   for (const auto& [partition, bookmark] : bookmarks) {
     auto* entry = rd_kafka_topic_partition_list_add(list.get(), partition.topic.c_str(), partition.number);
     entry->offset = bookmark.next_offset;
-    if (!bookmark.last_message) continue;
-    const std::string metadata = to_metadata(*bookmark.last_message);
+    const std::string metadata = to_metadata(bookmark.last_message);
     entry->metadata = ::strdup(metadata.c_str());  // The list frees it.
     entry->metadata_size = metadata.size();
   }
@@ -241,8 +240,8 @@ Bookmarks Consumer::committed(const std::vector<TopicPartition>& partitions) {
   Bookmarks bookmarks;
   for (const rd_kafka_topic_partition_t& found : entries_of(list)) {
     if (found.offset < 0) continue;
-    bookmarks[{found.topic, found.partition}] = {
-        found.offset, from_metadata({static_cast<const char*>(found.metadata), found.metadata_size})};
+    bookmarks[{found.topic, found.partition}] =
+        bookmark_of(found.offset, {static_cast<const char*>(found.metadata), found.metadata_size});
   }
   return bookmarks;
 }
@@ -346,6 +345,7 @@ Polled Consumer::poll(PollLimits limits) {
     } else {
       run->next_offset = message->offset + 1;
       const Landmark landmark = landmark_of(*message);
+      if (!run->first) run->first = landmark;
       if (landmark == beacon) {
         run->digest = {};
         run->starts_at_beacon = true;

@@ -59,6 +59,7 @@ class MessageList {
 // Consecutive messages of one partition. There are none if only its end was reached, or it stopped at once.
 struct Messages {
   MessageList with_values;
+  std::optional<Landmark> first;
   Digest digest;
   bool starts_at_beacon = false;  // The digest does, since the beacon was among them. See Trail.
   std::optional<int64_t> next_offset;

@@ -36,7 +36,8 @@ Task<> both(Runtime& runtime, Task<> first, Task<> second) {
 }  // namespace
 
 Reader::Reader(const Surroundings& surroundings, const catalog::SourceDef& source, Settings settings,
-               Rule rule, std::function<Properties()> connection, uint32_t number)
+               Rule rule, std::function<Properties()> connection, uint32_t number,
+               std::function<Task<Result<>>()> confirm_place)
     : catalog_(surroundings.catalog),
       feeds_(surroundings.feeds),
       handles_(surroundings.handles),
@@ -51,8 +52,13 @@ Reader::Reader(const Surroundings& surroundings, const catalog::SourceDef& sourc
       rule_(std::move(rule)),
       connection_(std::move(connection)),
       number_(number),
+      confirm_place_(std::move(confirm_place)),
       queue_bytes_(std::clamp(runtime_.memory().limit_bytes() / 64, size_t{2} << 20, size_t{128} << 20)) {
-  ++runtime_.metrics()["kafka_readers_started_total"];
+  if (settings_.is_enabled) {
+    ++runtime_.metrics()["kafka_readers_started_total"];
+  } else {
+    status_.state = "stopping";
+  }
   tasks_.spawn(run());
 }
 
@@ -83,6 +89,7 @@ Task<> Reader::commit_and_stop() {
     co_await sleep(runtime_, 5ms);
   } while (is_delivering_);
   tasks_.cancel();
+  while (co_await server::failure_of(close_own_passes())) co_await catalog_.changes().wait_for(kRetryDelay);
   if (consumer_) note_commits();
   const auto commit = [this]() -> Task<> {
     co_await blocking(runtime_, [consumer = consumer_, bookmarks = uncommitted_] {
@@ -103,9 +110,11 @@ void Reader::note_commits() {
 }
 
 Task<> Reader::connect_and_read() {
+  co_await catalog_.sync_if_out_of_touch();
   properties_ = connection_();
   registry_ = std::make_shared<Registry>(take_registry_access(properties_));
   gauge_ = co_await open_consumer(Purpose::kGauging);
+  if (!settings_.is_enabled) co_return co_await close_passes_left_open();
   co_await both(runtime_, both(runtime_, keep_watching(), note_bookmarks()), keep_reading());
 }
 
@@ -151,7 +160,7 @@ Task<> Reader::discover() {
   }
   co_await note_gaps_of_added(found, states, starts);
   for (const TopicPartition& partition : replaced_) starts.erase(partition);
-  co_await end_passes(found, starts);
+  co_await heed_offsets(starts);
   co_await rewind(found, starts);
   Offsets ends = co_await readable_ends(found);
   co_await open_feeds(found, states, starts, ends);
@@ -170,7 +179,9 @@ Task<> Reader::discover() {
     positions_.insert_or_assign(partition, Position{.trail = Trail(start),
                                                     .last_message_at = runtime_.now(),
                                                     .resumes_at = runtime_.now(),
-                                                    .end = ends[partition]});
+                                                    .end = ends.contains(partition) ? ends.at(partition) : 0,
+                                                    .is_end_fresh = ends.contains(partition),
+                                                    .is_known_log = start && start->last_message});
   }
   discovered_.insert(found.begin(), found.end());
   status_.partitions = positions_.size();
@@ -198,10 +209,7 @@ Task<> Reader::rewind(std::vector<TopicPartition> partitions, Bookmarks& starts)
     int64_t& offset = earlier[partition].next_offset;
     offset = std::clamp(first, offset, starts[partition].next_offset);
   }
-  for (const auto& [partition, bookmark] : earlier) {
-    starts[partition] = bookmark;
-    begin_pass(partition, bookmark.next_offset, note);
-  }
+  for (const auto& [partition, bookmark] : earlier) starts[partition] = bookmark;
   co_await blocking(runtime_, [consumer = consumer_, earlier] {
     consumer->commit_and_wait(earlier);
     return true;
@@ -335,6 +343,7 @@ Task<> Reader::keep_reading() {
 }
 
 Task<Polled> Reader::poll(Load& load) {
+  co_await take_over();
   co_await find_landmarks();
   co_await start_fetching();
   const auto has_transform = [](const auto& rule) { return rule.second.contains("transform"); };
@@ -361,17 +370,15 @@ Task<> Reader::fetch(Load& load) {
   // Setting a message aside for want of these would only be followed by the whole topic. Meanwhile watch()
   // keeps the feeds open.
   const auto clearing = on_release([this] { awaited_.clear(); });
-  while (!polled->empty()) {
-    try {
-      co_await decode_into(load, polled);
-      break;
-    } catch (const format::MissingZone& refusal) {
-      awaited_ = fmt::format("waiting for a zone: {}", refusal.message());
-      note_health(awaited_);
-    }
-    while (!router_.table(table_)->options.zone) co_await catalog_.changes().wait_for(kWatchPeriod);
+  try {
+    if (!polled->empty()) co_await decode_into(load, polled);
+    awaited_.clear();
+  } catch (const format::MissingZone& refusal) {
+    awaited_ = fmt::format("waiting for a zone: {}", refusal.message());
+    note_health(awaited_);
   }
-  std::erase_if(load.confirmed, [&](const auto& entry) { return positions_.at(entry.first).run != nullptr; });
+  while (!awaited_.empty()) co_await catalog_.changes().wait();  // A zone brings another reader.
+  std::erase_if(load.confirmed, [&](const auto& entry) { return !positions_.at(entry.first).runs.empty(); });
 }
 
 Task<Schemas> Reader::find_schemas(std::shared_ptr<const Polled> polled, Formats formats) {
@@ -398,7 +405,7 @@ Task<> Reader::start_fetching() {
   std::vector<TopicPartition> due;
   std::vector<TopicPartition> running;
   for (auto& [partition, position] : positions_) {
-    if (unmarked_.contains(partition) || position.resumes_at > runtime_.now()) continue;
+    if (!position.passes || unmarked_.contains(partition) || position.resumes_at > runtime_.now()) continue;
     (std::exchange(position.resumes_at, std::nullopt) ? due : running).push_back(partition);
   }
   Landmarks beacons = co_await place_beacons(due, kBacklogMin);
@@ -435,11 +442,13 @@ Task<> Reader::note_polled(TopicPartition partition, const Messages& messages) {
   } else if (messages.stop->is(kOutOfRange)) {
     co_await note_loss(fmt::format("the offset of {} is out of range, and it is read from its beginning",
                                    feed_of(partition)));
-    if (position.run) {
+    if (!position.runs.empty()) {
       replaced_.insert(partition);
       throw Error(kStartAgain, "");
     }
     position.trail = Trail(std::nullopt);
+    position.passes.reset();
+    position.is_known_log = position.is_end_fresh = false;
     position.resumes_at = runtime_.now();
   } else {
     position.trouble = fmt::format("{}: {}", feed_of(partition), messages.stop->message());
@@ -468,7 +477,7 @@ Task<> Reader::deliver(const Load& load, Parcel parcel) {
     if (decoded.has_records() || !decoded.invalid.empty())
       co_await write(load, parcel.partition, std::move(decoded));
   }
-  if (!parcel.run) positions_.at(parcel.partition).acknowledged = parcel.next_offset;
+  if (parcel.runs.empty()) positions_.at(parcel.partition).acknowledged = parcel.next_offset;
 }
 
 Task<> Reader::write(const Load& load, TopicPartition partition, Decoded decoded) {
@@ -491,24 +500,6 @@ Task<> Reader::write(const Load& load, TopicPartition partition, Decoded decoded
   if (tally[Outcome::kUnacknowledged] > 0) throw Error(sqlstate::kUnavailable, "rows are unacknowledged");
   co_await request.finish();
   note_outcomes(tally);
-}
-
-// Stored before any offset passes them, so that REFRESH PUBLICATION misses no invalid message, and saves no
-// other a second time.
-Task<> Reader::note_reading(const Load& load) {
-  const std::shared_ptr<const catalog::SourceDef> stored = source();
-  catalog::NoteReading note{.source = source_};
-  for (const Parcel& parcel : load.parcels) {
-    if (parcel.first_offset) begin_pass(parcel.partition, *parcel.first_offset, note);
-    const std::string feed = feed_of(parcel.partition);
-    int64_t least = stored->first_invalid.contains(feed) ? stored->first_invalid.at(feed) : INT64_MAX;
-    for (const Decoded& decoded : parcel.decoded) {
-      if (!decoded.invalid_offsets.empty() && *decoded.invalid_offsets.begin() < least)
-        note.first_invalid[feed] = least = *decoded.invalid_offsets.begin();
-    }
-  }
-  if (!note.first_invalid.empty() || !note.passes.empty())
-    or_throw(co_await catalog_.change(std::move(note)));
 }
 
 void Reader::note_outcomes(const feed::Tally& tally) {
@@ -580,6 +571,7 @@ Task<> Reader::watch() {
   if (ends.failure) status_.lag.reset();
   for (auto& [partition, position] : positions_) {
     position.end = ends.offsets.contains(partition) ? ends.offsets.at(partition) : 0;
+    position.is_end_fresh = ends.offsets.contains(partition);
     if (!position.wanting_since) position.wanting_since = runtime_.now();
     if (position.end <= position.trail.next_offset()) position.wanting_since.reset();
   }

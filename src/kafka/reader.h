@@ -26,19 +26,22 @@ struct Surroundings {
 class Reader {
  public:
   // `connection` is called for each try, and its Error is reported as any other.
+  // `confirm_place` fails if a reader of this number may have started elsewhere before the call.
   Reader(const Surroundings& surroundings, const catalog::SourceDef& source, Settings settings, Rule rule,
-         std::function<Properties()> connection, uint32_t number);
+         std::function<Properties()> connection, uint32_t number,
+         std::function<Task<Result<>>()> confirm_place);
 
   const ReaderStatus& status() const { return status_; }
 
-  // It saves nothing more than it has begun to, and commits that, since a successor with other options would
-  // make other records of the same messages.
+  // It saves nothing more than it has begun to, closes its passes there, and commits.
   void finish();
   bool has_finished() const { return finishing_.size() == 0 || runtime_.now() >= gives_up_at_; }
 
  private:
   static constexpr Duration kWatchPeriod = 1s;
   static constexpr Duration kRetryDelay = 1s;
+  // For a second reading. It is doubled whenever it runs out, or a slow link would never be read.
+  static constexpr Duration kPatienceMin = 3s;
   // Not a failure: the reader only has to start again.
   static constexpr std::string_view kStartAgain = "57P01";
 
@@ -56,19 +59,37 @@ class Reader {
     std::optional<Instant> resumes_at;     // While it is stopped.
     bool is_behind = false;                // When Kafka was last asked.
     int64_t end = 0;                       // Likewise, or 0 if it did not answer.
+    bool is_end_fresh = false;             // Kafka has answered since the last poll.
     std::optional<Instant> wanting_since;  // Since when Kafka has had more, and none has come.
     Instant next_beacon_at;
     Instant fetched_at;
-    std::shared_ptr<Run> run;              // While records wait in it.
+    Runs runs;                             // While records wait in them.
+    std::optional<Passes> passes;          // As the catalog has them, once it has been taken over.
+    bool is_known_log = false;             // Whether reading goes on from a committed landmark.
     std::optional<Goal> goal;              // Kept until it has been reached.
     std::optional<int64_t> lost_landmark;  // The offset of one that Kafka is known to have deleted.
+  };
+
+  // The last offsets of which records may have been written in a partition's open pass.
+  struct Reach {
+    int64_t own = -1;
+    int64_t of_others = -1;
+  };
+
+  // The first so many of the table's.
+  struct Columns {
+    size_t count;
+    std::optional<uint32_t> open;
+
+    auto operator<=>(const Columns&) const = default;
   };
 
   struct Parcel {
     TopicPartition partition;
     std::vector<Decoded> decoded;  // By each rule, of which the last is the present one.
-    std::shared_ptr<Run> run;
-    std::optional<int64_t> first_offset;  // Of the messages for that rule, if it makes records of any.
+    Runs runs;
+    std::optional<Stretch> own;  // Has the messages of which that rule has made records.
+    std::optional<Landmark> first_message;
     int64_t next_offset;
   };
 
@@ -107,19 +128,29 @@ class Reader {
   Task<> deliver(Load load);
   Task<> deliver(const Load& load, Parcel parcel);
   Task<> write(const Load& load, TopicPartition partition, Decoded decoded);
-  Task<> note_reading(const Load& load);
   void note_outcomes(const feed::Tally& tally);
 
   // These are in reader_rules.cpp.
   Task<> decode_into(Load& load, std::shared_ptr<const Polled> polled);
-  Task<std::shared_ptr<const BoundRule>> bound(Rule rule);
-  Task<std::shared_ptr<const BoundRule>> bound_if_it_fits(Rule rule);
+  Passes earlier_passes(const TopicPartition& partition, const MessageList& messages) const;
+  Task<std::shared_ptr<const BoundRule>> bound(Rule rule, Columns columns);
+  Task<std::shared_ptr<const BoundRule>> bound_if_it_fits(Rule rule, Columns columns);
   Polled runs_to_take();
-  std::vector<catalog::SourceDef::Pass> passes_of(const TopicPartition& partition) const;
-  Task<std::vector<catalog::SourceDef::Pass>> earlier_passes(TopicPartition partition,
-                                                             const MessageList& messages);
-  Task<> end_passes(std::vector<TopicPartition> partitions, Bookmarks starts);
-  void begin_pass(const TopicPartition& partition, int64_t offset, catalog::NoteReading& note) const;
+
+  // These are in reader_passes.cpp.
+  Passes passes_of(const TopicPartition& partition) const;
+  bool may_continue(const Pass& pass) const;
+  void replace_passes(const TopicPartition& partition, Passes before, Passes after,
+                      catalog::NoteReading& note) const;
+  Task<> store(catalog::NoteReading note);
+  Task<> heed_offsets(Bookmarks starts);
+  Task<> take_over();
+  Task<> drop_passes_of_other_logs(Offsets ends);
+  Task<std::vector<TopicPartition>> close_abandoned_passes(Offsets ends);
+  Task<> close_passes_left_open();
+  Passes passes_with(const Parcel& parcel);
+  Task<> note_reading(const Load& load);
+  Task<> close_own_passes();
 
   // These are in reader_checks.cpp.
   Task<std::map<TopicPartition, Digest>> read_again(Stretches stretches, Duration patience);
@@ -132,6 +163,7 @@ class Reader {
   Task<> note_lost_landmarks(Offsets expired);
   Task<> check_for_stalls();
   void note_stall();
+  Error no_answer_from(const TopicPartition& partition, Duration patience);
 
   Task<> keep_watching();
   Task<> watch();
@@ -157,14 +189,16 @@ class Reader {
   partition::TableId table_;
   Settings settings_;
   Rule rule_;
-  uint32_t rule_number_ = number_of(rule_);
+  uint32_t rule_number_ = catalog::number_of(rule_);
   std::function<Properties()> connection_;
   uint32_t number_;
+  std::function<Task<Result<>>()> confirm_place_;
+  Instant started_at_ = runtime_.now();
   size_t queue_bytes_;  // Its share of the node's memory, for what librdkafka has fetched ahead.
 
   Properties properties_;
   std::shared_ptr<Registry> registry_;
-  std::map<uint32_t, std::shared_ptr<const BoundRule>> bound_;  // By their numbers.
+  std::map<std::pair<uint32_t, Columns>, std::shared_ptr<const BoundRule>> bound_;  // By their numbers.
   partition::TablePtr bound_for_;
   // Set once a broker has seemed to need longer than a fetch's usual wait, as for remote storage.
   std::optional<Instant> stalled_at_;
@@ -186,6 +220,7 @@ class Reader {
   std::string missing_topic_;
   std::string awaited_;  // Why what has been fetched cannot be read yet.
   std::map<TopicPartition, Position> positions_;
+  std::map<TopicPartition, Reach> reaches_;  // They outlast a new start.
   ReaderStatus status_;
   Bookmarks uncommitted_;  // Of what is saved, until Kafka has confirmed them.
   bool is_delivering_ = false;

@@ -9,8 +9,6 @@ namespace millrace::kafka {
 namespace {
 
 constexpr Duration kSweepPeriod = 5s;
-// For a second reading. It is doubled whenever it runs out, or a slow link would never be read.
-constexpr Duration kPatienceMin = 3s;
 constexpr int64_t kSlownessMax = 16;
 constexpr Duration kStall = 6s;
 constexpr Duration kLongWaitsLast = 60s;
@@ -133,9 +131,7 @@ Task<Bookmarks> Reader::check_trails() {
     Trail& trail = positions_.at(partition).trail;
     if (stretches.contains(partition) && !found.contains(partition)) {
       if (!trail.has_moved()) continue;
-      doubt = Error(sqlstate::kUnavailable, "{} does not answer", feed_of(partition));
-      if (positions_.at(partition).end > 0) note_stall();  // Its broker does answer other questions.
-      slowness_ = std::min<int64_t>(2 * patience / kPatienceMin, kSlownessMax);
+      doubt = no_answer_from(partition, patience);
     } else if (std::ranges::binary_search(changed, partition) && !expired.contains(partition)) {
       doubt = Error(kNoSuchPartition,
                     "{} no longer has the messages from offset {}, and is read again from its beginning",
@@ -235,6 +231,12 @@ Task<> Reader::check_for_stalls() {
     note_stall();
     throw Error(kStartAgain, "");
   }
+}
+
+Error Reader::no_answer_from(const TopicPartition& partition, Duration patience) {
+  if (positions_.at(partition).end > 0) note_stall();  // Its broker does answer other questions.
+  slowness_ = std::min<int64_t>(2 * patience / kPatienceMin, kSlownessMax);
+  return Error(sqlstate::kUnavailable, "{} does not answer", feed_of(partition));
 }
 
 void Reader::note_stall() {

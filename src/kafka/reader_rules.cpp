@@ -1,4 +1,4 @@
-// How a reader turns messages into records, each by its rule, and keeps track of which rule that is.
+// How a reader turns messages into records, each by its rule.
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -10,24 +10,42 @@
 namespace millrace::kafka {
 namespace {
 
-using Pass = catalog::SourceDef::Pass;
-
-constexpr size_t kPassesMax = 100;  // Of a partition.
 // After so long at its end, a partition's history counts as whole.
 constexpr Duration kEndOfHistory = 5s;
 
+// How to read what one partition has given.
+struct Plan {
+  std::vector<EarlierPass> earlier;
+  std::vector<uint32_t> rules;  // Those of the passes and of the runs, and last the present one.
+  Runs runs;
+};
+
 }  // namespace
+
+// The closed passes that have any of these messages, or a run. The last ones are left out if they are of the
+// present rule.
+Passes Reader::earlier_passes(const TopicPartition& partition, const MessageList& messages) const {
+  const Position& position = positions_.at(partition);
+  if (!position.passes) throw Error(kStartAgain, "");
+  Passes passes = *position.passes;
+  while (!passes.empty() && passes.back().rule == rule_number_) passes.pop_back();
+  std::erase_if(passes, [&](const Pass& pass) {
+    return !position.runs.contains(pass.rule) && (messages.size() == 0 || pass.last < messages[0].offset ||
+                                                  pass.first > messages[messages.size() - 1].offset);
+  });
+  return passes;
+}
 
 // A partition's records may wait for later messages. Its offset then stays before all of those, so that a
 // successor would read the same run.
 Task<> Reader::decode_into(Load& load, std::shared_ptr<const Polled> polled) {
-  std::map<TopicPartition, std::vector<Pass>> passes;
+  std::map<TopicPartition, Passes> passes;
   Formats formats = settings_.formats;
   const std::map<uint32_t, Rule> rules = source()->rules;
   for (const auto& [partition, some] : *polled) {
-    for (const Pass& pass : co_await earlier_passes(partition, some.with_values)) {
+    passes[partition] = earlier_passes(partition, some.with_values);
+    for (const Pass& pass : passes[partition]) {
       if (!rules.contains(pass.rule)) throw Error(kStartAgain, "");
-      passes[partition].push_back(pass);
       const Formats own = settings_of(rules.at(pass.rule)).formats;
       formats = {std::max(formats.value, own.value), std::max(formats.key, own.key)};
     }
@@ -37,60 +55,83 @@ Task<> Reader::decode_into(Load& load, std::shared_ptr<const Polled> polled) {
   // Taken after any wait, so that a message may use a column that was added meanwhile.
   load.table = router_.table(table_);
   if (bound_for_ != load.table) {
-    const auto has_run = [](const auto& entry) { return entry.second.run != nullptr; };
+    const auto has_run = [](const auto& entry) { return !entry.second.runs.empty(); };
     if (std::ranges::any_of(positions_, has_run) && bound_for_->epoch != load.table->epoch)
       throw Error(kStartAgain, "");
     bound_.clear();
     bound_for_ = load.table;
   }
-  const std::shared_ptr<const BoundRule> present = co_await bound(rule_);
-  load.terms = present->terms();
-  std::map<TopicPartition, std::vector<EarlierRule>> earlier;
-  std::map<TopicPartition, std::shared_ptr<Run>> runs;
-  for (const TopicPartition& partition : std::views::keys(*polled)) {
-    runs[partition] = positions_.at(partition).run;
-    for (std::vector<EarlierRule>& own = earlier[partition]; const Pass& pass : passes[partition])
-      own.push_back({co_await bound_if_it_fits(rules.at(pass.rule)), {pass.first, pass.last.value()}});
+  const Columns columns{load.table->schema.size(), load.table->options.open_column};
+  std::map<uint32_t, std::shared_ptr<const BoundRule>> readers;
+  readers[rule_number_] = co_await bound(rule_, columns);
+  load.terms = readers[rule_number_]->terms();
+  std::map<TopicPartition, Plan> plans;
+  for (const auto& [partition, earlier] : passes) {
+    Plan& plan = plans[partition] = {.runs = positions_.at(partition).runs};
+    for (const Pass& pass : earlier) {
+      const Rule& rule = rules.at(pass.rule);
+      readers[pass.rule] = co_await bound_if_it_fits(rule, columns);
+      plan.earlier.push_back({pass.rule,
+                              {pass.first, pass.last.value()},
+                              co_await bound_if_it_fits(rule, {pass.columns, pass.open_column})});
+      if (pass.rule != rule_number_ && std::ranges::count(plan.rules, pass.rule) == 0)
+        plan.rules.push_back(pass.rule);
+    }
+    plan.rules.push_back(rule_number_);
   }
 
-  load.parcels = co_await offload(runtime_, Priority::kIntake, [polled, means, present, earlier, runs] {
+  load.parcels = co_await offload(runtime_, Priority::kIntake, [polled, means, readers, plans] {
     std::vector<Parcel> parcels;
     for (const auto& [partition, some] : *polled) {
-      Parcel& parcel = parcels.emplace_back(
-          Parcel{.partition = partition, .run = runs.at(partition), .next_offset = *some.next_offset});
-      std::optional<MessageList> rest;
-      for (const EarlierRule& rule : earlier.at(partition))
-        rest = rule.take(rest ? *rest : some.with_values, partition, means, parcel.decoded.emplace_back());
-      const MessageList& own = rest ? *rest : some.with_values;
-      parcel.decoded.push_back(present->read(own, partition, means, parcel.run));
-      if (own.size() > 0 && (parcel.run || parcel.decoded.back().has_records()))
-        parcel.first_offset = own[0].offset;
+      const Plan& plan = plans.at(partition);
+      Parcel& parcel = parcels.emplace_back(Parcel{.partition = partition,
+                                                   .runs = plan.runs,
+                                                   .first_message = some.first,
+                                                   .next_offset = *some.next_offset});
+      std::map<uint32_t, MessageList> shares;
+      if (!plan.earlier.empty())
+        shares = by_rule(some.with_values, partition, means, plan.earlier, plan.rules.back());
+      for (const uint32_t rule : plan.rules) {
+        if (!readers.at(rule)) continue;
+        const MessageList& share = plan.earlier.empty() ? some.with_values : shares[rule];
+        std::shared_ptr<Run>& run = parcel.runs[rule];
+        const int64_t first = run ? run->first_offset() : share.size() > 0 ? share[0].offset : 0;
+        parcel.decoded.push_back(readers.at(rule)->read(share, partition, means, run));
+        if (rule == plan.rules.back() && parcel.decoded.back().has_records())
+          parcel.own = {first, parcel.next_offset - 1};
+        if (!run) parcel.runs.erase(rule);
+      }
     }
     return parcels;
   });
-  for (const Parcel& parcel : load.parcels) positions_.at(parcel.partition).run = parcel.run;
+  for (const Parcel& parcel : load.parcels) positions_.at(parcel.partition).runs = parcel.runs;
 }
 
-Task<std::shared_ptr<const BoundRule>> Reader::bound(Rule rule) {
-  const uint32_t number = number_of(rule);
-  if (!bound_.contains(number)) {
-    bound_.emplace(number, co_await offload(runtime_, Priority::kIntake, [rule, table = bound_for_] {
-                     return std::make_shared<const BoundRule>(rule, *table);
+Task<std::shared_ptr<const BoundRule>> Reader::bound(Rule rule, Columns columns) {
+  const std::pair key(catalog::number_of(rule), columns);
+  if (!bound_.contains(key)) {
+    bound_.emplace(key, co_await offload(runtime_, Priority::kIntake, [rule, columns, whole = bound_for_] {
+                     partition::TableDef table = *whole;
+                     table.schema.resize(std::min(table.schema.size(), columns.count));
+                     std::erase_if(table.rules,
+                                   [&](const auto& entry) { return entry.first >= columns.count; });
+                     table.options.open_column = columns.open;
+                     return std::make_shared<const BoundRule>(rule, std::move(table));
                    }));
   }
-  co_return bound_.at(number);
+  co_return bound_.at(key);
 }
 
-Task<std::shared_ptr<const BoundRule>> Reader::bound_if_it_fits(Rule rule) {
+Task<std::shared_ptr<const BoundRule>> Reader::bound_if_it_fits(Rule rule, Columns columns) {
   try {
-    co_return co_await bound(rule);
+    co_return co_await bound(rule, columns);
   } catch (const Error& error) {
     if (error.is(sqlstate::kOutOfMemory)) throw;
     spdlog::warn(
         "subscription {}: messages that an earlier transform has read are not read again, since it no longer "
         "fits the table: {}",
         subscription_, error.message());
-    co_return bound_[number_of(rule)];
+    co_return bound_[{catalog::number_of(rule), columns}];
   }
 }
 
@@ -98,80 +139,19 @@ Task<std::shared_ptr<const BoundRule>> Reader::bound_if_it_fits(Rule rule) {
 Polled Reader::runs_to_take() {
   Polled ready;
   for (const auto& [partition, position] : positions_) {
-    if (!position.run) continue;
-    const bool is_at_end = position.end > 0 && position.end <= position.trail.next_offset() &&
-                           runtime_.now() - position.fetched_at >= kEndOfHistory;
-    const Timestamp now = runtime_.wall_time();
-    if (!position.run->has_more() &&
-        (position.run->is_premature(now) || (is_at_end && !position.run->is_under_way(now))))
-      position.run->end();
-    if (position.run->has_more()) ready[partition].next_offset = position.trail.next_offset();
+    const int64_t next = position.trail.next_offset();
+    const bool is_at_end =
+        position.end > 0 && position.end <= next && runtime_.now() - position.fetched_at >= kEndOfHistory;
+    for (const auto& [rule, run] : position.runs) {
+      const auto goes_on = [&](const Pass& pass) { return pass.rule == rule && pass.last >= next; };
+      const bool is_over = rule != rule_number_ && std::ranges::none_of(position.passes.value(), goes_on);
+      const Timestamp now = runtime_.wall_time();
+      if (!run->has_more() && (is_over || run->is_premature(now) || (is_at_end && !run->is_under_way(now))))
+        run->end();
+      if (run->has_more()) ready[partition].next_offset = next;
+    }
   }
   return ready;
-}
-
-std::vector<Pass> Reader::passes_of(const TopicPartition& partition) const {
-  const std::shared_ptr<const catalog::SourceDef> stored = source();
-  const auto found = stored->passes.find(feed_of(partition));
-  return found == stored->passes.end() ? std::vector<Pass>() : found->second;
-}
-
-// Those that have ended, over any of these messages. One whose last message is gone was over another log.
-Task<std::vector<Pass>> Reader::earlier_passes(TopicPartition partition, const MessageList& messages) {
-  constexpr Duration kPatience = 30s;
-  std::vector<Pass> passes = passes_of(partition);
-  std::erase_if(passes, [&](const Pass& pass) {
-    return messages.size() == 0 || pass.last < messages[0].offset ||
-           pass.first > messages[messages.size() - 1].offset;
-  });
-  while (!passes.empty() && passes.back().rule == rule_number_) passes.pop_back();
-  std::vector<Pass> earlier;
-  for (const Pass& pass : passes) {
-    const Landmark last{*pass.last, pass.fingerprint};
-    const Stretches wanted{{partition, Stretch{last.offset, last.offset}}};
-    const auto found = co_await read_again(wanted, kPatience);
-    if (found.empty()) throw Error(sqlstate::kUnavailable, "{} does not answer", feed_of(partition));
-    if (found.at(partition).last == last) earlier.push_back(pass);
-  }
-  co_return earlier;
-}
-
-// A pass ends where the group's offset stands when the rule has changed, or before that is moved back.
-Task<> Reader::end_passes(std::vector<TopicPartition> partitions, Bookmarks starts) {
-  catalog::NoteReading note{.source = source_};
-  for (const TopicPartition& partition : partitions) {
-    std::vector<Pass> passes = passes_of(partition);
-    if (!is_mine(partition) || passes.empty() || !starts.contains(partition)) continue;
-    const auto& [offset, landmark] = starts.at(partition);
-    Pass& newest = passes.back();
-    if (!landmark && (newest.last || newest.first != offset)) {
-      // Kafka's tools have moved it, so that the rest is read afresh.
-      std::erase_if(passes, [&](const Pass& pass) { return pass.last >= offset; });
-    } else if (landmark && !newest.last &&
-               (newest.rule != rule_number_ || source()->rewinds.contains(feed_of(partition)))) {
-      newest.last = landmark->offset;
-      newest.fingerprint = landmark->fingerprint;
-    }
-    if (passes != passes_of(partition)) note.passes[feed_of(partition)] = std::move(passes);
-  }
-  if (!note.passes.empty()) or_throw(co_await catalog_.change(std::move(note)));
-}
-
-void Reader::begin_pass(const TopicPartition& partition, int64_t offset, catalog::NoteReading& note) const {
-  if (catalog_.state()->layout < 7) return;
-  std::vector<Pass> passes = passes_of(partition);
-  // What came before was saved when no passes were kept yet, unless some of it was invalid.
-  if (passes.empty() && !source()->first_invalid.contains(feed_of(partition)) &&
-      !source()->rewinds.contains(feed_of(partition)))
-    offset = 0;
-  if (!passes.empty() && !passes.back().last) {
-    if (passes.back().rule == rule_number_ && passes.back().first <= offset) return;
-    passes.pop_back();
-  }
-  if (passes.size() == kPassesMax) passes.erase(passes.begin());
-  passes.push_back({.rule = rule_number_, .first = offset});
-  note.passes[feed_of(partition)] = std::move(passes);
-  note.rules[rule_number_] = rule_;
 }
 
 }  // namespace millrace::kafka

@@ -6,7 +6,7 @@
 namespace millrace::kafka {
 namespace {
 
-constexpr const char* kTableZone = "table_zone";
+using catalog::kTableZone;
 
 MessageList those_of(const MessageList& messages, const auto& is_wanted) {
   MessageList some;
@@ -18,21 +18,8 @@ MessageList those_of(const MessageList& messages, const auto& is_wanted) {
 
 }  // namespace
 
-Rule rule_of(const catalog::SourceDef& source, const catalog::State& state) {
-  Rule rule;
-  for (const char* name : {"format", "key_format", "transform", "zone", "epoch"}) {
-    if (source.options.contains(name)) rule[name] = source.options.at(name);
-  }
-  const std::optional<std::string> zone = catalog::find(state.tables, source.table)->options.zone;
-  if (zone && !rule.contains("zone")) rule[kTableZone] = *zone;
-  return rule;
-}
-
-uint32_t number_of(const Rule& rule) { return checksum(to_bytes(rule).view()); }
-
 BoundRule::BoundRule(const Rule& rule, partition::TableDef table) {
-  // A rule without a zone has waited at any message that needed one.
-  if (rule.contains(kTableZone)) table.options.zone = rule.at(kTableZone);
+  table.options.zone = rule.contains(kTableZone) ? std::optional(rule.at(kTableZone)) : std::nullopt;
   const Settings settings = settings_of(rule);
   formats_ = settings.formats;
   options_ = server::read_options_for(table, settings.values, settings.conventions);
@@ -55,7 +42,7 @@ Decoded BoundRule::read(const MessageList& messages, const TopicPartition& parti
     if (!decoded.has_unplaced_times) return decoded;
     format::ReadOptions options = options_;
     options.make_spool_file = means.make_spool_file;
-    run = std::make_shared<Run>(std::move(options));
+    run = std::make_shared<Run>(std::move(options), messages[0].offset);
   }
   Contents contents(formats_, means.schemas);
   Decoded decoded =
@@ -67,13 +54,22 @@ Decoded BoundRule::read(const MessageList& messages, const TopicPartition& parti
 
 std::set<int64_t> BoundRule::refused(const MessageList& messages, const TopicPartition& partition,
                                      const Means& means) const {
-  std::set<int64_t> offsets = read_each(messages, partition, means).invalid_offsets;
+  const auto try_to_read = [&](const MessageList& some) -> std::optional<Decoded> {
+    try {
+      return read_each(some, partition, means);
+    } catch (const format::MissingZone&) {
+      return std::nullopt;
+    }
+  };
+  const std::optional<Decoded> all = try_to_read(messages);
+  std::set<int64_t> offsets;
   for (size_t i = 0; i < messages.size(); ++i) {
-    if (!offsets.contains(messages[i].offset)) continue;
+    if (all && !all->invalid_offsets.contains(messages[i].offset)) continue;
     MessageList one;
     one.add(messages[i]);
-    const Decoded alone = read_each(one, partition, means);
-    if (alone.has_records() || alone.has_unplaced_times) offsets.erase(messages[i].offset);
+    const std::optional<Decoded> alone = try_to_read(one);
+    if (!alone || (!alone->invalid.empty() && !alone->has_records() && !alone->has_unplaced_times))
+      offsets.insert(messages[i].offset);
   }
   return offsets;
 }
@@ -85,14 +81,24 @@ Decoded BoundRule::read_each(const MessageList& messages, const TopicPartition& 
                     : decode(messages, contents, options_, means.bytes_max);
 }
 
-MessageList EarlierRule::take(const MessageList& messages, const TopicPartition& partition,
-                              const Means& means, Decoded& decoded) const {
-  const auto is_within = [&](int64_t offset) { return offset >= offsets.first && offset <= offsets.last; };
-  if (!rule) return those_of(messages, std::not_fn(is_within));
-  const std::set<int64_t> refused = rule->refused(those_of(messages, is_within), partition, means);
-  const auto is_taken = [&](int64_t offset) { return is_within(offset) && !refused.contains(offset); };
-  decoded = rule->read_each(those_of(messages, is_taken), partition, means);
-  return those_of(messages, std::not_fn(is_taken));
+std::map<uint32_t, MessageList> by_rule(const MessageList& messages, const TopicPartition& partition,
+                                        const Means& means, std::span<const EarlierPass> passes,
+                                        uint32_t present) {
+  std::map<int64_t, uint32_t> rules;
+  for (const EarlierPass& pass : passes) {
+    const MessageList own = those_of(messages, [&](int64_t offset) {
+      return offset >= pass.offsets.first && offset <= pass.offsets.last && !rules.contains(offset);
+    });
+    const std::set<int64_t> refused =
+        pass.judge ? pass.judge->refused(own, partition, means) : std::set<int64_t>();
+    for (size_t i = 0; i < own.size(); ++i) {
+      if (!refused.contains(own[i].offset)) rules[own[i].offset] = pass.rule;
+    }
+  }
+  std::map<uint32_t, MessageList> shares;
+  for (size_t i = 0; i < messages.size(); ++i)
+    shares[rules.try_emplace(messages[i].offset, present).first->second].add(messages[i]);
+  return shares;
 }
 
 }  // namespace millrace::kafka

@@ -2,6 +2,7 @@
 // keys, so a message that is read again goes by the rule that first made records of it.
 #pragma once
 
+#include "catalog/model/source_rules.h"
 #include "feed/sender.h"
 #include "kafka/run.h"
 #include "kafka/settings.h"
@@ -13,11 +14,18 @@ class Transform;
 
 namespace millrace::kafka {
 
-using Rule = std::map<std::string, std::string>;
+using Rule = catalog::SourceDef::Rule;
+using Pass = catalog::SourceDef::Pass;
+using Passes = std::vector<Pass>;
 
-// Some of the subscription's options, and the table's zone.
-Rule rule_of(const catalog::SourceDef& source, const catalog::State& state);
-uint32_t number_of(const Rule& rule);
+// Whether a reader has yet to close the last one.
+inline bool is_being_read(const Passes& passes) {
+  return !passes.empty() && !passes.back().last && passes.back().reader;
+}
+
+inline bool has_open_pass(const catalog::SourceDef& source) {
+  return std::ranges::any_of(source.passes, [](const auto& entry) { return is_being_read(entry.second); });
+}
 
 struct Means {
   Schemas schemas;
@@ -34,29 +42,33 @@ class BoundRule {
 
   feed::Terms terms() const;
 
-  // These throw format::MissingZone. `run` is the partition's, which is begun and ended as needed.
+  // Throws format::MissingZone. `run` is the partition's, which is begun and ended as needed.
   Decoded read(const MessageList& messages, const TopicPartition& partition, const Means& means,
                std::shared_ptr<Run>& run) const;
-  // The offsets of the messages that are invalid as a whole, whatever comes before and after them.
+  // The offsets of the messages of which it can make no record, whatever comes before and after them.
   std::set<int64_t> refused(const MessageList& messages, const TopicPartition& partition,
                             const Means& means) const;
-  Decoded read_each(const MessageList& messages, const TopicPartition& partition, const Means& means) const;
 
  private:
+  Decoded read_each(const MessageList& messages, const TopicPartition& partition, const Means& means) const;
+
   Formats formats_;
   format::ReadOptions options_;
   std::shared_ptr<const query::Transform> transform_;
 };
 
-// A rule that has made records of these offsets, and no longer applies.
-struct EarlierRule {
-  // Reads those messages, and gives back the others and the ones that it refuses.
-  MessageList take(const MessageList& messages, const TopicPartition& partition, const Means& means,
-                   Decoded& decoded) const;
-
-  std::shared_ptr<const BoundRule>
-      rule;  // Null if it no longer fits the table. All of its messages are then passed over.
+// A pass that has been closed.
+struct EarlierPass {
+  uint32_t rule;
   Stretch offsets;
+  // For the columns that the table had then, since a later rule may have read what it refused. Null if it no
+  // longer fits the table.
+  std::shared_ptr<const BoundRule> judge;
 };
+
+// Gives each message to the rule of the first pass that has it and does not refuse it, or else to `present`.
+std::map<uint32_t, MessageList> by_rule(const MessageList& messages, const TopicPartition& partition,
+                                        const Means& means, std::span<const EarlierPass> passes,
+                                        uint32_t present);
 
 }  // namespace millrace::kafka

@@ -15,8 +15,10 @@ format::ReadOptions with_syntax(format::ReadOptions options, format::Syntax synt
 
 }  // namespace
 
-Run::Run(format::ReadOptions options)
-    : options_(std::move(options)), reader_(with_syntax(options_, format::Syntax::kNdjson)) {}
+Run::Run(format::ReadOptions options, int64_t first_offset)
+    : options_(std::move(options)),
+      reader_(with_syntax(options_, format::Syntax::kNdjson)),
+      first_offset_(first_offset) {}
 
 MessageList Run::add(const MessageList& messages, Contents& contents) {
   const KeepsNull keeps_null = nulls_with_columns(options_);

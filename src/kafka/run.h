@@ -12,7 +12,7 @@ namespace millrace::kafka {
 // Use it from one thread at a time.
 class Run {
  public:
-  explicit Run(format::ReadOptions options);
+  Run(format::ReadOptions options, int64_t first_offset);
 
   // Only unless has_more(). Gives back the messages that are to be read alone: those that might spoil others,
   // and those that show their own passes.
@@ -22,6 +22,7 @@ class Run {
   // Appends about `bytes` of the records that wait for nothing.
   void take(Decoded& decoded, size_t bytes);
 
+  int64_t first_offset() const { return first_offset_; }
   bool has_more() const { return has_more_; }
   bool is_empty() const { return !has_more_ && !reader_.holds_records(); }
   // Whether a live producer may still be on its way through such an hour.
@@ -43,9 +44,13 @@ class Run {
 
   format::ReadOptions options_;
   format::RecordReader reader_;
+  int64_t first_offset_;
   std::deque<Source> sources_;
   uint64_t next_row_ = 1;
   bool has_more_ = false;
 };
+
+// Of one partition, by the numbers of their rules.
+using Runs = std::map<uint32_t, std::shared_ptr<Run>>;
 
 }  // namespace millrace::kafka

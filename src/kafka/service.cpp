@@ -15,6 +15,18 @@ constexpr Duration kPlacingPeriod = 200ms;
 // Long enough for the other nodes to stop their readers, whose next request would open a feed again.
 constexpr Duration kClosingDelay = 2s;
 
+Rule rule_in(const catalog::State& state, const catalog::SourceDef& source) {
+  return catalog::rule_of(source, *catalog::find(state.tables, source.table));
+}
+
+Task<Result<>> confirm_leading(consensus::Host& groups, consensus::GroupId id, consensus::Term term) {
+  consensus::Group* group = groups.find(id);
+  if (group == nullptr || group->term() != term)
+    co_return fail(sqlstate::kUnavailable, "the reader has moved to another node");
+  if (const auto index = co_await group->read_index(); !index) co_return std::unexpected(index.error());
+  co_return {};
+}
+
 }  // namespace
 
 Service::Service(catalog::Service& catalog, consensus::Host& groups, feed::Client& feeds,
@@ -76,7 +88,7 @@ void Service::follow(const catalog::State& state) {
     const Subscription& subscription = entry->second;
     const auto source = catalog::find(state.sources, entry->first);
     if (source && source->options == subscription.source->options &&
-        rule_of(*source, state) == subscription.rule)
+        rule_in(state, *source) == subscription.rule)
       continue;
     // Each replica of the first reader's partition sees to it, since any of them may stop.
     if (!source && groups_.find(partition::group_id(subscription.source->table, 0)) != nullptr)
@@ -86,7 +98,7 @@ void Service::follow(const catalog::State& state) {
   for (const auto& [name, source] : state.sources) {
     if (subscriptions_.contains(source->id)) continue;
     Subscription& subscription =
-        subscriptions_[source->id] = {source, {.readers = 0}, rule_of(*source, state)};
+        subscriptions_[source->id] = {source, {.readers = 0}, rule_in(state, *source)};
     try {
       subscription.settings = settings_of(*source, state);
     } catch (const Error& error) {
@@ -111,11 +123,17 @@ void Service::place_readers(Subscription& subscription) {
   };
   const partition::TablePtr table = catalog::find(catalog_.state()->tables, subscription.source->table);
   const partition::TableId holder = table->colocate_with != 0 ? table->colocate_with : table->id;
+  const bool has_work = subscription.settings.is_enabled ||
+                        has_open_pass(*catalog::find(catalog_.state()->sources, subscription.source->id));
   for (uint32_t number = 0; number < subscription.settings.readers; ++number) {
-    const consensus::Group* group = groups_.find(partition::group_id(holder, number));
-    if (subscription.settings.is_enabled && group != nullptr && group->leading()) {
-      subscription.readers.try_emplace(number, surroundings_, *subscription.source, subscription.settings,
-                                       subscription.rule, connection, number);
+    const consensus::GroupId id = partition::group_id(holder, number);
+    if (const consensus::Group* group = groups_.find(id); has_work && group != nullptr && group->leading()) {
+      // Another node may have led meanwhile.
+      if (std::exchange(subscription.terms[number], group->term()) != group->term())
+        subscription.readers.erase(number);
+      subscription.readers.try_emplace(
+          number, surroundings_, *subscription.source, subscription.settings, subscription.rule, connection,
+          number, [this, id, term = group->term()] { return confirm_leading(groups_, id, term); });
     } else {
       subscription.readers.erase(number);
     }

@@ -28,7 +28,8 @@ class Service {
     std::shared_ptr<const catalog::SourceDef> source;
     Settings settings;
     Rule rule;
-    std::map<uint32_t, Reader> readers;  // Those on this node.
+    std::map<uint32_t, Reader> readers;         // Those on this node.
+    std::map<uint32_t, consensus::Term> terms;  // In which they were started.
   };
 
   Task<> keep_placing();

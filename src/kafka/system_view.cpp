@@ -2,6 +2,7 @@
 
 #include "column/builder.h"
 #include "kafka/protocol.h"
+#include "kafka/rule.h"
 #include "kafka/settings.h"
 
 namespace millrace::kafka {
@@ -67,7 +68,9 @@ Task<Batch> describe(Rpc& rpc, std::shared_ptr<const catalog::State> state, std:
     if (!state->allows(user, Right::kAdmin)) break;
     const Properties properties = shown_connection(*source, offsets_owner(*state));
     const Settings settings = settings_of(*source, *state);
-    const ReaderStatus absent{.state = settings.is_enabled ? "down" : "disabled"};
+    const ReaderStatus absent{.state = settings.is_enabled      ? "down"
+                                       : has_open_pass(*source) ? "stopping"
+                                                                : "disabled"};
     for (uint32_t reader = 0; reader < settings.readers; ++reader)
       rows.push_back({source, catalog::find(state->tables, source->table), properties, reader, {}, absent});
   }

@@ -76,3 +76,14 @@ def test_a_message_with_both_passes_may_be_repeated_while_others_wait(topic: Cha
     topic.make(log)
     topic.await_commit(18)
     assert stored(topic) == NIGHT and topic.count() == 32 and topic.aside() == []
+
+
+def test_an_earlier_rule_places_the_hour_when_it_is_read_again(topic: ChangingTopic) -> None:
+    topic.make([json.dumps(local(step)) for step in range(16)])
+    topic.await_commit(16)
+    topic.unsubscribe()
+    topic.broker.offsets.clear()
+    topic.node.sql(f"ALTER TABLE {topic.table} SET (zone = 'UTC')")
+    topic.subscribe("earliest")
+    topic.await_commit(16)
+    assert stored(topic) == NIGHT and topic.aside() == []

@@ -6,14 +6,14 @@ from collections.abc import Callable, Iterator
 from contextlib import closing
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from harness.changing_broker import ChangingBroker
 from harness.cluster import PROGRAM, Cluster, eventually
-from harness.known import known_issue, where_it_shows
 from harness.meters import at
 from harness.programs import PREVIOUS
-from harness.topics import ChangingTopic
+from harness.topics import ChangingTopic, first_reader
 
 EARLIER = """transform = $$SELECT (value->>'meter')::int AS meter,
                                   (value->>'ts')::timestamptz - INTERVAL '1 minute' AS ts FROM message$$"""
@@ -135,6 +135,9 @@ def test_what_was_read_during_an_upgrade_keeps_its_rule(make_cluster: Callable[.
             cluster.await_health()
             produce(topic, 10)
             assert_each_is_saved_once(topic)
+        for change in "zone", "transform", "table":
+            with pytest.raises(psycopg.errors.FeatureNotSupported, match="finalize the upgrade first"):
+                run(topic, *CHANGES[change])
         cluster.run("upgrade", "--finalize")
         run(topic, "ALTER SUBSCRIPTION {table} SET (readers = 2)")
         eventually(lambda: topic.readers("reader, state") == {(0, "running"), (1, "running")})
@@ -148,7 +151,6 @@ def test_what_was_read_during_an_upgrade_keeps_its_rule(make_cluster: Callable[.
         assert_each_is_saved_once(topic)
 
 
-@known_issue("wires-3: messages whose commit is lost just as the rule changes are saved twice")
 def test_a_change_after_a_lost_commit_saves_no_message_twice(topic: ChangingTopic) -> None:
     topic.broker.keeps_offsets = False
     produce(topic, 10)
@@ -157,5 +159,48 @@ def test_a_change_after_a_lost_commit_saves_no_message_twice(topic: ChangingTopi
     topic.broker.keeps_offsets = True
     run(topic, CREATE % EARLIER)
     topic.await_commit(10)
-    with where_it_shows():
-        assert topic.count() == 10
+    assert topic.count() == 10
+
+
+def counts_by_rule(topic: ChangingTopic) -> list[int]:
+    """Each change here makes the times earlier."""
+    return [count for (count,) in topic.node.sql(f"SELECT count(*) FROM {topic.table} "
+                                                 "GROUP BY ts ORDER BY ts DESC")]
+
+
+def test_a_change_after_a_reader_has_died_with_its_commits_saves_no_message_twice(cluster: Cluster) -> None:
+    with closing(ChangingBroker()) as broker:
+        topic = subscribed(cluster, broker)
+        broker.keeps_offsets = False
+        produce(topic, 10)
+        eventually(lambda: topic.count() == 10)
+        dead = first_reader(cluster, topic)
+        topic.node = next(node for node in cluster.nodes if node is not dead)
+        dead.kill()
+        eventually(lambda: first_reader(cluster, topic) is not dead)
+        run(topic, *CHANGES["zone"])
+        await_new_rule(topic)
+        broker.keeps_offsets = True
+        produce(topic, 1)
+        assert_each_is_saved_once(topic)
+
+
+def test_what_comes_while_it_is_disabled_goes_by_the_new_rule(topic: ChangingTopic) -> None:
+    produce(topic, 10)
+    topic.await_commit(10)
+    run(topic, "ALTER SUBSCRIPTION {table} DISABLE")
+    eventually(lambda: topic.readers("state") == {("disabled",)})
+    produce(topic, 5)
+    run(topic, *CHANGES["zone"], "ALTER SUBSCRIPTION {table} ENABLE")
+    topic.await_commit(15)
+    assert counts_by_rule(topic) == [10, 5]
+
+
+def test_a_new_column_gives_an_old_rule_no_message_that_a_later_one_has_saved(topic: ChangingTopic) -> None:
+    change_after_an_invalid_message(topic, "transform")
+    run(topic, "ALTER SUBSCRIPTION {table} REFRESH PUBLICATION")
+    assert_each_is_saved_once(topic)
+    topic.unsubscribe()
+    topic.broker.offsets.clear()
+    run(topic, "ALTER TABLE {table} ADD COLUMN volts int", CREATE % EARLIER)
+    assert_each_is_saved_once(topic)

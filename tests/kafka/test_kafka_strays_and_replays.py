@@ -11,7 +11,6 @@ import pytest
 
 from harness.changing_broker import ChangingBroker
 from harness.cluster import Cluster, eventually
-from harness.known import known_issue, where_it_shows
 from harness.meters import at
 from harness.programs import PREVIOUS
 from harness.topics import ChangingTopic
@@ -58,7 +57,6 @@ def test_a_time_in_a_repeated_hour_to_come_holds_up_nothing(cluster: Cluster, br
     assert topic.aside() == [("invalid",)]
 
 
-@known_issue("subscriptions-2: a change of rule during a replay saves the rest of the replay twice")
 def test_a_change_during_a_replay_saves_no_message_twice(cluster: Cluster, broker: ChangingBroker) -> None:
     topic = subscribed(cluster, broker, "Asia/Dubai")
     topic.await_commit(produce(topic, 20))
@@ -71,11 +69,9 @@ def test_a_change_during_a_replay_saves_no_message_twice(cluster: Cluster, broke
     change_zone(topic)
     broker.open_from.clear()
     topic.await_commit(20)
-    with where_it_shows():
-        assert topic.count() == 20
+    assert topic.count() == 20
 
 
-@known_issue("subscriptions-3: what 0.5.0 saved has no rule if one of its messages was invalid")
 @pytest.mark.slow
 def test_a_refresh_after_an_upgrade_and_a_change_saves_no_message_twice(
         make_cluster: Callable[..., Cluster], broker: ChangingBroker) -> None:
@@ -97,5 +93,4 @@ def test_a_refresh_after_an_upgrade_and_a_change_saves_no_message_twice(
     topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} REFRESH PUBLICATION")
     eventually(lambda: topic.node.sql(f"SELECT 1 FROM {topic.table} WHERE volts = 230"))
     topic.await_commit(produce(topic, 1))
-    with where_it_shows():
-        assert topic.count() == 21
+    assert topic.count() == 21

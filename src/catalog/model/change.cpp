@@ -17,6 +17,7 @@
 #include "catalog/model/rollups.h"
 #include "catalog/model/room.h"
 #include "catalog/model/shards.h"
+#include "catalog/model/source_rules.h"
 #include "catalog/model/stacked_views.h"
 
 namespace millrace::catalog {
@@ -318,6 +319,8 @@ void apply_change(State& state, CreateSource create) {
     throw Error(sqlstate::kDuplicateObject, "subscription \"{}\" already exists", create.source.name);
   }
   // One that is restored starts afresh, but its table has the records that its rules have made.
+  if (state.layout >= 7 && create.source.passes.empty())
+    add_first_passes(create.source, *find(state.tables, create.source.table));
   SourceDef source{.passes = std::move(create.source.passes), .rules = std::move(create.source.rules)};
   if (const auto dropped = state.dropped_sources.extract(create.source.name);
       dropped && dropped.mapped()->table == create.source.table &&
@@ -347,7 +350,10 @@ void apply_change(State& state, const AlterSource& alter) {
 }
 
 void apply_change(State& state, const NoteReading& note) {
-  const auto found = find(state.sources, note.source);
+  // Its readers close their passes after it has been dropped.
+  const bool is_dropped = !note.passes.empty() && !find(state.sources, note.source);
+  ByName<SourceDef>& sources = is_dropped ? state.dropped_sources : state.sources;
+  const auto found = find(sources, note.source);
   if (!found) throw Error(sqlstate::kUndefinedObject, "the subscription has been dropped");
   SourceDef source = *found;
   source.bookmarked.insert(note.bookmarked.begin(), note.bookmarked.end());
@@ -356,13 +362,17 @@ void apply_change(State& state, const NoteReading& note) {
   std::erase_if(source.rewinds, [&](const auto& rewind) {
     return note.rewound.contains(rewind.first) && note.rewound.at(rewind.first) <= rewind.second;
   });
+  for (const auto& [feed, passes] : note.passes_before) {
+    if (source.passes[feed] != passes)
+      throw Error(sqlstate::kChangedMeanwhile, "another reader has read {}", feed);
+  }
   for (const auto& [feed, passes] : note.passes) source.passes[feed] = passes;
   SourceDef::Rules rules = std::exchange(source.rules, {});
   rules.insert(note.rules.begin(), note.rules.end());
   for (const auto& [feed, passes] : source.passes) {
     for (const SourceDef::Pass& pass : passes) source.rules.insert(rules.extract(pass.rule));
   }
-  put(state.sources, std::move(source));
+  put(sources, std::move(source));
 }
 
 void apply_change(State& state, const DropSource& drop) {
@@ -460,6 +470,13 @@ void apply_change(State& state, const FinalizeUpgrade& finalize) {
   for (const NodeDef& node : state.nodes) {
     if (node.program.newest_layout < finalize.layout)
       throw Error(sqlstate::kInvalidParameter, "node {} has not been upgraded", node.address);
+  }
+  if (state.layout < 7 && finalize.layout >= 7) {
+    for (const auto& [name, def] : ByName<SourceDef>(state.sources)) {
+      SourceDef source = *def;
+      add_first_passes(source, *find(state.tables, source.table));
+      put(state.sources, std::move(source));
+    }
   }
   state.layout = std::max(state.layout, finalize.layout);
 }

@@ -143,7 +143,8 @@ struct NoteReading {
   std::map<std::string, int64_t> first_invalid;
   std::map<std::string, int64_t> rewound;
   Since<7> since_7;
-  SourceDef::Passes passes;  // In place of those feeds' own.
+  SourceDef::Passes passes;  // In place of those feeds' own, which must still be `passes_before`.
+  SourceDef::Passes passes_before;
   SourceDef::Rules rules;
 };
 

@@ -134,17 +134,24 @@ struct SourceDef {
   static constexpr const char* kGroup = "group.id";
   static constexpr const char* kOffsetReset = "auto.offset.reset";
 
-  // The offsets of a partition that were read by one rule. See kafka/rule.h.
+  // The offsets of a partition that go by one rule. See kafka/reader_passes.cpp.
   struct Pass {
     uint32_t rule = 0;
     int64_t first = 0;
-    std::optional<int64_t> last;  // Nothing while it goes on.
-    uint32_t fingerprint = 0;     // Of that message.
+    std::optional<int64_t> last;     // Nothing while it is open.
+    std::optional<uint32_t> reader;  // Nothing if it was read before passes were kept.
+    // A message that tells which log the offsets count in.
+    std::optional<int64_t> witness;
+    uint32_t fingerprint = 0;
+    // Of the table, when it was closed.
+    uint32_t columns = 0;
+    std::optional<uint32_t> open_column;
 
     bool operator==(const Pass&) const = default;
   };
   using Passes = std::map<std::string, std::vector<Pass>>;  // By feed, and oldest first.
-  using Rules = std::map<uint32_t, std::map<std::string, std::string>>;
+  using Rule = std::map<std::string, std::string>;
+  using Rules = std::map<uint32_t, Rule>;
 
   uint32_t id = 0;
   std::string name;

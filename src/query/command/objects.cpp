@@ -4,6 +4,7 @@
 #include <re2/re2.h>
 
 #include "catalog/model/renaming.h"
+#include "catalog/model/source_rules.h"
 #include "query/command/command.h"
 #include "query/parse/errors.h"
 
@@ -158,7 +159,9 @@ Task<std::string> alter_source(SessionState& session, Binder& binder,
   if (source && session.engine.check_source) {
     catalog::SourceDef altered = *source;
     for (const auto& [name, value] : change.options) altered.options[name] = value;
-    session.engine.check_source(altered, *binder.environment.catalog);
+    const catalog::State& state = *binder.environment.catalog;
+    session.engine.check_source(altered, state);
+    check_new_rule(state, *source, catalog::rule_of(altered, *catalog::find(state.tables, source->table)));
   }
   co_await change_catalog(session, binder.environment, {std::move(change)});
   co_return "ALTER SUBSCRIPTION";

@@ -2,6 +2,7 @@
 #include <absl/strings/ascii.h>
 
 #include "catalog/model/renaming.h"
+#include "catalog/model/source_rules.h"
 #include "column/builder.h"
 #include "expr/evaluator.h"
 #include "format/parse.h"
@@ -352,6 +353,10 @@ Task<catalog::Step> altered(SessionState& session, const Environment& environmen
     }
   }
   check_defaults(table);
+  for (const auto& [name, source] : environment.catalog->sources) {
+    if (source->table == table.id)
+      check_new_rule(*environment.catalog, *source, catalog::rule_of(*source, table));
+  }
   catalog::AlterTable alter{table};
   alter.views_checked = co_await check_open_fields(session.engine, environment.catalog, before,
                                                    std::make_shared<TableDef>(std::move(table)));
