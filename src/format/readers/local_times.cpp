@@ -108,7 +108,8 @@ void LocalTimes::note_side(ClockChange change, int64_t micros, absl::FunctionRef
 
 // A local time that is one of two has been parsed as the later.
 std::optional<Doubt> LocalTimes::observe(uint64_t row, std::string_view line, std::string_view text,
-                                         int64_t micros, absl::FunctionRef<uint64_t()> series) {
+                                         int64_t micros, absl::FunctionRef<uint64_t()> series,
+                                         absl::FunctionRef<uint64_t()> values) {
   const std::optional<ClockChange>& near = changes_.near(micros);
   if (near && near->back_by > 0) note_side(*near, micros, series);
   if (near && near->back_by > 0 && (!open_ || open_->change.at != near->at) &&
@@ -130,7 +131,7 @@ std::optional<Doubt> LocalTimes::observe(uint64_t row, std::string_view line, st
     if (!open_->rows.is_open()) settle();
   } else if (micros >= at && is_local_time(text, values_)) {
     Doubt doubt{.row = row, .series = series(), .stretch = settled_stretches()};
-    open_->rows.add_within(row, doubt.series, checksum(trim(line)), micros - at,
+    open_->rows.add_within(row, doubt.series, checksum(trim(line)), values(), micros - at,
                            past_.contains(doubt.series ^ at));
     return doubt;
   }
@@ -161,7 +162,8 @@ void LocalTimes::forget_before(uint64_t stretch) {
 Result<int64_t> LocalTimes::place(const Doubt& doubt, int64_t micros) {
   forget_before(doubt.stretch);
   const Stretch& stretch = settled_.front();
-  if (const std::optional<Pass> pass = stretch.rows.pass_of(doubt.row, doubt.series))
+  if (const std::optional<Pass> pass =
+          stretch.rows.pass_of(doubt.row, doubt.series, micros - stretch.change.at))
     return pass == Pass::kFirst ? micros - stretch.change.back_by : micros;
   return fail(kInvalidDatetime,
               "{} comes twice in {}, and the rows do not show which is meant: send both passes of the hour "

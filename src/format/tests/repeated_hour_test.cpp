@@ -369,5 +369,35 @@ TEST(RepeatedHour, ManyMetersWaitInAFile) {
   EXPECT_LT(loaded.memory_bytes, 5 << 20);
 }
 
+TEST(RepeatedHour, AFirstPassThatIsSentTwiceIsNotTakenForTheSecond) {
+  for (const int64_t step : {60, 600, 900, 1800}) {
+    for (const int meters : {1, 3}) {
+      const Export file{step, meters, true, false};
+      Night rows = file.night();
+      for (Reading& row : rows) row.second -= row.second >= 0 && row.second < kHour ? kHour : 0;
+      const Loaded loaded = load(file.text(rows));
+      EXPECT_EQ(loaded.wrong, 0) << step << " " << meters;
+      EXPECT_EQ(loaded.refused, 2 * kHour / step * meters) << step << " " << meters;
+    }
+  }
+}
+
+TEST(RepeatedHour, AnIdleMeterHasTheSameLinesInBothPasses) {
+  std::string csv = "meter,ts,truth\n";
+  for (const char* time :
+       {"01:45", "02:00", "02:15", "02:30", "02:45", "02:00", "02:15", "02:30", "02:45", "03:00"})
+    csv += fmt::format("1,2025-10-26 {},0\n", time);
+  EXPECT_EQ(load(csv).refused, 0);
+}
+
+TEST(RepeatedHour, ItsEndIsClearIfTheClocksHaveGoneBackBeforeIt) {
+  const Export file{900, 1, true, false};
+  Night rows = file.night();
+  rows.insert(std::ranges::find(rows, -1800, &Reading::second), {0, -1800});
+  const Loaded loaded = load(file.text(rows));
+  EXPECT_EQ(loaded.wrong, 0);
+  EXPECT_EQ(loaded.refused, 9);
+}
+
 }  // namespace
 }  // namespace millrace::format
