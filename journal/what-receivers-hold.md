@@ -16,6 +16,7 @@ Now `window::Sender` alone says what a subscriber may have, and every notice goe
 
 The cursor says through which end the rows may be of another query, and through which the edges may. A change before the second is widened to edges that all the view's tumbling windows have in common,
 and that range is exchanged. The place where old windows stop is treated as such a change at once, since the first new window would otherwise count records again.
+For a publication it runs on to the last old window, so that the cursor stays exact ([exchange-1](bugs/exchange-1-erased-rows-stay-near-retention.md)).
 Days in UTC and in Berlin have no common edge, so there all of the retained history is exchanged.
 
 A publication clears only the gaps between the windows that it sends. One `clear` for the whole range was simpler, but Kafka would get a tombstone and the same row again, and a failure in between would leave a receiver without

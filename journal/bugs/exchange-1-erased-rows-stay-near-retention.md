@@ -8,6 +8,7 @@
   which lies up to one old window after the cutoff. The publication gets a notice for the others, which it does not pass on. This came with the fix of field-1.
 - **Fix.** A publication also exchanges the windows of `erased_windows`, and a roll-up's cut lies where its saved windows begin. Unless both the old and the new windows tumble, altered windows before the cut are sent too.
   Between tumbling windows that would put new ones beside the old one that retention has cut, and count their records twice.
-- **Cost.** An erasure has a replaced view's saved windows sent again. A new window takes the place of an old sliding one with the same end, even if retention has cut that.
-- **Still open.** If an old tumbling window was exchanged before retention cut it, changes and erasures do not reach the new ones up to the next common edge. The cursor cannot tell that it was exchanged.
+  That left new windows that had been exchanged before retention cut the old one, since the cursor could not tell. So an exchange now runs from the change to the last old window, and one time in the cursor divides the two kinds.
+- **Cost.** The first change of an old window has all later old ones exchanged, and an erasure a replaced view's saved windows. A new window takes the place of an old sliding one with the same end, even if retention has cut that.
+  Old tumbling windows that retention reaches before any change stay as they were sent, up to the next common edge. Taking them back would lose other keys' history, which cannot be computed again.
 - **Test.** `publications/test_replaced_views_and_retention.py`.

@@ -18,6 +18,8 @@ struct Position {
   uint64_t batch_digest = 0;
   Since<7> since_7;
   uint64_t incarnations = 0;  // How many the cluster had had by that batch.
+  // Windows that start earlier may have been sent, and have expired, before a loss took the whole position.
+  Timestamp spared_before = kBeginningOfTime;
 
   bool operator==(const Position&) const = default;
 };

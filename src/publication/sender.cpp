@@ -52,9 +52,11 @@ class Sender::Attempt {
 
     sink_ = make_sink(fmt::format("millrace-{:016x}-{}", state->cluster, def_.id));
     in_doubt_ = co_await sink_->open(through());
-    // The cursor will pass these without computing them, so they stay as they are.
-    std::erase_if(in_doubt_,
-                  [this](Timestamp end) { return start_of(end) < format_->shown(cursor_.claims_from); });
+    // These cannot be computed again, so they stay as they are.
+    const Timestamp first_claimed =
+        std::max(through(), format_->shown(last_cut_by(cursor_.claims_from))) + 1us;
+    in_doubt_.erase(in_doubt_.begin(), in_doubt_.lower_bound(first_claimed));
+    sink_->start_over(first_claimed, *format_, cursor_.restated);
     last_end_ = in_doubt_.empty() ? through() : *in_doubt_.rbegin();
     // An accepted loss may have taken the position back.
     if (Timestamp& first_end = checkpoint_.position().first_end; !in_doubt_.empty())
@@ -107,6 +109,9 @@ class Sender::Attempt {
     if (checkpoint_.position().cursor.empty() ||
         (kept && cutoff > now - *kept - checkpoint_.mark().demand.hold(*kept)))
       cursor_.claims_from = std::max(cursor_.claims_from, cutoff);
+    // The cutoff was lost with it, and may take any time to come back.
+    if (Position& position = checkpoint_.position(); kept && position.first_end == kEndOfTime)
+      position.spared_before = now - *kept;
   }
 
   Task<> hear_through(uint32_t restated) {
@@ -193,7 +198,7 @@ class Sender::Attempt {
     if (window::last_loss(restated, sender_.clock_->reading().marks) <=
         std::exchange(cleared_through_, restated))
       co_return;
-    const Timestamp first = first_end_to_clear(co_await latest_time());
+    const Timestamp first = first_end_to_clear();
     const Timestamp first_sent = std::min(checkpoint_.position().first_end, last_end_ + 1us);
     co_await clear({first, first_sent}, next);
     // Those in doubt that are open again may never be passed by the cursor.
@@ -208,17 +213,16 @@ class Sender::Attempt {
   }
 
   // Windows that retention has cut into could not be sent again, so they stay as they are.
-  Timestamp first_end_to_clear(Timestamp now) {
+  Timestamp first_end_to_clear() {
     const partition::ClockState& marks = sender_.clock_->reading().marks;
-    Timestamp cut = std::max({marks.cutoff, marks.expiring_before, def_.retained_from});
-    // A clock that has lost the whole position may have lost the cutoff too.
-    if (const std::optional<Duration> kept = retention();
-        kept && marks.cutoff == kBeginningOfTime && checkpoint_.position().first_end == kEndOfTime)
-      cut = std::max(cut, now - *kept);
-    const Timestamp last_cut = cut > window::kUsableTime.begin
-                                   ? format_->windows().last_starting_by(cut - 1us).end
-                                   : kBeginningOfTime;
-    return format_->shown(std::max(def_.from, last_cut)) + 1us;
+    const Timestamp cut = std::max({marks.cutoff, marks.expiring_before, def_.retained_from});
+    return format_->shown(std::max(def_.from, last_cut_by(cut))) + 1us;
+  }
+
+  Timestamp last_cut_by(Timestamp cut) {
+    cut = std::max(cut, checkpoint_.position().spared_before);
+    return cut > window::kUsableTime.begin ? format_->windows().last_starting_by(cut - 1us).end
+                                           : kBeginningOfTime;
   }
 
   window::EventPtr emptied(Timestamp end, const Event& passed_by) const {

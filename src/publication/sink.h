@@ -39,6 +39,8 @@ class Sink {
   // Call it first. The saved cursor has passed the windows through `through`. Returns the later ones that an
   // earlier sender may have sent.
   virtual Task<std::set<Timestamp>> open(Timestamp through) = 0;
+  // Then call this. All windows that end from `first_end` on will be added again, unless they have no rows.
+  virtual void start_over(Timestamp /*first_end*/, const ViewFormat& /*format*/, uint32_t /*restated*/) {}
   // Does ahead what would make add() slow for a change of that window. One may run beside the other calls,
   // and be cancelled.
   virtual Task<> prepare(Timestamp /*end*/) { co_return; }

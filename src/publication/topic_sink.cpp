@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
 
 #include "format/print.h"
 #include "window/definition/end_set.h"
@@ -33,6 +34,12 @@ struct Origin {
   Timestamp end;       // Of the message's window.
   Timestamp last_end;  // No message before it is of a later window.
 };
+
+std::vector<std::pair<std::string, std::string>> headers_of(const window::Event& event) {
+  return {{"view", event.view->name},
+          {"status", std::string(name_of(event.status))},
+          {"restatement", std::to_string(event.restatement.value())}};
+}
 
 // About `bytes_max` of the part's rows, from `first` on.
 Messages messages_of(const WindowPart& part, size_t first, size_t bytes_max) {
@@ -81,6 +88,11 @@ Task<std::set<Timestamp>> TopicSink::open(Timestamp through) {
   co_return later;
 }
 
+void TopicSink::start_over(Timestamp first_end, const ViewFormat& format, uint32_t restated) {
+  disown(recent_, {.begin = first_end}, format, restated);
+  recent_.lost_through = kBeginningOfTime;
+}
+
 Task<> TopicSink::prepare(Timestamp end) {
   while (end < recent_.ends.begin && !older_.ends.contains(end) &&
          !(prepared_.rows && prepared_.ends.contains(end))) {
@@ -125,6 +137,7 @@ Task<> TopicSink::add(WindowPart part) {
   }
   if (part.is_first) {
     co_await begin_window(end);
+    if (event.whole) disown(*current_, {end, end + 1us}, *part.format, event.restatement.value());
     if (event.whole && end <= last_end_) co_await begin_replacement(end);
   }
   last_end_ = std::max(last_end_, end);
@@ -168,11 +181,8 @@ Task<> TopicSink::end_replacement(const window::Event& event) {
 
 Task<> TopicSink::send(const window::Event& event, Messages messages) {
   if (messages.empty()) co_return;
-  MessageRun run{{{"view", event.view->name},
-                  {"status", std::string(name_of(event.status))},
-                  {"restatement", std::to_string(event.restatement.value())},
-                  {kOriginHeader, Origin{event.window.end, last_end_}.to_string(id_)}},
-                 std::move(messages)};
+  MessageRun run{headers_of(event), std::move(messages)};
+  run.headers.emplace_back(kOriginHeader, Origin{event.window.end, last_end_}.to_string(id_));
   if (!event.missing_feeds.empty())
     run.headers.emplace_back("missing_feeds", json_array_of(event.missing_feeds));
   for (const TopicMessage& message : run.messages)
@@ -180,6 +190,18 @@ Task<> TopicSink::send(const window::Event& event, Messages messages) {
   uncommitted_ += run.messages.size();
   unwritten_.push_back(std::move(run));
   if (unwritten_bytes_ >= batch_bytes_) co_await flush();
+}
+
+// A row whose message Kafka has deleted can get no tombstone, since nobody knows its key. So consumers are
+// told to drop all such rows of these windows. Those that the view still has are sent again.
+void TopicSink::disown(const Known& known, TimeRange ends, const ViewFormat& format, uint32_t restatement) {
+  if (ends.begin > known.lost_through) return;
+  MessageRun& run = unwritten_.emplace_back(
+      headers_of({.view = format.view(), .restatement = restatement, .status = window::Status::kRestated}));
+  run.headers.emplace_back("clear", fmt::format(R"({{{},"offsets":[{}]}})", ViewFormat::around(ends),
+                                                fmt::join(known.first_offsets, ",")));
+  run.messages.push_back({format.key_of_no_row(std::max(ends.begin, Timestamp()) + 1us)});
+  ++uncommitted_;
 }
 
 Task<> TopicSink::flush() {
@@ -206,6 +228,9 @@ Task<std::set<Timestamp>> TopicSink::clear(TimeRange ends, const window::Event& 
   std::set<Timestamp> found;
   for (; ends.begin < std::min(ends.end, last_end_ + 1us); ends.begin = current_->ends.end) {
     co_await begin_window(ends.begin);
+    if (ends.begin <= current_->lost_through)
+      disown(*current_, window::intersection(ends, current_->ends), ViewFormat(next.view),
+             next.restatement.value());
     found.merge(co_await offload(runtime_, Priority::kRevision,
                                  [sent = current_->rows, ends] { return sent->windows_in(ends); }));
   }
@@ -223,13 +248,21 @@ Task<TopicSink::Known> TopicSink::read_back(TimeRange ends, std::set<Timestamp>*
   const bool is_cut =
       std::ranges::any_of(partitions, [](TopicReader::Offsets each) { return each.first > 0; });
   const std::shared_ptr<SentRows> sent = make_known(ends, is_cut).rows;
+  Known known{sent};
   for (int32_t partition = 0; partition < std::ssize(partitions); ++partition) {
     TopicReader::Offsets left = partitions[partition];
+    known.first_offsets.push_back(left.first);
+    std::optional<Timestamp> lost_through;
+    if (left.first == 0) lost_through = kBeginningOfTime;
     for (left.first = co_await find_start(*reader, partition, left, ends.begin); left.first < left.end;) {
       TopicReader::Fetched fetched = co_await reader->read(partition, left);
       observer_.note_answer(0);
       runtime_.metrics()["publication_read_back_messages_total"] += std::ssize(fetched.messages);
       left.first = fetched.next;
+      for (size_t i = 0; i < fetched.messages.size() && !lost_through; ++i) {
+        if (const auto origin = Origin::parse(fetched.messages[i].origin, id_))
+          lost_through = origin->last_end;
+      }
       std::set<Timestamp> seen = co_await offload(
           runtime_, Priority::kRevision, [sent, id = id_, ends, messages = std::move(fetched.messages)] {
             std::set<Timestamp> seen;
@@ -243,9 +276,11 @@ Task<TopicSink::Known> TopicSink::read_back(TimeRange ends, std::set<Timestamp>*
           });
       if (found != nullptr) found->merge(seen);
     }
+    known.lost_through = std::max(known.lost_through, lost_through.value_or(kEndOfTime));
   }
   co_await offload(runtime_, Priority::kRevision, [sent] { sent->end_recall(); });
-  co_return {sent, sent->known()};
+  known.ends = sent->known();
+  co_return known;
 }
 
 // An offset before which the partition has no message of a window from `end` on. It looks ever further back.

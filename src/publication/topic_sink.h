@@ -19,6 +19,7 @@ class TopicSink final : public Sink {
   TopicSink(Runtime& runtime, std::unique_ptr<Topic> topic, Options options, Observer& observer);
 
   Task<std::set<Timestamp>> open(Timestamp through) override;
+  void start_over(Timestamp first_end, const ViewFormat& format, uint32_t restated) override;
   Task<> prepare(Timestamp end) override;
   Task<> add(WindowPart part) override;
   Task<> commit() override;
@@ -29,6 +30,9 @@ class TopicSink final : public Sink {
   struct Known {
     std::shared_ptr<SentRows> rows;
     TimeRange ends{kEndOfTime, kEndOfTime};  // Theirs, for the event loop to read.
+    // Kafka may have deleted messages of those that end by this, when its partitions began at these offsets.
+    Timestamp lost_through = kBeginningOfTime;
+    std::vector<int64_t> first_offsets;
   };
 
   Known make_known(TimeRange ends, bool may_lack_some = false) const;
@@ -37,6 +41,7 @@ class TopicSink final : public Sink {
   Task<> begin_replacement(Timestamp end);
   Task<> end_replacement(const window::Event& event);
   Task<> send(const window::Event& event, Messages messages);
+  void disown(const Known& known, TimeRange ends, const ViewFormat& format, uint32_t restatement);
   Task<> flush();
   // The result knows at least the first of `ends`. If given, `found` gets all of them that have messages.
   Task<Known> read_back(TimeRange ends, std::set<Timestamp>* found = nullptr);

@@ -4,6 +4,7 @@
 
 #include "expr/key_words.h"
 #include "format/print.h"
+#include "window/definition/end_set.h"
 #include "window/export/published_keys.h"
 
 namespace millrace::publication {
@@ -25,6 +26,14 @@ std::string ViewFormat::bounds_of(TimeRange window) {
                      format::to_rfc3339(micros(window.end)));
 }
 
+std::string ViewFormat::around(TimeRange ends) {
+  const auto bound = [](Timestamp time) {
+    return window::kUsableTime.contains(time) ? format::to_json_string(format::to_rfc3339(micros(time)))
+                                              : "null";
+  };
+  return fmt::format(R"("after":{},"before":{})", bound(ends.begin - 1us), bound(ends.end));
+}
+
 void ViewFormat::write_key(Buffer& out, std::string_view bounds, const Batch& rows, size_t row) const {
   out.put('{');
   out.append(bounds);
@@ -39,6 +48,12 @@ void ViewFormat::write_key(Buffer& out, std::string_view bounds, const Batch& ro
   }
   rows_.write_json_nulls(out, rows, row);
   out.put('}');
+}
+
+std::string ViewFormat::key_of_no_row(Timestamp time) const {
+  std::string key = '{' + bounds_of({time, time});
+  for (const KeyPart& part : key_) key += part.prefix + "null";
+  return key + '}';
 }
 
 std::string json_array_of(std::span<const std::string> texts) {

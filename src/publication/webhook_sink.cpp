@@ -4,7 +4,6 @@
 #include <xxhash.h>
 
 #include "format/print.h"
-#include "window/definition/end_set.h"
 
 namespace millrace::publication {
 namespace {
@@ -77,14 +76,9 @@ Task<> WebhookSink::add(WindowPart part) {
 }
 
 Task<std::set<Timestamp>> WebhookSink::clear(TimeRange ends, const window::Event& next) {
-  const auto bound = [](Timestamp time) {
-    return window::kUsableTime.contains(time) ? format::to_json_string(format::to_rfc3339(micros(time)))
-                                              : "null";
-  };
-  const std::string json =
-      fmt::format(R"({{"type":"clear","view":{},"restatement":{},"after":{},"before":{}}})",
-                  format::to_json_string(next.view->name), next.restatement.value(), bound(ends.begin - 1us),
-                  bound(ends.end));
+  const std::string json = fmt::format(R"({{"type":"clear","view":{},"restatement":{},{}}})",
+                                       format::to_json_string(next.view->name), next.restatement.value(),
+                                       ViewFormat::around(ends));
   co_await append(json, XXH3_64bits_withSeed(json.data(), json.size(), pending_.digest));
   co_return {};
 }

@@ -9,7 +9,7 @@ from typing import Any
 from harness.cluster import Cluster, Node, eventually
 from harness.meters import START, Meters, at, reading
 from harness.receiver import Post, Receiver
-from harness.transactional_broker import TransactionalBroker
+from harness.transactional_broker import Message, TransactionalBroker
 
 Rows = dict[tuple[str, int], float]  # The load, by the window's end and the meter.
 
@@ -101,8 +101,15 @@ class Destinations:
         alarms.node.sql(f"CREATE PUBLICATION {alarms.view} FOR TABLE {alarms.view} WITH ({self.kafka})")
 
     def in_topic(self) -> Rows:
-        latest = {message.key: message.value for message in list(self.broker.delivered)}
-        rows = map(json.loads, filter(None, latest.values()))
+        """What a consumer has if it has missed nothing, and does as the manual says."""
+        latest: dict[bytes, Message] = {}
+        for message in list(self.broker.delivered):
+            latest[message.key] = message
+            if clear := json.loads(message.headers.get("clear", "null")):
+                latest = {key: had for key, had in latest.items()
+                          if had.offset >= clear["offsets"][had.partition]
+                          or not clears(clear, json.loads(key)["window_end"])}
+        rows = (json.loads(message.value) for message in latest.values() if message.value)
         return {(row["window_end"], row["meter"]): row["kw"] for row in rows}
 
     def await_rows(self, rows: Rows) -> None:

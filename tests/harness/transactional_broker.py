@@ -25,6 +25,8 @@ class Message:
     key: bytes
     value: bytes | None
     headers: dict[str, str]
+    partition: int
+    offset: int
 
 
 @dataclass
@@ -44,7 +46,7 @@ class Producer:
     offsets: dict[tuple[Partition, int], int] = field(default_factory=dict)  # By a batch's sequence number.
 
 
-def messages_in(topic: str, batch: bytes) -> Iterator[Message]:
+def messages_in(topic: str, partition: int, offset: int, batch: bytes) -> Iterator[Message]:
     records = Request(batch[57:])
 
     def number() -> int:
@@ -57,10 +59,11 @@ def messages_in(topic: str, batch: bytes) -> Iterator[Message]:
     def sized() -> bytes | None:
         return None if (size := number()) < 0 else records.read(size)
 
-    for _ in records.count():
+    for place in records.count():
         number(), records.read(1), number(), number()
         yield Message(topic, sized() or b"", sized(),
-                      {(sized() or b"").decode(): (sized() or b"").decode() for _ in range(number())})
+                      {(sized() or b"").decode(): (sized() or b"").decode() for _ in range(number())},
+                      partition, offset + place)
 
 
 def marker(producer: Producer, commits: bool) -> bytes:
@@ -149,7 +152,7 @@ class TransactionalBroker(ChangingBroker):
                 offset = producer.offsets[partition, sequence] = self._append(partition, batch)
                 if producer.partitions[partition] is None:
                     producer.partitions[partition] = offset
-                producer.messages += messages_in(topic, batch)
+                producer.messages += messages_in(topic, number, offset, batch)
                 self.written += self._logs[partition].end - offset
             return struct.pack(">hqq", 0, producer.offsets[partition, sequence], -1)
 

@@ -5,7 +5,6 @@ from collections.abc import Callable
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.known import known_issue, where_it_shows
 from harness.meters import START, at, reading
 from harness.published import Alarms, Destinations, copy_at
 
@@ -103,7 +102,6 @@ def test_no_window_is_sent_beside_a_tumbling_one_that_retention_has_cut(
         eventually(lambda: sum(kw for (_, meter), kw in copy().items() if meter == 2) == 600, 10)
 
 
-@known_issue("exchange-1: erased rows stay in exchanged windows within an old tumbling one that is cut")
 def test_an_erasure_reaches_exchanged_windows_within_a_tumbling_one_that_retention_has_cut(
         cluster: Cluster, destinations: Destinations) -> None:
     alarms = Alarms(cluster[0])
@@ -113,5 +111,4 @@ def test_an_erasure_reaches_exchanged_windows_within_a_tumbling_one_that_retenti
     eventually(lambda: copy_at(destinations.receiver).get((end, 1)) == 11)
     expire(alarms, age + 7)
     is_erased = erase(alarms, destinations)
-    with where_it_shows():
-        eventually(is_erased, 10)
+    eventually(is_erased, 10)

@@ -314,6 +314,8 @@ EndSet Sender::to_exchange(std::span<const partition::Change> changes, Timestamp
   EndSet ends;
   ends.add(intersection(former_.seam_at(through), {.begin = began_after + 1us}));
   for (const partition::Change& change : changes) ends.add(former_.altered_by(change));
+  // So the cursor says just which windows a copy has, even once retention has cut a former one.
+  if (keeps_copy() && !ends.empty()) ends.add({.begin = ends.hull().begin});
   return ends.within({(chose_beginning ? began_after : kBeginningOfTime) + 1us, through + 1us});
 }
 
@@ -333,7 +335,7 @@ Task<EndSet> Sender::begin_exchange(EndSet exchanged, EndSet altered) {
     const Timestamp cutoff = context_.partitions.clock(rollup->saved_in)->reading().marks.cutoff;
     shown_from = std::min(shown_from, saved_from(view_->windows, *rollup, cutoff));
   }
-  const Timestamp cut = former_.cut_by(shown_from);
+  const Timestamp cut = exchanged_after_ = former_.cut_by(shown_from);
   if (const EndSet retired = exchanged.within({.end = cut + 1us}); !retired.empty())
     notify_changed(former_.covered_by(retired.hull()));
   // A window sent beside a former tumbling one that retention has cut would count records twice.
@@ -350,7 +352,8 @@ Task<EndSet> Sender::begin_exchange(EndSet exchanged, EndSet altered) {
 
 void Sender::end_exchange(const EndSet& exchanged) {
   Timestamp& through = cursor_.former_edges_through;
-  if (exchanged.contains(through)) through = exchanged.stretch_around(through).begin - 1us;
+  if (exchanged.contains(through) && through > exchanged_after_)
+    through = std::max(exchanged.stretch_around(through).begin - 1us, exchanged_after_);
 }
 
 Task<> Sender::withdraw(TimeRange window) {

@@ -86,7 +86,7 @@ class Sender {
   Task<> pass_over(TimeRange ends, bool is_followed, TimeRange in_bulk);
 
   // Where windows with a replaced query's edges must give way to present ones: around these changes, and
-  // where the two kinds overlap.
+  // where the two kinds overlap. For one that keeps a copy, also all after those.
   EndSet to_exchange(std::span<const partition::Change> changes, Timestamp began_after,
                      bool chose_beginning) const;
   // For one that keeps no copy. That completes the windows that end by `restating_through`.
@@ -144,6 +144,7 @@ class Sender {
   std::shared_ptr<partition::ClockFollower> clock_;
   std::shared_ptr<Renderer> renderer_;
   FormerEdges former_;
+  Timestamp exchanged_after_ = kBeginningOfTime;  // Retention kept the last exchange from earlier windows.
   Cursor cursor_;
   Signal advanced_;
   Timestamp retained_from_ = kBeginningOfTime;
