@@ -158,6 +158,7 @@ def test_such_a_topic_is_a_loss_even_if_the_group_keeps_its_offset(topic: Changi
     topic.broker.first[topic.table] = 100
     topic.make(topic.messages(150))
     await_loss(topic)
+    topic.await_commit(150)
     assert topic.count() == 150
 
 

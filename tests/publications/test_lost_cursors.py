@@ -81,14 +81,19 @@ def send_and_expire(alarms: Alarms, destinations: Destinations) -> None:
     eventually(lambda: alarms.count() == 1)
 
 
-@pytest.mark.parametrize("partitions", [1, 6])
+@pytest.mark.parametrize("partitions, is_held", [(1, False), (6, False), (1, True)])
 def test_a_publication_goes_on_without_its_cursor_and_leaves_expired_windows_alone(
-        make_cluster: Callable[..., Cluster], destinations: Destinations, partitions: int) -> None:
+        make_cluster: Callable[..., Cluster], destinations: Destinations, partitions: int,
+        is_held: bool) -> None:
     """With one partition, nothing is left to tell what had expired."""
     cluster = make_cluster(6, arguments=["--replace-after", 3])
     alarms, lost = keep_apart_from_the_catalog(cluster, partitions)
     send_and_expire(alarms, destinations)
     alarms.alter("enabled = false")
+    if is_held:   # So the senders surely start before the cutoff is back.
+        alarms.node.sql(f"""CREATE PUBLICATION holder FOR TABLE {alarms.view}
+                            WITH ({destinations.webhook}, enabled = false, hold_retention = '2 days',
+                                  from = '{at(-2 * DAY)}')""")
     for node in lost:
         node.wipe()
     eventually(lambda: cluster.recover(check=False).returncode == 0)
