@@ -83,6 +83,20 @@ def test_a_subscriber_that_was_away_is_told_which_period_to_exchange(shared_clus
     assert (first["type"], first["window_start"], first["window_end"]) == ("changed", at(30), at(60))
 
 
+def test_a_notice_that_is_followed_after_a_replacement_is_given_again(shared_cluster: Cluster) -> None:
+    alarms = Alarms(shared_cluster[0])
+    alarms.save(*(reading(1, second, 10) for second in range(5, 120, 10)), feed="f", progress=at(120))
+    with subscribe(alarms.node, view=alarms.view, emit="final", since=at(0)) as messages:
+        next_with(messages, window_end=at(120))
+        replace(alarms, 15)
+        alarms.save(reading(2, 41, 10))
+        notice = next_with(messages, type="changed")
+    replace(alarms, 20)   # Its period now gives windows that reach beyond it.
+    with subscribe(alarms.node, view=alarms.view, emit="final", after=notice["cursor"]) as messages:
+        again = next_with(messages, type="changed")
+    assert again["window_start"] <= at(0) and again["window_end"] == at(120)
+
+
 @pytest.mark.slow
 def test_only_the_windows_must_stay_until_an_upgrade_is_final(make_cluster: Callable[..., Cluster],
                                                               destinations: Destinations) -> None:

@@ -83,7 +83,7 @@ TimeRange FormerEdges::altered_by(partition::Change change) const {
 }
 
 TimeRange FormerEdges::seam_at(Timestamp through) const {
-  if (is_guessed_ || tiles_.size() < 2) return {kEndOfTime, kEndOfTime};
+  if (!tumble()) return {kEndOfTime, kEndOfTime};
   return {common_edge(through, true).value_or(kUsableTime.begin) + 1us, through + 1us};
 }
 

@@ -26,6 +26,8 @@ class FormerEdges {
 
   // Whether the windows have changed since the query with this ViewDef::replacement.
   bool differ_since(uint32_t replacement) const { return all_.size() > 1 && replacement <= until_; }
+  // Whether the present windows and some former ones are known to, so that they must not overlap.
+  bool tumble() const { return !is_guessed_ && tiles_.size() > 1; }
   TimeRange altered_by(partition::Change change) const;
   // Those that must be exchanged if the former windows stop at `through`, and the present ones go on from it.
   TimeRange seam_at(Timestamp through) const;

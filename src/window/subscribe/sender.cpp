@@ -55,26 +55,40 @@ void Sender::begin(SharedView view, Channel& channel, Cursor cursor, Timestamp r
   former_ = FormerEdges(*view_);
   cursor_ = cursor;
   if (!is_resumed) cursor_.replacement = view_->def->replacement;
-  follow_replacement();
+  const bool may_have_had_notice = cursor_.replacement > 0 || cursor_.restated > 0 || cursor_.restating > 0;
+  const bool has_new_edges = follow_replacement();
   retained_from_ = retained_from;
   if (is_resumed && !given_through_) given_through_ = cursor.through;
   restatement_ = std::max(cursor.restated, cursor.restating);
   forget_windows();
+  if (has_new_edges && may_have_had_notice && !keeps_copy()) exchange_all();
 }
 
-void Sender::follow_replacement() {
+// A subscriber that acted on an earlier notice only after the replacement has read new windows, and has them
+// among its old ones. Nobody knows where.
+void Sender::exchange_all() {
+  const Timestamp through = cursor_.former_edges_through;
+  const Timestamp cut = former_.cut_by(input_cutoff(context_, *view_, clock_->reading().marks));
+  if (!former_.tumble() || cut >= through) return;
+  cursor_.former_edges_through = cut;
+  notify_changed({cut, through});
+}
+
+// Returns whether the subscriber's windows have just become former ones.
+bool Sender::follow_replacement() {
   const uint32_t had = std::exchange(cursor_.replacement, view_->def->replacement);
   if (!former_.differ_since(0)) cursor_.former_edges_through = kBeginningOfTime;
   const auto is_edge = [this](Timestamp time) { return view_->windows.last_ending_by(time).end == time; };
   // Their rows have been withdrawn, and they will have no finals.
   std::erase_if(provisional_, [&](const auto& revised) { return !is_edge(revised.first); });
-  if (had == cursor_.replacement || !kUsableTime.contains(cursor_.through)) return;
+  if (had == cursor_.replacement || !kUsableTime.contains(cursor_.through)) return false;
   // Subscribers know a window by its end as that is shown, and only the new ones may be closed on the right.
   const Timestamp through = cursor_.through + (is_edge(cursor_.through) ? 0us : view_->plan.window.lag());
   cursor_.former_rows_through = std::max(cursor_.former_rows_through, through);
-  if (!former_.differ_since(had)) return;
+  if (!former_.differ_since(had)) return false;
   cursor_.former_edges_through = cursor_.former_rows_through;
   cursor_.restating_through = kBeginningOfTime;
+  return true;
 }
 
 void Sender::forget_windows() {

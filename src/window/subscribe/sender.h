@@ -122,7 +122,8 @@ class Sender {
 
   Timestamp first_copied() const { return std::min(*options_.copies_from, earliest_end_); }
   Task<Turns::Turn> take_turn();
-  void follow_replacement();
+  bool follow_replacement();
+  void exchange_all();
   void notify(Event event);
   void notify_changed(TimeRange period);
   void notify_emptied(TimeRange ends, bool last_follows = false);
