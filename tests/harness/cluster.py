@@ -135,7 +135,7 @@ class Node:
         with self.log.open("ab") as log:
             self.process = subprocess.Popen(
                 [*self.launcher, self.program or PROGRAM, "node", *map(str, self.arguments)],
-                stdout=log, stderr=log, env=os.environ | self.environment)
+                stdout=log, stderr=log, env=os.environ | self.environment, start_new_session=True)
         eventually(self._listens)
         Node.running.add(self)
 
