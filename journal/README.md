@@ -10,6 +10,7 @@ Entries use the names that the code had when they were written.
 - [A backup is the stored files and the end of the log](backup.md)
 - [The baseline](baseline.md)
 - [The benchmark's design](benchmark.md)
+- [Background work names the errors that it expects](dropped-errors.md)
 - [Buckets and shared tasks](buckets-and-shared-tasks.md)
 - [The catalog and placement](catalog.md)
 - [Cheap queries first](cheap-queries-first.md)

@@ -1,5 +1,6 @@
 #include "feed/transaction.h"
 
+#include "base/unexpected.h"
 #include "feed/progress_reporter.h"
 
 namespace millrace::feed {
@@ -39,7 +40,9 @@ void Transaction::Kept::weigh() {
 }
 
 Transaction::Transaction(Client& client, partition::TablePtr table)
-    : table_(std::move(table)), hold_(client.begin(table_, "")) {
+    : metrics_(client.router().runtime().metrics()),
+      table_(std::move(table)),
+      hold_(client.begin(table_, "")) {
   if (!table_->options.feed_timeout) return;
   timeout_ = client.router().runtime().after(*table_->options.feed_timeout, [this] {
     is_overdue_ = true;
@@ -82,7 +85,8 @@ Task<> Transaction::report() {
     kept.weigh();
     try {
       co_await reporter->report(std::move(kept.furthest), table_->options.feed_timeout);
-    } catch (const Error&) {
+    } catch (const Error& error) {
+      note_if_unexpected(metrics_, error, {sqlstate::kUndefinedTable});
       continue;  // The table is gone.
     }
   }
@@ -92,7 +96,8 @@ Task<> Transaction::commit() {
   co_await report();
   try {
     co_await hold_.finish({Progress::Kind::kUnchanged});
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    note_if_unexpected(metrics_, error, {sqlstate::kUndefinedTable});
     co_return;  // Likewise.
   }
 }

@@ -44,6 +44,7 @@ class Transaction {
   bool always_counts() const { return !table_->options.allowed_lateness; }
   void report_later();
 
+  Metrics& metrics_;
   partition::TablePtr table_;
   Request hold_;
   std::map<std::string, std::pair<std::shared_ptr<ProgressReporter>, Kept>> feeds_;

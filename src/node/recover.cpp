@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ostream.h>
 
+#include "base/unexpected.h"
 #include "catalog/protocol.h"
 #include "node/diagnosis.h"
 #include "partition/clock/client.h"
@@ -148,7 +149,9 @@ Task<> await_restatements(Rpc& rpc, const catalog::State& state, const catalog::
         const partition::ClockReading reading = co_await partition::read_clock(router, table->id);
         if (!reading.marks.restatements.has_unfinished_loss()) break;
       }
-    } catch (const Error&) {
+    } catch (const Error& error) {
+      note_if_unexpected(router.runtime().metrics(), error,
+                         {sqlstate::kUndefinedTable, sqlstate::kUnavailable});
       continue;  // It was dropped, or its clock is out of reach. The loss needs nothing more from here.
     }
   }

@@ -1,5 +1,6 @@
 #include "window/service.h"
 
+#include "base/unexpected.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/stacked_views.h"
 #include "window/definition/marks.h"
@@ -36,7 +37,9 @@ Task<std::vector<Described>> describe_shards(partition::Router& router,
       all[i].answer =
           co_await partition::ask_role(router, request.role.table, partition::shard_group(all[i].shard.index),
                                        kDescribePatience, kWaitMax, [&] { return request; });
-    } catch (const Error&) {
+    } catch (const Error& error) {
+      note_if_unexpected(router.runtime().metrics(), error,
+                         {sqlstate::kUndefinedTable, sqlstate::kUnavailable});
       co_return;  // The table has been dropped, or has gained shards.
     }
   });

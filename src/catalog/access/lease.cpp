@@ -1,5 +1,6 @@
 #include "catalog/access/lease.h"
 
+#include "base/unexpected.h"
 #include "catalog/protocol.h"
 #include "partition/host/epoch.h"
 
@@ -118,7 +119,8 @@ Task<bool> Lease::is_confirmed_by_partition(partition::TablePtr table) {
   try {
     const auto logged = co_await partition::read_epoch(router_, table->id, partition, kPartitionPatience);
     co_return logged && *logged <= table->epoch;
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    note_if_unexpected(router_.runtime().metrics(), error, {sqlstate::kUndefinedTable});
     co_return false;  // It has been dropped.
   }
 }

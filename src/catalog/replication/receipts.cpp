@@ -1,5 +1,6 @@
 #include "catalog/replication/receipts.h"
 
+#include "base/unexpected.h"
 #include "catalog/model/dropped_receipts.h"
 #include "partition/routing/erasure.h"
 
@@ -21,7 +22,9 @@ Task<TableReceipts> collect_receipts(partition::Router& router, partition::Table
       const ErasureCommand read{table->id, partition, ErasureCommand::Read{ErasureCommand::Read::kAll}};
       Batch receipts = (co_await send(router, read, kPatience)).receipts;
       if (receipts.rows > 0) all.by_partition[partition] = std::move(receipts);
-    } catch (const Error&) {
+    } catch (const Error& error) {
+      note_if_unexpected(router.runtime().metrics(), error,
+                         {sqlstate::kUndefinedTable, sqlstate::kUnavailable});
       all.is_complete = false;
     }
     if (--unanswered == 0) ended.set();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/unexpected.h"
+
 namespace millrace::partition {
 namespace {
 
@@ -124,7 +126,8 @@ Task<> ClockFollower::follow() {
           changed_.notify();
       }
       if (std::exchange(reading_.rests, false)) changed_.notify();
-    } catch (const Error&) {
+    } catch (const Error& error) {
+      note_if_unexpected(router_.runtime().metrics(), error, {sqlstate::kUndefinedTable});
       continue;  // The table is being dropped, and this follower with it.
     }
   }

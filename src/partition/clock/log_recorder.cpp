@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/unexpected.h"
+
 namespace millrace::partition {
 
 bool LogRecorder::has(const Leading& log) const {
@@ -42,7 +44,8 @@ Task<> LogRecorder::send() {
             agent ? ask_role(router_, table_, *agent, 0s, 2s, [&] { return RecordThroughHead{request}; })
                   : ask_clock(router_, table_, 500ms, [&] { return request; }));
       }
-    } catch (const Error&) {
+    } catch (const Error& error) {
+      note_if_unexpected(router_.runtime().metrics(), error, {sqlstate::kUndefinedTable});
       answer.reset();  // The table is being dropped.
     }
     for (size_t i = 0; answer && i < request.logs.size(); ++i) {

@@ -1,5 +1,6 @@
 #include "partition/replica/dimension_cache.h"
 
+#include "base/unexpected.h"
 #include "lsm/rows/keys.h"
 #include "partition/replica/stored_dimension.h"
 
@@ -118,7 +119,9 @@ Task<> DimensionCache::build() {
   DimensionIndex::BasePtr base;
   try {
     base = co_await read_base();
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    note_if_unexpected(pool_->runtime.metrics(), error,
+                       {sqlstate::kDamaged, sqlstate::kIo, sqlstate::kOutOfMemory});
     base = nullptr;  // If the tree is damaged, it has told its owner.
   }
   const Instant now = pool_->runtime.now();

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/unexpected.h"
 #include "catalog/model/stacked_views.h"
 #include "format/print.h"
 #include "partition/clock/client.h"
@@ -60,7 +61,9 @@ Task<std::string> warning_of_frozen_windows(partition::Router& router,
     std::optional<ClockState> marks;
     try {
       marks = co_await hold_for_change(router, *state, table, dimension, since);
-    } catch (const Error&) {
+    } catch (const Error& error) {
+      note_if_unexpected(router.runtime().metrics(), error,
+                         {sqlstate::kUndefinedTable, sqlstate::kUnavailable});
       // The change is made, so this must not fail it.
       for (const catalog::Views::Ptr& view : views) {
         if (!catalog::rollup_under(*state, *view))

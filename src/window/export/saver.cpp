@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/handle.h"
+#include "base/unexpected.h"
 #include "catalog/model/stacked_views.h"
 #include "partition/host/shard_group.h"
 #include "window/definition/erasures.h"
@@ -306,7 +307,9 @@ class Savers::Saver {
                               .patience = kReviewEvery};
     try {
       co_return (co_await read_shards(context_, request)).rest.has_value();
-    } catch (const Error&) {
+    } catch (const Error& error) {
+      note_if_unexpected(context_.runtime.metrics(), error,
+                         {sqlstate::kUndefinedTable, sqlstate::kUnavailable});
       co_return false;
     }
   }

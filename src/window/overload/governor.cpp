@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/unexpected.h"
 #include "window/merging/protocol.h"
 
 namespace millrace::window {
@@ -105,7 +106,8 @@ Task<> Governor::count_records(partition::TableId id, Table& table) const {
       });
     }
     table.pace.note(now, event_time, table.records_per_partition * views.served.size());
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    note_if_unexpected(context_.runtime.metrics(), error, {sqlstate::kUndefinedTable});
     table.pace = {};  // The table has been dropped.
   }
 }
