@@ -45,6 +45,17 @@ Two unit tests of real sockets failed at the lowest priority beside busy loops: 
 
 Giving `chromedriver` one of the tests' own ports, to close a rare race, made a frequent one. Selenium sends `/shutdown` to its port again when its object is collected, and by then the next test's driver had that port.
 
+## In 0.5.1
+
+The plugin is now `--stalls`. These runs left out the fault, upgrade and library tests, and shared the machine with compilers.
+
+| stalls | pauses that nodes logged | tests | failed through a stall |
+|---|--:|--:|--:|
+| 0.1 to 1.5 s | 698 | 1,556 | 0 |
+| 0.1 to 2.5 s | Not counted | 1,563 | 3 |
+
+Two of the three got a right error that they did not expect. In the third a reader did not finish with a broker that takes 4 s for each answer, probably since each stall made it start again.
+
 ## What is left
 
 An election in the middle of a write can still fail a test that counts its outcomes. A stall of over about 3 s can use up the patience of a write over HTTP, and most tests take a 503 for a failure. A test that changes the catalog through two nodes on its own connections can fail after a stall of 1 s.
