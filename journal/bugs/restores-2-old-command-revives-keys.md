@@ -3,5 +3,6 @@
 - **Found by** a model, testing the fixes.
 - **How it showed.** In a finalized cluster, a key was erased and its table dropped. The old command restored an earlier backup with that key, and gave no warning.
 - **Cause.** The command collects the cluster's receipts, and the old one does not know of them. The nodes accept its requests.
-- **Open.** The guide now asks for a command that is as new as the nodes.
-- **Test.** `tests/erasure/test_previous_commands.py`, expected to fail.
+- **Fix.** A restore says that it will ask for the receipts when it creates a table. A finalized cluster refuses one that does not, if it has that table or remembers erasures of it.
+- **Cost.** One byte in a request. The old command can no longer make a copy of a live table there.
+- **Test.** `tests/erasure/test_previous_commands.py`.

@@ -121,6 +121,8 @@ struct Administer {
   std::variant<SetNodeState, RemoveNode, CreateTable, AlterTable, CreateReferenceTable, CreateView, AddUsers,
                CreateSource, PutPlainView, SetLocked, DropTable, DropView, FinalizeUpgrade>
       change;
+  Since<7> since_7;
+  bool applies_erasures = false;  // A restore that creates a table will ask for this cluster's receipts.
 
   Permission permission() const { return {Right::kAdmin}; }
 };

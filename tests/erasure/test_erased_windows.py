@@ -1,6 +1,7 @@
 """Saved windows lose the erased share and no other, however they are read."""
 
 import re
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -159,7 +160,8 @@ def test_a_restore_takes_the_share_from_a_total_that_has_lost_only_some_records(
     [(start, age)] = customers.sql(f"""
         SELECT extract(epoch FROM t - timestamptz '{at(0)}')::int, extract(epoch FROM now() - t)::int
         FROM (SELECT date_bin('4 days', now(), '1970-01-01Z') - interval '8 days' AS t) AS edge""")
-    customers.send([*(record(0, start + days * day) for days in range(4)), record(1, start + 3 * day)])
+    customers.send([*(record(0, start + days * day) for days in range(4)), record(1, start + 3 * day),
+                    *(record(number, start) for number in range(2, 8))])
     customers.view("each", "count(*) AS n", "meter", KEPT, size="1 day")
     customers.stack("total", "each", options=KEPT, size="4 days")
     customers.seal(start + 8 * day)
@@ -167,10 +169,23 @@ def test_a_restore_takes_the_share_from_a_total_that_has_lost_only_some_records(
     eventually(lambda: customers.counts()[0] < 4, 60)
     shared_cluster.run("backup", tmp_path)
     customers.erase(1)
-    assert customers.sql("SELECT n FROM $t_total") == [(4,)]
-    customers.sql("DROP TABLE $t CASCADE")
-    shared_cluster.run("restore", tmp_path, "--table", customers.table)
-    assert customers.sql("SELECT n FROM $t_total") == [(4,)]
+
+    def check_before_and_after_a_restore(total: int) -> None:
+        assert customers.sql("SELECT n FROM $t_total") == [(total,)]
+        customers.sql("DROP TABLE $t CASCADE")
+        shared_cluster.run("restore", tmp_path, "--table", customers.table)
+        assert customers.sql("SELECT n FROM $t_total") == [(total,)]
+        customers.await_saved("total", start + 8 * day)
+        assert customers.sql("SELECT n FROM $t_total") == [(total,)]
+
+    check_before_and_after_a_restore(10)
+    # The total's saver pauses once changes have kept coming, so it has yet to save the last of these.
+    customers.erase(2)
+    time.sleep(8)
+    for number in range(3, 8):
+        customers.erase(number)
+    shared_cluster.run("backup", tmp_path)
+    check_before_and_after_a_restore(4)
 
 
 @pytest.mark.slow

@@ -6,11 +6,9 @@ from pathlib import Path
 
 from harness.cluster import Cluster
 from harness.erasure import Customers, previous_release, record, upgrade
-from harness.known import known_issue, where_it_shows
 from harness.programs import PREVIOUS
 
 
-@known_issue("restores-2: the restore command of 0.5.0 applies none of the cluster's own erasures")
 def test_its_restore_brings_no_erased_key_back(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     cluster = previous_release(make_cluster())
     customers = Customers(cluster[0])
@@ -19,7 +17,8 @@ def test_its_restore_brings_no_erased_key_back(make_cluster: Callable[..., Clust
     upgrade(cluster)
     customers.erase(1)
     customers.sql("DROP TABLE $t")
-    subprocess.run([PREVIOUS, "restore", tmp_path, "--cluster", cluster.addresses], check=True, timeout=120)
-    counts = customers.counts()
-    with where_it_shows():
-        assert counts == {2: 1}
+    refused = subprocess.run([PREVIOUS, "restore", tmp_path, "--cluster", cluster.addresses],
+                             capture_output=True, text=True, timeout=120)
+    assert refused.returncode != 0 and "what was erased" in refused.stderr
+    cluster.run("restore", tmp_path)
+    assert customers.counts() == {2: 1}

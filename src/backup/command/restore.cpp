@@ -182,13 +182,17 @@ class TableRestorer {
     for (NewTable& rollup : rollups) co_await rollup.alter(mark_whole);
   }
 
+  bool has_receipts() const {
+    return std::ranges::any_of(saved_.partitions,
+                               [](const SavedPartition& one) { return one.receipts.has_value(); });
+  }
+
   // The last restatement that they had saved. A backup of layout 6 shows only the last that their saver had
   // begun on. Computing them again is then the safer choice, unless a key has been erased.
   uint32_t restated_in(const TableDef& saved_windows) const {
     if (const auto known = saved_.saved_restated.find(saved_windows.id); known != saved_.saved_restated.end())
       return known->second;
-    const auto has_receipts = [](const SavedPartition& partition) { return partition.receipts.has_value(); };
-    if (!loader_.erases_from(original_) && std::ranges::none_of(saved_.partitions, has_receipts)) return 0;
+    if (!loader_.erases_from(original_) && !has_receipts()) return 0;
     uint32_t begun = 0;
     for (const SavedPartition& partition : contents_.tables.at(saved_windows.id).partitions)
       begun = std::max(begun, partition.header.fence);
@@ -203,8 +207,10 @@ class TableRestorer {
         std::min(contents_.tables.at(saved_windows.id).watermark, saved_.watermark);
     if (!through || window::places_of_hash_key(contents_.catalog, view)) return kBeginningOfTime;
     Timestamp end = std::min(*through + 1us, window::first_whole_end(windows, saved_.cutoff));
-    // An erasure spares only those that have lost all their records.
-    if (loader_.erases_from(original_)) end = std::min(end, saved_.cutoff + 1us);
+    // An erasure spares only those that have lost all their records, and may not have been saved yet. One of
+    // 0.5.0 spared the others too.
+    if (loader_.erases_from(original_) || (has_receipts() && !saved_.saved_restated.empty()))
+      end = std::min(end, saved_.cutoff + 1us);
     const Timestamp unsaved = saved_.changes.earliest_after(restated_in(saved_windows));
     if (unsaved < end) end = unsaved + 1us;
     return end;

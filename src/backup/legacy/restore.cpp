@@ -64,14 +64,8 @@ Batch without_erased(Batch rows, const TableDef& table, const lsm::ErasedKeys& e
     return rows;
   }
   const Rows gone = erased.among(lsm::project(rows, table.hash_key), rows.columns[table.event_time]);
-  const size_t reason = table.schema.size();
-  const auto has_erased_text = [&](size_t row) {
-    return rows.columns.size() > reason && rows.columns[reason].string(row) == name_of(Outcome::kInvalid) &&
-           erased.has_text(rows.columns.back().string(row));
-  };
-  return rows.take(rows_where(rows.rows, [&](size_t row) {
-    return !std::ranges::binary_search(gone, row) && !has_erased_text(row);
-  }));
+  if (gone.empty()) return rows;
+  return rows.take(rows_where(rows.rows, [&](size_t row) { return !std::ranges::binary_search(gone, row); }));
 }
 
 // Sends the rows as any feed would.

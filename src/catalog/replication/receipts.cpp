@@ -37,6 +37,22 @@ Task<TableReceipts> collect_receipts(partition::Router& router, partition::Table
   co_return all;
 }
 
+void check_needs_no_receipts(const State& state, const partition::TableDef& table) {
+  if (!table.is_restoring || table.rollup || table.valid_from || state.layout < 7) return;
+  const auto is_same = [&](const auto& other) {
+    return other->erasure_secret == table.erasure_secret || other->name == table.name;
+  };
+  if (std::ranges::none_of(state.dropped_receipts, is_same) &&
+      std::ranges::none_of(std::views::values(state.tables), [&](const partition::TablePtr& other) {
+        return !other->is_restoring && is_same(other);
+      }))
+    return;
+  throw Error(
+      sqlstate::kUnsupported,
+      "this command would bring back what was erased from \"{}\"; use the `restore` of the nodes' release",
+      table.name);
+}
+
 Task<> add_receipts(partition::Router& router, std::shared_ptr<const State> state, Change& change) {
   // A restore's own drops come alone, and are of tables that have taken no erasure.
   auto* together = std::get_if<Together>(&change);

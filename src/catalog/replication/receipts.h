@@ -19,6 +19,9 @@ struct CollectReceipts {
 // It waits out a failover, and then does without the partitions that have not answered.
 Task<TableReceipts> collect_receipts(partition::Router& router, partition::TablePtr table);
 
+// Throws if `table` is being restored, and the cluster may know of erasures in it.
+void check_needs_no_receipts(const State& state, const partition::TableDef& table);
+
 // Fills in each DropTable::receipts.
 Task<> add_receipts(partition::Router& router, std::shared_ptr<const State> state, Change& change);
 

@@ -3,7 +3,8 @@
 namespace millrace::node {
 namespace {
 
-TEST(Recover, NeedsOneCallThoughTheSurvivorWithTheBestLogLacksItsFiles) {
+// The survivor with the best log lacks its files, and so commits nothing before it stops leading.
+TEST(Recover, NeedsOneCallThoughTheFirstLeaderCannotCarryOn) {
   SimulatedCluster cluster(3);
   ASSERT_TRUE(cluster.found());
   ASSERT_TRUE(cluster.change(0, cluster.table("t", 1)));
@@ -18,9 +19,17 @@ TEST(Recover, NeedsOneCallThoughTheSurvivorWithTheBestLogLacksItsFiles) {
   cluster.restart(1);
   cluster.restart(2);
   cluster.world.run_for(20s);
+  const auto restart_winner = [&]() -> Task<> {
+    const consensus::GroupId id{cluster[2].catalog.state()->tables.at("t")->id, 0};
+    while (cluster[2].groups.find(id)->members().last_loss == 0)
+      co_await sleep(cluster.laptop.runtime(), 100us);
+    cluster.restart(2);
+  };
+  TaskScope faults;
+  faults.spawn(restart_winner());
   EXPECT_EQ(cluster.recover_without({0}), "");
-  cluster.world.run_for(20s);
-  EXPECT_EQ(cluster[1].partitions.status().at(0).records, 200'001);
+  EXPECT_EQ(faults.size(), 0);
+  EXPECT_EQ(cluster.write(1, "t", 0, 200'000)[partition::Outcome::kDuplicate], 200'000);
 }
 
 }  // namespace
