@@ -55,6 +55,7 @@ Entries use the names that the code had when they were written.
 - [Losing a zone, and the busiest node](losing-a-zone.md)
 - [0.5.0 on separate machines](machines-for-0.5.0.md)
 - [Mergers that a failure cannot multiply](mergers.md)
+- [Shards that agree](shards-that-agree.md)
 - [Metrics by table, and the console's lists](metrics-and-console-lists.md)
 - [One event loop a node, with workers beside it](one-loop-and-workers.md)
 - [One SQL text has one meaning](one-meaning.md)

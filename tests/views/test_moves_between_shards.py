@@ -1,7 +1,7 @@
 """A change moves a record between groups of different shards. A final must count it once."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 
 import psycopg
@@ -9,6 +9,7 @@ import psycopg
 from harness.cluster import Cluster
 from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, at, next_with, reading, subscribe
+from harness.programs import PREVIOUS
 
 METERS = 20
 
@@ -29,10 +30,7 @@ def move(meters: Meters, meter: int, seconds: int, note: int) -> None:
                         f"WHERE meter = {meter} AND ts = '{at(seconds)}'")
 
 
-@known_issue("regroup-2: a final joins shards that have taken in different changes", repeats=False)
-def test_a_final_of_two_shards_counts_a_moving_record_once(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = make_cluster(6)
-    cluster.form()
+def totals_of_finals(cluster: Cluster) -> Iterator[int]:
     meters = Meters(cluster[0], view=False, partitions=6)
     count_by_note(meters)
     cluster.await_health()
@@ -49,5 +47,25 @@ def test_a_final_of_two_shards_counts_a_moving_record_once(make_cluster: Callabl
             move(meters, number, start, number + 1)
             merger.resume()
             rows = next_with(messages, type="window", window_end=at(start + 10))["rows"]
-            with where_it_shows():
-                assert sum(row["n"] for row in rows) == METERS
+            yield sum(row["n"] for row in rows)
+
+
+def test_a_final_of_two_shards_counts_a_moving_record_once(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(6)
+    cluster.form()
+    assert set(totals_of_finals(cluster)) == {METERS}
+
+
+@known_issue("regroup-2: until an upgrade is finalized, shards that differ are joined", repeats=False)
+def test_so_it_does_before_finalizing(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(6)
+    for node in cluster.nodes:
+        node.program = PREVIOUS
+    cluster.form()
+    for node in cluster.nodes[:2]:
+        node.program = None
+        node.restart()
+        cluster.await_health()
+    for total in totals_of_finals(cluster):
+        with where_it_shows():
+            assert total == METERS

@@ -1,5 +1,7 @@
 #include "window/merging/merged_panes.h"
 
+#include <xxhash.h>
+
 namespace millrace::window {
 namespace {
 
@@ -18,6 +20,23 @@ Timestamp PaneSnapshot::unheld_through(const Windows& windows) const {
 
 Basis PaneSnapshot::basis_of(TimeRange window) const {
   return {panes->records_within(window), changes.restated, true, panes->changes_within(window)};
+}
+
+AsOf PaneSnapshot::as_of(TimeRange window, const partition::ClockState& marks) const {
+  if (!can_change_shard) return {};
+  AsOf as_of{.restated = changes.restated, .open_series = window.end > sealed.end ? open_series : 0};
+  for (const auto& [partition, position] : changes.positions)
+    as_of.counts += XXH3_64bits_withSeed(&position.count, sizeof position.count, partition);
+  const auto is_move = [&](const partition::Change& change) {
+    return change.removes && change.times.overlaps(window);
+  };
+  for (const partition::ChangeHistory::Entry& entry : marks.restatements.changes.entries) {
+    if (entry.first <= changes.last && std::ranges::any_of(entry.changes, is_move))
+      as_of.last_move = std::min(entry.last, changes.last);
+  }
+  if (moved.overlaps(window)) as_of.last_move = changes.last;
+  as_of.is_torn = as_of.last_move > changes.restated && changes.stale.overlaps(window);
+  return as_of;
 }
 
 PaneCopy PaneSnapshot::copy_without(std::span<const PaneId> had) const {
@@ -146,7 +165,10 @@ MergedPanes::Applied MergedPanes::apply(Edit edit, size_t spare_bytes, bool may_
     holding_.copied_from =
         edit.kind == kStart ? sealed.begin : needed_once_sealed(*set_, before.end - lateness_);
   holding_.copied_from = std::clamp(holding_.copied_from, sealed.begin, sealed.end);
-  if (edit.kind == kRefresh || edit.dropped_from != kEndOfTime) holding_.freshness = edit.freshness;
+  if (edit.kind == kRefresh || edit.dropped_from != kEndOfTime) {
+    holding_.freshness = edit.freshness;
+    holding_.open_series = edit.open_series;
+  }
   if (thins) holding_.thinned_before = std::max(edge, holding_.thinned_before);
   if (edit.kind == kStart || is_empty(sealed)) holding_.thinned_before = edit.thinned_before;
   holding_.is_newly_thinned = thins;

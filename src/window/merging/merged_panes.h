@@ -11,6 +11,8 @@ struct PaneSnapshot : SealedStatus {
   // The end of the last window that is too early for these panes.
   Timestamp unheld_through(const Windows& windows) const;
   Basis basis_of(TimeRange window) const;
+  // `marks` are no older than the panes.
+  AsOf as_of(TimeRange window, const partition::ClockState& marks) const;
   // For a replica that has the panes with those ids. Not for the event loop.
   PaneCopy copy_without(std::span<const PaneId> had) const;
   // A job on millions of groups takes so long that it must leave the urgent workers to other sets.
@@ -24,7 +26,9 @@ struct PaneSnapshot : SealedStatus {
   std::optional<Freshness> freshness;
   Timestamp thinned_before = kBeginningOfTime;  // As in SealedState.
   bool is_newly_thinned = false;
-  uint32_t last_erasure = 0;  // Only for revisions. As in PullPlanner::Round.
+  bool can_change_shard = false;  // Whether a record can.
+  uint64_t open_series = 0;       // As in AsOf.
+  uint32_t last_erasure = 0;      // Only for revisions. As in PullPlanner::Round.
 };
 
 // Use it on one thread at a time, and not on the event loop.
@@ -38,8 +42,10 @@ class MergedPanes {
   };
 
   // No other merger may give panes the ids from `first_id` on.
-  MergedPanes(SharedPaneSet set, PaneId first_id) : set_(set), store_(std::move(set), first_id) {
+  MergedPanes(SharedPaneSet set, PaneId first_id, bool can_change_shard = false)
+      : set_(set), store_(std::move(set), first_id) {
     holding_.panes = store_.snapshot();
+    holding_.can_change_shard = can_change_shard;
   }
 
   const PaneSnapshot& holding() const { return holding_; }

@@ -76,6 +76,8 @@ struct ReadWindows {
   // Later RowChanges are then also worked out against the versions of this answer.
   bool is_for_subscriber = false;
   bool shows_states = false;  // See View.
+  Since<7> since_7;
+  bool together = false;  // The shards' last answers did not agree. See PullTerms.
 };
 
 // One page of a merger's piece of a large window. It is refused with kClockMoved if that is no longer to be

@@ -39,6 +39,12 @@ std::vector<SharedBinding> bindings_of(std::span<const Served* const> views) {
   return bindings;
 }
 
+// Whether an earlier piece agrees with all that a new one would, so that no other shard's waits for that.
+bool stands_for(const AsOf& earlier, const AsOf& now) {
+  return earlier == now || (earlier.open_series == now.open_series &&
+                            std::max(earlier.last_move, now.last_move) <= earlier.restated);
+}
+
 // Of `ends`, the newest windows that have records, and those that may have lost all that they were given out
 // with. The logs give up the older ones.
 std::set<Timestamp> choose_revised(const Panes& panes, TimeRange ends, std::span<const Served> views) {
@@ -192,6 +198,7 @@ Task<> Publisher::publish_finals(const PaneSnapshot& holding, const partition::C
         annotate(label, marks, {});
         track->slider.move_to(*panes, *window);
         const Basis basis = holding.basis_of(*window);
+        const AsOf as_of = holding.as_of(*window, marks);
         for (std::optional<WindowResult>& result :
              track->finals.assemble(*panes, track->slider, *window, label.status, bindings, shared.get())) {
           SharedWindowVersion& window_version = window_versions.emplace_back();
@@ -201,7 +208,7 @@ Task<> Publisher::publish_finals(const PaneSnapshot& holding, const partition::C
           const catalog::ViewDef& view = *bindings[(window_versions.size() - 1) % bindings.size()]->view->def;
           if (!view.dimensions.empty()) annotate(*result, marks, view.dimensions);
           groups += result->rows.rows;
-          window_version = encoded(std::move(*result), basis, bytes_max);
+          window_version = encoded(std::move(*result), basis, bytes_max, as_of);
         }
         groups += panes->keys.rows;
         ends.begin = window->end + 1us;
@@ -284,6 +291,8 @@ Task<> Publisher::revise(const PaneSnapshot& holding, Timestamp event_time, bool
   const Windows& windows = view_of(revision.views[0]).windows;
   const TimeRange ends{std::max(holding.sealed.end, holding.unheld_through(windows)) + 1us,
                        windows.first_ending_after(event_time).end + 1us};
+  const std::shared_ptr<partition::ClockFollower> clock =
+      context_.partitions.clock(holding.panes->set->def.table);
   std::set<const Served*> too_large;
   for (const Timestamp end : choose_revised(*holding.panes, ends, revision.views)) {
     const TimeRange window = windows.last_ending_by(end);
@@ -291,23 +300,25 @@ Task<> Publisher::revise(const PaneSnapshot& holding, Timestamp event_time, bool
     // Or each restatement would have every open window revised.
     basis.restated = std::max(holding.changes.last_loss, holding.last_erasure);
     basis.is_whole = is_whole;
+    const AsOf as_of = holding.as_of(window, clock->reading().marks);
     std::vector<const Served*> stale = those(revision.views, [&](const ResultLog& result_log) {
       const auto last = result_log.provisional().find(window.end);
       return result_log.through() < window.end &&
-             (last == result_log.provisional().end() || last->second->basis != basis);
+             (last == result_log.provisional().end() || last->second->basis != basis ||
+              !stands_for(last->second->pieces[0].as_of, as_of));
     });
     std::erase_if(
         stale, [&](const Served* view) { return too_large.contains(view) || is_slow(view_of(*view).id()); });
     if (stale.empty()) continue;
     std::vector<SharedWindowVersion> made = co_await compute(
         holding, Priority::kRevision,
-        [track = revision.track, ahead = revision.ahead, panes = holding.panes, window, basis,
+        [track = revision.track, ahead = revision.ahead, panes = holding.panes, window, basis, as_of,
          bindings = bindings_of(stale), bytes_max = piece_bytes_max_, shared = dear_results()] {
           ahead->move_to(*panes, window);
           std::vector<SharedWindowVersion> made;
           for (std::optional<WindowResult>& result : track->revisions.assemble(
                    *panes, *ahead, window, Status::kProvisional, bindings, shared.get()))
-            made.push_back(result ? encoded(std::move(*result), basis, bytes_max) : nullptr);
+            made.push_back(result ? encoded(std::move(*result), basis, bytes_max, as_of) : nullptr);
           track->revisions_bytes = track->revisions.memory_bytes();
           return made;
         });

@@ -1,5 +1,7 @@
 #include "window/merging/pull_planner.h"
 
+#include <xxhash.h>
+
 #include <ranges>
 
 #include "window/definition/marks.h"
@@ -141,7 +143,8 @@ std::vector<PaneSetId> PullPlanner::suspended() const {
 }
 
 SealedStatus PullPlanner::status_of(const Progress& progress) {
-  return {progress.changes, !progress.owed.empty(), progress.confirmations.absorbed, progress.sealable};
+  return {progress.changes, !progress.owed.empty(), progress.confirmations.absorbed, progress.sealable,
+          progress.moved};
 }
 
 Edit PullPlanner::start(Progress& progress, PaneCopy sealed, Timestamp watermark) {
@@ -155,6 +158,8 @@ Edit PullPlanner::start(Progress& progress, PaneCopy sealed, Timestamp watermark
   progress.erased_from = kBeginningOfTime;
   progress.may_be_thinned = sealed.state.thinned_before != kBeginningOfTime;
   progress.sealable.reset();
+  progress.moved = {};
+  if (progress.changes.last > progress.changes.restated) progress.moved.add(range);
   progress.stretches = Stretches(*progress.set);
   progress.sealing_by.reset();
   forget_open(progress);
@@ -421,6 +426,7 @@ void PullPlanner::start_round(Lane lane, Pull pull, const Moment& moment, Effect
   if (pull.sets.empty()) return;
   last_round_ = next_round();
   pull.terms.is_apart = is_slow(pull.sets[0].set->id);
+  pull.terms.together = moment.now < together_until_;
   lane_of(effects.rounds.emplace_back(last_round_, lane, moment.now, std::move(pull),
                                       last_erasure(moment.clock.marks)))
       .is_busy = true;
@@ -528,6 +534,7 @@ void PullPlanner::absorb_changes(Progress& progress, const Round& round, const P
   progress.owed.remove(asked.held.stale);
   progress.owed = goes_forward ? changes.stale : progress.owed.within(edit.sealed);
   if (progress.owed.empty()) progress.wholly_restated = changes.restated;
+  progress.moved = std::move(found.moved);
   edit.may_thin = progress.may_be_thinned && changes.stale.empty();
   edit.deltas = std::move(found.deltas);
   edit.removals = std::move(found.removals);
@@ -572,6 +579,8 @@ std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round&
                 ? std::optional(Freshness{progress.refreshes.absorbed, frontier, progress.lacked_changes})
                 : std::nullopt};
   edit.last_erasure = progress.last_erasure;
+  for (const Receipt& receipt : progress.receipts)
+    edit.open_series += XXH3_64bits(&receipt.series, sizeof receipt.series);
   return edit;
 }
 

@@ -60,6 +60,8 @@ struct SealedStatus {
   RoundId confirmed_by{};  // They have every change that was acknowledged before this round began.
   // As far as any merger can have sealed by the time of their last round. Nothing before the first.
   std::optional<Timestamp> sealable;
+  // Covers the times of their moves that the clock did not know of at their last round. See AsOf.
+  TimeRanges moved;
 };
 
 // A change to one set's merged panes. Apply them in order.
@@ -85,6 +87,7 @@ struct Edit {
   bool may_thin = false;
   std::vector<Removal> removals;
   bool purges = false;        // See purge.h.
+  uint64_t open_series = 0;   // With kRefresh: as in AsOf.
   uint32_t last_erasure = 0;  // With kRefresh: no pane, sealed or open, then has what that erasure took.
 };
 
@@ -136,6 +139,8 @@ class PullPlanner {
   void refresh_now();
   void purge_through(uint32_t restated) { to_purge_ = std::max(to_purge_, restated); }
   void pause_until(PaneSetId id, Instant until) { sets_.at(id).paused_until = until; }
+  // See PullTerms::together.
+  void pull_together_until(Instant until) { together_until_ = until; }
   void drop_revisions_until(Instant until) { revises_from_ = until; }
   bool drops_revisions(Instant now) const { return now < revises_from_; }
 
@@ -228,6 +233,7 @@ class PullPlanner {
     ReaderRounds confirmations;
     Instant restates_from;              // Until then, a restatement alone is no reason for a round.
     std::optional<Timestamp> sealable;  // As in SealedStatus.
+    TimeRanges moved;                   // Likewise.
     Stretches stretches{*set};
     std::optional<RoundId> sealing_by;
     Timestamp sealing_through;
@@ -278,6 +284,7 @@ class PullPlanner {
   RoundId last_round_{};
   bool is_asked_ = false;
   Instant revises_from_;
+  Instant together_until_;
   uint32_t to_purge_ = 0;
   std::vector<partition::PartitionId> missing_;
   std::optional<Instant> unavailable_since_;  // While the clock says that some partition has no leader.

@@ -230,6 +230,8 @@ Task<> Restater::compare(Job& job, ChangeSweep::Request request, std::span<Targe
 
 void Restater::finish(Job& job) {
   const ChangesHeld& changes = job.holding.changes;
+  const AsOf as_of =
+      job.targets.empty() || active_layout() < 7 ? AsOf() : job.holding.as_of(job.holding.sealed, job.marks);
   for (auto& [served, cover, windows, is_compared] : job.targets) {
     ResultLog& result_log = served.outlet->result_log;
     if (result_log.last_loss() != changes.last_loss) continue;
@@ -238,12 +240,13 @@ void Restater::finish(Job& job) {
     // A log that another set or merger has taken further gets no rows that may be older than theirs.
     if (!is_compared || (result_log.restated() >= changes.restated && !windows.empty())) {
       result_log.narrow_cover({changes.last});
-    } else if (!windows.empty()) {
+    } else if (!windows.empty() ||
+               (result_log.restated() < changes.restated && as_of.last_move > result_log.restated() + 1)) {
       std::ranges::sort(windows, {}, [](const WindowChange& change) { return change.window.end; });
-      const Timestamp through = windows.back().window.end;
-      result_log.add_changes(
-          std::make_shared<RowChanges>(result_log.restated() + 1, changes.last, through, std::move(windows)),
-          shared_.context.runtime.now());
+      const Timestamp through = windows.empty() ? kBeginningOfTime : windows.back().window.end;
+      result_log.add_changes(std::make_shared<RowChanges>(result_log.restated() + 1, changes.last, through,
+                                                          std::move(windows), Since<7>(), as_of),
+                             shared_.context.runtime.now());
     }
     result_log.restate(changes.restated);
   }

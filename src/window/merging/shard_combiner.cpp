@@ -276,11 +276,19 @@ ResultDelta ShardCombiner::join(ViewId view, Parts& parts, const ResultLog& whol
     }
     copy.drop_finals_through(news.through);
   }
-  for (const auto& [end, shards] : finals) news.finals.push_back(joined(shards));
+  for (const auto& [end, shards] : finals) {
+    if (news.finals.emplace_back(joined(shards))->is_consistent()) continue;
+    // Subscribers read the windows that the log has skipped.
+    news.finals.clear();
+    news.from = end;
+  }
   std::vector<std::vector<SharedRowChanges>> changes;
   changes.reserve(parts.copies.size());
   for (ResultLog& copy : parts.copies) changes.push_back(copy.take_changes(news.restated));
   news.changes = joined(changes);
+  for (const SharedRowChanges& some : news.changes) {
+    if (some->is_ahead()) news.cover.narrow({some->last});
+  }
   join_revisions(parts, news);
   return news;
 }
@@ -303,8 +311,10 @@ void ShardCombiner::join_revisions(Parts& parts, ResultDelta& news) {
       return basis.records == bases[0].records && basis.is_whole == bases[0].is_whole;
     });
     if (!agree && !last.empty() && !std::ranges::equal(bases, last, std::not_equal_to())) continue;
+    SharedWindowVersion all = joined(shards);
+    if (all->basis.is_whole && !all->is_consistent()) continue;
     last = std::move(bases);
-    news.provisional.push_back(joined(shards));
+    news.provisional.push_back(std::move(all));
   }
 }
 

@@ -25,6 +25,8 @@ constexpr size_t kRowBytes = 88;
 constexpr size_t kTestedRowBytes = 16;
 constexpr Duration kReadWaitMax = 30s;
 constexpr Duration kConfirmationPause = 500ms;
+// Or the rounds of other readers would take the shards apart again.
+constexpr Duration kTogetherFor = 2s;
 
 // About what it takes to assemble a window of these views.
 size_t assembly_bytes(const Panes& panes, std::span<const Served> views) {
@@ -47,10 +49,11 @@ std::set<uint32_t> views_of_readers(const catalog::State& state, partition::Tabl
 
 }  // namespace
 
-ShardLeader::Set::Set(SharedPaneSet set_in, Restater::Shared& shared, size_t piece_bytes_max)
+ShardLeader::Set::Set(SharedPaneSet set_in, Restater::Shared& shared, size_t piece_bytes_max,
+                      bool can_change_shard)
     : set(std::move(set_in)),
       cost(shared.context.costs->of(set->def.table, set->id)),
-      panes(std::make_shared<MergedPanes>(set, shared.context.runtime.random() / 2 + 1)),
+      panes(std::make_shared<MergedPanes>(set, shared.context.runtime.random() / 2 + 1, can_change_shard)),
       holding(panes->holding()),
       publisher(shared.context, shared.log_set, piece_bytes_max, cost),
       restater(shared),
@@ -109,7 +112,9 @@ void ShardLeader::wake() {
 }
 
 void ShardLeader::add(const SharedPaneSet& set) {
-  sets_[set->id] = std::make_shared<Set>(set, restating_, piece_bytes_max_);
+  const partition::TablePtr table = catalog::find(context_.catalog.state()->tables, table_);
+  sets_[set->id] = std::make_shared<Set>(set, restating_, piece_bytes_max_,
+                                         shard_.count > 1 && (!table || set->can_regroup(*table)));
   merger_.add(set);
 }
 
@@ -549,6 +554,8 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
             std::ranges::any_of(view.outlet->result_log.provisional(), is_outdated));
   };
   Turns::Turn edit_turn = co_await set->edits.take();
+  const bool has_moves = set->holding.can_change_shard && set->holding.open_series != 0 &&
+                         set->holding.open_series != edit.open_series;
   co_await apply_in_turn(*set, std::move(edit));
   std::vector<Served> due = followed(*set);
   std::erase_if(due, std::not_fn(is_due));
@@ -583,6 +590,9 @@ Task<> ShardLeader::refresh(SharedSet set, Edit edit, const PullPlanner::Round& 
     const Duration step = std::min(period, is_idle && changed.empty() ? cadence.idle_period() : kLivePaneMax);
     outlet->revise_at =
         cadence.after(round.started, changed.contains(binding->view->id()) ? period : step, step);
+    // Revisions that the shards make at different moments would never agree.
+    if (has_moves && changed.contains(binding->view->id()))
+      outlet->revise_at = cadence.after(round.started, step, period);
   }
   note_demand(*set);
 }
@@ -618,6 +628,7 @@ ShardLeader::SharedSet ShardLeader::set_of(ViewId view) const {
 
 Task<std::optional<ReadWindows::Answer>> ShardLeader::answer(Address /*node*/, ReadWindows request) {
   const RoundId asked_after = merger_.last_round();
+  if (request.together) merger_.pull_together_until(context_.runtime.now() + kTogetherFor);
   for (const Instant deadline = context_.runtime.now() + kReadWaitMax; !is_stopped_;) {
     if (const SharedSet set = set_of(request.view)) {
       ShardRead read{request, asked_after, members_.at(request.view).binding, set->holding};

@@ -70,7 +70,7 @@ class ShardLeader {
   static constexpr Duration kRestPerLook = 40us;
 
   struct Set {
-    Set(SharedPaneSet set, Restater::Shared& shared, size_t piece_bytes_max);
+    Set(SharedPaneSet set, Restater::Shared& shared, size_t piece_bytes_max, bool can_change_shard);
 
     SharedPaneSet set;
     SharedSetCost cost;

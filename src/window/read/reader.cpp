@@ -16,6 +16,8 @@ constexpr uint32_t kWindowsWantedMax = 1024;
 constexpr int kEmptyWindowsAtOnce = 256;
 constexpr int kPatchedWindowsMax = 64;
 constexpr size_t kSoughtKeysMax = 64;
+// Of shards that do not agree.
+constexpr int kAsksMax = 4;
 // A reader that will take what there is must not spend all its time waiting for the clock.
 constexpr Duration kIncompleteClockPatience = 1500ms;
 constexpr Duration kIncompleteMergerPatience = 2s;
@@ -263,19 +265,25 @@ Task<ReadWindows::Answer> WindowReader::ask_mergers(TimeRange ends) {
       !context_.views.exists(view_->id()))
     co_return {};
   const partition::ClockState& marks = clock_.marks;
-  const ReadWindows request{{view_->table()},
-                            view_->id(),
-                            ends,
-                            request_.descending,
-                            windows_wanted_,
-                            marks.seal(),
-                            marks.restatements_done(),
-                            request_.allow_incomplete ? kIncompleteMergerPatience : kMergerPatience,
-                            pending_.overlaps(ends),
-                            demands_.required && demands_.required->is_for_subscriber,
-                            view_->shows_states};
+  ReadWindows request{{view_->table()},
+                      view_->id(),
+                      ends,
+                      request_.descending,
+                      windows_wanted_,
+                      marks.seal(),
+                      marks.restatements_done(),
+                      request_.allow_incomplete ? kIncompleteMergerPatience : kMergerPatience,
+                      pending_.overlaps(ends),
+                      demands_.required && demands_.required->is_for_subscriber,
+                      view_->shows_states};
   try {
-    co_return co_await read_from(context_, request, ShardCombiner::For::kThisNode);
+    for (int asked = 1;; ++asked) {
+      ReadWindows::Answer answer = co_await read_from(context_, request, ShardCombiner::For::kThisNode);
+      if (asked == kAsksMax || std::ranges::all_of(answer.window_versions, &WindowVersion::is_consistent))
+        co_return answer;
+      ++context_.runtime.metrics()["window_shard_disagreements_total"];
+      request.has_pending = request.together = true;
+    }
   } catch (const Error& error) {
     if (!request_.allow_incomplete || !error.is(sqlstate::kUnavailable)) throw;
   }
@@ -380,16 +388,46 @@ bool WindowReader::lacks_label(const WindowResult& result) const {
   return result.status == Status::kFinal && altered_.contains(result.window.end);
 }
 
+// Leaves the windows from the first whose pieces do not agree.
+void WindowReader::keep_consistent(ReadWindows::Answer& answer, TimeRange ends) {
+  std::vector<SharedWindowVersion>& all = answer.window_versions;
+  std::optional<TimeRange> disputed;
+  for (const SharedWindowVersion& one : all) {
+    if (!one->is_consistent())
+      widen(disputed, TimeRange{one->result.window.end, one->result.window.end + 1us});
+  }
+  if (!disputed) return;
+  disputed_.add(*disputed);
+  all.erase(std::ranges::find_if_not(all, &WindowVersion::is_consistent), all.end());
+  answer.rest =
+      request_.descending ? TimeRange{ends.begin, disputed->end} : TimeRange{disputed->begin, ends.end};
+}
+
+// No merger knows such a version, so no row changes lead on from it.
+SharedWindowVersion WindowReader::marked_if_disputed(SharedWindowVersion window_version) const {
+  if (!disputed_.contains(window_version->result.window.end)) return window_version;
+  const auto marked = std::make_shared<WindowVersion>(*window_version);
+  marked->last_move = UINT32_MAX;
+  return marked;
+}
+
 Task<WindowReader::Stretch> WindowReader::take_from_mergers(TimeRange ends) {
+  const Timestamp first = request_.descending ? ends.end - 1us : ends.begin;
+  if (disputed_.contains(first)) {
+    const TimeRange some = view_->windows.trimmed(intersection(ends, disputed_.stretch_around(first)));
+    Stretch stretch = co_await take_recomputed(some);
+    stretch.rest = left_of(ends, some, stretch.rest, request_.descending);
+    co_return stretch;
+  }
   ReadWindows::Answer answer = co_await ask_mergers_while_sealing(ends);
   if (!answer.rest) {
-    const Timestamp first = request_.descending ? ends.end - 1us : ends.begin;
     const TimeRange held = answer.held;
     sources_.unheld = is_empty(held) || held.contains(first) ? TimeRange()
                       : first < held.begin                   ? TimeRange{.end = held.begin}
                                                              : TimeRange{.begin = held.end};
     co_return {.rest = ends};
   }
+  keep_consistent(answer, ends);
   windows_wanted_ = std::min(4 * windows_wanted_, kWindowsWantedMax);
   const auto decode = [view = view_, encoded = std::move(answer.window_versions)] {
     std::vector<SharedWindowVersion> window_versions;
@@ -499,7 +537,7 @@ Task<SharedWindowVersion> WindowReader::next_window_version() {
   }
   SharedWindowVersion window_version = std::move(ready_.front());
   ready_.pop_front();
-  co_return window_version;
+  co_return marked_if_disputed(std::move(window_version));
 }
 
 Task<std::optional<WindowResult>> WindowReader::next_whole() {
@@ -520,8 +558,8 @@ Task<SharedWindowVersion> WindowReader::next_of_any_size() {
   const SharedWindowVersion window_version = co_await next_window_version();
   if (!window_version || !needs_parts(window_version->result)) co_return window_version;
   try {
-    co_return co_await Recomputation(context_, narrowed_, {.of_source = demands_})
-        .spool(window_version->result.window, clock_.marks);
+    co_return marked_if_disputed(co_await Recomputation(context_, narrowed_, {.of_source = demands_})
+                                     .spool(window_version->result.window, clock_.marks));
   } catch (const Error& error) {
     throw error.is(kClockMoved) ? Error(sqlstate::kUnavailable, "{}", error.message()) : error;
   }

@@ -94,6 +94,8 @@ class WindowReader final : public Reading {
   Task<> check_loss_of_saved();
   bool has_new_loss(const partition::ClockState& marks) const;
   Task<ReadWindows::Answer> ask_mergers(TimeRange ends);
+  void keep_consistent(ReadWindows::Answer& answer, TimeRange ends);
+  SharedWindowVersion marked_if_disputed(SharedWindowVersion window_version) const;
   Task<> check_seal();
   Task<ReadWindows::Answer> ask_mergers_while_sealing(TimeRange ends);
   void make_some_ready();
@@ -119,6 +121,7 @@ class WindowReader final : public Reading {
   // The windows that were altered by those, and by any.
   EndSet pending_;
   EndSet altered_;
+  EndSet disputed_;  // The windows on which the shards would not agree. They are computed from their records.
 
   Sources sources_;
   Recomputation recomputation_;

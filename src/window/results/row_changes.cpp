@@ -25,6 +25,21 @@ void add_joined(const Listings& shards, std::vector<WindowChange>& all) {
   }
 }
 
+// The shards' changes of one number.
+struct Numbered {
+  bool is_consistent(size_t shards) const {
+    return !is_ahead ||
+           (as_of.size() == shards && std::ranges::all_of(as_of, [&](const auto& shard) {
+              return !shard.second.is_torn && shard.second.counts == as_of.begin()->second.counts;
+            }));
+  }
+
+  RowChanges all{.through = kBeginningOfTime};
+  std::map<Timestamp, Listings> windows;
+  std::map<size_t, AsOf> as_of;  // By shard.
+  bool is_ahead = false;         // Whether any is.
+};
+
 }  // namespace
 
 size_t RowChanges::bytes() const {
@@ -36,21 +51,27 @@ size_t RowChanges::bytes() const {
 }
 
 std::vector<SharedRowChanges> joined(std::span<const std::vector<SharedRowChanges>> shards) {
-  std::map<uint32_t, std::pair<RowChanges, std::map<Timestamp, Listings>>> by_number;
+  std::map<uint32_t, Numbered> by_number;
   for (size_t shard = 0; shard < shards.size(); ++shard) {
     uint32_t number = 0;  // A new merger may start with an earlier one.
     for (const SharedRowChanges& changes : shards[shard]) {
       number = std::max(number, changes->number);
-      auto& [all, windows] = by_number[number];
-      all = {number, std::max(all.last, changes->last),
-             windows.empty() ? changes->through : std::max(all.through, changes->through)};
+      auto& [all, windows, as_of, is_ahead] = by_number[number];
+      all = {number, std::max(all.last, changes->last), std::max(all.through, changes->through)};
+      as_of[shard] = changes->as_of;
+      is_ahead |= changes->is_ahead();
       for (const WindowChange& change : changes->windows)
         windows.try_emplace(change.window.end, shards.size()).first->second[shard].push_back(change);
     }
   }
   std::vector<SharedRowChanges> all;
-  for (auto& [changes, windows] : std::views::values(by_number)) {
-    for (const auto& [end, listings] : windows) add_joined(listings, changes.windows);
+  for (Numbered& numbered : std::views::values(by_number)) {
+    RowChanges& changes = numbered.all;
+    for (const auto& [end, listings] : numbered.windows) add_joined(listings, changes.windows);
+    if (!numbered.is_consistent(shards.size())) {
+      changes.as_of = {.last_move = std::max(changes.last, changes.number + 1), .is_torn = true};
+      for (WindowChange& change : changes.windows) change = {change.window};
+    }
     all.push_back(std::make_shared<RowChanges>(std::move(changes)));
   }
   return all;

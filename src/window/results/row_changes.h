@@ -18,6 +18,8 @@ struct WindowChange {
 };
 
 struct RowChanges {
+  // Whether they may have moves that another shard's of the same number lack.
+  bool is_ahead() const { return as_of.last_move > number; }
   size_t bytes() const;  // Only on the event loop.
 
   // The first restatement that they cover. It is the same on every node.
@@ -27,11 +29,15 @@ struct RowChanges {
   Timestamp through;  // They change the finals through this, which must therefore be sent first.
   // By end. A window is listed again for each other version of it that was given out.
   std::vector<WindowChange> windows;
+  Since<7> since_7;
+  // Of all the panes that they lead to. If it is ahead, they are published even without any windows.
+  AsOf as_of;
 };
 
 using SharedRowChanges = std::shared_ptr<const RowChanges>;
 
 // One for each number, with the pieces of the shards' changes. Each shard's stay in order.
+// It is ahead only if the shards do not agree, and all its windows must then be read.
 std::vector<SharedRowChanges> joined(std::span<const std::vector<SharedRowChanges>> shards);
 // Not for the event loop.
 SharedRowChanges decoded(const View& view, const RowChanges& changes);

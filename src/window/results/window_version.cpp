@@ -32,6 +32,16 @@ WindowVersion WindowVersion::decode(Reader& in) {
   return {{decode<TimeRange>(in)}, decode<Basis>(in), decode<std::vector<Piece>>(in)};
 }
 
+bool WindowVersion::is_consistent() const {
+  std::vector<AsOf> distinct;
+  for (const Piece& piece : pieces) {
+    if (piece.result.empty() || std::ranges::count(distinct, piece.as_of) > 0) continue;
+    distinct.push_back(piece.as_of);
+    if (!std::ranges::all_of(distinct, std::bind_front(&AsOf::agrees_with, piece.as_of))) return false;
+  }
+  return true;
+}
+
 size_t WindowVersion::memory_bytes() const {
   if (known_bytes > 0) return known_bytes;
   known_bytes = kOverheadBytes + saved_bytes + result.rows.memory_bytes() + result.keys.memory_bytes();
@@ -55,12 +65,12 @@ WindowResult slice_of(const WindowResult& result, size_t begin, size_t end) {
   return slice;
 }
 
-SharedWindowVersion encoded(WindowResult result, Basis basis, size_t piece_bytes_max) {
+SharedWindowVersion encoded(WindowResult result, Basis basis, size_t piece_bytes_max, AsOf as_of) {
   const size_t pages = (result.rows.rows + Piece::kPageRows - 1) / Piece::kPageRows;
   if (pages < 2 || result.rows.memory_bytes() + result.keys.memory_bytes() <= piece_bytes_max)
     return std::make_shared<WindowVersion>(WindowResult{result.window}, basis,
-                                           std::vector{Piece{to_bytes(result)}});
-  const Piece piece{to_bytes(slice_of(result, 0, 0)), static_cast<uint32_t>(pages), basis};
+                                           std::vector{Piece{.result = to_bytes(result), .as_of = as_of}});
+  const Piece piece{to_bytes(slice_of(result, 0, 0)), static_cast<uint32_t>(pages), basis, {}, as_of};
   return std::make_shared<WindowVersion>(std::move(result), basis, std::vector{piece});
 }
 
@@ -93,9 +103,14 @@ SharedWindowVersion decoded(const View& view, const WindowVersion& window_versio
     if (!piece.result.empty()) shards.push_back(from_bytes<WindowResult>(piece.result));
   }
   WindowResult result = united(std::move(shards));
-  if (!window_version.is_paged() || result.error)
-    return std::make_shared<WindowVersion>(view.finished(std::move(result)), window_version.basis);
-  return std::make_shared<WindowVersion>(slice_of(result, 0, 0), window_version.basis, window_version.pieces);
+  const auto all =
+      !window_version.is_paged() || result.error
+          ? std::make_shared<WindowVersion>(view.finished(std::move(result)), window_version.basis)
+          : std::make_shared<WindowVersion>(slice_of(result, 0, 0), window_version.basis,
+                                            window_version.pieces);
+  for (const Piece& piece : window_version.pieces)
+    all->last_move = std::max(all->last_move, piece.as_of.last_move);
+  return all;
 }
 
 WindowResult concatenated(std::span<const WindowResult> parts) {

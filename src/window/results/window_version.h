@@ -4,6 +4,7 @@
 #include "base/codec.h"
 #include "window/definition/spool.h"
 #include "window/definition/view.h"
+#include "window/results/as_of.h"
 
 namespace millrace::window {
 
@@ -26,6 +27,8 @@ struct Piece {
   Bytes result;        // A WindowResult.
   uint32_t pages = 0;  // Unless zero, that has no rows: there are so many that they are fetched in pages.
   Basis basis;         // Tells which window version those are of.
+  Since<7> since_7;
+  AsOf as_of;
 };
 
 struct SavedPages;
@@ -36,6 +39,8 @@ struct WindowVersion {
   static WindowVersion decode(Reader& in);
 
   bool is_paged() const { return saved || std::ranges::any_of(pieces, &Piece::pages); }
+  // Whether its pieces may be put together.
+  bool is_consistent() const;
   size_t memory_bytes() const;  // Only on the event loop.
 
   // Has rows once it is decoded, unless it is paged. On a merger, has them only if it is paged.
@@ -45,13 +50,15 @@ struct WindowVersion {
   std::shared_ptr<const SavedPages> saved;  // In their stead. It is not encoded.
   SharedSpool spool;       // If it was computed on this node: the pages of one piece after the other.
   size_t saved_bytes = 0;  // That `saved` holds.
+  // Once it is decoded: the row changes of the restatements before this one may be older than it.
+  uint32_t last_move = 0;
   mutable size_t known_bytes = 0;
 };
 
 using SharedWindowVersion = std::shared_ptr<const WindowVersion>;
 
 // A merger's window version of its own rows. Not for the event loop.
-SharedWindowVersion encoded(WindowResult result, Basis basis, size_t piece_bytes_max);
+SharedWindowVersion encoded(WindowResult result, Basis basis, size_t piece_bytes_max, AsOf as_of = {});
 SharedWindowVersion as_restated(WindowVersion final);
 // One window version with the pieces of each shard's.
 SharedWindowVersion joined(std::span<const SharedWindowVersion> shards);

@@ -117,6 +117,13 @@ bool PaneSet::can_be_thinned() const {
          std::ranges::any_of(def.windows, [](const WindowSpec& spec) { return spec.size > spec.slide; });
 }
 
+bool PaneSet::can_regroup(const partition::TableDef& table) const {
+  const auto is_fixed = [&](uint32_t column) { return std::ranges::count(table.key, column) > 0; };
+  return std::ranges::any_of(def.keys, [&](const expr::Expr& key) {
+    return has_attributes(key) || !std::ranges::all_of(expr::columns_used(key), is_fixed);
+  });
+}
+
 std::string PaneSet::name() const { return fmt::format("{:08x}", std::to_underlying(id) >> 32); }
 
 bool rolls_up(const PaneSet& set, const Binding& binding) {

@@ -50,6 +50,8 @@ struct PaneSet {
 
   // Whether later panes can make a cell of an earlier one needless: see PaneStore::thin_before().
   bool can_be_thinned() const;
+  // Whether a change of a record, or of what it joins, can put it in another group.
+  bool can_regroup(const partition::TableDef& table) const;
   std::string name() const;
 
   PaneSetDef def;

@@ -30,7 +30,7 @@ constexpr Duration kUniteAfter = 1min;
 constexpr size_t kLongScansMax = 2;
 constexpr size_t kLongScansApartMax = 8;
 constexpr size_t kLongScansWaitingMax = 256;
-constexpr int kReadsMax = 3;
+constexpr int kReadsMax = 4;
 // A final may wait for the seal before its own as well, and then for the merger.
 constexpr Duration kSealSlowAfter = 750ms;
 // Slower feeds would not help a slow set's seal that has taken this long.
@@ -80,10 +80,20 @@ Task<PullPanes::Reply> PaneCache::answer(PullPanes request, std::vector<Known> s
   // Its age counts from now however long it waits, or each shard that queues here would want a scan of its
   // own.
   const Instant asked_at = context_.runtime.now();
+  const partition::TablePtr table = catalog::find(context_.catalog.state()->tables, request.terms.table);
+  const bool shares =
+      table && request.terms.shard.count > 1 &&
+      std::ranges::any_of(sets, [&](const Known& known) { return known.set->can_regroup(*table); });
+  const std::shared_ptr<SharedSnapshots::Meeting> meeting = co_await shared_.meet(request.terms);
+  const uint32_t next_id = context_.catalog.state()->next_id;
   for (int reads = 0; reads < kReadsMax; ++reads) {
     PullPanes::Reply reply;
-    const Reading reading{asked_at, co_await read(request, reply)};
-    if (reading.views.empty() || !reply.is_consistent) co_return reply;
+    const std::vector<partition::Snapshot> latest = co_await read(request, reply);
+    if (latest.empty() || !reply.is_consistent) co_return reply;
+    Reading reading{asked_at};
+    reading.views = shares && reads == 0
+                        ? shared_.share(request, meeting.get(), {request.terms.level, next_id, latest})
+                        : latest;
     std::shared_ptr<void> sealing;
     if (request.terms.purpose == Purpose::kSeal && request.terms.priority == Priority::kPane) {
       const auto seal = sealing_.emplace(sealing_.end(), request.terms.table, context_.runtime.now(),
@@ -94,6 +104,7 @@ Task<PullPanes::Reply> PaneCache::answer(PullPanes request, std::vector<Known> s
       co_await answer_once(request, sets, reading, reply);
     } else if (auto found = co_await answer_from(request, sets, reading)) {
       reply.sets = std::move(*found);
+      if (request.terms.purpose == Purpose::kSeal) note_latest(latest, reply.sets);
     } else {
       continue;
     }
@@ -322,9 +333,11 @@ Task<> PaneCache::add_deltas(const PullPanes& request, std::span<const Known> se
                              std::span<const std::vector<SealedAt>> sealed, std::span<PanesFound> found) {
   const PullTerms& terms = request.terms;
   Deltas deltas(*context_.router.table(terms.table), terms.shard, reading.views);
+  const TimeRanges moved = moved_after(terms.level.restated, reading.views);
   for (size_t i = 0; i < sets.size(); ++i) {
-    if (!found[i].is_too_much)
-      deltas.add(*sets[i].set, sets[i].compiled_set, request.sets[i], sealed[i], found[i]);
+    if (found[i].is_too_much) continue;
+    deltas.add(*sets[i].set, sets[i].compiled_set, request.sets[i], sealed[i], found[i]);
+    found[i].changes.moved = moved;
   }
   // Another leader's records may spoil a cell that has some of these too.
   if (std::ranges::any_of(reading.views, [](const auto& view) { return view.header.change_count > 0; }))

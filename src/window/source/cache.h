@@ -8,6 +8,7 @@
 #include "window/definition/turns.h"
 #include "window/source/kept_snapshots.h"
 #include "window/source/local_panes.h"
+#include "window/source/shared_snapshots.h"
 
 namespace millrace::window {
 
@@ -131,6 +132,7 @@ class PaneCache {
   std::map<Key, std::vector<SharedEntry>> entries_;
   std::list<Seal> sealing_;
   KeptSnapshots kept_{context_.runtime};
+  SharedSnapshots shared_{context_.runtime};
   Growth growth_;
   Turns long_scans_;
   Turns long_scans_apart_;

@@ -26,6 +26,29 @@ bool is_ahead_of(const ChangePositions& positions, std::span<const partition::Sn
   });
 }
 
+TimeRanges moved_after(uint32_t restated, std::span<const partition::Snapshot> views) {
+  constexpr size_t kRangesMax = 16;
+  std::vector<partition::Change> moves;
+  for (const partition::Snapshot& view : views)
+    std::ranges::copy_if(view.header.changes.after(restated), std::back_inserter(moves),
+                         &partition::Change::removes);
+  partition::coalesce(moves, kRangesMax);
+  TimeRanges times;
+  for (const partition::Change& move : moves) times.add(move.times);
+  return times;
+}
+
+void note_latest(std::span<const partition::Snapshot> views, std::span<PanesFound> sets) {
+  ChangesFound latest;
+  for (const partition::Snapshot& view : views) {
+    const partition::PartitionState& header = view.header;
+    latest.seal = std::min(latest.seal, header.seal);
+    if (header.change_count > 0)
+      latest.last = std::max(latest.last, header.restated + (header.has_pending() ? 1 : 0));
+  }
+  for (PanesFound& found : sets) found.changes.add(latest);
+}
+
 // By the record, so that it does not matter how a stretch is divided into panes.
 void note_corrections(const PaneSet& set, std::span<const partition::Snapshot> views,
                       std::span<SplitPane> panes) {
@@ -100,12 +123,9 @@ void Deltas::add(const PaneSet& set, const SharedCompiledPaneSet& compiled_set, 
 
   ChangePositions held;
   for (const partition::Snapshot& view : views_) {
-    const partition::PartitionState& header = view.header;
-    found.changes.seal = std::min(found.changes.seal, header.seal);
-    if (header.change_count == 0) continue;
+    if (view.header.change_count == 0) continue;
     const auto known = wanted.held.positions.find(view.partition);
     held[view.partition] = known == wanted.held.positions.end() ? ChangePosition() : known->second;
-    found.changes.last = std::max(found.changes.last, header.restated + (header.has_pending() ? 1 : 0));
   }
   if (!held.empty()) {
     TimeRanges patched;

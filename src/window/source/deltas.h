@@ -16,6 +16,11 @@ struct SealedAt {
 ChangePositions positions_of(std::span<const partition::Snapshot> views);
 // Whether the panes have changes that `views` lack, so that no delta leads there.
 bool is_ahead_of(const ChangePositions& positions, std::span<const partition::Snapshot> views);
+// As ChangesFound::moved.
+TimeRanges moved_after(uint32_t restated, std::span<const partition::Snapshot> views);
+// Sets ChangesFound::last and `seal`. They also bound what a former merger may have given out, so they come
+// from the newest snapshots even if the panes do not.
+void note_latest(std::span<const partition::Snapshot> views, std::span<PanesFound> sets);
 
 // Sets PackedPane::changes for panes that have been read from `views`, so that they differ in it from any
 // that were read before a correction in their windows.

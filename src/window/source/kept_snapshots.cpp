@@ -3,8 +3,6 @@
 namespace millrace::window {
 
 void KeptSnapshots::keep(partition::TableId table, std::span<const partition::Snapshot> views) {
-  // A snapshot holds on to slices that have been flushed since.
-  constexpr Duration kKeptFor = 3s;
   for (const partition::Snapshot& view : views) {
     const Key key{table, view.partition, view.header.change_count};
     kept_.insert_or_assign(key,

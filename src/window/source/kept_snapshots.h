@@ -8,6 +8,9 @@ namespace millrace::window {
 
 class KeptSnapshots {
  public:
+  // A snapshot holds on to slices that have been flushed since.
+  static constexpr Duration kKeptFor = 3s;
+
   explicit KeptSnapshots(Runtime& runtime) : runtime_(runtime) {}
 
   void keep(partition::TableId table, std::span<const partition::Snapshot> views);

@@ -48,6 +48,7 @@ struct ChangesFound {
     positions.merge(other.positions);
     last = std::max(last, other.last);
     seal = std::min(seal, other.seal);
+    moved.add(other.moved);
   }
 
   std::vector<PackedPane> deltas;   // The records that the held panes have gained.
@@ -58,6 +59,8 @@ struct ChangesFound {
   ChangePositions positions;    // That all the panes then have.
   uint32_t last = 0;            // The last restatement that any change up to there belongs to.
   Timestamp seal = kEndOfTime;  // The least that the partitions have logged.
+  Since<7> since_7;
+  TimeRanges moved;  // The times of the moves up to there that the pull's restatement lacks. See AsOf.
 };
 
 // The changes of the restatements after `after` and through `through`, as far as the change logs have them.
@@ -135,6 +138,9 @@ struct PullTerms {
   bool is_apart = false;   // The pull is of one set, whose expressions may take any time.
   uint32_t last_loss = 0;  // That the merger knows of. Leaders keep no panes across one.
   std::optional<ChangePositions> as_of;  // With kOnce: see KeptSnapshots.
+  Since<7> since_7;
+  // If it is confirmed, leaders wait a moment for the other shards' pulls, and answer all from one snapshot.
+  bool together = false;
 };
 
 // One shard of some pane sets, combined over the partitions that the node leads.

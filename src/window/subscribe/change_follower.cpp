@@ -107,6 +107,14 @@ void ChangeFollower::note_restated(Timestamp end) {
     sent_whole_.emplace_back(context_.runtime.now(), TimeRange{end, end + 1us});
 }
 
+void ChangeFollower::note_version(const WindowVersion& window_version) {
+  if (sender_.options().emit != Emit::kChanges) return;
+  last_moves_[window_version.result.window.end] = window_version.last_move;
+  std::erase_if(last_moves_, [this](const auto& window) {
+    return window.second <= followed() || window.first <= channel_.result_log().covered_after();
+  });
+}
+
 // One that was begun is finished first, so that a subscriber which keeps losing its node still gets ahead.
 std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() const {
   const Cursor& cursor = sender_.cursor();
@@ -143,7 +151,7 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
     }
     return recent;
   };
-  const EndSet recent = take_changes(marks.restatements.changes);
+  const EndSet& recent = next.altered = take_changes(marks.restatements.changes);
   next.to_read = recent.within({.end = covered_after + 1us});
   next.exchanged = to_exchange(marks.restatements.changes.after(followed(), next.number));
   if (marks.restatements.erased_windows.last() > followed() &&
@@ -216,6 +224,11 @@ Task<> ChangeFollower::send(Restatement restatement) {
         std::ranges::any_of(changes, &WindowChange::must_be_read))
       restatement.to_read.add_windows({end, end + 1us}, view_->windows);
   }
+  for (const auto& [end, last_move] : last_moves_) {
+    if (last_move > restatement.number &&
+        (restatement.altered.contains(end) || restatement.rows.contains(end)))
+      restatement.to_read.add_windows({end, end + 1us}, view_->windows);
+  }
   EndSet to_read = restatement.to_read.within(left);
   std::erase_if(restatement.rows,
                 [&](const auto& rows) { return !left.contains(rows.first) || to_read.contains(rows.first); });
@@ -277,7 +290,8 @@ Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
   walk.send = [this](SharedWindowVersion window_version) -> Task<> {
     const Timestamp end = window_version->result.window.end;
     const bool is_large = window_version->is_paged() || window_version->result.rows.rows > Event::kRowsMax;
-    const bool was_sent = co_await sender_.send_restated(std::move(window_version));
+    const bool was_sent = co_await sender_.send_restated(window_version);
+    note_version(*window_version);
     if (begun_) begun_->sent_through = end;
     if (was_sent && (sender_.options().emit != Emit::kChanges || (is_large && !sender_.has_baseline(end))))
       sent_whole_.emplace_back(context_.runtime.now(), TimeRange{end, end + 1us});

@@ -30,6 +30,8 @@ class ChangeFollower {
 
   // The subscription is about to send this window as restated by itself, which counts for kWholePeriod.
   void note_restated(Timestamp end);
+  // The subscriber gets this version of a window.
+  void note_version(const WindowVersion& window_version);
 
  private:
   // Changed windows that wait for their kWholePeriod to pass, by the last restatement that they surely have.
@@ -43,6 +45,7 @@ class ChangeFollower {
     uint32_t number = 0;
     Timestamp finals_through = kBeginningOfTime;  // These must be sent first.
     EndSet announced;                             // They are before restate_within, or a chosen beginning.
+    EndSet altered;                               // The others.
     EndSet to_read;
     EndSet exchanged;                           // See Sender::to_exchange().
     Timestamp sent_through = kBeginningOfTime;  // By a try that failed. The cursor may not have moved.
@@ -84,6 +87,8 @@ class ChangeFollower {
   // hold for those only after that restatement.
   Timestamp ahead_through_;
   uint32_t ahead_until_ = 0;
+  // By end, the WindowVersion::last_move of the subscriber's windows that are ahead of its restatement.
+  std::map<Timestamp, uint32_t> last_moves_;
   TaskScope tasks_;
 };
 

@@ -247,6 +247,7 @@ Task<> ViewSubscription::send_final(SharedWindowVersion final, Priority priority
   }
   if (final->result.window.end <= passed_through_ && final->result.status == Status::kRestated)
     changes_->note_restated(final->result.window.end);
+  changes_->note_version(*final);
   co_await sender_.send_final(std::move(final), priority, more_follows);
 }
 

@@ -1,0 +1,52 @@
+# Shards that agree
+
+## The problem
+
+A window is put together from one piece for each shard. Each merger pulled its own snapshot of every partition, so a record that [moved between groups](bugs/regroup-2-shards-halve-a-move.md) could be in two pieces, or in none.
+
+## Options
+
+| option | why it was taken or left |
+|---|---|
+| Panes stand only at places that the log names, such as a seal or a restatement | A read must count pending changes, which lie at no such place. A leader that reads a stale stretch has only its newest snapshot, and could not go back |
+| The mergers make their rounds in step | They have lanes, rests and catching up of their own, and fail over alone. One slow set on one shard would hold up all |
+| The first shard pulls, and tells the others its counts | Every final would take one more hop, and two pulls in a row, though nearly none meets a move |
+| Compare the counts, and try again until they are equal | Under constant changes they never are |
+| Compare, and compute the window from its records if they differ | It is right, but each difference costs a scan of the table |
+| Compare, make differences rare at the leaders, and scan as the last resort | Taken. Only the comparison has to be right, and the rest may fail at any moment |
+
+## What is compared
+
+Only a change that removes a row can make a record count twice. So `AsOf` has a digest of the counts, and the last restatement that has such a change in the window's time.
+Pieces agree if the digests are equal, or if each has all of the other's last such restatement. Steady late records, and corrections of other times, therefore cost nothing.
+
+`Basis::changes` looked as if it would do, but it sums up the rounds that a merger has made. Two shards with the same records differ in it for good after one failover.
+
+Corrections of open panes are not counted as changes. But a leader starts a new series of parts whenever it mends one, and all shards get the same series, so their digest serves.
+
+## What makes them agree
+
+1. A leader keeps the snapshots of a seal for 3 s, and answers the other shards from the oldest that will do.
+2. A reader's pull must be fresh, so it cannot use those. After a difference, readers' pulls wait up to 100 ms at each leader for the other shards', and all get one snapshot.
+3. After four answers that differ, the reader computes those windows from the records.
+
+In `Moves`, with six simulated nodes and a merger that stalls as each window closes:
+
+| | wrong messages in the four tests of subscribers | wrong windows in 30 reads of four |
+|---|---|---|
+| before | 22 | 28 |
+| shared snapshots alone | 4 | 33 |
+| the comparison, with or without those | 0 | 0 |
+
+With stalls of 50 ms, shared snapshots took the repeated reads for a subscriber of changes from 7 to none. In 100 reads under hundreds of moves a second, none needed a third try or a scan.
+
+## Traps
+
+- A new merger bounds what its predecessor may have given out by the seal and the last restatement in its first answer. Those two must come from the newest snapshot, even if the panes do not.
+- Row changes lead from the versions that mergers gave out. A subscriber whose version is newer than those rows, or came from the records, has its window read again.
+- A shard whose rows did not change says nothing, yet may be the one that differs, as when a record leaves and comes back. So it publishes empty row changes whenever it is ahead.
+
+## What is not promised
+
+One change of a small dimension, like an `UPDATE` of many meters, reaches the partitions one by one. A result in between has it for some partitions' records only, and counts each record once.
+Revisions of a set with over a million changed groups a round are not made in step. If it is grouped by a column that can change, constant corrections of open records can leave it with few revisions.

@@ -1,0 +1,27 @@
+// Tells whether the shards' pieces of a window may be put together.
+//
+// A *move* is a change that replaces or deletes a record, or joins it to another row. It may take the record
+// from a group of one shard to a group of another. Pieces of which only one has it would then count the
+// record twice, or not at all.
+#pragma once
+
+#include <cstdint>
+
+namespace millrace::window {
+
+// The moves that some panes have. It is all zeros if no record can change its shard.
+struct AsOf {
+  bool agrees_with(const AsOf& other) const {
+    return !is_torn && !other.is_torn && open_series == other.open_series &&
+           (counts == other.counts || (last_move <= other.restated && other.last_move <= restated));
+  }
+  bool operator==(const AsOf&) const = default;
+
+  uint64_t counts = 0;       // A digest of each partition's count of changes.
+  uint32_t restated = 0;     // They have every change through this restatement,
+  uint32_t last_move = 0;    // and no move of any after this one.
+  uint64_t open_series = 0;  // A digest of the open panes' Receipt::series, which a move there changes.
+  bool is_torn = false;      // They may have half of a move, since they are stale.
+};
+
+}  // namespace millrace::window

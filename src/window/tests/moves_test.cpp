@@ -1,0 +1,142 @@
+// Records keep moving between the groups of two shards. Every result must count each of them once.
+#include "feed/edit.h"
+#include "window/tests/cluster.h"
+
+namespace millrace::window {
+namespace {
+
+constexpr Timestamp kBegin = sim::World::kStart - 3h;
+constexpr int kMeters = 16;
+constexpr int kPanes = 12;
+constexpr int kPanesPerWindow = 3;
+
+class Moves : public ClusterTest {
+ protected:
+  // Each record of a window has a bit of its own in sum(load).
+  void SetUp() override {
+    form(6, 1, {.allowed_lateness = std::nullopt});
+    view = &create({.window = {kPanesPerWindow * 10s, 10s}, .keys = {"district"}});
+    ASSERT_EQ(table->shards.size(), 2);
+    std::vector<Record> all;
+    all.reserve(size_t{kPanes} * kMeters);
+    for (int i = 0; i < kPanes * kMeters; ++i)
+      all.push_back({i % kMeters, kBegin + i / kMeters * 10s, i % 8, "day",
+                     int64_t{1} << i % (kPanesPerWindow * kMeters)});
+    write({}, kBegin);
+    write(all, sealed());
+    world->run_for(5s);
+  }
+
+  Timestamp sealed() const { return kBegin + sealed_panes * 10s; }
+
+  // In the last two sealed panes and the first open one.
+  Task<> keep_moving(int meter, Duration pause) {
+    while (is_moving) {
+      Record& record = records[(sealed_panes - world->random().below(3)) * kMeters + meter];
+      feed::Edits edits{batch_of(std::array{record})};
+      record.district = static_cast<int32_t>(world->random().below(8));
+      edits.replacements = batch_of(std::array{record});
+      co_await feed::edit(*router, table, edits, router->runtime().now() + 50s);
+      co_await sleep(router->runtime(), jittered(router->runtime(), pause));
+    }
+  }
+
+  void start_moving(Duration pause) {
+    for (int meter = 0; meter < kMeters; ++meter) movers.spawn(keep_moving(meter, pause));
+  }
+
+  void stop_moving() {
+    is_moving = false;
+    world->run_for(40s);
+  }
+
+  static void expect_each_once(TimeRange window, const Lines& rows) {
+    if (window.begin < kBegin || window.end > kBegin + kPanes * 10s) return;
+    int64_t sum = 0;
+    for (const std::string& row : rows) sum += std::stoll(row.substr(row.find('|', row.find('|') + 1) + 1));
+    EXPECT_EQ(sum, (int64_t{1} << kPanesPerWindow * kMeters) - 1) << "at " << (window.end - kBegin) / 1s;
+  }
+
+  size_t bystander() { return (merger_of(view->def) + 1) % nodes.size(); }
+
+  // Closes the windows one by one, while a merger stalls for that long.
+  void follow(Emit emit, Duration stall) {
+    subscribe(bystander(), {.views = {view->def}, .emit = emit, .from = kBegin});
+    const Told& subscriber = told[view->def->id];
+    sim::Machine& merger = *nodes[merger_of(view->def)].machine;
+    start_moving(60ms);
+    while (sealed_panes + 1 < kPanes) {
+      world->run_for(1700ms);
+      ++sealed_panes;
+      merger.pause();
+      world->schedule(stall, [&merger] { merger.resume(); });
+      write({}, sealed());
+      EXPECT_TRUE(world->run_until([&] { return subscriber.final_through >= sealed(); }, 5s));
+    }
+    stop_moving();
+    expect_finals(*view);
+    Told again;
+    for (const EventPtr& event : subscriber.events) {
+      again.take(*event, 1);
+      if (event->type != Event::Type::kWindow) continue;
+      SCOPED_TRACE(name_of(event->status));
+      expect_each_once(event->window, again.windows[event->window.end].lines());
+    }
+  }
+
+  void read_often(size_t node, int times, Duration between_moves) {
+    start_moving(between_moves);
+    for (int turn = 0; turn < times; ++turn) {
+      const std::vector<WindowResult> results =
+          read(node, {.view = view->def, .ends = {sealed(), sealed() + 31s}});
+      EXPECT_EQ(results.size(), 4);
+      for (const WindowResult& result : results) expect_each_once(result.window, lines_of(result.rows));
+    }
+    stop_moving();
+  }
+
+  const TestView* view = nullptr;
+  int sealed_panes = kPanesPerWindow;
+  bool is_moving = true;
+  TaskScope movers;
+};
+
+TEST_F(Moves, FinalsAndRevisionsCountEachRecordOnceWithoutAScan) {
+  follow(Emit::kAll, 50ms);
+  EXPECT_EQ(told[view->def->id].open().begin()->second,
+            view->model.results(records, {sealed() + 1us, sealed() + 11s}).begin()->second);
+  EXPECT_EQ(metric("window_recomputations_total"), 0);
+}
+
+TEST_F(Moves, SoDoFinalsWhenAMergerStallsForLong) { follow(Emit::kFinal, 3500ms); }
+
+TEST_F(Moves, SoDoesAWindowAfterEachOfItsRowChanges) {
+  follow(Emit::kChanges, 50ms);
+  EXPECT_EQ(metric("window_shard_disagreements_total"), 0);
+}
+
+TEST_F(Moves, SoDoRowChangesWhenAMergerStallsForLong) { follow(Emit::kChanges, 3500ms); }
+
+TEST_F(Moves, SoDoReadsOfClosedAndOpenWindowsWithoutAScan) {
+  read_often(bystander(), 30, 5ms);
+  EXPECT_GT(metric("window_shard_disagreements_total"), 0);
+  EXPECT_EQ(metric("window_recomputations_total"), 0);
+}
+
+TEST_F(Moves, WindowsComeFromTheRecordsIfTheShardsNeverMeet) {
+  const size_t reader = bystander();
+  sim::Machine& merger = *nodes[merger_of(view->def)].machine;
+  const auto stutter = [&]() -> Task<> {
+    for (; is_moving; co_await sleep(router->runtime(), 100us)) {
+      merger.pause();
+      co_await sleep(router->runtime(), 150ms);
+      merger.resume();
+    }
+  };
+  movers.spawn(stutter());
+  read_often(reader, 1, 200ms);
+  EXPECT_GT(metric("window_recomputations_total"), 0);
+}
+
+}  // namespace
+}  // namespace millrace::window
