@@ -1,6 +1,7 @@
 // Places in Kafka's logs.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -29,6 +30,9 @@ struct Stretch {
   int64_t first = 0;
   int64_t last = 0;
 };
+
+// Has the message before that offset. The marker of a transaction may lie between.
+inline Stretch just_before(int64_t offset) { return {std::max<int64_t>(offset - 2, 0), offset - 1}; }
 
 // Of a run of messages, to tell whether a second reading gave the same.
 struct Digest {

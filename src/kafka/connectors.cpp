@@ -7,7 +7,8 @@
 namespace millrace::kafka {
 namespace {
 
-constexpr size_t kQueueBytes = size_t{2} << 20;
+constexpr size_t kQueueBytesMin = size_t{32} << 10;
+constexpr size_t kQueueBytesMax = size_t{2} << 20;
 
 // librdkafka times its waits by the time of day, so they last for hours if that is set back.
 template <class Work, class T = std::invoke_result_t<Work&, std::stop_token>>
@@ -22,13 +23,16 @@ class BackReader final : public publication::TopicReader {
              const publication::TopicAddress& address)
       : calls_(calls), topic_(address.topic) {
     const Properties connection = for_consumers(parse_producer_connection(address.connection));
-    gauge_ = closing_aside<Consumer>(handles, connection, Tuning{Purpose::kGauging, kQueueBytes});
-    consumer_ = closing_aside<Consumer>(handles, connection, Tuning{Purpose::kLooking, kQueueBytes, 10ms});
+    // Readers of one size share a client.
+    const size_t bytes = std::clamp(std::bit_ceil(address.room_bytes), kQueueBytesMin, kQueueBytesMax);
+    gauge_ = closing_aside<Consumer>(handles, connection, Tuning{Purpose::kGauging, bytes});
+    consumer_ = closing_aside<Consumer>(handles, connection, Tuning{Purpose::kLooking, bytes, 10ms});
   }
 
   Task<std::vector<Offsets>> offsets() override {
     return watched(calls_, [gauge = gauge_, topic = topic_](const std::stop_token&) {
-      const std::vector<TopicPartition> partitions = or_throw(gauge->list_partitions(topic));
+      const std::vector<TopicPartition> partitions =
+          or_throw(gauge->list_partitions(topic, kFirstAnswerWithin));
       const kafka::Offsets firsts = gauge->first_offsets(partitions);
       const kafka::Offsets ends = gauge->end_offsets(partitions);
       if (firsts.size() != partitions.size() || ends.size() != partitions.size())

@@ -15,7 +15,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr int kBrokerTimeoutMillis = 3000;
+constexpr int kBrokerTimeoutMillis = kBrokerTimeout / 1ms;
 constexpr int32_t kNoLeader = -1;
 constexpr std::chrono::milliseconds kWaitForFirst = 500ms;
 // Large batches are what makes a record cheap in every later stage.
@@ -158,18 +158,18 @@ std::shared_ptr<rd_kafka_topic_t> Consumer::open_topic(const std::string& name) 
   return {topic, rd_kafka_topic_destroy};
 }
 
-Result<std::vector<TopicPartition>> Consumer::list_partitions(const std::string& topic) {
-  const Result<Leaders> leaders = list_leaders(topic);
+Result<std::vector<TopicPartition>> Consumer::list_partitions(const std::string& topic, Duration patience) {
+  const Result<Leaders> leaders = list_leaders(topic, patience);
   if (!leaders) return std::unexpected(leaders.error());
   const auto partitions = std::views::keys(*leaders);
   return std::vector(partitions.begin(), partitions.end());
 }
 
-Result<Consumer::Leaders> Consumer::list_leaders(const std::string& name) {
+Result<Consumer::Leaders> Consumer::list_leaders(const std::string& name, Duration patience) {
   const std::string what = "topic " + name;
   const std::shared_ptr<rd_kafka_topic_t> topic = open_topic(name);
   const rd_kafka_metadata_t* answer = nullptr;
-  expect_success(rd_kafka_metadata(handle_->get(), 0, topic.get(), &answer, kBrokerTimeoutMillis), what);
+  expect_success(rd_kafka_metadata(handle_->get(), 0, topic.get(), &answer, patience / 1ms), what);
   const Owned<const rd_kafka_metadata_t, rd_kafka_metadata_destroy> metadata(answer);
   handles_->note_brokers(connection_, metadata->broker_cnt);
   Leaders leaders;

@@ -15,6 +15,7 @@ namespace millrace::kafka {
 
 inline constexpr std::string_view kNoSuchPartition = "42704";
 inline constexpr std::string_view kOutOfRange = "22003";
+inline constexpr Duration kBrokerTimeout = 3s;
 
 // Where the logs end, for the partitions whose brokers have answered.
 struct Ends {
@@ -38,7 +39,8 @@ class Consumer {
   ~Consumer();
 
   // Waits. Fails with what a broker has against this topic alone, such as that it is missing.
-  Result<std::vector<TopicPartition>> list_partitions(const std::string& topic);
+  Result<std::vector<TopicPartition>> list_partitions(const std::string& topic,
+                                                      Duration patience = kBrokerTimeout);
   // Wait. For each partition, the offset of its oldest message, and the one that its next will have. Only for
   // kGauging does the latter count what an open transaction keeps from readers.
   Offsets first_offsets(const std::vector<TopicPartition>& partitions);
@@ -81,7 +83,7 @@ class Consumer {
   using Received = std::unique_ptr<rd_kafka_message_s, DestroyMessage>;
 
   std::shared_ptr<rd_kafka_topic_s> open_topic(const std::string& name) const;
-  Result<Leaders> list_leaders(const std::string& topic);
+  Result<Leaders> list_leaders(const std::string& topic, Duration patience = kBrokerTimeout);
   Offsets offsets_at(const std::vector<TopicPartition>& partitions, int64_t end);
   void start(const Offsets& offsets);
   void stop(const TopicPartition& partition);

@@ -16,7 +16,7 @@ namespace {
 
 // librdkafka decompresses a whole answer at once, whatever its queue holds.
 constexpr size_t kExpansion = 32;
-constexpr size_t kFetchBytesMin = 64 << 10;
+constexpr size_t kFetchBytesMin = 4 << 10;
 constexpr const char* kServers = "bootstrap.servers";
 
 using Config = Owned<rd_kafka_conf_t, rd_kafka_conf_destroy>;

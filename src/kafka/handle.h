@@ -17,6 +17,9 @@ inline constexpr std::string_view kTooManyClients = "53300";
 // A handle that has this property is a producer.
 inline constexpr const char* kTransactionalId = "transactional.id";
 
+// For a new client, which must connect and log in first.
+inline constexpr Duration kFirstAnswerWithin = 10s;
+
 enum class Purpose : uint8_t {
   kReading,  // Shared by a subscription's readers. The next two are shared by all that connect alike.
   kLooking,  // For second readings, which would lose a reader its place.
@@ -32,6 +35,8 @@ struct Tuning {
   // librdkafka stops fetching into a queue that has either this much.
   size_t queued_value_bytes() const { return queue_bytes; }
   size_t queued_messages() const { return queue_bytes / 256; }
+  // Of a full queue, with its own record of each message.
+  size_t memory_bytes() const { return 3 * queue_bytes; }
 };
 
 // Thread-safe.

@@ -62,7 +62,7 @@ void Producer::check_topic() {
   const std::string what = fmt::format("topic {}", rd_kafka_topic_name(topic_.get()));
   const rd_kafka_metadata_t* answer = nullptr;
   if (const rd_kafka_resp_err_t code =
-          rd_kafka_metadata(handle_->get(), 0, topic_.get(), &answer, kBrokerTimeoutMillis);
+          rd_kafka_metadata(handle_->get(), 0, topic_.get(), &answer, kFirstAnswerWithin / 1ms);
       code != RD_KAFKA_RESP_ERR_NO_ERROR)
     fail(what, rd_kafka_err2str(code));
   const Owned<const rd_kafka_metadata_t, rd_kafka_metadata_destroy> metadata(answer);

@@ -21,6 +21,7 @@ using feed::Outcome;
 using feed::Progress;
 
 constexpr size_t kFeedsAtOnce = 32;
+constexpr size_t kLoadBytesWanted = size_t{256} << 10;  // Each load costs several round trips.
 // A shorter one is as quickly read twice.
 constexpr int64_t kBacklogMin = 1000;
 // A successor may have another broker or password, because these no longer work.
@@ -53,7 +54,7 @@ Reader::Reader(const Surroundings& surroundings, const catalog::SourceDef& sourc
       connection_(std::move(connection)),
       number_(number),
       confirm_place_(std::move(confirm_place)),
-      queue_bytes_(std::clamp(runtime_.memory().limit_bytes() / 64, size_t{2} << 20, size_t{128} << 20)) {
+      queue_bytes_allowed_(surroundings.queue_bytes) {
   if (settings_.is_enabled) {
     ++runtime_.metrics()["kafka_readers_started_total"];
   } else {
@@ -75,6 +76,7 @@ Task<> Reader::run() {
     discovered_.clear();
     unmarked_.clear();
     positions_.clear();
+    charge_.set(0);
     co_await sleep(runtime_, kRetryDelay);
   }
 }
@@ -112,6 +114,7 @@ void Reader::note_commits() {
 Task<> Reader::connect_and_read() {
   co_await catalog_.sync_if_out_of_touch();
   properties_ = connection_();
+  queue_bytes_ = queue_bytes_allowed_;
   registry_ = std::make_shared<Registry>(take_registry_access(properties_));
   gauge_ = co_await open_consumer(Purpose::kGauging);
   if (!settings_.is_enabled) co_return co_await close_passes_left_open();
@@ -259,7 +262,14 @@ Task<> Reader::skip_history(std::string topic, std::vector<TopicPartition> parti
   }
   if (!with_offsets(partitions).empty()) co_return;  // A dimension has no feeds.
   Bookmarks starts;
-  for (const auto& [partition, end] : ends) starts[partition] = {end};
+  Stretches before;
+  for (const auto& [partition, end] : ends) {
+    starts[partition] = {end};
+    if (end > 0) before[partition] = just_before(end);
+  }
+  // Or a reader that took over at once could not tell if the topic had been replaced.
+  for (const auto& [partition, digest] : co_await read_again(before, kPatienceMin))
+    starts[partition].last_message = digest.last;
   co_await blocking(runtime_, [consumer = consumer_, partitions, starts] {
     if (consumer->committed(partitions).empty()) consumer->commit_and_wait(starts);
     return true;
@@ -349,12 +359,14 @@ Task<Polled> Reader::poll(Load& load) {
   const auto has_transform = [](const auto& rule) { return rule.second.contains("transform"); };
   // A record takes every column's width once it is decoded, however short its message is.
   const Consumer::PollLimits limits{
-      .bytes = queue_bytes_ / 8,
+      .bytes = std::max(queue_bytes_ / 8, std::min(queue_bytes_, kLoadBytesWanted)),
       .records = queue_bytes_ / lsm::slot_bytes(types_of(router_.table(table_)->schema)) + 1,
       .only_values = settings_.transform.empty() && std::ranges::none_of(source()->rules, has_transform)};
   Polled polled = std::move(*co_await blocking(
       runtime_, [consumer = consumer_, limits] { return std::make_shared<Polled>(consumer->poll(limits)); }));
   note_commits();
+  charge_.set(consumer_->is_drained() ? 0 : Tuning{.queue_bytes = queue_bytes_}.memory_bytes());
+  if (queue_bytes_ != queue_bytes_allowed_) throw Error(kStartAgain, "");
   for (const auto& [partition, messages] : polled) co_await note_polled(partition, messages);
   std::erase_if(polled, [](const auto& entry) { return !entry.second.next_offset; });
   if (consumer_->is_drained()) co_await check_for_stalls();

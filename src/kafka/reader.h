@@ -19,6 +19,7 @@ struct Surroundings {
   std::shared_ptr<Handles> handles;
   std::shared_ptr<query::QueryPool> query_pool;
   format::MakeSpoolFile make_spool_file;
+  size_t queue_bytes = 0;  // What each may have fetched ahead. It falls as they become more.
 };
 
 // It runs from its construction, and starts again from the committed offsets after any error. Two readers of
@@ -194,7 +195,9 @@ class Reader {
   uint32_t number_;
   std::function<Task<Result<>>()> confirm_place_;
   Instant started_at_ = runtime_.now();
-  size_t queue_bytes_;  // Its share of the node's memory, for what librdkafka has fetched ahead.
+  const size_t& queue_bytes_allowed_;
+  size_t queue_bytes_ = 0;  // What that was when it connected.
+  MemoryCharge charge_{runtime_.memory()};
 
   Properties properties_;
   std::shared_ptr<Registry> registry_;

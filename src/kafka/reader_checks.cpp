@@ -13,9 +13,6 @@ constexpr int64_t kSlownessMax = 16;
 constexpr Duration kStall = 6s;
 constexpr Duration kLongWaitsLast = 60s;
 
-// The marker of a transaction may lie between.
-Stretch just_before(int64_t offset) { return {std::max<int64_t>(offset - 2, 0), offset - 1}; }
-
 }  // namespace
 
 Task<std::map<TopicPartition, Digest>> Reader::read_again(Stretches stretches, Duration patience) {

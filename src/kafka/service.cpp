@@ -57,6 +57,7 @@ Task<> Service::keep_placing() {
   Metrics::Value& lag = runtime_.metrics()["kafka_lag_messages"];
   while (true) {
     follow(*catalog_.state());
+    divide_memory();
     uint64_t messages = 0;
     uint64_t setting_aside = 0;
     for (auto& [id, subscription] : subscriptions_) {
@@ -113,6 +114,24 @@ void Service::finish_readers(Subscription subscription) {
   finishing_.push_back(std::move(subscription));
 }
 
+// A reader runs where this is led.
+consensus::GroupId Service::group_of(const Subscription& subscription, uint32_t reader) const {
+  const partition::TablePtr table = catalog::find(catalog_.state()->tables, subscription.source->table);
+  return partition::group_id(table->colocate_with != 0 ? table->colocate_with : table->id, reader);
+}
+
+// Among all the readers that elections could bring here, so that a failover changes nobody's share.
+void Service::divide_memory() {
+  size_t readers = 0;
+  for (const auto& [id, subscription] : subscriptions_) {
+    for (uint32_t number = 0; subscription.settings.is_enabled && number < subscription.settings.readers;
+         ++number)
+      readers += groups_.find(group_of(subscription, number)) != nullptr ? 1 : 0;
+  }
+  const size_t share = runtime_.memory().limit_bytes() / 8 / std::max<size_t>(std::bit_ceil(readers), 8);
+  surroundings_.queue_bytes = std::clamp(share, size_t{32} << 10, size_t{128} << 20);
+}
+
 void Service::place_readers(Subscription& subscription) {
   const auto came_before = [&](const Subscription& old) {
     return old.source->name == subscription.source->name;
@@ -121,12 +140,10 @@ void Service::place_readers(Subscription& subscription) {
   const auto connection = [this, source = subscription.source] {
     return whole_connection(*source, offsets_owner(*catalog_.state()), vault_);
   };
-  const partition::TablePtr table = catalog::find(catalog_.state()->tables, subscription.source->table);
-  const partition::TableId holder = table->colocate_with != 0 ? table->colocate_with : table->id;
   const bool has_work = subscription.settings.is_enabled ||
                         has_open_pass(*catalog::find(catalog_.state()->sources, subscription.source->id));
   for (uint32_t number = 0; number < subscription.settings.readers; ++number) {
-    const consensus::GroupId id = partition::group_id(holder, number);
+    const consensus::GroupId id = group_of(subscription, number);
     if (const consensus::Group* group = groups_.find(id); has_work && group != nullptr && group->leading()) {
       // Another node may have led meanwhile.
       if (std::exchange(subscription.terms[number], group->term()) != group->term())

@@ -35,6 +35,8 @@ class Service {
   Task<> keep_placing();
   void follow(const catalog::State& state);
   void finish_readers(Subscription subscription);
+  consensus::GroupId group_of(const Subscription& subscription, uint32_t reader) const;
+  void divide_memory();
   void place_readers(Subscription& subscription);
   Task<> keep_closing_feeds(std::shared_ptr<const catalog::SourceDef> dropped);
   Task<> close_feeds(std::shared_ptr<const catalog::SourceDef> dropped);

@@ -68,6 +68,7 @@ struct TopicAddress {
   std::string connection;  // As the user gave it, with its passwords.
   std::string topic;
   std::string producer_id;
+  size_t room_bytes = 0;  // Its readers fetch about this much ahead.
 };
 
 struct Connectors {

@@ -141,17 +141,16 @@ class Sender::Attempt {
                                            webhook_of(def_, surroundings_.vault),
                                            WebhookSink::Names{def_.name, id}, checkpoint_, advance, observer);
     }
+    const size_t room =
+        surroundings_.key_bytes_max / std::max<size_t>(surroundings_.catalog.state()->publications.size(), 4);
     return std::make_unique<TopicSink>(
         runtime_,
         surroundings_.connectors.open_topic(
-            {connection_of(def_, surroundings_.vault), def_.options.at(kTopic), id}),
-        TopicSink::Options{
-            .id = id,
-            .has_sent = checkpoint_.position().first_end != kEndOfTime ||
-                        !sender_.clock_->reading().marks.restatements.losses.empty(),
-            .room = {surroundings_.key_bytes_max /
-                         std::max<size_t>(surroundings_.catalog.state()->publications.size(), 4),
-                     surroundings_.windows.spill_space()}},
+            {connection_of(def_, surroundings_.vault), def_.options.at(kTopic), id, room}),
+        TopicSink::Options{.id = id,
+                           .has_sent = checkpoint_.position().first_end != kEndOfTime ||
+                                       !sender_.clock_->reading().marks.restatements.losses.empty(),
+                           .room = {room, surroundings_.windows.spill_space()}},
         observer);
   }
 

@@ -18,7 +18,7 @@ from functools import cache
 from harness.checksum import crc32c
 
 UNKNOWN_TOPIC, OUT_OF_RANGE, DENIED, UNSUPPORTED_VERSION = 3, 1, 29, 35
-PRODUCE, FETCH, LIST_OFFSETS = 0, 1, 2
+PRODUCE, FETCH, LIST_OFFSETS, METADATA, COMMIT, API_VERSIONS = 0, 1, 2, 3, 8, 18
 
 
 def text(value: str) -> bytes:

@@ -1,13 +1,14 @@
 """No offset is committed past a message that is neither saved, set aside nor recorded as lost."""
 
 import json
+import struct
 from collections.abc import Callable, Iterator
 from contextlib import closing
 from datetime import timedelta
 
 import pytest
 
-from harness.changing_broker import DENIED, ChangingBroker
+from harness.changing_broker import COMMIT, DENIED, FETCH, OUT_OF_RANGE, ChangingBroker, Request
 from harness.cluster import Cluster, eventually
 from harness.meters import START, at, reading
 from harness.topics import ChangingTopic, first_reader, readers_started
@@ -79,6 +80,39 @@ def test_nothing_behind_a_damaged_batch_is_read(make_topic: Callable[..., Changi
     eventually(lambda: topic.count() == 200 and topic.readers("state, last_loss") == {("running", None)})
 
 
+def test_a_reader_that_starts_at_a_damaged_batch_shows_its_lag_and_no_loss(shared_cluster: Cluster,
+                                                                           topic: ChangingTopic) -> None:
+    broker, log = topic.broker, read_from_start(topic)
+    topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} DISABLE")
+    eventually(lambda: topic.readers("state") == {("disabled",)})
+    broker.damage[100] = IN_A_VALUE
+    log += topic.messages(100)
+    started = readers_started(shared_cluster) + 1   # One that an election starts has met no damage yet.
+    topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} ENABLE")
+    eventually(lambda: topic.readers("state, lag") == {("failing", 100)})
+
+    # librdkafka can then ask for an offset that it took from the damaged bytes, which is refused.
+    version, fetch = broker.answers[FETCH]
+    refusals: list[object] = []
+
+    def refuse(request: Request) -> bytes:
+        def answer(name: str, number: int) -> bytes:
+            refusals.append(request.numbers("qi"))
+            return struct.pack(">hqqii", OUT_OF_RANGE, -1, -1, 0, 0)
+
+        if refusals or struct.unpack(">qi", request.getvalue()[-12:])[0] != 100:
+            return fetch(request)
+        request.numbers("iiiib")
+        return bytes(4) + request.by_partition(answer)
+
+    broker.answers[FETCH] = version, refuse
+    eventually(lambda: refusals)
+    broker.damage.clear()
+    topic.await_commit(200)
+    assert topic.count() == 200
+    assert topic.readers("last_loss") == {(None,)} or readers_started(shared_cluster) > started
+
+
 def test_a_loss_is_stored_before_the_offset_passes_it(cluster: Cluster) -> None:
     with closing(ChangingBroker(10)) as broker:
         topic = ChangingTopic(cluster[0], broker)
@@ -134,11 +168,24 @@ def test_a_topic_that_is_made_anew_without_its_offsets_is_a_loss(topic: Changing
     assert topic.count() == 250
 
 
-def test_a_change_is_noticed_before_any_message_was_read(topic: ChangingTopic) -> None:
+@pytest.mark.parametrize("watched", [True, False])
+def test_a_change_is_noticed_before_any_message_was_read(topic: ChangingTopic, watched: bool) -> None:
+    broker = topic.broker
+    version, commit = broker.answers[COMMIT]
+
+    def keep_only_the_first(request: Request) -> bytes:
+        """Of the old log."""
+        broker.keeps_offsets = not broker.offsets or topic.seconds > 100
+        return commit(request)
+
+    broker.answers[COMMIT] = version, keep_only_the_first
     topic.make(topic.messages(100))
     topic.subscribe("latest")
-    eventually(lambda: topic.broker.offsets[topic.table, 0][1])  # The checksum, for a reader that takes over.
+    if not watched:
+        topic.unsubscribe()
     topic.make(topic.messages(150))
+    if not watched:
+        topic.subscribe("latest")
     await_loss(topic)
     eventually(lambda: topic.count() == 150)
 

@@ -2,6 +2,7 @@
 
 import json
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import closing
 from datetime import timedelta
@@ -11,7 +12,7 @@ import pytest
 from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, TopicPartition
 
 from harness.broker import Broker
-from harness.changing_broker import FETCH, Request
+from harness.changing_broker import API_VERSIONS, FETCH, METADATA, Request
 from harness.cluster import Cluster, Node, eventually
 from harness.meters import START, at, reading
 from harness.published import Alarms, Rows
@@ -282,3 +283,25 @@ def test_a_view_on_a_view_that_joins_a_dimension(shared_cluster: Cluster,
     alarms.node.sql(f"INSERT INTO mains VALUES (2, '{at(1)}', 7)")
     eventually(lambda: alarms.copy() == {(at(20), 7): 3})
     alarms.node.sql("DROP TABLE mains CASCADE")
+
+
+def test_a_broker_that_is_slow_to_accept_a_client_is_waited_for(shared_cluster: Cluster,
+                                                                broker: TransactionalBroker) -> None:
+    version, greet = broker.answers[API_VERSIONS]
+
+    def slowly(request: Request) -> bytes:
+        time.sleep(0 if has_asked.is_set() else 1.7)   # Each connection asks twice.
+        return greet(request)
+
+    def describe(request: Request) -> bytes:
+        has_asked.set()
+        return broker.metadata(request)
+
+    has_asked = threading.Event()
+    broker.answers |= {API_VERSIONS: (version, slowly), METADATA: (0, describe)}
+    alarms = Alarms(shared_cluster[0])
+    broker.create_topic("t", 1)
+    alarms.publish(f"connector = kafka, connection = 'bootstrap.servers={broker.address}', topic = t")
+    alarms.close_window(10, {1: 10})
+    eventually(lambda: broker.delivered)
+    alarms.node.sql(f"DROP PUBLICATION {alarms.table}")

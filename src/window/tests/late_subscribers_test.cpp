@@ -368,6 +368,22 @@ TEST_F(LateSubscribers, ALongRoundOfChangesIsFollowedByNoPause) {
   EXPECT_THAT(news_as_text(view), ElementsAre(testing::StartsWith("30"), testing::StartsWith("50")));
 }
 
+TEST_F(LateSubscribers, ACursorIsNotRefusedByAnOldReadingOfTheClock) {
+  const TestView& view = create({.window = {10s, 10s}});
+  follow_a_minute(view, Emit::kChanges);
+  for (size_t node = 1; node < nodes.size(); ++node) {
+    // By the time that the node looks at the clock's answer, this is a good cursor.
+    Cursor cursor = Cursor::parse(told[view.def->id].cursor);
+    ++cursor.restated;
+    subscribe(node, {.views = {view.def}, .emit = Emit::kChanges, .after = {cursor.to_string()}});
+    nodes[node].machine->pause();
+    write_late({{100 + static_cast<int64_t>(node), kHour + 1s}}, 900ms);
+    nodes[node].machine->resume();
+    world->run_for(10s);
+    ASSERT_FALSE(subscription_error) << subscription_error->message();
+  }
+}
+
 class LateSubscribersWithAFailedRead : public LateSubscribers {
  protected:
   SubscribeRequest failing_once_at(Timestamp failing) {
