@@ -30,6 +30,8 @@ constexpr size_t kMergeInputsMin = 4;
 constexpr size_t kMergesDueMax = 4;  // In one tree. A bucket that closes after an outage brings fewer.
 constexpr size_t kMergeBytes =
     32 << 20;  // What a wide merge holds: a block of each input, and its read-ahead.
+// The program's own pages, and the buffers of the log, of links, and of running flushes and merges.
+constexpr size_t kUncountedBytes = 112 << 20;
 
 }  // namespace
 
@@ -54,7 +56,7 @@ bool Scheduler::overflows() const {
 }
 
 bool Scheduler::has_memory_to_spare() const {
-  return slices_memory_.bytes() < runtime_.memory().slices_bytes_max() / 4 * 3;
+  return slices_memory_.bytes() < slices_bytes_max_ / 4 * 3;
 }
 
 double Scheduler::memory_pressure() const {
@@ -65,13 +67,13 @@ double Scheduler::memory_pressure() const {
 
 void Scheduler::note_resident(size_t bytes) {
   const MemoryBudget& memory = runtime_.memory();
-  slices_bytes_max_ = memory.slices_bytes_max();
-  // Below this, much of what is resident may be free.
   const size_t resident_max = memory.limit_bytes() / 100 * 85;
-  if (bytes <= resident_max) return;
-  const size_t affordable = slices_memory_.bytes() - std::min(slices_memory_.bytes(), bytes - resident_max);
-  slices_bytes_max_ = std::clamp(affordable, slices_bytes_max_ / 4, slices_bytes_max_);
-  poke();
+  const size_t expected = memory.used_bytes() + std::min(kUncountedBytes, memory.limit_bytes() / 100 * 45);
+  // Below that mark, much of what is resident may be free.
+  const size_t others = std::max(expected, bytes > resident_max ? bytes : 0) - slices_memory_.bytes();
+  slices_bytes_max_ = std::clamp(resident_max - std::min(others, resident_max), memory.slices_bytes_max() / 4,
+                                 memory.slices_bytes_max());
+  if (short_of_memory()) poke();
 }
 
 size_t Scheduler::narrow_flush_rows_max() const {

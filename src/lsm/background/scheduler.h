@@ -41,8 +41,7 @@ class Scheduler {
   // they hang, until they are seen to move or none is needed.
   bool is_stuck() const { return failures_without_room_ > 1 || hung_at_.has_value(); }
 
-  // Near the node's limit, unflushed rows give up as much of their share as all else has taken beyond its
-  // own.
+  // Unflushed rows get only as much of their share as the rest of the process leaves. Call it often.
   void note_resident(size_t bytes);
 
   // No merge starts for this long from now, whatever was asked before.
