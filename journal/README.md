@@ -116,6 +116,7 @@ Entries use the names that the code had when they were written.
 - [Input that can be read in two ways](unclear-input.md)
 - [Memory that nothing counted: uploads in flight, and lists of changed groups](uploads-in-flight.md)
 - [Whoever allocates makes the room](free-pages.md)
+- [Memory that grows with the number of statements](memory-of-many.md)
 - [Reading and printing values](value-formats.md)
 - [A view on a view is recomputed from its source's rows](views-on-views.md)
 - [Standing queries](views.md)

@@ -6,4 +6,4 @@
 - **Fix.** That of [final-1](final-1-copy-keeps-the-second-values.md): one at a time. The same load reaches 159 MiB. Widening a part still does not wait for memory, so several times as many at once would pass the limit.
 - **Cost.** As there.
 - **Test.** `test_many_copies_at_once_into_a_wide_table`, seen to fail.
-- **Open in 0.5.1.** A hundred at once reached 446 MiB. That case of the test is expected to fail.
+- **The rest.** A hundred at once reached 446 to 519 MiB. Batches for wide tables now take turns, and are smaller on a crowded node: 200 MiB. See [the design](../memory-of-many.md). That case of the test was seen to fail.

@@ -28,7 +28,7 @@ namespace millrace::cli {
 namespace {
 
 constexpr Duration kCheckInterval = 500ms;
-constexpr const char* kPurgeAllArenas = "arena.4096.purge";
+constexpr Duration kExcessKeptFor = 5s;
 constexpr size_t kReserveBytesMax = 32 << 20;
 constexpr size_t kSmallNodeBytes = 512 << 20;
 constexpr size_t kCachedBytesPerCore = 96 << 20;  // By the threads of all pools.
@@ -43,6 +43,7 @@ constexpr size_t kLookEveryBytesMin = 1 << 20;
 std::atomic<bool> memory_is_tight = false;
 // Beyond this the process does not grow while the allocator has free pages.
 std::atomic<size_t> resident_bytes_max = SIZE_MAX;
+std::atomic<size_t> bytes_after_purge = 0;  // Only then is all that is resident known to be in use.
 
 uint64_t bytes_allocated_by_this_thread() {
   uint64_t bytes = 0;
@@ -84,6 +85,11 @@ void trim_thread_cache() {
   if (memory_is_tight) mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0);
 }
 
+void purge() {
+  mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);  // All arenas.
+  bytes_after_purge = resident_bytes();
+}
+
 // Free pages often do not suit a request, and busy workers touch tens of megabytes sooner than any other
 // thread would notice. So whoever allocates makes the room. Returns how much it may allocate before it looks
 // again.
@@ -96,7 +102,7 @@ void trim_thread_cache() {
   // The allocator would let a second thread go on while the first one's pages are still resident.
   static std::mutex purging;
   const std::scoped_lock lock(purging);
-  if (resident_bytes() + bytes >= bytes_max) mallctl(kPurgeAllArenas, nullptr, nullptr, nullptr, 0);
+  if (resident_bytes() + bytes >= bytes_max) purge();
   return kLookEveryBytesMin;
 }
 
@@ -144,14 +150,25 @@ std::jthread keep_within_memory(Runtime& runtime) {
       memory_is_tight = is_near_limit(runtime, 40) && !has_room_for_caches(runtime);
       if (!is_near_limit(runtime, 80)) continue;
       ++runtime.metrics()["memory_purges_total"];
-      mallctl(kPurgeAllArenas, nullptr, nullptr, nullptr, 0);
+      purge();
     }
   });
 }
 
-Task<> report_resident(Runtime& runtime, std::function<void(size_t)> listener) {
+Task<> report_resident(Runtime& runtime, std::function<void(size_t, size_t)> listener) {
+  const MemoryBudget& budget = runtime.memory();
+  MemoryCharge excess(runtime.memory());
+  Instant measured_at;
   // The sanitizers keep far more than they are asked for.
-  for (; mallctl != nullptr; co_await sleep(runtime, time_to_fill(runtime))) listener(resident_bytes());
+  for (; mallctl != nullptr; co_await sleep(runtime, time_to_fill(runtime))) {
+    const size_t usual = budget.used_bytes() - excess.bytes() + budget.limit_bytes() / 100 * 15;
+    const size_t bytes = std::max(bytes_after_purge.exchange(0), usual) - usual;
+    if (bytes >= excess.bytes() || runtime.now() - measured_at > kExcessKeptFor) {
+      excess.set(bytes);
+      measured_at = runtime.now();
+    }
+    listener(resident_bytes(), excess.bytes());
+  }
 }
 
 void tend_worker() {

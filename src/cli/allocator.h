@@ -23,7 +23,9 @@ void tend_worker();
 // reserve of free memory ahead of it.
 Task<> keep_pages_ready(Runtime& runtime);
 
-// Tells `listener` the process's resident bytes, the more often the nearer they are to the limit.
-Task<> report_resident(Runtime& runtime, std::function<void(size_t)> listener);
+// Tells `listener` the process's resident bytes, the more often the nearer they are to the limit. Near it,
+// this also charges the budget for what is in use and counted by nobody, beyond the usual, and tells that
+// too.
+Task<> report_resident(Runtime& runtime, std::function<void(size_t, size_t)> listener);
 
 }  // namespace millrace::cli

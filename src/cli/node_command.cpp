@@ -172,7 +172,7 @@ size_t threads_for(const Options& options) {
   const std::jthread purging = keep_within_memory(runtime);
   TaskScope tasks;
   tasks.spawn(keep_pages_ready(runtime));
-  tasks.spawn(report_resident(runtime, [&](size_t bytes) { node.scheduler.note_resident(bytes); }));
+  tasks.spawn(report_resident(runtime, std::bind_front(&lsm::Scheduler::note_resident, &node.scheduler)));
   tasks.spawn(node::keep_gauges(node));
   const auto issue_certificates = [&] -> Task<> {
     while (node.catalog.state()->cluster == 0) co_await node.catalog.changes().wait();

@@ -29,13 +29,13 @@ BatchCutter::BatchCutter(std::span<const Expr> values) {
   }
 }
 
-bool BatchCutter::may_cut(size_t rows) const {
-  return !strings_.empty() || rows * slot_bytes_ > kBatchBytesMax;
+bool BatchCutter::may_cut(size_t rows, size_t bytes_max) const {
+  return !strings_.empty() || rows * slot_bytes_ > std::min(bytes_max, kBatchBytesMax);
 }
 
-size_t BatchCutter::rows_that_fit(const Batch& batch, Selection rows) const {
+size_t BatchCutter::rows_that_fit(const Batch& batch, Selection rows, size_t bytes_max) const {
   const size_t count = rows ? rows->size() : batch.rows;
-  if (count <= 1 || !may_cut(count)) return std::max<size_t>(count, 1);
+  if (count <= 1 || !may_cut(count, bytes_max)) return std::max<size_t>(count, 1);
   const Rows sample = sample_of(count, rows);
   Workspace workspace;
   workspace.expect_to_fit();
@@ -51,7 +51,7 @@ size_t BatchCutter::rows_that_fit(const Batch& batch, Selection rows) const {
     row_bytes = workspace.row_bytes() / sample.size();
   }
   workspace.keep(0);
-  return std::clamp<size_t>(kBatchBytesMax / (slot_bytes_ + row_bytes), 1, count);
+  return std::clamp<size_t>(std::min(bytes_max, kBatchBytesMax) / (slot_bytes_ + row_bytes), 1, count);
 }
 
 }  // namespace millrace::expr

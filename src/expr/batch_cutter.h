@@ -11,10 +11,10 @@ class BatchCutter {
   // For somebody who computes and holds all these values for each row.
   explicit BatchCutter(std::span<const Expr> values);
 
-  // False if any batch of so many rows fits.
-  bool may_cut(size_t rows) const;
+  // False if any batch of so many rows fits. `bytes_max` can only lower the usual limit.
+  bool may_cut(size_t rows, size_t bytes_max = SIZE_MAX) const;
   // How many of the selected rows to take at a time: at least one. Strings are judged by a sample.
-  size_t rows_that_fit(const Batch& batch, Selection rows = {}) const;
+  size_t rows_that_fit(const Batch& batch, Selection rows = {}, size_t bytes_max = SIZE_MAX) const;
 
  private:
   size_t slot_bytes_ = 0;

@@ -8,6 +8,7 @@
 #include "query/exec/core/memory.h"
 #include "query/exec/core/shuffle_buffer.h"
 #include "query/service.h"
+#include "query/wide_writes.h"
 #include "window/service.h"
 
 namespace millrace::query {
@@ -40,6 +41,7 @@ struct Engine {
   std::map<uint64_t, std::weak_ptr<QueryMemory>> memories;  // By Allowance::query.
   ShuffleBuffer shuffle_buffer{runtime()};
   Admission admission{runtime()};
+  WideWrites wide_writes{runtime()};
   // Where the rows of running fragments go, by the number that the request carried.
   std::map<uint64_t, std::shared_ptr<Inbox>> inboxes;
   std::map<uint64_t, std::shared_ptr<Delegation>> delegations;  // By HelpScan::ticket.

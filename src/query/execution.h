@@ -30,6 +30,7 @@ struct CopyOptions {
   // The session's, or else the table's. Nothing if neither has one.
   std::optional<std::string> zone;
   bool is_zone_in_doubt = false;  // It is the table's, but the client may have stated another.
+  bool is_wide = false;           // See Execution::take_turn().
 };
 
 // Destroying it cancels the statement. After an exception, or after destroying a task that it returned, only
@@ -65,6 +66,8 @@ class Execution {
   virtual Task<> write_invalid(std::vector<std::string> raw_rows, std::vector<std::string> causes);
   // While the result lives, the client is not taken for silent: its rows are being kept waiting.
   virtual std::shared_ptr<void> note_wait() { return nullptr; }
+  // Before each batch is parsed, if its table is wide. See WideWrites.
+  virtual Task<std::shared_ptr<void>> take_turn() { co_return nullptr; }
   // Waits for every row's outcome. Throws unless all are saved, or the session expects rows set aside.
   virtual Task<> finish();
 

@@ -107,6 +107,8 @@ const std::vector<VirtualTable>& Service::tables() const { return engine_->virtu
 
 std::shared_ptr<QueryPool> Service::memory_pool() const { return engine_->pool; }
 
+WideWrites& Service::wide_writes() const { return engine_->wide_writes; }
+
 std::shared_ptr<SpillSpace> Service::spill_space() const { return engine_->pool->spill; }
 
 Task<> Service::cancel(int32_t pid, uint32_t key) { return cancel_by_key(*engine_, pid, key); }

@@ -29,6 +29,7 @@ namespace millrace::query {
 
 struct Engine;
 struct QueryPool;
+class WideWrites;
 
 // Who reads a virtual table.
 struct Viewer {
@@ -65,6 +66,7 @@ class Service {
 
   std::shared_ptr<SpillSpace> spill_space() const;
   std::shared_ptr<QueryPool> memory_pool() const;
+  WideWrites& wide_writes() const;
 
   // Ends the running statement of the session that has this pid and cancel key, on whichever node that is.
   Task<> cancel(int32_t pid, uint32_t key);

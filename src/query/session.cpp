@@ -98,20 +98,25 @@ Task<std::shared_ptr<Bound>> bind(SessionState& session, Environment environment
   co_return co_await bind_by_copy(session, std::move(environment), std::move(statement));
 }
 
-const Prepared& find_prepared(const SessionState& session, const char* name) {
+Task<Prepared> load(SessionState& session, const std::string& name) {
   const auto found = session.prepared.find(name);
   if (found == session.prepared.end()) throw undefined_statement(name);
-  return found->second;
+  return found->second.load(session.engine.runtime(), session.memory);
+}
+
+void check_session_limits(const SessionState& session, size_t bytes) {
+  for (const auto& [name, kept] : session.prepared)
+    bytes += name.empty() ? 0 : name.size() + kept.parsed_bytes();
+  if (session.prepared.size() - session.prepared.count("") >= kPreparedMax ||
+      bytes > session.engine.runtime().memory().limit_bytes() / 10)
+    throw Error(sqlstate::kLimitExceeded, "this session has too many prepared statements; deallocate some");
 }
 
 void keep(SessionState& session, const std::string& name, Prepared prepared) {
   if (session.prepared.contains(name))
     throw Error(code::kDuplicateStatement, "prepared statement \"{}\" already exists", name);
-  size_t bytes = prepared.statement.memory_bytes();
-  for (const auto& [other, kept] : session.prepared) bytes += kept.statement.memory_bytes();
-  if (session.prepared.size() >= kPreparedMax || bytes > session.engine.runtime().memory().limit_bytes() / 10)
-    throw Error(sqlstate::kLimitExceeded, "this session has too many prepared statements; deallocate some");
-  session.prepared.emplace(name, std::move(prepared));
+  if (!name.empty()) check_session_limits(session, prepared.statement.memory_bytes());
+  session.prepared.try_emplace(name, session.memory, std::move(prepared), name);
 }
 
 std::vector<Type> text_by_default(const ParameterTypes& known) {
@@ -136,7 +141,7 @@ std::optional<Schema> columns_of(const SessionState& session, const Prepared& pr
   if (is(&node, PG_QUERY__NODE__NODE_FETCH_STMT)) return fetch_command(session, *node.fetch_stmt).columns;
   if (!is(&node, PG_QUERY__NODE__NODE_EXECUTE_STMT)) return prepared.columns;
   const auto found = session.prepared.find(node.execute_stmt->name);
-  return found == session.prepared.end() ? std::nullopt : found->second.columns;
+  return found == session.prepared.end() ? std::nullopt : found->second.columns();
 }
 
 Task<Prepared> describe(SessionState& session, Statement statement, ParameterTypes types,
@@ -148,7 +153,7 @@ Task<Prepared> describe(SessionState& session, Statement statement, ParameterTyp
   if (std::optional<Command> command = session_command(session, prepared.statement)) {
     prepared.columns = std::move(command->columns);
   } else if (is(&node, PG_QUERY__NODE__NODE_EXECUTE_STMT)) {
-    prepared.columns = find_prepared(session, node.execute_stmt->name).columns;
+    prepared.columns = (co_await load(session, node.execute_stmt->name)).columns;
   } else if (!is(&node, PG_QUERY__NODE__NODE_PREPARE_STMT)) {
     Environment environment = environment_of(session);
     environment.parameter_types = types;
@@ -221,7 +226,7 @@ Task<ExecutionPtr> run_execute(SessionState& session, Statement statement) {
   Environment environment = environment_of(session);
   environment.catalog = co_await session.draft.catalog();
   environment.parameters.emplace();
-  Prepared prepared = find_prepared(session, execute.name);
+  Prepared prepared = co_await load(session, execute.name);
   if (execute.n_params != prepared.parameter_types.size()) {
     throw Error(code::kSyntax, "wrong number of parameters for prepared statement \"{}\"", execute.name);
   }
@@ -376,7 +381,9 @@ Task<ExecutionPtr> Session::execute(Statement statement) {
   return execute(Prepared{std::move(statement)}, {});
 }
 
-std::map<std::string, Prepared>& Session::prepared_statements() { return state_->prepared; }
+Task<Prepared> Session::load_prepared(const std::string& name) { return load(*state_, name); }
+void Session::forget_prepared(const std::string& name) { state_->prepared.erase(name); }
+SessionMemory& Session::memory() { return state_->memory; }
 void Session::keep_prepared(const std::string& name, Prepared prepared) {
   keep(*state_, name, std::move(prepared));
 }

@@ -10,7 +10,7 @@
 #include "base/time.h"
 #include "query/execution.h"
 #include "query/portals.h"
-#include "query/statement.h"
+#include "query/prepared.h"
 
 namespace millrace::catalog {
 struct Login;
@@ -19,27 +19,6 @@ struct Login;
 namespace millrace::query {
 
 class Service;
-
-// The parameters that are arrays, from 0, with the types of their elements. Their values are text, written as
-// in format/array.h.
-using ArrayParameters = std::map<uint32_t, Type>;
-
-// A statement whose names and types have been checked. Running it plans it again, against the catalog of
-// that moment.
-struct Prepared {
-  Statement statement;
-  std::vector<Type> parameter_types;
-  std::optional<Schema> columns;  // Only if running it gives Execution::Kind::kRows.
-  // Only for an INSERT of VALUES that reads no table, which Session::execute_batch() can run.
-  std::optional<size_t> rows_per_execution;
-  ArrayParameters array_parameters;
-  std::vector<uint32_t> declared_oids;  // For the wire protocol's own use.
-  bool inserts_records = false;
-  std::set<size_t> stored_parameters;  // From 0. An unclear time in these is refused: see expr::Context.
-  // The statement places local times itself, perhaps in its table's zone. So a timestamptz parameter that has
-  // no offset is to be given as a timestamp without time zone.
-  bool takes_table_zone = false;
-};
 
 // Lives on the event loop, and runs one call at a time, though several Executions may be open. Every failure
 // is a thrown Error. To cancel a call, destroy its task, but see commits().
@@ -95,10 +74,12 @@ class Session {
   // it.
   uint64_t commits() const;
 
-  // Statements by name: the extended protocol's share this map with PREPARE, DEALLOCATE and DISCARD.
-  std::map<std::string, Prepared>& prepared_statements();
-  // Adds one. Throws if the name is taken, or the session would keep too much.
+  // Statements by name: the extended protocol's are also those of PREPARE, DEALLOCATE and DISCARD, but for
+  // the unnamed one. Adding one throws if the name is taken, or there is no room.
   void keep_prepared(const std::string& name, Prepared prepared);
+  Task<Prepared> load_prepared(const std::string& name);
+  void forget_prepared(const std::string& name);
+  SessionMemory& memory();
 
   // Those that it would give now. For FETCH and EXECUTE they are those of what it names.
   std::optional<Schema> columns_of(const Prepared& prepared) const;

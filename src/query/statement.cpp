@@ -228,7 +228,19 @@ bool Statement::replaces_materialized_view() const {
 Statement Statement::part(const PgQuery__Node& tree) const {
   Statement inner = *this;
   inner.tree_ = &tree;
+  inner.is_part_ = true;
   return inner;
+}
+
+Statement::Unparsed Statement::unparsed() const {
+  return {script_->text, static_cast<size_t>(text_.data() - source().data()), is_part_};
+}
+
+Statement Statement::Unparsed::parse() const {
+  const std::vector<Statement> all = Statement::parse(source);
+  const Statement& whole = *std::ranges::find_if(
+      all, [this](const Statement& each) { return each.text().data() == each.source().data() + place; });
+  return is_part ? whole.part(*whole.tree().prepare_stmt->query) : whole;
 }
 
 std::string_view Statement::source() const { return script_->text; }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -13,6 +14,7 @@ namespace millrace::query {
 class Statement {
  public:
   static constexpr size_t kTextBytesMax = size_t{8} << 20;
+  static constexpr size_t kBytesOnLoopMax = size_t{4} << 10;  // Longer texts are for a worker to parse.
 
   // The parser recurses over its tree without looking at the stack, as do the planner and the evaluator.
   static constexpr size_t kDepthMax = 600;
@@ -39,12 +41,23 @@ class Statement {
   // What it keeps alive: that text and its tree.
   size_t memory_bytes() const;
 
+  // All that it takes to make the statement again. A part must be the query of a PREPARE.
+  struct Unparsed {
+    Statement parse() const;
+
+    std::string source;
+    size_t place;  // Of its text in that.
+    bool is_part;
+  };
+  Unparsed unparsed() const;
+
  private:
   struct Script;
 
   std::shared_ptr<const Script> script_;
   const PgQuery__Node* tree_ = nullptr;
   std::string_view text_;
+  bool is_part_ = false;
 };
 
 }  // namespace millrace::query

@@ -6,7 +6,6 @@
 namespace millrace::server {
 namespace {
 
-constexpr size_t kBytesOnLoopMax = size_t{4} << 10;
 constexpr size_t kTokensMax = 1'000'000;
 // Measured on long lists of constants, and on long strings.
 constexpr size_t kBytesPerToken = 450;
@@ -36,7 +35,7 @@ size_t estimate_tokens(std::string_view sql) {
 }
 
 Task<std::vector<query::Statement>> parse_sql(Runtime& runtime, std::string sql, InputCharge& charge) {
-  if (sql.size() <= kBytesOnLoopMax) co_return query::Statement::parse(sql);
+  if (sql.size() <= query::Statement::kBytesOnLoopMax) co_return query::Statement::parse(sql);
   const auto text = std::make_shared<const std::string>(std::move(sql));
   const size_t tokens =
       co_await offload(runtime, Priority::kIntake, [text] { return estimate_tokens(*text); });

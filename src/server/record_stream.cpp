@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/handle.h"
 #include "base/spill_space.h"
 #include "column/builder.h"
 #include "query/parse/errors.h"
@@ -16,6 +17,11 @@ void keep_with(Batch& rows, std::shared_ptr<const void> extra) {
   Bytes& values = rows.columns.front().values;
   values = {std::make_shared<std::pair<Bytes, std::shared_ptr<const void>>>(values, std::move(extra)),
             values.view()};
+}
+
+std::shared_ptr<void> released_on_loop(Runtime& runtime, std::shared_ptr<void> handle) {
+  return on_release(
+      [&runtime, handle = std::move(handle)]() mutable { runtime.post([last = std::move(handle)] {}); });
 }
 
 class SpilledInput final : public format::SpoolFile {
@@ -79,6 +85,8 @@ Task<std::optional<format::Records>> RecordStream::next() {
   for (const Instant began = runtime_.now();;) {
     if (runtime_.now() - began >= kSilenceMax && holds_records()) co_return no_records_;
     co_await make_room();
+    std::shared_ptr<void> turn;
+    if (take_turn_) turn = co_await take_turn_();
     // A source may overshoot, which should not leave a sliver for a batch of its own.
     const auto step = [reader = reader_, bytes = 2 * piece_bytes()] { return reader->next(bytes); };
     std::optional<format::Records> records;
@@ -91,8 +99,10 @@ Task<std::optional<format::Records>> RecordStream::next() {
       if (records->generation != no_records_.generation)
         no_records_ = {.batch = records->batch.take(Rows{}), .generation = records->generation};
       if (long_record_) keep_with(records->batch, std::move(long_record_));
+      if (turn) keep_with(records->batch, released_on_loop(runtime_, std::move(turn)));
       co_return records;
     }
+    turn.reset();
     if (records) continue;
     if (reader_->awaits_columns()) {
       co_await look_up_columns_();

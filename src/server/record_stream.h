@@ -42,6 +42,9 @@ class RecordStream {
   }
   // Needed with ReadOptions::may_gain_columns. The reading goes on once `look_up` has ended.
   void on_new_field(std::function<Task<>()> look_up) { look_up_columns_ = std::move(look_up); }
+  // Has each batch wait for a turn before it is parsed. It keeps that until its rows are dropped.
+  using TakeTurn = std::function<Task<std::shared_ptr<void>>()>;
+  void take_turns(TakeTurn take_turn) { take_turn_ = std::move(take_turn); }
 
  private:
   size_t piece_bytes() const;
@@ -54,6 +57,7 @@ class RecordStream {
   std::shared_ptr<format::RecordReader> reader_;
   Source source_;
   std::function<Task<>()> look_up_columns_;
+  TakeTurn take_turn_;
   InputCharge::OnWait on_wait_;
   InputCharge window_{runtime_, InputKind::kCompressionWindow};
   std::shared_ptr<InputCharge> long_record_;  // While one that is longer than a piece is arriving.

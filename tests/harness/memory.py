@@ -16,11 +16,11 @@ class TooLarge(AssertionError):
     """A node has passed its limit."""
 
 
-def peak_mib(node: Node, with_program: bool = False) -> int:
-    """By default without the pages of the program itself."""
+def peak_mib(node: Node) -> int:
+    """With the pages of the program itself."""
     assert node.process
     kib = dict(re.findall(r"(\w+):\s+(\d+) kB", Path(f"/proc/{node.process.pid}/status").read_text()))
-    return (int(kib["VmHWM"]) - (0 if with_program else int(kib["RssFile"]))) >> 10
+    return -(-int(kib["VmHWM"]) // 1024)
 
 
 def within_memory(nodes: Iterable[Node], work: Callable[[], T]) -> T:

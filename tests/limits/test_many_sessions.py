@@ -9,8 +9,6 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.known import known_issue, where_it_shows
-from harness.memory import LIMIT_MIB, peak_mib
 
 
 def test_a_full_port_refuses_logins_and_still_cancels(make_cluster: Callable[..., Cluster]) -> None:
@@ -33,19 +31,3 @@ def test_a_full_port_refuses_logins_and_still_cancels(make_cluster: Callable[...
         with pytest.raises(psycopg.errors.QueryCanceled) as cancelled:
             running.result()
         assert "timeout" not in str(cancelled.value)
-
-
-@known_issue("intake-3: the prepared statements of all sessions are not added up")
-@pytest.mark.slow
-def test_prepared_statements_of_a_pool_fit_the_memory(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = make_cluster(arguments=["--memory", f"{LIMIT_MIB}MiB"])
-    cluster.form()
-    node = cluster[0]
-    values = ", ".join(f"({row}, {row}, {row}, {row})" for row in range(300))
-    with ExitStack() as stack:
-        for _ in range(30):
-            session = stack.enter_context(node.connect())
-            for number in range(80):
-                session.execute(f"PREPARE s{number} AS VALUES {values}")
-            with where_it_shows():
-                assert peak_mib(node) <= LIMIT_MIB

@@ -67,10 +67,20 @@ def side_by_side(count: int, work: Callable[[int], int]) -> list[int]:
         return list(pool.map(work, range(count)))
 
 
+def assert_progress(cluster: Cluster, load: Callable[[], int]) -> None:
+    """Some request must succeed, unless the nodes have counted a stall or an election during this try."""
+    for _ in range(5):
+        before = cluster.disturbances()
+        if load() > 0:
+            return
+        assert cluster.disturbances() > before, "every request was refused"
+    pytest.fail("the load keeps disturbing the cluster")
+
+
 @pytest.mark.parametrize("senders, rows, note_bytes", [
     (32, 100_000, 2), (1000, 3000, 2), (8, 20, 900_000), (200, 1, 900_000), (32, 2000, 2000)])
 def test_senders_that_never_pause(small: Cluster, senders: int, rows: int, note_bytes: int) -> None:
-    eventually(lambda: sum(side_by_side(senders, lambda sender: post_for_a_while(
+    assert_progress(small, lambda: sum(side_by_side(senders, lambda sender: post_for_a_while(
         small[0], (HEADER + body for body in bodies(sender, rows, b"x" * note_bytes)), f"feed=f{sender}"))))
     assert_within_limit(small)
 
@@ -105,7 +115,8 @@ def test_copy_in_large_messages(small: Cluster) -> None:
 
 def test_compressed_bodies_with_large_windows(small: Cluster) -> None:
     body = subprocess.check_output(["zstd", "--long=25"], input=HEADER + next(bodies(0, 400, b"x" * 100_000)))
-    eventually(lambda: sum(side_by_side(20, lambda _: post_for_a_while(small[0], itertools.repeat(body)))))
+    assert_progress(small, lambda: sum(side_by_side(
+        20, lambda _: post_for_a_while(small[0], itertools.repeat(body)))))
     assert_within_limit(small)
 
 
@@ -130,7 +141,7 @@ def test_a_body_that_finds_no_room_is_not_taken_for_saved(small: Cluster) -> Non
 def test_bodies_of_invalid_rows(small: Cluster) -> None:
     body = HEADER + b"x\n1,2024-01-01Z,1,\n" * 300_000
     side_by_side(8, lambda _: post_for_a_while(small[0], [body], "on_error=aside"))
-    eventually(lambda: post_for_a_while(small[0], [body], "on_error=aside"))
+    assert_progress(small, lambda: post_for_a_while(small[0], [body], "on_error=aside"))
     assert_within_limit(small)
 
 

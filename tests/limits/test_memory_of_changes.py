@@ -7,7 +7,6 @@ from contextlib import ExitStack
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.known import known_issue, where_it_shows
 from harness.memory import LIMIT_MIB, within_memory
 from harness.meters import Meters, at
 from harness.postgres import ask
@@ -48,7 +47,6 @@ def test_uncommitted_new_tables(small: Cluster) -> None:
 
 
 @pytest.mark.slow
-@known_issue("revise-3: correcting large records takes a node past --memory", repeats=False)
 def test_a_small_request_that_corrects_large_records(small: Cluster) -> None:
     node, keys = small[0], range(1500)
     node.sql("""CREATE TABLE t (id int, ts timestamptz, s text, v int NOT NULL, PRIMARY KEY (id, ts))
@@ -61,6 +59,5 @@ def test_a_small_request_that_corrects_large_records(small: Cluster) -> None:
 
     for first in keys[::10]:
         save(keys[first:first + 10], "x" * 400_000, 1)
-    with where_it_shows():
-        within_memory(small.nodes, lambda: save(keys, "x", 2))
+    within_memory(small.nodes, lambda: save(keys, "x", 2))
     assert node.sql("SELECT DISTINCT v FROM t") == [(2,)]

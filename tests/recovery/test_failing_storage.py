@@ -57,7 +57,9 @@ def test_hanging_flushes_on_one_node_stop_no_writes(make_cluster: Callable[..., 
         cluster[0].kill()
 
 
-def test_a_crash_after_a_flush_in_the_middle_of_a_replay(make_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.parametrize("is_takeover", [False, True])
+def test_a_crash_after_a_flush_in_the_middle_of_a_replay(make_cluster: Callable[..., Cluster],
+                                                         is_takeover: bool) -> None:
     cluster = make_cluster(arguments=["--memory", "2GiB"])
     cluster.form()
     cluster[0].sql("""CREATE TABLE t (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))
@@ -69,16 +71,27 @@ def test_a_crash_after_a_flush_in_the_middle_of_a_replay(make_cluster: Callable[
     cluster[0].sql("INSERT INTO t SELECT g, to_timestamp(-g), '' FROM generate_series(600001, 900000) g")
     eventually(lambda: all(node.metric("millrace_lsm_flushes_total")
                            or node.metric("millrace_lsm_adoptions_total") for node in cluster.nodes))
-    for node in cluster.nodes:
+    leader = cluster.leader("t")
+    heirs = [node for node in cluster.nodes if node is not leader]
+    for node in [] if is_takeover else cluster.nodes:
         node.kill()
-    heirs = cluster.nodes[1:]
+    # Under half of the rows fit so many components, and the others do not fit the memory.
+    hung = cluster.directory / "hung"
+    hanging = {"LD_PRELOAD": str(cluster.compile_library("hanging_flush.c")), "COMPONENTS_MAX": "15",
+               "HUNG_FILE": str(hung)}
     for node in heirs:
         node.set_option("--memory", "128MiB")
-        node.start()
-    eventually(lambda: any(node.metric("millrace_lsm_replay_flushes_total")
-                           and node.metric("millrace_lsm_flushes_total") for node in heirs))
+        node.environment = hanging
+        node.restart()
+        if is_takeover:
+            eventually(lambda: hung.exists() or cluster.run("status", check=False).returncode == 0)
+    leader.kill()
+    eventually(hung.exists)
+    assert any(node.metric("millrace_lsm_replay_flushes_total") and node.metric("millrace_lsm_flushes_total")
+               for node in heirs)
     for node in heirs:
         node.kill()
+        node.environment = {}
     for node in heirs:
         node.start()
 

@@ -31,7 +31,7 @@ constexpr size_t kMergesDueMax = 4;  // In one tree. A bucket that closes after 
 constexpr size_t kMergeBytes =
     32 << 20;  // What a wide merge holds: a block of each input, and its read-ahead.
 // The program's own pages, and the buffers of the log, of links, and of running flushes and merges.
-constexpr size_t kUncountedBytes = 112 << 20;
+constexpr size_t kUncountedBytes = 136 << 20;
 
 }  // namespace
 
@@ -55,9 +55,7 @@ bool Scheduler::overflows() const {
   return slices_memory_.bytes() > runtime_.memory().slices_bytes_max() / 4 * 5;
 }
 
-bool Scheduler::has_memory_to_spare() const {
-  return slices_memory_.bytes() < slices_bytes_max_ / 4 * 3;
-}
+bool Scheduler::has_memory_to_spare() const { return slices_memory_.bytes() < slices_bytes_max_ / 4 * 3; }
 
 double Scheduler::memory_pressure() const {
   const double eighths =
@@ -65,13 +63,14 @@ double Scheduler::memory_pressure() const {
   return std::clamp(eighths - 7, 0.0, 1.0);
 }
 
-void Scheduler::note_resident(size_t bytes) {
+void Scheduler::note_resident(size_t bytes, size_t excess_bytes) {
   const MemoryBudget& memory = runtime_.memory();
   const size_t resident_max = memory.limit_bytes() / 100 * 85;
-  const size_t expected = memory.used_bytes() + std::min(kUncountedBytes, memory.limit_bytes() / 100 * 45);
+  const size_t expected =
+      memory.used_bytes() - excess_bytes + std::min(kUncountedBytes, memory.limit_bytes() / 100 * 70);
   // Below that mark, much of what is resident may be free.
   const size_t others = std::max(expected, bytes > resident_max ? bytes : 0) - slices_memory_.bytes();
-  slices_bytes_max_ = std::clamp(resident_max - std::min(others, resident_max), memory.slices_bytes_max() / 4,
+  slices_bytes_max_ = std::clamp(resident_max - std::min(others, resident_max), memory.slices_bytes_max() / 8,
                                  memory.slices_bytes_max());
   if (short_of_memory()) poke();
 }
@@ -81,6 +80,11 @@ size_t Scheduler::narrow_flush_rows_max() const {
 }
 
 size_t Scheduler::flush_bytes_max() const { return narrow_flush_rows_max() * kFlushBytesPerRow; }
+
+// A flush copies all the text of its rows into one buffer, which doubles as it grows.
+size_t Scheduler::flushed_text_bytes_max() const {
+  return std::min(flush_bytes_max(), std::max<size_t>(runtime_.memory().limit_bytes() / 32, 4 << 20));
+}
 
 // Wide rows make short blocks, of which a flush holds each column.
 size_t Scheduler::flush_rows_max(const Shape& shape) const {

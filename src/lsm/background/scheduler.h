@@ -42,7 +42,8 @@ class Scheduler {
   bool is_stuck() const { return failures_without_room_ > 1 || hung_at_.has_value(); }
 
   // Unflushed rows get only as much of their share as the rest of the process leaves. Call it often.
-  void note_resident(size_t bytes);
+  // `excess_bytes` of the budget stand for memory that its users have not counted.
+  void note_resident(size_t bytes, size_t excess_bytes = 0);
 
   // No merge starts for this long from now, whatever was asked before.
   void pause_merges(Duration time);
@@ -100,6 +101,7 @@ class Scheduler {
   // Bounds the time and the memory that one step of a flush takes. A larger slice makes several components.
   size_t flush_rows_max(const Shape& shape) const;
   size_t flush_bytes_max() const;
+  size_t flushed_text_bytes_max() const;
   // Likewise for a merge, which holds a decoded block and a page of the index for each input.
   size_t merge_inputs_max(const Shape& shape) const;
   // Whether entries that were deferred should wait for a flush before more of them are decoded.

@@ -349,7 +349,7 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
       runtime_, Priority::kFlush,
       [strays = plan.strays, shape = plan.shape, rules] { return split_strays(strays, shape, rules); });
   for (FlushPart& part : cut_into_parts(written, strays, scheduler_.flush_rows_max(plan.shape),
-                                        scheduler_.flush_bytes_max(), rules.settled_before)) {
+                                        scheduler_.flushed_text_bytes_max(), rules.settled_before)) {
     if (part.rows() > 0) edit.added.push_back(co_await write(std::move(part), plan));
     note_flush_step();
   }

@@ -20,8 +20,11 @@ std::optional<Excerpt> Excerpt::read(const ComponentPtr& component, const Shape&
                                      size_t bytes) {
   ComponentReader reader(component);
   BatchBuilder kept(types_of(reader.root()->zones));
-  // It is twice as wide as it will be, and its buffers may be half empty.
-  const auto overflows = [&] { return kept.memory_bytes() > 6 * bytes; };
+  // It is twice as wide as it will be, and its buffers may be half empty. Long rows may have looked
+  // small in their file, and are given up early.
+  const auto overflows = [&] {
+    return kept.memory_bytes() > std::min(6 * bytes, (size_t{2} << 20) + kept.size() * (4 << 10));
+  };
   reader.for_each_block([&](const Index& page, size_t block) {
     if (overflows() || !page.extent(block, shape.time).overlaps(time)) return;
     const Column times = reader.read(page, block, shape.time);

@@ -531,12 +531,18 @@ TEST(PackedRows, LongTextsArePackedHoweverFewTheyAre) {
 TEST_F(TreeTest, RowsGiveUpMemoryThatTheProcessLacks) {
   constexpr int kLimit = 4 << 20;
   Replica replica(world, "c:1", tuning(), {.memory_bytes = kLimit});
-  for (int64_t second = 0; replica.metric("lsm_memory_bytes") < kLimit / 5; second += 10) {
+  for (int64_t second = 0; replica.metric("lsm_memory_bytes") < kLimit / 10; second += 10) {
     replica.write(readings(second, 2000));
     world.run_for(500ms);
   }
   replica.scheduler->note_resident(kLimit / 2);
   EXPECT_TRUE(replica.scheduler->has_room());
+  {
+    MemoryCharge others(replica.scheduler->storage()->runtime.memory());
+    others.set(kLimit / 4);
+    replica.scheduler->note_resident(kLimit / 2);
+    EXPECT_FALSE(replica.scheduler->has_room());
+  }
   replica.scheduler->note_resident(size_t{2} * kLimit);
   EXPECT_FALSE(replica.scheduler->has_room());
   world.run_for(5s);

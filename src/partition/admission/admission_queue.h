@@ -5,6 +5,7 @@
 
 #include "base/async.h"
 #include "partition/admission/feed_scheduler.h"
+#include "partition/admission/memory_turns.h"
 #include "partition/admission/slowdown.h"
 #include "partition/admission/work_limit.h"
 #include "partition/admission/write_pace.h"
@@ -44,6 +45,9 @@ class AdmissionQueue {
 
   // The table's feeds that are kept waiting, or some hundreds of them.
   std::vector<Slowdown> slowdowns(TableId table) const;
+
+  // For copying the records that corrections replace, which a request's own size says nothing of.
+  MemoryTurns& copying_turns() { return copying_turns_; }
 
  private:
   struct Waiter {
@@ -104,6 +108,7 @@ class AdmissionQueue {
   uint64_t newest_finished_ = 0;
 
   MemoryCharge charge_;
+  MemoryTurns copying_turns_{runtime_, runtime_.memory().limit_bytes() / 8};
   Timer watch_;
   Instant watched_at_;
   std::multimap<std::pair<FeedKey, size_t>, Invitation> invitations_;  // By feed and working bytes.

@@ -14,7 +14,10 @@ using lsm::Verdict;
 // kept for as long as any sender waits, since sending it again would repeat the search.
 constexpr Duration kWaitMax = 2s;
 constexpr Duration kSearchedWaitMax = 30s;
-constexpr size_t kEntryBytesMax = 16 << 20;
+constexpr size_t kEntryBytesMax = 4 << 20;  // A replay holds several copies, on however small a node.
+// What one search can find of stored records: as findings, as rows to set aside, and in their entry.
+constexpr size_t kCopyingBytes = 16 << 20;
+constexpr size_t kLargeCopiesBytes = 1 << 20;
 // Panes are sealed up to a slide ahead of their windows, and mergers may be behind.
 constexpr Duration kSealingMargin = 1min;
 constexpr Duration kAsideExpiryStep = 10s;
@@ -454,32 +457,48 @@ void Leader::search_later(Part part) {
 
 Task<> Leader::search_components() {
   while (!unsearched_.empty()) {
-    const std::shared_ptr<void> delaying_beat = context_.group_commit.delay_beat();
-    std::vector<Part> parts = std::exchange(unsearched_, {});
-    const lsm::Snapshot snapshot = store_.records().disk_snapshot();
-    // One search for all, so that the longer the queue, the more rows share each block that is read.
-    lsm::Probe probe = probe_of(parts, store_.records().shape().types);
-    probe.wants_stored = context_.table->options.version_column.has_value();
-    auto search = [snapshot, probe = std::move(probe)] { return snapshot.find(probe); };
-
-    std::vector<lsm::Finding> found;
-    try {
-      found = co_await offload(context_.runtime, Priority::kIntake, std::move(search));
-    } catch (const Error&) {
-      continue;  // The senders will try again: with the next leader, if the tree has found damage.
-    }
-    for (std::span rest = found; Part& part : parts) {
-      const std::span findings = std::exchange(rest, rest.subspan(part.rows.size()));
-      for (size_t place = 0; place < part.rows.size(); ++place)
-        part.write->verdicts[part.rows[place]] = findings[place].verdict;
-      queue_corrections(part, [&](size_t place) { return findings[place]; });
-      search_later(part.take_unknown());
-      part.searched = snapshot.generation();
-      if (!part.rows.empty()) waiting_.push_back(std::move(part));
-    }
-    request_beat();
+    MemoryTurns::Turn turn;
+    if (context_.table->options.version_column)
+      turn = co_await context_.admission_queue.copying_turns().take(context_.table->id, kCopyingBytes);
+    const std::weak_ptr<const Batch> copies = co_await search_for(std::exchange(unsearched_, {}));
+    // Large ones keep the turn until they are decided and committed.
+    while (!copies.expired()) co_await sleep(context_.runtime, 2ms);
+    const auto has_large_copies = [last = last_proposed()](const Proposal& one) {
+      return one.index <= last && one.entry.aside.size() >= kLargeCopiesBytes;
+    };
+    while (turn && std::ranges::any_of(proposals_, has_large_copies)) co_await sleep(context_.runtime, 2ms);
   }
   searching_ = false;
+}
+
+Task<std::weak_ptr<const Batch>> Leader::search_for(std::vector<Part> parts) {
+  const std::shared_ptr<void> delaying_beat = context_.group_commit.delay_beat();
+  const lsm::Snapshot snapshot = store_.records().disk_snapshot();
+  // One search for all, so that the longer the queue, the more rows share each block that is read.
+  lsm::Probe probe = probe_of(parts, store_.records().shape().types);
+  probe.wants_stored = context_.table->options.version_column.has_value();
+  auto search = [snapshot, probe = std::move(probe)] { return snapshot.find(probe); };
+
+  std::vector<lsm::Finding> found;
+  try {
+    found = co_await offload(context_.runtime, Priority::kIntake, std::move(search));
+  } catch (const Error&) {
+    co_return {};  // The senders will try again: with the next leader, if the tree has found damage.
+  }
+  for (std::span rest = found; Part& part : parts) {
+    const std::span findings = std::exchange(rest, rest.subspan(part.rows.size()));
+    for (size_t place = 0; place < part.rows.size(); ++place)
+      part.write->verdicts[part.rows[place]] = findings[place].verdict;
+    queue_corrections(part, [&](size_t place) { return findings[place]; });
+    search_later(part.take_unknown());
+    part.searched = snapshot.generation();
+    if (!part.rows.empty()) waiting_.push_back(std::move(part));
+  }
+  request_beat();
+  const auto copied =
+      std::ranges::find_if(found, [](const lsm::Finding& one) { return one.stored != nullptr; });
+  co_return copied != found.end() && copied->stored->memory_bytes() >= kLargeCopiesBytes ? copied->stored
+                                                                                         : nullptr;
 }
 
 }  // namespace millrace::partition

@@ -127,6 +127,8 @@ class Leader {
   void queue_corrections(Part& part, const std::function<lsm::Finding(size_t)>& finding_of);
   void search_later(Part part);
   Task<> search_components();
+  // Returns the stored records that it has copied, if they are large.
+  Task<std::weak_ptr<const Batch>> search_for(std::vector<Part> parts);
 
   TableContext& context_;
   consensus::Group& group_;

@@ -67,7 +67,7 @@ Command bind_command(Binder& binder, const Statement& statement) {
     case PG_QUERY__NODE__NODE_EXPLAIN_STMT:
       return explain_command(binder, *node.explain_stmt);
     case PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT:
-      return declare_command(binder, *node.declare_cursor_stmt);
+      return declare_command(binder, statement);
     case PG_QUERY__NODE__NODE_COPY_STMT:
       return copy_command(binder, *node.copy_stmt);
     case PG_QUERY__NODE__NODE_INSERT_STMT:

@@ -105,7 +105,8 @@ struct Session::State {
   std::optional<Current> current;
   std::optional<Block> block;
   std::optional<SettingsAfter> settings_after;
-  std::map<std::string, Prepared> prepared;
+  SessionMemory memory{engine.runtime()};
+  std::map<std::string, KeptStatement> prepared;
   std::map<std::string, std::shared_ptr<Cursor>> cursors;
   Portals* portals = nullptr;
   uint64_t cursors_declared = 0;
@@ -147,7 +148,7 @@ Command bind_command(Binder& binder, const Statement& statement);
 Command select_command(Binder& binder, const Node& select);
 std::optional<Command> interrupt_command(Binder& binder, const Node& select);
 Command explain_command(Binder& binder, const PgQuery__ExplainStmt& explain);
-Command declare_command(Binder& binder, const PgQuery__DeclareCursorStmt& declare);
+Command declare_command(Binder& binder, const Statement& statement);
 Command copy_command(Binder& binder, const PgQuery__CopyStmt& copy);
 Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert);
 Command update_command(Binder& binder, const PgQuery__UpdateStmt& update);

@@ -82,11 +82,12 @@ class CopyIn : public Execution {
 
   // The columns that are not listed take their width too, so a wide table gets the rows in parts.
   Task<> write(Batch rows) override {
-    constexpr size_t kNullBytesMax = 1 << 20;
+    const size_t null_bytes_max =
+        std::min<size_t>(1 << 20, session_.engine.pool->batch_bytes_max(table_.size()));
     size_t null_bytes = 1;
     for (const Field& field : table_) null_bytes += field.type.width();
     for (const Field& field : columns_) null_bytes -= field.type.width();
-    const size_t part_rows = std::max<size_t>(kNullBytesMax / null_bytes, 16);
+    const size_t part_rows = std::max<size_t>(null_bytes_max / null_bytes, 16);
     if (rows.rows <= part_rows) co_return co_await write_part(std::move(rows));
     for (size_t first = 0; first < rows.rows; first += part_rows)
       co_await write_part(rows.slice(first, std::min(first + part_rows, rows.rows)));
@@ -106,6 +107,9 @@ class CopyIn : public Execution {
     return in_time(writer_->write_invalid(std::move(raw_rows), std::move(causes)));
   }
   std::shared_ptr<void> note_wait() override { return writer_->note_wait(); }
+  Task<std::shared_ptr<void>> take_turn() override {
+    return session_.engine.wide_writes.take_turn(target_.stream, note_wait());
+  }
   Task<> finish() override { count_ = co_await in_time(writer_->finish()); }
 
  private:
@@ -135,6 +139,7 @@ Task<ExecutionPtr> copy_in(SessionState& session, Target target, std::vector<uin
     if (const auto length = rule_of(target.rules(), listed[field]).length_max)
       options.rules[field].length_max = length;
   }
+  options.is_wide = target.stream && WideWrites::is_wide(*target.stream);
   if (session.settings.has_zone()) {
     options.zone = session.settings.show("TimeZone");
   } else if (target.stream) {

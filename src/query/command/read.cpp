@@ -116,6 +116,8 @@ class FetchExecution : public Execution {
     }
     const size_t count = std::min<uint64_t>(unread.rows, wanted_ - count_);
     if (count == 0) co_return std::nullopt;
+    if (count < unread.rows && !cursor_->memory_of_rows)
+      cursor_->memory_of_rows = session_.memory.hold_unread(unread.memory_bytes());
     count_ += count;
     co_return std::exchange(unread, unread.slice(count, unread.rows)).slice(0, count);
   }
@@ -196,11 +198,16 @@ Command explain_command(Binder& binder, const PgQuery__ExplainStmt& explain) {
           }};
 }
 
-Command declare_command(Binder& binder, const PgQuery__DeclareCursorStmt& declare) {
+Command declare_command(Binder& binder, const Statement& statement) {
+  const PgQuery__DeclareCursorStmt& declare = *statement.tree().declare_cursor_stmt;
+  // A plan is about as large as its tree, which is a part of that of the whole text.
+  const size_t bytes =
+      sizeof(Cursor) + statement.memory_bytes() * statement.text().size() / statement.source().size();
   refuse_if(declare.options & (kBinaryCursor | kScrollCursor), "a BINARY or SCROLL cursor");
   Query query = bind_query(binder, *declare.query);
   return {{},
-          [query = std::move(query), traits = PlanTraits(binder), &declare](SessionState& session) mutable {
+          [query = std::move(query), traits = PlanTraits(binder), &declare,
+           bytes](SessionState& session) mutable {
             // A subscription has no end, and so need not keep a block open.
             const bool held = (declare.options & kHeldCursor) || (traits.endless && !session.block);
             if (!held && !session.in_transaction())
@@ -212,6 +219,7 @@ Command declare_command(Binder& binder, const PgQuery__DeclareCursorStmt& declar
               throw Error(sqlstate::kLimitExceeded, "a session can have at most {} cursors", kCursorsMax);
             }
             const auto cursor = std::make_shared<Cursor>(session, std::move(query), traits, held);
+            cursor->memory = session.memory.hold(bytes, SessionMemory::Use::kRunning);
             cursor->number = session.cursors_declared++;
             session.cursors[declare.portalname] = cursor;
             return at_once(completed("DECLARE CURSOR"));

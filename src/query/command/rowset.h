@@ -61,6 +61,8 @@ struct Cursor {
   Schema columns;
   Rowset rows;
   Batch unread;
+  SessionMemory::Held memory;
+  SessionMemory::Held memory_of_rows;  // From the first FETCH that leaves some unread.
   bool outlasts_transaction;
   uint64_t number = 0;  // Counts the session's cursors.
   // A FETCH is under way. If it fails, its client drops the rows that it has given.

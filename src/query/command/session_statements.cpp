@@ -20,6 +20,10 @@ std::string setting_value(const PgQuery__VariableSetStmt& set) {
 
 namespace {
 
+void forget_named_statements(SessionState& session) {
+  session.prepared.erase(session.prepared.upper_bound(""), session.prepared.end());
+}
+
 // In PgBouncer's very words, each of whose statements has a semicolon.
 bool is_poolers_utc(const Statement& statement) {
   return statement.text() == "SET TimeZone='UTC'" && statement.source().starts_with("SET ") &&
@@ -73,7 +77,7 @@ std::string run_set(SessionState& session, const Statement& statement) {
 
 std::string run_deallocate(SessionState& session, const std::string& name) {
   if (name.empty()) {
-    session.prepared.clear();
+    forget_named_statements(session);
     return "DEALLOCATE ALL";
   }
   if (session.prepared.erase(name) == 0) throw undefined_statement(name);
@@ -98,7 +102,7 @@ std::string run_discard(SessionState& session, const PgQuery__DiscardStmt& disca
   if (session.block)
     throw Error(code::kActiveTransaction, "DISCARD ALL cannot run inside a transaction block");
   session.close_cursors_since(0);
-  session.prepared.clear();
+  forget_named_statements(session);
   session.settings.reset_all();
   session.settings_after.reset();
   return "DISCARD ALL";

@@ -317,6 +317,9 @@ Task<uint64_t> insert_rows(SessionState& session, Target target, Plan plan, Plan
   const std::shared_ptr<Writer> writer = co_await open_writer(session, target, std::move(take_conflicts));
   if (target.stream && !sources.empty() && session.effects.has_read(target.stream->id))
     session.effects.describe_statement({.repeats_safely = false, .is_load = false});
+  WideWrites::Turn turn;
+  if (target.stream && WideWrites::is_wide(*target.stream) && !traits.endless)
+    turn = co_await session.engine.wide_writes.take_turn(target.stream, writer->note_wait());
   if (reads_first) {
     KeptRows all(session);
     while (std::optional<Batch> batch = co_await rows.next()) {

@@ -7,6 +7,8 @@
 #include "format/print.h"
 #include "format/readers/local_times.h"
 #include "format/scan.h"
+#include "query/service.h"
+#include "query/wide_writes.h"
 #include "server/http/body_writer.h"
 #include "server/http/call.h"
 #include "server/record_stream.h"
@@ -166,7 +168,11 @@ class RecordsCall {
         upload_(call.services.runtime,
                 call.services.feeds.begin(table_, call.request.parameter("feed").value_or(""),
                                           terms_of(options), purpose),
-                [this](std::span<const Outcome> outcomes) { unsaved_.add(outcomes); }) {}
+                [this](std::span<const Outcome> outcomes) { unsaved_.add(outcomes); }) {
+    if (!query::WideWrites::is_wide(*table_)) return;
+    stream_.take_turns(
+        [this] { return call_.services.queries.wide_writes().take_turn(table_, upload_.note_wait()); });
+  }
 
   Task<> run(feed::Progress progress) {
     if (const std::optional<Error> error = co_await failure_of(load())) {

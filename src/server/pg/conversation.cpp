@@ -180,7 +180,7 @@ Task<> Conversation::handle(Message message) {
     case kBind:
       co_return co_await bind(message);
     case kDescribe:
-      co_return describe(message);
+      co_return co_await describe(message);
     case kExecute:
       co_return co_await execute(message);
     case kClose:
@@ -217,7 +217,7 @@ Task<std::vector<query::Statement>> Conversation::statements_of(std::string_view
 }
 
 Task<> Conversation::run_simple(std::string_view sql) {
-  unnamed_.reset();
+  session_.forget_prepared("");
   portals_.close("");
   if (auto inserted = co_await runner_.guarded(try_plain_insert(runtime_, session_, sql))) {
     Portal portal{.execution = std::move(inserted)};
@@ -251,7 +251,7 @@ Task<> Conversation::parse(Message message) {
   if (is_type_lookup(sql)) oids = {kOidArrayOid};
   if (statements.size() > 1)
     throw Error(query::code::kSyntax, "cannot insert multiple commands into a prepared statement");
-  if (name.empty()) unnamed_.reset();
+  if (name.empty()) session_.forget_prepared(name);
 
   std::vector<std::optional<Type>> types;
   query::ArrayParameters arrays;
@@ -263,19 +263,17 @@ Task<> Conversation::parse(Message message) {
   if (!statements.empty())
     prepared = co_await runner_.guarded(session_.prepare(statements[0], std::move(types), std::move(arrays)));
   prepared.declared_oids = std::move(oids);
-  if (name.empty()) {
-    unnamed_ = std::move(prepared);
-  } else {
-    session_.keep_prepared(name, std::move(prepared));
-  }
+  session_.keep_prepared(name, std::move(prepared));
   wire_.send('1');
 }
 
 Task<> Conversation::bind(Message message) {
   const std::string name(message.text());
-  Portal bound{.prepared = statement(std::string(message.text()))};
+  Portal bound{.prepared = co_await session_.load_prepared(std::string(message.text()))};
   if (std::exchange(parts_.awaits_next, false) && !may_be_of_batch(bound.prepared)) co_await end_batch();
   bound.bound_bytes = message.rest().size() + bound.prepared.statement.memory_bytes();
+  bound.memory = session_.memory().hold(sizeof bound + name.size() + message.rest().size(),
+                                        query::SessionMemory::Use::kRunning);
   const std::vector<Type>& types = bound.prepared.parameter_types;
   session_.check_not_aborted(bound.prepared);
   bound.prepared.columns = session_.columns_of(bound.prepared);
@@ -320,14 +318,16 @@ Task<> Conversation::bind(Message message) {
   wire_.send('2');
 }
 
-void Conversation::describe(Message& message) {
+Task<> Conversation::describe(Message message) {
   const bool of_statement = names_statement(message);
   const std::string name(message.text());
   // In PostgreSQL a cursor is a portal, and that is how psycopg asks for its columns.
   if (const Schema* columns = session_.cursor_columns(name); columns != nullptr && !of_statement)
-    return write_row_description(wire_.out(), *columns, {});
+    co_return write_row_description(wire_.out(), *columns, {});
   const std::shared_ptr<const Portal> portal = of_statement ? nullptr : portals_.at(name);
-  const query::Prepared& prepared = of_statement ? statement(name) : portal->prepared;
+  query::Prepared statement;
+  if (of_statement) statement = co_await session_.load_prepared(name);
+  const query::Prepared& prepared = of_statement ? statement : portal->prepared;
   if (of_statement) {
     Reply reply = wire_.send('t');
     reply.number(static_cast<uint16_t>(prepared.parameter_types.size()));
@@ -388,10 +388,8 @@ void Conversation::close(Message& message) {
   const std::string name(message.text());
   if (!of_statement) {
     session_.close_cursor(name);
-  } else if (name.empty()) {
-    unnamed_.reset();
   } else {
-    session_.prepared_statements().erase(name);
+    session_.forget_prepared(name);
   }
   wire_.send('3');
 }
@@ -402,13 +400,6 @@ void Conversation::report_ready() {
   is_idle_ = true;
   for (const auto& [name, value] : session_.take_changed_settings()) wire_.send('S').text(name).text(value);
   wire_.send('Z').number(static_cast<char>(session_.transaction()));
-}
-
-const query::Prepared& Conversation::statement(const std::string& name) {
-  if (name.empty() && unnamed_) return *unnamed_;
-  const auto found = session_.prepared_statements().find(name);
-  if (found != session_.prepared_statements().end()) return found->second;
-  throw query::undefined_statement(name);
 }
 
 }  // namespace millrace::server::pg

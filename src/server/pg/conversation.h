@@ -36,13 +36,11 @@ class Conversation {
   Task<> run_simple(std::string_view sql);
   Task<> parse(Message message);
   Task<> bind(Message message);
-  void describe(Message& message);
+  Task<> describe(Message message);
   Task<> execute(Message message);
   Task<> execute_cursor(std::string name, size_t rows_max);
   void close(Message& message);
   void report_ready();
-
-  const query::Prepared& statement(const std::string& name);
 
   Runtime& runtime_;
   catalog::Service& catalog_;
@@ -56,7 +54,6 @@ class Conversation {
   Parts parts_;
   bool is_idle_ = false;  // The client has had all its answers, and has sent nothing since.
   bool awaits_message_ = false;
-  std::optional<query::Prepared> unnamed_;
   PortalTable portals_{runtime_, session_};
 };
 

@@ -76,6 +76,8 @@ Task<> Runner::send_rows(Portal& portal, size_t rows_max) {
   for (bool first = true; rows_max > 0 && !portal.ended; first = false) {
     throw_if_cancelled();
     if (portal.unsent.rows == 0) portal.unsent = (co_await guarded(execution.next())).value_or(Batch());
+    if (rows_max < portal.unsent.rows && !portal.memory_of_rows)
+      portal.memory_of_rows = session_.memory().hold_unread(portal.unsent.memory_bytes());
     const size_t count = std::min(rows_max, rows_to_encode(portal.unsent));
     const size_t written_at = out.size();
     portal.ended = count == 0;
@@ -110,6 +112,7 @@ Task<> Runner::receive_rows(Execution& copy) {
        .make_spool_file = spool_files_of(queries_)},
       [&](size_t wanted_bytes) { return gather_copy_data(wanted_bytes, done); },
       [&] { return copy.note_wait(); });
+  if (given.is_wide) stream.take_turns([&] { return copy.take_turn(); });
   // It may wait long, for the client or for memory.
   const auto next = [&] { return guarded(query::within(runtime_, copy.deadline(), stream.next())); };
   while (std::optional<format::Records> records = co_await next()) {

@@ -17,6 +17,8 @@ struct Portal {
   query::Prepared prepared;
   std::vector<Column> parameters;
   size_t bound_bytes = 0;  // What those two take.
+  query::SessionMemory::Held memory;
+  query::SessionMemory::Held memory_of_rows;  // If it is read in steps.
   Formats formats;
   std::unique_ptr<query::Execution> execution;
   Batch unsent;

@@ -5,15 +5,27 @@
 namespace millrace::query {
 namespace {
 
-// A query with less than this part of the pool is never failed for the sake of others.
+// A query with less than this part of the pool is not failed for the sake of others.
 constexpr size_t kSmallShare = 32;
+// The same, once small ones have filled it a second time.
+constexpr size_t kTinyShare = 1024;
 // An operator may always have this part of its query's limit, or it would spill a few rows at a time.
 constexpr size_t kOperatorShareMin = 128;
+constexpr size_t kBatchBytesMin = 16 << 10;
+constexpr size_t kColumnBytesMin = 1 << 10;
 
 }  // namespace
 
+size_t QueryPool::batch_bytes_max(size_t columns) const {
+  // Cursors keep their batches, however many queries come later.
+  const size_t parts = static_cast<size_t>(session_bytes) > budget.limit_bytes() / 16 ? 32 : 4;
+  return std::max({budget.queries_bytes_max() / parts / std::max<size_t>(queries, 1), kBatchBytesMin,
+                   columns * kColumnBytesMin});
+}
+
 QueryMemory::QueryMemory(std::shared_ptr<QueryPool> pool, const Allowance& asked)
     : pool_(std::move(pool)), allowance_(asked) {
+  ++pool_->queries;
   allowance_.memory_bytes = std::min(asked.memory_bytes, pool_->budget.queries_bytes_max() / 4 * 3);
   allowance_.work_bytes = std::min(asked.work_bytes, allowance_.memory_bytes / 3);
 }
@@ -51,7 +63,8 @@ void Holding::set(size_t bytes) {
                 query_->limit_bytes() >> 20);
   }
   const size_t pool_bytes_max = query_->pool_->budget.queries_bytes_max();
-  if (query_->pool_->used_bytes > pool_bytes_max && used > pool_bytes_max / kSmallShare) {
+  const size_t all = query_->pool_->used_bytes;
+  if (all > pool_bytes_max && used > pool_bytes_max / (all > 2 * pool_bytes_max ? kTinyShare : kSmallShare)) {
     throw Error(sqlstate::kOutOfMemory, "running queries use all of a node's {} MiB of memory for queries",
                 pool_bytes_max >> 20);
   }

@@ -21,10 +21,18 @@ struct Allowance {
 // What all queries on a node draw on.
 struct QueryPool {
   QueryPool(Runtime& runtime, std::shared_ptr<SpillSpace> spill)
-      : budget(runtime.memory()), spill(std::move(spill)) {}
+      : budget(runtime.memory()),
+        session_bytes(runtime.metrics()["session_bytes"]),
+        spill(std::move(spill)) {}
+
+  // Every statement may hold a few batches that nothing counts, so the more there are, the smaller those get.
+  size_t batch_bytes_max(size_t columns) const;
 
   MemoryBudget& budget;
+  const Metrics::Value& session_bytes;  // See SessionMemory.
   std::atomic<size_t> used_bytes = 0;
+  std::atomic<size_t> queries = 0;
+  size_t window_bytes = 0;  // Of views' windows that are being read. Only for the loop.
   std::shared_ptr<SpillSpace> spill;
 };
 
@@ -32,12 +40,14 @@ struct QueryPool {
 class QueryMemory {
  public:
   QueryMemory(std::shared_ptr<QueryPool> pool, const Allowance& asked);
+  ~QueryMemory() { --pool_->queries; }
 
   const Allowance& allowance() const { return allowance_; }
   size_t limit_bytes() const { return allowance_.memory_bytes; }
   size_t work_bytes() const { return allowance_.work_bytes; }
   // How much of its pages stay in memory.
   size_t page_bytes_max() const { return std::min(size_t{64} << 20, work_bytes() / 2); }
+  size_t batch_bytes_max(size_t columns) const { return pool_->batch_bytes_max(columns); }
   size_t peak_bytes() const { return peak_bytes_; }
   uint64_t spilled_bytes() const { return spilled_bytes_; }
 

@@ -70,7 +70,7 @@ std::unique_ptr<Stage> with_cursors_last(std::unique_ptr<Stage> join, std::vecto
 std::unique_ptr<Stage> make_stage(const Window& window, std::span<const Type> input);
 
 // Cuts the input of `op` so that what that computes from a chunk is small. Null if there is no need.
-std::unique_ptr<Stage> make_cutting_stage(const Op& op);
+std::unique_ptr<Stage> make_cutting_stage(const Op& op, MemoryPtr memory);
 
 // `begin`, `begin` + 1, ... up to `end`.
 Rows row_range(size_t begin, size_t end);

@@ -8,10 +8,11 @@ namespace {
 
 class CuttingStage : public Stage {
  public:
-  explicit CuttingStage(expr::BatchCutter cutter) : cutter_(std::move(cutter)) {}
+  CuttingStage(expr::BatchCutter cutter, size_t columns, MemoryPtr memory)
+      : cutter_(std::move(cutter)), columns_(columns), memory_(std::move(memory)) {}
 
   void push(Chunk input) override {
-    rows_at_once_ = cutter_.rows_that_fit(input.batch, input.selection());
+    rows_at_once_ = cutter_.rows_that_fit(input.batch, input.selection(), memory_->batch_bytes_max(columns_));
     input_ = std::move(input);
     given_ = 0;
   }
@@ -27,6 +28,8 @@ class CuttingStage : public Stage {
 
  private:
   expr::BatchCutter cutter_;
+  size_t columns_;
+  MemoryPtr memory_;
   std::optional<Chunk> input_;
   size_t rows_at_once_ = 0;
   size_t given_ = 0;
@@ -59,10 +62,11 @@ std::vector<Expr> computed_values(const Op& op) {
 
 }  // namespace
 
-std::unique_ptr<Stage> make_cutting_stage(const Op& op) {
-  expr::BatchCutter cutter(computed_values(op));
-  if (!cutter.may_cut(kStepRows)) return nullptr;
-  return std::make_unique<CuttingStage>(std::move(cutter));
+std::unique_ptr<Stage> make_cutting_stage(const Op& op, MemoryPtr memory) {
+  const std::vector<Expr> values = computed_values(op);
+  expr::BatchCutter cutter(values);
+  if (!cutter.may_cut(kStepRows, memory->batch_bytes_max(values.size()))) return nullptr;
+  return std::make_unique<CuttingStage>(std::move(cutter), values.size(), std::move(memory));
 }
 
 }  // namespace millrace::query

@@ -49,7 +49,7 @@ Pipeline::Pipeline(std::span<const Op> ops, std::vector<Type> input, const Memor
   };
   const bool may_cut = std::ranges::none_of(ops, needs_whole_batches);
   const auto add = [&](const Op& op) {
-    if (std::unique_ptr<Stage> cutting = may_cut ? make_cutting_stage(op) : nullptr)
+    if (std::unique_ptr<Stage> cutting = may_cut ? make_cutting_stage(op, memory) : nullptr)
       stages_.push_back(std::move(cutting));
     stages_.push_back(std::visit(stage_for, op));
   };

@@ -48,10 +48,11 @@ RunWriter::RunWriter(std::span<const Type> types, MemoryPtr memory)
     : types_(types.begin(), types.end()), memory_(std::move(memory)), page_(types_) {}
 
 void RunWriter::add(const Batch& rows) {
-  constexpr size_t kRowsAtOnce = 256;
-  const size_t bytes_max = std::min(kPageBytesMax, memory_->work_bytes() / 4 / Merge::kWidth);
-  for (size_t begin = 0; begin < rows.rows; begin += kRowsAtOnce) {
-    page_.append(rows, begin, std::min(begin + kRowsAtOnce, rows.rows));
+  const size_t bytes_max = std::min(
+      {kPageBytesMax, memory_->work_bytes() / 4 / Merge::kWidth, memory_->batch_bytes_max(types_.size())});
+  const size_t at_once = std::clamp<size_t>(rows.rows * bytes_max / (rows.memory_bytes() + 1), 1, 256);
+  for (size_t begin = 0; begin < rows.rows; begin += at_once) {
+    page_.append(rows, begin, std::min(begin + at_once, rows.rows));
     if (page_.memory_bytes() >= bytes_max) end_page();
   }
 }
@@ -72,6 +73,7 @@ std::optional<Batch> Merge::next() {
       if (run.rows.rows > 0 || run.pages.empty()) continue;
       run.rows = run.pages.front()->rows();
       run.pages.pop_front();
+      run.page_bytes = run.rows.memory_bytes();
     }
     std::erase_if(runs_, [](const SortedRun& run) { return run.rows.rows == 0; });
     if (runs_.empty()) return std::nullopt;
@@ -115,7 +117,7 @@ Batch Merge::take_safe_rows() {
 
 size_t Merge::memory_bytes() const {
   size_t bytes = rows_.memory_bytes();
-  for (const SortedRun& run : runs_) bytes += run.pages.empty() ? 0 : run.rows.memory_bytes();
+  for (const SortedRun& run : runs_) bytes += run.page_bytes;
   return bytes;
 }
 

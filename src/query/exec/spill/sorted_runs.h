@@ -26,6 +26,7 @@ struct SortLayout {
 struct SortedRun {
   Batch rows;
   std::deque<PagePtr> pages;  // These follow.
+  size_t page_bytes = 0;      // What `rows` hold on to, if they came from a page.
 };
 
 // Writes a run to disk.

@@ -4,9 +4,11 @@
 #include <deque>
 #include <set>
 
+#include "base/handle.h"
 #include "column/builder.h"
 #include "format/print.h"
 #include "query/engine.h"
+#include "query/exec/core/page.h"
 #include "query/exec/streams/sources.h"
 #include "query/parse/errors.h"
 #include "window/definition/plan.h"
@@ -91,6 +93,53 @@ class ViewStream : public Stream {
   std::set<std::string> feeds_warned_of_;
 };
 
+// A window stays in memory for as long as its reader takes. Once too many do, further ones wait on disk.
+class SpillingWindows : public Stream {
+ public:
+  SpillingWindows(Run& run, std::unique_ptr<Stream> windows) : run_(run), windows_(std::move(windows)) {}
+
+  Task<std::optional<Batch>> next() override {
+    Runtime& runtime = run_.engine.runtime();
+    if (pages_.empty()) {
+      counted_.reset();
+      std::optional<Batch> rows = co_await windows_->next();
+      if (!rows || try_to_count(*rows)) co_return rows;
+      pages_ = co_await offload(runtime, Priority::kScan, [memory = run_.memory, all = std::move(*rows)] {
+        return spill_backwards(memory, all);
+      });
+    }
+    PagePtr page = std::move(pages_.back());
+    pages_.pop_back();
+    co_return co_await read(runtime, std::move(page));
+  }
+
+ private:
+  static Pages spill_backwards(const MemoryPtr& memory, const Batch& rows) {
+    const size_t page_rows =
+        1 + rows.rows * memory->batch_bytes_max(rows.columns.size()) / rows.memory_bytes();
+    Pages pages;
+    for (size_t first = 0; first < rows.rows; first += page_rows)
+      pages.push_back(spill(memory, rows.slice(first, std::min(first + page_rows, rows.rows))));
+    std::ranges::reverse(pages);
+    return pages;
+  }
+
+  bool try_to_count(const Batch& rows) {
+    const std::shared_ptr<QueryPool> pool = run_.engine.pool;
+    const size_t bytes = rows.memory_bytes();
+    const size_t bytes_max = pool->budget.limit_bytes() / 32;
+    if (pool->window_bytes > bytes_max && bytes > pool->batch_bytes_max(rows.columns.size())) return false;
+    pool->window_bytes += bytes;
+    counted_ = on_release([pool, bytes] { pool->window_bytes -= bytes; });
+    return true;
+  }
+
+  Run& run_;
+  std::unique_ptr<Stream> windows_;
+  std::shared_ptr<void> counted_;
+  Pages pages_;
+};
+
 class SubscriptionStream : public Stream {
  public:
   SubscriptionStream(Run& run, window::SubscribeRequest request)
@@ -167,7 +216,10 @@ class SubscriptionStream : public Stream {
 
 std::unique_ptr<Stream> open_view(Run& run, window::ReadRequest request) {
   request.allow_incomplete = run.allow_incomplete;
-  return std::make_unique<ViewStream>(run, std::move(request));
+  const bool in_parts = request.in_parts;
+  auto windows = std::make_unique<ViewStream>(run, std::move(request));
+  if (!in_parts) return windows;
+  return std::make_unique<SpillingWindows>(run, std::move(windows));
 }
 
 Schema subscription_columns(const catalog::ViewDef& view) {

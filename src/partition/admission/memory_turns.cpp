@@ -1,0 +1,38 @@
+#include "partition/admission/memory_turns.h"
+
+#include <set>
+
+#include "base/handle.h"
+
+namespace millrace::partition {
+
+Task<MemoryTurns::Turn> MemoryTurns::take(TableId table, size_t bytes) {
+  const Future<> has_turn(runtime_);
+  const auto taker = takers_.insert(takers_.end(), {table, bytes, has_turn});
+  Turn turn = on_release([this, taker] {
+    takers_.erase(taker);
+    give_turns();
+  });
+  give_turns();
+  co_await has_turn;
+  co_return turn;
+}
+
+void MemoryTurns::give_turns() {
+  size_t bytes = 0;
+  for (const Taker& taker : takers_) bytes += taker.has_turn.ready() ? taker.bytes : 0;
+  std::set<TableId> served;
+  for (Taker& taker : takers_) {
+    if (taker.bytes == 0) continue;
+    const bool is_first = served.insert(taker.table).second;
+    if (taker.has_turn.ready() || (!is_first && bytes >= bytes_max_)) continue;
+    bytes += taker.bytes;
+    taker.has_turn.set();
+    taker.lapse = runtime_.after(1s, [this, &taker] {
+      taker.bytes = 0;
+      give_turns();
+    });
+  }
+}
+
+}  // namespace millrace::partition

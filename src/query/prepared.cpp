@@ -1,0 +1,39 @@
+#include "query/prepared.h"
+
+#include "base/async.h"
+#include "query/parse/syntax.h"
+
+namespace millrace::query {
+namespace {
+
+size_t description_bytes(const Prepared& prepared) {
+  constexpr size_t kBytesPerParameter = 64;
+  return sizeof(KeptStatement) + prepared.parameter_types.size() * kBytesPerParameter +
+         (prepared.columns ? prepared.columns->size() * 2 * sizeof(Field) : 0);
+}
+
+}  // namespace
+
+KeptStatement::KeptStatement(SessionMemory& memory, Prepared prepared, std::string_view name)
+    : prepared_(std::move(prepared)), parsed_bytes_(prepared_.statement.memory_bytes()) {
+  if (parsed_bytes_ > 0 && !memory.can_spare(parsed_bytes_))
+    unparsed_ = std::exchange(prepared_.statement, {}).unparsed();
+  prepared_.memory = memory.hold(
+      name.size() + description_bytes(prepared_) + (unparsed_ ? unparsed_->source.size() : parsed_bytes_),
+      name.empty() ? SessionMemory::Use::kRunning : SessionMemory::Use::kKeeping);
+}
+
+Task<Prepared> KeptStatement::load(Runtime& runtime, SessionMemory& memory) const {
+  Prepared prepared = prepared_;
+  if (!unparsed_) co_return prepared;
+  prepared.memory = memory.hold(parsed_bytes_, SessionMemory::Use::kRunning);
+  if (unparsed_->source.size() <= Statement::kBytesOnLoopMax) {
+    prepared.statement = unparsed_->parse();
+  } else {
+    prepared.statement =
+        co_await offload(runtime, Priority::kScan, [text = *unparsed_] { return text.parse(); });
+  }
+  co_return prepared;
+}
+
+}  // namespace millrace::query

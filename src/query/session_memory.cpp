@@ -1,0 +1,32 @@
+#include "query/session_memory.h"
+
+#include "base/error.h"
+#include "base/handle.h"
+
+namespace millrace::query {
+
+bool SessionMemory::can_spare(size_t bytes) const {
+  return bytes_of_all_ + bytes <= budget_.limit_bytes() / 32;
+}
+
+SessionMemory::Held SessionMemory::hold(size_t bytes, Use use) {
+  const size_t free_bytes = use == Use::kKeeping ? 8 << 10 : 24 << 10;
+  const size_t bytes_max = budget_.limit_bytes() / (use == Use::kKeeping ? 8 : 5);
+  const size_t all = bytes_of_all_;
+  if (all + bytes > bytes_max && all > bytes_max / 5 * 4 && *own_bytes_ + bytes > free_bytes) {
+    throw Error(
+        sqlstate::kOutOfMemory,
+        "prepared statements, portals and cursors use all of a node's {} MiB of memory for them; close some",
+        bytes_max >> 20);
+  }
+  MemoryCharge charge(budget_);
+  charge.set(bytes);
+  *own_bytes_ += bytes;
+  bytes_of_all_ += static_cast<int64_t>(bytes);
+  return on_release([&all_bytes = bytes_of_all_, own_bytes = own_bytes_, charge = std::move(charge)] {
+    *own_bytes -= charge.bytes();
+    all_bytes -= static_cast<int64_t>(charge.bytes());
+  });
+}
+
+}  // namespace millrace::query
