@@ -1,7 +1,9 @@
-# An INSERT invites a retry though now() reaches its key
+# An INSERT invited a retry though now() reached its key
 
 - **Found by** a model, testing the fixes.
 - **How it showed.** `EXECUTE p(now())` saved 52 of 100 records while some partitions had no majority, and ended in `57P03`. After the retry the table had 152.
-- **Cause.** `run_execute` evaluates its arguments before the `INSERT` is bound, so that sees only constants. And `for_each_origin` follows only the start of a `generate_series`, though its greatest value depends on the stop.
-- **Fix.** None: it is open.
+- **Cause.** `run_execute` evaluates its arguments before the `INSERT` is bound, so that saw only constants. And only values were traced into the key, though a series' stop or a condition decides what `max` gives.
+  The same held for `LIMIT`, `DISTINCT ON`, window functions and scalar subqueries.
+- **Fix.** The arguments are evaluated at the later time too. Where a key depends on which rows there are, all that makes those rows is compared.
+- **Cost.** A `now()` in another column under such an operator gives `40003` where `57P03` would do.
 - **Test.** `sql/test_keys_from_the_clock.py`.

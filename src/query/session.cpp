@@ -182,7 +182,8 @@ Task<Prepared> describe(SessionState& session, Statement statement, ParameterTyp
   co_return prepared;
 }
 
-Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets sets);
+Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets sets,
+                       std::vector<Column> later_parameters = {});
 
 Task<ExecutionPtr> run_prepare(SessionState& session, Statement statement) {
   const PgQuery__PrepareStmt& prepare = *statement.tree().prepare_stmt;
@@ -221,6 +222,18 @@ Column argument_of(Binder& binder, const Node& node, Type type, bool awaits_zone
   }
 }
 
+// NULL if it would not be valid then.
+Column later_argument_of(Environment environment, const Node& node, Type type, bool awaits_zone) {
+  environment.context.now = a_later_time(*environment.context.now);
+  Binder binder{std::move(environment)};
+  try {
+    return argument_of(binder, node, type, awaits_zone);
+  } catch (const Error& error) {
+    if (!error.code().starts_with("22")) throw;
+    return expr::repeat(expr::null(type));
+  }
+}
+
 Task<ExecutionPtr> run_execute(SessionState& session, Statement statement) {
   const PgQuery__ExecuteStmt& execute = *statement.tree().execute_stmt;
   Environment environment = environment_of(session);
@@ -234,21 +247,29 @@ Task<ExecutionPtr> run_execute(SessionState& session, Statement statement) {
   const auto evaluate = [environment, statement, types = prepared.parameter_types,
                          stored = prepared.stored_parameters, awaits_zone = prepared.takes_table_zone] {
     Binder binder{environment};
+    const auto has_used_now = binder.environment.context.has_used_now = std::make_shared<bool>();
     std::vector<Column> values;
+    std::vector<Column> later;
     for (const Node* node : MILLRACE_LIST(*statement.tree().execute_stmt, params)) {
       binder.environment.context.refuses_unclear_times = stored.contains(values.size());
       values.push_back(argument_of(binder, *node, types[values.size()], awaits_zone));
+      later.push_back(*has_used_now
+                          ? later_argument_of(binder.environment, *node, types[later.size()], awaits_zone)
+                          : values.back());
     }
-    return values;
+    if (!*has_used_now) later.clear();
+    return std::pair(std::move(values), std::move(later));
   };
-  std::vector<Column> parameters =
+  auto [parameters, later] =
       co_await compute_here_if_short(session.engine.runtime(), Priority::kIntake, evaluate);
-  co_return co_await run(session, prepared, {std::move(parameters)});
+  co_return co_await run(session, prepared, {std::move(parameters)}, std::move(later));
 }
 
-Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared, ParameterSets sets) {
+Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared, ParameterSets sets,
+                                std::vector<Column> later_parameters) {
   Environment environment = environment_of(session);
   environment.set_parameters(sets.front());
+  environment.later_parameters = std::move(later_parameters);
   environment.array_parameters = prepared.array_parameters;
   environment.parameter_types.assign(prepared.parameter_types.begin(), prepared.parameter_types.end());
   if (sets.size() > 1) environment.parameter_sets = std::move(sets);
@@ -265,7 +286,8 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
   co_return execution;
 }
 
-Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets sets) {
+Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets sets,
+                       std::vector<Column> later_parameters) {
   const Node& node = prepared.statement.tree();
   session.audit.start(node);
   session.check_not_aborted(node);
@@ -279,7 +301,7 @@ Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets s
   for (Contention contention(session.engine.runtime());; co_await contention.pause()) {
     const CatalogPtr before = session.engine.catalog.state();
     try {
-      co_return co_await bind_and_run(session, prepared, sets);
+      co_return co_await bind_and_run(session, prepared, sets, later_parameters);
     } catch (const Error& error) {
       if (!error.is(sqlstate::kChangedMeanwhile) || !session.draft.empty() ||
           session.effects.has_statement_written() || session.engine.catalog.state() == before ||

@@ -1,22 +1,32 @@
-"""now() reaches a record's key by a way that the INSERT does not trace."""
+"""However now() reaches a record's key, no error invites a retry that would save it under another."""
 
 import pytest
 
 from harness.cluster import Cluster
-from harness.known import known_issue, where_it_shows
 from harness.meters import Meters
 from harness.postgres import ask
 
+DAYS = "generate_series(timestamptz '2020-01-01Z', now(), '24 hours') t"
+PAST = "generate_series(timestamptz '2020-01-01Z', '2040-01-01Z', '24 hours') t WHERE t < now()"
+STAMP = "PREPARE stamp(timestamptz, text) AS INSERT INTO {} VALUES (1, $1, 1, $2); EXECUTE stamp"
 
-@known_issue("retries-1: an INSERT invites a retry though now() reaches its key")
-@pytest.mark.parametrize("write", [
-    "PREPARE stamp(timestamptz) AS INSERT INTO {} VALUES (1, $1); EXECUTE stamp(now())",
-    "INSERT INTO {} SELECT 1, max(t) FROM generate_series(timestamptz '2020-01-01Z', now(), '24 hours') t"],
-    ids=["argument", "series"])
-def test_an_error_after_such_an_insert_invites_no_retry(shared_cluster: Cluster, write: str) -> None:
+
+@pytest.mark.parametrize("write, is_safe", [
+    (f"{STAMP}(now(), '')", False),
+    (f"{STAMP}(localtimestamp, '')", False),
+    (f"{STAMP}('2020-01-01Z', now()::text)", True),
+    (f"INSERT INTO {{}} SELECT 1, max(t) FROM {DAYS}", False),
+    (f"INSERT INTO {{}} SELECT 1, max(t) FROM {PAST}", False),
+    (f"INSERT INTO {{}} SELECT 1, t FROM {PAST} ORDER BY t DESC LIMIT 1", False),
+    (f"INSERT INTO {{}} SELECT DISTINCT ON (1) 1, t FROM {PAST} ORDER BY 1, t DESC", False),
+    (f"INSERT INTO {{}} SELECT row_number() OVER (ORDER BY t DESC), t FROM {PAST}", False),
+    (f"INSERT INTO {{}} SELECT 1, (SELECT t FROM {PAST} AND t >= now() - interval '24 hours')", False),
+    (f"INSERT INTO {{}} SELECT 1, max(t), 1, now()::text FROM {DAYS.replace('now()', repr('2021-01-01Z'))}",
+     True),
+    (f"INSERT INTO {{}} SELECT 1, t, count(*) FROM {PAST} GROUP BY t", True)])
+def test_an_error_after_such_an_insert_invites_no_retry(shared_cluster: Cluster, write: str,
+                                                        is_safe: bool) -> None:
     meters = Meters(shared_cluster[0], view=False, partitions=1)
     with meters.node.connect() as client:
         answer = ask(client, write.format(meters.table) + "; SELECT 1 / 0")
-    assert answer.error in ("22012", "57P03", "40003"), answer.message
-    with where_it_shows():
-        assert answer.error == "40003"
+    assert answer.error == ("22012" if is_safe else "40003"), answer.message

@@ -30,6 +30,8 @@ struct Environment {
   std::optional<std::vector<Expr>> parameters;
   // For an INSERT that is run for several sets of parameters: all of them.
   std::vector<std::vector<Column>> parameter_sets;
+  // If they depend on the clock, as arguments of EXECUTE can: their values at a_later_time().
+  std::vector<Column> later_parameters;
   // Their types. While it is described, only as far as they are known.
   std::vector<std::optional<Type>> parameter_types;
   ArrayParameters array_parameters;
@@ -46,6 +48,11 @@ struct Environment {
   // Throws unless the user has `right` on a relation, or on the whole cluster.
   void require(Right right, uint32_t relation = kEveryRelation, std::string_view name = "") const;
 };
+
+// It differs from `now` in every field.
+inline Timestamp a_later_time(Timestamp now) {
+  return now + std::chrono::days(500) + 1h + 1min + 1s + 1ms + 1us;
+}
 
 // What is known of one statement while its parts are bound.
 struct Binder {

@@ -109,17 +109,19 @@ void place_local_parameters(Environment& environment) {
 }
 
 // Whether a later run of the statement that gave `rows` could give other keys. now() is a constant once it is
-// bound, so this binds it again, at a time that differs in every field.
+// bound, so this binds it again, at another time.
 bool keys_follow_clock(Environment environment, const PgQuery__InsertStmt& insert,
                        const partition::TableDef& table, expr::Context storing, Plan& rows) {
   const auto origins = [&](Plan& plan) {
     std::vector<Expr> values;
-    for_each_origin(plan, {table.key.begin(), table.key.end()},
-                    [&](Expr& value) { values.push_back(value); });
+    for_each_influence(plan, {table.key.begin(), table.key.end()},
+                       [&](Expr& value) { values.push_back(value); });
     return values;
   };
-  storing.now = *environment.context.now += std::chrono::days(500) + 1h + 1min + 1s + 1ms + 1us;
+  storing.now = environment.context.now = a_later_time(*environment.context.now);
   try {
+    if (!environment.later_parameters.empty()) environment.set_parameters(environment.later_parameters);
+    place_local_parameters(environment);
     Binder binder{std::move(environment)};
     Plan later = bind_insert(binder, insert, table.schema, storing);
     return origins(later) != origins(rows);
@@ -340,7 +342,7 @@ Task<uint64_t> insert_rows(SessionState& session, Target target, Plan plan, Plan
 Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
   Target target(binder, *insert.relation);
   Environment& environment = binder.environment;
-  environment.context.has_used_now = std::make_shared<bool>();
+  environment.context.has_used_now = std::make_shared<bool>(!environment.later_parameters.empty());
   std::set<size_t> listed;
   if (target.stream) {
     if (environment.parameters) prepare_to_place_times(*target.stream, environment);

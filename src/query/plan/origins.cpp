@@ -5,9 +5,18 @@ namespace {
 
 using Columns = std::set<uint32_t>;
 
+// Whether the values that it gives in `columns` depend on which other rows its input has.
+bool relates_rows(const Op& op, uint32_t input_width, const Columns& columns) {
+  if (columns.empty()) return false;
+  if (const auto* aggregate = std::get_if<Aggregate>(&op)) return *columns.rbegin() >= aggregate->keys.size();
+  if (const auto* sort = std::get_if<Sort>(&op)) return sort->distinct_keys > 0;
+  if (std::holds_alternative<Window>(op)) return *columns.rbegin() >= input_width;
+  return std::holds_alternative<Limit>(op);
+}
+
 class Tracer {
  public:
-  explicit Tracer(const ExprVisitor& visit) : visit_(visit) {}
+  Tracer(const ExprVisitor& visit, bool follows_choices) : visit_(visit), follows_choices_(follows_choices) {}
 
   void follow(Plan& plan, Columns wanted) {
     std::vector<uint32_t> widths;
@@ -17,24 +26,34 @@ class Tracer {
       types = types_after(op, std::move(types));
     }
     for (size_t i = plan.ops.size(); i-- > 0;) {
+      if (follows_choices_ && relates_rows(plan.ops[i], widths[i], wanted)) {
+        Plan so_far = plan;
+        so_far.ops.resize(i + 1);
+        return visit_all(so_far);
+      }
       Columns of_input;
       for (const uint32_t column : wanted) follow(plan.ops[i], widths[i], column, of_input);
       wanted = std::move(of_input);
     }
     for (const uint32_t column : wanted) follow(plan.source, column);
     for (const Plan::Scalar& scalar : plan.scalars) {
-      if (parameters_.contains(scalar.parameter)) follow(*scalar.plan, {0});
+      if (!parameters_.contains(scalar.parameter)) continue;
+      follows_choices_ ? visit_all(*scalar.plan) : follow(*scalar.plan, {0});
     }
   }
 
  private:
+  void visit_all(Plan& plan) {
+    for_each_source(plan, [this](Plan& each) { for_each_expr(each, visit_); });
+  }
+
   void follow(Expr& value, Columns& used) {
     visit_(value);
     note_inputs(value, used);
   }
 
   void note_inputs(const Expr& value, Columns& used) {
-    if (value.type == expr::kBoolean) return;
+    if (value.type == expr::kBoolean && !follows_choices_) return;
     if (value.is_column()) used.insert(value.index);
     if (value.kind == Expr::Kind::kParameter) parameters_.insert(value.index);
     for (const Expr& arg : value.args) note_inputs(arg, used);
@@ -72,6 +91,7 @@ class Tracer {
       for (std::vector<Expr>& row : values->rows) follow(row[column], none);
     } else if (auto* series = std::get_if<Series>(&source)) {
       follow(series->start, none);
+      if (follows_choices_) follow(series->step, none);
     } else if (const auto* append = std::get_if<Append>(&source)) {
       for (const Subplan& input : append->inputs) follow(*input, {column});
     } else if (const auto* shared = std::get_if<Shared>(&source)) {
@@ -82,6 +102,7 @@ class Tracer {
   }
 
   const ExprVisitor& visit_;
+  bool follows_choices_;
   std::set<uint32_t> parameters_;
   std::set<std::pair<uint32_t, uint32_t>> shared_columns_;
 };
@@ -90,7 +111,12 @@ class Tracer {
 
 void for_each_origin(Plan& plan, const Columns& columns, const ExprVisitor& visit) {
   for_each_source(plan, [](Plan& /*each*/) {});
-  Tracer(visit).follow(plan, columns);
+  Tracer(visit, false).follow(plan, columns);
+}
+
+void for_each_influence(Plan& plan, const Columns& columns, const ExprVisitor& visit) {
+  for_each_source(plan, [](Plan& /*each*/) {});
+  Tracer(visit, true).follow(plan, columns);
 }
 
 }  // namespace millrace::query
