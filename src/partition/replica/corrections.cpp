@@ -44,12 +44,12 @@ class Decider {
         removed_(shape.types) {}
 
   Outcome decide(const Candidate& candidate) {
+    const auto [verdict, held] = compare(candidate);
+    if (verdict == Verdict::kSame && !candidate.write->replacements) return Outcome::kDuplicate;
     if (candidate.write->rows.times()[candidate.number] < micros(limits_.expired_before))
       return Outcome::kExpired;
-    const auto [verdict, held] = compare(candidate);
     if (candidate.write->replacements)
       return verdict == Verdict::kSame ? edit(candidate, held) : Outcome::kConflict;
-    if (verdict == Verdict::kSame) return Outcome::kDuplicate;
     if (verdict == Verdict::kDifferent) return correct(candidate, held);
     if (verdict == Verdict::kHidden && !revives(candidate)) return refuse_deleted(candidate);
     return change(candidate, {}, candidate.values);

@@ -386,13 +386,15 @@ std::vector<Part> Leader::take_waiting() {
 Bytes Leader::admit(consensus::LogIndex index, std::span<const Part> parts, const Limits& limits) {
   std::vector<lsm::Offer> offers;
   offers.reserve(parts.size());
+  // A record that is past the retention may still be stored, and its resend is then a duplicate.
+  const Timestamp gone_before = std::min(header_.cutoff, limits.expired_before);
   for (const Part& part : parts) {
     Write& write = *part.write;
     if (write.aside_as) continue;
     Part undecided = part;
-    if (write.earliest < limits.expired_before || !write.version_times.values.empty()) {
+    if (write.earliest < gone_before || !write.version_times.values.empty()) {
       const auto is_refused = [&](uint32_t row) {
-        return write.rows.times()[row] < micros(limits.expired_before) ||
+        return write.rows.times()[row] < micros(gone_before) ||
                write.version_time(row) >= limits.saved_before;
       };
       for (const uint32_t row : undecided.split_off(is_refused).rows) write.verdicts[row] = Verdict::kAbsent;
@@ -420,7 +422,9 @@ bool Leader::decide(const Part& part, const Limits& limits) {
       return Outcome::kSaved;
     if (verdict == Verdict::kSame) return Outcome::kDuplicate;
     all_kept = false;
-    return verdict == Verdict::kDifferent ? Outcome::kConflict : limits.refusal(write.to_judge(row)).value();
+    const std::optional<Outcome> refusal = limits.refusal(write.to_judge(row));
+    return verdict == Verdict::kDifferent && refusal != Outcome::kExpired ? Outcome::kConflict
+                                                                          : refusal.value();
   };
   const Verdict* const verdicts = write.verdicts.data();
   for (const uint32_t row : rows) outcomes[row] = outcome(verdicts[row], row);
