@@ -33,6 +33,11 @@ int verify(const Options& options) {
   const auto from = parse_time_option(options.from);
   const auto to = parse_time_option(options.to);
   ViewClient client(options.client, options.view);
+  // The user was not shown the plan. A node is asked all the same, so that its audit log has the refusal.
+  if (client.view().plan.empty()) {
+    client.call(server::VerifyRequest{client.view().id, {}, 1}, 1min);
+    throw Error(sqlstate::kNotAllowed, "permission denied for view \"{}\"", options.view);
+  }
   const window::WindowSpec spec = window::window_of(client.view().plan);
   TimeRange ends;
   if (from) ends.begin = *from + spec.lag() + 1us;

@@ -7,7 +7,6 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import Cluster, Node
-from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, StrictMeters, at
 
 
@@ -52,19 +51,26 @@ def test_the_other_listings_work(meters: Meters) -> None:
     assert "(0 rows)" in psql(meters.node, r"\dx")
 
 
-@known_issue("psql-1: four listings fail, since the catalogs that they read are missing")
-@pytest.mark.parametrize("command", ["dRp", "dRs", "drds", "dy"])
-def test_the_rarer_listings_work(meters: Meters, command: str) -> None:
-    psql(meters.node, r"\conninfo")
-    with where_it_shows():
-        psql(meters.node, f"\\{command}")
+def test_the_rarer_listings_work(cluster: Cluster) -> None:
+    node = cluster[0]
+    meters = Meters(node)
+    node.sql(f"""CREATE SUBSCRIPTION intake CONNECTION 'bootstrap.servers={node.http_address}'
+                 PUBLICATION north, south WITH (table = '{meters.table}', enabled = false);
+                 CREATE PUBLICATION alarms FOR TABLE {meters.view}
+                 WITH (connector = 'webhook', url = '{node.url}', enabled = false);
+                 CREATE USER boss PASSWORD 'his'; CREATE USER ana PASSWORD 'hers';
+                 ALTER ROLE boss SET application_name = 'desk'""")
+    listings = r"\dRp", r"\dRs", r"\drds", r"\dy"
+    rows = "alarms|millrace|f|t", "intake|millrace|f|{north,south}", "boss||application_name=desk"
+    for login, is_shown in (" user=boss password=his", True), (" user=ana password=hers", False):
+        node.dsn += login
+        shown = psql(node, *listings)
+        assert [row in shown for row in rows] == [is_shown] * 3, shown
 
 
-@known_issue("psql-1: ALTER TABLE cannot rename a view")
 def test_alter_table_renames_a_view(cluster: Cluster) -> None:
     psql(cluster[0], "CREATE VIEW one AS SELECT 1")
-    with where_it_shows():
-        psql(cluster[0], "ALTER TABLE one RENAME TO other")
+    psql(cluster[0], "ALTER TABLE one RENAME TO other")
     assert cluster[0].sql("TABLE other") == [(1,)]
 
 

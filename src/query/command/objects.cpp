@@ -102,7 +102,10 @@ Task<std::string> rename_relation(SessionState& session, Binder& binder, const P
   const catalog::State& state = *binder.environment.catalog;
   const std::string name = relation_name(*rename.relation);
   if (!state.has_relation(name)) or_throw(co_await session.engine.catalog.await_removal_of({name}));
-  if (const auto id = owned_relation(session, binder.environment, name, kind, rename.missing_ok)) {
+  // As in PostgreSQL, ALTER TABLE renames a view too.
+  const bool takes_view = !of_column && !is_view && !is_of_kind(state, name, kind);
+  const PgQuery__ObjectType expected = takes_view ? PG_QUERY__OBJECT_TYPE__OBJECT_VIEW : kind;
+  if (const auto id = owned_relation(session, binder.environment, name, expected, rename.missing_ok)) {
     if (!of_column && state.tables.contains(name)) catalog::check_stream_table_name(rename.newname);
     catalog::Step step =
         of_column ? renaming_column(state, *id, rename) : catalog::RenameRelation{*id, rename.newname};

@@ -109,7 +109,12 @@ export function bindField(field, changed) {
   });
 }
 
-export const precise = (number) => Number(number).toLocaleString('en', {maximumSignificantDigits: 12});
+// Further digits of a sum of doubles would be noise, unless it is a whole number that a double holds.
+export function precise(number) {
+  if (Number.isSafeInteger(number)) return number.toLocaleString('en');
+  const isExact = !Number.isInteger(number) && Number(number.toPrecision(12)) === number;
+  return `${isExact ? '' : '≈ '}${number.toLocaleString('en', {maximumSignificantDigits: 12})}`;
+}
 export const count = (number) => Number(number).toLocaleString('en', {maximumFractionDigits: 0});
 export const compact = (number) => Number(number).toLocaleString('en', {notation: 'compact', maximumSignificantDigits: 3});
 

@@ -18,12 +18,15 @@ let linked = {table: recall('table'), view: recall('view')}; // Until that is fo
 const tableNames = () => tables?.map(({table_name: name}) => name) ?? [];
 const chosenTable = () => tables.find(({table_name: name}) => name === $('#table').value);
 
+// A list leaves out what the user may not read, so the page cannot tell which.
+const GONE = 'is gone, or you may no longer read it';
+
 // What became of the table or view on show, if the user did not choose another.
 function describeChange(before, now) {
   const [was, is] = [before.view, now.view];
-  if (before.table && before.table !== now.table && !(was && was.id === is?.id)) return `Table ${before.table} is gone.`;
+  if (before.isReadable && before.table !== now.table && !(was && was.id === is?.id)) return `Table ${before.table} ${GONE}.`;
   if (!was) return '';
-  if (was.id !== is?.id) return `View ${was.name} ${was.name === is?.name ? 'was made anew' : 'is gone'}.`;
+  if (was.id !== is?.id) return `View ${was.name} ${was.name === is?.name ? 'was made anew' : GONE}.`;
   if (was.query_id !== is.query_id) return `The query of view ${is.name} was replaced.`;
   return was.name === is.name ? '' : `View ${was.name} was renamed to ${is.name}.`;
 }
@@ -45,7 +48,7 @@ function showChoice(byUser) {
   chooseAside(table, whyNone);
   setChoices($('#view'), views.filter((view) => view.table === table).map(({name}) => name));
   if (kept || linked.view) $('#view').value = kept?.name ?? '';
-  const now = {table, view: views.find(({name}) => name === $('#view').value)};
+  const now = {table, isReadable: Boolean(chosenTable()), view: views.find(({name}) => name === $('#view').value)};
   showView(now.view, linked.view ? absent('view', linked.view)
     : `${absent('view', table && `of ${table}`)} Make one with CREATE MATERIALIZED VIEW.`);
   if (linked.view ? now.view : table) linked = {};

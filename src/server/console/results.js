@@ -60,7 +60,7 @@ const chart = new Chart($('#chart canvas'), {
     interaction: {mode: 'index', intersect: false},
     plugins: {
       legend: false,
-      tooltip: {callbacks: {label: ({raw}) => precise(raw), footer: ([bar]) => statusOf(slots[bar?.dataIndex]?.window)}},
+      tooltip: {callbacks: {label: ({raw}) => (raw === null ? '' : precise(raw)), footer: ([bar]) => statusOf(slots[bar?.dataIndex]?.window)}},
     },
     scales: {x: {grid: {display: false}, ticks: {maxRotation: 0, autoSkipPadding: 16}}, y: {ticks: {callback: compact}}},
     onClick: (_, [bar]) => choose(slots[bar?.index]?.window),

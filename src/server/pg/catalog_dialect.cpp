@@ -29,8 +29,8 @@ constexpr std::string_view kNoForeignKeys =
 
 // Tried in order, each over the whole text.
 constexpr Phrase kPhrases[] = {
-    // What Millrace has none of: policies, statistics, publications, inheritance, functions, other
-    // constraints.
+    // What Millrace has none of: policies, statistics, publications of tables, inheritance, functions, event
+    // triggers, other constraints.
     {"SELECT pol.polname, ___ pol.polrelid = _1 ORDER BY 1", "SELECT 1 WHERE false"},
     {"SELECT oid, stxrelid ___ ORDER BY nsp, stxname", "SELECT 1 WHERE false"},
     {"SELECT pubname ___ pg_catalog.pg_relation_is_publishable(_1) ORDER BY 1", "SELECT 1 WHERE false"},
@@ -43,6 +43,7 @@ constexpr Phrase kPhrases[] = {
      "SELECT 1 WHERE false"},
     {"SELECT n.nspname as \"Schema\", p.proname ___ ORDER BY 1, 2, 4",
      "SELECT '' AS \"Schema\", '' AS \"Name\", '' AS \"Type\" WHERE false"},
+    {"SELECT evtname as ___ ORDER BY 1", R"(SELECT '' AS "Name", '' AS "Event" WHERE false)"},
     {"SELECT NULL::text AS PKTABLE_CAT, ___ con.conname, pos.n", kNoForeignKeys},
 
     // SQLAlchemy. It takes a jsonb array for any other.
@@ -97,6 +98,8 @@ constexpr Phrase kPhrases[] = {
     {"pg_catalog.array_to_string(c.relacl, E'\\n')", "c.relacl"},
     {"pg_catalog.array_to_string(ARRAY(SELECT attname ___ attacl IS NOT NULL), E'\\n')", "NULL::text"},
     {"pg_catalog.array_to_string(ARRAY(SELECT polname ___ polrelid = c.oid), E'\\n')", "NULL::text"},
+    {"pg_catalog.array_to_string(setconfig, E'\\n')", "setconfig"},
+    {"r.oid = setrole", "r.rolname = setrolename"},
     {"'pg_catalog.pg_extension'::pg_catalog.regclass", "0"},
     {"pg_catalog.array_to_string(_1._2, E'\\n')", "NULL::text"},
     {"pg_catalog.array_length(_1._2, 1) = 0", "false"},

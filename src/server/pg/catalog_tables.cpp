@@ -47,8 +47,11 @@ struct Constant {
 
 // What a user's query sees.
 struct Sight {
+  bool is_administrator() const { return state.allows(user, Right::kAdmin); }
+
   const catalog::State& state;
   std::vector<Relation> relations;
+  std::string user;
 };
 
 struct Definition {
@@ -297,6 +300,59 @@ Definition pg_database() {
           [](const Sight&) { return Table{{"millrace"}}; }};
 }
 
+Definition pg_publication() {
+  return {"pg_catalog",
+          "pg_publication",
+          {{"oid", kOid}, {"pubname", kText}},
+          {{{"puballtables", kBool}, false},
+           {{"pubinsert", kBool}, true},
+           {{"pubupdate", kBool}, true},
+           {{"pubdelete", kBool}, true},
+           {{"pubtruncate", kBool}, false},
+           {{"pubviaroot", kBool}, false}},
+          [](const Sight& sight) {
+            Table rows;
+            if (!sight.is_administrator()) return rows;
+            for (const auto& [name, def] : sight.state.publications) rows.push_back({def->id, name});
+            return rows;
+          }};
+}
+
+Definition pg_subscription() {
+  return {"pg_catalog",
+          "pg_subscription",
+          {{"subname", kText}, {"subenabled", kBool}, {"subpublications", kText}},
+          {{{"subdbid", kOid}, 1}},
+          [](const Sight& sight) {
+            Table rows;
+            if (!sight.is_administrator()) return rows;
+            for (const auto& [name, def] : sight.state.sources) {
+              const auto enabled = def->options.find("enabled");
+              rows.push_back({name, enabled == def->options.end() ? "true" : enabled->second,
+                              "{" + def->options.at("topics") + "}"});
+            }
+            return rows;
+          }};
+}
+
+Definition pg_db_role_setting() {
+  return {"pg_catalog",
+          "pg_db_role_setting",
+          {{"setrolename", kText}, {"setconfig", kText}},
+          {{{"setdatabase", kOid}, 0}},
+          [](const Sight& sight) {
+            Table rows;
+            for (const auto& [name, user] : sight.state.users) {
+              if (name != sight.user && !sight.is_administrator()) continue;
+              std::string lines;
+              for (const auto& [setting, value] : user->options.settings)
+                lines += fmt::format("{}{}={}", lines.empty() ? "" : "\n", setting, value);
+              if (!lines.empty()) rows.push_back({name, lines});
+            }
+            return rows;
+          }};
+}
+
 Definition information_tables() {
   return {
       "information_schema",
@@ -395,6 +451,9 @@ std::vector<Definition> definitions() {
       pg_type(),
       pg_roles(),
       pg_database(),
+      pg_publication(),
+      pg_subscription(),
+      pg_db_role_setting(),
       information_tables(),
       information_columns(),
       information_constraints(),
@@ -480,7 +539,7 @@ Task<Batch> read(const Definition& definition, const Services& services, const q
   return offload(
       services.runtime, Priority::kScan,
       [definition, user = viewer.user, state = viewer.catalog, system = services.queries.tables()] {
-        return batch_of(definition, definition.rows({*state, relations_of(*state, system, user)}));
+        return batch_of(definition, definition.rows({*state, relations_of(*state, system, user), user}));
       });
 }
 

@@ -1,0 +1,32 @@
+"""The console says when it holds results back, rounds a number or cannot tell why a view has left."""
+
+from pathlib import Path
+
+from harness.browser import Page, open_browser
+from harness.cluster import Cluster, eventually
+from harness.staff import Staff
+
+TOOLTIP = """return Chart.getChart(document.querySelector('#chart canvas'))
+                 .config.options.plugins.tooltip.callbacks.label({raw: arguments[0]})"""
+NOTICE = "return getComputedStyle(document.querySelector('#detail'), '::after').content"
+
+
+def test_pauses_roundings_and_revocations_are_told(cluster: Cluster, tmp_path: Path) -> None:
+    staff = Staff(cluster)
+    staff.run("GRANT SELECT ON total TO ann; INSERT INTO readings VALUES (1, '2025-01-01Z', 77)")
+    with open_browser(tmp_path) as browser:
+        page = Page(browser)
+        browser.get(cluster[0].url.replace("//", "//ann:ann@"))
+        page.shows("#rows", "77")
+        assert [browser.execute_script(TOOLTIP, number) for number in (1234567890123, 0.25, 1 / 3)] == [
+            "1,234,567,890,123", "0.25", "≈ 0.333333333333"]
+
+        browser.execute_script("getSelection().selectAllChildren(document.querySelector('#rows'))")
+        staff.run("INSERT INTO readings VALUES (2, '2025-01-01Z', 11)")
+        eventually(lambda: "Paused" in browser.execute_script(NOTICE))
+        browser.execute_script("getSelection().removeAllRanges()")
+        page.shows("#rows", "88")
+        assert "Paused" not in browser.execute_script(NOTICE)
+
+        staff.run("REVOKE SELECT ON total FROM ann")
+        page.shows("#change", "View total is gone, or you may no longer read it.")
