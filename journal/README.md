@@ -7,6 +7,7 @@ Entries use the names that the code had when they were written.
 - [The console says only what it knows](a-console-that-tells-the-truth.md)
 - [Rows set aside are deduplicated when read](aside-without-identity.md)
 - [The audit log](audit-log.md)
+- [The audit row is saved before the change](audit-before-the-change.md)
 - [A backup is the stored files and the end of the log](backup.md)
 - [The baseline](baseline.md)
 - [The benchmark's design](benchmark.md)

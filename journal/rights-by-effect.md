@@ -37,6 +37,4 @@ Pure fairness would have let a few hundred past users crowd out new rows, so bel
 ## What is left
 
 - The rows for `CASCADE` come from the state just before the proposal. A dependent that is created during that one round trip is checked, but gets no row.
-- A change is still acknowledged if disks refuse its row or are out of reach. Refusing it needs a sync before each change, and exceptions for the `DROP` that frees a disk and the `REVOKE` that ends an attack.
-- A program that speaks the nodes' protocol with `admin` still seals or edits without a row, and corrections by version have none.
-- A node that is cut off cannot tell a dropped user from a monitor. It serves both `/metrics` without names, as [before](what-cannot-be-confirmed.md).
+- Changes without a row were [mended later](audit-before-the-change.md), and so was [`/metrics`](bugs/drivers-17-dropped-admin-on-cut-node.md).

@@ -4,10 +4,10 @@
 
 **How it showed.** The manual listed it as a limit.
 
-**Cause.** A call that timed out counted as a refusal.
+**Cause.** A change waited for its row only after it was made, and a call that timed out counted as a refusal.
 
-**Fix.** A change goes on waiting for a slow disk on a node that answers. That ends only when 64 jobs have piled up on it, after minutes. Disks that refuse the row or are out of reach [remain open](../rights-by-effect.md).
+**Fix.** The row is [saved before the change](../audit-before-the-change.md), which is refused otherwise. Its outcome waits for a slow disk on a node that answers, until 64 jobs have piled up on it.
 
-**Cost.** A change waits longer while too many disks stall.
+**Cost.** One more round of syncs for each change.
 
-**Test.** `AuditLogTest.AChangeWaitsForDisksThatStall`.
+**Test.** `AuditLogTest.AChangeWaitsForDisksThatStall` and `access/test_no_change_without_a_row.py`.

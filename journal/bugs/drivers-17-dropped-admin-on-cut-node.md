@@ -9,3 +9,6 @@
 - **Cost.** With users, the console of a node that reaches no majority shows an error.
 - **Test.** `test_a_node_that_cannot_confirm_a_password_takes_none`; `test_a_node_that_missed_a_drop_shows_the_user_no_status` is expected to fail.
 - **Since 0.5.0** it is mended: see [what cannot be confirmed](../what-cannot-be-confirmed.md).
+- **In 0.5.1** `/metrics` is mended too. A login that cannot be confirmed gets only the three gauges that say that the node is in trouble, which `/health` and a try to log in tell anybody.
+  The cost is that a monitor sees no more than that either. The former test wanted a monitor served and a dropped user refused, which a node that has heard of neither cannot do.
+  `test_a_node_that_missed_a_drop_tells_the_user_only_that_it_is_in_trouble` replaces it.

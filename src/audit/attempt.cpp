@@ -30,11 +30,24 @@ void Attempt::begin() {
   if (!has_begun()) write(Outcome::kUnknown, "");
 }
 
+Task<> Attempt::begin_all(std::vector<Attempt*> attempts) {
+  if (attempts.empty()) co_return;
+  std::set<Section> sections;
+  for (Attempt* attempt : attempts) {
+    attempt->is_held_back_ |= !attempt->has_begun();
+    attempt->begin();
+    sections.insert(attempt->section_);
+  }
+  co_await attempts.front()->log_->require_saved(std::move(sections));
+  for (Attempt* attempt : attempts) attempt->is_held_back_ = false;
+}
+
 void Attempt::succeed() { write(Outcome::kOk, ""); }
 
 void Attempt::fail(const Error& error) {
   const Outcome outcome = is_refusal(error) ? Outcome::kRefused : Outcome::kFailed;
-  if (has_begun()) return write(leaves_doubt(error) ? Outcome::kUnknown : outcome, error.code());
+  if (has_begun())
+    return write(leaves_doubt(error) && !is_held_back_ ? Outcome::kUnknown : outcome, error.code());
   log_->fold(Section::kFailures, event_.actor, event_.action, outcome, error.code());
 }
 
@@ -45,8 +58,12 @@ void Attempt::roll_back() {
 Task<> audited(Log* log, Actor actor, std::vector<Action> actions, Task<> change) {
   if (log == nullptr) co_return co_await change;
   std::vector<Attempt> attempts;
-  for (Action& action : actions) attempts.emplace_back(*log, actor, std::move(action)).begin();
+  std::vector<Attempt*> parts;
+  attempts.reserve(actions.size());
+  parts.reserve(actions.size());
+  for (Action& action : actions) parts.push_back(&attempts.emplace_back(*log, actor, std::move(action)));
   try {
+    co_await Attempt::begin_all(std::move(parts));
     co_await change;
   } catch (const Error& error) {
     for (Attempt& attempt : attempts) attempt.fail(error);

@@ -19,6 +19,8 @@ class Attempt {
 
   // It has been allowed, and may take effect from now on. So it gets a row of its own.
   void begin();
+  // Likewise for the parts of one change, which must not be made if this throws: see Log::require_saved().
+  static Task<> begin_all(std::vector<Attempt*> attempts);
   bool has_begun() const { return event_.id != 0; }
 
   // Await Log::saved() before telling the client.
@@ -32,6 +34,7 @@ class Attempt {
   Log* log_;
   Section section_;
   Event event_;
+  bool is_held_back_ = false;  // By begin_all().
 };
 
 // Runs `change` as one attempt for each action. `log` may be null.

@@ -4,14 +4,14 @@
 #include <cstdint>
 #include <string>
 
+#include "base/actor.h"
 #include "base/time.h"
 
 namespace millrace::audit {
 
 class Log;
 
-// The numbers of these three are stored.
-enum class Port : uint8_t { kSql, kHttp, kListen };
+// The numbers of these two are stored.
 enum class Outcome : uint8_t { kOk, kRefused, kFailed, kRolledBack, kUnknown };
 
 // Each has its own room, so that what is frequent, or open to many, cannot push out what is not.
@@ -27,14 +27,6 @@ enum class Section : uint8_t {
 // Longer texts are cut.
 inline constexpr size_t kNameBytesMax = 128;
 inline constexpr size_t kDetailBytesMax = 1000;
-
-struct Actor {
-  std::string user;
-  std::string client;  // An IP address.
-  Port port = Port::kSql;
-
-  auto operator<=>(const Actor&) const = default;
-};
 
 struct Action {
   std::string name;  // Such as "DROP TABLE". There are only so many.

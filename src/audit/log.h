@@ -5,7 +5,7 @@
 
 namespace millrace::audit {
 
-// Nothing here waits or fails, but for saved(), which only waits.
+// Nothing here waits or fails, but for saved() and require_saved().
 class Log {
  public:
   // What is alike within this time shares a row.
@@ -27,8 +27,9 @@ class Log {
 
   // Gives a new event its id, time and node. Writing it again replaces its row.
   void write(Section section, Event& event);
-  // See Replicator::saved().
+  // These two are as in Replicator.
   Task<> saved() { return replicator_.saved(); }
+  Task<> require_saved(std::set<Section> sections) { return replicator_.require_saved(std::move(sections)); }
 
   std::shared_ptr<const catalog::State> state() const { return catalog_.state(); }
   Runtime& runtime() const { return rpc_.runtime(); }

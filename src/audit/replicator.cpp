@@ -12,6 +12,15 @@ constexpr size_t kSendsMax = 8;             // At a time, to each disk.
 constexpr int kDiskJobsMax = 64;
 constexpr Duration kRetryPauseMin = 250ms;
 constexpr Duration kRetryPauseMax = 4s;
+constexpr Duration kChangePatience = 8s;  // As long as a write waits for a majority.
+
+size_t copies_needed(const catalog::State& state) {
+  const auto is_left = [&](const Address& keeper) {
+    const catalog::NodeDef* node = state.find_node(keeper);
+    return node != nullptr && node->state != catalog::NodeState::kLost;
+  };
+  return std::clamp<size_t>(std::ranges::count_if(state.keepers, is_left), 1, 2);
+}
 
 }  // namespace
 
@@ -111,6 +120,34 @@ Task<> Replicator::saved() {
     if (copies >= 2 || !may_gain) break;
   }
   if (in_memory_.size() > open_.size()) trim_memory();
+}
+
+Task<> Replicator::require_saved(std::set<Section> sections) {
+  Lengths wanted;
+  for (const auto& [id, events] : in_memory_) {
+    if (sections.contains(id.section)) wanted[id] = events.size();
+  }
+  const Instant deadline = runtime_.now() + kChangePatience;
+  for (Instant retry_at = runtime_.now() + kRetryPauseMin;; co_await progress_.wait_until(retry_at)) {
+    const size_t needed = copies_needed(*catalog_.state());
+    size_t copies = 0;
+    size_t expected = 0;
+    for (const auto& [node, holder] : holders_) {
+      const bool has_all = holder->has(wanted);
+      copies += has_all ? 1 : 0;
+      expected += has_all || !holder->is_failing ? 1 : 0;
+    }
+    if (copies >= needed) co_return;
+    if (runtime_.now() < retry_at) continue;
+    if (retry_at >= deadline) {
+      throw Error(sqlstate::kUnavailable,
+                  "the change was not made, since too few disks took its row in the audit log: this node "
+                  "cannot reach a majority of the catalog, or disks are full or failing");
+    }
+    retry_at = runtime_.now() + kRetryPauseMin;
+    if (expected < needed) add_stand_in(wanted);
+    for (const auto& [node, holder] : holders_) holder->wake.notify();
+  }
 }
 
 void Replicator::trim_memory() {
@@ -216,18 +253,31 @@ void Replicator::choose_holders() {
   for (const Address& node : nodes) {
     const catalog::NodeDef* def = state->find_node(node);
     const consensus::Lineage lineage = def != nullptr ? def->lineage : consensus::kNoLineage;
-    std::unique_ptr<Holder>& holder = holders_[node];
-    if (holder && holder->lineage == lineage) continue;
-    if (!holder) {
-      holder = std::make_unique<Holder>(Signal(runtime_));
-      holder->sending.spawn(keep_sending(node, *holder));
-      for (const auto& [id, events] : in_memory_) holder->due.insert(id);
-    }
-    holder->lineage = lineage;
-    holder->must_compare = node != rpc_.self();
-    holder->wake.notify();
+    const auto known = holders_.find(node);
+    if (known != holders_.end() && known->second->lineage == lineage) continue;
+    Holder& holder = known != holders_.end() ? *known->second : add_holder(node);
+    holder.lineage = lineage;
+    holder.must_compare = node != rpc_.self();
+    holder.wake.notify();
   }
   progress_.notify();
+}
+
+Replicator::Holder& Replicator::add_holder(const Address& node) {
+  Holder& holder = *(holders_[node] = std::make_unique<Holder>(Signal(runtime_)));
+  holder.sending.spawn(keep_sending(node, holder));
+  for (const auto& [id, events] : in_memory_) holder.due.insert(id);
+  return holder;
+}
+
+// It serves until the catalog next changes.
+void Replicator::add_stand_in(const Lengths& wanted) {
+  const auto state = catalog_.state();
+  const auto is_free = [this](const catalog::NodeDef& node) { return !holders_.contains(node.address); };
+  const auto found = std::ranges::find_if(state->nodes, is_free);
+  if (found == state->nodes.end()) return;
+  Holder& holder = add_holder(found->address);
+  for (const auto& [id, bytes] : wanted) holder.due.insert(id);
 }
 
 Task<> Replicator::keep_sending(Address node, Holder& holder) {
@@ -278,6 +328,7 @@ Task<> Replicator::send_next(Address node, Holder& holder) {
   const auto older =
       std::ranges::find_if(holder.due, [this](SegmentId id) { return !in_memory_.contains(id); });
   if (older != holder.due.end()) ids.push_back(*older);
+  std::optional<Error> failure;  // A disk that is nearly full takes only some sections.
   const auto send = [&](size_t index) -> Task<> {
     const SegmentId id = ids[index];
     AppendEvents request{id, holder.held[id]};
@@ -289,8 +340,12 @@ Task<> Replicator::send_next(Address node, Holder& holder) {
           (co_await rpc_.call(rpc_.self(), ReadSegment{id, request.offset}, kPatience)).value_or(Bytes());
     }
     if (!request.events.empty()) {
-      const uint64_t held = or_throw(co_await rpc_.call(node, request, kPatience));
-      holder.held[id] = held;
+      const Result<uint64_t> held = co_await rpc_.call(node, request, kPatience);
+      if (!held && !held.error().is(sqlstate::kUnavailable)) {
+        failure = held.error();
+        co_return;
+      }
+      holder.held[id] = or_throw(held);
     }
     const auto kept = in_memory_.find(id);
     if (kept != in_memory_.end() ? holder.held[id] >= kept->second.size() : request.events.empty())
@@ -298,6 +353,7 @@ Task<> Replicator::send_next(Address node, Holder& holder) {
     progress_.notify();
   };
   co_await for_each_index(runtime_, ids.size(), kSendsMax, send);
+  if (failure) throw Error(*failure);
 }
 
 }  // namespace millrace::audit

@@ -28,6 +28,9 @@ class Replicator {
   // Returns once all that has been written is on two disks, or each other disk has refused it or is out of
   // reach. They are then still tried, for as long as the section has room.
   Task<> saved();
+  // Returns once all that has been written to `sections` is on two disks, or on one if the catalog has no
+  // more. Other nodes stand in for those that fail. Throws kUnavailable if that takes too long.
+  Task<> require_saved(std::set<Section> sections);
 
  private:
   using Lengths = std::map<SegmentId, uint64_t>;
@@ -53,6 +56,8 @@ class Replicator {
 
   Task<> follow_keepers();
   void choose_holders();
+  Holder& add_holder(const Address& node);
+  void add_stand_in(const Lengths& wanted);
   Task<> keep_sending(Address node, Holder& holder);
   Task<> compare(Address node, Holder& holder);
   Task<> send_next(Address node, Holder& holder);

@@ -7,6 +7,7 @@
 #include "format/check_values.h"
 #include "partition/clock/client.h"
 #include "partition/routing/agents.h"
+#include "partition/routing/audit_notes.h"
 
 namespace millrace::feed {
 namespace {
@@ -110,11 +111,16 @@ Task<RelayRows::Reply> Relay::answer(Caller caller, RelayRows request) {
   const std::shared_ptr<void> admitted =
       pacer_.admit(request.rows.rows, request.rows.rows * router_.branches(*table).node_count());
 
+  partition::CorrectionWatch watch(
+      router_.rpc(), *table,
+      request.on_conflict.corrects ? partition::author_of(router_.rpc(), caller) : std::nullopt);
   const Future<Result<RelayRows::Reply>> answer(runtime);
   std::vector<Passenger>& waiting = waiting_[party];
   waiting.push_back({std::move(request), answer});
   if (waiting.size() == 1) tasks_.spawn(depart(std::move(table), std::move(party)));
-  co_return or_throw(co_await answer);
+  RelayRows::Reply reply = or_throw(co_await answer);
+  co_await watch.finish(reply.outcomes, !reply.in_doubt.empty());
+  co_return reply;
 }
 
 bool Relay::is_slow(const partition::TableDef& table) const { return router_.branches(table).is_wide(); }

@@ -2,12 +2,21 @@
 
 #include "column/flags.h"
 #include "feed/fields.h"
+#include "partition/routing/audit_notes.h"
 
 namespace millrace::feed {
 
 using partition::Outcome;
 
 Task<std::vector<Outcome>> Sender::send(Shipment write, Instant deadline, Origin origin) {
+  std::optional<partition::CorrectionWatch> watch;
+  if (may_correct() && !write.aside_as) watch.emplace(router_.rpc(), *current_, terms_.author);
+  Delivery whole = co_await deliver_all(std::move(write), deadline, origin);
+  if (watch) co_await watch->finish(whole.outcomes, !whole.in_doubt.empty());
+  co_return std::move(whole.outcomes);
+}
+
+Task<Delivery> Sender::deliver_all(Shipment write, Instant deadline, Origin origin) {
   Route route =
       write.aside_as || terms_.is_restored || terms_.fencing_token ? Route::kDirect : Route::kCheapest;
   Delivery whole = co_await deliver(router_, current_, as_of_now(write, origin), deadline, route);
@@ -21,7 +30,7 @@ Task<std::vector<Outcome>> Sender::send(Shipment write, Instant deadline, Origin
       again = rows_with(Outcome::kUnacknowledged);
     withdraw_doubtful(write.rows, whole);
     if (terms_.keeps_conflicts_out) std::ranges::replace(outcomes, Outcome::kConflict, Outcome::kDuplicate);
-    if (again.empty() && whole.deleted_through.empty()) co_return std::move(outcomes);
+    if (again.empty() && whole.deleted_through.empty()) co_return whole;
 
     Shipment rest = write;
     if (again.empty()) {
@@ -68,8 +77,7 @@ Shipment Sender::as_of_now(Shipment write, Origin origin) const {
   if (terms_.authorise || terms_.named_fields || goes_by_zone) write.epoch = current_->epoch;
   write.is_restored = terms_.is_restored;
   write.fencing_token = terms_.fencing_token;
-  write.on_conflict = {!terms_.may_correct || terms_.may_correct(), terms_.revives,
-                       !terms_.keeps_conflicts_out};
+  write.on_conflict = {may_correct(), terms_.revives, !terms_.keeps_conflicts_out};
   if (!terms_.named_fields) return write;
   if (current_->options.column_of_fields() && !write.unparsed()) write.reading = reading_of(origin).pack();
   if (current_ == read_under_) return write;

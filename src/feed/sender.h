@@ -1,6 +1,7 @@
 // Sending a request's rows across changes of the table's epoch. See catalog/access/fence.h.
 #pragma once
 
+#include "base/actor.h"
 #include "feed/delivery.h"
 #include "format/readers/field_reading.h"
 
@@ -28,6 +29,7 @@ struct Terms {
   std::optional<uint32_t> fencing_token;  // As in WriteRows.
   // Rows that were read before a column was added are treated as if they had been stored before it too.
   bool cannot_read_again = false;
+  std::optional<audit::Author> author;  // Set on a node, whose audit log then has the corrections.
 };
 
 // What only the reader knows of some rows.
@@ -48,6 +50,8 @@ class Sender {
   Task<std::vector<partition::Outcome>> send(Shipment write, Instant deadline, Origin origin);
 
  private:
+  Task<Delivery> deliver_all(Shipment write, Instant deadline, Origin origin);
+  bool may_correct() const { return !terms_.may_correct || terms_.may_correct(); }
   void withdraw_doubtful(const Batch& rows, Delivery& delivery) const;
   Shipment as_of_now(Shipment write, Origin origin) const;
   format::FieldReading reading_of(Origin origin) const;

@@ -65,6 +65,7 @@ Task<> Reader::decode_into(Load& load, std::shared_ptr<const Polled> polled) {
   std::map<uint32_t, std::shared_ptr<const BoundRule>> readers;
   readers[rule_number_] = co_await bound(rule_, columns);
   load.terms = readers[rule_number_]->terms();
+  if (const auto def = source()) load.terms.author = {{}, "subscription " + def->name};
   std::map<TopicPartition, Plan> plans;
   for (const auto& [partition, earlier] : passes) {
     Plan& plan = plans[partition] = {.runs = positions_.at(partition).runs};

@@ -3,12 +3,15 @@
 #include "audit/listing.h"
 #include "base/client_event.h"
 #include "node/node.h"
+#include "partition/routing/audit_notes.h"
 #include "query/parse/overloaded.h"
 
 namespace millrace::node {
 namespace {
 
 using Actions = std::vector<audit::Action>;
+
+constexpr const char* kCorrect = "CORRECT";
 
 audit::Actor actor_of(const Caller& caller) {
   return {caller.user, host_of_client(caller.address), audit::Port::kListen};
@@ -64,13 +67,42 @@ void note(audit::Log& log, const ClientEvent& event) {
   }
 }
 
+void count(audit::Log& log, const audit::Author& author, std::string action, partition::TableId table,
+           audit::Outcome outcome) {
+  log.fold(audit::Section::kEdits, author.actor,
+           {std::move(action), log.state()->name_of(table).value_or(""), author.detail}, outcome, "");
+}
+
 }  // namespace
 
 Auditing::Auditing(Node& node, audit::RunOnDisk run_on_disk, Duration scrub_every)
-    : log(node.rpc, node.catalog, std::move(run_on_disk), {.scrub_every = scrub_every}),
-      listening_(node.rpc.listen<ClientEvent>([this, &node](const Address& from, const ClientEvent& event) {
+    : log(node.rpc, node.catalog, std::move(run_on_disk), {.scrub_every = scrub_every}) {
+  using partition::NoteCorrection;
+  using partition::NoteRequest;
+  handlers_ = {
+      node.rpc.listen<ClientEvent>([this, &node](const Address& from, const ClientEvent& event) {
         if (from == node.rpc.self()) note(log, event);
-      })) {
+      }),
+      node.rpc.listen<NoteCorrection>([this](const Address& /*from*/, const NoteCorrection& note) {
+        count(log, note.author, kCorrect, note.table, audit::Outcome::kUnknown);
+      }),
+      node.rpc.serve<NoteCorrection>(
+          [this](Caller /*caller*/, NoteCorrection note) -> Task<NoteCorrection::Reply> {
+            count(log, note.author, kCorrect, note.table, audit::Outcome::kOk);
+            co_await log.saved();
+            co_return {};
+          }),
+      node.rpc.serve<NoteRequest>([this](Caller /*caller*/, NoteRequest note) -> Task<NoteRequest::Reply> {
+        count(log, note.author, note.action, note.table, audit::Outcome::kUnknown);
+        const std::set sections{audit::Section::kEdits};
+        try {
+          co_await log.require_saved(sections);
+        } catch (const Error& error) {
+          co_return error;
+        }
+        co_return std::nullopt;
+      }),
+  };
   node.catalog.wrap_commands([this](const Caller& caller, const catalog::Administer& request, Task<> change) {
     return audit::audited(&log, actor_of(caller), actions_of(request), std::move(change));
   });

@@ -20,7 +20,7 @@ class Auditing {
 
  private:
   std::map<uint64_t, audit::Attempt> backups_;  // Those that are running.
-  std::shared_ptr<void> listening_;
+  std::vector<std::shared_ptr<void>> handlers_;
 };
 
 }  // namespace millrace::node

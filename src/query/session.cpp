@@ -280,7 +280,7 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
   refuse_if(reads_relations && std::exchange(session.current->has_read_relations, true) &&
                 session.settings.show("transaction_isolation") == "repeatable read",
             "a second statement that reads tables or views under REPEATABLE READ");
-  session.audit.note_bound(prepared.statement.tree(), bound->binder.environment);
+  co_await session.audit.note_bound(prepared.statement.tree(), bound->binder.environment);
   ExecutionPtr execution = co_await bound->command.run(session);
   if (session.audit.finish(!session.draft.empty())) co_await session.audit.saved();
   co_return execution;

@@ -175,22 +175,6 @@ def test_rows_outlast_kills_and_each_disk_in_turn(cluster: Cluster) -> None:
     assert changes(cluster[0]) == expected
 
 
-def test_a_log_that_cannot_be_written_stops_nothing(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = make_cluster()
-    cluster.form()
-    cluster[0].sql("CREATE VIEW first AS SELECT 1")
-    for node in cluster.nodes:
-        eventually(lambda: stored(node).count(b"first") == 2)
-        (node.data / "audit").rename(node.data / "away")
-    run(cluster[0], "CREATE USER boss PASSWORD 'boss-hush'")
-    assert run(cluster[1], "SELECT * FROM first") == [(1,)]
-    for node in cluster.nodes:
-        (node.data / "away").rename(node.data / "audit")
-    eventually(lambda: stored(cluster[1]).count(b"CREATE ROLE") == 2)
-    cluster[0].wipe()
-    assert changes(cluster[1]) == [("CREATE VIEW", "first", "ok"), ("CREATE ROLE", "boss", "ok")]
-
-
 def test_commands_have_rows_and_a_backup_has_none(cluster: Cluster, make_cluster: Callable[..., Cluster],
                                                   tmp_path: Path) -> None:
     cluster[0].sql(TABLE)

@@ -10,7 +10,6 @@ from psycopg import errors
 
 from harness.cluster import PROGRAM, Cluster, eventually
 from harness.logins import basic, node_that_missed_drop
-from harness.known import known_issue, where_it_shows
 from harness.meters import at
 from harness.staff import JOIN, Staff, windows
 
@@ -116,10 +115,18 @@ def test_a_comment_makes_no_syntax_error_quote_a_secret(cluster: Cluster) -> Non
         assert "hush" not in str(raised.value.diag.message_primary)
 
 
-@known_issue("drivers-17: a node that is cut off serves /metrics, without names of tables, to a dropped user")
-def test_a_node_that_missed_a_drop_gives_the_user_no_metrics(cluster: Cluster) -> None:
+def test_a_node_that_missed_a_drop_tells_the_user_only_that_it_is_in_trouble(cluster: Cluster) -> None:
     staff = Staff(cluster)
     stale = node_that_missed_drop(cluster, "bob", staff.run)
     eventually(lambda: stale.http("/metrics", headers=basic("ann", "ann")).status == 200)
-    with where_it_shows():
-        assert stale.http("/metrics", headers=basic("bob", "bob")).status != 200
+    lines = stale.http("/metrics", headers=basic("bob", "bob")).body.decode().splitlines()
+    assert {line.split()[0] for line in lines if not line.startswith("#")} == {
+        "millrace_node_stopped", "millrace_replicas_recovering", "millrace_replicas_without_majority"}
+
+
+def test_commands_tell_a_user_without_the_right_so(cluster: Cluster) -> None:
+    Staff(cluster)
+    for command in "verify", "watch":
+        done = subprocess.run([PROGRAM, command, "total", "--cluster", cluster[0].address, "--user", "bob"],
+                              env=os.environ | {"MILLRACE_PASSWORD": "bob"}, capture_output=True, timeout=60)
+        assert done.returncode != 0 and b"permission denied" in done.stderr, done.stderr

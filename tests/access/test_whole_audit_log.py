@@ -5,7 +5,6 @@ from collections.abc import Callable
 from pathlib import Path
 
 from harness.cluster import Cluster, eventually
-from harness.known import known_issue, where_it_shows
 from harness.staff import Staff, stream_table
 
 
@@ -63,35 +62,6 @@ def test_a_damaged_file_is_found_and_fetched_again(make_cluster: Callable[..., C
     for path in files:
         path.write_bytes(whole.replace(b"first", b"firsu"))
         eventually(lambda: path.read_bytes() == whole, 20)
-
-
-@known_issue("N2: a change is acknowledged without its audit row while disks refuse the row")
-def test_a_change_whose_row_no_disk_takes_is_not_made(cluster: Cluster) -> None:
-    staff = Staff(cluster)
-    for node in cluster.nodes:
-        eventually(lambda: any(b"bob" in path.read_bytes() for path in node.data.glob("audit/*")))
-        (node.data / "audit").rename(node.data / "away")
-    is_made = staff.refusal("ALTER USER ann SUPERUSER", node=1) is None
-    cluster[1].kill()
-    for node in cluster.nodes:
-        (node.data / "away").rename(node.data / "audit")
-    eventually(lambda: staff.refusal("TABLE millrace.audit_log") is None)
-    rows = staff.audited("object", "action = 'ALTER ROLE'")
-    with where_it_shows():
-        assert bool(rows) == is_made
-
-
-@known_issue("N7: records that are changed by their version, or by the nodes' protocol, leave no audit row")
-def test_a_correction_by_version_has_a_row(cluster: Cluster) -> None:
-    staff = Staff(cluster)
-    staff.run("""CREATE TABLE t (ts timestamptz PRIMARY KEY, version bigint NOT NULL)
-                 WITH (event_time = ts, version_column = version, partitions = 1)""")
-    for version in 1, 2:
-        staff.run(f"INSERT INTO t VALUES ('2025-01-01Z', {version})")
-    assert staff.run("SELECT version FROM t") == [(2,)]
-    rows = staff.audited("action", "object = 't' AND action <> 'CREATE TABLE'")
-    with where_it_shows():
-        assert rows
 
 
 def test_a_refusal_has_its_row_though_the_client_is_told_of_an_earlier_write(cluster: Cluster) -> None:

@@ -317,6 +317,8 @@ def test_the_highest_version_wins(shared_cluster: Cluster, topic: Topic, transfo
         rows(topic, 1)
         send(topic, reading(1, 0, 3), reading(1, 0, 2))
         assert rows(topic, 3) == [(1, 3)]
+    eventually(lambda: topic.node.sql(f"""SELECT 1 FROM millrace.audit_log WHERE action = 'CORRECT'
+                                          AND object = '{topic.table}' AND detail LIKE 'subscription %'"""))
 
 
 def test_a_bad_avro_value_that_the_transform_ignores_does_no_harm(topic: Topic, registry: Registry) -> None:

@@ -7,6 +7,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
+from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, at
 from harness.postgres import ask
 from harness.programs import PREVIOUS
@@ -55,3 +56,17 @@ def test_a_loaded_record_that_grew_by_its_spaces_can_be_changed_and_copied(share
     meters.node.sql(f"UPDATE {meters.table} SET note = 'checked'")
     meters.node.sql(f"INSERT INTO {archive.table} TABLE {meters.table}")
     assert meters.node.sql(f"SELECT note FROM {archive.table}") == [("checked",)]
+
+
+@known_issue("export-1: the export of a record near 1 MiB can be too long to load")
+def test_the_export_of_a_large_record_loads_again(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], OPEN, view=False, partitions=1)
+    line = json.dumps({"meter": 1, "ts": at(1), "extra": [1] * 400_000}, separators=(",", ":"))
+    eventually(lambda: meters.post(line, "application/json").status == 200)
+    with meters.node.connect() as client:
+        with client.cursor().copy(f"COPY {meters.table} TO STDOUT (FORMAT csv, HEADER)".encode()) as copy:
+            exported = b"".join(copy).decode()
+    reply = meters.post(exported, "text/csv")
+    assert reply.status == 200 or b"1 MiB" in reply.body
+    with where_it_shows():
+        assert reply.status == 200

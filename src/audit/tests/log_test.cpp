@@ -127,15 +127,26 @@ TEST_F(AuditLogTest, AnAcknowledgedRowOutlastsAPowerCutThatTakesADisk) {
   }
 }
 
-TEST_F(AuditLogTest, AChangeGoesOnWithoutDisksAndItsRowIsSavedLater) {
+TEST_F(AuditLogTest, AnotherNodeStandsInForKeepersThatAreDown) {
+  machines[1]->lose_power();
+  machines[2]->lose_power();
+  change(0, "t");
+  machines[0]->lose_power();
+  machines[0]->wipe_disk();
+  start(0);
+  EXPECT_EQ(successes(), 1);
+}
+
+TEST_F(AuditLogTest, AChangeIsRefusedWithoutDisksAndItsRowIsSavedLater) {
   for (sim::Machine* machine : machines) machine->disk_faults.unwritable_prefix = "audit";
-  change(3, "t");
-  EXPECT_LT(world.elapsed(), 1s);
+  EXPECT_THROW(change(3, "t"), Error);
+  EXPECT_LT(world.elapsed(), 9s);
   EXPECT_EQ(bytes_on(0), 0);
   for (sim::Machine* machine : machines) machine->disk_faults = {};
   world.run_for(10s);
   machines[3]->wipe_disk();
-  EXPECT_EQ(successes(), 1);
+  ASSERT_EQ(rows().rows, 1);
+  EXPECT_EQ(rows().columns[kOutcome].string(0), "failed");
 }
 
 TEST_F(AuditLogTest, OneHangingDiskDelaysNoChange) {
@@ -193,8 +204,11 @@ TEST_F(AuditLogTest, AUserPushesOutOnlyTheirOwnRows) {
 TEST_F(AuditLogTest, AChangeWaitsForDisksThatStall) {
   change(0, "first");
   world.run_for(1s);
-  stalled_until = world.elapsed() + 40s;
-  change(0, "second");
+  const auto stall = [this]() -> Task<> {
+    stalled_until = world.elapsed() + 40s;
+    co_return;
+  };
+  world.run(audited(&nodes[0]->log, {"ann"}, {{"DROP TABLE", "second"}}, stall()));
   for (sim::Machine* machine : machines) machine->lose_power();
   machines[0]->wipe_disk();
   stalled_until = {};

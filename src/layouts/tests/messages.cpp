@@ -20,6 +20,7 @@
 #include "partition/host/epoch_messages.h"
 #include "partition/replica/dimension_copies.h"
 #include "partition/replica/find_records.h"
+#include "partition/routing/audit_notes.h"
 #include "partition/routing/erasure.h"
 #include "partition/routing/protocol.h"
 #include "publication/protocol.h"
@@ -41,7 +42,7 @@ void add_messages(Description& description) {
   description.add_messages<catalog::CollectReceipts>();
   description.add_messages<backup::SavePartition, backup::CheckRestored, backup::RestorePartition,
                            backup::NextStoreCall, backup::ReportBackup, backup::ListBackups>();
-  description.add_messages<ClientEvent>();
+  description.add_messages<ClientEvent, partition::NoteRequest, partition::NoteCorrection>();
   description.add_messages<catalog::Announcement, catalog::PassOn, catalog::Consult, catalog::AwaitVersion,
                            catalog::Load, catalog::Sizes, catalog::FloorsDue, catalog::Describe,
                            catalog::Administer, catalog::StorePlan, catalog::ActivatePlan, catalog::Meet,

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "base/client_event.h"
 #include "base/handle.h"
 #include "partition/host/hosted_table.h"
 #include "partition/host/restore_gate.h"
 #include "partition/replica/colocated_store.h"
+#include "partition/routing/audit_notes.h"
 #include "partition/table/placement.h"
 
 namespace millrace::partition {
@@ -17,9 +17,22 @@ std::optional<Slowdown::Cause> shortage_of(const lsm::Scheduler& scheduler) {
   return scheduler.has_disk_room() ? Slowdown::Cause::kMemory : Slowdown::Cause::kDiskSpace;
 }
 
-// One that has the cluster's secret presents no credentials.
-bool is_client(const Network& network, const Address& peer) {
-  return network.credentials(peer) != nullptr || !host_of_client(peer).empty();
+// What the audit log calls a request by which an administrator changes a table. Empty for any other.
+std::string_view audited_as(const auto& /*request*/) { return {}; }
+std::string_view audited_as(const RestatePeriod& /*request*/) { return "RESTATE"; }
+
+std::string_view audited_as(const WriteRows& write) {
+  if (!write.replacements) return {};
+  return write.replacements->columns.empty() ? "DELETE" : "UPDATE";
+}
+
+std::string_view audited_as(const ClockCommand& command) {
+  // A backup's hold changes no record or result.
+  if (command.permission().right != Right::kAdmin ||
+      std::holds_alternative<ClockCommand::HoldRecords>(command.action) ||
+      std::holds_alternative<ClockCommand::ReleaseRecords>(command.action))
+    return {};
+  return std::holds_alternative<ClockCommand::Seal>(command.action) ? "SEAL" : "ALTER CLOCK";
 }
 
 // As Rpc::serve(), for a request about a table.
@@ -28,9 +41,12 @@ std::shared_ptr<void> serve_table(const Host& host, Router& router, auto handler
   return router.rpc().serve<Request>(
       [&host, &router, handler](Caller caller, Request request) -> Task<typename Request::Reply> {
         const TablePtr table = host.find(request.table)->table();
-        if (table->is_restoring &&
-            !RestoreGate{*table, is_client(router.runtime().network(), caller.address)}(request))
-          co_await refuse_while_restoring(router, table->id);
+        const bool is_of_restore =
+            table->is_restoring &&
+            RestoreGate{*table, is_client(router.runtime().network(), caller.address)}(request);
+        if (table->is_restoring && !is_of_restore) co_await refuse_while_restoring(router, table->id);
+        if (const std::string_view action = audited_as(request); !action.empty() && !is_of_restore)
+          co_await note_request(router.rpc(), caller, request.table, action);
         co_return co_await handler(std::move(caller), std::move(request));
       });
 }
@@ -204,7 +220,12 @@ Task<WriteRows::Reply> Host::write(Caller caller, WriteRows request) {
       request.is_restored || router_.runtime().network().credentials(caller.address) == nullptr;
   if (table->table(request.table)->options.version_column)
     request.on_conflict.corrects &= router_.rpc().allows(caller, {Right::kUpdate, request.table});
-  co_return co_await table->write(std::move(request), caller.address, is_trusted);
+  const bool may_correct = request.on_conflict.corrects && !request.replacements;
+  CorrectionWatch watch(router_.rpc(), *table->table(request.table),
+                        may_correct ? author_of(router_.rpc(), caller) : std::nullopt);
+  WriteRows::Reply reply = co_await table->write(std::move(request), caller.address, is_trusted);
+  co_await watch.finish(reply.outcomes, !reply.in_doubt.empty());
+  co_return reply;
 }
 
 Task<Views> Host::read(TableId table, std::vector<PartitionId> partitions, ReadLevel level) {

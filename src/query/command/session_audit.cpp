@@ -25,11 +25,22 @@ audit::Action action_of(const catalog::Dropped& dropped) {
   return {kNames.at(std::to_underlying(dropped.kind)), dropped.name, "by cascade"};
 }
 
+std::vector<audit::Attempt*> addresses_of(std::vector<audit::Attempt>& attempts) {
+  std::vector<audit::Attempt*> addresses;
+  addresses.reserve(attempts.size());
+  for (audit::Attempt& attempt : attempts) addresses.push_back(&attempt);
+  return addresses;
+}
+
 }  // namespace
 
 void SessionAudit::open(audit::Log* log, audit::Actor actor) {
   log_ = log;
   actor_ = std::move(actor);
+}
+
+std::optional<audit::Author> SessionAudit::author() const {
+  return log_ != nullptr ? std::optional(audit::Author{actor_}) : std::nullopt;
 }
 
 void SessionAudit::start(const Node& statement) {
@@ -43,15 +54,15 @@ void SessionAudit::start(const Node& statement) {
     running_.emplace_back(*log_, actor_, std::move(action), edits_rows(statement));
 }
 
-void SessionAudit::note_bound(const Node& statement, const Environment& environment) {
-  if (running_.empty()) return;
+Task<> SessionAudit::note_bound(const Node& statement, const Environment& environment) {
+  if (running_.empty()) co_return;
   const bool is_call = is(&statement, PG_QUERY__NODE__NODE_CALL_STMT);
   if (is_call && !environment.relations_used.empty())
     running_.front().set_object(environment.relations_used.begin()->second);
   bypasses_draft_ =
       is_call || is(&statement, PG_QUERY__NODE__NODE_VACUUM_STMT) ||
       (edits_rows(statement) && environment.catalog->stream_table(running_.front().action().object));
-  if (bypasses_draft_) std::ranges::for_each(running_, &audit::Attempt::begin);
+  if (bypasses_draft_) co_await audit::Attempt::begin_all(addresses_of(running_));
 }
 
 bool SessionAudit::finish(bool has_draft) {
@@ -78,14 +89,18 @@ void SessionAudit::refuse_session(const Error& error) {
 
 Task<> SessionAudit::commit(std::vector<catalog::Dropped> cascaded, Task<> save) {
   std::vector<Drafted> drafted = std::exchange(drafted_, {});
-  for (Drafted& each : drafted) each.attempt.begin();
-  std::ranges::for_each(running_, &audit::Attempt::begin);
+  const auto earlier = std::ssize(drafted);
   for (const catalog::Dropped& dropped : cascaded) {
     if (log_ == nullptr) break;
     drafted.push_back({statements_, audit::Attempt(*log_, actor_, action_of(dropped))});
-    drafted.back().attempt.begin();
   }
+  std::vector<audit::Attempt*> parts;
+  parts.reserve(drafted.size());
+  for (Drafted& each : drafted) parts.push_back(&each.attempt);
+  const std::vector<audit::Attempt*> running = addresses_of(running_);
+  parts.insert(parts.begin() + earlier, running.begin(), running.end());
   try {
+    co_await audit::Attempt::begin_all(std::move(parts));
     co_await save;
   } catch (const Error& error) {
     for (Drafted& each : drafted) each.attempt.fail(error);
@@ -101,8 +116,10 @@ Task<> SessionAudit::commit_part(std::set<uint64_t> statements, bool keeps_reten
     return statements.contains(each.statement) &&
            !(keeps_retention && each.attempt.action().detail == kSetsRetention);
   };
-  for (Drafted& each : drafted_ | std::views::filter(is_in_part)) each.attempt.begin();
+  std::vector<audit::Attempt*> parts;
+  for (Drafted& each : drafted_ | std::views::filter(is_in_part)) parts.push_back(&each.attempt);
   try {
+    co_await audit::Attempt::begin_all(std::move(parts));
     co_await save;
   } catch (const Error& error) {
     // They stay, since a savepoint can bring their steps back. A later outcome then replaces this one.

@@ -18,11 +18,13 @@ class SessionAudit {
   ~SessionAudit() { roll_back(); }
 
   void open(audit::Log* log, audit::Actor actor);
+  // Nothing if there is no log.
+  std::optional<audit::Author> author() const;
 
   // A statement is prepared or run.
   void start(const Node& statement);
-  // It has been bound, and will run now.
-  void note_bound(const Node& statement, const Environment& environment);
+  // It has been bound, and will run unless this throws.
+  Task<> note_bound(const Node& statement, const Environment& environment);
   // It has only been prepared.
   void forget() { running_.clear(); }
   // It has succeeded. Returns whether to await saved().

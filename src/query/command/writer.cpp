@@ -32,7 +32,8 @@ class StreamWriter : public Writer {
              .takes_table_zone = !session.settings.has_zone(),
              .may_correct = [this] { return has_right(session_, Right::kUpdate, *request_.table()); },
              .revives = true,
-             .keeps_conflicts_out = take_conflicts_ != nullptr},
+             .keeps_conflicts_out = take_conflicts_ != nullptr,
+             .author = session.audit.author()},
             session.settings.resends() ? feed::Purpose::kResend : feed::Purpose::kDeliver)),
         ended_one_(session.engine.runtime()) {}
 

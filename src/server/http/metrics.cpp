@@ -127,12 +127,14 @@ Task<> add_tables(const Call& call, Exposition& metrics) {
   }
 }
 
-}  // namespace
+// That the node is in trouble, which /health or a try to log in tells anybody.
+void add_trouble(Runtime& runtime, Exposition& metrics) {
+  std::map<std::string, int64_t> values = runtime.metrics().read();
+  for (const char* name : {"node_stopped", "replicas_recovering", "replicas_without_majority"})
+    metrics.add(fmt::format("millrace_{}", name), values[name]);
+}
 
-Task<> get_metrics(const Call& call) {
-  Runtime& runtime = call.services.runtime;
-  Exposition metrics;
-  co_await add_tables(call, metrics);
+void add_node(Runtime& runtime, Exposition& metrics) {
   std::map<std::string, int64_t> values = runtime.metrics().read();
   for (const auto& [name, value] : values) metrics.add("millrace_" + name, value);
   metrics.add("millrace_memory_used_bytes", runtime.memory().used_bytes());
@@ -140,6 +142,21 @@ Task<> get_metrics(const Call& call) {
   // Under the names that Prometheus's own clients give them.
   metrics.add("process_cpu_seconds_total", static_cast<double>(values["process_cpu_micros_total"]) / 1e6);
   metrics.add("process_resident_memory_bytes", values["process_resident_bytes"]);
+}
+
+}  // namespace
+
+Task<> get_metrics(const Call& call) {
+  const Services& services = call.services;
+  Exposition metrics;
+  if (!services.catalog.state()->requires_login() ||
+      co_await services.catalog.confirm_login(call.login.user)) {
+    call.login.check(*services.catalog.state(), services.runtime.wall_time());
+    co_await add_tables(call, metrics);
+    add_node(services.runtime, metrics);
+  } else {
+    add_trouble(services.runtime, metrics);
+  }
   co_await call.connection.respond({.content_type = "text/plain; version=0.0.4; charset=utf-8"},
                                    metrics.text());
 }

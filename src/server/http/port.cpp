@@ -152,7 +152,7 @@ Task<> Port::answer(Connection& connection, const Request& request) {
   }
 
   Call call{services_, connection, request, {std::string(kAnonymous)}};
-  // Metrics must tell of a node that can confirm nothing. They confirm the login before they name anything.
+  // Metrics must tell of a node that can confirm nothing. They confirm the login before they tell more.
   co_await log_in(call, request.path != "/metrics");
   co_await route(call);
 }

@@ -211,6 +211,7 @@ class RecordsCall {
     terms.may_correct = [this] {
       return call_.services.catalog.state()->allows(call_.login.user, Right::kUpdate, table_->id);
     };
+    terms.author = {call_.actor()};
     terms.arrived_at = call_.request.arrived_at;
     return terms;
   }

@@ -1,0 +1,34 @@
+# The audit row is saved before the change
+
+## The problem
+
+A change waited for its row only after it was made, so nothing could be refused. With the log's folders moved away, a user became a superuser, the node was killed, and no row was left.
+
+## The options
+
+Only the last was built, and its delay was not measured.
+
+| option | against |
+|---|---|
+| Withhold the acknowledgement | The change is still made without a row |
+| Put the row into the catalog's entry | It covers no `UPDATE`, and needs a new format |
+| Save the row first, but let `DROP` and `REVOKE` pass without | Those are the rows that matter most |
+| Save the row first, always | One more round of syncs, and the log can stop changes |
+
+## Keeping the log out of the way
+
+[The first design](audit-log.md) feared three cases. Each is met without an exception.
+
+- **Full disks.** Administrators' rows may use the last 32 MiB, so their `DROP` is refused only if nothing can be written. A change waits only for its own sections, and a refused section no longer holds up the others.
+- **No majority of the catalog.** `UPDATE` must go on, so other nodes stand in for the keepers. Readers have always asked every node, also in 0.5.0.
+- **A lone survivor.** Keepers that are lost or given up do not count, so one disk does, as for the catalog itself.
+
+`recover` still writes its row afterwards, since it runs when no second disk may exist.
+
+## Changes that are no statements
+
+Nobody knows beforehand whether a write will correct a record. A row before each write to a table with versions would say nothing, and would let the log stop ingest.
+So that row is written afterwards, and awaited before the acknowledgement. A write that is cancelled or in doubt counts as `unknown`, or a client could hide one by hanging up.
+Such rows are folded, since a feed can correct all day. If no two disks take one, it waits in memory, and a crash then loses it. The replaced values are in `<table>_aside` all the same.
+
+The layers below `audit` tell it by a request to their own node. That changes no message between nodes.
