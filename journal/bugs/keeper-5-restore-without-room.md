@@ -4,6 +4,6 @@
 - **How it showed.** 40 empty tables of 160 partitions took nodes of 128 MiB to 190. A slow restore beside 80 MB of reference tables took nodes of 512 MiB to 700 (keeper-7).
 - **Cause.** Only statements' changes were checked for room. And each partition that was being fetched asked for the whole catalog every 5 s.
 - **Fix.** A restore's tables are checked as a statement's are. It looks for moves once for a table, in the catalog without reference tables.
-- **Cost.** Such a restore is refused until the nodes have more memory. Reference tables and views stay unchecked, since earlier releases allowed more than any cluster can now be given.
-- **Test.** test_a_restore_needs_room_for_its_partitions. The second is a figure of memory, and has none.
-- **Open in 0.5.1.** `test_a_restore_needs_room_for_its_views` is expected to fail. The limit on reference tables has no test.
+  The command adds the backup's views and reference tables to the cluster's before it copies anything. A check by the nodes would fail in the last steps, and would keep out for good what earlier releases allowed.
+- **Cost.** Such a restore is refused until the nodes have more memory. A backup that is past a fixed limit by itself goes only into a cluster that has nothing of that kind.
+- **Test.** test_a_restore_needs_room_for_its_partitions, test_a_restore_needs_room_for_its_views and RoomToRestore. keeper-7 is a figure of memory, and has none.

@@ -1,6 +1,7 @@
-"""The previous release's commands still work with new nodes."""
+"""Neither the commands nor the backups of earlier releases bring erased keys back."""
 
 import subprocess
+import tarfile
 from collections.abc import Callable
 from pathlib import Path
 
@@ -22,3 +23,16 @@ def test_its_restore_brings_no_erased_key_back(make_cluster: Callable[..., Clust
     assert refused.returncode != 0 and "what was erased" in refused.stderr
     cluster.run("restore", tmp_path)
     assert customers.counts() == {2: 1}
+
+
+def test_a_backup_of_0_4_loses_its_erased_invalid_rows(cluster: Cluster, tmp_path: Path) -> None:
+    """Its table has four partitions, and the invalid rows `ann,soon 0` to `bob,soon 5`."""
+    with tarfile.open(Path(__file__).with_name("invalid-rows-0.4.0.tar.xz")) as archive:
+        archive.extractall(tmp_path)
+    counts = "SELECT left(aside_raw, 3), count(*) FROM t_aside GROUP BY 1 ORDER BY 1"
+    cluster.run("restore", tmp_path / "backup")
+    assert cluster[0].sql(counts) == [("ann", 6), ("bob", 6)]
+    cluster[0].sql("""CALL erase('t', '{"meter": "ann"}')""")
+    cluster[0].sql("DROP TABLE t")
+    cluster.run("restore", tmp_path / "backup")
+    assert cluster[0].sql(counts) == [("bob", 6)]

@@ -144,33 +144,40 @@ def test_a_restore_that_may_only_read_says_that_it_has_no_lease(cluster: Cluster
     assert customers.counts() == {1: 1}
 
 
-@known_issue("restores-lease: --keep removes the backup under a restore that may only read")
-def test_keep_spares_the_backup_of_a_restore_that_may_only_read(
-        cluster: Cluster, make_cluster: Callable[..., Cluster], bucket: s3.StandIn) -> None:
+@pytest.mark.parametrize("is_named", [False, pytest.param(True, marks=known_issue(
+    "restores-lease: --keep removes the named backup under a restore that may only read"))])
+def test_a_restore_that_may_only_read_outlasts_keep(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], bucket: s3.StandIn, is_named: bool) -> None:
     is_fetching, has_pruned = Event(), Event()
 
     def hold_up_a_reader(method: str, key: str) -> None:
-        if method != "GET" and not is_fetching.is_set():
+        if is_fetching.is_set():
+            return
+        if method != "GET":
             raise s3.Refusal(403, "AccessDenied")
-        if method == "GET" and key in images:
+        if key in images:
             is_fetching.set()
             has_pruned.wait(60)
 
-    customers = Customers(cluster[0])
+    customers = Customers(cluster[0], "partitions = 1")
     customers.send([record(1, 0)])
     cluster.run("backup", URL, env=bucket.environment)
     images = [key for key in bucket.keys("data/") if "image" in key]
-    customers.sql("DROP TABLE $t")
+    choice = ["--backup", *names(URL, env=bucket.environment)] if is_named else []
+    customers.send([record(1, 10)])
     other = make_cluster()
     other.form()
     bucket.before = hold_up_a_reader
     with ThreadPoolExecutor() as pool:
-        restore = pool.submit(other.run, "restore", URL, env=bucket.environment, check=False)
+        restore = pool.submit(other.run, "restore", URL, *choice, env=bucket.environment, check=False)
         assert is_fetching.wait(60)
         cluster.run("backup", URL, "--keep", 1, env=bucket.environment)
         has_pruned.set()
+    done = restore.result()
+    assert "has been removed" in done.stdout + done.stderr
     with where_it_shows():
-        assert restore.result().returncode == 0, restore.result().stderr
+        assert done.returncode == 0, done.stderr
+    assert other[0].sql(f"SELECT count(*) FROM {customers.table}") == [(2,)]
 
 
 def test_a_restore_needs_room_for_its_partitions(cluster: Cluster, make_cluster: Callable[..., Cluster],
@@ -185,7 +192,6 @@ def test_a_restore_needs_room_for_its_partitions(cluster: Cluster, make_cluster:
     assert small[0].sql("SELECT table_name FROM millrace.tables") == []
 
 
-@known_issue("keeper-5: a restore does not check the limits on reference tables and views")
 def test_a_restore_needs_room_for_its_views(cluster: Cluster, make_cluster: Callable[..., Cluster],
                                             tmp_path: Path) -> None:
     script = "CREATE TABLE t (id int, ts timestamptz PRIMARY KEY) WITH (event_time = ts, partitions = 1);"
@@ -201,9 +207,8 @@ def test_a_restore_needs_room_for_its_views(cluster: Cluster, make_cluster: Call
             small[0].sql(statement)
     small[0].sql("DROP TABLE t CASCADE")
     restore = small.run("restore", tmp_path, check=False)
-    assert restore.returncode == 0 or "--memory" in restore.stderr
-    with where_it_shows():
-        assert restore.returncode != 0
+    assert restore.returncode == 1 and "--memory" in restore.stderr
+    assert small[0].sql("SELECT table_name FROM millrace.tables") == []
 
 
 def test_keep_spares_the_backup_of_an_interrupted_restore(cluster: Cluster, bucket: s3.StandIn) -> None:

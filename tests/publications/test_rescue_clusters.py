@@ -1,10 +1,24 @@
 """The cluster that is made of given-up nodes leaves the real one's destinations alone."""
 
-from harness.cluster import Cluster, eventually, millrace
+from collections.abc import Callable
+
+import pytest
+
+from harness.cluster import PROGRAM, Cluster, eventually, millrace
+from harness.erasure import previous_release
 from harness.published import Alarms, Destinations
 
 
-def test_a_rescue_cluster_publishes_nothing(cluster: Cluster, destinations: Destinations) -> None:
+@pytest.mark.parametrize("is_finalized", [True, False])
+def test_a_rescue_cluster_publishes_nothing(make_cluster: Callable[..., Cluster], destinations: Destinations,
+                                            is_finalized: bool) -> None:
+    cluster = make_cluster()
+    if is_finalized:
+        cluster.form()
+    else:
+        for node in previous_release(cluster).nodes:
+            node.program = PROGRAM
+        cluster.restart()
     *given_up, survivor = cluster.nodes
     alarms = Alarms(survivor)
     destinations.publish(alarms)

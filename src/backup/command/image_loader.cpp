@@ -10,6 +10,8 @@ namespace {
 
 using partition::TableDef;
 
+constexpr int kStartsMax = 3;
+
 class ImageLoader final : public Loader {
  public:
   ImageLoader(const Session& session, const Place& place, const std::string& backup, const Contents& contents,
@@ -53,17 +55,52 @@ class ImageLoader final : public Loader {
   Dispatcher dispatcher_;
 };
 
-Task<> restore_named(const Session& session, const Place& place, Lease& lease, RestoreOptions options) {
-  bool has_lease = true;
+Task<std::vector<std::string>> finished_backups(const Archive& archive) {
+  std::vector<std::string> names = co_await archive.names();
+  if (names.empty()) throw Error(sqlstate::kInvalidParameter, "the location holds no finished backup");
+  co_return names;
+}
+
+Task<> protect_backups(Lease& lease, const Report& report) {
   try {
     co_await lease.take();
   } catch (const Error& error) {
-    has_lease = false;  // The location may be read-only.
-    session.report(fmt::format(
-        "The restore fails if a --keep removes this backup meanwhile, since it can leave no lease: {}",
-        error.message()));
+    // The location may be read-only.
+    co_return report(
+        fmt::format("A --keep can remove this backup meanwhile, since the restore can leave no lease: {}",
+                    error.message()));
   }
-  if (has_lease) co_await lease.await_rivals();
+  co_await lease.await_rivals();
+}
+
+// The newest, unless that lacks what an interrupted restore has left: a backup leaves such tables out.
+Task<std::string> default_backup(const Session& session, const Archive& archive,
+                                 const RestoreOptions& options) {
+  std::vector<std::string> unfinished;
+  for (const auto& [name, table] : (co_await session.state()).tables) {
+    if (!table->is_restoring) continue;
+    if (options.table.empty()) unfinished.push_back(name);
+    if (name == (options.new_name.empty() ? options.table : options.new_name))
+      unfinished.push_back(options.table);
+  }
+  const std::vector<std::string> names = co_await finished_backups(archive);
+  if (unfinished.empty()) co_return names.back();
+  for (const std::string& name : std::views::reverse(names)) {
+    try {
+      const auto saved =
+          co_await archive.read<catalog::State>((co_await archive.read_manifest(name)).catalog);
+      if (std::ranges::any_of(unfinished,
+                              [&](const std::string& table) { return saved.has_relation(table); }))
+        co_return name;
+    } catch (const Error& error) {
+      if (!is_unreadable(error)) throw;
+      throw Error(error.code(), "{}; name the backup to restore with --backup", error.message());
+    }
+  }
+  co_return names.back();
+}
+
+Task<> restore_named(const Session& session, const Place& place, const RestoreOptions& options) {
   const Archive archive(session.runtime(), place.store);
   const Contents contents = co_await archive.read_contents(co_await archive.read_manifest(options.backup));
   if (const uint32_t layout = (co_await session.state()).layout; contents.catalog.layout > layout) {
@@ -79,19 +116,42 @@ Task<> restore_named(const Session& session, const Place& place, Lease& lease, R
   co_await restore_contents(session, std::move(wanted), loader);
 }
 
+// A try that fails has dropped its tables, so the next one gets new partitions.
+Task<> try_until_whole(const Session& session, const Place& place, Lease& lease, RestoreOptions options) {
+  co_await protect_backups(lease, session.report);
+  const Archive archive(session.runtime(), place.store);
+  const bool is_named = !options.backup.empty();
+  for (int starts = 1;; ++starts) {
+    if (!is_named) options.backup = co_await default_backup(session, archive, options);
+    std::optional<Error> failure;
+    try {
+      co_return co_await restore_named(session, place, options);
+    } catch (const Error& error) {
+      failure = error;
+    }
+    if (failure->is(sqlstate::kBadObject) &&
+        std::ranges::count(co_await archive.names(), options.backup) == 0) {
+      failure = Error(is_named ? sqlstate::kBadObject : sqlstate::kChangedMeanwhile,
+                      "backup {} has been removed", options.backup);
+    }
+    if (!failure->is(sqlstate::kChangedMeanwhile)) throw Error(*failure);
+    if (starts == kStartsMax)
+      throw Error(sqlstate::kCancelled, "{}, and the restore has begun {} times", failure->message(), starts);
+    session.report(fmt::format("The restore starts over, since {}", failure->message()));
+  }
+}
+
 }  // namespace
 
 Task<> restore(Session session, Place place, RestoreOptions options) {
   const Archive archive(session.runtime(), place.store);
-  const std::vector<std::string> names = co_await archive.names();
-  if (names.empty()) throw Error(sqlstate::kInvalidParameter, "the location holds no finished backup");
-  if (options.backup.empty()) options.backup = names.back();
-  if (std::ranges::count(names, options.backup) == 0) {
+  const std::vector<std::string> names = co_await finished_backups(archive);
+  if (!options.backup.empty() && std::ranges::count(names, options.backup) == 0) {
     throw Error(sqlstate::kInvalidParameter,
                 "the location has no backup \"{}\"; `millrace backup --list` names them", options.backup);
   }
   Lease lease(session.runtime(), place.store, Lease::Kind::kUse);
-  co_await lease.release_after(restore_named(session, place, lease, options));
+  co_await lease.release_after(try_until_whole(session, place, lease, options));
 }
 
 }  // namespace millrace::backup

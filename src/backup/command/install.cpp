@@ -49,7 +49,10 @@ Task<> install_image(const Session& session, NewTable& table, RestorePartition r
     if (2 * progress.restored > progress.replicas) {
       deadline = std::min(deadline, runtime.now() + kStragglerPatience);
       if (progress.restored == progress.answering || runtime.now() > deadline) co_return;
-    } else if (runtime.now() > std::min(deadline, had_hope_at + kStuckPatience)) {
+    } else if (runtime.now() > had_hope_at + kStuckPatience) {
+      throw Error(sqlstate::kChangedMeanwhile, "lost disks have left partition {} of {} unable to go on",
+                  request.partition, table.def->name);
+    } else if (runtime.now() > deadline) {
       throw Error(sqlstate::kUnavailable,
                   "only {} of the {} replicas of partition {} of {} have taken it; run the restore again",
                   progress.restored, progress.replicas, request.partition, table.def->name);

@@ -4,6 +4,8 @@ namespace millrace::backup {
 namespace {
 
 constexpr Duration kLookPeriod = 5s;
+constexpr Duration kAlterPatience = 2min;
+constexpr Duration kAlterPause = 100ms;
 
 partition::TablePtr still_there(partition::TablePtr table, const std::string& name) {
   if (!table) throw Error(sqlstate::kUndefinedTable, "table {} was dropped during the restore", name);
@@ -44,7 +46,9 @@ Task<> NewTable::follow_moves() {
 }
 
 Task<> NewTable::alter(std::function<void(partition::TableDef&)> edit) {
-  for (;;) {
+  Runtime& runtime = session_.runtime();
+  for (const Instant deadline = runtime.now() + kAlterPatience; runtime.now() < deadline;
+       co_await sleep(runtime, kAlterPause)) {
     co_await refresh();
     partition::TableDef edited = *def;
     edit(edited);
@@ -56,6 +60,7 @@ Task<> NewTable::alter(std::function<void(partition::TableDef&)> edit) {
       if (!error.is(sqlstate::kChangedMeanwhile)) throw;
     }
   }
+  throw Error(sqlstate::kUnavailable, "table {} keeps changing; run the restore again", def->name);
 }
 
 }  // namespace millrace::backup

@@ -3,6 +3,7 @@
 #include "backup/command/loader.h"
 #include "backup/command/users.h"
 #include "catalog/model/rollups.h"
+#include "catalog/model/room.h"
 #include "catalog/model/stacked_views.h"
 #include "partition/clock/client.h"
 #include "upgrade/catalog.h"
@@ -372,7 +373,7 @@ void keep_for_dropped_views(Contents& contents, const Report& report) {
   }
 }
 
-// Drops what an interrupted restore has left of the same tables, unless other names are in the way too.
+// Drops what an interrupted restore has left of the same tables, unless something else is in the way too.
 Task<> clear_the_way(const Session& session, const catalog::State& original) {
   catalog::State present = co_await session.state();
   std::vector<catalog::DropTable> drops;
@@ -391,6 +392,7 @@ Task<> clear_the_way(const Session& session, const catalog::State& original) {
     if (!source->options.empty() && present.sources.contains(name))
       throw Error(sqlstate::kDuplicateObject, "the cluster already has the subscription \"{}\"", name);
   }
+  catalog::check_room_to_restore(present, original);
   for (const catalog::DropTable& drop : drops) {
     co_await session.drop(drop.name, drop.id);
     session.report(fmt::format("Dropped table {}, which an earlier restore had not finished", drop.name));

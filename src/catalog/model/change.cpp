@@ -561,23 +561,9 @@ void apply_change(State& state, const ClearTombstones& clear) {
   for (const uint64_t version : clear.versions) state.tombstones.erase(version);
 }
 
-void disable_publications(State& state) {
-  for (const auto& [name, found] : auto(state.publications)) {
-    PublicationDef publication = *found;
-    publication.is_enabled = false;
-    ++publication.version;
-    put(state.publications, std::move(publication));
-  }
-}
-
 void apply_change(State& state, const BeginIncarnation& begin) {
   const RecoveryPlan& plan = begin.plan;
   if (!precedes(state.incarnations, plan.incarnations)) return;
-  // The other history may go on publishing to the same destinations.
-  if (state.layout >= 7 &&
-      std::ranges::any_of(std::span(plan.incarnations).subspan(state.incarnations.size()),
-                          &Incarnation::is_chosen))
-    disable_publications(state);
   state.incarnations = plan.incarnations;
   for (NodeDef& node : state.nodes) {
     if (plan.given_up.contains(node.address)) give_up(node);

@@ -64,16 +64,17 @@ void check_growth(uint64_t before, uint64_t after, uint64_t limit, std::string_v
   throw Error(sqlstate::kLimitExceeded, "{} would together exceed {} MiB; {}", what, limit >> 20, advice);
 }
 
-// Readers cannot leave an administrator without room.
-void check_plans(const State& before, const Together& change, const State& after) {
-  const bool is_admin = !change.authority || before.allows(change.authority->actor.user, Right::kAdmin);
-  uint64_t least_memory = *change.memory_bytes;
-  for (const NodeDef& node : before.nodes) {
+// `memory_bytes` is that of one node, which the state may not know yet.
+uint64_t room_for_plans(const State& state, uint64_t memory_bytes) {
+  for (const NodeDef& node : state.nodes) {
     if (node.state == NodeState::kActive && node.memory_bytes > 0)
-      least_memory = std::min(least_memory, node.memory_bytes);
+      memory_bytes = std::min(memory_bytes, node.memory_bytes);
   }
-  const uint64_t limit = plan_bytes_max(least_memory) / 4 * (is_admin ? 4 : 3);
-  if (after.views.plan_bytes() <= std::max(before.views.plan_bytes(), limit)) return;
+  return plan_bytes_max(memory_bytes);
+}
+
+void check_plans(uint64_t before, uint64_t after, uint64_t limit) {
+  if (after <= std::max(before, limit)) return;
   throw Error(
       sqlstate::kLimitExceeded,
       "the plans of materialized views would together exceed {} KiB, which is all that the smallest "
@@ -130,11 +131,27 @@ void check_room(const State& before, const Together& change, State& after) {
                "reference tables", "a large table needs an event_time");
   if (after.next_id > before.next_id && before.tables != after.tables) check_replicas(before, after);
   if (before.views == after.views && before.plain_views == after.plain_views) return;
-  if (change.memory_bytes) check_plans(before, change, after);
+  if (change.memory_bytes) {
+    // Readers cannot leave an administrator without room.
+    const bool is_admin = !change.authority || before.allows(change.authority->actor.user, Right::kAdmin);
+    check_plans(before.views.plan_bytes(), after.views.plan_bytes(),
+                room_for_plans(before, *change.memory_bytes) / 4 * (is_admin ? 4 : 3));
+  }
   check_growth(view_bytes(before), view_bytes(after), kViewBytesMax, "the definitions of views", "drop some");
   if (view_bytes(after) <= kOwnedViewBytesMax) return;
   check_growth(owned_view_bytes(before), owned_view_bytes(after), kOwnedViewBytesMax,
                "the views of users who are no administrators", "drop some");
+}
+
+void check_room_to_restore(const State& present, const State& saved) {
+  check_plans(present.views.plan_bytes(), present.views.plan_bytes() + saved.views.plan_bytes(),
+              room_for_plans(present, UINT64_MAX));
+  const auto check_sum = [](uint64_t held, uint64_t added, uint64_t limit, std::string_view what) {
+    check_growth(held, held + added, std::max(limit, added), what, "drop some of the cluster's first");
+  };
+  check_sum(reference_bytes(present, unrecorded_sizes(present)),
+            reference_bytes(saved, unrecorded_sizes(saved)), kReferenceBytesMax, "reference tables");
+  check_sum(view_bytes(present), view_bytes(saved), kViewBytesMax, "the definitions of views");
 }
 
 }  // namespace millrace::catalog

@@ -18,6 +18,10 @@ uint64_t plan_bytes_max(uint64_t memory_bytes);
 // tables or the views past their limit, or further past it.
 void check_room(const State& before, const Together& change, State& after);
 
+// Likewise, for adding all of `saved`. Earlier releases had no limits, so only the nodes' memory can keep a
+// backup out of an empty cluster.
+void check_room_to_restore(const State& present, const State& saved);
+
 // What a view counts for against the limits, beside its plan.
 uint64_t text_bytes(const ViewDef& view);
 

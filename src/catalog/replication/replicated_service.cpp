@@ -23,6 +23,24 @@ constexpr int kJoinTries = 3;
 constexpr Duration kJoinPauseStep = 200ms;
 constexpr Duration kJoinPauseMax = 3s;
 
+bool has_rival(const State& state, const RecoveryPlan& plan) {
+  return std::ranges::any_of(std::views::drop(plan.incarnations, std::ssize(state.incarnations)),
+                             &Incarnation::is_chosen);
+}
+
+// The other history may go on publishing to the same destinations. No partition resumes before the plan is
+// logged, so the publications are disabled first, by a change that every release applies alike.
+Change next_step(const State& state, const RecoveryPlan& plan) {
+  Together disabling;
+  for (const auto& [name, found] : state.publications) {
+    PublicationDef publication = *found;
+    if (std::exchange(publication.is_enabled, false))
+      disabling.steps.emplace_back(PutPublication{std::move(publication)});
+  }
+  if (has_rival(state, plan) && !disabling.steps.empty()) return disabling;
+  return BeginIncarnation{plan};
+}
+
 // What is acknowledged must be on two disks. Groups that it makes need two founders too.
 bool needs_two_keepers(const Change& change) {
   const auto has = [&]<class... Kinds>() { return (!steps_of_kind<Kinds>(change).empty() || ...); };
@@ -234,8 +252,10 @@ Task<> ReplicatedService::introduce_self() {
 Task<> ReplicatedService::log_plan() {
   for (;; co_await sleep(runtime_, kRetryPause)) {
     while (tracker_.unlogged_plan() == nullptr) co_await changes_.wait();
-    std::ignore = co_await consult(Proposal{runtime_.random(), BeginIncarnation{*tracker_.unlogged_plan()}},
-                                   kChangePatience);
+    if (has_rival(*state_, *tracker_.unlogged_plan()) && !co_await consult(std::nullopt, kChangePatience))
+      continue;
+    if (const RecoveryPlan* plan = tracker_.unlogged_plan())
+      std::ignore = co_await consult(Proposal{runtime_.random(), next_step(*state_, *plan)}, kChangePatience);
   }
 }
 

@@ -4,6 +4,7 @@
 #include "backup/command/commands.h"
 #include "backup/node/protocol.h"
 #include "backup/store/memory_store.h"
+#include "partition/host/hosted_table.h"
 #include "query/tests/sql_cluster.h"
 
 namespace millrace::node {
@@ -12,7 +13,7 @@ namespace {
 using query::SqlCluster;
 
 struct BackupTest : testing::Test {
-  BackupTest() {
+  explicit BackupTest(size_t nodes = 3) : cluster(nodes) {
     cluster.sql(
         "CREATE TABLE t (ts timestamptz PRIMARY KEY) WITH (event_time = ts, partitions = 1, retention = '1 "
         "hour')");
@@ -24,13 +25,36 @@ struct BackupTest : testing::Test {
   }
   partition::TablePtr table() { return catalog::find(cluster[0].catalog.state()->tables, "t"); }
 
+  void save() { cluster.world.run(backup::save(session, {{}, store})); }
+  void start_restore() {
+    outcome.reset();
+    restoring.spawn(restore());
+  }
+  Task<> restore() {
+    try {
+      co_await backup::restore(session, {{}, store}, {});
+      outcome = "restored";
+    } catch (const Error& error) {
+      outcome = error.message();
+    }
+  }
+  std::string await_outcome() {
+    for (int seconds = 0; !outcome && seconds < 300; ++seconds) cluster.world.run_for(1s);
+    return outcome.value_or("still running");
+  }
+
   SqlCluster cluster;
+  query::Lines reported;
+  const backup::Session session{client(),
+                                {SqlCluster::address(1), SqlCluster::address(2)},
+                                [this](const std::string& line) { reported.push_back(line); }};
+  backup::MemoryStore::Objects objects{[this] { return cluster.world.wall_time(); }};
+  backup::MemoryStore store{session.runtime(), objects};
+  std::optional<std::string> outcome;
+  TaskScope restoring;
 };
 
 TEST_F(BackupTest, ARestoreKeepsTheRecordsOfAViewThatAnEarlyReleaseDropped) {
-  const backup::Session session{client(), {SqlCluster::address(0)}, [](const std::string& /*line*/) {}};
-  backup::MemoryStore::Objects objects{[&] { return cluster.world.wall_time(); }};
-  backup::MemoryStore store(session.runtime(), objects);
   const std::string name = cluster.world.run(backup::save(session, {{}, store})).name;
 
   const backup::Archive archive(session.runtime(), store);
@@ -52,36 +76,83 @@ TEST_F(BackupTest, ARestoreOutlastsItsNodeAtEachChangeOfTheCatalog) {
   cluster.sql("CREATE TABLE r (name text PRIMARY KEY)");
   cluster.sql("INSERT INTO r VALUES ('a')");
   cluster.sql("CREATE VIEW p AS SELECT name || n AS both_of_them FROM r, v");
-  const backup::Session session{
-      client(), {SqlCluster::address(1), SqlCluster::address(2)}, [](const std::string& /*line*/) {}};
-  backup::MemoryStore::Objects objects{[&] { return cluster.world.wall_time(); }};
-  backup::MemoryStore store(session.runtime(), objects);
-  cluster.world.run(backup::save(session, {{}, store}));
+  save();
 
   for (uint64_t changes = 1;; ++changes) {
     cluster.sql("DROP TABLE t CASCADE");
     cluster.sql("DROP TABLE r CASCADE");
-    std::optional<std::string> outcome;
-    const auto restore = [&]() -> Task<> {
-      try {
-        co_await backup::restore(session, {{}, store}, {});
-        outcome = "restored";
-      } catch (const Error& error) {
-        outcome = error.message();
-      }
-    };
     const uint64_t fatal = cluster[0].catalog.state()->version + changes;
-    TaskScope restoring;
-    restoring.spawn(restore());
+    start_restore();
     cluster.world.run_until([&] { return outcome || cluster[0].catalog.state()->version >= fatal; });
     if (outcome == "restored" && changes > 7) break;
     cluster.machine(1).kill();
-    cluster.world.run_until([&] { return outcome.has_value(); });
-    ASSERT_EQ(outcome, "restored") << "at change " << changes;
+    ASSERT_EQ(await_outcome(), "restored") << "at change " << changes;
     EXPECT_THAT(cluster.sql("TABLE p"), testing::ElementsAre("a1"));
     cluster.restart(1);
     cluster.world.run_for(10s);
   }
+}
+
+struct BackupOnManyNodes : BackupTest {
+  static constexpr size_t kNodes = 9;
+  BackupOnManyNodes() : BackupTest(kNodes) {}
+
+  std::shared_ptr<partition::Replica> restored_replica(size_t node) {
+    const partition::TablePtr made = catalog::find(cluster[node].catalog.state()->tables, "t");
+    if (!made || !made->is_restoring) return nullptr;
+    const auto& replicas = cluster[node].partitions.find(made->id)->replicas();
+    return replicas.empty() ? nullptr : replicas.at(0);
+  }
+};
+
+TEST_F(BackupOnManyNodes, ARestoreStartsOverIfLostDisksLeaveAPartitionUnableToGoOn) {
+  cluster.sql("INSERT INTO t VALUES ('2026-01-01Z')");
+  save();
+  cluster.sql("DROP TABLE t");
+  start_restore();
+  const auto has_image = [&](size_t node) {
+    return restored_replica(node) && restored_replica(node)->is_restored();
+  };
+  cluster.world.run_until(
+      [&] { return std::ranges::any_of(std::views::iota(size_t{0}, kNodes), has_image); });
+  for (size_t node = 0; node < kNodes; ++node) {
+    if (!restored_replica(node)) continue;
+    cluster.machine(node).wipe_disk();
+    cluster.restart(node);
+  }
+
+  ASSERT_EQ(await_outcome(), "restored");
+  EXPECT_THAT(reported, testing::Contains(testing::HasSubstr("starts over")));
+  EXPECT_THAT(cluster.sql("SELECT count(*) FROM t"), testing::ElementsAre("1"));
+}
+
+TEST_F(BackupTest, ARestoreGivesUpATableThatKeepsChanging) {
+  save();
+  cluster.sql("DROP TABLE t");
+  for (const size_t node : {1, 2}) {
+    cluster[node].catalog.wrap_commands([](Caller, catalog::Administer request, Task<> change) -> Task<> {
+      if (std::holds_alternative<catalog::AlterTable>(request.change))
+        throw Error(sqlstate::kChangedMeanwhile, "it was changed meanwhile");
+      co_await change;
+    });
+  }
+  start_restore();
+  EXPECT_THAT(await_outcome(), testing::HasSubstr("table t keeps changing"));
+  EXPECT_THAT(cluster.sql("TABLE t"), testing::ElementsAre(testing::HasSubstr("does not exist")));
+}
+
+TEST_F(BackupTest, ARestoreThatIsRunAgainPassesOverABackupWithoutItsTables) {
+  cluster.sql("INSERT INTO t VALUES ('2026-01-01Z')");
+  save();
+  cluster.sql("DROP TABLE t");
+  start_restore();
+  cluster.world.run_until([&] { return table() != nullptr; });
+  restoring.cancel();
+  save();
+
+  start_restore();
+  ASSERT_EQ(await_outcome(), "restored");
+  EXPECT_THAT(cluster.sql("SELECT count(*) FROM t"), testing::ElementsAre("1"));
 }
 
 TEST_F(BackupTest, NodesServeOnlyAnAdministratorOfTheCluster) {
