@@ -137,3 +137,4 @@ Entries use the names that the code had when they were written.
 - [An edit has an identity](edit-identities.md)
 - [What receivers hold](what-receivers-hold.md)
 - [When most clocks are wrong](wrong-clocks.md)
+- [Every feature on one table in the fault run](one-table-in-the-fault-run.md)

@@ -54,6 +54,8 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? EXIT_SUCCESS : 2;
   } catch (const std::exception& error) {
+    if (const auto* ours = dynamic_cast<const millrace::Error*>(&error))
+      spdlog::debug("the command failed with SQLSTATE {}", ours->code());
     millrace::cli::tell(stderr, "millrace: {}\n", error.what());
   }
   return EXIT_FAILURE;

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import math
+import os
 import random
+import subprocess
 import threading
 import time
 import traceback
@@ -12,8 +14,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TypeVar
 
-from .client import Client, Failed
-from .history import Breakdown, Recorder, Refusal
+from .client import Client, Failed, succeeded
+from .history import Breakdown, Command, Recorder, Refusal
 
 PATIENCE_S = 180
 
@@ -80,12 +82,40 @@ class Actor:
         try:
             return self.run.client.sql(node, statement, seconds)
         except Failed as error:
-            what = " ".join(statement.split())[:200]
-            self.run.recorder.add(Refusal(start, time.time(), node, what, error.status, str(error)))
+            self.note_refusal(start, node, statement, error)
             return None
+
+    def note_refusal(self, start: float, node: int, request: str, error: Failed) -> None:
+        what = " ".join(request.split())[:200]
+        self.run.recorder.add(Refusal(start, time.time(), node, what, error.status, str(error)))
+
+    def pause(self, request: str) -> None:
+        """Before another try."""
+        if self.run.given_up.wait(0.5):
+            raise TimeoutError(f"{self.name} never got through with: {request}")
 
     def insist(self, statement: str, seconds: float = 15) -> list[list[Any]]:
         while (rows := self.attempt(self.any_node(), statement, seconds)) is None:
-            if self.run.given_up.wait(0.5):
-                raise TimeoutError(f"{self.name} never got through with: {statement}")
+            self.pause(statement)
         return rows
+
+    def save(self, table: str, body: str, query: str = "") -> None:
+        """Until every row has its outcome."""
+        path = f"/v1/tables/{table}/records{query}"
+        while True:
+            start, node = time.time(), self.any_node()
+            try:
+                succeeded(*self.run.client.post(node, path, body, 15))
+                return
+            except Failed as error:
+                self.note_refusal(start, node, f"POST {path}", error)
+            self.pause(path)
+
+    def command(self, name: str, *arguments: str) -> str | None:
+        """What it has printed, or None if it failed."""
+        start, (program, _, *connection) = time.time(), self.run.feed_command
+        done = subprocess.run([program, name, *arguments, *connection], text=True, capture_output=True,
+                              env=os.environ | {"MILLRACE_LOG": "debug"})   # That logs the error's code.
+        error = done.stderr[-600:] if done.returncode else ""
+        self.run.recorder.add(Command(start, time.time(), name, done.returncode, error))
+        return None if done.returncode else done.stdout

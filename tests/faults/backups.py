@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import subprocess
 import time
 
 from .actor import Actor, now_ms
@@ -17,19 +16,12 @@ class Archivist(Actor):
     def __call__(self) -> None:
         for _ in self.ticks(2, 10):
             start = time.time()
-            if not self.command("backup", "--keep", "2"):
+            if not self.command("backup", str(self.run.backups), "--keep", "2"):
                 continue
             end = time.time()
-            if self.command("restore", "--table", "readings", "--as", "restored"):
+            if self.command("restore", str(self.run.backups), "--table", "readings", "--as", "restored"):
                 site = self.random.randrange(SITES)
                 rows = self.insist(f"SELECT * FROM restored WHERE site = {site}")
                 self.run.recorder.add(TableRead(start, end, 0, 0, now_ms() * 2, "site", site,
                                                 [record_of(row) for row in rows], restored=True))
             self.insist("DROP TABLE IF EXISTS restored")
-
-    def command(self, name: str, *arguments: str) -> bool:
-        program, _, *connection = self.run.feed_command
-        done = subprocess.run([program, name, str(self.run.backups), *arguments, *connection], text=True,
-                              capture_output=True)
-        assert done.returncode in (0, 1) and "the backup's object" not in done.stderr, done
-        return done.returncode == 0

@@ -4,8 +4,8 @@ from __future__ import annotations
 
 from collections import Counter
 
-from . import (check_access, check_books, check_faults, check_publications, check_records, check_retention,
-               check_windows)
+from . import (check_access, check_books, check_faults, check_grid, check_publications, check_records,
+               check_retention, check_windows)
 from .history import Breakdown, Fault, History, Stored
 from .ledger import Ledger
 from .verdict import Verdict
@@ -15,8 +15,9 @@ CHECKS = [check_records.check_table, check_records.check_outcomes, check_records
           check_windows.check_subscriptions, check_windows.check_missing_feeds, check_faults.check_outages,
           check_faults.check_isolations, check_faults.check_health, check_retention.check_retention,
           check_records.check_added_columns, check_books.check_books, check_publications.check_publications]
-OTHER_CHECKS = [check_records.check_corrections, check_records.check_summaries, check_windows.check_joins,
-                check_access.check_revocations, check_access.check_audit_log, check_faults.check_breakdowns]
+OTHER_CHECKS = [check_grid.check_reads, check_grid.check_followers, check_records.check_summaries,
+                check_access.check_revocations, check_access.check_audit_log, check_faults.check_refusals,
+                check_faults.check_breakdowns]
 
 
 def check_all_but_readings(history: History, verdict: Verdict) -> None:

@@ -2,18 +2,23 @@
 
 from __future__ import annotations
 
+import re
 from collections.abc import Iterator
 from statistics import median_low
 
-from .history import (KILLED, LATENESS_MS, Audit, Breakdown, Count, Fault, History, Isolation, Outage,
-                      Progress, Refusal, Subscription, TableRead, Window, Write)
+from .history import (KILLED, LATENESS_MS, Audit, Breakdown, Command, Count, Fault, History, Isolation,
+                      Outage, Progress, Refusal, Subscription, TableRead, Window, Write)
 from .ledger import Ledger, Rise
+from .stopwatch import hindrances
 from .verdict import Verdict
 
 FINAL_DELAY_MOST_S = 5
 WRITE_REFUSAL_MOST_S, READ_REFUSAL_MOST_S = 5, 10
 MEDIAN_SPAN_S, MEDIAN_RECORDS_LEAST = 1, 5
 FAILOVER_S, RETRY_S = 2, 0.5
+OTHER_CODES = {"UPDATE": "40003", "SET statement_timeout": "57014"}   # By how the statement starts.
+OUTRUN_BACKUP = r"table (widening_\d+|restored) has been (dropped|altered), and the backup has begun 3 times"
+DISK_NEWS_S = 5   # Until a node has seen that its disk has room again.
 
 
 def whole_reads(history: History) -> list[TableRead | Count]:
@@ -51,21 +56,40 @@ def check_outages(ledger: Ledger, verdict: Verdict) -> None:
                 verdict.expect("4: writes are refused without a majority", not new, outage, write)
 
 
+def had_fault(history: History, names: list[str], start: float, end: float) -> bool:
+    return any(each.name in names and each.start < end and start < each.end for each in history.all(Fault))
+
+
 def had_no_room_to_spill(history: History, refusal: Refusal) -> bool:
     """The manual has such a query fail with 53100, so it is excused, but only while a disk is full."""
-    return "work_mem" in refusal.what and "53100" in refusal.error and any(
-        fault.name == "full_disk" and fault.start < refusal.end and refusal.start < fault.end
-        for fault in history.all(Fault))
+    return ("work_mem" in refusal.what and "53100" in refusal.error
+            and had_fault(history, ["full_disk"], refusal.start, refusal.end))
+
+
+def may_fail(history: History, command: Command) -> bool:
+    if "SQLSTATE 57P03" in command.error:
+        return True
+    if command.name == "backup":
+        return bool(re.search(OUTRUN_BACKUP, command.error))
+    return "SQLSTATE 58030" in command.error and had_fault(history, ["full_disk", "failing_disk"],
+                                                           command.start - DISK_NEWS_S, command.end)
+
+
+def check_refusals(history: History, verdict: Verdict) -> None:
+    """A fault may cost time, so the only error that it may cause is one that says whether to try again."""
+    for refusal in history.all(Refusal):
+        if had_no_room_to_spill(history, refusal):
+            continue
+        if refusal.status and not refusal.what.startswith("subscribe passing"):
+            codes = ["57P03", *(code for head, code in OTHER_CODES.items() if refusal.what.startswith(head))]
+            verdict.expect("6: an error says to try again",
+                           refusal.status == 503 or any(code in refusal.error for code in codes), refusal)
+    for command in history.all(Command):
+        verdict.expect("6: only a fault fails a backup or a restore",
+                       command.status == 0 or (command.status == 1 and may_fail(history, command)), command)
 
 
 def check_health(ledger: Ledger, verdict: Verdict) -> None:
-    """A fault may cost time, so the only error that it may cause is one that says to try again."""
-    for refusal in ledger.history.all(Refusal):
-        if had_no_room_to_spill(ledger.history, refusal):
-            continue
-        if refusal.status and not refusal.what.startswith("subscribe passing"):
-            verdict.expect("6: an error says to try again", refusal.status == 503 or "57P03" in refusal.error,
-                           refusal)
     for write in ledger.writes:
         if write.via == "native" and write.error:
             verdict.expect("6: millrace feed does not give up",
@@ -87,9 +111,7 @@ def counting_times(history: History, write: Write) -> list[tuple[float, float]]:
     if write.refused or "ConnectionRefused" in write.error:
         return []
     times = [(write.start, write.end + RETRY_S)]
-    hindrances: list[Outage | Fault] = [*history.all(Outage)]
-    hindrances += [fault for fault in history.all(Fault) if write.node in fault.nodes]
-    for each in sorted(hindrances, key=lambda each: each.start):
+    for each in hindrances(history, write.node):
         if each.start < times[-1][1] < each.end + RETRY_S:
             times.append((each.end, each.end + RETRY_S))
     return times
@@ -126,12 +148,11 @@ def final_delays(ledger: Ledger) -> Iterator[tuple[float, str]]:
     feeds = [Rise(assured_progress(history, [write for write in ledger.writes if write.feed == feed]))
              for feed in {write.feed for write in ledger.writes}]
     for subscription in history.all(Subscription):
-        excuses: list[Outage | Fault] = [*history.all(Outage)]
-        excuses += [fault for fault in history.all(Fault) if subscription.node in fault.nodes]
+        excuses = hindrances(history, subscription.node)
         for window in history.all(Window) if subscription.node is not None else []:
             if window.subscriber == subscription.subscriber and window.status == "final":
                 due = min(told.reached(window.end), max(feed.reached(window.end) for feed in feeds))
-                for excuse in sorted(excuses, key=lambda each: each.start):
+                for excuse in excuses:
                     if excuse.start < min(window.at, due + FINAL_DELAY_MOST_S):
                         due = max(due, excuse.end)
                 yield max(0, window.at - due), f"window {window.end} on node {window.node}, due at {due:.1f}"
@@ -159,8 +180,7 @@ def check_availability(ledger: Ledger, verdict: Verdict, enforce: bool) -> None:
     refused = []
     for write in ledger.writes:
         if write.refused and write.via == "http":
-            excuses: list[Outage | Fault] = [*history.all(Outage)]
-            excuses += [fault for fault in history.all(Fault) if write.node in fault.nodes]
+            excuses = hindrances(history, write.node)
             if not any(each.start < write.end and write.start < each.end + FAILOVER_S for each in excuses):
                 refused.append(f"node {write.node} at {write.start:.1f}: {write.error}")
     if history.all(Fault):

@@ -7,7 +7,7 @@ from collections import defaultdict
 from typing import Any
 
 from .check_windows import differences
-from .history import Delivery, Publication
+from .history import Delivery, Publication, with_changes
 from .ledger import Ledger, window_ends
 from .verdict import Verdict
 
@@ -24,12 +24,10 @@ def check_publications(ledger: Ledger, verdict: Verdict) -> None:
                 group = groups.get(member)
                 is_right = group and (
                     (row == group.aggregates and group.possible <= delivery.at)
-                    or ledger.bounds(group.records, 0, delivery.at, delivery.end).admits(row))
+                    or ledger.bounds(group.entries, 0, delivery.at, delivery.end).admits(row))
                 verdict.expect("3: a published row equals the recomputation", is_right, delivery)
             before = windows[delivery.end]
-            after = {member: row for member, row in before.items()
-                     if not delivery.whole and member not in delivery.removed}
-            after |= {row[0]: row for row in delivery.rows}
+            after = with_changes(before, delivery.whole, delivery.rows, delivery.removed)
             if publication.exactly_once:
                 verdict.expect("3: Kafka gets each row once", after != before, delivery)
             windows[delivery.end] = after

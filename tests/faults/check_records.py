@@ -6,8 +6,8 @@ import math
 from bisect import bisect_left, bisect_right
 from collections import Counter
 
-from .history import (ALLOWED_LATENESS_MS, MAX_AHEAD_MS, VERSIONS, Correction, Count, History, NamedWrite,
-                      Record, SummarizedRead, TableRead)
+from .history import (ALLOWED_LATENESS_MS, MAX_AHEAD_MS, Count, History, NamedWrite, Record, SummarizedRead,
+                      TableRead)
 from .ledger import Ledger
 from .verdict import Verdict
 
@@ -53,18 +53,6 @@ def check_outcomes(ledger: Ledger, verdict: Verdict) -> None:
                            write.saved <= write.outcomes.count("stored") - repeats, write)
 
 
-def check_corrections(history: History, verdict: Verdict) -> None:
-    for each in history.all(Correction):
-        verdict.expect("1: an erasure takes all of its key, and no other",
-                       not (each.stored or each.shown_elsewhere) if each.erased
-                       else each.shown_elsewhere or not each.deleted, each)
-        if each.erased:
-            continue
-        kept = each.stored == [10 * VERSIONS] or (each.stored == [VERSIONS] and not each.updated)
-        verdict.expect("1: no correction is lost, undone or applied twice",
-                       not each.stored if each.deleted else kept, each)
-
-
 def check_summaries(history: History, verdict: Verdict) -> None:
     for read in history.all(SummarizedRead):
         verdict.expect("5: summaries follow every change", read.shown == read.expected, read)
@@ -92,8 +80,8 @@ def check_lateness(ledger: Ledger, verdict: Verdict) -> None:
 
 def check_table_reads(ledger: Ledger, verdict: Verdict) -> None:
     for read in ledger.history.all(TableRead):
-        wanted = (record for record in ledger.between(read.since, read.until)
-                  if getattr(record, read.column) == read.value)
+        wanted = (entry for entry in ledger.between(read.since, read.until)
+                  if getattr(entry[0], read.column) == read.value)
         bounds = ledger.bounds(wanted, read.start, read.end)
         seen = set(read.records)
         missed, strange = set(bounds.required) - seen, seen.difference(bounds.required, bounds.optional)

@@ -8,9 +8,10 @@ from collections import defaultdict
 from typing import Any
 
 from .check_records import is_future
-from .history import History, JoinedRead, Progress, Subscription, View, ViewRead, Window
+from .history import CHANGE_DELAY_MOST_S, Progress, Subscription, View, ViewRead, Window
 from .ledger import Ledger, Rise, window_ends
 from .schema import AGGREGATES
+from .stopwatch import Stopwatch
 from .verdict import Verdict
 
 CLOSED = ("final", "restated")
@@ -30,7 +31,7 @@ def differences(ledger: Ledger, view: View, window_end: int, rows: list[list[Any
         group, row = groups.get(member), got.get(member)
         if group and row == group.aggregates and group.possible <= end:
             continue
-        bounds = ledger.bounds(group.records if group else [], start, end, window_end if final else -math.inf)
+        bounds = ledger.bounds(group.entries if group else [], start, end, window_end if final else -math.inf)
         is_outranked = row is None and sum(record.value for record in bounds.required) <= least_total
         if not is_outranked and not bounds.admits(row):
             found.append(f"group {member} has {row}, not {bounds}")
@@ -63,6 +64,7 @@ class Follower:
         self.through = subscription.since
         self.held: dict[int, Window] = {}
         self.restatement = 0
+        self.stopwatch = Stopwatch(ledger.history, subscription.node)
 
     def on_window(self, window: Window) -> None:
         where = f"{window.subscriber} on node {window.node} at {window.at}: {window.status} {window.end}"
@@ -94,6 +96,10 @@ class Follower:
         else:
             is_right = self.ledger.first_change < window.at
         self.verdict.expect("3: only a late record changes a final", is_right, where)
+        if had and self.subscription.node is not None:
+            overdue = differences(self.ledger, self.view, window.end, had.rows,
+                                  self.stopwatch.before(window.at, CHANGE_DELAY_MOST_S), window.at, True)
+            self.verdict.expect("3: a change comes within 60 s", not overdue, where, overdue)
 
     def pass_through(self, through: int, at: float) -> None:
         for end in window_ends(self.view, self.through, through):
@@ -142,8 +148,3 @@ def check_missing_feeds(ledger: Ledger, verdict: Verdict) -> None:
         verdict.expect("3: a final names the feeds that it did not wait for",
                        set(passed) <= set(window.missing_feeds), window.subscriber, window.end,
                        "at", window.at, "names", window.missing_feeds, "of", passed)
-
-
-def check_joins(history: History, verdict: Verdict) -> None:
-    for read in history.all(JoinedRead):
-        verdict.expect("3: a joined final follows its dimensions", not read.missing + read.unexpected, read)

@@ -32,6 +32,12 @@ class Failed(Exception):
         self.status = status
 
 
+def succeeded(status: int, reply: dict[str, Any]) -> dict[str, Any]:
+    if status not in (200, 207) or "error" in reply:
+        raise Failed(status, reply["error"])
+    return reply
+
+
 class Client:
     def __init__(self, addresses: Sequence[str], authority: Path | None = None, login: str = "") -> None:
         """Uses TLS if there is an `authority`. `login` is USER:PASSWORD."""
@@ -61,10 +67,7 @@ class Client:
             return reply.status, json.loads(reply.read())
 
     def sql(self, node: int, statement: str, seconds: float = 15) -> list[list[Any]]:
-        status, reply = self.post(node, "/v1/sql", statement, seconds)
-        if status != 200 or "error" in reply:
-            raise Failed(status, reply["error"])
-        rows: list[list[Any]] = reply["rows"]
+        rows: list[list[Any]] = succeeded(*self.post(node, "/v1/sql", statement, seconds))["rows"]
         return rows
 
     def stream(self, node: int, path: str, silence_s: float) -> Iterator[dict[str, Any]]:

@@ -17,9 +17,9 @@ from typing import Any, NamedTuple, TypeVar
 LATENESS_MS = 1000
 ALLOWED_LATENESS_MS = 20_000   # So some late records are saved, and some set aside.
 FEED_TIMEOUT_S = 10
+CHANGE_DELAY_MOST_S = 60   # By promise 3.
 MAX_AHEAD_MS = 600_000
 RETENTION_MS, RECENT_VIEW_SIZE_MS = 30_000, 5000
-VERSIONS = 3   # Of each corrected record. Its value is its version.
 PASSWORD = "hush"   # Of every user.
 KILLED = "killed"   # The error of a `millrace feed` that was given up.
 
@@ -37,6 +37,13 @@ class Record(NamedTuple):
 
 def as_records(rows: Iterable[Iterable[int]]) -> list[Record]:
     return [Record(*row) for row in rows]
+
+
+def with_changes(held: dict[int, list[Any]], whole: bool, rows: list[list[Any]],
+                 removed: list[int]) -> dict[int, list[Any]]:
+    """A window's rows by their groups, after a message of emit=changes."""
+    kept = {member: row for member, row in held.items() if not whole and member not in removed}
+    return kept | {row[0]: row for row in rows}
 
 
 @dataclass
@@ -312,23 +319,43 @@ class Isolation:
 
 
 @dataclass
-class JoinedRead:
-    """How a view's finals differed from the join of all that had been acknowledged."""
-    at: float
-    missing: list[list[int]]
-    unexpected: list[list[int]]
+class Command:
+    """A run of `millrace backup` or `millrace restore`."""
+    start: float
+    end: float
+    name: str
+    status: int
+    error: str
 
 
 @dataclass
-class Correction:
-    """All versions of a record were acknowledged, and then one UPDATE multiplied its value by ten."""
+class GridRead:
+    """How one of the grid's tables or views differed from the model after a change, or after a `restore`."""
     at: float
-    key: int
-    updated: bool   # Otherwise it may or may not have.
-    deleted: bool
-    erased: bool
-    stored: list[int] = field(default_factory=list)   # Its values at the end.
-    shown_elsewhere: bool = False                     # By the audit trail or a roll-up.
+    relation: str
+    change: str
+    retained_from: int
+    missing: list[Any]
+    unexpected: list[Any]
+
+
+@dataclass
+class GridWindow:
+    """The rows that a change gave to a closed window of the grid, by the model."""
+    start: float
+    end: float
+    view: str
+    window_end: int
+    rows: list[list[int]]
+    change: str
+
+
+@dataclass
+class GridFollower:
+    """A publication, or a subscriber that stays on `node`. What either gets is a Delivery."""
+    name: str
+    view: str
+    node: int | None = None
 
 
 @dataclass
@@ -366,8 +393,8 @@ class Breakdown:
 KINDS = {kind.__name__: kind for kind in (View, Write, Call, TableRead, Count, ViewRead, Subscription, Window,
                                           Progress, Refusal, Stored, RecentWrite, RecentRead, RollupRead,
                                           RecentFinal, NamedWrite, Transfer, Audit, Fault, Outage, Isolation,
-                                          Breakdown, Correction, Publication, Delivery, JoinedRead,
-                                          SummarizedRead, Trespass, AuditLog)}
+                                          Breakdown, Command, Publication, Delivery, GridRead, GridWindow,
+                                          GridFollower, SummarizedRead, Trespass, AuditLog)}
 E = TypeVar("E")
 
 

@@ -26,6 +26,9 @@ class Fate:
     saved_before: float = math.inf   # An event time that the watermark had not passed when it was saved.
 
 
+Entry = tuple[Record, Fate]
+
+
 @dataclass
 class Bounds:
     """The records that an answer must count, and those that it may count too."""
@@ -47,7 +50,7 @@ class Bounds:
 
 class Group(NamedTuple):
     """The stored records of one row of a window."""
-    records: list[Record]
+    entries: list[Entry]
     aggregates: list[Any]
     possible: float        # From when an answer may have them all.
 
@@ -73,8 +76,9 @@ class Ledger:
         self.views = {view.name: view for view in history.all(View)}
         self.writes = sorted(history.all(Write), key=lambda write: write.start)
         self.fates: dict[Record, Fate] = defaultdict(Fate)
-        self._by_time = sorted(self.table.values(), key=lambda record: record.ts)
-        self._times = [record.ts for record in self._by_time]
+        self._by_time = [(record, self.fates[record])
+                         for record in sorted(self.table.values(), key=lambda record: record.ts)]
+        self._times = [record.ts for record, _ in self._by_time]
         self._groups: dict[tuple[str, int], dict[int, Group]] = {}
         self._enter_writes()
         self._enter_restatements()
@@ -101,8 +105,7 @@ class Ledger:
     def _enter_restatements(self) -> None:
         late = [(record, fate) for record, fate in self.fates.items() if fate.late < math.inf]
         for call in self.calls("restate"):
-            for record in self.between(call.since, call.until):
-                fate = self.fates[record]
+            for _, fate in self.between(call.since, call.until):
                 if call.start < fate.acknowledged:
                     fate.restating = min(fate.restating, call.start)
             for record, fate in late:
@@ -136,19 +139,18 @@ class Ledger:
     def calls(self, procedure: str) -> list[Call]:
         return [call for call in self.history.all(Call) if call.procedure == procedure]
 
-    def between(self, since: int, until: int) -> list[Record]:
+    def between(self, since: int, until: int) -> list[Entry]:
         """The stored records with times in [since, until)."""
         return self._by_time[bisect_left(self._times, since):bisect_left(self._times, until)]
 
-    def bounds(self, records: Iterable[Record], start: float, end: float,
+    def bounds(self, entries: Iterable[Entry], start: float, end: float,
                closed_at: float = -math.inf) -> Bounds:
         """For an answer asked for at `start` and received at `end`.
 
         A closed window, which ends at `closed_at`, must have all that was saved before the watermark passed.
         """
         bounds = Bounds([], [])
-        for record in records:
-            fate = self.fates[record]
+        for record, fate in entries:
             if fate.promised < start or fate.saved_before < closed_at:
                 bounds.required.append(record)
             elif fate.possible <= end:
@@ -158,12 +160,13 @@ class Ledger:
     def groups(self, view: View, window_end: int) -> dict[int, Group]:
         if (view.name, window_end) not in self._groups:
             members = defaultdict(list)
-            for record in self.between(window_end - view.size, window_end):
-                if record.value >= view.least_value:
-                    members[getattr(record, view.group)].append(record)
+            for entry in self.between(window_end - view.size, window_end):
+                if entry[0].value >= view.least_value:
+                    members[getattr(entry[0], view.group)].append(entry)
             self._groups[view.name, window_end] = {
-                member: Group(records, aggregate(records), max(self.fates[each].possible for each in records))
-                for member, records in members.items()}
+                member: Group(entries, aggregate([record for record, _ in entries]),
+                              max(fate.possible for _, fate in entries))
+                for member, entries in members.items()}
         return self._groups[view.name, window_end]
 
 

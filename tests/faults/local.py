@@ -4,12 +4,15 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
+from dataclasses import replace
 from pathlib import Path
 
-from harness.cluster import PROGRAM
+from harness.cluster import PROGRAM, Cluster
 
 from .actor import Run
-from .corrections import Corrector
+from .clerk import Clerk
+from .client import Client
+from .grid_copies import inspect_restored
 from .history import Recorder
 from .moves import MOVES, Mover
 from .nemesis import DISK_FAULTS, KINDS, Nemesis
@@ -17,7 +20,6 @@ from .publications import Publisher
 from .record import Clients
 from .rights import Warden
 from .summaries import Historian
-from .topology import Rewirer
 from .upgrades import UPGRADE_KINDS, Upgrader
 from .victims import FOUNDERS, Victims
 
@@ -42,16 +44,26 @@ def breakable_cluster(directory: Path, size: int, seed: int, kinds: list[str] | 
         yield (Mover if moves else Nemesis)(victims, recorder, seed, kinds or known)
 
 
+def feed_command(cluster: Cluster) -> list[str]:
+    return [str(PROGRAM), "feed", "--cluster", cluster.addresses]
+
+
+def restore_elsewhere(clerk: Clerk, directory: Path) -> None:
+    with closing(Cluster(directory, arguments=["--threads", 1])) as spare:
+        spare.form()
+        inspect_restored(clerk, replace(clerk.run, client=Client([spare[0].http_address]),
+                                        feed_command=feed_command(spare)))
+
+
 def fault_run(directory: Path, size: int, seed: int, seconds: float, rate: int = 500,
               kinds: list[str] | None = None, moves: bool = False, lose_power: bool = False) -> list[Path]:
     """Returns the files of the history."""
     with breakable_cluster(directory, size, seed, kinds, moves, lose_power) as nemesis:
-        feed_command = [str(PROGRAM), "feed", "--cluster", nemesis.victims.cluster.addresses]
-        run = Run(nemesis.victims.client, Recorder(directory / HISTORY), seed, rate, feed_command,
-                  directory / "backups")
+        run = Run(nemesis.victims.client, Recorder(directory / HISTORY), seed, rate,
+                  feed_command(nemesis.victims.cluster), directory / "backups")
         clients = Clients(run, Publisher(run, "publisher"))
         nemesis.run(seconds)
-        clients.finish()
+        clients.finish(lambda: restore_elsewhere(clients.clerk, directory.resolve() / "spare"))
     return [directory / HISTORY, directory / FAULTS]
 
 
@@ -65,7 +77,7 @@ def upgrade_run(directory: Path, size: int, seed: int, seconds: float) -> list[P
         victims.require_logins()
         run = Run(victims.client, recorder, seed, rate=0)
         threads = run.start(run.patiently(lambda: [Historian(run, "historian"), Warden(run, "warden"),
-                                                   Corrector(run, "corrector"), Rewirer(run, "rewirer")]))
+                                                   Clerk(run, "clerk")]))
         nemesis.run(seconds)
         nemesis.finalize()
         run.load_over.set()

@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import json
+import math
 import threading
 import time
+from collections import Counter, defaultdict
 from contextlib import closing
 from typing import Any
 
@@ -12,32 +14,46 @@ from harness.receiver import Post, Receiver
 from harness.transactional_broker import Message, TransactionalBroker
 
 from .actor import Actor, Run
+from .clerk import FIRST
 from .client import time_of, time_text
-from .history import Delivery, Publication
-from .readers import VIEW_COLUMNS
+from .grid import FOR_LONG
+from .history import Delivery, GridFollower, Publication
+from .readers import row_of
 from .schema import SLIDING, TOP_METERS
 
 
 class Publisher(Actor):
     def __init__(self, run: Run, name: str) -> None:
         super().__init__(run, name)
-        self.sequence = 0
+        self.sequences = Counter[str]()
+        self.ends: dict[str, set[str]] = defaultdict(set)   # Of the windows that each has sent.
         self.lock = threading.Lock()
 
     def __call__(self) -> None:
         with closing(TransactionalBroker(self.on_commit)) as broker, closing(Receiver(self.on_post)) as hook:
             kafka = f"connector = 'kafka', connection = 'bootstrap.servers={broker.address}'"
+            webhook = f"connector = 'webhook', url = '{hook.url}'"
             for view in SLIDING, TOP_METERS:
                 broker.create_topic(view.name, 2)
                 self.create(view.name, view.name, f"{kafka}, topic = '{view.name}'", exactly_once=True)
-            self.create("hook", TOP_METERS.name, f"connector = 'webhook', url = '{hook.url}'",
-                        exactly_once=False)
+            self.create("hook", TOP_METERS.name, webhook, exactly_once=False)
+            broker.create_topic("meter_hours", 2)
+            self.create_for_grid("meter_hours", f"{kafka}, topic = 'meter_hours'")
+            for name in "district_days", "priced":
+                self.create_for_grid(name, webhook)
             while not self.run.given_up.wait(1) and not self.is_done():
                 pass
 
     def create(self, name: str, view: str, options: str, exactly_once: bool) -> None:
         since = self.run.began - 60_000
         self.run.recorder.add(Publication(name, view, since, exactly_once))
+        self.publish(name, view, options, since)
+
+    def create_for_grid(self, view: str, options: str) -> None:
+        self.run.recorder.add(GridFollower(view, view))
+        self.publish(view, view, f"{options}, hold_retention = {FOR_LONG}", FIRST)
+
+    def publish(self, name: str, view: str, options: str, since: int) -> None:
         # It is replaced only if the first try had no answer, and it sends nothing until then.
         self.insist(f"""DROP PUBLICATION IF EXISTS {name}; CREATE PUBLICATION {name} FOR TABLE {view}
                         WITH ({options}, from = '{time_text(since)}', enabled = false)""")
@@ -49,8 +65,8 @@ class Publisher(Actor):
                 and self.attempt(self.any_node(), busy) == [[0]])
 
     def record(self, publication: str, end: str, whole: bool, rows: list[Any], removed: list[Any]) -> None:
-        self.run.recorder.add(Delivery(time.time(), publication, time_of(end), whole,
-                                       [[row[column] for column in VIEW_COLUMNS] for row in rows],
+        self.ends[publication].add(end)
+        self.run.recorder.add(Delivery(time.time(), publication, time_of(end), whole, list(map(row_of, rows)),
                                        [row["member"] for row in removed]))
 
     def on_commit(self, messages: list[Message]) -> None:
@@ -62,9 +78,14 @@ class Publisher(Actor):
     def on_post(self, post: Post) -> int:
         """It takes some batches and then says that it has failed."""
         batch = post.json()
+        name = batch["publication"]
         with self.lock:
-            for each in batch["messages"] if batch["sequence"] > self.sequence else []:
-                self.record(batch["publication"], each["window_end"], each["whole"], each["rows"],
-                            each["removed"])
-            self.sequence = max(self.sequence, batch["sequence"])
+            for each in batch["messages"] if batch["sequence"] > self.sequences[name] else []:
+                if each["type"] == "window":
+                    self.record(name, each["window_end"], each["whole"], each["rows"], each["removed"])
+                    continue
+                for end in self.ends[name]:
+                    if time_of(each["after"]) < time_of(end) < (time_of(each["before"]) or math.inf):
+                        self.record(name, end, True, [], [])
+            self.sequences[name] = max(self.sequences[name], batch["sequence"])
             return 500 if self.random.random() < 0.1 else 200

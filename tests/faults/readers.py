@@ -3,13 +3,13 @@
 from __future__ import annotations
 
 import time
-from contextlib import suppress
+from abc import ABC, abstractmethod
 from itertools import groupby
 from typing import Any
 
 from .actor import Actor, Run, now_ms
-from .client import Failed, time_of, time_text
-from .history import Count, Progress, Record, Refusal, Subscription, TableRead, View, ViewRead, Window
+from .client import Failed, succeeded, time_of, time_text
+from .history import Count, Progress, Record, Subscription, TableRead, View, ViewRead, Window, with_changes
 from .schema import AGGREGATES, METERS, SITES, STANDING_VIEWS
 
 VIEW_COLUMNS = ["member", *AGGREGATES]
@@ -20,6 +20,10 @@ SPILLING = ("SET work_mem = '1kB'; SELECT * FROM ({}) AS chosen "
 
 def record_of(row: list[Any]) -> Record:
     return Record(row[0], time_of(row[1]), row[2], row[3])
+
+
+def row_of(fields: dict[str, Any]) -> list[Any]:
+    return [value for column, value in fields.items() if column in VIEW_COLUMNS]
 
 
 def selection(column: str, value: int, since: int, until: int) -> str:
@@ -71,12 +75,14 @@ class Reader(Actor):
         """An answer may then lack records, but only with a warning."""
         start, site, (since, until) = time.time(), self.random.randrange(SITES), self.period(1500)
         statement = f"SET millrace.allow_incomplete = on; {selection('site', site, since, until)}"
-        with suppress(Failed):
-            _, reply = self.run.client.post(self.node, "/v1/sql", statement, self.random.choice([1, 15]))
-            if "error" not in reply:
-                self.run.recorder.add(TableRead(start, time.time(), self.node, since, until, "site", site,
-                                                [record_of(row) for row in reply["rows"]],
-                                                whole=not reply["warnings"]))
+        try:
+            reply = succeeded(*self.run.client.post(self.node, "/v1/sql", statement,
+                                                    self.random.choice([1, 15])))
+        except Failed as error:
+            return self.note_refusal(start, self.node, statement, error)
+        self.run.recorder.add(TableRead(start, time.time(), self.node, since, until, "site", site,
+                                        [record_of(row) for row in reply["rows"]],
+                                        whole=not reply["warnings"]))
 
     def count(self) -> None:
         start = time.time()
@@ -106,40 +112,39 @@ class Prober(Reader):
             self.read_table("meter", self.random.randrange(1, METERS), now_ms() - 5000, now_ms())
 
     def ask(self, statement: str) -> list[list[Any]] | None:
-        with suppress(Failed):
-            return self.run.client.sql(self.node, statement, 0.1)
-        return None
+        return self.attempt(self.node, statement, 0.1)
 
 
-class Subscriber(Actor):
-    """Follows one view to the end. Unless it has a `node`, it moves to another every few seconds."""
+class Listener(Actor, ABC):
+    """Resumes a subscription by its cursor. Unless it has a `node`, it moves to another every few seconds."""
 
-    def __init__(self, run: Run, name: str, view: View, node: int | None = None, emit: str = "all") -> None:
+    def __init__(self, run: Run, name: str, view_name: str, since: int, node: int | None, emit: str) -> None:
         super().__init__(run, name)
-        self.view, self.node, self.emit = view, node, emit
-        self.since = run.began - 60_000
+        self.view_name, self.since, self.node, self.emit = view_name, since, node, emit
         self.cursor = ""
-        self.end_seen = 0
         self.connections = 0
-        self.held: dict[int, dict[int, list[Any]]] = {}   # The rows of each window, by group.
-        self.is_in_doubt: dict[int, bool] = {}            # As in Window, for each that has come.
 
-    def __call__(self) -> None:
-        self.follow(to_the_end=True)
+    @abstractmethod
+    def finished(self) -> bool: ...
 
-    def follow(self, to_the_end: bool) -> None:
-        self.run.recorder.add(Subscription(self.name, self.view.name, self.since, self.node, to_the_end))
+    @abstractmethod
+    def on_changed(self, start: int, end: int) -> None: ...
+
+    @abstractmethod
+    def on_window(self, node: int, message: dict[str, Any], rows: list[list[Any]],
+                  removed: list[int]) -> None: ...
+
+    def on_progress(self, node: int, message: dict[str, Any]) -> None:
+        pass
+
+    def keep_listening(self) -> None:
         while not self.finished():
             start, node = time.time(), self.any_node() if self.node is None else self.node
             try:
                 self.listen(node)
             except Failed as error:
-                self.run.recorder.add(Refusal(start, time.time(), node, f"subscribe {self.view.name}",
-                                              error.status, str(error)))
+                self.note_refusal(start, node, f"subscribe {self.view_name}", error)
                 time.sleep(0.2)
-
-    def finished(self) -> bool:
-        return self.run.given_up.is_set() or (self.end_seen >= 3 and time.time() > self.run.changes_due)
 
     def stay_s(self) -> float:
         return self.random.uniform(1, 15) if self.node is None else float("inf")
@@ -151,33 +156,46 @@ class Subscriber(Actor):
         rows: list[list[Any]] = []
         removed: list[int] = []
         for message in self.run.client.stream(
-                node, f"/v1/subscribe?view={self.view.name}&emit={self.emit}&{position}", silence_s=5):
+                node, f"/v1/subscribe?view={self.view_name}&emit={self.emit}&{position}", silence_s=5):
             if message["type"] == "error":
                 raise Failed(200, message["error"])
             if message["type"] == "progress":
                 self.on_progress(node, message)
             elif message["type"] == "changed":
-                start, end = time_of(message["window_start"]), time_of(message["window_end"])
-                self.is_in_doubt |= {had: True for had in self.is_in_doubt if start < had <= end}
-                self.cursor = message.get("cursor") or self.cursor
+                self.on_changed(time_of(message["window_start"]), time_of(message["window_end"]))
             else:
-                rows += [[row[column] for column in VIEW_COLUMNS] for row in message["rows"]]
+                rows += map(row_of, message["rows"])
                 removed += [row["member"] for row in message.get("removed", [])]
                 if not message["more"]:
-                    self.on_window(node, message, self.with_changes(message, rows, removed))
+                    self.on_window(node, message, rows, removed)
                     rows, removed = [], []
+            self.cursor = message.get("cursor") or self.cursor
             if self.finished() or time.time() > leave_at:
                 return
 
-    def with_changes(self, message: dict[str, Any], rows: list[list[Any]],
-                     removed: list[int]) -> list[list[Any]]:
-        if self.emit != "changes":
-            return rows
-        end = time_of(message["window_end"])
-        kept = {} if message["whole"] else self.held.get(end, {})
-        self.held[end] = {member: row for member, row in kept.items() if member not in removed}
-        self.held[end] |= {row[0]: row for row in rows}
-        return rows if message["whole"] else list(self.held[end].values())
+
+class Subscriber(Listener):
+    """Follows one view of `readings` to the end."""
+
+    def __init__(self, run: Run, name: str, view: View, node: int | None = None, emit: str = "all") -> None:
+        super().__init__(run, name, view.name, run.began - 60_000, node, emit)
+        self.view = view
+        self.end_seen = 0
+        self.held: dict[int, dict[int, list[Any]]] = {}   # The rows of each window, by group.
+        self.is_in_doubt: dict[int, bool] = {}            # As in Window, for each that has come.
+
+    def __call__(self) -> None:
+        self.follow(to_the_end=True)
+
+    def follow(self, to_the_end: bool) -> None:
+        self.run.recorder.add(Subscription(self.name, self.view.name, self.since, self.node, to_the_end))
+        self.keep_listening()
+
+    def finished(self) -> bool:
+        return self.run.given_up.is_set() or (self.end_seen >= 3 and time.time() > self.run.changes_due)
+
+    def on_changed(self, start: int, end: int) -> None:
+        self.is_in_doubt |= {had: True for had in self.is_in_doubt if start < had <= end}
 
     def on_progress(self, node: int, message: dict[str, Any]) -> None:
         through = time_of(message["final_through"])
@@ -185,9 +203,12 @@ class Subscriber(Actor):
         self.run.recorder.add(Progress(time.time(), node, self.name, self.view.name,
                                        time_of(message["watermark"]), through, message["waiting_for"]))
 
-    def on_window(self, node: int, message: dict[str, Any], rows: list[list[Any]]) -> None:
-        self.cursor = message.get("cursor") or self.cursor
+    def on_window(self, node: int, message: dict[str, Any], rows: list[list[Any]],
+                  removed: list[int]) -> None:
         end = time_of(message["window_end"])
+        if self.emit == "changes":
+            self.held[end] = with_changes(self.held.get(end, {}), message["whole"], rows, removed)
+            rows = rows if message["whole"] else list(self.held[end].values())
         self.run.recorder.add(Window(time.time(), node, self.name, self.view.name, end, message["status"],
                                      rows, message["missing_feeds"], self.connections,
                                      message.get("restatement"), self.is_in_doubt.get(end, False)))

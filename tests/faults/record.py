@@ -8,18 +8,16 @@ from collections.abc import Callable, Iterable
 from .actor import Run, now_ms
 from .backups import Archivist
 from .books import CREATE_BOOKS, Bookkeeper
+from .clerk import Clerk
 from .columns import ColumnAdder
-from .corrections import Corrector
 from .feeds import DenseFeed, Feed, FrailFeed, NativeFeed, SqlFeed, UntidyFeed
-from .history import Stored
+from .grid_copies import GridSubscriber
+from .history import CHANGE_DELAY_MOST_S, Stored
 from .operators import Caller, Restater, Sealer, ViewMaker
 from .readers import Prober, Reader, Sleeper, Subscriber, record_of
 from .retention import CREATE_RECENT, RecentFeed, RecentReader, RecentSubscriber
 from .schema import (BY_METER, CREATE_SOURCE, CREATE_TABLE, EACH_SECOND, SLIDING, STANDING_VIEWS, TOP_METERS,
                      create_view)
-from .topology import Rewirer
-
-CHANGE_DELAY_MOST_S = 60   # By promise 3.
 
 
 class Clients:
@@ -35,14 +33,17 @@ class Clients:
         if run.feed_command:
             feeds.append(NativeFeed(run, "native", run.rate // 5))
         self._run.patiently(lambda: self._create(feeds))
+        self.clerk = run.patiently(lambda: Clerk(run, "clerk"))
         self._load = run.start([
             *feeds, ViewMaker(run, "views"), Restater(run, "restater"), Sealer(run, "sealer"),
             RecentFeed(run, "recent_feed"), RecentSubscriber(run, "recent_subscriber"),
-            ColumnAdder(run, "columns"), Bookkeeper(run, "bookkeeper"), Corrector(run, "corrector"),
-            Rewirer(run, "rewirer"), *([Archivist(run, "archivist")] if run.backups else []),
+            ColumnAdder(run, "columns"), Bookkeeper(run, "bookkeeper"), self.clerk,
+            *([Archivist(run, "archivist")] if run.backups else []),
             *(Reader(run, f"reader_{n}", n) for n in nodes), *(Prober(run, f"prober_{n}", n) for n in nodes)])
         self._watchers = run.start([
             *more_watchers,
+            *(GridSubscriber(run, view, n % len(nodes))
+              for n, view in enumerate(["meter_days", "total_days", "district_hours"])),
             *(Subscriber(run, f"on_node_{n}", EACH_SECOND, n) for n in nodes),
             Subscriber(run, "roamer", SLIDING), Subscriber(run, "finals_only", EACH_SECOND, emit="final"),
             Subscriber(run, "wide_roamer", BY_METER, emit="final"), Sleeper(run, "sleeper", BY_METER),
@@ -51,10 +52,13 @@ class Clients:
             Subscriber(run, "top_changes", TOP_METERS, 1, emit="changes"),
             Subscriber(run, "top_roamer", TOP_METERS, emit="final"), RecentReader(run, "recent_reader")])
 
-    def finish(self) -> None:
-        """Ends the load, closes the windows and reads everything back. The faults must be over."""
+    def finish(self, *meanwhile: Callable[[], None]) -> None:
+        """Ends the load, closes the windows and reads everything back. The faults must be over.
+
+        `meanwhile` is run after the load, while the subscribers wait for the last changes.
+        """
         self._run.load_over.set()
-        self._run.patiently(self._read_back)
+        self._run.patiently(lambda: self._read_back(meanwhile))
 
     def _create(self, feeds: Iterable[Feed]) -> None:
         self._caller.insist(CREATE_TABLE)
@@ -68,10 +72,11 @@ class Clients:
         for feed in feeds:
             self._caller.insist(f"CALL open_feed('readings', '{feed.name}')")
 
-    def _read_back(self) -> None:
+    def _read_back(self, meanwhile: Iterable[Callable[[], None]]) -> None:
         for thread in self._load:
             thread.join()
         self._run.changes_due = time.time() + CHANGE_DELAY_MOST_S
+        self._watchers += self._run.start([self.clerk.conclude, *meanwhile])
         time.sleep(2)
         sealed = now_ms() - 1000
         self._caller.call_until_done("seal", 0, sealed)

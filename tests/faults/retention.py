@@ -3,10 +3,9 @@
 from __future__ import annotations
 
 import time
-from contextlib import suppress
 
 from .actor import Actor, now_ms
-from .client import Failed, time_of, time_text
+from .client import Failed, succeeded, time_of, time_text
 from .feeds import BATCH_MS_MOST, as_csv, outcomes_of
 from .history import (LATENESS_MS, RECENT_VIEW_SIZE_MS, RETENTION_MS, RecentFinal, RecentRead, RecentWrite,
                       RollupRead)
@@ -37,9 +36,12 @@ class RecentFeed(Actor):
         rows = [(0 if ts % 10 else ts // 10 % 50, ts, ts // 1000 * 1000 + 1000) for ts in range(since, until)]
         path = f"/v1/tables/recent/records?feed=only&on_error=aside&epoch=ms&progress={time_text(until)}"
         body = as_csv([("meter", "ts", "second_end"), *rows])
-        start, reply = time.time(), dict[str, object]()
-        with suppress(Failed):
-            _, reply = self.run.client.post(self.any_node(), path, body, self.random.choice([0.005, 1, 1, 6]))
+        start, node, reply = time.time(), self.any_node(), dict[str, object]()
+        try:
+            status, reply = self.run.client.post(node, path, body, self.random.choice([0.005, 1, 1, 6]))
+            succeeded(status, reply)
+        except Failed as error:
+            self.note_refusal(start, node, f"POST {path}", error)
         outcomes = outcomes_of(reply, len(rows))
         aside = [(ts, each) for ts, each in enumerate(outcomes, since) if each not in ("stored", "unknown")]
         settled = "unknown" not in outcomes
@@ -86,16 +88,19 @@ class RecentSubscriber(Actor):
 
     def __call__(self) -> None:
         while not self.run.load_over.wait(self.random.choice([0, 0.01, 0.1, 0.8, 1.3]) * RETENTION_MS / 1000):
+            start, stay_s, node = time.time(), self.random.uniform(1, 5), self.any_node()
             try:
-                self.listen(time.time() + self.random.uniform(1, 5))
+                self.listen(node, start + stay_s)
             except Failed as error:
                 if "72000" in str(error):
                     self.run.recorder.add(RecentFinal(time.time(), self.after, None))
                     self.cursor, self.after = "", 0
+                else:
+                    self.note_refusal(start, node, "subscribe recent_counts", error)
 
-    def listen(self, leave_at: float) -> None:
+    def listen(self, node: int, leave_at: float) -> None:
         path = "/v1/subscribe?view=recent_counts&emit=final" + (self.cursor and f"&after={self.cursor}")
-        for message in self.run.client.stream(self.any_node(), path, silence_s=5):
+        for message in self.run.client.stream(node, path, silence_s=5):
             if message["type"] == "error":
                 raise Failed(200, message["error"])
             if message["type"] == "window":

@@ -6,9 +6,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import count
 
-from .actor import Run
+from .actor import Actor, Run
 from .client import Client, Failed
-from .corrections import Corrector
 from .history import PASSWORD, AuditLog, Trespass
 
 REVOCATIONS = ["REVOKE team_{0} FROM user_{0}", "REVOKE staff FROM team_{0}", "DROP ROLE IF EXISTS team_{0}",
@@ -19,14 +18,15 @@ PATIENCE_S = 20
 TRIES_AT_ONCE = 30
 
 
-class Warden(Corrector):
+class Warden(Actor):
     """Each grant is sent once. So none that was given up can take effect after its revocation."""
 
     def __init__(self, run: Run, name: str) -> None:
         super().__init__(run, name)
         self.insist("""CREATE TABLE IF NOT EXISTS guarded (ts timestamptz PRIMARY KEY)
                        WITH (event_time = 'ts', partitions = 2)""")
-        self.repeat(lambda: self.change("CREATE ROLE staff") or self.change("ALTER ROLE staff NOLOGIN"))
+        while not self.insist("SELECT 1 FROM pg_roles WHERE rolname = 'staff'"):
+            self.attempt(self.any_node(), "CREATE ROLE staff")
         self.insist("GRANT SELECT, INSERT ON guarded TO staff")
 
     def __call__(self) -> None:
@@ -37,14 +37,14 @@ class Warden(Corrector):
             while not self.run.given_up.wait(self.random.uniform(0.3, 1.5)):
                 number = next(numbers)
                 user = f"user_{number}"
-                created[user] = self.change(f"""CREATE ROLE team_{number} IN ROLE staff;
-                    CREATE USER {user} PASSWORD '{PASSWORD}' IN ROLE team_{number}""")
+                created[user] = self.attempt(self.any_node(), f"""CREATE ROLE team_{number} IN ROLE staff;
+                    CREATE USER {user} PASSWORD '{PASSWORD}' IN ROLE team_{number}""") is not None
                 if not created[user]:
                     continue
                 for node in nodes:   # So that it has a login to remember.
                     self.status_of(user, node, USES[0], 0.3)
                 revocation = self.random.choice(REVOCATIONS).format(number)
-                self.repeat(lambda: self.change(revocation))
+                self.insist(revocation)
                 tries += [pool.submit(self.trespass, user, node, revocation, self.random.choice(USES))
                           for node in nodes]
                 if self.run.load_over.is_set():

@@ -6,9 +6,8 @@ import re
 import time
 from collections import defaultdict
 
-from .actor import Run
+from .actor import Actor, Run
 from .client import time_of, time_text
-from .corrections import Corrector
 from .history import SummarizedRead
 
 METERS, SPARE_METERS, SITES, HOURS, HOUR_S, VALUES = 20, 2, 3, 2, 3600, 900_001
@@ -17,7 +16,7 @@ AD_HOC = f"SELECT date_trunc('hour', ts), {TOTALS} FROM archive GROUP BY 1, 2"
 FROM_VIEW = "SELECT window_start, site, count, sum, min, max FROM archive_hourly"
 
 
-class Historian(Corrector):
+class Historian(Actor):
     """It alone writes its table, and repeats each change until it is acknowledged. So it knows the totals.
 
     A request that it has given up changes nothing later: versions only rise, and no record comes back.
@@ -41,7 +40,8 @@ class Historian(Corrector):
         for spare in range(METERS, METERS + SPARE_METERS):
             self.insist(f"""CALL erase('archive', '{{"meter": {spare}}}')""")
             self.insist("VACUUM archive", 60)
-        self.repeat(self.has_summaries)
+        while not self.has_summaries():
+            self.pause("summaries")
         self.insist(f"""CREATE MATERIALIZED VIEW IF NOT EXISTS archive_hourly AS SELECT window_start, {TOTALS}
                         FROM TUMBLE(archive, ts, '1 hour') GROUP BY 1, 2""")
 
@@ -66,13 +66,13 @@ class Historian(Corrector):
             "delete": f"DELETE FROM archive {these}",
             "erase": f"""CALL erase('archive', '{{"meter": {meter}}}',
                                     before => '{time_text(until * 1000)}')"""}[how]
-        self.repeat(lambda: self.change(statement))
+        self.insist(statement)
         for second in range(since, until):
             value = self.values.pop((meter, second), None)
             if value is not None and how == "update":
                 self.values[meter, second] = value // 2
         if how == "erase":
-            self.change("SET statement_timeout = '2s'; VACUUM archive")
+            self.attempt(self.any_node(), "SET statement_timeout = '2s'; VACUUM archive")
 
     def read(self) -> None:
         groups = defaultdict(list)

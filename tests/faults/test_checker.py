@@ -7,10 +7,11 @@ import pytest
 
 from .check import check
 from .check_faults import assured_progress
-from .history import (LATENESS_MS, PASSWORD, Audit, AuditLog, Breakdown, Call, Correction, Count, Delivery,
-                      Fault, History, Isolation, JoinedRead, NamedWrite, Outage, Progress, Publication,
-                      RecentFinal, RecentRead, RecentWrite, Record, Refusal, RollupRead, Stored, Subscription,
-                      SummarizedRead, TableRead, Transfer, Trespass, View, ViewRead, Window, Write)
+from .history import (LATENESS_MS, PASSWORD, Audit, AuditLog, Breakdown, Call, Command, Count, Delivery,
+                      Fault, GridFollower, GridRead, GridWindow, History, Isolation, NamedWrite, Outage,
+                      Progress, Publication, RecentFinal, RecentRead, RecentWrite, Record, Refusal,
+                      RollupRead, Stored, Subscription, SummarizedRead, TableRead, Transfer, Trespass, View,
+                      ViewRead, Window, Write)
 from .schema import aggregate
 
 A, B, C = Record(1, 100_100, 0, 7), Record(2, 100_900, 0, 14), Record(1, 101_000, 0, 21)
@@ -54,9 +55,14 @@ class Story:
         self.recent_final = RecentFinal(103.5, 101_000, (102_000, 2000))
         self.outrun = RecentFinal(133.0, 102_000, None)
         self.named = NamedWrite(103.0, 0, "widening_0", 7, 200, "", stored=7)
-        self.joined = JoinedRead(103.0, [], [])
-        self.correction = Correction(103.0, 1, updated=True, deleted=False, erased=False, stored=[30],
-                                     shown_elsewhere=True)
+        self.grid_read = GridRead(103.0, "metered", "update", 0, [], [])
+        self.grid_follower = GridFollower("g", "hours", 0)
+        self.grid_final = GridWindow(10.0, 10.1, "hours", 3600, [[1, 1, 5]], "advance")
+        self.grid_change = GridWindow(11.0, 11.1, "hours", 3600, [[1, 1, 6]], "update")
+        self.grid_replaced = GridWindow(13.0, 13.1, "hours", 3600, [[1, 1, 12]], "replace_views")
+        self.grid_sent = Delivery(10.5, "g", 3600, True, [[1, 1, 5]], [])
+        self.grid_resent = Delivery(12.0, "g", 3600, False, [[1, 1, 6]], [])
+        self.command = Command(103.0, 104.0, "restore", 1, "SQLSTATE 57P03")
         self.transfer = Transfer(110.0, 110.1, 1, commits=True, done=True)
         self.given_up = Transfer(110.2, 110.3, 2, commits=True, done=False)
         self.audit = Audit(111.0, 111.1, 1, 0, [1, 2], [1, 2])
@@ -96,12 +102,16 @@ def test_an_honest_history_passes() -> None:
     ("3: Kafka gets each row once", add(Delivery(105.0, "p", 102_000, False, [ROW_C], []))),
     ("3: a destination is left with every final", drop("republished")),
     ("1: a new column has the value", change("named", stored=None)),
-    ("3: a joined final follows", change("joined", missing=[[0, 1, 2]])),
-    ("1: no correction is lost", change("correction", stored=[3])),
-    ("1: no correction is lost", change("correction", stored=[300])),
-    ("1: no correction is lost", change("correction", deleted=True)),
-    ("1: an erasure takes all", change("correction", erased=True, shown_elsewhere=False)),
-    ("1: an erasure takes all", change("correction", erased=True, stored=[])),
+    ("5: a read of the grid equals", change("grid_read", missing=[[0, 1, 2]])),
+    ("1: a restored grid equals", change("grid_read", change="restore", unexpected=[[0, 1, 2]])),
+    ("3: a change comes within 60 s", change("grid_resent", at=71.2)),
+    ("3: a change comes within 60 s", change("restated", at=164.2)),
+    ("3: a follower of the grid is left", drop("grid_resent")),
+    ("3: a follower of the grid is left", add(Delivery(14.0, "g", 3600, False, [[1, 1, 5]], []))),
+    ("3: a follower of the grid is left", add(Delivery(14.0, "g", 7200, True, [[1, 1, 5]], []))),
+    ("6: only a fault fails a backup", change("command", error="SQLSTATE 58030")),
+    ("6: only a fault fails a backup", change("command", status=-6)),
+    ("6: an error says to try again", add(Refusal(101, 102, 0, "CALL erase", 409, "40003"))),
     ("6: an error says to try again", change("named", status=400)),
     ("1: a transaction is whole", change("audit", credits=[1])),
     ("1: only COMMIT makes a change", change("transfer", commits=False)),
@@ -216,6 +226,16 @@ def test_a_top_has_the_greatest_groups_and_no_others(meters: list[int], is_right
 def test_only_an_outage_or_the_subscribers_own_node_excuses_a_delay(cause: object, excuses: bool) -> None:
     story = Story()
     story.next_final.at, story.extra = 107.2, cause
+    assert (story.violated() == "") == excuses
+
+
+@pytest.mark.parametrize("event, made_at", [("grid_resent", 11.1), ("restated", 104.1)])
+@pytest.mark.parametrize("pause_s, excuses", [(9, False), (11, True)])
+def test_a_fault_excuses_a_change_only_for_its_own_length(event: str, made_at: float, pause_s: int,
+                                                          excuses: bool) -> None:
+    story = Story()
+    change(event, at=made_at + 70)(story)
+    story.extra = Fault(made_at + 30, made_at + 30 + pause_s, "pause", [0])
     assert (story.violated() == "") == excuses
 
 

@@ -7,7 +7,8 @@ from pathlib import Path
 import pytest
 
 from faults.check import check, check_all_but_readings
-from faults.history import Fault, History, Write
+from faults.clerk import CHANGES
+from faults.history import Fault, GridRead, History, Write
 from faults.local import fault_run, upgrade_run
 from faults.moves import MOVES
 from faults.nemesis import FILES, KINDS
@@ -28,14 +29,15 @@ def test_the_promises_hold_under_faults(tmp_path: Path) -> None:
     assert {fault.name for fault in history.all(Fault)} == set(KINDS)
     assert all(fault.detail for fault in history.all(Fault) if fault.name in FILES), "no bit was flipped"
     assert {write.via for write in history.all(Write) if write.settled} == {"http", "insert", "native"}
+    assert {read.change for read in history.all(GridRead)} >= set(CHANGES)
+    assert any(read.retained_from for read in history.all(GridRead)), "none of the grid's records expired"
     for rule in ("1: an acknowledged record is stored", "3: a final equals the recomputation",
                  "4: writes are refused without a majority", "5: a read sees what was acknowledged",
                  "1: retention keeps what is recent", "1: retention removes what is old",
                  "1: a new column has the value that was acknowledged", "1: a transaction is whole",
                  "1: a backup holds what was acknowledged", "3: Kafka gets each row once",
-                 "1: no correction is lost, undone or applied twice",
-                 "1: an erasure takes all of its key, and no other",
-                 "3: a joined final follows its dimensions",
+                 "1: a restored grid equals its model", "3: a change comes within 60 s",
+                 "3: a follower of the grid is left with its view",
                  "3: a roll-up outlives its records", "3: only a late record changes a final"):
         assert verdict.checks[rule], f"nothing tested that {rule}"
     shutil.rmtree(directory)

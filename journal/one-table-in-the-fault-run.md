@@ -1,0 +1,28 @@
+# Every feature on one table in the fault run
+
+Most bugs of 0.5.0 were two features used together, and the fault run passed. Its corrections, its joins and its retention each had a table of their own. It also dropped the errors of most changes, and judged a subscriber only by its last word.
+
+## Which workload grew
+
+| option | why, or why not |
+|---|---|
+| `readings`, with its seven feeds | Its checker knows a record only by bounds, and by whether the table has it in the end. With erasure and expiry nearly any answer would be within bounds |
+| The rewirer, which alone wrote its tables | Chosen. One writer that repeats each change until it is acknowledged knows every answer. It took over the corrector's work |
+
+The price is that no read overlaps a change, and that a change in an outage waits. A run makes 40 to 120 changes, which alter up to 2,500 windows that somebody follows.
+
+## Keeping the model exact
+
+- **Retention.** Whether a saved window gets a change depends on whether its records had gone. So retention runs in phases: the clerk shortens it, waits for records to go, lengthens it and reads `retained_from`. Meanwhile it changes only later times.
+  A change just before a phase must still reach its windows. One that races the cutoff is not tried here.
+- **Event time** starts in October 2015 and moves six hours a step. So local days and the autumn night come within seconds, and the clock hardly moves the cutoff.
+- **Rows ahead of the clock** are saved again after an erasure, so a write that was given up could bring one back. A meter gets them when it is installed, up to five erasures before its own.
+- **The 60 s.** A stopwatch that began again after each outage, as that of the 5 s does, would seldom get to 60. This one only stands still, which is stricter than the promise. The most that it showed in the first eight runs was 10.4 s.
+  A follower must hold a window's version or a later one. What it holds between versions is not judged, since partitions are read at different moments.
+- **Commands** print no code, and dozens of messages mean `57P03`. They now log the code under `MILLRACE_LOG=debug`.
+
+## Wrong guesses
+
+- Retention did not move in the first four runs. A change keeps one longest window of records before it for 20 s, and too little was due. Each phase now makes over a day due.
+- Only `57P03` was to excuse a restore. One node's full disk fails it with `58030` and that node's name, which is excused only during that fault.
+- The restore was to go into one node, but a cluster needs three.

@@ -1,0 +1,304 @@
+"""Makes every kind of change to the grid, and compares what it then reads with the model."""
+
+from __future__ import annotations
+
+import json
+import math
+import time
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from copy import deepcopy
+from dataclasses import replace
+from itertools import count
+
+from .actor import Actor, Run, now_ms
+from .client import time_of, time_text
+from .grid import CREATE_GRID, DAY_MS, HOUR_MS, TABLES, VIEWS, Grid, Windows
+from .history import GridRead, GridWindow
+
+FIRST = time_of("2015-10-22T00:00Z")   # Europe's clocks go back three days later.
+METERS, FEEDERS, VALUES = 5, 4, 1000
+ZONES = ["", "Europe/Berlin", "Asia/Kolkata", "America/New_York"]
+RELATIONS = [*TABLES, "metered_aside", *(view.name for view in VIEWS)]
+CHANGES = ["advance", "advance", "add_late_record", "send_versions", "update", "delete", "replay", "rewire",
+           "move_feeder", "erase_past", "erase_meter", "replace_views", "change_retention", "back_up"]
+HELD_BY_CHANGES_H = 27   # Of the records that are due, changes keep one longest window, in whole hours.
+REST_S = 30   # Between two changes of one definition, since one that was given up may still be on its way.
+
+Row = tuple[int, int, int]
+
+
+class Inspector(Actor):
+    def __init__(self, run: Run, name: str, grid: Grid) -> None:
+        super().__init__(run, name)
+        self.grid = grid
+
+    def compare(self, relations: Iterable[str], change: str) -> None:
+        for relation in relations:
+            view = self.grid.views.get(relation)
+            since = self.grid.expiring_before if relation == "metered" or (view and not view.is_rollup) else 0
+            columns = "member, window_start, n, total" if view else "id, ts, value"
+            if relation == "metered_aside":
+                expected: Iterable[tuple[int, ...]] = self.grid.deleted
+                rows = [row[:3] for row in self.insist(f"SELECT {columns}, aside_reason FROM {relation}")
+                        if row[3] == "deleted" or time_of(row[1]) < self.grid.erased_before[row[0]]]
+            else:
+                expected, rows = self.grid.rows(relation), self.insist(f"SELECT {columns} FROM {relation}")
+            shown = [(key, time_of(ts), *values) for key, ts, *values in rows]
+            wanted, got = (Counter(row for row in each if row[1] >= since) for each in (expected, shown))
+            self.run.recorder.add(GridRead(time.time(), relation, change, self.grid.retained_from,
+                                           list(wanted - got), list(got - wanted)))
+
+    def retained_from(self) -> int:
+        """It has no watermark either while the table's clock does not answer."""
+        while not (rows := self.insist("""SELECT retained_from + '999 microseconds' FROM millrace.tables
+                                          WHERE table_name = 'metered' AND watermark IS NOT NULL""")):
+            self.pause("the table's clock")
+        return time_of(rows[0][0])
+
+
+class Sweeper(Actor):
+    def __call__(self) -> None:
+        for _ in self.ticks(5, 20):
+            self.attempt(self.any_node(), "SET statement_timeout = '10s'; VACUUM metered")
+
+
+class Clerk(Inspector):
+    """It alone writes the grid, and repeats each change until it is acknowledged. So it knows every answer.
+
+    A request that it has given up changes nothing later, since versions only rise. While records are
+    expiring, it changes only later ones: only so can it tell which saved windows must have a change.
+    Each change returns whether it has had its turn.
+    """
+
+    def __init__(self, run: Run, name: str) -> None:
+        """Returns once the grid has its tables and views."""
+        super().__init__(run, name, Grid())
+        self.now = FIRST
+        self.meters = list[int]()
+        self.versions = count(1)
+        self.sent: list[tuple[str, str]] = []
+        self.told: dict[str, Windows] = {view.name: {} for view in VIEWS}
+        self.last_made: dict[str, float] = {}
+        self.backups: list[tuple[str, Grid]] = []   # Their names, and what a restore of each must give.
+        for statement in CREATE_GRID:
+            self.insist(statement)
+
+    def __call__(self) -> None:
+        self.make("begin")
+        [sweeper] = self.run.start([Sweeper(self.run, "sweeper")])
+        for change in self.deal():
+            self.make(change)
+            time.sleep(self.random.uniform(0, 0.2))
+        sweeper.join()
+
+    def deal(self) -> Iterator[str]:
+        """Goes on after the load until it has made each change, since faults can hold retention back."""
+        while True:
+            for change in self.random.sample(CHANGES, len(CHANGES)):
+                is_through = self.grid.retained_from and set(self.last_made) >= set(CHANGES)
+                if self.run.given_up.is_set() or (is_through and self.run.load_over.is_set()):
+                    return
+                yield change
+
+    def make(self, change: str) -> None:
+        start = time.time()
+        if not getattr(self, change)():
+            return
+        self.last_made[change] = end = time.time()
+        self.grid.recompute()
+        for view, windows in self.grid.windows.items():
+            told, self.told[view] = self.told[view], {at: windows[at] for at in windows if at <= self.now}
+            for at in {*told, *self.told[view]}:
+                if (rows := windows.get(at, [])) != told.get(at, []):
+                    self.run.recorder.add(GridWindow(start, end, view, at, rows, change))
+        reaches_all = change in ("erase_past", "erase_meter", "change_retention")
+        self.compare(RELATIONS if reaches_all else self.random.sample(RELATIONS, 3), change)
+
+    def conclude(self) -> None:
+        """Once the faults are over."""
+        self.insist("VACUUM metered", 60)
+        self.compare(RELATIONS, "vacuum")
+
+    # What the changes share.
+
+    def write(self, table: str, rows: list[Row], is_replayed: bool = True) -> None:
+        """Later rows have higher versions, and all are sent in any order."""
+        lines = [f"{key},{time_text(ts)},{value},{next(self.versions)}\n" for key, ts, value in rows]
+        body = "".join(["id,ts,value,version\n", *self.random.sample(lines, len(lines))])
+        self.save(table, body)
+        if is_replayed:
+            self.sent.append((table, body))
+        for row in rows:
+            self.grid.put(table, *row)
+
+    def value(self) -> int:
+        return self.random.randrange(VALUES)
+
+    def past(self, since: int) -> int:
+        """A time that is often an hour's edge, and often among the first or the last."""
+        since = max(since, FIRST, self.grid.expiring_before)
+        ts = since + int((self.now - since) * self.random.betavariate(0.4, 0.4))
+        return ts + -ts % self.random.choice([1000, HOUR_MS])
+
+    def first_whole_hour(self) -> int:
+        return self.grid.retained_from + -self.grid.retained_from % HOUR_MS
+
+    def stored(self, table: str, key: int) -> list[int]:
+        """The times of one of the key's rows, or of a few in a row."""
+        times = sorted(ts for ts in self.grid.tables[table][key]
+                       if self.grid.expiring_before <= ts < self.now + DAY_MS)
+        return times[self.random.randrange(len(times) or 1):][:self.random.choice([1, 1, 5])]
+
+    def edit(self, statement: str, key: int, times: list[int]) -> None:
+        version = next(self.versions)
+        self.insist(f"""{statement.format(version)} WHERE id = {key} AND version < {version}
+                        AND ts BETWEEN '{time_text(times[0])}' AND '{time_text(times[-1])}'""")
+
+    def install(self, meter: int) -> None:
+        """It gets rows ahead of the clock too. An erasure takes those, but would not refuse their replay."""
+        self.meters.append(meter)
+        ahead = [(meter, now_ms() + seconds * 1000, 0) for seconds in range(0, 500, 10)]
+        self.write("metered", ahead, is_replayed=False)
+        self.write("wiring", ahead[::10], is_replayed=False)
+        self.write("wiring", [(meter, self.now + 2 * HOUR_MS, meter % FEEDERS)])
+
+    def has_rested(self, change: str) -> bool:
+        return time.time() > self.last_made.get(change, 0) + REST_S
+
+    # The changes.
+
+    def begin(self) -> bool:
+        """One feeder has no district yet."""
+        self.write("districts", [(feeder, FIRST, feeder) for feeder in range(1, FEEDERS)])
+        for meter in range(METERS):
+            self.install(meter)
+            self.advance(hours=20)
+        return True
+
+    def advance(self, hours: int = 6) -> bool:
+        """The newest hour of records stays open."""
+        times = range(self.now + HOUR_MS, self.now + (hours + 1) * HOUR_MS, 60_000)
+        self.write("metered", [(meter, ts, self.value())
+                               for meter in self.meters for ts in self.random.sample(times, 2 * hours)])
+        self.now += hours * HOUR_MS
+        self.insist(f"CALL seal('metered', '{time_text(self.now)}')")
+        return True
+
+    def add_late_record(self) -> bool:
+        meter = self.random.choice(self.meters)
+        self.write("metered", [(meter, self.past(self.first_whole_hour()), self.value())])
+        return True
+
+    def send_versions(self) -> bool:
+        meter = self.random.choice(self.meters)
+        self.write("metered", [(meter, ts, self.value()) for ts in self.stored("metered", meter) * 3])
+        return True
+
+    def update(self) -> bool:
+        meter = self.random.choice(self.meters)
+        if times := self.stored("metered", meter):
+            self.edit("UPDATE metered SET value = value + 7, version = {}", meter, times)
+        for ts in times:
+            self.grid.tables["metered"][meter][ts] += 7
+        return bool(times)
+
+    def delete(self) -> bool:
+        return self.delete_from("metered", self.random.choice(self.meters))
+
+    def delete_from(self, table: str, key: int) -> bool:
+        if times := self.stored(table, key):
+            self.edit(f"DELETE FROM {table}", key, times)
+        for ts in times:
+            self.grid.delete(table, key, ts)
+        return bool(times)
+
+    def replay(self) -> bool:
+        for table, body in self.random.choices(self.sent, k=3):
+            self.save(table, body, "?on_error=aside")
+        return True
+
+    def rewire(self) -> bool:
+        return self.change_dimension("wiring", self.random.choice(self.meters))
+
+    def move_feeder(self) -> bool:
+        return self.change_dimension("districts", self.random.randrange(FEEDERS))
+
+    def change_dimension(self, table: str, key: int) -> bool:
+        """Cancels rows, or amends one, announces one or backdates one, also to where no records are left."""
+        if self.random.random() < 0.2:
+            return self.delete_from(table, key)
+        times = [*self.stored(table, key)[:1], self.now + HOUR_MS // 2, self.past(FIRST), self.past(FIRST)]
+        self.write(table, [(key, self.random.choice(times), self.random.randrange(FEEDERS))])
+        return True
+
+    def erase_past(self) -> bool:
+        before = self.past(FIRST)
+        if before < self.first_whole_hour():   # Nothing finer is left to divide an hour by.
+            before -= before % HOUR_MS
+        return self.erase(self.random.choice(self.meters), before)
+
+    def erase_meter(self) -> bool:
+        if not self.erase(self.meters[0], math.inf):
+            return False
+        self.install(self.meters.pop(0) + METERS)
+        return True
+
+    def erase(self, meter: int, before: float) -> bool:
+        """Not while the meter has a share in a day whose last records may be going."""
+        if any(key == meter and self.grid.retained_from - 2 * DAY_MS < start < self.grid.expiring_before
+               for key, start, *_ in self.grid.rows("meter_hours")):
+            return False
+        bound = f", before => '{time_text(int(before))}'" if before < math.inf else ""
+        self.insist(f"CALL erase('metered', '{json.dumps({'id': meter})}'{bound})")
+        for grid in self.grid, *(grid for _, grid in self.backups):
+            grid.erase(meter, before)
+        return True
+
+    def vacuum(self) -> bool:
+        self.attempt(self.any_node(), "SET statement_timeout = '2s'; VACUUM metered")
+        return True
+
+    def replace_views(self) -> bool:
+        if not self.has_rested("replace_views"):
+            return False
+        views = self.grid.views
+        for view in (replace(views["priced"], factor=views["priced"].factor + 1),
+                     replace(views["shifting"], zone=self.random.choice(ZONES))):
+            self.insist(f"CREATE OR REPLACE MATERIALIZED VIEW {view.definition()}")
+            views[view.name] = view
+        return True
+
+    def change_retention(self) -> bool:
+        """Shortens it, or lengthens it again once records have gone."""
+        if not self.has_rested("change_retention"):
+            return False
+        if not self.grid.expiring_before:
+            first = min(ts for _, ts, _ in self.grid.rows("metered")) // HOUR_MS + HELD_BY_CHANGES_H
+            last = (self.now - DAY_MS) // HOUR_MS
+            if first >= last:
+                return False
+            due = self.random.randint(first + 1, last) * HOUR_MS
+            self.grid.expiring_before = due + HOUR_MS
+            self.insist(f"ALTER TABLE metered SET (retention = '{(now_ms() - due) // 1000 - 60} seconds')")
+        elif self.retained_from() > self.grid.retained_from:
+            self.insist("ALTER TABLE metered SET (retention = '40 years')")
+            self.grid.expire(self.retained_from())
+        else:
+            return False
+        return True
+
+    def back_up(self) -> bool:
+        if not self.run.backups:
+            return True
+        if not self.has_rested("back_up") or not (name := self.take_backup()):
+            return False
+        self.backups.append((name, deepcopy(self.grid)))
+        return True
+
+    def take_backup(self) -> str | None:
+        output = self.command("backup", self.location())
+        return output and output.split(" as backup ")[1].split(":")[0]
+
+    def location(self) -> str:
+        return f"{self.run.backups}-of-grid"

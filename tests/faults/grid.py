@@ -1,0 +1,157 @@
+"""One table with two dimensions and every kind of view: in SQL, and as a model of what each read gives."""
+
+from __future__ import annotations
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from datetime import datetime, timedelta
+from functools import cache
+from zoneinfo import ZoneInfo
+
+HOUR_MS, DAY_MS = 3_600_000, 86_400_000
+FOR_LONG = "'20000 days'"
+
+Series = dict[int, dict[int, int]]     # A table's values, by id and time.
+Windows = dict[int, list[list[int]]]   # By their ends. A row is a group, its count and its total.
+
+
+@cache
+def window_of(ts: int, zone: str) -> tuple[int, int]:
+    """The zone's day, or without a zone the hour."""
+    if not zone:
+        return ts - ts % HOUR_MS, ts - ts % HOUR_MS + HOUR_MS
+    start = datetime.fromtimestamp(ts // 1000, ZoneInfo(zone)).replace(hour=0, minute=0, second=0)
+    return int(start.timestamp()) * 1000, int((start + timedelta(days=1)).timestamp()) * 1000
+
+
+def in_force(history: dict[int, int], at: int) -> int | None:
+    earlier = [since for since in history if since <= at]
+    return history[max(earlier)] if earlier else None
+
+
+@dataclass(frozen=True)
+class GridView:
+    name: str
+    group: str          # A key of GROUPS.
+    zone: str = ""      # As in window_of().
+    source: str = ""    # The view that it is stacked on.
+    is_rollup: bool = True
+    factor: int = 1
+
+    def definition(self) -> str:
+        size = f"'1 day', zone => '{self.zone}'" if self.zone else "'1 hour'"
+        rows = f"{self.source}, window_start" if self.source else "metered, ts"
+        count, value = ("sum(n)", "total") if self.source else ("count(*)", "m.value")
+        return f"""{self.name} WITH (restate_within = 'forever'
+                                     {f", retention = {FOR_LONG}" if self.is_rollup else ""}) AS
+            SELECT window_start, window_end, {GROUPS[self.group]} AS member, {count}::bigint AS n,
+                   sum({value} * {self.factor})::bigint AS total
+            FROM TUMBLE({rows}, {size}) m {JOINS if self.group == "district" else ""} GROUP BY 1, 2, 3"""
+
+
+GROUPS = {"meter": "m.id", "district": "coalesce(d.value, -1)", "same": "member", "parity": "member % 2"}
+JOINS = "JOIN AS_OF(wiring, m.ts) w ON w.id = m.id LEFT JOIN AS_OF(districts, m.ts) d ON d.id = w.value"
+VIEWS = [GridView("meter_hours", "meter"),
+         GridView("meter_days", "same", "Europe/Berlin", "meter_hours"),
+         GridView("total_days", "parity", "Europe/London", "meter_hours"),
+         GridView("district_hours", "district"),
+         GridView("district_days", "same", "Europe/Berlin", "district_hours"),
+         GridView("priced", "district", is_rollup=False),
+         GridView("shifting", "meter", "Europe/Berlin", is_rollup=False)]
+# Their values are a meter's reading, a meter's feeder, and a feeder's district.
+TABLES = {"metered": "event_time = 'ts', partitions = 3, feed_timeout = 'never'",
+          "wiring": "valid_from = 'ts', colocate_with = 'metered'", "districts": "valid_from = 'ts'"}
+ERASED_FROM = ["metered", "wiring"]
+CREATE_GRID = [
+    *(f"""CREATE TABLE IF NOT EXISTS {table} (id int, ts timestamptz, value int, version int NOT NULL,
+            PRIMARY KEY (id, ts)) WITH (version_column = 'version', {options})"""
+      for table, options in TABLES.items()),
+    *(f"CREATE MATERIALIZED VIEW IF NOT EXISTS {view.definition()}" for view in VIEWS),
+    "CALL open_feed('metered', 'silent')"]   # So only `seal` moves the watermark.
+
+
+class Grid:
+    """After changing its tables or views, call recompute()."""
+
+    def __init__(self) -> None:
+        self.tables: dict[str, Series] = {table: defaultdict(dict) for table in TABLES}
+        self.deleted: set[tuple[int, int, int]] = set()   # The records that the audit trail has as such.
+        self.erased_before: dict[int, float] = defaultdict(float)
+        self.retained_from = 0
+        self.expiring_before = 0   # Records before it may go at any moment.
+        self.views = {view.name: view for view in VIEWS}
+        self.windows: dict[str, Windows] = {view.name: {} for view in VIEWS}
+
+    def put(self, table: str, key: int, ts: int, value: int) -> None:
+        if table not in ERASED_FROM or ts >= self.erased_before[key]:
+            self.tables[table][key][ts] = value
+
+    def delete(self, table: str, key: int, ts: int) -> None:
+        value = self.tables[table][key].pop(ts)
+        if table == "metered":
+            self.deleted.add((key, ts, value))
+
+    def expire(self, retained_from: int) -> None:
+        """Retention has stopped, and says that it got that far."""
+        self.retained_from = max(self.retained_from, min(retained_from, self.expiring_before))
+        self.expiring_before = 0
+        for meter in self.tables["metered"]:
+            self._forget("metered", meter, self.retained_from)
+
+    def erase(self, meter: int, before: float) -> None:
+        feeder = in_force(self.tables["wiring"][meter], int(before)) if before < math.inf else None
+        self.erased_before[meter] = max(self.erased_before[meter], before)
+        for table in ERASED_FROM:
+            self._forget(table, meter, before)
+        if feeder is not None:
+            self.put("wiring", meter, int(before), feeder)
+        self.deleted = {(key, ts, value) for key, ts, value in self.deleted if key != meter or ts >= before}
+        hours = self.windows["meter_hours"]
+        hours |= {end: [row for row in hours[end] if row[0] != meter] for end in hours if end <= before}
+
+    def _forget(self, table: str, key: int, before: float) -> None:
+        self.tables[table][key] = {ts: value for ts, value in self.tables[table][key].items() if ts >= before}
+
+    def recompute(self) -> None:
+        for view in self.views.values():
+            sums: dict[tuple[int, int], list[int]] = defaultdict(lambda: [0, 0])
+            for ts, key, count, total in self._input(view):
+                if (member := self._member(view, key, ts)) is not None:
+                    group = sums[window_of(ts, view.zone)[1], member]
+                    group[0] += count
+                    group[1] += total * view.factor
+            windows = {end: rows for end, rows in self.windows[view.name].items() if self._stays(view, end)}
+            for (end, member), group in sorted(sums.items()):
+                if not self._stays(view, end):
+                    windows.setdefault(end, []).append([member, *group])
+            self.windows[view.name] = windows
+
+    def _stays(self, view: GridView, end: int) -> bool:
+        """Whether the window no longer follows its input."""
+        if view.source:
+            return view.group == "parity" and end <= self.retained_from
+        return window_of(end - 1, view.zone)[0] < self.retained_from
+
+    def _input(self, view: GridView) -> Iterator[list[int]]:
+        if view.source:
+            return ([end - 1, *row] for end, rows in self.windows[view.source].items() for row in rows)
+        return ([ts, meter, 1, value] for meter, ts, value in self.rows("metered"))
+
+    def _member(self, view: GridView, key: int, ts: int) -> int | None:
+        if view.group != "district":
+            return key % 2 if view.group == "parity" else key
+        if (feeder := in_force(self.tables["wiring"][key], ts)) is None:
+            return None
+        district = in_force(self.tables["districts"][feeder], ts)
+        return -1 if district is None else district
+
+    def rows(self, relation: str) -> list[tuple[int, ...]]:
+        """An id or a group, a time or a window's start, and the values."""
+        if relation in self.tables:
+            return [(key, *each) for key, values in self.tables[relation].items() for each in values.items()]
+        view = self.views[relation]
+        rows = [(member, window_of(end - 1, view.zone)[0], *values)
+                for end, rows in self.windows[relation].items() for member, *values in rows]
+        return [row for row in rows if view.is_rollup or row[1] >= self.retained_from]
