@@ -25,13 +25,22 @@ enum class Kind : uint8_t {
   kUnheard,  // A ping from one who has long heard nothing from the receiver.
   kIdentify,
   kIdentity,  // The answer to that. Both pass between clusters.
-  kStranger   // The answer to a request from another cluster.
+  kStranger,  // The answer to a request from another cluster.
+  kRelay      // From layout 7.
 };
 
 // The body of a kForward, which asks a node to make a call for the sender, and of the kForwarded that it
 // makes.
 struct Forwarding {
   Address peer;  // The one to call, or the one called for.
+  Duration timeout;
+  Bytes request;
+};
+
+// The body of a kRelay, which is a kForward with further to go.
+struct Relaying {
+  Address caller;
+  std::vector<Address> route;  // From the next node to the one that is called.
   Duration timeout;
   Bytes request;
 };
@@ -53,6 +62,7 @@ constexpr size_t kBackloggedBytes = 64 << 10;
 constexpr int kStalledTicksMax = 25;
 // Others notice a dead peer within this of each other, so after it their word that it lives is good.
 constexpr Duration kDetourAfter = 400ms;
+constexpr size_t kDetourNodesMax = 4;
 // How long a peer is probed after suspects() has asked about it, and remembered after its link broke.
 constexpr Duration kInterest = 10s;
 // A node that misses this many peers, and hears nobody at all, is itself cut off. It then dials no others,
@@ -98,10 +108,16 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     co_return fail(sqlstate::kUnavailable, "this node hears no other, so it did not call node {}", to);
   }
 
-  Task<Result<Bytes>> call_through(Address via, Address to, Frame frame, Duration timeout) {
+  Task<Result<Bytes>> call_through(std::vector<Address> via, Address to, Frame frame, Duration timeout) {
     suspects(to);
-    frame.bytes = with_header_room(Forwarding{to, timeout, frame.bytes.share().slice(kHeaderBytes)});
-    Result<Bytes> outcome = co_await call_directly(std::move(via), Kind::kForward, std::move(frame), timeout);
+    const Bytes request = frame.bytes.share().slice(kHeaderBytes);
+    const Kind kind = via.size() == 1 ? Kind::kForward : Kind::kRelay;
+    via.push_back(to);
+    frame.bytes =
+        kind == Kind::kForward
+            ? with_header_room(Forwarding{to, timeout, request})
+            : with_header_room(Relaying{network_.self(), {via.begin() + 1, via.end()}, timeout, request});
+    Result<Bytes> outcome = co_await call_directly(via.front(), kind, std::move(frame), timeout);
     if (!outcome && outcome.error().is(sqlstate::kUnavailable)) watch(to).via.clear();
     co_return outcome;
   }
@@ -208,11 +224,19 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   }
 
   void detour(const Address& address, const Address& via) {
-    if (!suspects(address) || network_.self().empty() || via == network_.self() || suspects(via)) return;
+    if (!suspects(address) || network_.self().empty() || via == network_.self()) return;
+    std::vector<Address> route;
+    if (suspects(via)) {
+      route = watch(via).via;
+      if (route.empty() || route.size() == kDetourNodesMax || active_layout() < 7) return;
+    }
+    route.push_back(via);
     Peer& peer = watch(address);
-    if (runtime_.now() - *peer.suspected_since < kDetourAfter) return;
+    if (runtime_.now() - *peer.suspected_since < kDetourAfter || std::ranges::count(route, address) > 0 ||
+        (!peer.via.empty() && peer.via.size() < route.size()))
+      return;
     ++runtime_.metrics()["rpc_detours_total"];
-    peer.via = via;
+    peer.via = std::move(route);
   }
 
   // A request that came while this node was empty may be meant for a cluster that had its address.
@@ -266,8 +290,8 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     std::optional<Instant> suspected_since;
     bool has_spoken = false;
     bool silent = false;
-    bool pinged = false;  // In this tick.
-    Address via;          // The node that makes its calls, while it is suspected.
+    bool pinged = false;       // In this tick.
+    std::vector<Address> via;  // The nodes that pass on its calls, in order, while it is suspected.
   };
 
   // Its place is fixed, since a running handler refers to its own captures.
@@ -370,10 +394,16 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     switch (header.kind) {
       case Kind::kRequest:
         return serve_request(from, header, from, std::move(body));
-      case Kind::kForward:
+      case Kind::kForward: {
+        or_throw(pass_gate(from, std::nullopt));
+        const auto [peer, timeout, request] = from_bytes<Forwarding>(std::move(body));
+        return start_answer(from, header, Lane::kOrdinary,
+                            forward(header.method, {from, {peer}, timeout, request}));
+      }
+      case Kind::kRelay:
         or_throw(pass_gate(from, std::nullopt));
         return start_answer(from, header, Lane::kOrdinary,
-                            forward(from, header.method, from_bytes<Forwarding>(std::move(body))));
+                            forward(header.method, from_bytes<Relaying>(std::move(body))));
       case Kind::kForwarded: {
         or_throw(pass_gate(from, std::nullopt));
         auto forwarded = from_bytes<Forwarding>(std::move(body));
@@ -408,10 +438,15 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     }
   }
 
-  Task<Encoded> forward(Address from, uint32_t method, Forwarding asked) {
-    Frame frame{method, with_header_room(Forwarding{std::move(from), asked.timeout, asked.request})};
-    const Bytes reply =
-        or_throw(co_await call_directly(asked.peer, Kind::kForwarded, std::move(frame), asked.timeout));
+  Task<Encoded> forward(uint32_t method, Relaying asked) {
+    if (asked.route.empty()) throw Error(sqlstate::kProtocolViolation, "a detour leads nowhere");
+    const Address next = asked.route.front();
+    asked.route.erase(asked.route.begin());
+    const Kind kind = asked.route.empty() ? Kind::kForwarded : Kind::kRelay;
+    Frame frame{method, kind == Kind::kRelay
+                            ? with_header_room(asked)
+                            : with_header_room(Forwarding{asked.caller, asked.timeout, asked.request})};
+    const Bytes reply = or_throw(co_await call_directly(next, kind, std::move(frame), asked.timeout));
     co_return {with_header_room(std::monostate{}), reply};
   }
 

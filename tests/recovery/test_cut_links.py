@@ -10,7 +10,6 @@ import pytest
 
 from harness.cluster import Cluster, Port
 from faults.network import Link, Network
-from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, at, next_with, reading, subscribe
 
 SIZE = 5
@@ -38,7 +37,6 @@ def ways_to_part_a_merger_from_a_leader(cluster: Cluster) -> Iterator[tuple[set[
                 for group in groups.values()))
 
 
-@known_issue("core-51: a detour has one hop", repeats=False)
 @pytest.mark.slow
 def test_finals_come_from_a_merger_three_hops_from_a_leader(make_cluster: Callable[..., Cluster]) -> None:
     cluster, fronts = make_cluster(SIZE), [Port() for _ in range(SIZE)]
@@ -65,7 +63,6 @@ def test_finals_come_from_a_merger_three_hops_from_a_leader(make_cluster: Callab
                 meters.save(*(reading(meter, 11) for meter in range(100)), progress=at(20))
                 deadline = time.monotonic() + 10
                 while next(messages).get("status") != "final":
-                    with where_it_shows():
-                        assert time.monotonic() < deadline, "no final"
+                    assert time.monotonic() < deadline, "no final"
             finally:
                 network.cuts.clear()

@@ -114,15 +114,17 @@ void Router::try_next_replica(Guess& guess, const TableDef& table, PartitionId p
   seek_detours(table, replicas);
 }
 
-// No replica can lead the way to the others, so a node of another partition is asked to, or else any.
+// No replica names a leader, so some node of the table is asked to lead the way, or else any. That one may
+// itself be reached by a detour.
 void Router::seek_detours(const TableDef& table, const Replicas& replicas) {
   const auto is_wanted = [&](const Address& node) {
     return !rpc_.can_reach(node) && !sought_.contains(node);
   };
   if (rpc_.self().empty() || std::ranges::none_of(replicas, is_wanted)) return;
   std::vector<Address> others;
+  const auto is_in_reach = [&](const Address& node) { return node != rpc_.self() && rpc_.can_reach(node); };
   const auto may_lead_the_way = [&](const Address& node) {
-    return node != rpc_.self() && rpc_.can_reach(node) && std::ranges::count(replicas, node) == 0;
+    return is_in_reach(node) && std::ranges::count(replicas, node) == 0;
   };
   for (const PartitionId partition : table.partition_ids())
     std::ranges::copy_if(table.replicas(partition), std::back_inserter(others), may_lead_the_way);
@@ -132,8 +134,13 @@ void Router::seek_detours(const TableDef& table, const Replicas& replicas) {
     std::ranges::copy_if(nodes, std::back_inserter(others), may_lead_the_way);
     others.resize(std::min(others.size(), kStrangersAskedMax));
   }
+  std::ranges::copy_if(replicas, std::back_inserter(others), is_in_reach);
   if (others.empty()) return;
-  for (const Address& node : replicas) {
+  // The way to them may lead through another node that is out of reach.
+  const Replicas& some = table.partitions[runtime().random() % table.partitions.size()];
+  Replicas wanted = replicas;
+  wanted.push_back(some[runtime().random() % some.size()]);
+  for (const Address& node : wanted) {
     if (!is_wanted(node)) continue;
     sought_.insert(node);
     inquiries_.spawn(seek_detour(node, others[runtime().random() % others.size()]));
