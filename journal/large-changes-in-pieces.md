@@ -27,7 +27,13 @@ Three nodes shared four cores of a busy machine, with each connection paced by `
 
 With five nodes at 100 Mbit/s, all four tries were saved without an election, though a peer was briefly lost three times. At 20 Mbit/s, 5 MB were saved four times of four, with one election.
 
-## What remains
+## Fetching, and not sending
 
-The longest write got worse, because the change now reaches the stage at which it is announced. It goes whole on the ordinary lane, where writes wait behind it, and again in the answer to any node that asks meanwhile.
-Sending it once to each node, and not at all to the keepers, would halve that. On a link of 1 Mbit/s a piece, or one frame of an announcement, still takes longer than a second.
+In 0.5.0 the longest write got worse, because the change now reached the stage at which it was announced. It went whole on the ordinary lane, and again in the answer to any node that asked meanwhile.
+
+| option | verdict |
+|---|---|
+| A third lane, behind the ordinary one | It changes every link's frames. Small announcements would overtake the large one, and each node would then be sent it twice |
+| **The sender gives notice, and the receiver fetches one piece at a time** | Chosen. At most one piece is ever ahead of a write, and a keeper stops as soon as its log has the change |
+
+Pieces, also those of the log, begin at 16 KiB and double while one takes under 250 ms. So even at 1 Mbit/s none takes longer than a second.

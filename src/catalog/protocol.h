@@ -9,6 +9,9 @@ namespace millrace::catalog {
 // Brings a copy up to date: either a whole state, or the encoded Changes that follow version `after`. It is
 // always committed, whichever node it comes from.
 struct Update {
+  // From layout 7, this stands for a large one, which is to be fetched with OfferUpdate.
+  bool is_notice() const { return !whole && after > 0 && changes.empty(); }
+
   std::shared_ptr<const State> whole;
   uint64_t after = 0;
   std::vector<Bytes> changes;
@@ -28,6 +31,29 @@ struct PassOn {
 
   Announcement announcement;
   std::vector<Address> to;
+};
+
+// Bytes that a node keeps for others to fetch.
+struct Parcel {
+  uint64_t id = 0;
+  uint64_t bytes = 0;
+};
+
+struct FetchPiece {
+  static constexpr std::string_view kName = "catalog.fetch_piece";
+  using Reply = Bytes;
+
+  uint64_t parcel = 0;
+  uint64_t offset = 0;
+  uint64_t bytes_max = 0;
+};
+
+// The parcel has the Update for a copy that is at `version`, as to_stored() makes it.
+struct OfferUpdate {
+  static constexpr std::string_view kName = "catalog.offer_update";
+  using Reply = Parcel;
+
+  uint64_t version = 0;
 };
 
 // A moment by the steady clock of one process that leads the catalog.
@@ -63,6 +89,9 @@ struct Consult {
   Address from;
   uint64_t version = 0;
   std::optional<Proposal> proposal;
+  Since<7> since_7;
+  bool takes_notice = false;
+  std::optional<Parcel> change;  // In place of the proposal's, if that is large.
 };
 
 // Answered once the node has acted on this version. Fails if it cannot get it.

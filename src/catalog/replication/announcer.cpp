@@ -12,15 +12,25 @@ constexpr Duration kHandOverTimeout = 30s;
 
 }  // namespace
 
-Announcer::Announcer(Rpc& rpc, Listener listener)
+Announcer::Announcer(Rpc& rpc, Listener listener, Fetch fetch)
     : rpc_(rpc),
       listener_(std::move(listener)),
-      listening_(rpc.listen<Announcement>(
-          [this](const Address& /*from*/, const Announcement& announcement) { listener_(announcement); })),
-      serving_(rpc.serve<PassOn>([this](Caller /*caller*/, PassOn request) -> Task<std::monostate> {
+      fetch_(std::move(fetch)),
+      listening_(rpc.listen<Announcement>([this](const Address& from, const Announcement& announcement) {
+        announcement.update.is_notice() ? tasks_.spawn(hear_notice(from, announcement))
+                                        : listener_(announcement);
+      })),
+      serving_(rpc.serve<PassOn>([this](Caller caller, PassOn request) -> Task<std::monostate> {
+        if (const Update& update = request.announcement.update; update.is_notice())
+          co_await fetch_(caller.address, update.after);
         send(request);
         co_return {};
       })) {}
+
+Task<> Announcer::hear_notice(Address from, Announcement announcement) {
+  co_await fetch_(std::move(from), announcement.update.after);
+  listener_(announcement);
+}
 
 void Announcer::announce(const std::vector<NodeDef>& nodes, Update update) {
   const size_t count = nodes.size() <= kDirectNodesMax ? 1 : static_cast<size_t>(std::sqrt(nodes.size()));

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/access/fence.h"
+#include "catalog/replication/parcels.h"
 
 namespace millrace::catalog {
 namespace {
@@ -83,6 +84,15 @@ Update Copy::update_from(uint64_t version) const {
   const uint64_t behind = newest_->version - version;
   if (version == 0 || behind > recent_.size()) return {.whole = newest_};
   return {.after = version, .changes = {recent_.end() - behind, recent_.end()}};
+}
+
+Update Copy::small_update_from(uint64_t version) const {
+  Update update = update_from(version);
+  size_t bytes = size_of(update.changes);
+  if (update.whole) {
+    for (const auto& [name, table] : update.whole->reference_tables) bytes += table->rows.memory_bytes();
+  }
+  return bytes > kWholeBytesMax && active_layout() >= 7 ? Update{.after = newest_->version} : update;
 }
 
 Task<> Copy::keep_saved() {

@@ -47,6 +47,8 @@ class Copy {
 
   // For a copy that is at `version`.
   Update update_from(uint64_t version) const;
+  // Likewise, but only a notice if it is large.
+  Update small_update_from(uint64_t version) const;
 
  private:
   Task<> keep_saved();

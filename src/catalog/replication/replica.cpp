@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/access/fence.h"
+#include "catalog/replication/parcels.h"
 #include "partition/table/placement.h"
 
 namespace millrace::catalog {
@@ -13,7 +14,6 @@ constexpr const char* kPath = "catalog-replica";
 constexpr size_t kOutcomesKept = 4096;
 // Between two rounds of updates, so that a burst of changes costs the cluster a bounded number of messages.
 constexpr Duration kPausePerNode = 100us;
-constexpr size_t kPieceBytes = 512 << 10;
 constexpr Duration kGatherPatience = 500ms;
 
 consensus::GroupOptions options_in(const State& state) {
@@ -74,7 +74,7 @@ Task<CatalogReplica::Verdict> CatalogReplica::propose(Proposal proposal, Address
   pending->second.judged_at = judged_at;
   Bytes change = to_stored(proposal.change);
   // The log itself refuses one that is too large.
-  if (change.size() > kPieceBytes && change.size() <= consensus::Group::kCommandBytesMax) {
+  if (change.size() > kWholeBytesMax && change.size() <= consensus::Group::kCommandBytesMax) {
     large_changes_.emplace_back(proposal.id, std::move(change));
     large_change_came_.notify();
   } else {
@@ -111,17 +111,22 @@ Task<> CatalogReplica::log_large_changes() {
 }
 
 Task<> CatalogReplica::log_in_pieces(uint64_t id, Bytes change) {
-  const auto count = static_cast<uint32_t>((change.size() + kPieceBytes - 1) / kPieceBytes);
-  for (uint32_t index = 0; index < count; ++index) {
-    const std::string_view bytes = change.view().substr(index * kPieceBytes, kPieceBytes);
+  std::string_view rest = change.view();
+  PieceSize size;
+  for (uint32_t index = 0; !rest.empty(); ++index) {
+    const Instant began = rpc_.runtime().now();
+    const std::string_view bytes = rest.substr(0, size.bytes());
+    rest.remove_prefix(bytes.size());
+    const uint32_t count = index + (rest.empty() ? 1 : 2);  // At least.
     // Smaller changes overtake it, and one of them may be its sender's second try.
     const Pending& pending = pending_.at(id);
-    if (rpc_.runtime().now() >= pending.expiry || is_stale(pending.judged_at, pending.origin) ||
+    if (began >= pending.expiry || is_stale(pending.judged_at, pending.origin) ||
         !co_await group_.propose(
             to_stored(Command(Piece{id, index, count, Bytes::copy_of(bytes), pending.origin})))) {
       pending_.erase(id);
       co_return;
     }
+    size.note_time(rpc_.runtime().now() - began);
   }
 }
 
@@ -288,7 +293,7 @@ Task<> CatalogReplica::lead() {
       continue;
     }
     const StatePtr state = copy_.newest();
-    announcer_.announce(state->nodes, copy_.update_from(std::exchange(sent, state->version)));
+    announcer_.announce(state->nodes, copy_.small_update_from(std::exchange(sent, state->version)));
     co_await sleep(rpc_.runtime(), kPausePerNode * state->nodes.size());
   }
 }

@@ -48,15 +48,19 @@ bool needs_two_keepers(const Change& change) {
          has.operator()<CreateTable, CreateView, CreateReferenceTable, ReplaceReferenceTable>();
 }
 
-// A reference table's rows go to the leader, to its followers, and then to every node, one after the other.
-Duration patience_for(const Change& change) {
-  constexpr Duration kPerMebibyte = 500ms;
+size_t bytes_of_rows(const Change& change) {
   size_t bytes = 0;
   for (const auto* step : steps_of_kind<CreateReferenceTable>(change))
     bytes += step->table.rows.memory_bytes();
   for (const auto* step : steps_of_kind<ReplaceReferenceTable>(change))
     bytes += step->table.rows.memory_bytes();
-  return kChangePatience + kPerMebibyte * static_cast<int64_t>(bytes >> 20);
+  return bytes;
+}
+
+// A reference table's rows go to the leader, to its followers, and then to every node, one after the other.
+Duration patience_for(const Change& change) {
+  constexpr Duration kPerMebibyte = 500ms;
+  return kChangePatience + kPerMebibyte * static_cast<int64_t>(bytes_of_rows(change) >> 20);
 }
 
 }  // namespace
@@ -76,7 +80,9 @@ ReplicatedService::ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceO
                     [this](consensus::Term term) {
                       if (keeper_) keeper_->hear_of_loss(term);
                     }}),
-      announcer_(rpc, [this](const Announcement& announcement) { hear(announcement); }),
+      announcer_(
+          rpc, [this](const Announcement& announcement) { hear(announcement); },
+          std::bind_front(&ReplicatedService::fetch_update, this)),
       run_(runtime_.random()) {
   options_.self.address = rpc.self();
   options_.self.lineage = groups.lineage();
@@ -91,6 +97,7 @@ void ReplicatedService::start(Observer observer) {
   observer_ = std::move(observer);
   publish(copy_.newest());
   serve<Consult>();
+  serve<OfferUpdate>();
   serve<AwaitVersion>();
   handlers_.push_back(rpc_.serve<Describe>(
       [this](Caller caller, Describe request) { return describe(std::move(caller.user), request); }));
@@ -222,11 +229,11 @@ Task<> ReplicatedService::keep_asking_silent_nodes() {
 }
 
 Task<> ReplicatedService::compare_copies(Address node) {
-  const auto reply = co_await rpc_.call(node, Consult{rpc_.self(), copy_.newest()->version}, kSyncPatience);
+  const auto reply = co_await ask(node, std::nullopt, kSyncPatience);
   if (!reply || reply->version == 0) co_return;
   copy_.absorb(reply->update);
   if (reply->version < copy_.newest()->version)
-    rpc_.send(node, Announcement{rpc_.self(), copy_.update_from(reply->version)});
+    rpc_.send(node, Announcement{rpc_.self(), copy_.small_update_from(reply->version)});
 }
 
 // A node that an operator removes while it runs does not put itself back.
@@ -280,15 +287,19 @@ Task<Result<>> ReplicatedService::change_for_request(Change change, Instant aske
 
 Task<Result<>> ReplicatedService::sync() {
   const Future<Result<>> synced = sync_waiters_.emplace_back(runtime_);
-  const Timer timer = runtime_.after(is_down_ ? kSyncPatienceWhileDown : kSyncPatience, [synced] {
-    synced.set(fail(sqlstate::kUnavailable, "the catalog has no majority"));
-  });
+  Timer timer;
+  const std::function<void()> give_up = [&] {
+    if (runtime_.now() >= fetching_until_)
+      return synced.set(fail(sqlstate::kUnavailable, "the catalog has no majority"));
+    timer = runtime_.after(fetching_until_ - runtime_.now(), std::cref(give_up));
+  };
+  timer = runtime_.after(is_down_ ? kSyncPatienceWhileDown : kSyncPatience, std::cref(give_up));
   if (!syncing_) tasks_.spawn(run_syncs());
   co_return co_await synced;
 }
 
 Task<> ReplicatedService::sync_if_out_of_touch() {
-  if (!is_down_ && runtime_.now() > in_touch_until_) std::ignore = co_await sync();
+  if (!is_down_ && runtime_.now() > std::max(in_touch_until_, fetching_until_)) std::ignore = co_await sync();
 }
 
 // A caller cannot share a round that began before it did.
@@ -329,12 +340,7 @@ Task<Result<>> ReplicatedService::consult(std::optional<Proposal> proposal, Dura
     if (proposal)
       proposal->expiry = {leader_time_.run, leader_time_.at + (deadline - leader_time_heard_at_) * 9 / 10};
     const Result<Consult::Reply> reply =
-        co_await rpc_.call(asked, Consult{rpc_.self(), copy_.newest()->version, proposal},
-                           was_empty ? kWholeCatalogPatience : patience);
-    if (reply && reply->time) {
-      leader_time_ = *reply->time;
-      leader_time_heard_at_ = runtime_.now();
-    }
+        co_await ask(asked, proposal, was_empty ? kWholeCatalogPatience : patience);
     const bool absorbed = reply && copy_.absorb(reply->update);
     if (!absorbed || !reply->confirmed) {
       leader_ = absorbed && reply->leader != asked ? reply->leader : "";
@@ -349,6 +355,38 @@ Task<Result<>> ReplicatedService::consult(std::optional<Proposal> proposal, Dura
   }
   is_down_ = state_->cluster != 0;
   co_return fail(sqlstate::kUnavailable, "the catalog has no majority");
+}
+
+Task<Result<Consult::Reply>> ReplicatedService::ask(Address node, std::optional<Proposal> proposal,
+                                                    Duration timeout) {
+  Consult request{rpc_.self(), copy_.newest()->version, std::move(proposal)};
+  request.takes_notice = copy_.newest()->cluster != 0;
+  if (request.proposal && active_layout() >= 7 && bytes_of_rows(request.proposal->change) > kWholeBytesMax) {
+    const Change change = std::exchange(request.proposal->change, Together());
+    request.change = parcels_.offer({request.proposal->id, 0}, [&] { return to_stored(change); });
+  }
+  Result<Consult::Reply> reply = co_await rpc_.call(node, request, timeout);
+  if (reply && reply->time) {
+    leader_time_ = *reply->time;
+    leader_time_heard_at_ = runtime_.now();
+  }
+  if (reply && reply->update.is_notice()) co_await fetch_update(node, reply->update.after);
+  co_return reply;
+}
+
+Task<> ReplicatedService::fetch_update(Address node, uint64_t version) {
+  const Semaphore::Permit turn = co_await fetching_.acquire();
+  // A keeper soon has it from its log.
+  const auto lacks_it = [&] { return copy_.newest()->version < version; };
+  if (copy_.newest()->cluster == 0 || stop() || !lacks_it()) co_return;
+  const Result<Parcel> parcel =
+      co_await rpc_.call(node, OfferUpdate{copy_.newest()->version}, kChangePatience);
+  if (!parcel) co_return;
+  const Result<Bytes> update = co_await parcels_.fetch(node, *parcel, [&] {
+    fetching_until_ = runtime_.now() + kSyncPatience;
+    return lacks_it();
+  });
+  if (update && !stop()) copy_.absorb(from_stored<Update>(*update));
 }
 
 // The keepers in turn, and then others, in case all the keepers that this node knows have
@@ -374,9 +412,14 @@ Task<Consult::Reply> ReplicatedService::answer(Consult request) {
   // It would take the catalog's incarnation for the present one.
   if (version == 0 && tracker_.unlogged_plan() != nullptr)
     throw Error(sqlstate::kUnavailable, "the cluster is being recovered");
+  if (const auto leads = [this] { return keeper_ && keeper_->leading(); }; request.change && leads()) {
+    request.proposal.value().change =
+        from_stored<Change>(or_throw(co_await parcels_.fetch(request.from, *request.change, leads)));
+  }
+  const bool takes_notice = request.takes_notice;
   const Result<std::optional<Error>> outcome = co_await decide(std::move(request));
   co_return Consult::Reply{
-      .update = copy_.update_from(version),
+      .update = takes_notice ? copy_.small_update_from(version) : copy_.update_from(version),
       .confirmed = outcome.has_value(),
       .version = copy_.newest()->version,
       .refusal = outcome.value_or(std::nullopt),
@@ -412,6 +455,13 @@ Task<Result<std::optional<Error>>> ReplicatedService::decide(Consult request) {
       place_new_tables(rebalancer_->nodes_in_touch(), state_->next_id, request.proposal->change);
   if (!placed) co_return placed.error();
   co_return co_await keeper_->propose(std::move(*request.proposal), request.from);
+}
+
+Task<Parcel> ReplicatedService::answer(OfferUpdate request) {
+  check_running();
+  const Update update = copy_.update_from(request.version);
+  co_return parcels_.offer({update.whole ? 0 : request.version, copy_.newest()->version},
+                           [&] { return to_stored(update); });
 }
 
 Task<std::monostate> ReplicatedService::answer(AwaitVersion request) {

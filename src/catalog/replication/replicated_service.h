@@ -1,10 +1,12 @@
 // The catalog as a real node has it.
 #pragma once
 
+#include "base/semaphore.h"
 #include "catalog/access/fence.h"
 #include "catalog/access/tombstones.h"
 #include "catalog/balance/rebalancer.h"
 #include "catalog/replication/incarnation_tracker.h"
+#include "catalog/replication/parcels.h"
 #include "catalog/replication/replica.h"
 #include "catalog/replication/stale_requests.h"
 #include "partition/routing/router.h"
@@ -88,9 +90,12 @@ class ReplicatedService final : public Service {
   Task<Result<>> consult(std::optional<Proposal> proposal, Duration patience,
                          Instant asked_at = Instant::max());
   Address next_to_ask();
+  Task<Result<Consult::Reply>> ask(Address node, std::optional<Proposal> proposal, Duration timeout);
+  Task<> fetch_update(Address node, uint64_t version);
 
   Task<Consult::Reply> answer(Consult request);
   Task<Result<std::optional<Error>>> decide(Consult request);
+  Task<Parcel> answer(OfferUpdate request);
   Task<std::monostate> answer(AwaitVersion request);
   Task<State> describe(std::string user, Describe request);
   Task<> administer(Administer request);
@@ -112,6 +117,9 @@ class ReplicatedService final : public Service {
   Signal changes_;
   Copy copy_;
   IncarnationTracker tracker_;
+  Parcels parcels_{rpc_};
+  Semaphore fetching_{runtime_, 1};
+  Instant fetching_until_;  // Unless another piece of an update comes first.
   Announcer announcer_;
   partition::Router router_{rpc_, [this](partition::TableId id) { return find(state_->tables, id); }};
   std::unique_ptr<CatalogReplica> keeper_;

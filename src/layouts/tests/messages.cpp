@@ -39,7 +39,7 @@ namespace millrace::layouts {
 
 void add_messages(Description& description) {
   description.add_messages<audit::ListSegments, audit::AppendEvents, audit::ReadSegment>();
-  description.add_messages<catalog::CollectReceipts>();
+  description.add_messages<catalog::CollectReceipts, catalog::OfferUpdate, catalog::FetchPiece>();
   description.add_messages<backup::SavePartition, backup::CheckRestored, backup::RestorePartition,
                            backup::NextStoreCall, backup::ReportBackup, backup::ListBackups>();
   description.add_messages<ClientEvent, partition::NoteRequest, partition::NoteCorrection>();
