@@ -158,6 +158,12 @@ Timestamp Retention::published_through(const Moment& moment, Duration step) {
   Timestamp through = std::min(record_.marks.watermark.value_or(kBeginningOfTime), moment.merged_through);
   // A partition on a full disk has a leader, and still may log no seal.
   if (moment.sealed_through < record_.marks.seal()) through = std::min(through, moment.sealed_through);
+  // A suspended view holds nothing while its subscribers are away. If one is back in time, that is taken
+  // back.
+  if (moment.merged_through > kBeginningOfTime && !record_.published.empty()) {
+    const Timestamp held = std::max(moment.merged_through, record_.published.front().first);
+    std::erase_if(record_.published, [&](const auto& report) { return report.first > held; });
+  }
   return published_value(record_.published, through, step).value_or(kBeginningOfTime);
 }
 

@@ -267,6 +267,21 @@ TEST_F(SuspendedViews, KeepTheRecordsOfFinalsThatSubscribersWaitFor) {
   EXPECT_GT(world->run(partition::read_clock(*router, table->id)).marks.cutoff, resumed_at);
 }
 
+TEST_F(SuspendedViews, KeepThoseRecordsWhileASubscriberMovesToAnotherNode) {
+  partition::TableDef shorter = *catalog::find(catalog->state()->tables, table->id);
+  shorter.options.retention = 30s;
+  or_throw(world->run(catalog->change(catalog::AlterTable{shorter})));
+  feed_without_it_for(2min);
+  nodes[other].machine->kill();
+  feed_without_it_for(15s);
+  SubscribeRequest again{.views = {views[1].def}};
+  again.after = {told[views[1].def->id].cursor};
+  subscribe(merger, again);
+  feed_without_it_for(1min);
+  feed_for(90s);
+  expect_finals(views[1]);
+}
+
 TEST_F(SuspendedViews, AreRightAfterLateRecordsAndAFailover) {
   feed_without_it_for(20s);
   std::vector<Record> late(records.begin(), records.begin() + 600);
