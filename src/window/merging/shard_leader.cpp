@@ -493,8 +493,8 @@ void ShardLeader::foretell_size(Set& set, Timestamp newly_sealed_from) const {
     widen(time, set.set->between_edges(pane->range.begin));
   }
   // A set may have half of the room, and this is a quarter of that.
-  set.is_too_long =
-      time && bytes * (longest.size / (time->end - time->begin)) > context_.memory->room_bytes() / 8;
+  set.is_too_long = time && static_cast<size_t>(1.0 * longest.size * bytes / (time->end - time->begin)) >
+                                context_.memory->room_bytes() / 8;
   if (set.is_too_long) listener_.on_too_long(set.set->id);
 }
 

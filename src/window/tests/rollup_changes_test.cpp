@@ -92,6 +92,22 @@ TEST_F(RollupChanges, ALateRecordCostsOneRowAndNoScan) {
   EXPECT_EQ(metric("window_records_scanned_total"), scanned);
 }
 
+// The nodes' memory allows a filter of 1,024 values.
+TEST_F(RollupChanges, MoreGroupsThanAFilterCanListAreNotPatched) {
+  for (const size_t node : {0, 1, 2}) memory_of[node] = size_t{32} << 20;
+  form_with_meters(40'000);
+  const TestView& view = create_rollup({.window = {10s, 10s}, .keys = {"meter"}});
+  await_saving();
+  const auto rows_saved_for = [&](int64_t groups, Timestamp time) {
+    std::vector<Record> late(groups);
+    for (int64_t meter = 0; Record& record : late) record = {2 * meter++, time};
+    return cost_of(late).rows_saved;
+  };
+  EXPECT_LT(rows_saved_for(1000, kHour + 2s), 40'000);
+  EXPECT_GE(rows_saved_for(1100, kHour + 12s), 40'000);
+  expect_right(view);
+}
+
 TEST_F(RollupChanges, AWindowThatChangesWhileItIsFirstSavedComesFromTheMergersAgain) {
   form(3, 1, {.allowed_lateness = std::nullopt});
   const TestView& view = create_rollup({.window = {10s, 10s}, .keys = {"district"}});

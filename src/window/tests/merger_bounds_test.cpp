@@ -1,0 +1,64 @@
+// What a merger with little memory refuses to take on.
+#include "feed/edit.h"
+#include "window/tests/cluster.h"
+
+namespace millrace::window {
+namespace {
+
+constexpr Timestamp kHour = sim::World::kStart - 3h;
+constexpr size_t kSmallNodeBytes = size_t{32} << 20;
+
+using MergerBounds = ClusterTest;
+
+// Such a node allows a filter of 1,024 values.
+TEST_F(MergerBounds, MoreLostCellsThanAFilterCanListAreReadWithTheirStretch) {
+  form(3, 1, {.allowed_lateness = std::nullopt}, kSmallNodeBytes);
+  const TestView& view = create({.window = {1min, 10s}, .keys = {"meter"}});
+  write({}, kHour);
+  std::vector<Record> peaks(9000);
+  for (int64_t meter = 0; Record& record : peaks) record = {meter++, kHour + 1s, 0, "day", 9};
+  std::vector<Record> others = peaks;
+  for (Record& record : others) record = {record.meter, kHour + 2s, 0, "day", 1};
+  write(others, {});
+  write(peaks, kHour + 10s);
+  world->run_for(15s);
+  const auto cells_read_to_delete = [&](size_t count) {
+    const int64_t before = metric("window_cells_read_again_total");
+    const feed::Edits edits{batch_of(std::span(records).last(count))};
+    world->run(feed::edit(*router, table, edits, router->runtime().now() + 50s));
+    records.resize(records.size() - count);
+    world->run_for(15s);
+    const TimeRange ends{kHour + 10s, kHour + 11s};
+    EXPECT_TRUE(lines_of(read(0, {view.def, ends}).at(0).rows) ==
+                view.model.results(records, ends)[ends.begin]);
+    return metric("window_cells_read_again_total") - before;
+  };
+  EXPECT_EQ(cells_read_to_delete(900), 900);
+  EXPECT_EQ(cells_read_to_delete(8000), 0);
+}
+
+TEST_F(MergerBounds, ASuccessorPartsLengthsThatItFindsTooLargeInTheSealedPanes) {
+  memory_of = {{0, kSmallNodeBytes}, {2, kSmallNodeBytes}};
+  form();
+  for (const auto& [size, tariff] : {std::pair(10s, "day"), {120s, "night"}})
+    create({.window = {size, 10s}, .terms = {{compare("tariff", "=", tariff)}}, .keys = {"district"}});
+  const auto share_a_set = [&] {
+    const std::vector<ViewStatus> statuses = world->run(nodes[0].windows->status());
+    return statuses.at(0).pane_set == statuses.at(1).pane_set;
+  };
+  for (Timestamp time = kHour; time < kHour + 150s; time += 10s, world->run_for(1s)) {
+    std::vector<Record> some(10'000);
+    for (int32_t meter = 0; meter < 10'000; ++meter) some[meter] = {meter, time, meter, "day", 1};
+    write(some, time + 10s);
+  }
+  world->run_for(20s);
+  ASSERT_EQ(merger_of(views[0].def), 1);
+  ASSERT_TRUE(share_a_set());
+  nodes[1].machine->kill();
+  world->run_for(30s);
+  EXPECT_EQ(metric("window_pane_sets_suspended_total"), 0);
+  EXPECT_FALSE(share_a_set());
+}
+
+}  // namespace
+}  // namespace millrace::window
