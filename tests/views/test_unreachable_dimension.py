@@ -7,7 +7,6 @@ from itertools import combinations
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, at, next_with, reading, subscribe
 
 
@@ -20,8 +19,7 @@ def holders(cluster: Cluster, table: str) -> list[set[str]]:
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("joins_another", [False, pytest.param(True, marks=known_issue(
-    "leads-5: a view that joins waits for every small dimension that any view of its table joins"))])
+@pytest.mark.parametrize("joins_another", [False, True])
 def test_other_views_get_their_finals_and_can_be_read(make_cluster: Callable[..., Cluster],
                                                       joins_another: bool) -> None:
     cluster = make_cluster(6)
@@ -63,6 +61,5 @@ def test_other_views_get_their_finals_and_can_be_read(make_cluster: Callable[...
             led = f"SELECT 1 FROM millrace.replicas WHERE table_name = 'd{number}' AND role = 'leader'"
             eventually(lambda: not meters.node.sql(led))
         meters.save(reading(1, 11), progress=at(20))
-        with where_it_shows():
-            next_with((next(messages) for _ in range(8 if joins_another else 25)), window_end=at(20))
+        next_with((next(messages) for _ in range(25)), window_end=at(20))
     assert meters.finals() == [(at(10), 1, 1), (at(20), 1, 1)]

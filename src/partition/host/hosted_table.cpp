@@ -133,7 +133,7 @@ Task<> HostedTable::watch_small_dimensions() {
     if (replicas_.empty()) continue;
     co_await context_.dimension_copies.refresh(views_.small_dimensions);
     for (const auto& [id, replica] : replicas_) {
-      if (replica->leader() != nullptr) replica->leader()->follow_small_dimensions();
+      if (replica->leader() != nullptr) replica->leader()->follow_small_dimensions({});
     }
   }
 }
@@ -479,8 +479,8 @@ Task<FindRecords::Reply> HostedTable::find(FindRecords request) {
 Task<Views> HostedTable::read(TableId table, std::vector<PartitionId> partitions, ReadLevel level) {
   note_use();
   Views views;
-  if (level.joins && !views_.small_dimensions.empty() &&
-      !co_await context_.dimension_copies.refresh(views_.small_dimensions))
+  if (const std::vector<TableId> awaited = level.awaited_among(views_.small_dimensions);
+      !awaited.empty() && !co_await context_.dimension_copies.refresh(awaited))
     co_return Views{.redirected = redirects(std::move(partitions))};
   const Instant deadline = context_.runtime.now() + kReadWaitMax;
   const auto read_one = [&](PartitionId partition) -> Task<> {

@@ -6,18 +6,23 @@
 namespace millrace::partition {
 
 bool DimensionVersions::follow(const DimensionCopies& copies, std::span<const TableId> joined,
-                               uint32_t ids_drawn, std::vector<DimensionVersion>& versions,
-                               consensus::LogIndex next) {
+                               std::span<const TableId> awaited, uint32_t ids_drawn,
+                               std::vector<DimensionVersion>& versions, consensus::LogIndex next) {
   const auto is_fresh = [&](TableId dimension) {
     return copies.latest(dimension) != nullptr && copies.latest(dimension)->asked_at >= leads_since_;
   };
   const auto is_ahead = [&](const DimensionVersion& logged) { return logged.ids_drawn > ids_drawn; };
-  if (!std::ranges::all_of(joined, is_fresh) || std::ranges::any_of(versions, is_ahead)) return false;
+  if (!std::ranges::all_of(awaited, is_fresh) || std::ranges::any_of(versions, is_ahead)) return false;
 
   const std::vector<DimensionVersion> logged = versions;
   std::erase_if(versions, [](const DimensionVersion& version) { return !version.is_restored(); });
   Taken taken{next};
   for (const TableId dimension : joined) {
+    if (!is_fresh(dimension)) {
+      const auto old = std::ranges::find(logged, dimension, &DimensionVersion::dimension);
+      if (old != logged.end()) versions.push_back(*old);
+      continue;
+    }
     const DimensionCopies::Copy& copy = *copies.latest(dimension);
     for (const TimeRange times : changed_times(dimension, copy, logged)) {
       differing_.insert(dimension);

@@ -189,9 +189,9 @@ bool Leader::has_uncommitted_changes() const {
                              [&](const Proposal& one) { return one.earliest_change < header_.seal; });
 }
 
-std::optional<consensus::LogIndex> Leader::follow_small_dimensions() {
+std::optional<consensus::LogIndex> Leader::follow_small_dimensions(std::span<const TableId> awaited) {
   const consensus::LogIndex next = group_.next_index();
-  if (!small_dimensions_.follow(context_.dimension_copies, context_.views->small_dimensions,
+  if (!small_dimensions_.follow(context_.dimension_copies, context_.views->small_dimensions, awaited,
                                 context_.views->ids_drawn, header_.small_dimensions, next))
     return std::nullopt;
   if (small_dimensions_.logged_at() == next) amend([](PartitionState& /*changed already*/) {});

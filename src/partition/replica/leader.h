@@ -71,8 +71,8 @@ class Leader {
   // Logs the table's epoch and retention, if they have changed.
   void follow_table();
   // Logs the latest copies of the small dimensions that views join. Returns the entry that must then be
-  // committed, or nothing if this node is behind.
-  std::optional<consensus::LogIndex> follow_small_dimensions();
+  // committed, or nothing if this node is behind on one that is `awaited`.
+  std::optional<consensus::LogIndex> follow_small_dimensions(std::span<const TableId> awaited);
   const DimensionVersions& small_dimensions() const { return small_dimensions_; }
   // After an election that may have lost entries, windows through the clock's seal may have counted rows
   // that are gone. So the leader logs no seal until it is told that one, and then marks the time as changed.

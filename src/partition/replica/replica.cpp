@@ -161,7 +161,9 @@ Task<std::optional<Snapshot>> Replica::read(TableId table, ReadLevel level, Inst
     leader_->amend([&](PartitionState& header) { header.fence = std::max(header.fence, level.fence); });
   const consensus::Term term = leading_.term;
   const std::optional<consensus::LogIndex> joined_at =
-      leader_ && level.joins ? leader_->follow_small_dimensions() : 0;
+      leader_ && level.joins
+          ? leader_->follow_small_dimensions(level.awaited_among(context_.views->small_dimensions))
+          : 0;
   while (leader_ && !store_.damaged() && joined_at && (!level.joins || leading_.term == term)) {
     const Store* store = led_store(table);
     const PartitionState& header = (store != nullptr ? *store : store_).header();

@@ -102,6 +102,15 @@ struct ReadLevel {
   uint32_t fence = 0;
   // Waits until it has logged every change of its views' small dimensions that was acknowledged before.
   bool joins = false;
+  Since<7> since_7;
+  std::vector<TableId> dimensions;  // If there are any, that holds only for these.
+
+  std::vector<TableId> awaited_among(std::vector<TableId> small) const {
+    std::erase_if(small, [this](TableId id) {
+      return !joins || (!dimensions.empty() && std::ranges::count(dimensions, id) == 0);
+    });
+    return small;
+  }
 };
 
 // Immutable, and usable on any thread.

@@ -130,8 +130,8 @@ Task<> WindowWriter::find_later_changes() {
     if (waiting.may_count_more) after = std::min(after, waiting.head.counted_through);
   }
   if (after == Head::kNoStates) co_return;
-  const Survey found = co_await survey_changes(context_, view_->table(), !view_->def->dimensions.empty(),
-                                               after, kSurveyPatience);
+  const Survey found =
+      co_await survey_changes(context_, view_->table(), confirmed_for(*view_->def), after, kSurveyPatience);
   TimeRanges changed;
   for (const partition::Change& change : found.changes) changed.add(change.times);
   for (auto& [number, end, head, may_count_more] : heads_) {

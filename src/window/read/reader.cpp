@@ -188,7 +188,7 @@ Task<> WindowReader::find_pending() {
   const bool needs_all = table->options.allowed_lateness != 0s || !clock_.marks.late_records_are_restated;
   const uint32_t done = clock_.marks.restatements.done;
   const Survey found = co_await survey_changes(
-      context_, table->id, !view_->def->dimensions.empty(), done, needs_all ? kWatchPatience : kWatchInterval,
+      context_, table->id, confirmed_for(*view_->def), done, needs_all ? kWatchPatience : kWatchInterval,
       demands_.required ? demands_.required->watermark : kBeginningOfTime);
   if (needs_all && !found.missing.empty()) {
     left_out_ = partition::unreachable(*table, found.missing);
@@ -297,10 +297,8 @@ Task<> WindowReader::check_seal() {
   if (seal <= checked_seal_ || stuck_seal_ || demands_.required || !recomputation_.missing().empty())
     co_return;
   const partition::TablePtr table = context_.router.table(view_->table());
-  const SurveyRecords request{table->id,
-                              table->partition_ids(),
-                              {kEndOfTime - 1us, kEndOfTime},
-                              {.confirmed = true, .joins = !view_->def->dimensions.empty()}};
+  const SurveyRecords request{
+      table->id, table->partition_ids(), {kEndOfTime - 1us, kEndOfTime}, confirmed_for(*view_->def)};
   for (const Instant deadline = context_.runtime.now() + kSealPatience;;
        co_await sleep(context_.runtime, 50ms)) {
     const Survey found = co_await survey(context_, request, kWatchInterval);
@@ -635,12 +633,10 @@ Task<> WindowReader::watch_partitions(Future<Outcome> outcome) const {
       const std::shared_ptr<partition::ClockFollower> clock = context_.partitions.clock(view_->table());
       if (clock->in_touch() && clock->reading().unavailable.empty()) continue;
       const partition::TablePtr table = context_.router.table(view_->table());
-      const Survey found = co_await survey(context_,
-                                           {table->id,
-                                            table->partition_ids(),
-                                            {kEndOfTime - 1us, kEndOfTime},
-                                            {.confirmed = true, .joins = !view_->def->dimensions.empty()}},
-                                           kWatchPatience);
+      const Survey found = co_await survey(
+          context_,
+          {table->id, table->partition_ids(), {kEndOfTime - 1us, kEndOfTime}, confirmed_for(*view_->def)},
+          kWatchPatience);
       if (!found.missing.empty()) throw partition::unreachable(*table, found.missing);
     }
   } catch (const Error& error) {

@@ -133,7 +133,7 @@ Task<std::vector<Subtotals::Subtotal>> Subtotals::within(TimeRange part, PaneSet
   }
   if (found.empty()) co_return found;
   const Survey later =
-      co_await survey_changes(context_, view_->table(), !view_->def->dimensions.empty(),
+      co_await survey_changes(context_, view_->table(), confirmed_for(*view_->def),
                               std::min(restated, marks.restatements.done), kSurveyPatience, seal);
   std::erase_if(found, [&](const Subtotal& subtotal) {
     return !later.missing.empty() || is_outdated(subtotal, marks) ||

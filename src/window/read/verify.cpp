@@ -90,7 +90,7 @@ Task<bool> has_changed(const Context& context, const View& view, TimeRange windo
   const partition::TablePtr table = context.router.table(view.table());
   const uint32_t done = marks.restatements.done;
   const Survey found =
-      co_await survey_changes(context, table->id, !view.def->dimensions.empty(), done, kClockPatience);
+      co_await survey_changes(context, table->id, confirmed_for(*view.def), done, kClockPatience);
   if (!found.missing.empty()) throw partition::unreachable(*table, found.missing);
   const partition::ClockState later = (co_await latest_clock_reading(context, table->id)).marks;
   if (input_cutoff(context, view, later) > window.begin || !later.restatements.losses_after(done).empty())

@@ -28,7 +28,7 @@ Task<Result<partition::Redirects>> add_answer(Task<Result<SurveyRecords::Reply>>
 }
 
 Task<std::shared_ptr<const Survey>> survey_as_encoded(const Context& context, std::string encoded) {
-  auto [request, patience] = from_bytes<std::pair<SurveyRecords, Duration>>(Bytes::copy_of(encoded));
+  auto [request, patience] = from_stored<std::pair<SurveyRecords, Duration>>(Bytes::copy_of(encoded));
   co_return std::make_shared<Survey>(co_await survey(context, std::move(request), patience));
 }
 
@@ -62,16 +62,18 @@ Task<Survey> shared_survey(const Context& context, SurveyRecords request, Durati
   if (!context.surveys)
     context.surveys = std::make_unique<Context::Surveys>(
         context.runtime, std::bind_front(survey_as_encoded, std::cref(context)));
-  co_return *co_await context.surveys->get(std::string(to_bytes(std::pair(request, patience)).view()));
+  co_return *co_await context.surveys->get(std::string(to_stored(std::pair(request, patience)).view()));
 }
 
-Task<Survey> survey_changes(const Context& context, partition::TableId table, bool joins, uint32_t number,
-                            Duration patience, Timestamp seal) {
+Task<Survey> survey_changes(const Context& context, partition::TableId table, partition::ReadLevel level,
+                            uint32_t number, Duration patience, Timestamp seal) {
+  level.confirmed = true;
+  level.sealed_through = seal;
   return survey(context,
                 {table,
                  context.router.table(table)->partition_ids(),
                  {kEndOfTime - 1us, kEndOfTime},
-                 {.confirmed = true, .sealed_through = seal, .joins = joins},
+                 std::move(level),
                  number},
                 patience);
 }

@@ -15,10 +15,14 @@ struct Survey {
 };
 
 Task<Survey> survey(const Context& context, SurveyRecords request, Duration patience);
+// Has all that was acknowledged before, also in the dimensions that the view joins.
+inline partition::ReadLevel confirmed_for(const catalog::ViewDef& view) {
+  return {.confirmed = true, .joins = !view.dimensions.empty(), .dimensions = view.dimensions};
+}
 // Finds all the changes after restatement `number` that were acknowledged before the call, or before their
-// partition was sealed through `seal`. Those of small dimensions are waited for only with `joins`.
-Task<Survey> survey_changes(const Context& context, partition::TableId table, bool joins, uint32_t number,
-                            Duration patience, Timestamp seal = kBeginningOfTime);
+// partition was sealed through `seal`. Those of small dimensions are waited for as `level` says.
+Task<Survey> survey_changes(const Context& context, partition::TableId table, partition::ReadLevel level,
+                            uint32_t number, Duration patience, Timestamp seal = kBeginningOfTime);
 // The same, shared with all on this node who ask alike, as the views of one kind of window do after a
 // restatement. It may wait for one that is under way first.
 Task<Survey> shared_survey(const Context& context, SurveyRecords request, Duration patience);

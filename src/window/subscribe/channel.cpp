@@ -28,7 +28,7 @@ Task<std::optional<Timestamp>> find_records_end(const Context& context,
 
 Task<std::vector<partition::Change>> find_changes(const Context& context,
                                                   std::pair<partition::TableId, uint32_t> after) {
-  co_return (co_await survey_changes(context, after.first, true, after.second, 1s)).changes;
+  co_return (co_await survey_changes(context, after.first, {.joins = true}, after.second, 1s)).changes;
 }
 
 }  // namespace
