@@ -113,6 +113,7 @@ Entries use the names that the code had when they were written.
 - [The cluster's time is an interval](time-as-an-interval.md)
 - [Drops leave tombstones](tombstones.md)
 - [When views outrun the processors](too-many-views.md)
+- [Work that falls behind makes no more](catching-up.md)
 - [Transactions over the catalog](transactions.md)
 - [Input that can be read in two ways](unclear-input.md)
 - [Memory that nothing counted: uploads in flight, and lists of changed groups](uploads-in-flight.md)

@@ -376,12 +376,16 @@ Instant PullPlanner::refresh_due(const Progress& progress, Lane lane, const Mome
     return Instant::max();
   Instant due = Instant::max();
   if (!is_behind(progress.set->id, marks.seal())) {
-    due = progress.refreshes.is_wanted ? moment.now : std::max(progress.demand.revise_at, revises_from_);
+    // While finals lag, only a reader or an erasure is worth a scan out of turn.
+    if (is_warm(*progress.set, progress.sealed_through, marks.seal())) {
+      due = std::max(progress.demand.revise_at, revises_from_);
+      if (progress.sealed_through != kBeginningOfTime) due = std::min(due, progress.refresh_at);
+    }
     const bool follows_erasure =
         progress.open_erasure != last_erasure(marks) ||
         (progress.last_erasure != progress.open_erasure && progress.has_sealed_erasure());
-    if (progress.demand.revise_at != Instant::max() && follows_erasure) due = moment.now;
-    if (progress.sealed_through != kBeginningOfTime) due = std::min(due, progress.refresh_at);
+    if (progress.refreshes.is_wanted || (progress.demand.revise_at != Instant::max() && follows_erasure))
+      due = moment.now;
   }
   // A partition that is lost or back changes the status of every window, which should not wait its turn.
   const Instant probe_at =

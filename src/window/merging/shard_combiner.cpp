@@ -12,6 +12,11 @@ constexpr Duration kTick = 1s;
 constexpr Duration kDemandPause = 5ms;
 constexpr size_t kUnjoinedBytesMax = size_t{64} << 20;
 
+// Each would be recomputed from the table, just when a merger is behind. So a few are not worth dropping.
+bool must_drop_finals(const Context& context, size_t bytes) {
+  return context.memory->is_short() && bytes > context.memory->room_bytes() / 8;
+}
+
 // This takes a view's top, and computes its outputs.
 ResultDelta with_rows(const View& view, ResultDelta news) {
   for (SharedWindowVersion& window_version : news.finals) window_version = decoded(view, *window_version);
@@ -71,6 +76,7 @@ void ShardCombiner::wake() {
 }
 
 Task<> ShardCombiner::run() {
+  size_t bytes = 0;  // Of what waits to be joined.
   for (Instant tick_at;;) {
     if (!is_woken_) co_await woken_.wait_until(parts_.empty() ? context_.runtime.now() + 1h : tick_at);
     if (has_new_demand_) co_await sleep(context_.runtime, kDemandPause);
@@ -85,11 +91,10 @@ Task<> ShardCombiner::run() {
     co_await join_changed();
     if (context_.runtime.now() < tick_at) continue;
     tick_at = context_.runtime.now() + kTick;
-    size_t bytes = 0;
+    const size_t bytes_max = must_drop_finals(context_, std::exchange(bytes, 0)) ? 0 : kUnjoinedBytesMax;
     for (auto& [id, parts] : parts_) {
       for (ResultLog& copy : parts.copies) {
-        copy.trim(context_.runtime.now(),
-                  context_.memory->is_short() ? 0 : kUnjoinedBytesMax / sources_.size());
+        copy.trim(context_.runtime.now(), bytes_max / sources_.size());
         bytes += copy.memory_bytes();
       }
     }

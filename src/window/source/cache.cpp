@@ -22,6 +22,8 @@ constexpr Duration kTendEvery = 1s;
 // Sealed panes wait this long for the other shards, and for a merger that takes over.
 constexpr Duration kSealedKeptFor = 15s;
 constexpr Duration kSealedKeptWhenShort = 2s;
+// Or this long for a shard that is known to lack them. It would have them read again, and be slower still.
+constexpr Duration kAwaitedKeptFor = 3min;
 // Mergers refresh several times within this.
 constexpr Duration kOpenKeptFor = 45s;
 constexpr Duration kCrowdedFor = 1min;
@@ -44,6 +46,10 @@ std::vector<PartitionId> partitions_of(std::span<const partition::Snapshot> view
   return partitions;
 }
 
+bool is_for_finals(const PullTerms& terms) {
+  return terms.purpose == Purpose::kSeal && terms.priority == Priority::kPane;
+}
+
 // Without them, the set would fail a scan for all that share it.
 bool has_dimensions(const PaneSet& set, std::span<const partition::Snapshot> views) {
   return std::ranges::all_of(set.dimensions, [&](partition::TableId id) {
@@ -57,7 +63,6 @@ PaneCache::Entry::Entry(const Context& context, LocalPanes panes)
     : panes(std::move(panes)),
       cost(context.costs->of(this->panes.set().def.table, this->panes.set().id)),
       made_at(context.runtime.now()),
-      seals_fetched(this->panes.shard_count(), kBeginningOfTime),
       charge(context) {}
 
 PaneCache::PaneCache(const Context& context)
@@ -75,8 +80,10 @@ PaneCache::Key PaneCache::key_of(const PullTerms& terms, PaneSetId set) {
 
 Task<PullPanes::Reply> PaneCache::answer(PullPanes request, std::vector<Known> sets) {
   if (request.terms.purpose == Purpose::kRefresh) rest_unwanted(request.terms);
-  request.terms.level.joins =
-      std::ranges::any_of(sets, [](const Known& known) { return !known.set->dimensions.empty(); });
+  std::set<partition::TableId> joined;
+  for (const Known& known : sets) joined.insert(known.set->dimensions.begin(), known.set->dimensions.end());
+  request.terms.level.joins = !joined.empty();
+  request.terms.level.dimensions.assign(joined.begin(), joined.end());
   // Its age counts from now however long it waits, or each shard that queues here would want a scan of its
   // own.
   const Instant asked_at = context_.runtime.now();
@@ -86,6 +93,7 @@ Task<PullPanes::Reply> PaneCache::answer(PullPanes request, std::vector<Known> s
       std::ranges::any_of(sets, [&](const Known& known) { return known.set->can_regroup(*table); });
   const std::shared_ptr<SharedSnapshots::Meeting> meeting = co_await shared_.meet(request.terms);
   const uint32_t next_id = context_.catalog.state()->next_id;
+  Chosen chosen;  // Held from one try to the next.
   for (int reads = 0; reads < kReadsMax; ++reads) {
     PullPanes::Reply reply;
     const std::vector<partition::Snapshot> latest = co_await read(request, reply);
@@ -95,14 +103,14 @@ Task<PullPanes::Reply> PaneCache::answer(PullPanes request, std::vector<Known> s
                         ? shared_.share(request, meeting.get(), {request.terms.level, next_id, latest})
                         : latest;
     std::shared_ptr<void> sealing;
-    if (request.terms.purpose == Purpose::kSeal && request.terms.priority == Priority::kPane) {
+    if (is_for_finals(request.terms)) {
       const auto seal = sealing_.emplace(sealing_.end(), request.terms.table, context_.runtime.now(),
                                          request.terms.is_apart);
       sealing = on_release([this, seal] { sealing_.erase(seal); });
     }
     if (request.terms.purpose == Purpose::kOnce) {
       co_await answer_once(request, sets, reading, reply);
-    } else if (auto found = co_await answer_from(request, sets, reading)) {
+    } else if (auto found = co_await answer_from(request, sets, reading, chosen)) {
       reply.sets = std::move(*found);
       if (request.terms.purpose == Purpose::kSeal) note_latest(latest, reply.sets);
     } else {
@@ -135,6 +143,10 @@ Task<std::vector<partition::Snapshot>> PaneCache::read(const PullPanes& request,
                                                        PullPanes::Reply& reply) const {
   const PullTerms& terms = request.terms;
   partition::Views views = co_await context_.partitions.read(terms.table, request.partitions, terms.level);
+  // A seal needs every partition anyway. Without one that is merely slow, the others would be read anew.
+  if (terms.purpose == Purpose::kSeal &&
+      std::ranges::count(views.redirected, context_.rpc.self(), &partition::Redirect::leader) > 0)
+    views.served.clear();
   reply.served = partitions_of(views.served);
   reply.redirects = std::move(views.redirected);
   for (const partition::Snapshot& view : views.served) {
@@ -204,40 +216,73 @@ std::optional<PanesFound> PaneCache::refusal(const PullTerms& terms, PaneSetId s
   return PanesFound{.is_too_much = true, .is_slow = true};
 }
 
-// Entries that between them have each of the views' partitions once.
-std::vector<PaneCache::SharedEntry> PaneCache::choose(const PullTerms& terms, const Known& known,
-                                                      TimeRange range,
-                                                      std::span<const partition::Snapshot> views) {
-  const Instant now = context_.runtime.now();
+bool PaneCache::is_usable(const Piece& piece) const {
+  const auto& [entry, range, use] = piece;
+  const LocalPanes& panes = entry->panes;
+  if (is_empty(range) || !panes.can_serve(range)) return false;
+  if (entry->is_reading_all()) {
+    return !piece.is_sealed() || panes.sealed_through() >= range.end ||
+           context_.runtime.now() - *entry->reading_all_since < kSealWaitMax;
+  }
+  if (panes.knows_all() || entry->state != Entry::State::kResting) return true;
+  // It has only sealed panes. To skip ahead it would give up those, which slower shards are yet to fetch.
+  return piece.is_sealed() && range.begin <= panes.sealed_through();
+}
+
+// Pieces that between them have all of `range` once, for each partition of `left`. Those have logged `seal`.
+std::vector<PaneCache::Piece> PaneCache::cover(const PullTerms& terms, const Known& known, TimeRange range,
+                                               std::vector<PartitionId> left, Timestamp seal) {
   std::vector<SharedEntry>& entries = entries_[key_of(terms, known.set->id)];
-  std::ranges::sort(entries, std::greater(), [](const SharedEntry& entry) {
-    const LocalPanes& panes = entry->panes;
-    return std::tuple(entry->is_reading_all() || panes.knows_all(), panes.partitions().size(),
-                      panes.sealed_through(), entry->made_at);
-  });
-  std::vector<PartitionId> left = partitions_of(views);
-  std::vector<SharedEntry> chosen;
+  std::vector<Piece> pieces;
   for (const SharedEntry& entry : entries) {
-    if (!std::ranges::includes(left, entry->panes.partitions()) || !entry->panes.can_serve(range)) continue;
-    if (terms.purpose == Purpose::kSeal && entry->is_reading_all() &&
-        entry->panes.sealed_through() < range.end && now - *entry->reading_all_since >= kSealWaitMax)
+    const Piece piece{entry, {std::max(range.begin, entry->panes.begin()), range.end}};
+    if (!std::ranges::includes(left, entry->panes.partitions()) ||
+        piece.range.begin > std::max(range.begin, seal) || !is_usable(piece))
       continue;
-    chosen.push_back(entry);
+    pieces.push_back(piece);
     left = without(left, entry->panes.partitions());
   }
   if (!left.empty()) {
     LocalPanes panes(known.set, known.compiled_set, terms.shard.count, left, range.begin,
                      context_.runtime.random());
-    chosen.push_back(entries.emplace_back(std::make_shared<Entry>(context_, std::move(panes))));
+    pieces.push_back({entries.emplace_back(std::make_shared<Entry>(context_, std::move(panes))), range});
   }
-  for (const SharedEntry& entry : chosen) {
+  for (const auto& [entry, later, use] : auto(pieces)) {
+    if (later.begin > range.begin)
+      std::ranges::move(cover(terms, known, {range.begin, later.begin}, entry->panes.partitions(), seal),
+                        std::back_inserter(pieces));
+  }
+  return pieces;
+}
+
+std::vector<PaneCache::Piece> PaneCache::choose(const PullTerms& terms, const Known& known, TimeRange range,
+                                                std::span<const partition::Snapshot> views) {
+  const Instant now = context_.runtime.now();
+  std::vector<SharedEntry>& entries = entries_[key_of(terms, known.set->id)];
+  std::ranges::sort(entries, std::greater(), [](const SharedEntry& entry) {
+    const LocalPanes& panes = entry->panes;
+    const Timestamp reach =
+        entry->is_reading_all() || panes.knows_all() ? kEndOfTime : panes.sealed_through();
+    return std::tuple(reach, panes.partitions().size(), panes.sealed_through(), entry->made_at);
+  });
+  const auto seal_of = [](const partition::Snapshot& view) { return view.header.seal; };
+  std::vector<Piece> chosen = cover(terms, known, range, partitions_of(views),
+                                    std::ranges::min(std::views::transform(views, seal_of)));
+  for (auto& [entry, time, use] : chosen) {
     entry->used_at = now;
     entry->is_slow |= terms.is_apart;
+    const Timestamp due = is_for_finals(terms) ? time.end : kBeginningOfTime;
+    use = on_release(
+        [entry, from = entry->in_use_from.insert(time.begin), seal = entry->seals_wanted.insert(due)] {
+          entry->in_use_from.erase(from);
+          entry->seals_wanted.erase(seal);
+        });
   }
   if (terms.purpose != Purpose::kRefresh) return chosen;
 
   for (const SharedEntry& entry : entries) {
-    const bool is_chosen = std::ranges::count(chosen, entry) > 0;
+    const bool is_chosen = std::ranges::any_of(
+        chosen, [&](const Piece& piece) { return piece.entry == entry && !piece.is_sealed(); });
     const auto is_served = [&](PartitionId id) {
       return std::ranges::binary_search(views, id, {}, &partition::Snapshot::partition);
     };
@@ -248,11 +293,12 @@ std::vector<PaneCache::SharedEntry> PaneCache::choose(const PullTerms& terms, co
   return chosen;
 }
 
-bool PaneCache::lacks(const Entry& entry, const PullTerms& terms, TimeRange range, const Reading& reading) {
+bool PaneCache::lacks(const Piece& piece, const PullTerms& terms, const Reading& reading) {
+  const Entry& entry = *piece.entry;
   const LocalPanes& panes = entry.panes;
-  if (terms.purpose == Purpose::kSeal) return panes.sealed_through() < range.end;
+  if (piece.is_sealed()) return panes.sealed_through() < piece.range.end;
   if (entry.state == Entry::State::kCrowded) return false;
-  if (!panes.knows_all() || panes.sealed_through() < range.begin) return true;
+  if (!panes.knows_all() || panes.sealed_through() < piece.range.begin) return true;
   const bool is_recent = terms.age_max > 0us && entry.answered_as_of + terms.age_max > reading.asked_at;
   return !is_recent && !panes.has_parts_of(reading.views);
 }
@@ -260,28 +306,27 @@ bool PaneCache::lacks(const Entry& entry, const PullTerms& terms, TimeRange rang
 // Nothing if the panes have meanwhile taken in records that `reading` lacks.
 Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPanes& request,
                                                                     std::span<const Known> sets,
-                                                                    const Reading& reading) {
+                                                                    const Reading& reading, Chosen& chosen) {
   const PullTerms& terms = request.terms;
-  std::vector<std::pair<size_t, SharedEntry>> lacking;
-  Chosen chosen;
+  std::vector<Piece> lacking;
   for (bool must_wait = true; must_wait;) {
     chosen.clear();
     lacking.clear();
     for (size_t set = 0; set < sets.size(); ++set) {
       const TimeRange range = request.sets[set].range;
-      std::vector<SharedEntry>& entries = chosen.emplace_back();
+      std::vector<Piece>& pieces = chosen.emplace_back();
       if (!is_empty(range) && !refusal(terms, request.sets[set].set))
-        entries = choose(terms, sets[set], range, reading.views);
-      for (const SharedEntry& entry : entries) {
-        entry->is_unprivileged = request.sets[set].is_unprivileged;
-        if (lacks(*entry, terms, range, reading)) lacking.emplace_back(set, entry);
+        pieces = choose(terms, sets[set], range, reading.views);
+      for (const Piece& piece : pieces) {
+        piece.entry->is_unprivileged = request.sets[set].is_unprivileged;
+        if (lacks(piece, terms, reading)) lacking.push_back(piece);
       }
     }
-    const auto is_in_the_way = [&](const auto& one) {
-      const Entry& entry = *one.second;
-      return entry.is_updating && !(terms.purpose == Purpose::kSeal && terms.priority == Priority::kPane &&
-                                    entry.only_adds && !entry.is_overtaken && !entry.is_slow &&
-                                    entry.panes.can_overtake(request.sets[one.first].range));
+    const auto is_in_the_way = [&](const Piece& piece) {
+      const Entry& entry = *piece.entry;
+      if (!piece.is_sealed() && entry.is_due_for_seal()) return true;
+      return entry.is_updating && !(is_for_finals(terms) && entry.only_adds && !entry.is_overtaken &&
+                                    !entry.is_slow && entry.panes.can_overtake(piece.range));
     };
     const auto busy = std::ranges::find_if(lacking, is_in_the_way);
     must_wait = busy != lacking.end();
@@ -290,10 +335,10 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
     while (must_wait && is_in_the_way(*busy) && co_await updated_.wait_until(deadline)) continue;
   }
   if (std::ranges::any_of(lacking,
-                          [&](const auto& one) { return one.second->panes.is_ahead_of(reading.views); }))
+                          [&](const Piece& piece) { return piece.entry->panes.is_ahead_of(reading.views); }))
     co_return std::nullopt;
 
-  co_await update(request, lacking, reading);
+  co_await update(terms, lacking, reading);
 
   const ChangePositions positions = positions_of(reading.views);
   std::vector<PanesFound> all(sets.size());
@@ -306,24 +351,29 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
     }
     if (chosen[set].empty() && !is_empty(wanted.range)) co_return std::nullopt;
     if (terms.purpose == Purpose::kRefresh) unite(key_of(terms, wanted.set), chosen[set]);
-    for (const SharedEntry& entry : chosen[set]) {
+    for (const Piece& piece : chosen[set]) {
+      const auto& [entry, range, use] = piece;
       const LocalPanes& panes = entry->panes;
-      const bool is_seal = terms.purpose == Purpose::kSeal;
-      const bool has_range = is_seal ? panes.sealed_through() >= wanted.range.end : panes.knows_all();
-      if (!panes.can_serve(wanted.range) ||
-          (!has_range && !is_seal && entry->state != Entry::State::kCrowded))
+      const bool has_range = piece.is_sealed() ? panes.sealed_through() >= range.end : panes.knows_all();
+      if (!panes.can_serve(range) ||
+          (!has_range && !piece.is_sealed() && entry->state != Entry::State::kCrowded))
         co_return std::nullopt;
-      if (is_seal) {
-        for (SealedAt& seal : panes.sealed_within(wanted.range)) {
+      if (terms.purpose == Purpose::kSeal) {
+        for (SealedAt& seal : panes.sealed_within(range)) {
           if (is_ahead_of(sealed[set].emplace_back(std::move(seal)).positions, reading.views))
             co_return std::nullopt;
         }
-        entry->seals_fetched.at(terms.shard.index) = wanted.range.end;
       }
-      all[set].add(has_range ? panes.answer(wanted, terms.shard.index) : PanesFound{.is_too_much = true});
+      // A receipt may stand for earlier panes too, which another piece now gives again.
+      all[set].add(!has_range              ? PanesFound{.is_too_much = true}
+                   : range == wanted.range ? panes.answer(wanted, terms.shard.index)
+                                           : panes.answer({.range = range}, terms.shard.index));
     }
     all[set].changes.positions = positions;
-    if (!chosen[set].empty()) all[set].processor_time = chosen[set][0]->cost->take_unreported();
+    if (chosen[set].empty()) continue;
+    all[set].processor_time = chosen[set][0].entry->cost->take_unreported();
+    if (terms.purpose == Purpose::kSeal)
+      seals_fetched(key_of(terms, wanted.set)).at(terms.shard.index) = wanted.range.end;
   }
   if (terms.purpose == Purpose::kSeal) co_await add_deltas(request, sets, reading, sealed, all);
   co_return all;
@@ -353,21 +403,20 @@ Task<> PaneCache::add_deltas(const PullPanes& request, std::span<const Known> se
   deltas.finish();
 }
 
-Task<> PaneCache::update(const PullPanes& request, std::span<const std::pair<size_t, SharedEntry>> lacking,
-                         const Reading& reading) {
-  const PullTerms& terms = request.terms;
+Task<> PaneCache::update(const PullTerms& terms, std::span<const Piece> lacking, const Reading& reading) {
   // Sets that have much to read go by themselves, so that the others are soon free for a seal.
+  std::vector<Job> seals;
   std::vector<Job> quick;
   std::vector<Job> lengthy;
-  for (const auto& [set, entry] : lacking) {
+  for (const Piece& piece : lacking) {
+    const auto& [entry, range, use] = piece;
     LocalPanes& panes = entry->panes;
-    const TimeRange range = request.sets[set].range;
     // A refresh may overtake the seal of the panes before it, which would then have to be read again.
-    const bool awaits_seal = terms.purpose == Purpose::kRefresh && panes.can_keep_open_before(range.begin);
+    const bool awaits_seal = !piece.is_sealed() && panes.can_keep_open_before(range.begin);
     if (range.begin > panes.sealed_through() && !awaits_seal) panes.forget_before(range.begin);
     entry->is_overtaken = std::exchange(entry->is_updating, true);
-    if (terms.purpose == Purpose::kSeal) {
-      quick.push_back({entry, panes.plan_seal(range, reading.views, terms.priority)});
+    if (piece.is_sealed()) {
+      seals.push_back({entry, panes.plan_seal(range, reading.views, terms.priority)});
     } else {
       if (!panes.knows_all()) entry->reading_all_since = context_.runtime.now();
       std::vector<Job>& jobs = panes.knows_all() && !panes.is_large() && !terms.is_apart ? quick : lengthy;
@@ -385,7 +434,7 @@ Task<> PaneCache::update(const PullPanes& request, std::span<const std::pair<siz
     scope.spawn(run(terms.table, std::move(jobs), reading.views, terms.priority,
                     running.emplace_back(context_.runtime)));
   };
-  for (std::vector<Job>* jobs : {&quick, &lengthy}) {
+  for (std::vector<Job>* jobs : {&seals, &quick, &lengthy}) {
     if (!terms.is_apart) {
       if (!jobs->empty()) start(tasks_, std::move(*jobs));
       continue;
@@ -404,21 +453,24 @@ Task<> PaneCache::update(const PullPanes& request, std::span<const std::pair<siz
 }
 
 // They stay as they are, since other requests may have chosen them.
-void PaneCache::unite(const Key& key, std::span<const SharedEntry> entries) {
+void PaneCache::unite(const Key& key, std::span<const Piece> pieces) {
+  if (pieces.size() < 2) return;
   const Instant now = context_.runtime.now();
-  const auto is_ready = [&](const SharedEntry& entry) {
-    return entry->state == Entry::State::kFilling && !entry->is_updating &&
-           now - entry->made_at > kUniteAfter && entry->panes.can_unite_with(entries[0]->panes);
+  const Entry& first = *pieces[0].entry;
+  const auto is_ready = [&](const Piece& piece) {
+    const Entry& entry = *piece.entry;
+    return !piece.is_sealed() && entry.state == Entry::State::kFilling && !entry.is_updating &&
+           now - entry.made_at > kUniteAfter && entry.panes.can_unite_with(first.panes);
   };
-  if (entries.size() < 2 || !std::ranges::all_of(entries, is_ready)) return;
-  Entry& whole = *entries_[key].emplace_back(std::make_shared<Entry>(context_, entries[0]->panes));
-  for (const SharedEntry& entry : entries.subspan(1))
-    whole.panes.unite_with(entry->panes, context_.runtime.random());
-  for (const SharedEntry& entry : entries) entry->enter(Entry::State::kResting, now);
+  if (!std::ranges::all_of(pieces, is_ready)) return;
+  Entry& whole = *entries_[key].emplace_back(std::make_shared<Entry>(context_, first.panes));
+  for (const Piece& piece : pieces.subspan(1))
+    whole.panes.unite_with(piece.entry->panes, context_.runtime.random());
+  for (const Piece& piece : pieces) piece.entry->enter(Entry::State::kResting, now);
   whole.enter(Entry::State::kFilling, now);
   whole.used_at = now;
-  whole.is_slow = entries[0]->is_slow;
-  whole.seals = entries[0]->seals;
+  whole.is_slow = first.is_slow;
+  whole.seals = first.seals;
 }
 
 // Other sets that can share the scans of `jobs`.
@@ -429,8 +481,8 @@ void PaneCache::add_companions(partition::TableId table, std::span<const partiti
        ++next) {
     for (const SharedEntry& entry : next->second) {
       LocalPanes& panes = entry->panes;
-      if (entry->state != Entry::State::kFilling || entry->is_updating || entry->is_slow ||
-          panes.is_large() || !std::ranges::includes(served, panes.partitions()) ||
+      if (entry->state != Entry::State::kFilling || entry->is_updating || entry->is_due_for_seal() ||
+          entry->is_slow || panes.is_large() || !std::ranges::includes(served, panes.partitions()) ||
           panes.is_ahead_of(views) || panes.keeps_changing(views) || !has_dimensions(panes.set(), views))
         continue;
       entry->is_updating = true;
@@ -568,8 +620,8 @@ Task<> PaneCache::fill(partition::TableId table, std::vector<SharedEntry> entrie
     const Timestamp reached = event_time(table);
     std::vector<Job> jobs;
     for (const SharedEntry& entry : entries) {
-      if (entry->is_updating || entry->is_slow != is_apart || entry->panes.is_ahead_of(views.served) ||
-          !has_dimensions(entry->panes.set(), views.served))
+      if (entry->is_updating || entry->is_due_for_seal() || entry->is_slow != is_apart ||
+          entry->panes.is_ahead_of(views.served) || !has_dimensions(entry->panes.set(), views.served))
         continue;
       if (entry->panes.keeps_changing(views.served)) {
         entry->fill_at = context_.runtime.now() + kFillGapMax;
@@ -593,7 +645,8 @@ void PaneCache::keep_unsealed_in_memory() const {
   std::map<partition::TableId, Timestamp> sealed;
   for (const auto& [key, entries] : entries_) {
     for (const SharedEntry& entry : entries) {
-      const bool is_at_work = entry->is_updating || now < entry->fill_at + 3 * kTendEvery;
+      const bool is_at_work =
+          entry->is_updating || entry->is_due_for_seal() || now < entry->fill_at + 3 * kTendEvery;
       if (entry->state != Entry::State::kFilling || !is_at_work) continue;
       Timestamp& least = sealed.try_emplace(key.table, kEndOfTime).first->second;
       least = std::min(least, entry->panes.sealed_through());
@@ -602,11 +655,22 @@ void PaneCache::keep_unsealed_in_memory() const {
   for (const auto& [table, through] : sealed) context_.partitions.keep_in_memory(table, through);
 }
 
+std::vector<Timestamp>& PaneCache::seals_fetched(const Key& key) {
+  return seals_fetched_.try_emplace(key, key.shard_count, kBeginningOfTime).first->second;
+}
+
 void PaneCache::trim() {
   const Instant now = context_.runtime.now();
   const Duration sealed_kept_for = context_.memory->is_short() ? kSealedKeptWhenShort : kSealedKeptFor;
   for (auto& [key, entries] : entries_) {
+    const Timestamp fetched_by_all = std::ranges::min(seals_fetched(key));
+    const auto is_awaited = [&](const Entry& entry, const std::pair<Instant, Timestamp>& seal) {
+      const bool may_wait = entry.state == Entry::State::kFilling && !entry.charge.is_excessive();
+      const Duration kept_for = !context_.memory->is_short() ? kAwaitedKeptFor : may_wait ? kOpenKeptFor : 0s;
+      return fetched_by_all < seal.second && now - seal.first <= kept_for;
+    };
     std::erase_if(entries, [&](const SharedEntry& entry) {
+      if (!entry->in_use_from.empty()) return false;
       const Duration kept_for = entry->state == Entry::State::kResting ? sealed_kept_for : kOpenKeptFor;
       const Duration unused = now - entry->used_at;
       const auto is_served = [&](const SharedView& view) {
@@ -615,16 +679,20 @@ void PaneCache::trim() {
       const bool works_in_vain = entry->is_slow && entry->is_updating && unused > 2 * kTendEvery &&
                                  std::ranges::none_of(context_.views.of_table(key.table), is_served);
       if ((unused <= kept_for && !works_in_vain) || entry->waiters > 0) return false;
-      return slow_tasks_.erase(entry) > 0 || !entry->is_updating;
+      if (entry->is_updating || entry->is_slow || entry->seals.empty() ||
+          !is_awaited(*entry, entry->seals.back()))
+        return slow_tasks_.erase(entry) > 0 || !entry->is_updating;
+      entry->panes.forget_open();
+      entry->enter(Entry::State::kResting, now);
+      return false;
     });
     for (const SharedEntry& entry : entries) {
       if (now - entry->filled_at > sealed_kept_for) entry->panes.forget_snapshots();
-      // Else a shard that is slow would have them read again, and be slower still.
-      const bool waits = entry->state == Entry::State::kFilling && !entry->charge.is_excessive();
+      const Timestamp in_use_from = entry->in_use_from.empty() ? kEndOfTime : *entry->in_use_from.begin();
       for (auto& seals = entry->seals; !seals.empty(); seals.pop_front()) {
         const auto [sealed_at, end] = seals.front();
-        const bool is_awaited = waits && std::ranges::min(entry->seals_fetched) < end;
-        if (now - sealed_at <= (is_awaited ? kOpenKeptFor : sealed_kept_for)) break;
+        if (now - sealed_at <= sealed_kept_for || in_use_from < end || is_awaited(*entry, seals.front()))
+          break;
         entry->panes.forget_before(end);
       }
       entry->charge.set(entry->panes.memory_bytes());
@@ -636,6 +704,7 @@ void PaneCache::trim() {
     }
   }
   std::erase_if(entries_, [](const auto& entries) { return entries.second.empty(); });
+  std::erase_if(seals_fetched_, [this](const auto& fetched) { return !entries_.contains(fetched.first); });
 }
 
 }  // namespace millrace::window

@@ -2,7 +2,7 @@
 // however many mergers ask and however often.
 //
 // It is only a cache. What a merger has not asked for lately is forgotten, and a new leader reads just the
-// partitions that it has gained.
+// partitions that it has gained. A merger that lags has just the time read that is no longer kept.
 #pragma once
 
 #include "window/definition/turns.h"
@@ -50,6 +50,10 @@ class PaneCache {
       state_since = now;
     }
     bool is_reading_all() const { return reading_all_since.has_value(); }
+    // No other update may begin then. A seal needs all its sets at once, and might never find them idle.
+    bool is_due_for_seal() const {
+      return !seals_wanted.empty() && *seals_wanted.rbegin() > panes.sealed_through();
+    }
     void end_update(const LocalPanes::Update& update) {
       if (update.is_seal && std::exchange(is_overtaken, false)) return;
       is_updating = only_adds = false;
@@ -73,12 +77,22 @@ class PaneCache {
     Instant fill_at;
     Instant answered_as_of;  // When the records of its newest parts were read.
     std::deque<std::pair<Instant, Timestamp>> seals;
-    std::vector<Timestamp> seals_fetched;  // By shard: how far.
+    std::multiset<Timestamp> in_use_from;   // By each pull that has yet to take its answer.
+    std::multiset<Timestamp> seals_wanted;  // By those that finals wait for.
     Charge charge;
   };
 
   using SharedEntry = std::shared_ptr<Entry>;
-  using Chosen = std::vector<std::vector<SharedEntry>>;  // For each set of a request.
+
+  // An entry's part in an answer.
+  struct Piece {
+    bool is_sealed() const { return range.end != kEndOfTime; }
+
+    SharedEntry entry;
+    TimeRange range;
+    std::shared_ptr<void> use;  // Keeps those panes from being trimmed, and a seal's place.
+  };
+  using Chosen = std::vector<std::vector<Piece>>;  // For each set of a request.
 
   struct Job {
     SharedEntry entry;
@@ -104,16 +118,18 @@ class PaneCache {
                      PullPanes::Reply& reply);
   Task<std::optional<std::vector<PanesFound>>> answer_from(const PullPanes& request,
                                                            std::span<const Known> sets,
-                                                           const Reading& reading);
+                                                           const Reading& reading, Chosen& chosen);
   Task<> add_deltas(const PullPanes& request, std::span<const Known> sets, const Reading& reading,
                     std::span<const std::vector<SealedAt>> sealed, std::span<PanesFound> found);
   std::optional<PanesFound> refusal(const PullTerms& terms, PaneSetId set) const;
-  Task<> update(const PullPanes& request, std::span<const std::pair<size_t, SharedEntry>> lacking,
-                const Reading& reading);
-  std::vector<SharedEntry> choose(const PullTerms& terms, const Known& known, TimeRange range,
-                                  std::span<const partition::Snapshot> views);
-  static bool lacks(const Entry& entry, const PullTerms& terms, TimeRange range, const Reading& reading);
-  void unite(const Key& key, std::span<const SharedEntry> entries);
+  Task<> update(const PullTerms& terms, std::span<const Piece> lacking, const Reading& reading);
+  std::vector<Piece> choose(const PullTerms& terms, const Known& known, TimeRange range,
+                            std::span<const partition::Snapshot> views);
+  std::vector<Piece> cover(const PullTerms& terms, const Known& known, TimeRange range,
+                           std::vector<partition::PartitionId> left, Timestamp seal);
+  bool is_usable(const Piece& piece) const;
+  static bool lacks(const Piece& piece, const PullTerms& terms, const Reading& reading);
+  void unite(const Key& key, std::span<const Piece> pieces);
   void add_companions(partition::TableId table, std::span<const partition::Snapshot> views,
                       std::vector<Job>& jobs);
   Timestamp event_time(partition::TableId table) const;
@@ -124,12 +140,14 @@ class PaneCache {
   void finish(Job job, Instant began_at, Instant scanned_at);
 
   Task<> tend();
+  std::vector<Timestamp>& seals_fetched(const Key& key);
   void trim();
   void keep_unsealed_in_memory() const;
   Task<> fill(partition::TableId table, std::vector<SharedEntry> entries, bool is_apart);
 
   const Context& context_;
   std::map<Key, std::vector<SharedEntry>> entries_;
+  std::map<Key, std::vector<Timestamp>> seals_fetched_;  // By shard: how far.
   std::list<Seal> sealing_;
   KeptSnapshots kept_{context_.runtime};
   SharedSnapshots shared_{context_.runtime};

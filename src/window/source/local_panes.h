@@ -60,6 +60,7 @@ class LocalPanes {
   const std::vector<partition::PartitionId>& partitions() const { return partitions_; }
   const PaneSet& set() const { return *set_; }
   uint32_t shard_count() const { return shard_count_; }
+  Timestamp begin() const { return begin_; }
   Timestamp sealed_through() const { return sealed_through_; }
   bool knows_all() const { return known_until_ == kEndOfTime; }
   // Whether it has panes, or can get them, that begin and end where `range` does.

@@ -145,7 +145,7 @@ void ClusterTest::start(size_t node) {
   if (nodes[node].windows != nullptr) machine.start();
   auto& routes = route(machine);
   auto& groups = machine.emplace<consensus::Host>(routes.rpc());
-  auto& scheduler = machine.emplace<lsm::Scheduler>(machine.runtime(), lsm::Tuning());
+  auto& scheduler = machine.emplace<lsm::Scheduler>(machine.runtime(), tuning);
   auto& partitions = machine.emplace<partition::Host>(routes, groups, scheduler);
   machine.emplace<feed::Relay>(routes);
   auto& copy = machine.emplace<CatalogCopy>(machine.runtime(), *catalog, partitions);

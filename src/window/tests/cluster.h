@@ -79,6 +79,7 @@ class ClusterTest : public testing::Test {
   void expect_finals(const TestView& view, Timestamp after = kBeginningOfTime);
 
   std::optional<sim::Costs> costs;     // Of the nodes that form() makes.
+  lsm::Tuning tuning;                  // Likewise.
   std::map<size_t, size_t> memory_of;  // Of those that have another size than the rest.
   std::optional<sim::World> world;
   std::unique_ptr<catalog::Service> catalog;

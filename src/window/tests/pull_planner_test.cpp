@@ -95,6 +95,14 @@ TEST_F(Decisions, AnAnswerThatHonoursNoReceiptReplacesTheOpenPanesAndVoidsARefre
   EXPECT_THAT(answer(rounds.at(Lane::kRevisions), {{pane(10s, 20s)}, 1, {{0, 7, 2}}}), IsEmpty());
 }
 
+TEST_F(Decisions, ASetWhoseFinalsLagIsRefreshedOnlyForAReader) {
+  const PaneSetId set = add({10s, 10s}, kStart);
+  clock.marks.watermark = kStart + 40s;
+  EXPECT_FALSE(step().contains(Lane::kRevisions));
+  merger.ask_for_refresh(set, merger.last_round());
+  EXPECT_TRUE(step().contains(Lane::kRevisions));
+}
+
 TEST_F(Decisions, ItLeapsOnlyOverWindowsThatNobodyWaitsFor) {
   const PaneSetId followed = add({10s, 10s}, kStart);
   const PaneSetId other = add({20s, 10s}, kStart);
