@@ -6,3 +6,4 @@
 - **Fix.** A source keeps its windows until the cutoff has passed the stacked window. If no record takes the cutoff there, the clock does, once the whole window is past both retentions. A stacked roll-up freezes the windows that began before its source's first. See [The boundary of retention](../retention-boundary.md).
 - **Cost.** A source's windows can stay for one stacked window longer. On a table whose records have stopped, `retained_from` can be the end of such a window.
 - **Test.** test_a_backfill_is_refused_or_reaches_a_stacked_rollup, of which two cases fail on 0.5.0.
+  One case has a source that becomes a roll-up later. A dimension's change was also seen to warn of the stack's expired windows then, which had been doubted.
