@@ -270,6 +270,7 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
   Environment environment = environment_of(session);
   environment.set_parameters(sets.front());
   environment.later_parameters = std::move(later_parameters);
+  environment.context.has_used_now = std::make_shared<bool>(!environment.later_parameters.empty());
   environment.array_parameters = prepared.array_parameters;
   environment.parameter_types.assign(prepared.parameter_types.begin(), prepared.parameter_types.end());
   if (sets.size() > 1) environment.parameter_sets = std::move(sets);
@@ -282,6 +283,7 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
             "a second statement that reads tables or views under REPEATABLE READ");
   co_await session.audit.note_bound(prepared.statement.tree(), bound->binder.environment);
   ExecutionPtr execution = co_await bound->command.run(session);
+  if (*bound->binder.environment.context.has_used_now) session.effects.note_use_of_now();
   if (session.audit.finish(!session.draft.empty())) co_await session.audit.saved();
   co_return execution;
 }

@@ -15,6 +15,8 @@ STAMP = "PREPARE stamp(timestamptz, text) AS INSERT INTO {} VALUES (1, $1, 1, $2
     (f"{STAMP}(now(), '')", False),
     (f"{STAMP}(localtimestamp, '')", False),
     (f"{STAMP}('2020-01-01Z', now()::text)", True),
+    ("CREATE TABLE staged AS SELECT 1 AS meter, now(); INSERT INTO {} TABLE staged", False),
+    ("CREATE TABLE staged AS SELECT 1 AS meter, to_timestamp(0); INSERT INTO {} TABLE staged", True),
     (f"INSERT INTO {{}} SELECT 1, max(t) FROM {DAYS}", False),
     (f"INSERT INTO {{}} SELECT 1, max(t) FROM {PAST}", False),
     (f"INSERT INTO {{}} SELECT 1, t FROM {PAST} ORDER BY t DESC LIMIT 1", False),

@@ -29,6 +29,9 @@ class RecordEffects {
   void forget_read(uint32_t table) { tables_read_.erase(table); }
   // Whether the transaction has. Once it changes such a table, a second run of it would read something else.
   bool has_read(uint32_t table) const { return tables_read_.contains(table); }
+  // By a statement of the transaction that has ended.
+  void note_use_of_now() { has_used_now_ = true; }
+  bool has_used_now() const { return has_used_now_; }
   // Records have changed, or may yet.
   void note_write();
   bool has_statement_written() const { return has_written_; }
@@ -40,6 +43,7 @@ class RecordEffects {
   Statement statement_;
   bool has_written_ = false;      // The statement.
   bool must_not_repeat_ = false;  // The transaction.
+  bool has_used_now_ = false;
   std::set<uint32_t> tables_read_;
 };
 

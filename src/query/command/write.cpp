@@ -363,6 +363,7 @@ Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
     return plan;
   };
   Plan plan = bind_rows(true);
+  target.may_get_reference_rows = binder.needs_confirmed_catalog;
   if (insert.n_returning_list > 0) return returning_command(binder, insert, target, std::move(plan));
   if (insert.on_conflict_clause) {
     Command command = upsert_command(binder, insert, target, std::move(plan));

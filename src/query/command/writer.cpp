@@ -245,7 +245,10 @@ Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target,
                                           TakeConflicts take_conflicts) {
   if (target.stream) {
     const partition::TablePtr table = co_await ready_for_records(session, target.stream);
-    if (target.gets_other_keys_again) session.effects.note_unrepeatable();
+    // A failure undoes the reference rows that the transaction has made, and a second run makes others.
+    const bool may_copy_now =
+        target.may_get_reference_rows && session.effects.has_used_now() && !session.draft.empty();
+    if (target.gets_other_keys_again || may_copy_now) session.effects.note_unrepeatable();
     co_await hold_watermark(session, table);
     co_return std::make_unique<StreamWriter>(session, table, std::move(take_conflicts));
   }

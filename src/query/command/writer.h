@@ -22,6 +22,7 @@ struct Target {
   partition::TablePtr stream;
   std::shared_ptr<const catalog::ReferenceTable> reference;  // If it is no stream table.
   bool gets_other_keys_again = false;  // From a second run of the statement, as with now() in a key.
+  bool may_get_reference_rows = false;
 };
 
 class Writer {
