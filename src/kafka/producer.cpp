@@ -111,7 +111,7 @@ void Producer::produce(const publication::MessageRun& run, const publication::To
                                  {RD_KAFKA_VTYPE_VALUE, memory(message.value)},
                                  {RD_KAFKA_VTYPE_HEADERS, {.headers = headers.get()}}};
   if (const Failure failure{rd_kafka_produceva(handle_->get(), parts, std::size(parts))})
-    fail("writing", rd_kafka_error_string(failure.get()));
+    fail("writing " + run.subject, rd_kafka_error_string(failure.get()));
   std::ignore = headers.release();  // The message has taken them.
 }
 

@@ -98,8 +98,10 @@ Task<> Reader::take_over() {
   if (ends.empty()) co_return;
   co_await drop_passes_of_other_logs(ends);
   for (const TopicPartition& partition : co_await close_abandoned_passes(ends)) {
+    const Passes passes = passes_of(partition);
+    if (is_open(passes) && !may_continue(passes.back())) continue;  // Another has opened it meanwhile.
     reaches_.try_emplace(partition, Reach{.of_others = ends.at(partition) - 1});
-    positions_.at(partition).passes = passes_of(partition);
+    positions_.at(partition).passes = passes;
   }
 }
 
@@ -199,7 +201,7 @@ Passes Reader::passes_with(const Parcel& parcel) {
 Task<> Reader::note_reading(const Load& load) {
   if (load.parcels.empty()) co_return;
   // So these messages were in the log before any successor asked where it ends.
-  or_throw(co_await confirm_place_());
+  if (!co_await confirm_place_()) throw Error(kStartAgain, "");
   const std::shared_ptr<const catalog::SourceDef> stored = source();
   catalog::NoteReading note{.source = source_};
   for (const Parcel& parcel : load.parcels) {

@@ -18,6 +18,7 @@ struct TopicMessage {
 struct MessageRun {
   std::vector<std::pair<std::string, std::string>> headers;
   std::vector<TopicMessage> messages;
+  std::string subject;  // For an error.
 };
 
 // By which a publication knows its own messages again.

@@ -181,7 +181,7 @@ Task<> TopicSink::end_replacement(const window::Event& event) {
 
 Task<> TopicSink::send(const window::Event& event, Messages messages) {
   if (messages.empty()) co_return;
-  MessageRun run{headers_of(event), std::move(messages)};
+  MessageRun run{headers_of(event), std::move(messages), "the window that ends at " + format::to_rfc3339(micros(event.window.end))};
   run.headers.emplace_back(kOriginHeader, Origin{event.window.end, last_end_}.to_string(id_));
   if (!event.missing_feeds.empty())
     run.headers.emplace_back("missing_feeds", json_array_of(event.missing_feeds));
@@ -201,6 +201,7 @@ void TopicSink::disown(const Known& known, TimeRange ends, const ViewFormat& for
   run.headers.emplace_back("clear", fmt::format(R"({{{},"offsets":[{}]}})", ViewFormat::around(ends),
                                                 fmt::join(known.first_offsets, ",")));
   run.messages.push_back({format.key_of_no_row(std::max(ends.begin, Timestamp()) + 1us)});
+  run.subject = "a tombstone";
   ++uncommitted_;
 }
 

@@ -305,3 +305,17 @@ def test_a_broker_that_is_slow_to_accept_a_client_is_waited_for(shared_cluster: 
     alarms.close_window(10, {1: 10})
     eventually(lambda: broker.delivered)
     alarms.node.sql(f"DROP PUBLICATION {alarms.table}")
+
+
+def test_a_row_that_is_too_large_for_kafka_is_named_by_its_window(shared_cluster: Cluster,
+                                                                  broker: TransactionalBroker) -> None:
+    alarms = Alarms(shared_cluster[0])
+    alarms.node.sql(f"""DROP MATERIALIZED VIEW {alarms.view}; CREATE MATERIALIZED VIEW {alarms.view} AS
+                        SELECT window_end, repeat('x', sum(kw)::int)
+                        FROM TUMBLE({alarms.table}, ts, '10 seconds') GROUP BY 1""")
+    broker.create_topic("t", 1)
+    alarms.publish(f"""connector = kafka, topic = t,
+                       connection = 'bootstrap.servers={broker.address} message.max.bytes=1000'""")
+    alarms.close_window(10, {1: 2000})
+    eventually(lambda: "too large" in (error := str(alarms.status("error"))) and at(10) in error)
+    alarms.node.sql(f"DROP PUBLICATION {alarms.table}")
