@@ -19,9 +19,10 @@ std::shared_ptr<const SmallDimension> charged(MemoryBudget& memory, SmallDimensi
 }
 
 DimensionCopies::Copy with_rows(DimensionCopies::Copy copy, std::shared_ptr<const SmallDimension> rows) {
-  if (copy.rows) copy.steps.push_back({copy.version.digest, rows->differences(*copy.rows, kDifferencesMax)});
+  if (copy.rows) copy.steps.push_back({copy.version, rows->differences(*copy.rows, kDifferencesMax)});
   if (copy.steps.size() > kStepsKept) copy.steps.pop_front();
   copy.version.digest = rows->digest();
+  copy.version.hash = rows->hash();
   copy.rows = std::move(rows);
   return copy;
 }

@@ -38,7 +38,7 @@ class DimensionCopies {
  public:
   // From one of this node's copies to the next.
   struct Step {
-    uint64_t from_digest;
+    DimensionVersion from;
     std::vector<TimeRange> differences;
   };
 

@@ -4,6 +4,15 @@
 #include "partition/table/small_dimension.h"
 
 namespace millrace::partition {
+namespace {
+
+auto is_restored_from(const DimensionCopies::Copy& copy) {
+  return [&copy](const DimensionVersion& logged) {
+    return logged.is_restored() && logged.has_rows_of(copy.version);
+  };
+}
+
+}  // namespace
 
 bool DimensionVersions::follow(const DimensionCopies& copies, std::span<const TableId> joined,
                                std::span<const TableId> awaited, uint32_t ids_drawn,
@@ -28,7 +37,7 @@ bool DimensionVersions::follow(const DimensionCopies& copies, std::span<const Ta
       differing_.insert(dimension);
       differences_.push_back({times});
     }
-    std::erase(versions, DimensionVersion{.digest = copy.version.digest});
+    std::erase_if(versions, is_restored_from(copy));
     DimensionVersion& version = versions.emplace_back(copy.version);
     version.dimension = dimension;
     version.ids_drawn = ids_drawn;
@@ -46,14 +55,14 @@ std::vector<TimeRange> DimensionVersions::changed_times(TableId dimension, const
   if (old == logged.end()) {
     // A backup's saved windows were computed with the versions that it logged, and not with the rows it has.
     const bool may_differ = std::ranges::any_of(logged, &DimensionVersion::is_restored) &&
-                            std::ranges::count(logged, DimensionVersion{.digest = copy.version.digest}) == 0;
+                            std::ranges::none_of(logged, is_restored_from(copy));
     return may_differ ? all_time : std::vector<TimeRange>();
   }
-  if (old->digest == copy.version.digest) return {};
+  if (old->has_rows_of(copy.version)) return {};
   std::vector<TimeRange> times;
   for (const DimensionCopies::Step& step : std::views::reverse(copy.steps)) {
     std::ranges::copy(step.differences, std::back_inserter(times));
-    if (step.from_digest == old->digest) return times;
+    if (step.from.has_rows_of(*old)) return times;
   }
   // This node never had the old version.
   const Timestamp from = copy.changes.earliest_after(old->restated);

@@ -27,7 +27,7 @@ PartitionState transplanted(PartitionState saved, const PartitionState& present)
   saved.last_loss = present.last_loss;
   saved.led_in = present.led_in;
   saved.erasures = present.erasures;
-  for (DimensionVersion& version : saved.small_dimensions) version = {.digest = version.digest};
+  for (DimensionVersion& version : saved.small_dimensions) version = version.as_restored();
   saved.rejoined = present.rejoined;
   // Its views have read nothing yet.
   for (AttachedDimension& dimension : saved.colocated)

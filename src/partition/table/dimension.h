@@ -96,8 +96,12 @@ inline bool is_small_dimension(const TableDef& table) { return table.valid_from 
 
 // Which state of a small dimension a partition's records join.
 struct DimensionVersion {
-  // A restore gives dimensions new ids, so it keeps only the digest.
+  // A restore gives dimensions new ids, so it keeps only what tells their rows apart.
+  DimensionVersion as_restored() const { return {.digest = digest, .hash = hash}; }
   bool is_restored() const { return dimension == 0; }
+  bool has_rows_of(const DimensionVersion& other) const {
+    return digest == other.digest && (!hash || !other.hash || hash == other.hash);
+  }
 
   TableId dimension = 0;
   uint64_t digest = 0;  // Of its rows.
@@ -105,6 +109,8 @@ struct DimensionVersion {
   uint32_t restated = 0;
   consensus::Term last_loss = 0;
   uint32_t ids_drawn = 0;  // A leader whose catalog has drawn fewer may not know of a view that joins it.
+  Since<7> since_7;
+  std::optional<uint64_t> hash;  // See SmallDimension.
 
   bool operator==(const DimensionVersion&) const = default;
 };

@@ -1,5 +1,7 @@
 #include "partition/table/small_dimension.h"
 
+#include <xxhash.h>
+
 #include "column/builder.h"
 #include "column/kernels.h"
 #include "lsm/rows/keys.h"
@@ -50,6 +52,21 @@ struct Timeline {
   uint32_t next = 0;
   uint32_t end = 0;
 };
+
+uint64_t sum_over_values(const Batch& rows, auto hash) {
+  uint64_t sum = 0;
+  for (size_t number = 0; number < rows.columns.size(); ++number) {
+    const Column& column = rows.columns[number];
+    const size_t width = column.type.width();
+    for (size_t row = 0; row < rows.rows; ++row) {
+      if (column.is_null(row)) continue;
+      sum += hash(column.type.layout() == Layout::kString ? column.string(row)
+                                                          : column.values.view().substr(row * width, width),
+                  number, row);
+    }
+  }
+  return sum;
+}
 
 }  // namespace
 
@@ -130,20 +147,17 @@ std::vector<TimeRange> SmallDimension::differences(const SmallDimension& other, 
   return times;
 }
 
+uint64_t SmallDimension::hash() const {
+  return sum_over_values(rows_, [](std::string_view value, uint64_t column, uint64_t row) {
+    const std::array place{column, row};
+    return XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(place.data(), sizeof(place)));
+  });
+}
+
 uint64_t SmallDimension::digest() const {
-  uint64_t digest = 0;
-  for (uint64_t number = 0; const Column& column : rows_.columns) {
-    ++number;
-    const size_t width = column.type.width();
-    for (uint64_t row = 0; row < rows_.rows; ++row) {
-      if (column.is_null(row)) continue;
-      digest +=
-          checksum(column.type.layout() == Layout::kString ? column.string(row)
-                                                           : column.values.view().substr(row * width, width),
-                   checksum("cell", number << 32 | row));
-    }
-  }
-  return digest;
+  return sum_over_values(rows_, [](std::string_view value, uint64_t /*column*/, uint64_t row) {
+    return checksum(value, checksum("cell", row));
+  });
 }
 
 size_t SmallDimension::memory_bytes() const {

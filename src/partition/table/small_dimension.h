@@ -20,6 +20,8 @@ class SmallDimension : public Dimension {
   // The times at which some key has another row here than in `other`, as coalesce() leaves them.
   std::vector<TimeRange> differences(const SmallDimension& other, size_t count_max = SIZE_MAX) const;
   // Of the values alone, however they are laid out. A column that is all NULL does not count.
+  uint64_t hash() const;
+  // Likewise, but values that change places often leave it the same. Layout 6 logs only this.
   uint64_t digest() const;
   size_t memory_bytes() const;
 

@@ -82,6 +82,7 @@ TEST(SmallDimension, DiffersFromAnotherJustWhereSomeKeyHasAnotherRow) {
     const SmallDimension old = dimension_of(before, random);
     const SmallDimension present = dimension_of(model, random, round % 2 == 0);
     ASSERT_EQ(old.digest() == present.digest(), before == model);
+    ASSERT_EQ(old.hash() == present.hash(), before == model);
     const std::vector<TimeRange> differences = present.differences(old);
     for (int64_t time = -1; time <= kTimes; ++time) {
       const bool differs = std::ranges::any_of(std::views::iota(int64_t{0}, kKeys), [&](int64_t key) {

@@ -115,6 +115,12 @@ MergedPanes::Applied MergedPanes::apply(Edit edit, size_t spare_bytes, bool may_
     sealed.begin = std::max(sealed.begin, has_published ? history_from(spare_bytes) : before.begin);
   sealed.begin = std::min(sealed.begin, sealed.end);
 
+  // A final may go without the changes that have made its panes stale, but not with only the added half of
+  // one.
+  const TimeRanges& stale = edit.status.changes.stale;
+  std::erase_if(edit.deltas, [&](const PackedPane& pane) { return stale.overlaps(pane.range); });
+  std::erase_if(edit.removals, [&](const Removal& removal) { return stale.overlaps(removal.stretch); });
+
   uint64_t change_count = 0;
   for (const auto& [partition, position] : edit.status.changes.positions) change_count += position.count;
   for (PackedPane& pane : edit.deltas) pane.changes = change_count;

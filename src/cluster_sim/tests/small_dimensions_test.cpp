@@ -1,0 +1,72 @@
+// Views that join a small dimension, while it changes.
+#include "cluster_sim/tests/script.h"
+
+namespace millrace::simulation {
+namespace {
+
+class SmallDimensions : public Script {
+ protected:
+  SmallDimensions() {
+    sql("CREATE TABLE r (meter int, ts timestamptz, kwh int, PRIMARY KEY (meter, ts)) "
+        "WITH (event_time = 'ts', partitions = 2)");
+    sql("CREATE TABLE prices (since timestamptz PRIMARY KEY, by_day int, by_night int) WITH (valid_from = "
+        "'since')");
+    sql("INSERT INTO prices VALUES ('2000-01-01Z', 20, 30)");
+    sql("CREATE MATERIALIZED VIEW costs WITH (revise_every = '1 second') AS SELECT count(*) AS n, "
+        "sum(kwh * by_day) AS cost, window_end "
+        "FROM HOP(r, ts, '10 seconds', '20 seconds') JOIN AS_OF(prices, ts) p ON true GROUP BY window_end");
+    sql("INSERT INTO r SELECT g, {}, 1 FROM generate_series(1, 10) g", at(5));
+    sql("CALL seal('r', {})", at(10));
+  }
+
+  Numbers final_costs() { return sql("SELECT cost FROM costs WHERE window_end = {}", at(10)); }
+};
+
+TEST_F(SmallDimensions, ValuesThatChangePlacesAreAChange) {
+  EXPECT_EQ(final_costs(), Numbers{200});
+  sql("UPDATE prices SET by_day = by_night, by_night = by_day");
+  EXPECT_EQ(final_costs(), Numbers{300});
+}
+
+TEST_F(SmallDimensions, NoRevisionCountsACorrectedRecordTwice) {
+  subscribe("costs", window::Emit::kAll);
+  world.conditions = {.latency_max = 30ms, .job_delay_max = 50ms};
+  for (int round = 0; round < 100; ++round) {
+    sql("UPDATE prices SET by_day = by_day + 1");
+    sql("UPDATE r SET kwh = kwh + 1");
+  }
+  std::erase_if(events, [](const window::EventPtr& event) { return event->rows.rows == 0; });
+  EXPECT_GT(events.size(), 10);
+  for (const window::EventPtr& event : events) ASSERT_EQ(event->rows.columns[0].as<int64_t>()[0], 10);
+}
+
+TEST_F(SmallDimensions, NoFinalCountsACorrectedRecordTwice) {
+  constexpr int kLastEnd = 1000;
+  for (int start = 10; start < kLastEnd; start += 10) {
+    sql("INSERT INTO r SELECT g, {}, 1 FROM generate_series(1, 10) g", at(start));
+    sql("INSERT INTO prices VALUES ({}, 20, 30)", at(start));
+  }
+  subscribe("costs", window::Emit::kFinal);
+  world.conditions = {.latency_max = 30ms, .job_delay_max = 50ms};
+  int sealed = 20;
+  keep_running([&] {
+    const int start = sealed - (world.random().chance(0.5) ? 10 : 20);
+    return "UPDATE prices SET by_day = by_day + 1 WHERE since = " + at(start);
+  });
+  keep_running([&] {
+    return fmt::format("UPDATE r SET kwh = kwh + 1 WHERE ts BETWEEN {} AND {}", at(sealed - 20),
+                       at(sealed - 10));
+  });
+  for (; sealed <= kLastEnd; sealed += 10) {
+    sql("CALL seal('r', {})", at(sealed));
+    world.run_for(1s);
+  }
+  std::erase_if(events, [](const window::EventPtr& event) {
+    return event->rows.rows == 0 || event->window.begin < Scenario::kFirstEventTime;
+  });
+  EXPECT_GT(events.size(), 90);
+  for (const window::EventPtr& event : events) ASSERT_EQ(event->rows.columns[0].as<int64_t>()[0], 20);
+}
+
+}  // namespace
+}  // namespace millrace::simulation
