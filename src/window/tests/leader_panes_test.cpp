@@ -196,43 +196,51 @@ TEST_F(LeaderPanes, ThatAreSealedWaitForASlowShard) {
 }
 
 TEST_F(LeaderPanes, StayWhileASlowSealReadsTheRest) {
-  costs = {.cores = 2, .counted = {{"window_records_scanned_total", 200ms}}};
+  costs = {.cores = 2, .counted = {{"stolen_seconds", 1s}}};
   form_with_set();
   write_within({kBegin, kBegin + 10s}, 10);
   write_within({kBegin + 10s, kBegin + 20s}, 250);
   move_seal_to(kBegin + 20s);
   for (const Node& node : nodes) {
     ask(node.machine->address(), request_for({kBegin, kBegin + 10s}));
+    node.machine->runtime().metrics()["stolen_seconds"] += 20;
     ask(node.machine->address(), request_for({kBegin, sealed}));
   }
   EXPECT_EQ(scanned(), records.size());
 }
 
 TEST_F(LeaderPanes, AreSealedAmidRefreshesThatNeverPause) {
-  costs = {.cores = 8, .job = 100ms};
   form_with_set();
-  write_within({kBegin, kBegin + kOpenSpan}, 100);
-  move_seal_to(kBegin + 20s);
+  write_within({kBegin, kBegin + 5min}, 100);
+  move_seal_to(kBegin + 5min);
   const Address leader = router->leader(*table, 0);
+  ask(leader, request_for({.begin = kBegin}));
+  world->conditions.job_delay_max = 400ms;
+  Timestamp reached = kBegin;
   const auto keep_writing = [&]() -> Task<> {
     for (feed::Request request = client->begin(table, "south");;) {
       std::vector<Record> some(30);
-      for (Record& record : some) record = {++meters, kBegin + kOpenSpan};
+      for (Record& record : some) record = {++meters, sealed};
       co_await request.write(batch_of(some), 50s);
     }
   };
   const auto keep_refreshing = [&]() -> Task<> {
-    while (true) std::ignore = co_await router->rpc().call(leader, request_for({.begin = kBegin}), 1min);
+    while (true) std::ignore = co_await router->rpc().call(leader, request_for({.begin = reached}), 1min);
   };
   TaskScope others;
-  for (int i = 0; i < 4; ++i, world->run_for(330ms)) {
+  for (int i = 0; i < 6; ++i, world->run_for(330ms)) {
     others.spawn(keep_writing());
     others.spawn(keep_refreshing());
   }
-  world->run_for(5s);
-  const Duration began = world->elapsed();
-  EXPECT_NO_THROW(ask(leader, request_for({kBegin + 10s, sealed})));
-  EXPECT_LT(world->elapsed() - began, 2s);
+  Duration longest{};
+  for (; reached < sealed; world->run_for(2s)) {
+    const Duration began = world->elapsed();
+    // With the gap, it cannot overtake a scan.
+    ask(leader, request_for({reached + 5s, reached + 10s}));
+    reached += 10s;
+    longest = std::max(longest, world->elapsed() - began);
+  }
+  EXPECT_LT(longest, 4s);
 }
 
 TEST_F(LeaderPanes, AreNotReadAgainBecauseOnePartitionIsSlowToLogItsSeal) {
