@@ -181,7 +181,8 @@ Task<> TopicSink::end_replacement(const window::Event& event) {
 
 Task<> TopicSink::send(const window::Event& event, Messages messages) {
   if (messages.empty()) co_return;
-  MessageRun run{headers_of(event), std::move(messages), "the window that ends at " + format::to_rfc3339(micros(event.window.end))};
+  MessageRun run{headers_of(event), std::move(messages),
+                 "the window that ends at " + format::to_rfc3339(micros(event.window.end))};
   run.headers.emplace_back(kOriginHeader, Origin{event.window.end, last_end_}.to_string(id_));
   if (!event.missing_feeds.empty())
     run.headers.emplace_back("missing_feeds", json_array_of(event.missing_feeds));
