@@ -32,7 +32,8 @@ All rested on one rule: a statement may always have one batch, uncounted, so tha
 
 A turn stops counting after a second, and each table always has one. The first design tied it to its rows alone. But a failed part keeps its keys, and an idle upload its last batch, so turns would have leaked.
 
-Only what a client keeps on purpose is refused: prepared texts, portals and cursors, beyond a fifth of the memory.
+Only what a client keeps on purpose is refused: prepared texts, portals, cursors and savepoints, beyond a fifth of the memory.
+At first that refused a driver's `COMMIT` too, which comes as a prepared statement. Short unnamed statements, and those that end transactions, now have more room.
 
 ## The shares did not add up
 
@@ -49,6 +50,9 @@ Views borrowed room that seemed free because its users were not counted. After e
 | entries of 4 MiB, half as much text in a flush, rows down to 5%, and no excerpts of long rows | 223 | 219 | 190 |
 
 The steps within a row were not measured alone.
+
+With both ports full and every kind of request running, a node still reached 216 to 235. Its 4,000 connections were not charged, and a backup's two files of log entries took 24 MiB.
+Each connection now counts for 16 KiB, and a small node makes those files smaller.
 
 ## Costs
 

@@ -5,4 +5,4 @@
 - **Cause.** Each statement held batches of up to 4 MiB, or a whole window, and nothing counted those.
 - **Fix.** Batches shrink as statements multiply, windows wait on disk, and wide writes take turns. See [the design](../memory-of-many.md).
 - **Cost.** A crowded node does more work for each row.
-- **Test.** `test_many_inserts_at_once` and `test_cursors_that_rest`.
+- **Test.** `test_many_inserts_at_once` and `test_cursors_that_rest`, seen to fail on 0.5.0.

@@ -16,17 +16,20 @@ size_t description_bytes(const Prepared& prepared) {
 
 KeptStatement::KeptStatement(SessionMemory& memory, Prepared prepared, std::string_view name)
     : prepared_(std::move(prepared)), parsed_bytes_(prepared_.statement.memory_bytes()) {
+  // Some drivers give COMMIT a name.
+  const bool must_go_on = name.empty() || (parsed_bytes_ > 0 && is(&prepared_.statement.tree(),
+                                                                   PG_QUERY__NODE__NODE_TRANSACTION_STMT));
   if (parsed_bytes_ > 0 && !memory.can_spare(parsed_bytes_))
     unparsed_ = std::exchange(prepared_.statement, {}).unparsed();
   prepared_.memory = memory.hold(
       name.size() + description_bytes(prepared_) + (unparsed_ ? unparsed_->source.size() : parsed_bytes_),
-      name.empty() ? SessionMemory::Use::kRunning : SessionMemory::Use::kKeeping);
+      must_go_on ? SessionMemory::Use::kGoingOn : SessionMemory::Use::kKeeping);
 }
 
 Task<Prepared> KeptStatement::load(Runtime& runtime, SessionMemory& memory) const {
   Prepared prepared = prepared_;
   if (!unparsed_) co_return prepared;
-  prepared.memory = memory.hold(parsed_bytes_, SessionMemory::Use::kRunning);
+  prepared.memory = memory.hold(parsed_bytes_, SessionMemory::Use::kGoingOn);
   if (unparsed_->source.size() <= Statement::kBytesOnLoopMax) {
     prepared.statement = unparsed_->parse();
   } else {

@@ -1,4 +1,4 @@
-// What sessions keep between their statements: prepared statements, portals and cursors.
+// What sessions keep between their statements: prepared statements, portals, cursors and savepoints.
 #pragma once
 
 #include "base/runtime.h"
@@ -10,8 +10,9 @@ class SessionMemory {
  public:
   // It may be destroyed on any thread.
   using Held = std::shared_ptr<void>;
-  // Statements that are only kept leave room to run them.
-  enum class Use : uint8_t { kKeeping, kRunning };
+  // Statements that are only kept leave room to run them. And there is more room still for a little that a
+  // session needs to go on at all, as it must to commit or to close something.
+  enum class Use : uint8_t { kKeeping, kRunning, kGoingOn };
 
   explicit SessionMemory(Runtime& runtime)
       : budget_(runtime.memory()), bytes_of_all_(runtime.metrics()["session_bytes"]) {}

@@ -72,6 +72,9 @@ class Server::Impl {
 
   template <class Port>
   Task<> serve(Port& port, std::unique_ptr<Socket> socket, Crowd& crowd) {
+    constexpr size_t kIdleBytes = 16 << 10;  // Its session and tasks.
+    MemoryCharge charge(services_.runtime.memory());
+    charge.set(kIdleBytes);
     crowd.sockets.insert(socket.get());
     ++crowd.count;
     socket->set_idle(true);

@@ -88,3 +88,12 @@ def test_cursors_that_rest(small: Cluster, sessions: list[Connection], query: st
     for number in 0, 49:
         rest = [row[0] for row in sessions[number].execute("FETCH ALL FROM c")]
         assert sorted([firsts[number], *rest]) == list(range(1, 100001))
+
+
+def test_savepoints_of_all_sessions_are_added_up(sessions: list[Connection]) -> None:
+    errors = [ask(session, "BEGIN;" + "SAVEPOINT a;" * 900).error for session in sessions]
+    assert set(errors[:30]) == {None} and errors[-1] == "53200"
+    assert ask(sessions[-1], "ROLLBACK; BEGIN; SAVEPOINT a").error is None
+    assert sessions[0].execute("SELECT %s + 1", [1]).fetchall() == [(2,)]
+    sessions[0].pgconn.prepare(b"end", b"COMMIT")
+    assert sessions[0].pgconn.exec_prepared(b"end", []).command_status == b"COMMIT"

@@ -5,7 +5,7 @@ namespace millrace::backup {
 namespace {
 
 constexpr size_t kFilesAtOnce = 8;
-constexpr size_t kLogFileBytes = 4 << 20;
+constexpr size_t kLogFileBytesMax = 4 << 20;
 constexpr size_t kReadBytes = 1 << 20;
 
 // Merges may have replaced every file since, but the rows are the same.
@@ -27,12 +27,15 @@ Task<bool> can_reuse(const Archive& archive, const Folder& folder, const SavedPa
 Task<std::vector<StoredFile>> upload_log(const CopyContext& context, Folder& folder,
                                          partition::Replica& replica, lsm::Position after,
                                          lsm::Position through) {
+  // Making a file takes four times its size.
+  const size_t bytes_max =
+      std::clamp<size_t>(context.archive.runtime.memory().limit_bytes() / 256, 1 << 20, kLogFileBytesMax);
   std::vector<StoredFile> files;
   while (after < through) {
     const Semaphore::Permit permit =
         co_await context.throttle.acquire(files.empty() ? 0 : files.back().bytes);
     partition::LogEntries kept;
-    for (size_t bytes = 0; after < through && bytes < kLogFileBytes;) {
+    for (size_t bytes = 0; after < through && bytes < bytes_max;) {
       for (auto& [position, entry] : co_await replica.read_log(after + 1, through)) {
         after = position;
         bytes += entry.size();

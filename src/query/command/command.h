@@ -37,6 +37,7 @@ struct Session::State {
       uint64_t cursors_declared = 0;
       bool is_whole = true;
       uint64_t audited = 0;
+      SessionMemory::Held memory;
     };
 
     uint64_t writes = 0;

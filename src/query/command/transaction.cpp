@@ -94,9 +94,11 @@ std::string run_savepoint(SessionState& session, const PgQuery__TransactionStmt&
   if (statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT) {
     if (block.savepoints.size() >= kSavepointsMax)
       throw Error(sqlstate::kLimitExceeded, "a transaction can have at most {} savepoints", kSavepointsMax);
+    SessionMemory::Held memory =
+        session.memory.hold(2 * sizeof(Block::Savepoint), SessionMemory::Use::kRunning);
     block.savepoints.push_back({name, session.draft, session.settings, session.settings_after->commit,
                                 block.writes, block.health, session.cursors_declared, block.is_whole,
-                                session.audit.savepoint()});
+                                session.audit.savepoint(), std::move(memory)});
     return "SAVEPOINT";
   }
   const auto found =

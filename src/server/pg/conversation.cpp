@@ -272,8 +272,9 @@ Task<> Conversation::bind(Message message) {
   Portal bound{.prepared = co_await session_.load_prepared(std::string(message.text()))};
   if (std::exchange(parts_.awaits_next, false) && !may_be_of_batch(bound.prepared)) co_await end_batch();
   bound.bound_bytes = message.rest().size() + bound.prepared.statement.memory_bytes();
+  using Use = query::SessionMemory::Use;
   bound.memory = session_.memory().hold(sizeof bound + name.size() + message.rest().size(),
-                                        query::SessionMemory::Use::kRunning);
+                                        name.empty() ? Use::kGoingOn : Use::kRunning);
   const std::vector<Type>& types = bound.prepared.parameter_types;
   session_.check_not_aborted(bound.prepared);
   bound.prepared.columns = session_.columns_of(bound.prepared);
