@@ -32,8 +32,9 @@ All rested on one rule: a statement may always have one batch, uncounted, so tha
 
 A turn stops counting after a second, and each table always has one. The first design tied it to its rows alone. But a failed part keeps its keys, and an idle upload its last batch, so turns would have leaked.
 
-Only what a client keeps on purpose is refused: prepared texts, portals, cursors and savepoints, beyond a fifth of the memory.
-At first that refused a driver's `COMMIT` too, which comes as a prepared statement. Short unnamed statements, and those that end transactions, now have more room.
+Only what a client keeps on purpose is refused: prepared texts, portals, cursors and savepoints, beyond a quarter of the memory.
+A first version refused most statements of an ordinary pool with 1,000 parameters in each: its set of parameters took seven times as much as its text. That is now kept as bits.
+It refused a driver's `COMMIT` too, which comes as a prepared statement. Short unnamed statements, and those that end transactions, now have more room.
 
 ## The shares did not add up
 

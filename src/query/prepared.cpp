@@ -7,8 +7,10 @@ namespace millrace::query {
 namespace {
 
 size_t description_bytes(const Prepared& prepared) {
-  constexpr size_t kBytesPerParameter = 64;
-  return sizeof(KeptStatement) + prepared.parameter_types.size() * kBytesPerParameter +
+  constexpr size_t kMapEntryBytes = 48;
+  return sizeof(KeptStatement) + prepared.parameter_types.size() * sizeof(Type) +
+         prepared.declared_oids.size() * sizeof(uint32_t) +
+         prepared.array_parameters.size() * kMapEntryBytes +
          (prepared.columns ? prepared.columns->size() * 2 * sizeof(Field) : 0);
 }
 
@@ -19,8 +21,13 @@ KeptStatement::KeptStatement(SessionMemory& memory, Prepared prepared, std::stri
   // Some drivers give COMMIT a name.
   const bool must_go_on = name.empty() || (parsed_bytes_ > 0 && is(&prepared_.statement.tree(),
                                                                    PG_QUERY__NODE__NODE_TRANSACTION_STMT));
-  if (parsed_bytes_ > 0 && !memory.can_spare(parsed_bytes_))
+  if (parsed_bytes_ > 0 && !memory.can_spare(parsed_bytes_)) {
     unparsed_ = std::exchange(prepared_.statement, {}).unparsed();
+    for (const size_t parameter : std::exchange(prepared_.stored_parameters, {})) {
+      is_stored_.resize(parameter + 1);
+      is_stored_.back() = true;
+    }
+  }
   prepared_.memory = memory.hold(
       name.size() + description_bytes(prepared_) + (unparsed_ ? unparsed_->source.size() : parsed_bytes_),
       must_go_on ? SessionMemory::Use::kGoingOn : SessionMemory::Use::kKeeping);
@@ -30,6 +37,9 @@ Task<Prepared> KeptStatement::load(Runtime& runtime, SessionMemory& memory) cons
   Prepared prepared = prepared_;
   if (!unparsed_) co_return prepared;
   prepared.memory = memory.hold(parsed_bytes_, SessionMemory::Use::kGoingOn);
+  for (size_t parameter = 0; parameter < is_stored_.size(); ++parameter) {
+    if (is_stored_[parameter]) prepared.stored_parameters.insert(parameter);
+  }
   if (unparsed_->source.size() <= Statement::kBytesOnLoopMax) {
     prepared.statement = unparsed_->parse();
   } else {

@@ -48,6 +48,7 @@ class KeptStatement {
   Prepared prepared_;
   size_t parsed_bytes_;
   std::optional<Statement::Unparsed> unparsed_;  // In place of its statement.
+  std::vector<bool> is_stored_;                  // With that, in place of its stored_parameters.
 };
 
 }  // namespace millrace::query

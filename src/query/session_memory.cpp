@@ -11,7 +11,7 @@ bool SessionMemory::can_spare(size_t bytes) const {
 
 SessionMemory::Held SessionMemory::hold(size_t bytes, Use use) {
   const size_t free_bytes = use == Use::kKeeping ? 8 << 10 : 24 << 10;
-  const size_t bytes_max = budget_.limit_bytes() / (use == Use::kKeeping ? 8 : 5);
+  const size_t bytes_max = budget_.limit_bytes() / (use == Use::kKeeping ? 6 : 4);
   const size_t all = bytes_of_all_;
   const bool must_go_on = use == Use::kGoingOn && bytes <= free_bytes && all < 2 * bytes_max;
   if (!must_go_on && all + bytes > bytes_max && all > bytes_max / 5 * 4 && *own_bytes_ + bytes > free_bytes) {

@@ -47,6 +47,21 @@ def test_prepared_statements_of_a_pool(small: Cluster, sessions: list[Connection
         assert [ask(session, f"EXECUTE {name}(2)").rows for name in ("named", "s0")] == [[("302",)]] * 2
 
 
+def test_a_pool_can_keep_inserts_with_many_parameters(sessions: list[Connection]) -> None:
+    insert = "INSERT INTO t VALUES " + ", ".join(f"(${2 * row + 1}, ${2 * row + 2})" for row in range(500))
+    for session in sessions:
+        for number in range(6):
+            assert not session.pgconn.prepare(b"s%d" % number, insert.encode()).error_message
+
+    def run(session: Connection, time: bytes) -> bytes | None:
+        values = [value for row in range(500) for value in (b"%d" % row, time)]
+        return session.pgconn.exec_prepared(b"s5", values).error_field(ord("C"))
+
+    for session in sessions[0], sessions[-1]:
+        assert run(session, b"2020-10-25 02:30 Europe/Berlin") == b"22007"
+        assert run(session, b"2020-10-25 02:30Z") is None
+
+
 def test_long_prepared_texts_leave_room_for_short_ones(small: Cluster, sessions: list[Connection]) -> None:
     prepare = f"PREPARE long AS SELECT length('{'x' * 1_500_000}')"
     errors = within_memory(small.nodes, lambda: [ask(session, prepare).error for session in sessions])
@@ -91,7 +106,7 @@ def test_cursors_that_rest(small: Cluster, sessions: list[Connection], query: st
 
 
 def test_savepoints_of_all_sessions_are_added_up(sessions: list[Connection]) -> None:
-    errors = [ask(session, "BEGIN;" + "SAVEPOINT a;" * 900).error for session in sessions]
+    errors = [ask(session, "BEGIN;" + "SAVEPOINT a;" * 999).error for session in sessions]
     assert set(errors[:30]) == {None} and errors[-1] == "53200"
     assert ask(sessions[-1], "ROLLBACK; BEGIN; SAVEPOINT a").error is None
     assert sessions[0].execute("SELECT %s + 1", [1]).fetchall() == [(2,)]
