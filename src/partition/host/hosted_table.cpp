@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "base/spill_space.h"
+#include "base/unexpected.h"
 #include "partition/clock/client.h"
 #include "partition/clock/closed_time.h"
 #include "partition/table/placement.h"
@@ -145,7 +146,9 @@ Task<bool> HostedTable::find_closed_time() {
     if (tables != closing_tables_) co_return false;
     context_.closed_before = std::max(context_.closed_before, before);
     co_return true;
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    note_if_unexpected(router_.runtime().metrics(), error,
+                       {sqlstate::kUndefinedTable, sqlstate::kUnavailable});
     co_return false;
   }
 }

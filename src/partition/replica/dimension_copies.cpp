@@ -1,5 +1,6 @@
 #include "partition/replica/dimension_copies.h"
 
+#include "base/unexpected.h"
 #include "column/builder.h"
 #include "partition/table/small_dimension.h"
 
@@ -83,7 +84,8 @@ Task<bool> DimensionCopies::fetch(TableId dimension) {
             return with_rows(copy, charged(memory, SmallDimension(*table, from_bytes<Batch>(rows))));
           });
     }
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    note_if_unexpected(router_.runtime().metrics(), error, {sqlstate::kUndefinedTable});
     co_return false;  // As when it has just been dropped, with the views that joined it.
   }
   copy.stamp = answer.stamp;

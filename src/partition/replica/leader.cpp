@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/unexpected.h"
 #include "lsm/rows/keys.h"
 #include "partition/replica/colocated_leaders.h"
 
@@ -486,7 +487,8 @@ Task<std::weak_ptr<const Batch>> Leader::search_for(std::vector<Part> parts) {
   std::vector<lsm::Finding> found;
   try {
     found = co_await offload(context_.runtime, Priority::kIntake, std::move(search));
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    note_if_unexpected(context_.runtime.metrics(), error, {sqlstate::kDamaged, sqlstate::kIo});
     co_return {};  // The senders will try again: with the next leader, if the tree has found damage.
   }
   for (std::span rest = found; Part& part : parts) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/spill_space.h"
+#include "base/unexpected.h"
 #include "partition/clock/client.h"
 #include "partition/replica/colocated_store.h"
 #include "partition/replica/restate.h"
@@ -235,7 +236,9 @@ Task<> Replica::take_over() {
   const Instant began = context_.runtime.now();
   try {
     co_await store_.catch_up();
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    note_if_unexpected(context_.runtime.metrics(), error,
+                       {sqlstate::kDamaged, sqlstate::kIo, sqlstate::kUnavailable});
     co_return;  // The replica is being rebuilt, and another will lead.
   }
   if (const Duration took = context_.runtime.now() - began; took >= 100ms)

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <list>
 
+#include "base/unexpected.h"
 #include "consensus/protocol.h"
 
 namespace millrace::partition {
@@ -207,7 +208,8 @@ class Scatter {
       try {
         const TablePtr table = router_.table(table_);
         for (const auto& [node, partition] : waiting_) router_.inquire_after(*table, node, partition);
-      } catch (const Error&) {
+      } catch (const Error& error) {
+        note_if_unexpected(router_.runtime().metrics(), error, {sqlstate::kUndefinedTable});
         return;  // The table has been dropped, which the attempts will find too.
       }
       look_after(kLookAgainEvery);

@@ -1,6 +1,7 @@
 #include "window/merging/shard_combiner.h"
 
 #include "base/exertion.h"
+#include "base/unexpected.h"
 #include "window/definition/allowance.h"
 namespace millrace::window {
 namespace {
@@ -83,7 +84,8 @@ Task<> ShardCombiner::run() {
     is_woken_ = false;
     try {
       choose_sources();
-    } catch (const Error&) {
+    } catch (const Error& error) {
+      note_if_unexpected(context_.runtime.metrics(), error, {sqlstate::kUndefinedTable});
       tick_at =
           context_.runtime.now() + kTick;  // This node has yet to hear of the table, or it has been dropped.
     }
@@ -176,7 +178,8 @@ Task<> ShardCombiner::follow(size_t index) {
       }
       note_missing();
       if (letter) continue;
-    } catch (const Error&) {
+    } catch (const Error& error) {
+      note_if_unexpected(context_.runtime.metrics(), error, {sqlstate::kUndefinedTable});
       source.asked.clear();  // The table has been dropped.
     }
     co_await sleep(runtime, jittered(runtime, 50ms));

@@ -1,6 +1,7 @@
 #include "window/subscribe/channel.h"
 
 #include "base/handle.h"
+#include "base/unexpected.h"
 #include "window/definition/marks.h"
 #include "window/read/subtotals.h"
 #include "window/source/survey.h"
@@ -149,7 +150,9 @@ Task<> Channel::revise_here() {
             window_version->result,
             Basis{.restated = erasure, .is_whole = window_version->result.status != Status::kIncomplete}));
       }
-    } catch (const Error&) {
+    } catch (const Error& error) {
+      note_if_unexpected(context_.runtime.metrics(), error,
+                         {sqlstate::kUndefinedTable, sqlstate::kUnavailable, sqlstate::kOutOfMemory});
       continue;
     }
     erased = erasure;
