@@ -33,8 +33,9 @@ The real runs are one each, on a host with 50 to 70 runnable processes for 32 co
 | Also the last two | 249M and 79M | 72 and 68 s |
 | Also the second | 165M | 68 s |
 | All | 57M | 1 to 18 s |
+| All, on later code | 163M, of which 7M in the last 20 s | None, from 20 s after the fault |
 
 ## What is left
 
-- A move still has both leaders read their open records once more, and spread leaders cost more than gathered ones for as long as they stay spread.
+- A move still has both leaders read their open records once more, and spread leaders cost more than gathered ones for as long as they stay spread. In the last run the nodes ended on 2.5 cores, and so had not gone back to their one.
 - A node that is short of memory for views still keeps sealed panes only briefly, and a merger that cannot hold its open panes pulls them whole again.
