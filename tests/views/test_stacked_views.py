@@ -125,6 +125,30 @@ def test_a_partition_without_a_majority_makes_it_incomplete(make_cluster: Callab
 
 
 @pytest.mark.slow
+def test_a_long_incomplete_read_waits_for_a_partition_once(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(6)
+    cluster.form()
+    meters = Meters(cluster[0], view=False, partitions=2)
+    stack(cluster[0], "quarters", f"TUMBLE({meters.table}, ts, '15 minutes')")
+    stack(cluster[0], "hourly", "TUMBLE(quarters, window_start, '1 hour')")
+    stack(cluster[0], "daily", "TUMBLE(hourly, window_start, '1 day')")
+    meters.save(*(reading(meter, -900 * age) for meter in range(10) for age in range(672)),
+                feed="f", progress=at(0))
+    cluster.await_health()
+    held = cluster[0].sql("SELECT node FROM millrace.replicas WHERE partition_id = 1")
+    reader = next(node for node in cluster.nodes if (node.address,) not in held)
+    assert reader.sql("SELECT sum(kw) FROM daily") == [(6720,)]
+    for node in cluster.nodes:
+        if (node.address,) in held:
+            node.kill()
+    options = "-c millrace.allow_incomplete=on -c statement_timeout=30s"
+    [(left,)] = reader.sql("SELECT sum(kw) FROM quarters", options=options)
+    assert 0 < left < 6720
+    assert reader.sql("SELECT window_status, sum(kw) FROM daily GROUP BY 1", options=options) == [
+        ("incomplete", left)]
+
+
+@pytest.mark.slow
 def test_a_month_outlives_its_records_hours_and_days(
         cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     """All of it is past the retentions by the wall clock, so only the holds keep anything."""

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "partition/table/table.h"
 
 namespace millrace::window {
 
@@ -24,6 +25,8 @@ struct ReadDemands {
   std::optional<Required> required;
   bool prefers_records = false;                // To the mergers' panes and to saved windows.
   std::shared_ptr<const Subtotals> subtotals;  // Of the view, if it has any here.
+  // Under allow_incomplete, those that the read has already waited for in vain, in order.
+  std::vector<partition::PartitionId> missing;
 };
 
 }  // namespace millrace::window

@@ -140,6 +140,7 @@ WindowReader::WindowReader(const Context& context, SharedView view, ReadRequest 
 
 void WindowReader::serve_as_source(ReadDemands demands) {
   demands_ = std::move(demands);
+  recomputation_.leave_out(demands_.missing);
   if (demands_.required) demands_.required->is_for_subscriber = false;
   is_source_ = sources_.prefers_saved = true;
   if (!demands_.prefers_records) return;
@@ -148,6 +149,8 @@ void WindowReader::serve_as_source(ReadDemands demands) {
 }
 
 Duration WindowReader::clock_patience() const {
+  if (std::ranges::binary_search(demands_.missing, context_.router.table(view_->table())->partition_ids()[0]))
+    return 0s;
   return request_.allow_incomplete ? kIncompleteClockPatience : kClockPatience;
 }
 
@@ -189,7 +192,7 @@ Task<> WindowReader::find_pending() {
   const uint32_t done = clock_.marks.restatements.done;
   const Survey found = co_await survey_changes(
       context_, table->id, confirmed_for(*view_->def), done, needs_all ? kWatchPatience : kWatchInterval,
-      demands_.required ? demands_.required->watermark : kBeginningOfTime);
+      demands_.required ? demands_.required->watermark : kBeginningOfTime, demands_.missing);
   if (needs_all && !found.missing.empty()) {
     left_out_ = partition::unreachable(*table, found.missing);
     if (!request_.allow_incomplete) throw Error(*left_out_);

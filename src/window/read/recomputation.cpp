@@ -436,6 +436,7 @@ Task<> Recomputation::load(TimeRange needed, const partition::ClockState& marks)
 // Nothing if it is too much.
 Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(SharedPaneSet set, TimeRange part,
                                                                       const partition::ClockState& marks) {
+  if (!missing_.empty()) options_.of_source.missing = missing_;
   if (source_) co_return co_await source_->pull(std::move(set), part, slice_, marks, options_.of_source);
   // A deposed leader would lack late records of any time.
   const partition::ReadLevel level{.confirmed = true,

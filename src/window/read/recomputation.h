@@ -51,6 +51,8 @@ class Recomputation {
   Task<std::optional<TimeRange>> find_records(TimeRange range, Timestamp sealed_through = kBeginningOfTime);
   // Narrows `ends` to the windows that may have records.
   Task<TimeRange> skip_empty(TimeRange ends, const partition::ClockState& marks);
+  // Throws unless results may be incomplete.
+  void leave_out(std::vector<partition::PartitionId> missing);
   // The partitions left out so far.
   const std::vector<partition::PartitionId>& missing() const { return missing_; }
   // Whether those or anything else has made its results incomplete, and what it has done without.
@@ -80,7 +82,6 @@ class Recomputation {
   Task<> load(TimeRange needed, const partition::ClockState& marks);
   Task<std::optional<std::vector<PackedPane>>> pull_part(SharedPaneSet set, TimeRange part,
                                                          const partition::ClockState& marks);
-  void leave_out(std::vector<partition::PartitionId> missing);
 
   const Context& context_;
   SharedView view_;

@@ -1,5 +1,7 @@
 #include "window/source/survey.h"
 
+#include "window/source/pull.h"
+
 #include "partition/routing/agents.h"
 
 namespace millrace::window {
@@ -66,16 +68,20 @@ Task<Survey> shared_survey(const Context& context, SurveyRecords request, Durati
 }
 
 Task<Survey> survey_changes(const Context& context, partition::TableId table, partition::ReadLevel level,
-                            uint32_t number, Duration patience, Timestamp seal) {
+                            uint32_t number, Duration patience, Timestamp seal,
+                            std::vector<partition::PartitionId> given_up) {
   level.confirmed = true;
   level.sealed_through = seal;
-  return survey(context,
-                {table,
-                 context.router.table(table)->partition_ids(),
-                 {kEndOfTime - 1us, kEndOfTime},
-                 std::move(level),
-                 number},
-                patience);
+  Survey found = co_await survey(context,
+                                 {table,
+                                  without(context.router.table(table)->partition_ids(), given_up),
+                                  {kEndOfTime - 1us, kEndOfTime},
+                                  std::move(level),
+                                  number},
+                                 patience);
+  found.missing.insert(found.missing.end(), given_up.begin(), given_up.end());
+  std::ranges::sort(found.missing);
+  co_return found;
 }
 
 }  // namespace millrace::window

@@ -22,7 +22,8 @@ inline partition::ReadLevel confirmed_for(const catalog::ViewDef& view) {
 // Finds all the changes after restatement `number` that were acknowledged before the call, or before their
 // partition was sealed through `seal`. Those of small dimensions are waited for as `level` says.
 Task<Survey> survey_changes(const Context& context, partition::TableId table, partition::ReadLevel level,
-                            uint32_t number, Duration patience, Timestamp seal = kBeginningOfTime);
+                            uint32_t number, Duration patience, Timestamp seal = kBeginningOfTime,
+                            std::vector<partition::PartitionId> given_up = {});
 // The same, shared with all on this node who ask alike, as the views of one kind of window do after a
 // restatement. It may wait for one that is under way first.
 Task<Survey> shared_survey(const Context& context, SurveyRecords request, Duration patience);
