@@ -136,7 +136,10 @@ class TableSaver {
   }
 
   Task<Result<Redirects>> copy_from(Address node, PartitionId partition) {
-    SavePartition request{catalog_.cluster, table_->id, partition};
+    SavePartition request{.cluster = catalog_.cluster,
+                          .table = table_->id,
+                          .partition = partition,
+                          .saves_dropped_receipts = true};
     for (const partition::TablePtr& table : with_colocated())
       request.columns[table->id] = table->schema.size();
     const auto previous = saving_.previous.find(table_->id);

@@ -40,6 +40,8 @@ struct SavePartition {
   std::map<partition::TableId, uint32_t> columns;
   std::optional<SavedPartition> previous;  // From the same log.
   Access access;
+  Since<7> since_7;
+  bool saves_dropped_receipts = false;  // The command of 0.5.0 gets a catalog without them.
 
   Permission permission() const { return {Right::kAdmin}; }
 };
