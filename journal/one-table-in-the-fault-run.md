@@ -23,6 +23,7 @@ The price is that no read overlaps a change, and that a change in an outage wait
 
 ## Wrong guesses
 
-- Retention did not move in the first four runs. A change keeps one longest window of records before it for 20 s, and too little was due. Each phase now makes over a day due.
+- Retention did not move in the first four runs. A change keeps one longest window of records before it for 20 s, and too little was due. Making 27 hours due passed a dozen runs, and then one waited in vain until its end.
+  Clocks have gone back by a whole day, so a local day counts as 48 hours. Under constant changes, three clusters kept 48.2 to 48.5 hours of due records. Each phase now makes over 50 due.
 - Only `57P03` was to excuse a restore. One node's full disk fails it with `58030` and that node's name, which is excused only during that fault.
 - The restore was to go into one node, but a cluster needs three.

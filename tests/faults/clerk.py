@@ -22,7 +22,7 @@ ZONES = ["", "Europe/Berlin", "Asia/Kolkata", "America/New_York"]
 RELATIONS = [*TABLES, "metered_aside", *(view.name for view in VIEWS)]
 CHANGES = ["advance", "advance", "add_late_record", "send_versions", "update", "delete", "replay", "rewire",
            "move_feeder", "erase_past", "erase_meter", "replace_views", "change_retention", "back_up"]
-HELD_BY_CHANGES_H = 27   # Of the records that are due, changes keep one longest window, in whole hours.
+HELD_BY_CHANGES_H = 50   # Changes keep one window of the records that are due, and a local day counts as two.
 REST_S = 30   # Between two changes of one definition, since one that was given up may still be on its way.
 
 Row = tuple[int, int, int]
@@ -173,7 +173,7 @@ class Clerk(Inspector):
         self.write("districts", [(feeder, FIRST, feeder) for feeder in range(1, FEEDERS)])
         for meter in range(METERS):
             self.install(meter)
-            self.advance(hours=20)
+            self.advance(hours=30)
         return True
 
     def advance(self, hours: int = 6) -> bool:
