@@ -14,7 +14,8 @@ bool will_do(const SharedSnapshots::Taken& earlier, const SharedSnapshots::Taken
              const PullPanes& request) {
   const auto partition = &partition::Snapshot::partition;
   return earlier.next_id == latest.next_id && earlier.level.sealed_through >= latest.level.sealed_through &&
-         earlier.level.restated >= latest.level.restated && (earlier.level.joins || !latest.level.joins) &&
+         earlier.level.restated >= latest.level.restated &&
+         std::ranges::includes(earlier.level.dimensions, latest.level.dimensions) &&
          std::ranges::equal(earlier.views, latest.views, {}, partition, partition) &&
          std::ranges::none_of(request.sets, [&](const PanesWanted& set) {
            return is_ahead_of(set.held.positions, earlier.views);
