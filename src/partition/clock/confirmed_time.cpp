@@ -47,7 +47,11 @@ std::optional<Timestamp> ConfirmedTime::to_record() const {
 }
 
 void SteadyTime::advance(const Moment& moment) {
-  if (at(moment) == moment.cluster_time || time_.has_records_of(at(moment))) confirmed_at_ = moment.now;
+  const Timestamp time = at(moment);
+  // Records that are within the lateness by the cluster's time too do not tell a leap from an outage.
+  const bool is_contradicted =
+      time_.has_records_of(time) && time < moment.cluster_time - moment.options.lateness;
+  if (time == moment.cluster_time || is_contradicted) confirmed_at_ = moment.now;
   if (moment.now - confirmed_at_ >= kLeapBelievedAfter) time_ = {std::nullopt, moment.now};
   time_.advance(moment);
 }

@@ -192,6 +192,20 @@ TEST_F(CutoffTest, TheWatermarkFollowsNoLeapThatRecordsContradict) {
   EXPECT_EQ(marks().watermark, kSeal + 61min - moment_.options.lateness);
 }
 
+TEST_F(CutoffTest, RecordsWithinTheLatenessDoNotKeepTheWatermarkBehindAfterAnOutage) {
+  moment_.options.lateness = 20min;
+  wait(1min);
+  moment_.cluster_time += 14min;
+  for (int minutes = 0; minutes < 12; ++minutes) {
+    keeper_->hear(
+        {.feed = "north", .opens = true, .active = true, .event_time = moment_.cluster_time - 15min},
+        moment_);
+    keeper_->hear({.feed = "north", .active = true, .caught_up_ago = 0s}, moment_);
+    wait(1min);
+  }
+  EXPECT_EQ(marks().watermark, moment_.cluster_time - 21min);
+}
+
 TEST_F(CutoffTest, AfterALongOutageTheFirstRecordsTakeTheWatermarkToThePresent) {
   moment_.options.idle_advance = 1s;
   wait(1min, 1min);
