@@ -17,9 +17,11 @@ Only the last was built, and its delay was not measured.
 
 ## Keeping the log out of the way
 
-[The first design](audit-log.md) feared three cases. Each is met without an exception.
+[The first design](audit-log.md) feared three cases.
 
-- **Full disks.** Administrators' rows may use the last 32 MiB, so their `DROP` is refused only if nothing can be written. A change waits only for its own sections, and a refused section no longer holds up the others.
+- **Full disks.** Administrators' rows may use the last 32 MiB. A change waits only for its own sections, and a refused section no longer holds up the others.
+  At first a change was refused if its row found no room. A model tester showed that nobody could then drop a table, shorten a retention or revoke a token, all of which 0.5.0 allows.
+  So such a change goes on, and a crash can still lose its row. Mending that needs room that is set apart for the log beforehand.
 - **No majority of the catalog.** `UPDATE` must go on, so other nodes stand in for the keepers. Readers have always asked every node, also in 0.5.0.
 - **A lone survivor.** Keepers that are lost or given up do not count, so one disk does, as for the catalog itself.
 

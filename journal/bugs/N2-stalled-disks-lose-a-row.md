@@ -11,3 +11,5 @@
 **Cost.** One more round of syncs for each change.
 
 **Test.** `AuditLogTest.AChangeWaitsForDisksThatStall` and `access/test_no_change_without_a_row.py`.
+
+**Open** for full disks, where the refusal was worse than the bug. `test_the_row_of_a_change_on_full_disks_outlives_a_crash` is expected to fail.

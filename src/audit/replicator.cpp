@@ -14,6 +14,11 @@ constexpr Duration kRetryPauseMin = 250ms;
 constexpr Duration kRetryPauseMax = 4s;
 constexpr Duration kChangePatience = 8s;  // As long as a write waits for a majority.
 
+// Its code is that of any failed disk call.
+bool tells_of_full_disk(const Error& error) {
+  return error.message().contains("no room") || error.message().contains(std::strerror(ENOSPC));
+}
+
 size_t copies_needed(const catalog::State& state) {
   const auto is_left = [&](const Address& keeper) {
     const catalog::NodeDef* node = state.find_node(keeper);
@@ -128,13 +133,14 @@ Task<> Replicator::require_saved(std::set<Section> sections) {
     if (sections.contains(id.section)) wanted[id] = events.size();
   }
   const Instant deadline = runtime_.now() + kChangePatience;
+  const uint64_t written = written_;
   for (Instant retry_at = runtime_.now() + kRetryPauseMin;; co_await progress_.wait_until(retry_at)) {
     const size_t needed = copies_needed(*catalog_.state());
     size_t copies = 0;
     size_t expected = 0;
     for (const auto& [node, holder] : holders_) {
       const bool has_all = holder->has(wanted);
-      copies += has_all ? 1 : 0;
+      copies += has_all || (holder->is_full && holder->failed_after >= written) ? 1 : 0;
       expected += has_all || !holder->is_failing ? 1 : 0;
     }
     if (copies >= needed) co_return;
@@ -292,6 +298,7 @@ Task<> Replicator::keep_sending(Address node, Holder& holder) {
       holder.is_failing = false;
       continue;
     } catch (const Error& error) {
+      holder.is_full = tells_of_full_disk(error);
       if (!holder.is_failing && !holder.due.empty())
         spdlog::info("the audit log's copy on node {} is behind: {}", node, error.message());
     }

@@ -138,7 +138,7 @@ uint64_t Store::append(SegmentId id, uint64_t offset, const Bytes& events) {
   const Extent added = extent_of(events);
   if (added.bytes != events.size()) throw Error(sqlstate::kDamaged, "events for {} are damaged", path_of(id));
 
-  // An administrator must be able to drop what fills the disk.
+  // So an administrator who drops what fills the disk leaves a row.
   require_room(disk_, events.size(), id.section == Section::kAdministration ? 0 : kFreeBytesMin);
   if (inventory_->empty()) disk_.make_directory(kFolder);
   // Also what is there already, since an earlier process may not have synced it.

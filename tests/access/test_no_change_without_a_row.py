@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness.cluster import Cluster, eventually
+from harness.known import known_issue, where_it_shows
 from harness.logins import basic
 from harness.shims import form_with_shims, set_shims
 from harness.staff import Staff
@@ -41,6 +42,34 @@ def test_an_administrator_drops_what_fills_the_disks(make_cluster: Callable[...,
     eventually(lambda: staff.refusal("DROP TABLE IF EXISTS places") is None)
     assert sum(any(b"DROP TABLE" in path.read_bytes() for path in node.data.glob("audit/*"))
                for node in cluster.nodes) >= 2
+
+
+def drop_on_full_disks(cluster: Cluster) -> Staff:
+    form_with_shims(cluster)
+    staff = Staff(cluster)
+    set_shims(cluster.nodes, "free_bytes", 1)
+    eventually(lambda: staff.refusal("DROP TABLE IF EXISTS places") is None, 30)
+    return staff
+
+
+def test_a_change_on_full_disks_gets_its_row_once_there_is_room(make_cluster: Callable[..., Cluster]) -> None:
+    staff = drop_on_full_disks(cluster := make_cluster())
+    set_shims(cluster.nodes, "free_bytes", 1 << 40)
+    eventually(lambda: any(b"DROP TABLE" in path.read_bytes() for path in cluster[1].data.glob("audit/*")))
+    assert staff.audited("outcome", "action = 'DROP TABLE' AND outcome = 'ok'")
+
+
+@known_issue("N2: a row that full disks have refused is lost with its node")
+def test_the_row_of_a_change_on_full_disks_outlives_a_crash(make_cluster: Callable[..., Cluster]) -> None:
+    staff = drop_on_full_disks(cluster := make_cluster())
+    cluster[0].kill()
+    set_shims(cluster.nodes, "free_bytes", 1 << 40)
+    cluster[0].start()
+    login = basic("root", "root")
+    eventually(lambda: cluster[0].http("/v1/sql", "TABLE millrace.audit_log", login).status == 200)
+    rows = staff.audited("outcome", "action = 'DROP TABLE'")
+    with where_it_shows():
+        assert rows
 
 
 def test_a_correction_by_version_has_a_row(cluster: Cluster, tmp_path: Path) -> None:
