@@ -3,12 +3,12 @@
 import re
 import time
 from collections.abc import Callable, Iterator
-from contextlib import closing
+from contextlib import closing, contextmanager
 from itertools import combinations
 
 import pytest
 
-from harness.cluster import Cluster, Port
+from harness.cluster import Cluster, Port, eventually
 from faults.network import Link, Network
 from harness.meters import Meters, at, next_with, reading, subscribe
 
@@ -37,9 +37,9 @@ def ways_to_part_a_merger_from_a_leader(cluster: Cluster) -> Iterator[tuple[set[
                 for group in groups.values()))
 
 
-@pytest.mark.slow
-def test_finals_come_from_a_merger_three_hops_from_a_leader(make_cluster: Callable[..., Cluster]) -> None:
-    cluster, fronts = make_cluster(SIZE), [Port() for _ in range(SIZE)]
+@contextmanager
+def behind_proxies(cluster: Cluster) -> Iterator[Network]:
+    fronts = [Port() for _ in cluster.nodes]
     backs = [int(node.address.split(":")[1]) for node in cluster.nodes]
     for node, front in zip(cluster.nodes, fronts):
         node.address = str(front)
@@ -50,6 +50,13 @@ def test_finals_come_from_a_merger_three_hops_from_a_leader(make_cluster: Callab
         return {number: node.process.pid for number, node in enumerate(cluster.nodes) if node.process}
 
     with closing(Network([front.number for front in fronts], backs, pids)) as network:
+        yield network
+
+
+@pytest.mark.slow
+def test_finals_come_from_a_merger_three_hops_from_a_leader(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(SIZE)
+    with behind_proxies(cluster) as network:
         cluster.form()
         meters = Meters(cluster[0], partitions=8)
         cluster.await_health()
@@ -66,3 +73,19 @@ def test_finals_come_from_a_merger_three_hops_from_a_leader(make_cluster: Callab
                     assert time.monotonic() < deadline, "no final"
             finally:
                 network.cuts.clear()
+
+
+@pytest.mark.parametrize("ends", [(0, 1), (1, 2)])
+def test_a_large_reference_table_is_changed_at_both_ends_of_a_cut(make_cluster: Callable[..., Cluster],
+                                                                  ends: Link) -> None:
+    cluster = make_cluster()
+    with behind_proxies(cluster) as network:
+        cluster.form()
+        cluster[0].sql("CREATE TABLE t AS SELECT id, md5(id::text) FROM generate_series(0, 5000) id")
+        network.cuts.append({ends, (ends[1], ends[0])})
+        try:
+            for end in ends:
+                change = f"DELETE FROM t WHERE id = {end}"
+                eventually(lambda: cluster[end].http("/v1/sql", change).status == 200, 30)
+        finally:
+            network.cuts.clear()

@@ -17,6 +17,7 @@ class PieceSize {
   size_t bytes() const { return bytes_; }
   void note_time(Duration taken) {
     if (taken < 250ms) bytes_ = std::min(2 * bytes_, kBytesMax);
+    if (taken > 1s) *this = {};
   }
 
  private:

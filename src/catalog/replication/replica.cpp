@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/access/fence.h"
-#include "catalog/replication/parcels.h"
 #include "partition/table/placement.h"
 
 namespace millrace::catalog {
@@ -15,6 +14,7 @@ constexpr size_t kOutcomesKept = 4096;
 // Between two rounds of updates, so that a burst of changes costs the cluster a bounded number of messages.
 constexpr Duration kPausePerNode = 100us;
 constexpr Duration kGatherPatience = 500ms;
+constexpr Duration kPieceSizeLifetime = 10s;  // Links can get slower.
 
 consensus::GroupOptions options_in(const State& state) {
   auto options = partition::group_options(state.keepers, state.keeper_history, state.first_lineages);
@@ -73,8 +73,10 @@ Task<CatalogReplica::Verdict> CatalogReplica::propose(Proposal proposal, Address
   pending->second.is_statement = is_statement;
   pending->second.judged_at = judged_at;
   Bytes change = to_stored(proposal.change);
+  if (rpc_.runtime().now() > piece_size_until_) piece_size_ = {};
   // The log itself refuses one that is too large.
-  if (change.size() > kWholeBytesMax && change.size() <= consensus::Group::kCommandBytesMax) {
+  if (change.size() > std::max(kWholeBytesMax, piece_size_.bytes()) &&
+      change.size() <= consensus::Group::kCommandBytesMax) {
     large_changes_.emplace_back(proposal.id, std::move(change));
     large_change_came_.notify();
   } else {
@@ -112,10 +114,9 @@ Task<> CatalogReplica::log_large_changes() {
 
 Task<> CatalogReplica::log_in_pieces(uint64_t id, Bytes change) {
   std::string_view rest = change.view();
-  PieceSize size;
   for (uint32_t index = 0; !rest.empty(); ++index) {
     const Instant began = rpc_.runtime().now();
-    const std::string_view bytes = rest.substr(0, size.bytes());
+    const std::string_view bytes = rest.substr(0, piece_size_.bytes());
     rest.remove_prefix(bytes.size());
     const uint32_t count = index + (rest.empty() ? 1 : 2);  // At least.
     // Smaller changes overtake it, and one of them may be its sender's second try.
@@ -126,7 +127,8 @@ Task<> CatalogReplica::log_in_pieces(uint64_t id, Bytes change) {
       pending_.erase(id);
       co_return;
     }
-    size.note_time(rpc_.runtime().now() - began);
+    if (bytes.size() == piece_size_.bytes()) piece_size_.note_time(rpc_.runtime().now() - began);
+    piece_size_until_ = rpc_.runtime().now() + kPieceSizeLifetime;
   }
 }
 

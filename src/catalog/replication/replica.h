@@ -3,6 +3,7 @@
 
 #include "catalog/replication/announcer.h"
 #include "catalog/replication/copy.h"
+#include "catalog/replication/parcels.h"
 #include "catalog/replication/stale_requests.h"
 #include "consensus/small_group.h"
 
@@ -110,6 +111,8 @@ class CatalogReplica : private consensus::SmallMachine {
   consensus::Term proven_loss_ = 0;
   std::map<uint64_t, Pending> pending_;                   // By id.
   std::deque<std::pair<uint64_t, Bytes>> large_changes_;  // Pending, and not begun.
+  PieceSize piece_size_;
+  Instant piece_size_until_;
   Signal large_change_came_{rpc_.runtime()};
   consensus::SmallGroup group_;
   TaskScope leading_;

@@ -114,12 +114,22 @@ class SpillingWindows : public Stream {
   }
 
  private:
+  // Reads go on with full disks, within the memory for queries.
+  static PagePtr spill_or_charge(const MemoryPtr& memory, const Batch& rows) {
+    try {
+      return spill(memory, rows);
+    } catch (const Error& error) {
+      if (!error.is(code::kDiskFull) && !error.is(sqlstate::kIo)) throw;
+      return std::make_shared<Page>(memory, to_bytes(rows), Page::Place::kMemory);
+    }
+  }
+
   static Pages spill_backwards(const MemoryPtr& memory, const Batch& rows) {
     const size_t page_rows =
         1 + rows.rows * memory->batch_bytes_max(rows.columns.size()) / rows.memory_bytes();
     Pages pages;
     for (size_t first = 0; first < rows.rows; first += page_rows)
-      pages.push_back(spill(memory, rows.slice(first, std::min(first + page_rows, rows.rows))));
+      pages.push_back(spill_or_charge(memory, rows.slice(first, std::min(first + page_rows, rows.rows))));
     std::ranges::reverse(pages);
     return pages;
   }
