@@ -13,7 +13,7 @@ from itertools import count
 
 from .actor import Actor, Run, now_ms
 from .client import time_of, time_text
-from .grid import CREATE_GRID, DAY_MS, HOUR_MS, TABLES, VIEWS, Grid, Windows
+from .grid import CREATE_GRID, DAY_MS, ERASED_FROM, HOUR_MS, TABLES, VIEWS, Grid, Windows
 from .history import GridRead, GridWindow
 
 FIRST = time_of("2015-10-22T00:00Z")   # Europe's clocks go back three days later.
@@ -21,7 +21,8 @@ METERS, FEEDERS, VALUES = 5, 4, 1000
 ZONES = ["", "Europe/Berlin", "Asia/Kolkata", "America/New_York"]
 RELATIONS = [*TABLES, "metered_aside", *(view.name for view in VIEWS)]
 CHANGES = ["advance", "advance", "add_late_record", "send_versions", "update", "delete", "replay", "rewire",
-           "move_feeder", "erase_past", "erase_meter", "replace_views", "change_retention", "back_up"]
+           "move_feeder", "reload_wiring", "erase_past", "erase_meter", "replace_views", "change_retention",
+           "back_up"]
 HELD_BY_CHANGES_H = 50   # Changes keep one window of the records that are due, and a local day counts as two.
 REST_S = 30   # Between two changes of one definition, since one that was given up may still be on its way.
 
@@ -72,7 +73,7 @@ class Clerk(Inspector):
     """
 
     def __init__(self, run: Run, name: str) -> None:
-        """Returns once the grid has its tables and views."""
+        """Returns once the grid has records. So no fault delays the first rows ahead of the clock."""
         super().__init__(run, name, Grid())
         self.now = FIRST
         self.meters = list[int]()
@@ -83,9 +84,9 @@ class Clerk(Inspector):
         self.backups: list[tuple[str, Grid]] = []   # Their names, and what a restore of each must give.
         for statement in CREATE_GRID:
             self.insist(statement)
+        self.make("begin")
 
     def __call__(self) -> None:
-        self.make("begin")
         [sweeper] = self.run.start([Sweeper(self.run, "sweeper")])
         for change in self.deal():
             self.make(change)
@@ -224,6 +225,13 @@ class Clerk(Inspector):
     def move_feeder(self) -> bool:
         return self.change_dimension("districts", self.random.randrange(FEEDERS))
 
+    def reload_wiring(self) -> bool:
+        """A new version with the old value may reach expiring records too, and must not keep those."""
+        ts, feeder = min(self.grid.tables["wiring"][self.meters[0]].items())
+        if ts < self.now:
+            self.write("wiring", [(self.meters[0], ts, feeder)])
+        return True
+
     def change_dimension(self, table: str, key: int) -> bool:
         """Cancels rows, or amends one, announces one or backdates one, also to where no records are left."""
         if self.random.random() < 0.2:
@@ -250,9 +258,19 @@ class Clerk(Inspector):
                for key, start, *_ in self.grid.rows("meter_hours")):
             return False
         bound = f", before => '{time_text(int(before))}'" if before < math.inf else ""
-        self.insist(f"CALL erase('metered', '{json.dumps({'id': meter})}'{bound})")
+        call = f"CALL erase('metered', '{json.dumps({'id': meter})}'{bound})"
+        if is_repeated := self.attempt(self.any_node(), call) is None:
+            self.insist(call)
+        latest = {table: max(self.grid.tables[table][meter]) for table in ERASED_FROM}
         for grid in self.grid, *(grid for _, grid in self.backups):
             grid.erase(meter, before)
+        if is_repeated or before < math.inf:   # A call that was given up could still take the next rows.
+            return True
+        # The key's later rows are saved, even where it has just lost one.
+        self.grid.erased_before[meter] = now_ms() + 60_000
+        for table, ts in latest.items():
+            if ts > self.grid.erased_before[meter]:
+                self.write(table, [(meter, ts, 1), (meter, ts - 1, 1)])
         return True
 
     def vacuum(self) -> bool:
@@ -276,7 +294,7 @@ class Clerk(Inspector):
         if not self.grid.expiring_before:
             first = min(ts for _, ts, _ in self.grid.rows("metered")) // HOUR_MS + HELD_BY_CHANGES_H
             last = (self.now - DAY_MS) // HOUR_MS
-            if first >= last:
+            if first >= last or (self.grid.retained_from and self.run.load_over.is_set()):
                 return False
             due = self.random.randint(first + 1, last) * HOUR_MS
             self.grid.expiring_before = due + HOUR_MS
