@@ -83,6 +83,11 @@ void Recomputation::start_over(const SharedView& view) {
   charge_.set(0);
 }
 
+void Recomputation::begin_slices() {
+  sliced_read_ = context_.runtime.random() | 1;
+  sliced_as_of_.reset();
+}
+
 void Recomputation::leave_out(std::vector<partition::PartitionId> missing) {
   if (missing.empty()) return;
   if (!options_.allow_incomplete)
@@ -230,6 +235,7 @@ Task<Chunk> Recomputation::sweep(TimeRange some, const partition::ClockState& ma
 
 // `some` is one window. Its rows must still fit, but those are few if it has a HAVING.
 Task<Chunk> Recomputation::sweep_in_slices(TimeRange some, const partition::ClockState& marks) {
+  begin_slices();
   std::vector<WindowResult> slices;
   Charge charge(context_);
   size_t bytes = 0;
@@ -253,6 +259,7 @@ Task<Chunk> Recomputation::sweep_in_slices(TimeRange some, const partition::Cloc
 }
 
 Task<Recomputation::Part> Recomputation::take_part(TimeRange window, partition::ClockState marks) {
+  if (sliced_read_ == 0) begin_slices();
   for (slice_.count = std::max(slice_.count, 4U);; slice_.count *= 4) {
     try {
       Part part = co_await (view_->ranking ? sweep_part_of_top(window, marks) : sweep_part(window, marks));
@@ -290,6 +297,7 @@ Task<SharedWindowVersion> Recomputation::spool_parts(TimeRange window, const par
   WindowVersion window_version{
       .result = {window, window.end <= marks.seal() ? Status::kFinal : Status::kProvisional}, .spool = spool};
   annotate(window_version.result, marks);
+  begin_slices();
   ranked_ = {};
   ranked_records_.clear();
   const size_t page_rows = 2 * Piece::kPageRows / slice_.count;
@@ -445,17 +453,25 @@ Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(SharedPane
   const partition::TablePtr table = context_.router.table(view_->table());
   Pull request{{table->id, PullTerms::Purpose::kOnce, slice_, level, Priority::kScan},
                {{std::move(set), part}}};
+  if (slice_.count > 1 && active_layout() >= 7 && request.sets[0].set->can_regroup(*table)) {
+    request.terms.sliced_read = sliced_read_;
+    request.terms.as_of = sliced_as_of_;
+    request.terms.level.sealed_through = marks.seal();  // The first snapshots serve all the window.
+  }
   Pulled pulled;
   do {
     request.terms.is_apart = is_slow_;
     pulled = co_await pull(context_, request, without(table->partition_ids(), missing_), kPatience);
   } while (pulled.sets[0].is_slow && !std::exchange(is_slow_, true));
   leave_out(pulled.missing);
+  if (!pulled.is_consistent && request.terms.as_of)
+    throw Error(kClockMoved, "a large window of view \"{}\" changed while it was read", view_->def->name);
   if (!pulled.is_consistent) throw loss_during_read(*view_);
   if (pulled.cutoff > part.begin)
     throw Error(kClockMoved, "retention has passed part of view \"{}\"", view_->def->name);
   if (pulled.sets[0].error) throw Error(*pulled.sets[0].error);
   if (pulled.sets[0].is_too_much) co_return std::nullopt;
+  if (!sliced_as_of_) sliced_as_of_ = std::move(pulled.sets[0].changes.positions);
   co_return std::move(pulled.sets[0].panes);
 }
 

@@ -69,6 +69,7 @@ class Recomputation {
   };
 
   void start_over(const SharedView& view);
+  void begin_slices();
   void annotate(WindowResult& result, const partition::ClockState& marks) const;
   SharedWindowVersion failed(WindowResult result, const partition::ClockState& marks) const;
   Task<Chunk> sweep(TimeRange some, const partition::ClockState& marks);
@@ -99,6 +100,9 @@ class Recomputation {
 
   // The groups that the store is for. A window with too many for this node is computed a part at a time.
   Shard slice_;
+  // As in PullTerms, for all the slices of one window.
+  uint64_t sliced_read_ = 0;
+  std::optional<ChangePositions> sliced_as_of_;
   Batch last_key_;                     // That take_part() has given.
   Ranking::Progress ranked_;           // The same for a top.
   std::set<uint64_t> ranked_records_;  // How many records the window had in each scan for those ranks.

@@ -158,7 +158,11 @@ Task<std::vector<partition::Snapshot>> PaneCache::read(const PullPanes& request,
   // A leader that has been deposed may not know it yet.
   for (const PanesWanted& set : request.sets)
     reply.is_consistent &= !is_ahead_of(set.held.positions, views.served);
-  if (terms.as_of) reply.is_consistent &= kept_.go_back(terms.table, *terms.as_of, views.served);
+  if (terms.sliced_read != 0) {
+    reply.is_consistent &= sliced_.go_back(request, views.served);
+  } else if (terms.as_of) {
+    reply.is_consistent &= kept_.go_back(terms.table, *terms.as_of, views.served);
+  }
   co_return std::move(views.served);
 }
 
@@ -206,6 +210,9 @@ Task<> PaneCache::answer_once(const PullPanes& request, std::span<const Known> s
     if (pass.is_too_much) continue;
     for (SplitPane& pane : pass.panes) found.panes.push_back(std::move(pane[terms.shard.index]));
   }
+  if (terms.sliced_read == 0) co_return;
+  sliced_.keep(terms.sliced_read, reading.views);
+  for (PanesFound& found : reply.sets) found.changes.positions = positions_of(reading.views);
 }
 
 std::optional<PanesFound> PaneCache::refusal(const PullTerms& terms, PaneSetId set) const {

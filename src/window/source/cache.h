@@ -9,6 +9,7 @@
 #include "window/source/kept_snapshots.h"
 #include "window/source/local_panes.h"
 #include "window/source/shared_snapshots.h"
+#include "window/source/sliced_reads.h"
 
 namespace millrace::window {
 
@@ -151,6 +152,7 @@ class PaneCache {
   std::list<Seal> sealing_;
   KeptSnapshots kept_{context_.runtime};
   SharedSnapshots shared_{context_.runtime};
+  SlicedReads sliced_{context_.runtime};
   Growth growth_;
   Turns long_scans_;
   Turns long_scans_apart_;

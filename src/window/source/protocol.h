@@ -141,6 +141,8 @@ struct PullTerms {
   Since<7> since_7;
   // If it is confirmed, leaders wait a moment for the other shards' pulls, and answer all from one snapshot.
   bool together = false;
+  // With kOnce and one set, unless zero: see SlicedReads. `as_of` has the positions of its first answer.
+  uint64_t sliced_read = 0;
 };
 
 // One shard of some pane sets, combined over the partitions that the node leads.

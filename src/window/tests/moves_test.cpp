@@ -138,5 +138,31 @@ TEST_F(Moves, WindowsComeFromTheRecordsIfTheShardsNeverMeet) {
   EXPECT_GT(metric("window_recomputations_total"), 0);
 }
 
+using LargeMoves = ClusterTest;
+
+TEST_F(LargeMoves, AWindowThatIsComputedInSlicesCountsEachRecordOnce) {
+  constexpr int32_t kGroups = 100'000;
+  form(3, 1, {.allowed_lateness = std::nullopt}, size_t{32} << 20);
+  for (int32_t first = 0; first < kGroups; first += 2000) {
+    std::vector<Record> many;
+    for (int32_t meter = first; meter < first + 2000; ++meter)
+      many.push_back({meter, kBegin + meter * 1us, meter, {}, meter});
+    write(many, {});
+  }
+  write({}, kBegin + 1h);
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"district"}});
+  const std::unique_ptr<Reading> reading = nodes[0].windows->read({.view = view.def, .in_parts = true});
+  int64_t counted = 0;
+  size_t parts = 0;
+  while (const std::optional<WindowResult> part = world->run(reading->next())) {
+    for (const int64_t count : part->rows.columns[1].as<int64_t>()) counted += count;
+    Record moved = records[parts];
+    moved.district += kGroups;
+    edit(parts++, moved);
+  }
+  EXPECT_GT(parts, 1);
+  EXPECT_EQ(counted, kGroups);
+}
+
 }  // namespace
 }  // namespace millrace::window
