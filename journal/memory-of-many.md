@@ -39,7 +39,7 @@ It refused a driver's `COMMIT` too, which comes as a prepared statement. Short u
 ## The shares did not add up
 
 Beside all that was counted, a busy node held 100 to 140 MiB: 36 of the program, and the buffers of flushes, merges, the log and links. Unflushed rows gave way only at 85%, which was too late.
-They now get what is left of 85% after the other pools and 136 MiB. On a node of 1 GiB or more that is their whole share, unless other pools are large.
+They now get what is left of 85% after the other pools and 152 MiB. On a node of 1 GiB or more that is their whole share, unless other pools are large.
 
 Views borrowed room that seemed free because its users were not counted. After each purge, all that is resident is in use. What that has beyond the counted bytes and 15% is now charged to the budget for five seconds.
 
@@ -48,8 +48,9 @@ Views borrowed room that seemed free because its users were not counted. After e
 | free pages only | 268 to 282 | over 307 | 233 to 263 |
 | rows leave 112 MiB | 277 to 281 | over 308 | 223 to 257 |
 | 136 MiB, the measured charge, and turns | 230 to 244 | 230 to 242 | 208 to 224 |
-| entries of 4 MiB, half as much text in a flush, rows down to 5%, and no excerpts of long rows | 223 | 219 | 190 |
+| entries of 4 MiB, half as much text in a flush, rows down to 5%, and no excerpts of long rows | 223 to 233 | 219 to 243 | 190 |
 
+For more margin, rows then left 152 MiB, and a search copied 2 MiB of stored records instead of 4. The latter alone gave 209 to 219 for the corrections.
 The steps within a row were not measured alone.
 
 With both ports full and every kind of request running, a node still reached 216 to 235. Its 4,000 connections were not charged, and a backup's two files of log entries took 24 MiB.
@@ -57,5 +58,5 @@ Each connection now counts for 16 KiB, and a small node makes those files smalle
 
 ## Costs
 
-Small nodes flush sooner: unflushed rows get about 32% of 256 MiB, and 15% of 128. A crowded node computes smaller batches, and parses prepared statements at each use.
+Small nodes flush sooner: unflushed rows get about 25% of 256 MiB, and 15% of 128. A crowded node computes smaller batches, and parses prepared statements at each use.
 Searches for stored versions take turns, two at a time at 256 MiB and eight at 1 GiB. A backlog is logged in entries of 4 MiB instead of 16. None of this was timed.

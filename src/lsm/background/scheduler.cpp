@@ -31,7 +31,7 @@ constexpr size_t kMergesDueMax = 4;  // In one tree. A bucket that closes after 
 constexpr size_t kMergeBytes =
     32 << 20;  // What a wide merge holds: a block of each input, and its read-ahead.
 // The program's own pages, and the buffers of the log, of links, and of running flushes and merges.
-constexpr size_t kUncountedBytes = 136 << 20;
+constexpr size_t kUncountedBytes = 152 << 20;
 
 }  // namespace
 

@@ -3,7 +3,7 @@
 namespace millrace::lsm {
 namespace {
 
-constexpr size_t kStoredBytesMax = 4 << 20;
+constexpr size_t kStoredBytesMax = 2 << 20;
 
 }  // namespace
 
