@@ -238,7 +238,9 @@ void Restater::finish(Job& job) {
     result_log.narrow_cover(cover);
     result_log.narrow_cover({exact_after_});
     // A log that another set or merger has taken further gets no rows that may be older than theirs.
-    if (!is_compared || (result_log.restated() >= changes.restated && !windows.empty())) {
+    // Nor does one whose subscribers read all these changes anyway. They may have had the rows long ago.
+    if (!is_compared || exact_after_ >= changes.last ||
+        (result_log.restated() >= changes.restated && !windows.empty())) {
       result_log.narrow_cover({changes.last});
     } else if (!windows.empty() ||
                (result_log.restated() < changes.restated && as_of.last_move > result_log.restated() + 1)) {
