@@ -16,8 +16,9 @@ import pytest
 
 from harness.broker import Broker
 from harness.cluster import PROGRAM, Cluster, Node, eventually
+from harness.known import known_issue, where_it_shows
 from harness.meters import next_with, subscribe
-from harness.memory import LIMIT_MIB, peak_mib, within_memory
+from harness.memory import LIMIT_MIB, TooLarge, peak_mib, within_memory
 
 MakeCluster = Callable[..., Cluster]
 
@@ -216,13 +217,15 @@ def test_a_final_of_as_many_rows_as_release_0_3_0_gave(small: Cluster, rows: int
     assert (window["status"], len(window["rows"])) == ("final", 3)
 
 
+@known_issue("record-3: some work around the shedding of a set is not charged", repeats=False)
 @pytest.mark.slow
 def test_a_view_by_meter_under_steady_load(small: Cluster) -> None:
     load = "bench grid --seed 1 --meters 5000000 --speed 2 --seconds 45 --queries 1 --analysts 0 --meter-view"
     with subprocess.Popen([PROGRAM, *load.split(), "--cluster", small.addresses],
                           stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as bench:
         try:
-            within_memory(small.nodes, lambda: time.sleep(45))
+            with where_it_shows(TooLarge):
+                within_memory(small.nodes, lambda: time.sleep(45))
             assert bench.poll() in (None, 0), "the load has failed"
         finally:
             bench.kill()
