@@ -165,6 +165,11 @@ class Decider {
   ColumnBuilder deleted_versions_{{TypeId::kBigint}};
 };
 
+bool are_tries_of_one_write(const Write& one, const Write& other) {
+  return &one != &other && one.ids && other.ids && one.ids->write.lane == other.ids->write.lane &&
+         one.ids->write.sequence == other.ids->write.sequence;
+}
+
 size_t stored_bytes(const lsm::Finding& finding) {
   return finding.stored ? lsm::bytes_of_row(*finding.stored, finding.stored_row) : 0;
 }
@@ -206,6 +211,11 @@ Corrections CorrectionQueue::decide(const TableDef& table, lsm::Tree& records, c
   std::vector<lsm::Finding> findings;
   for (size_t bytes = 0; !waiting_.empty() && findings.size() < kRowsMax && bytes < kBytesMax;
        waiting_.pop_front()) {
+    // A repeat is known as one only once its first try has been noted, so it waits for the next entry.
+    const auto is_first_try = [&](const Part& part) {
+      return are_tries_of_one_write(*part.write, *waiting_.front().part.write);
+    };
+    if (std::ranges::any_of(parts, is_first_try)) break;
     bytes += entry_bytes(waiting_.front().part, waiting_.front().findings);
     parts.push_back(std::move(waiting_.front().part));
     std::ranges::move(waiting_.front().findings, std::back_inserter(findings));

@@ -376,10 +376,10 @@ class Savers::Saver {
       if (loss.number > next.restated) break;
       // It may have opened windows again.
       next.through = std::min(next.through, loss.watermark);
-      changed.add({.begin = std::min(loss.from, loss.watermark) + 1us});
+      // A stacked view's older windows stay, even if the loss has taken its source's, unless they lack a
+      // change.
+      changed.add({.begin = std::max(marks.cutoff, std::min(loss.from, loss.watermark)) + 1us});
     }
-    // A stacked view's older windows stay, even if the loss has taken its source's.
-    changed = changed.within({.begin = marks.cutoff + 1us});
     if (const TimeRange lost = co_await find_lost_windows(context_, view_, marks); !is_empty(lost)) {
       const Timestamp first_whole = first_whole_end(view_->windows, input_cutoff(context_, *view_, marks));
       co_await save_as_lost(intersection(lost, {.end = first_whole}), next);

@@ -29,7 +29,9 @@ Task<std::optional<Timestamp>> find_records_end(const Context& context,
 
 Task<std::vector<partition::Change>> find_changes(const Context& context,
                                                   std::pair<partition::TableId, uint32_t> after) {
-  co_return (co_await survey_changes(context, after.first, {.joins = true}, after.second, 1s)).changes;
+  const Survey found = co_await survey_changes(context, after.first, {.joins = true}, after.second, 1s);
+  if (!found.missing.empty()) throw partition::unreachable(*context.router.table(after.first), found.missing);
+  co_return found.changes;
 }
 
 }  // namespace
