@@ -139,3 +139,4 @@ Entries use the names that the code had when they were written.
 - [What receivers hold](what-receivers-hold.md)
 - [When most clocks are wrong](wrong-clocks.md)
 - [Every feature on one table in the fault run](one-table-in-the-fault-run.md)
+- [All features on one simulated table](one-table-simulation.md)

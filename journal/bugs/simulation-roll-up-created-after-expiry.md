@@ -15,3 +15,6 @@ A stacked roll-up now owes every window that retention could not have touched wh
 catalog, and every window that a roll-up under it owes. Earlier windows are still judged if they are sent or read.
 The change draws no random numbers, so the three seeds run as before, and pass. The first guesses, the saver's start
 and the subscriber's history, were wrong.
+
+That bound went by the time of day, and was far wider than the real cutoff. The model now asks the table's clock five
+times a second, and takes the first cutoff after the `CREATE` has returned or the clock has listed the roll-up.

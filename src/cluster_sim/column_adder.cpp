@@ -1,6 +1,6 @@
 #include "cluster_sim/column_adder.h"
 
-#include "cluster_sim/sql_clients.h"
+#include "cluster_sim/statements.h"
 #include "format/readers/record_reader.h"
 
 namespace millrace::simulation {
@@ -42,24 +42,24 @@ Task<> ColumnAdder::write(size_t at, size_t column) {
   const int32_t value = next_value_++;
   const Batch record = read_record(
       *table, fmt::format("{{\"id\": {0}, \"ts\": \"2025-01-01T00:00Z\", \"c{1}\": {0}}}\n", value, column));
+  const Duration sent_at = stage_.world.elapsed();
   try {
     feed::Request request = node.feeds.begin(table, "", {.named_fields = format::Options{}});
     const partition::Outcome outcome = (co_await request.write(record, 4s)).front();
     if (outcome == partition::Outcome::kSaved && stage_.nodes.node(at) == &node) acknowledged_.insert(value);
   } catch (const Error& error) {
-    if (!error.is(sqlstate::kUnavailable) && stage_.nodes.node(at) == &node)
-      stage_.fail("a record with a new column was refused: " + error.message());
+    if (stage_.nodes.node(at) == &node) stage_.judge_error("a write of a new column", error, sent_at);
   }
 }
 
 Task<bool> ColumnAdder::read_back(size_t at) {
   std::string columns;
   for (size_t column = 0; column < columns_; ++column) columns += fmt::format("c{}, ", column);
-  const auto batches = co_await attempt_sql(
+  const auto answer = co_await attempt_sql(
       stage_, at, fmt::format("SELECT id FROM widening WHERE id = coalesce({}-1)", columns));
-  if (!batches) co_return false;
+  if (!answer) co_return false;
   std::set<int32_t> missing = acknowledged_;
-  for (const Batch& batch : *batches) {
+  for (const Batch& batch : answer->batches) {
     for (const int32_t value : batch.columns[0].as<int32_t>()) missing.erase(value);
   }
   if (!missing.empty())

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "cluster_sim/model.h"
+#include "cluster_sim/timeline.h"
 #include "publication/service.h"
 
 namespace millrace::simulation {

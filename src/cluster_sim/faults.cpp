@@ -7,8 +7,6 @@ namespace millrace::simulation {
 namespace {
 
 constexpr partition::TableId kTable = Scenario::kTable;
-// Between mild faults, for the cluster to be whole again.
-constexpr Duration kRespite = 6s;
 
 // What an ambush can wait for, and the metric that moves as it begins.
 constexpr std::array<std::pair<std::string_view, std::string_view>, 10> kMoments = {{
@@ -111,7 +109,7 @@ Faults::Faults(Stage& stage)
   }
   // Retention waits for a spell in which every partition has its majority, which constant faults seldom
   // allow.
-  if (stage.random.chance(0.5)) calm_until_ = stage.world.elapsed() + 70s;
+  if (!stage.scenario.mild && stage.random.chance(0.5)) calm_until_ = stage.world.elapsed() + 70s;
   ambushes_.try_emplace(kMoments.front().first, Ambush{.metric = kMoments.front().second});
 }
 
@@ -139,6 +137,7 @@ void Faults::tick() {
 void Faults::heal() {
   spdlog::warn("healing");
   stage_.healed = true;
+  stage_.healed_at = stage_.world.elapsed();
   ambushes_.clear();
   plot_.cancel();
   errands_.cancel();
@@ -181,10 +180,7 @@ const Faults::Fault& Faults::draw(const std::vector<Fault>& faults) {
 
 bool Faults::strike(size_t node) {
   const bool mild = stage_.scenario.mild;
-  const auto is_rested = [&](std::optional<Duration> since) {
-    return since && (since == 0s || stage_.world.elapsed() - *since > kRespite);
-  };
-  if (stage_.healed || (mild && !std::ranges::all_of(stage_.sound_since, is_rested))) return false;
+  if (stage_.healed || (mild && stage_.was_disturbed(stage_.world.elapsed()))) return false;
   begin(draw(mild ? kMild : kWild), node);
   return true;
 }

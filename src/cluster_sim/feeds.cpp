@@ -1,7 +1,6 @@
 #include "cluster_sim/feeds.h"
 
 #include "catalog/replication/client.h"
-#include "column/builder.h"
 
 namespace millrace::simulation {
 namespace {
@@ -10,18 +9,6 @@ using partition::Outcome;
 
 // While one node at a time is killed, paused, or wholly or partly cut off.
 constexpr Duration kWriteDelayMax = 2s;
-
-Batch batch_of(const partition::TableDef& table, const std::vector<Reading>& readings) {
-  BatchBuilder batch(types_of(table.schema));
-  for (const Reading& reading : readings) {
-    batch[0].add(reading.key.meter);
-    batch[1].add(micros(reading.key.time));
-    batch[2].add(reading.feeder());
-    batch[3].add(reading.load);
-  }
-  for (size_t added = 4; added < table.schema.size(); ++added) batch[added].add_nulls(readings.size());
-  return batch.view();
-}
 
 }  // namespace
 
@@ -33,10 +20,6 @@ Feeds::Feeds(Stage& stage) : stage_(stage) {
 
 bool Feeds::finished() const {
   return std::ranges::all_of(feeds_, [&](const Feed& feed) { return feed.recorded == last_progress_; });
-}
-
-Timestamp Feeds::made_from() const {
-  return std::ranges::min_element(feeds_, {}, &Feed::made_through)->made_through - Scenario::kStragglerAge;
 }
 
 void Feeds::tick() {
@@ -96,12 +79,12 @@ Task<> Feeds::send(size_t index, uint64_t run, feed::Client& client, partition::
   Feed& feed = feeds_[index];
   while (feed.run == run && feed.recorded != last_progress_) {
     if (feed.unanswered.empty()) make_readings(feed);
+    const Duration sent_at = stage_.world.elapsed();
     try {
       co_await send_request(index, run, client, table, machine);
     } catch (const Error& error) {
       ++stage_.counters["feed_requests_failed"];
-      if (!error.is(sqlstate::kUnavailable) && machine.running())
-        stage_.fail("a feed was refused: " + error.message());
+      if (machine.running()) stage_.judge_error("a feed's request", error, sent_at);
     }
     const bool stalls = !stage_.healed && stage_.random.chance(0.005);
     stage_.counters["feeds_stalled"] += stalls ? 1 : 0;
@@ -112,9 +95,10 @@ Task<> Feeds::send(size_t index, uint64_t run, feed::Client& client, partition::
 Task<> Feeds::send_request(size_t index, uint64_t run, feed::Client& client, partition::TablePtr table,
                            sim::Machine& machine) {
   Feed& feed = feeds_[index];
-  const std::vector<Reading> readings = feed.unanswered;
+  const std::vector<Row> readings = feed.unanswered;
   const Timestamp progress = feed.made_through;
   const Duration sent_at = stage_.world.elapsed();
+  const Moment began = stage_.model.now();
   const Duration waited_before = feed.waited;
   feed::Request request = client.begin(table, name(index));
   std::vector<Outcome> outcomes;
@@ -122,13 +106,15 @@ Task<> Feeds::send_request(size_t index, uint64_t run, feed::Client& client, par
     outcomes = co_await request.write(batch_of(*table, readings), stage_.random.between(500ms, 5s));
   if (!machine.running()) co_return;
 
-  std::vector<Reading> unanswered;
+  std::vector<Row> unanswered;
   stage_.check([&] {
     for (size_t row = 0; row < readings.size(); ++row) {
-      stage_.model.on_outcome(readings[row], outcomes[row]);
+      stage_.model.readings.on_outcome(readings[row], outcomes[row], began);
       if (outcomes[row] == Outcome::kUnacknowledged) unanswered.push_back(readings[row]);
     }
-    require(unanswered.size() == readings.size() || !stage_.nodes.was_down_to_one(sent_at),
+    // An erasure that was committed holds for ever, so a leader needs no majority to tell of it.
+    const size_t erased = std::ranges::count(outcomes, Outcome::kErased);
+    require(unanswered.size() + erased == readings.size() || !stage_.nodes.was_down_to_one(sent_at),
             "a write was answered while no partition had a majority");
     const Duration waited = check_delay(machine, sent_at, waited_before);
     if (feed.run == run) feed.waited = unanswered.empty() ? Duration::zero() : waited;
@@ -175,8 +161,8 @@ void Feeds::make_readings(Feed& feed) {
       const bool conflicts = random.chance(0.3);
       const Timestamp near =
           now - random.between(0s, random.chance(0.5) ? 3s : now - Scenario::kFirstEventTime);
-      if (auto earlier = stage_.model.answered_near(near, conflicts)) {
-        earlier->load += conflicts ? 1 : 0;
+      if (auto earlier = stage_.model.readings.answered_near(near, conflicts)) {
+        earlier->value += conflicts ? 1 : 0;
         feed.unanswered.push_back(*earlier);
       }
       continue;
@@ -203,9 +189,9 @@ void Feeds::make_readings(Feed& feed) {
 }
 
 void Feeds::make_reading(Feed& feed, Timestamp time, bool straggles) {
-  const Reading reading{{time, static_cast<int32_t>(stage_.random.below(stage_.scenario.meters))},
-                        static_cast<int32_t>(stage_.random.below(Scenario::kLoadMax))};
-  if (stage_.model.offer(reading, straggles || stage_.scenario.feed_timeout))
+  const Row reading{{time, static_cast<int32_t>(stage_.random.below(stage_.scenario.meters))},
+                    static_cast<int32_t>(stage_.random.below(Scenario::kLoadMax))};
+  if (stage_.model.readings.offer(reading, straggles || stage_.scenario.feed_timeout))
     feed.unanswered.push_back(reading);
 }
 

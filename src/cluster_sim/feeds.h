@@ -16,8 +16,6 @@ class Feeds {
   // Nothing new is made, and each feed ends by stating `progress`.
   void finish(Timestamp progress) { last_progress_ = progress; }
   bool finished() const;
-  // No record that is still to be made will be older, unless the table saves all late ones.
-  Timestamp made_from() const;
 
  private:
   struct Feed {
@@ -26,7 +24,7 @@ class Feeds {
     Timestamp made_through = Scenario::kFirstEventTime;
     Timestamp claimed = Scenario::kFirstEventTime;  // The most progress that it has tried to state.
     Timestamp recorded = Scenario::kFirstEventTime;
-    std::vector<Reading> unanswered;
+    std::vector<Row> unanswered;
     Duration waited{};  // For the outcomes of those.
     uint64_t run = 0;
   };

@@ -5,7 +5,7 @@
 
 namespace millrace::simulation {
 
-// Restarts all nodes, which ends the other clients, and writes from `watermark` on. Throws unless the cluster
+// Writes from `watermark` on. Throws unless the cluster
 // resumes with all that every replica had, and each view and subscriber then agrees with the table.
 void suffer_loss(Stage& stage, Timestamp watermark, const std::optional<Publications>& publications);
 

@@ -17,13 +17,12 @@ Totals totals_of(Json row) {
   return {row["n"].get_int64(), row["total"].get_int64(), static_cast<int32_t>(row["top"].get_int64())};
 }
 
-bool passes(const Totals& totals) { return totals.total % 3 == 0; }
-
 }  // namespace
 
 Publications::Publications(Stage& stage)
     : stage_(stage),
-      view_{.name = "published", .slide = 2s, .size = 4s, .by_meter = stage.random.chance(0.5)} {
+      view_(stage.scenario.views[*stage.scenario.published]),
+      has_faults_(!stage.scenario.mild || stage.random.chance(0.5)) {
   Destinations& destinations = stage.nodes.destinations;
   destinations.on_commit = [this](const publication::TopicMessage& message) {
     stage_.check([&] { take_message(message); });
@@ -34,11 +33,41 @@ Publications::Publications(Stage& stage)
 }
 
 std::vector<std::string> Publications::create_statements() const {
-  return {view_.create_statement() + " HAVING sum(load) % 3 = 0",
-          "CREATE PUBLICATION to_kafka FOR TABLE published "
-          "WITH (connector = 'kafka', connection = 'broker', topic = 't', hold_retention = '1 hour')",
-          "CREATE PUBLICATION to_webhook FOR TABLE published "
-          "WITH (connector = 'webhook', url = 'http://receiver/', hold_retention = '1 hour')"};
+  const auto create = [&](std::string_view connector, std::string_view options) {
+    return fmt::format(
+        "CREATE PUBLICATION to_{0} FOR TABLE {1} WITH (connector = '{0}', {2}, hold_retention = '1 hour')",
+        connector, view_.name, options);
+  };
+  return {create("kafka", "connection = 'broker', topic = 't'"),
+          create("webhook", "url = 'http://receiver/'")};
+}
+
+// An erasure or a dimension's change may restate all history. A subscriber is then told of a period, but a
+// publication sends every window. On the slow links of a wild run that can take a minute, and the next change
+// waits.
+Duration Publications::change_delay_max() const {
+  const Scenario& scenario = stage_.scenario;
+  return kChangeDelayMax * (!scenario.mild && (scenario.erases || scenario.has_dimensions) ? 3 : 1);
+}
+
+void Publications::tick() {
+  stage_.nodes.destinations.is_faulty = has_faults_ && !stage_.healed;
+  const Moment due{stage_.world.elapsed() - change_delay_max()};
+  if (due.elapsed < (has_faults_ ? stage_.healed_at : 0s) || !stage_.random.chance(0.05)) return;
+  Timestamp through = kBeginningOfTime;
+  for (const auto& [watermark, passed_at] : stage_.watermarks) {
+    if (passed_at <= due.elapsed) through = watermark;
+  }
+  if (const std::string fault = outdated(due, through); !fault.empty())
+    stage_.fail("a change is overdue " + fault);
+}
+
+void Publications::note_row(Timestamp end, int32_t group, Totals totals) {
+  seen_.push_back({.view = &view_,
+                   .end = end,
+                   .rows = {{group, totals}},
+                   .seen_at = stage_.model.now(),
+                   .is_whole = false});
 }
 
 void Publications::take_message(const publication::TopicMessage& message) {
@@ -56,7 +85,7 @@ void Publications::take_message(const publication::TopicMessage& message) {
     in_topic_[end].erase(group);
   } else {
     const Totals totals = in_topic_[end][group] = totals_of(parser.parse(message.value));
-    seen_.push_back({end, group, totals, stage_.world.elapsed()});
+    note_row(end, group, totals);
   }
 }
 
@@ -88,34 +117,29 @@ void Publications::take_request(const HttpRequest& request) {
     for (const Json row : message["removed"].get_array()) rows.erase(group_of(row));
     for (const Json row : message["rows"].get_array()) {
       rows[group_of(row)] = totals_of(row);
-      seen_.push_back({end_of(message), group_of(row), totals_of(row), stage_.world.elapsed()});
+      note_row(end_of(message), group_of(row), totals_of(row));
     }
   }
 }
 
-std::string Publications::difference(const Model& model, Timestamp through) const {
-  for (Timestamp end = floor_to(Scenario::kFirstEventTime - 1min, view_.slide); end <= through;
-       end += view_.slide) {
-    std::optional<WindowRows> expected = model.window(view_, end);
-    // A record may have come after retention had cut into its window.
-    if (!expected || (end - view_.size < model.kept_from() && model.may_have_changed(view_, end))) continue;
-    std::erase_if(*expected, [](const auto& row) { return !passes(row.second); });
-    const auto differs = [&](const Windows& windows) {
-      return (windows.contains(end) ? windows.at(end) : WindowRows()) != *expected;
-    };
-    if (differs(in_topic_)) return fmt::format("the topic's window ending at {}", show(end));
-    if (differs(at_webhook_)) return fmt::format("the webhook's window ending at {}", show(end));
+std::string Publications::outdated(Moment due, Timestamp through) const {
+  const Model& model = stage_.model;
+  for (const Timestamp end : view_.ends_in({Scenario::kBeforeAllWindows, through + 1us})) {
+    // A change holds no records that are past the retention already, so their windows may go without it.
+    const Timestamp start = view_.start_of(end);
+    const bool may_be_cut = model.lowest_rollup(view_) == nullptr && start < model.kept_from();
+    const Moment owed = may_be_cut ? std::min(due, {start - stage_.scenario.kept_from(0s)}) : due;
+    for (const auto& [where, copy] :
+         {std::pair("in the topic", &in_topic_), {"at the webhook", &at_webhook_}}) {
+      if (const std::string fault = fault_of(model, view_, *copy, end, owed); !fault.empty())
+        return fmt::format("{}: {}", where, fault);
+    }
   }
   return "";
 }
 
 void Publications::judge_all() const {
-  for (const SeenRow& row : seen_) {
-    auto groups = stage_.model.bounds(view_, row.end, true, std::nullopt, row.at);
-    require(passes(row.totals) && (!groups || (*groups)[row.group].admits(row.totals)),
-            "group {} of the window ending at {} was published wrong at {} ms", row.group, show(row.end),
-            row.at / 1ms);
-  }
+  for (const Sighting& row : seen_) judge(stage_.model, row);
 }
 
 }  // namespace millrace::simulation

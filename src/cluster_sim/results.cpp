@@ -1,20 +1,170 @@
 #include "cluster_sim/results.h"
 
-#include <fmt/ranges.h>
-
 namespace millrace::simulation {
 namespace {
 
+using Join = ViewSpec::Join;
+
+// Works out what each record may have given to one sighting.
+class Reckoning {
+ public:
+  Reckoning(const Model& model, const Sighting& sighting, const ViewSpec& view)
+      : model_(model),
+        sighting_(sighting),
+        view_(view),
+        rollup_(model.lowest_rollup(view)),
+        start_(view.start_of(sighting.end)) {}
+
+  // By group, before HAVING.
+  std::map<int32_t, Bounds> bounds() const {
+    std::map<int32_t, Bounds> bounds;
+    const Timestamp kept_from = view_.is_ad_hoc ? model_.kept_from(sighting_.seen_at) : kBeginningOfTime;
+    for (const auto& [key, history] : model_.readings.within({start_, sighting_.end})) {
+      Choice loads = loads_of(key, history);
+      if (loads.values.empty()) continue;
+      const Choice groups = groups_of(key);
+      loads.may_lack |= !groups.is_sure() || (key.time < kept_from && !loads.is_sure());
+      for (const int32_t number : groups.values) {
+        Bounds& group = bounds[number];
+        if (!loads.is_sure()) {
+          group.doubtful.push_back(loads);
+        } else if (key.time < kept_from) {
+          group.expiring.push_back(loads.values.front());
+        } else {
+          group.required = group.required.with(loads.values.front());
+        }
+      }
+    }
+    return bounds;
+  }
+
+ private:
+  enum class Counts : uint8_t { kNo, kPerhaps, kYes };
+
+  Counts counts(const Timing& change) const {
+    if (change.known_at <= sighting_.due ||
+        (is_closed(sighting_.status) && change.known_before < sighting_.end))
+      return Counts::kYes;
+    return change.sent_at <= sighting_.seen_at ? Counts::kPerhaps : Counts::kNo;
+  }
+
+  // An erasure or a dimension's change is taken even for times whose windows stay as they are.
+  Counts counts_for_record(const Timing& change, Timestamp time) const {
+    if (!model_.scenario().retention) return counts(change);
+    if (time < model_.gone_before(change.sent_at)) return Counts::kNo;
+    const bool is_on_rollup = rollup_ != nullptr && rollup_ != &view_;
+    const Timestamp needed_from = is_on_rollup ? rollup_->start_of(rollup_->end_after(time)) : start_;
+    const bool follows = needed_from >= model_.kept_from(std::min(change.promised_at, sighting_.seen_at));
+    return std::min(counts(change), follows ? Counts::kYes : Counts::kPerhaps);
+  }
+
+  Counts counts_erasure(const Erasure& erasure, Timestamp time) const {
+    if (rollup_ == nullptr || !view_.by_meter || rollup_->joins_groups)
+      return counts_for_record(erasure, time);
+    // A window without records that `before` cuts had no row of the key, and it gets none.
+    if (rollup_ == &view_ && view_.total_divisor > 1 && erasure.before < sighting_.end)
+      return counts_for_record(erasure, time);
+    if (!view_.joins_groups) return counts(erasure);
+    // A total on top of a roll-up by the key stays only if it is saved, and all its records have expired.
+    return std::max(counts_for_record(erasure, time), std::min(counts(erasure), Counts::kPerhaps));
+  }
+
+  static Choice values_of(const Ledger& ledger, const Key& key, const Ledger::History& history, auto counts) {
+    Choice choice{.may_lack = true};
+    for (const Ledger::Change& change : history) {
+      const Counts verdict = counts(change);
+      if (verdict == Counts::kYes) choice = {};
+      if (verdict == Counts::kNo || (verdict == Counts::kPerhaps && !ledger.may_have_happened(key, change)))
+        continue;
+      choice.may_lack |= change.state.is_deleted;
+      if (!change.state.is_deleted) choice.add(change.value);
+    }
+    return choice;
+  }
+
+  Choice loads_of(const Key& key, const Ledger::History& history) const {
+    const Choice stored =
+        values_of(model_.readings, key, history, [&](const Timing& change) { return counts(change); });
+    Choice loads{.may_lack = stored.may_lack};
+    for (const int32_t load : stored.values) {
+      loads.may_lack |= load < view_.load_min;
+      if (load >= view_.load_min) loads.add(load);
+    }
+    for (const Erasure& erasure : model_.erasures()) {
+      const Counts verdict = erasure.covers(key) ? counts_erasure(erasure, key.time) : Counts::kNo;
+      if (verdict == Counts::kYes) return {};
+      loads.may_lack |= verdict == Counts::kPerhaps;
+    }
+    return loads;
+  }
+
+  // Adds the values that the row in force may have had. Returns whether there surely was one.
+  bool look_up(const Ledger& dimension, const Key& key, Choice& found) const {
+    if (key.id == ViewSpec::kUnjoined) return false;
+    const auto& rows = dimension.rows_of(key.id);
+    for (auto next = std::make_reverse_iterator(rows.upper_bound(key.time)); next != rows.rend(); ++next) {
+      const Choice row = values_of(dimension, {next->first, key.id}, *next->second,
+                                   [&](const Timing& change) { return counts_for_record(change, key.time); });
+      for (const int32_t value : row.values) found.add(value);
+      if (!row.may_lack) return true;
+    }
+    return false;
+  }
+
+  Choice joined(const Choice& ids, Timestamp time, const Ledger& dimension, Join join) const {
+    Choice found{.may_lack = ids.may_lack};
+    for (const int32_t id : ids.values) {
+      if (look_up(dimension, {time, id}, found)) continue;
+      found.may_lack |= join == Join::kInner;
+      if (join == Join::kLeft) found.add(ViewSpec::kUnjoined);
+    }
+    return found;
+  }
+
+  Choice groups_of(const Key& key) const {
+    Choice found = view_.wiring == Join::kNone ? Choice{{key.id % Scenario::kFeeders}}
+                                               : joined({{key.id}}, key.time, model_.wiring, view_.wiring);
+    if (view_.districts != Join::kNone) found = joined(found, key.time, model_.districts, view_.districts);
+    Choice groups{.may_lack = found.may_lack};
+    for (const int32_t value : found.values) {
+      const int32_t group = view_.by_meter ? key.id : value;
+      groups.add(view_.joins_groups ? group % 2 : group);
+    }
+    return groups;
+  }
+
+  const Model& model_;
+  const Sighting& sighting_;
+  const ViewSpec& view_;
+  const ViewSpec* rollup_;
+  Timestamp start_;
+};
+
 std::string show(const WindowRows& rows) {
   std::string text;
-  for (const auto& [group, totals] : rows)
-    text += fmt::format(" {}:{}/{}/{}", group, totals.count, totals.total, totals.top);
+  for (const auto& [group, totals] : rows) text += fmt::format(" {}:{}", group, totals.show());
   return text.empty() ? " nothing" : text;
 }
 
-std::string show(const Bounds& bounds) {
-  return fmt::format("{}/{}/{} and perhaps some of [{}]", bounds.required.count, bounds.required.total,
-                     bounds.required.top, fmt::join(bounds.optional, " "));
+std::string fault_by_query(const Model& model, const Sighting& sighting, const ViewSpec& view) {
+  std::map<int32_t, Bounds> groups = Reckoning(model, sighting, view).bounds();
+  for (const int32_t group : std::views::keys(sighting.rows)) groups.try_emplace(group);
+  for (const auto& [group, bounds] : groups) {
+    const auto admits = [&](const Totals& row) {
+      return row.count >= view.count_min && row.total % view.total_divisor == 0 &&
+             bounds.admits(row, view.aggregates != ViewSpec::Aggregates::kSums);
+    };
+    const auto row = sighting.rows.find(group);
+    if (row != sighting.rows.end()
+            ? admits(row->second)
+            : !sighting.is_whole || bounds.admits_no_row(view.count_min, view.total_divisor))
+      continue;
+    return fmt::format("the {} window of {} ending at {}, {} at {} ms, has{}, but group {} must count {}",
+                       name_of(sighting.status), view.name, simulation::show(sighting.end),
+                       sighting.is_read ? "read" : "held", sighting.seen_at.elapsed / 1ms,
+                       show(sighting.rows), group, bounds.show());
+  }
+  return "";
 }
 
 }  // namespace
@@ -26,22 +176,33 @@ void add_row(WindowRows& rows, const Batch& batch, size_t row) {
   require(rows.emplace(group, totals).second, "a window has group {} twice", group);
 }
 
+std::string fault_of(const Model& model, const Sighting& sighting) {
+  const ViewSpec& view = *sighting.view;
+  const auto replaced = model.replacements.find(view.name);
+  if (replaced == model.replacements.end() || replaced->second.sent_at > sighting.seen_at)
+    return fault_by_query(model, sighting, view);
+  std::string fault = fault_by_query(model, sighting, view.replacement());
+  // A receiver keeps the old query's rows of a window until its records change.
+  const bool must_be_new = sighting.is_read && replaced->second.known_at <= sighting.due;
+  if (fault.empty() || must_be_new) return fault;
+  const std::string old_fault = fault_by_query(model, sighting, view);
+  return old_fault.empty() ? "" : fmt::format("{}; and by its former query, {}", fault, old_fault);
+}
+
+std::string fault_of(const Model& model, const ViewSpec& view, const Windows& copy, Timestamp end,
+                     Moment due) {
+  const auto held = copy.find(end);
+  return fault_of(model, {&view, end, window::Status::kFinal,
+                          held == copy.end() ? WindowRows() : held->second, due, model.now()});
+}
+
 void judge(const Model& model, const Sighting& sighting) {
   const ViewSpec& view = *sighting.view;
-  auto groups =
-      model.bounds(view, sighting.end, is_closed(sighting.status), sighting.read_at, sighting.seen_at);
-  if (!groups) return;
-  for (const int32_t group : std::views::keys(sighting.rows)) groups->try_emplace(group);
-  for (const auto& [group, bounds] : *groups) {
-    const auto row = sighting.rows.find(group);
-    if (row == sighting.rows.end() ? bounds.required.count < view.count_min
-                                   : row->second.count >= view.count_min && bounds.admits(row->second))
-      continue;
-    require(false, "the {} window of {} ending at {}, {} at {} ms, has{}, but group {} must count {}",
-            name_of(sighting.status), view.name, simulation::show(sighting.end),
-            sighting.read_at ? "read" : "published", sighting.seen_at / 1ms, show(sighting.rows), group,
-            show(bounds));
-  }
+  const bool is_owed =
+      view.is_ad_hoc || view.start_of(sighting.end) >= model.shown_from(view, sighting.owed_at);
+  if (sighting.rows.empty() && !is_owed) return;
+  const std::string fault = fault_of(model, sighting);
+  require(fault.empty(), "{}", fault);
 }
 
 }  // namespace millrace::simulation

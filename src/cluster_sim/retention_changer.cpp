@@ -1,6 +1,6 @@
 #include "cluster_sim/retention_changer.h"
 
-#include "cluster_sim/sql_clients.h"
+#include "cluster_sim/statements.h"
 #include "column/builder.h"
 
 namespace millrace::simulation {
@@ -90,6 +90,7 @@ Task<> RetentionChanger::write(size_t at, Timestamp time) {
   const bool is_long = phase_ == Phase::kLong;
   slowest_clock_during_[id] = stage_.world.wall_time();
   note_slowest_clock();
+  const Duration sent_at = stage_.world.elapsed();
   try {
     feed::Request request = node.feeds.begin(table, "");
     const partition::Outcome outcome = (co_await request.write(record.view(), 4s)).front();
@@ -100,17 +101,16 @@ Task<> RetentionChanger::write(size_t at, Timestamp time) {
     must_stay_.insert(id);
     ++stage_.counters["saved_by_a_longer_retention"];
   } catch (const Error& error) {
-    if (!error.is(sqlstate::kUnavailable) && stage_.nodes.node(at) == &node)
-      stage_.fail("an old record was refused: " + error.message());
+    if (stage_.nodes.node(at) == &node) stage_.judge_error("a write of an old record", error, sent_at);
   }
 }
 
 // What is there once the longer retention has returned must stay, whichever retention and clock took it.
 Task<> RetentionChanger::note_survivors(size_t at) {
   const uint64_t round = round_;
-  const auto batches = co_await attempt_sql(stage_, at, "SELECT id FROM expiring");
-  if (!batches || round != round_) co_return;
-  for (const Batch& batch : *batches) {
+  const auto answer = co_await attempt_sql(stage_, at, "SELECT id FROM expiring");
+  if (!answer || round != round_) co_return;
+  for (const Batch& batch : answer->batches) {
     for (const int32_t id : batch.columns[0].as<int32_t>())
       stage_.counters["survived_a_shorter_retention"] += must_stay_.insert(id).second ? 1 : 0;
   }
@@ -118,9 +118,9 @@ Task<> RetentionChanger::note_survivors(size_t at) {
 
 Task<bool> RetentionChanger::read_back(size_t at) {
   std::set<int32_t> missing = must_stay_;
-  const auto batches = co_await attempt_sql(stage_, at, "SELECT id FROM expiring");
-  if (!batches) co_return false;
-  for (const Batch& batch : *batches) {
+  const auto answer = co_await attempt_sql(stage_, at, "SELECT id FROM expiring");
+  if (!answer) co_return false;
+  for (const Batch& batch : answer->batches) {
     for (const int32_t id : batch.columns[0].as<int32_t>()) missing.erase(id);
   }
   if (!missing.empty())

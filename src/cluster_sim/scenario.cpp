@@ -1,57 +1,66 @@
 #include "cluster_sim/scenario.h"
 
+#include <fmt/ranges.h>
+
 namespace millrace::simulation {
 namespace {
 
-ViewSpec draw_view(sim::Random& random, size_t number) {
-  const Duration slide = 1s * (2 + random.below(5));
+using Join = ViewSpec::Join;
+using Aggregates = ViewSpec::Aggregates;
+
+constexpr std::array kJoins = {Join::kNone, Join::kInner, Join::kLeft};
+constexpr std::array kAggregates = {Aggregates::kSums, Aggregates::kTop, Aggregates::kTop, Aggregates::kMany};
+
+int32_t draw_load_min(sim::Random& random) {
+  return static_cast<int32_t>(random.below(Scenario::kLoadMax / 2));
+}
+
+ViewSpec draw_view(sim::Random& random, size_t number, bool may_join) {
+  const Duration slide = 1s * (2 + random.below(6));
   return {.name = fmt::format("v{}", number),
           .slide = slide,
-          .size = slide * (1 + random.below(4)),
-          .by_meter = random.chance(0.3),
-          .load_min = random.chance(0.5) ? 0 : static_cast<int32_t>(random.below(Scenario::kLoadMax / 2)),
-          .count_min = random.chance(0.8) ? 1 : 3};
+          .size = slide * (1 + random.below(slide < 7s ? 4 : 3)),
+          // Only seven seconds do not divide an hour, so that the clocks' change moves the edges.
+          .is_local = random.chance(slide < 7s ? 0.15 : 0.8),
+          .by_meter = random.chance(0.35),
+          .wiring = may_join ? random.pick(kJoins) : Join::kNone,
+          .districts = may_join ? random.pick(kJoins) : Join::kNone,
+          .aggregates = random.pick(kAggregates),
+          .load_min = random.chance(0.5) ? 0 : draw_load_min(random),
+          .count_min = random.chance(0.8) ? 1 : 3,
+          .total_divisor = random.chance(0.75) ? 1 : 3};
 }
 
 // A tumbling view, and one or two on top of it.
-void add_stack(sim::Random& random, std::vector<ViewSpec>& views) {
+void add_stack(sim::Random& random, std::vector<ViewSpec>& views, bool may_join) {
   const size_t top = views.size() + 1 + random.below(2);
-  const int32_t load_min = views.back().load_min;
-  const bool by_meter = random.chance(0.5);
-  Duration slide = 1s;
-  for (std::optional<size_t> source; views.size() <= top; source = views.size() - 1) {
+  const ViewSpec drawn = draw_view(random, views.size(), may_join);
+  ViewSpec view = drawn;
+  view.slide = 2s;
+  view.by_meter = random.chance(0.6);
+  view.aggregates = std::min(view.aggregates, Aggregates::kTop);
+  while (views.size() <= top) {
     const bool is_top = views.size() == top;
-    slide *= source ? 1 + random.below(2) : 2;
-    views.push_back({.name = fmt::format("v{}", views.size()),
-                     .slide = slide,
-                     .size = slide * (is_top ? 1 + random.below(3) : 1),
-                     .by_meter = by_meter,
-                     .load_min = load_min,
-                     .count_min = is_top && random.chance(0.2) ? 3 : 1,
-                     .is_rollup = random.chance(0.6),
-                     .source = source});
+    view.name = fmt::format("v{}", views.size());
+    view.size = view.slide * (is_top ? 1 + random.below(3) : 1);
+    view.count_min = is_top ? drawn.count_min : 1;
+    view.total_divisor = is_top ? drawn.total_divisor : 1;
+    view.is_rollup = random.chance(0.6);
+    views.push_back(view);
+    view.source = views.size() - 1;
+    view.slide *= 1 + random.below(2);
+    view.joins_groups |= random.chance(0.25);
   }
 }
 
 }  // namespace
 
-std::string ViewSpec::create_statement() const {
-  const std::string input = source ? fmt::format("v{}, window_start", *source) : "readings, ts";
-  const std::string windows = slide == size
-                                  ? fmt::format("TUMBLE({}, INTERVAL '{} seconds')", input, size / 1s)
-                                  : fmt::format("HOP({}, INTERVAL '{} seconds', INTERVAL '{} seconds')",
-                                                input, slide / 1s, size / 1s);
-  const std::string_view count = source ? "sum(n)::bigint" : "count(*)";
-  return fmt::format(
-      "CREATE MATERIALIZED VIEW IF NOT EXISTS {}{} AS SELECT window_start, window_end, {} AS g, {} AS n, {} "
-      "FROM {}{} GROUP BY 1, 2, 3{}",
-      name, is_rollup ? " WITH (retention = '5 years')" : "",
-      source     ? "g"
-      : by_meter ? "meter"
-                 : "feeder",
-      count, source ? "sum(total)::bigint AS total, max(top) AS top" : "sum(load) AS total, max(load) AS top",
-      windows, load_min > 0 && !source ? fmt::format(" WHERE load >= {}", load_min) : "",
-      count_min > 1 ? fmt::format(" HAVING {} >= {}", count, count_min) : "");
+std::optional<Duration> draw_lateness(sim::Random& random) {
+  return random.chance(0.6) ? std::nullopt : std::optional(random.chance(0.5) ? 0s : 3s);
+}
+
+std::string as_option(std::optional<Duration> duration, std::string_view otherwise) {
+  return duration ? fmt::format("'{} seconds'", *duration / 1s) : fmt::format("'{}'", otherwise);
 }
 
 Scenario::Scenario(sim::Random& random)
@@ -59,12 +68,18 @@ Scenario::Scenario(sim::Random& random)
       moves(random.chance(0.5)),
       nodes(random.chance(0.6) ? 3 : 4 + random.below(2)),
       partitions(1 + random.below(4)),
-      meters(static_cast<int32_t>(3 + random.below(30))),
+      meters(static_cast<int32_t>(3 + random.below(kMetersMax - 2))),
       feeds(1 + random.below(3)),
       speed(static_cast<int64_t>(1 + random.below(5))),
       feed_timeout(mild || random.chance(0.7) ? std::nullopt : std::optional(3s)),
-      retention(mild || random.chance(0.85) ? std::nullopt : std::optional(kHeadStart + 10s)),
-      allowed_lateness(random.chance(0.6) ? std::nullopt : std::optional(random.chance(0.5) ? 0s : 3s)),
+      retention(random.chance(mild ? 0.7 : 0.85) ? std::nullopt : std::optional(kHeadStart + 10s)),
+      allowed_lateness(draw_lateness(random)),
+      changes_retention(retention && random.chance(0.3)),
+      changes_lateness(random.chance(0.25)),
+      has_versions(random.chance(0.5)),
+      corrects(random.chance(0.5)),
+      erases(random.chance(retention ? 0.6 : 0.4)),
+      has_dimensions(random.chance(retention ? 0.5 : 0.4)),
       duration(retention ? 90s : random.between(10s, moves ? 45s : 30s)),
       fault_gap(random.between(500ms, 5s)),
       replace_after(mild || random.chance(0.5) ? 5min : 4s),
@@ -74,20 +89,36 @@ Scenario::Scenario(sim::Random& random)
       conditions{.latency_max = random.between(100us, mild ? 2ms : 20ms),
                  .job_delay_max = random.between(100us, mild ? 2ms : 30ms)} {
   if (retention) speed = std::max<int64_t>(speed, 2);
-  for (size_t count = 1 + random.below(3); views.size() < count;)
-    views.push_back(draw_view(random, views.size()));
-  views.front().is_rollup = random.chance(retention ? 0.6 : 0.3);
-  if (random.chance(retention ? 0.6 : 0.3)) add_stack(random, views);
+  for (size_t count = 1 + random.below(3); views.size() < count;) {
+    ViewSpec& view = views.emplace_back(draw_view(random, views.size(), has_dimensions));
+    view.is_rollup = random.chance(retention ? 0.45 : 0.2);
+    if (!view.is_rollup && random.chance(0.25)) view.new_load_min = draw_load_min(random);
+  }
+  if (random.chance(retention ? 0.6 : 0.3)) add_stack(random, views, has_dimensions);
+  first_views = random.chance(0.6) ? 1 : views.size();
+  if (random.chance(0.5)) published = random.below(first_views);
 }
 
-std::string Scenario::create_statement() const {
-  return fmt::format(
-      "CREATE TABLE readings (meter int, ts timestamptz, feeder int, load int, PRIMARY KEY (meter, ts)) "
-      "WITH (event_time = 'ts', lateness = '2 seconds', partitions = {}, feed_timeout = '{}', "
-      "allowed_lateness = '{}'{})",
-      partitions, feed_timeout ? fmt::format("{} seconds", *feed_timeout / 1s) : "never",
-      allowed_lateness ? fmt::format("{} seconds", *allowed_lateness / 1s) : "forever",
-      retention ? fmt::format(", retention = '{} seconds'", *retention / 1s) : "");
+std::vector<std::string> Scenario::table_statements() const {
+  const auto create = [](const TableSpec& table, std::string_view columns, const std::string& options) {
+    return fmt::format(
+        "CREATE TABLE {0} ({1} int, ts timestamptz, {2} int, version int NOT NULL, {3}PRIMARY KEY ({1}, ts)) "
+        "WITH ({4})",
+        table.name, table.id, table.value, columns, options);
+  };
+  std::vector statements{
+      create(kReadings, "feeder int, note text, ",
+             fmt::format("event_time = 'ts', lateness = '2 seconds', partitions = {}, feed_timeout = {}, "
+                         "allowed_lateness = {}{}{}",
+                         partitions, as_option(feed_timeout, "never"), as_option(allowed_lateness, "forever"),
+                         retention ? ", retention = " + as_option(retention) : "",
+                         has_versions ? ", version_column = 'version'" : ""))};
+  if (has_dimensions) {
+    const std::string options = "valid_from = 'ts', version_column = 'version'";
+    statements.push_back(create(kWiring, "", options + ", colocate_with = 'readings'"));
+    statements.push_back(create(kDistricts, "", options));
+  }
+  return statements;
 }
 
 Timestamp Scenario::kept_from(Duration elapsed) const {
@@ -96,11 +127,14 @@ Timestamp Scenario::kept_from(Duration elapsed) const {
 }
 
 std::string Scenario::describe() const {
-  std::string text =
-      fmt::format("{} faults{} for {} s, {} nodes, {} feeds at speed {}, {} MiB, replacing after {} s\n{}",
-                  mild ? "mild" : "wild", moves ? " and moves" : "", duration / 1s, nodes, feeds, speed,
-                  memory_bytes >> 20, replace_after / 1s, create_statement());
-  for (const ViewSpec& view : views) text += "\n" + view.create_statement();
+  std::string text = fmt::format(
+      "{} faults{} for {} s, {} nodes, {} feeds at speed {}, {} MiB, replacing after {} s{}{}{}{}\n{}",
+      mild ? "mild" : "wild", moves ? " and moves" : "", duration / 1s, nodes, feeds, speed,
+      memory_bytes >> 20, replace_after / 1s, corrects ? ", corrections" : "", erases ? ", erasures" : "",
+      changes_retention ? ", changing retention" : "", changes_lateness ? ", changing lateness" : "",
+      fmt::join(table_statements(), "\n"));
+  for (const ViewSpec& view : views)
+    text += fmt::format("\n{}{}", view.create_statement(), view.new_load_min ? " -- is replaced" : "");
   return text;
 }
 

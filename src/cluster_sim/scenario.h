@@ -5,43 +5,54 @@
 #include <string>
 #include <vector>
 
+#include "cluster_sim/view_spec.h"
 #include "sim_runtime/world.h"
 
 namespace millrace::simulation {
 
-// Each has the columns window_start, window_end, g, n, total and top.
-struct ViewSpec {
-  std::string name;
-  Duration slide;
-  Duration size;
-  bool by_meter = false;  // Otherwise by feeder.
-  int32_t load_min = 0;
-  int64_t count_min = 1;
-  bool is_rollup = false;
-  std::optional<size_t> source;  // The view that it is stacked on, which is such that its rows stay the same.
+// Every table begins with the columns `id`, ts, `value` and version.
+struct TableSpec {
+  bool is_by_meter() const { return id == "meter"; }
 
-  std::string create_statement() const;
-  bool is_ad_hoc = false;  // It counts what retention has left, while a view shows only whole windows.
+  const char* name;
+  std::string_view id;
+  std::string_view value;
+  int32_t values;  // How many there are.
+  bool is_dimension;
 };
+
+inline constexpr TableSpec kReadings{"readings", "meter", "load", 1'000'000, false};
+inline constexpr TableSpec kWiring{"wiring", "meter", "feeder", 4, true};  // It is colocated.
+inline constexpr TableSpec kDistricts{"districts", "feeder", "district", 3, true};
+
+std::optional<Duration> draw_lateness(sim::Random& random);
+// With its quotes.
+std::string as_option(std::optional<Duration> duration, std::string_view otherwise = "");
 
 struct Scenario {
   // The id of `readings`, which is created first.
   static constexpr uint32_t kTable = 1;
-  static constexpr int32_t kLoadMax = 1'000'000;
-  static constexpr int32_t kFeeders = 4;
-  // Event time starts this far behind the wall clock, and runs faster.
-  static constexpr Duration kHeadStart = 20min;
-  static constexpr Timestamp kFirstEventTime = sim::World::kStart - kHeadStart;
+  static constexpr int32_t kLoadMax = kReadings.values;
+  static constexpr int32_t kFeeders = kWiring.values;
+  static constexpr int32_t kMetersMax = 32;
+  // Event time starts far behind the wall clock, and runs faster.
+  static constexpr Timestamp kFirstEventTime = kClockChange - 20s;
+  static constexpr Duration kHeadStart = sim::World::kStart - kFirstEventTime;
+  static constexpr Timestamp kBeforeAllWindows = kFirstEventTime - 1min;
+  // Erasures end at multiples of this.
+  static constexpr Duration kErasureGrain = 500ms;
   // Beyond max_ahead throughout a run, but not for most of the clocks that are wrong by hours.
   static constexpr Timestamp kFuture = sim::World::kStart + 2h;
-  // Late records go back this far before that.
+  // Late records go back this far before the first event time.
   static constexpr Duration kHistory = 50s;
   // How far behind its feed's progress a straggler may be. Where all are saved, some are of any age.
   static constexpr Duration kStragglerAge = 8s;
 
+  // Only a cluster.
+  Scenario() = default;
   explicit Scenario(sim::Random& random);
 
-  std::string create_statement() const;
+  std::vector<std::string> table_statements() const;
   Timestamp event_time(Duration elapsed) const { return kFirstEventTime + elapsed * speed; }
   // At `elapsed`, retention cannot have touched records from here on.
   Timestamp kept_from(Duration elapsed) const;
@@ -49,26 +60,34 @@ struct Scenario {
 
   // One node at a time is killed, paused or wholly or partly cut off, and finals must stay on time. Otherwise
   // anything goes.
-  bool mild;
-  bool moves;    // Nodes are added, drained and removed.
-  size_t nodes;  // At first.
-  uint32_t partitions;
-  int32_t meters;
-  size_t feeds;
-  int64_t speed;
+  bool mild = false;
+  bool moves = false;  // Nodes are added, drained and removed.
+  size_t nodes = 3;    // At first.
+  uint32_t partitions = 1;
+  int32_t meters = 0;
+  size_t feeds = 0;
+  int64_t speed = 1;
   // Without it the watermark waits for every feed, so no record that keeps to its feed's progress may be
   // late.
   std::optional<Duration> feed_timeout;
   std::optional<Duration> retention;
-  std::optional<Duration> allowed_lateness;
-  Duration duration;
-  Duration fault_gap;
-  Duration replace_after;
-  size_t memory_bytes;
-  uint64_t log_bytes_max;
-  Duration scrub_every;
+  std::optional<Duration> allowed_lateness;  // Both at first.
+  bool changes_retention = false;
+  bool changes_lateness = false;
+  bool has_versions = false;
+  bool corrects = false;
+  bool erases = false;
+  bool has_dimensions = false;
+  Duration duration = 0s;
+  Duration fault_gap = 0s;
+  Duration replace_after = 5min;
+  size_t memory_bytes = 256 << 20;
+  uint64_t log_bytes_max = 1 << 20;
+  Duration scrub_every = 20s;
   sim::Conditions conditions;
-  std::vector<ViewSpec> views;  // The first exists from the start. The others are created under faults.
+  std::vector<ViewSpec> views;
+  size_t first_views = 1;  // So many exist from the start. The others are created under faults.
+  std::optional<size_t> published;
 };
 
 }  // namespace millrace::simulation

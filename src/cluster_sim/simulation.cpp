@@ -2,16 +2,20 @@
 
 #include <list>
 
+#include "cluster_sim/alterer.h"
 #include "cluster_sim/backups.h"
 #include "cluster_sim/column_adder.h"
 #include "cluster_sim/corrector.h"
+#include "cluster_sim/eraser.h"
 #include "cluster_sim/faults.h"
+#include "cluster_sim/feeds.h"
 #include "cluster_sim/loss.h"
 #include "cluster_sim/publications.h"
 #include "cluster_sim/retention_changer.h"
+#include "cluster_sim/retention_watcher.h"
 #include "cluster_sim/sql_clients.h"
+#include "cluster_sim/statements.h"
 #include "cluster_sim/subscriber.h"
-#include "cluster_sim/topology.h"
 
 namespace millrace::simulation {
 namespace {
@@ -19,18 +23,20 @@ namespace {
 constexpr Duration kTick = 100ms;
 // For each step after the healing.
 constexpr Duration kPatience = 60s;
+// It waits for the savers of roll-ups, which rest three times as long as they work.
+constexpr Duration kVacuumPatience = 10min;
 // Past the end of every window that has records.
 constexpr Duration kLongestWindow = 30s;
-constexpr Duration kChangeDelayMax = 60s;
 constexpr double kBackupChance = 0.3;
 constexpr double kLossChance = 0.2;
 
 class Run {
  public:
   explicit Run(uint64_t seed) : stage_(seed) {
-    if (seed % 3 == 0) corrector_.emplace(stage_);
-    if (seed % 3 == 1) topology_.emplace(stage_);
-    if (seed % 2 == 1) publications_.emplace(stage_);
+    for (Ledger* ledger : stage_.model.ledgers()) {
+      if (ledger->table().is_dimension || stage_.scenario.corrects) correctors_.emplace_back(stage_, *ledger);
+    }
+    if (stage_.scenario.published) publications_.emplace(stage_);
   }
 
   // The processes hold tasks that refer to the clients, so they end first.
@@ -45,8 +51,12 @@ class Run {
       faults_->heal();
       finish_work();
       judge();
-      if (!stage_.scenario.retention && stage_.random.chance(kLossChance))
+      retention_watcher_.reset();
+      if (backups_ && !backups_->restores_beside()) {
+        backups_->restore_in_place(last_end_ + kLongestWindow);
+      } else if (stage_.random.chance(kLossChance)) {
         suffer_loss(stage_, last_end_ + kLongestWindow, publications_);
+      }
     });
     Verdict verdict{stage_.failure, stage_.scenario.describe(), stage_.counters, stage_.random.next()};
     verdict.counters.merge(stage_.nodes.counters());
@@ -59,17 +69,20 @@ class Run {
     require(stage_.world.run_until([&] { return stage_.nodes.node(0)->ready(); }),
             "the cluster did not form");
 
-    std::vector<std::string> statements = {stage_.scenario.create_statement(), ColumnAdder::kCreateStatement};
+    std::vector<std::string> statements = stage_.scenario.table_statements();
+    statements.emplace_back(ColumnAdder::kCreateStatement);
     if (stage_.scenario.retention) statements.emplace_back(RetentionChanger::kCreateStatement);
     for (size_t feed = 0; feed < stage_.scenario.feeds; ++feed) {
       statements.push_back(fmt::format("CALL open_feed('readings', '{}')", Feeds::name(feed)));
     }
-    statements.push_back(stage_.scenario.views.front().create_statement());
-    if (corrector_) std::ranges::copy(Corrector::create_statements(), std::back_inserter(statements));
-    if (topology_) std::ranges::copy(Topology::create_statements(), std::back_inserter(statements));
+    const auto first_views = std::span(stage_.scenario.views).first(stage_.scenario.first_views);
+    for (const ViewSpec& view : first_views) statements.push_back(view.create_statement());
     if (publications_) std::ranges::copy(publications_->create_statements(), std::back_inserter(statements));
     for (const std::string& statement : statements)
       stage_.world.run(run_sql(*stage_.nodes.node(0), statement));
+    for (const ViewSpec& view : first_views) stage_.model.note_created(view.name);
+    for (Corrector& corrector : correctors_) stage_.world.run(corrector.load(0));
+    if (stage_.scenario.retention) retention_watcher_.emplace(stage_);
 
     for (const ViewSpec& view : stage_.scenario.views) subscribers_.emplace_back(stage_, view);
     subscribers_.emplace_back(stage_, stage_.random.pick(stage_.scenario.views));
@@ -83,7 +96,12 @@ class Run {
     run_until("damage to be repaired", kPatience,
               [&] { return (stage_.nodes.damage() + stage_.nodes.trouble()).empty(); });
     await_health();
-    run_until("the administrator to finish", kPatience, [&] { return sql_.finished(); });
+    stage_.healthy_at = stage_.world.elapsed();
+    run_until("the administrator to finish", kPatience,
+              [&] { return sql_.finished() && alterer_.finished(); });
+    run_until("the erasures", kPatience, [&] { return eraser_.finished(); });
+    run_until("the corrections", kPatience,
+              [&] { return std::ranges::all_of(correctors_, &Corrector::finished); });
     last_end_ = floor_to(stage_.scenario.event_time(stage_.world.elapsed()), 1s) + kLongestWindow;
     feeds_.finish(last_end_ + kLongestWindow);
     run_until("the feeds to finish", kPatience, [&] { return feeds_.finished(); });
@@ -104,54 +122,59 @@ class Run {
   }
 
   void judge() {
-    const TimeRange all{Scenario::kFirstEventTime - 1min, last_end_};
+    const TimeRange all{Scenario::kBeforeAllWindows, last_end_};
     read_somewhere([&](size_t at) { return sql_.scan(at, all.begin); });
-    stage_.model.close();
-    for (const Subscriber& subscriber : subscribers_) await_changes(subscriber);
-    if (publications_) await_publications(*publications_);
+    for (Ledger* ledger : stage_.model.ledgers()) {
+      if (ledger->table().is_dimension)
+        read_somewhere([&](size_t at) { return sql_.scan_dimension(at, *ledger); });
+      ledger->close();
+    }
+    for (const Subscriber& subscriber : subscribers_)
+      await_last_word(kChangeDelayMax, [&] { return subscriber.outdated(stage_.model.now(), true); });
+    if (publications_) {
+      await_last_word(publications_->change_delay_max(),
+                      [&] { return publications_->outdated(stage_.model.now(), last_end_); });
+    }
     read_somewhere(
         [&](size_t at) { return sql_.aggregate(at, std::max(all.begin, stage_.model.kept_from())); });
     read_somewhere([&](size_t at) { return column_adder_.read_back(at); });
-    if (corrector_) read_somewhere([&](size_t at) { return corrector_->read_back(at); });
-    if (corrector_) read_somewhere([&](size_t at) { return corrector_->check_purge(at); });
-    if (topology_) read_somewhere([&](size_t at) { return topology_->read_back(at); });
+    const Moment erased_by = std::min(stage_.model.now(), backups_ ? backups_->restore_began() : kNever);
+    if (stage_.scenario.erases)
+      read_somewhere([&](size_t at) { return eraser_.check_purge(at, erased_by); }, kVacuumPatience);
     for (const ViewSpec& view : stage_.scenario.views) {
       read_somewhere([&](size_t at) { return sql_.read_view(at, view, all); });
+      if (view.aggregates == ViewSpec::Aggregates::kMany)
+        read_somewhere([&](size_t at) { return sql_.recompute_view(at, view); });
     }
     read_restored();
     // Followers must hold the same records as the leaders that were just read.
-    const Model::Moment closed_at = stage_.model.now();
     faults_.reset();
     stage_.on_cue = [](Stage::Cue) {};
-    stage_.nodes.machine(stage_.random.below(stage_.nodes.size())).kill();
+    const size_t killed = stage_.random.below(stage_.nodes.size());
+    stage_.nodes.machine(killed).kill();
+    stage_.sound_since[killed].reset();
     read_somewhere([&](size_t at) { return sql_.scan(at, std::max(all.begin, stage_.model.kept_from())); });
-    require(stage_.model.now() == closed_at, "a second reading of the table found more records");
     read_restored();
+    judge_sightings();
+  }
 
+  void judge_sightings() const {
     sql_.judge_all();
+    if (publications_) publications_->judge_all();
     for (const Subscriber& subscriber : subscribers_) subscriber.judge_all();
   }
 
   void read_restored() {
-    if (backups_) read_somewhere([&](size_t at) { return backups_->read_back(at); });
+    if (backups_ && backups_->restores_beside())
+      read_somewhere([&](size_t at) { return backups_->read_back(at); });
   }
 
-  void await_changes(const Subscriber& subscriber) {
-    const Duration deadline = changed_until_ + kChangeDelayMax;
-    while (const std::optional<Timestamp> end = subscriber.outdated(last_end_)) {
-      if (stage_.world.elapsed() > deadline) subscriber.judge_all();
-      require(stage_.world.elapsed() <= deadline,
-              "a subscriber never had the last word on the window of {} ending at {}", subscriber.view().name,
-              show(*end));
-      run_for(1s);
+  void await_last_word(Duration delay_max, const std::function<std::string()>& fault) {
+    for (std::string found; !(found = fault()).empty(); run_for(1s)) {
+      if (stage_.world.elapsed() <= changed_until_ + delay_max) continue;
+      judge_sightings();
+      require(false, "the last word never came: {}", found);
     }
-  }
-
-  void await_publications(const Publications& publications) {
-    for (std::string wrong; !(wrong = publications.difference(stage_.model, last_end_)).empty(); run_for(1s))
-      require(stage_.world.elapsed() <= changed_until_ + kChangeDelayMax, "{} never had the last word",
-              wrong);
-    publications.judge_all();
   }
 
   void run_for(Duration time) {
@@ -159,14 +182,14 @@ class Run {
               [&, end = stage_.world.elapsed() + time] { return stage_.world.elapsed() >= end; });
   }
 
-  void read_somewhere(const std::function<Task<bool>(size_t at)>& read) {
+  void read_somewhere(const std::function<Task<bool>(size_t at)>& read, Duration patience = kPatience) {
     bool answered = false;
     std::optional<Duration> asked_at;
     const auto ask = [&](size_t at) -> Task<> {
       answered = co_await read(at);
       asked_at.reset();
     };
-    run_until("an answer", kPatience, [&] {
+    run_until("an answer", patience, [&] {
       if (const auto at = answered || asked_at ? std::nullopt : stage_.draw_node()) {
         asked_at = stage_.world.elapsed();
         stage_.nodes.spawn(*at, [&ask, at] { return ask(*at); });
@@ -186,8 +209,9 @@ class Run {
       feeds_.tick();
       sql_.tick();
       column_adder_.tick();
-      if (corrector_) corrector_->tick();
-      if (topology_) topology_->tick();
+      for (Corrector& corrector : correctors_) corrector.tick();
+      eraser_.tick();
+      alterer_.tick();
       if (publications_) publications_->tick();
       if (stage_.scenario.retention) retention_changer_.tick();
       for (Subscriber& subscriber : subscribers_) subscriber.tick();
@@ -206,10 +230,12 @@ class Run {
 
   Stage stage_;
   Feeds feeds_{stage_};
-  SqlClients sql_{stage_, feeds_};
+  SqlClients sql_{stage_};
   ColumnAdder column_adder_{stage_};
-  std::optional<Corrector> corrector_;
-  std::optional<Topology> topology_;
+  std::list<Corrector> correctors_;
+  Eraser eraser_{stage_};
+  Alterer alterer_{stage_};
+  std::optional<RetentionWatcher> retention_watcher_;
   std::optional<Publications> publications_;
   RetentionChanger retention_changer_{stage_};
   std::list<Subscriber> subscribers_;

@@ -1,6 +1,6 @@
 #include "cluster_sim/sql_clients.h"
 
-#include "query/service.h"
+#include "cluster_sim/statements.h"
 
 namespace millrace::simulation {
 namespace {
@@ -15,55 +15,8 @@ window::Status status_named(std::string_view name) {
 
 }  // namespace
 
-std::string literal(Timestamp time) {
-  const std::chrono::hh_mm_ss clock(time - floor_to(time, 24h));
-  const std::chrono::year_month_day date(std::chrono::floor<std::chrono::days>(time));
-  return fmt::format("timestamptz '{}-{:02}-{:02} {:02}:{:02}:{:02}.{:06}+00'", static_cast<int>(date.year()),
-                     static_cast<unsigned>(date.month()), static_cast<unsigned>(date.day()),
-                     clock.hours().count(), clock.minutes().count(), clock.seconds().count(),
-                     clock.subseconds().count());
-}
-
-std::vector<Reading> readings_in(std::span<const Batch> batches) {
-  std::vector<Reading> rows;
-  for (const Batch& batch : batches) {
-    for (size_t row = 0; row < batch.rows; ++row) {
-      rows.push_back({{timestamp(batch.columns[1].as<int64_t>()[row]), batch.columns[0].as<int32_t>()[row]},
-                      batch.columns[2].as<int32_t>()[row]});
-    }
-  }
-  return rows;
-}
-
-Task<std::vector<Batch>> run_sql(node::Node& node, std::string sql) {
-  query::Session session(node.queries, "admin");
-  const auto execution = co_await session.execute(query::Statement::parse(sql).front());
-  std::vector<Batch> batches;
-  if (execution->kind() != query::Execution::Kind::kRows) co_return batches;
-  while (std::optional<Batch> batch = co_await execution->next()) batches.push_back(std::move(*batch));
-  co_return batches;
-}
-
-Task<std::optional<std::vector<Batch>>> attempt_sql(Stage& stage, size_t at, std::string sql) {
-  sim::Machine& machine = stage.nodes.machine(at);
-  try {
-    std::vector<Batch> batches = co_await run_sql(*stage.nodes.node(at), sql);
-    if (machine.running()) co_return batches;
-  } catch (const Error& error) {
-    ++stage.counters["statements_failed_" + error.code()];
-    spdlog::debug("{}: {}", sql, error.message());
-    // A node that is cut off from the catalog may not know of a view yet.
-    const bool excused = error.is(sqlstate::kUnavailable) || error.is(sqlstate::kUndefinedTable) ||
-                         (!stage.scenario.mild && (error.is(sqlstate::kIo) || error.is(sqlstate::kDamaged)));
-    if (!excused && machine.running())
-      stage.fail(fmt::format("{} failed with {}: {}", sql, error.code(), error.message()));
-  }
-  co_return std::nullopt;
-}
-
-SqlClients::SqlClients(Stage& stage, const Feeds& feeds)
-    : stage_(stage), feeds_(feeds), created_(stage.scenario.views.size()) {
-  created_.front() = true;
+SqlClients::SqlClients(Stage& stage) : stage_(stage), created_(stage.scenario.views.size()) {
+  std::fill_n(created_.begin(), stage.scenario.first_views, true);
   stage.read_everywhere = [this] {
     const Timestamp from = stage_.scenario.event_time(stage_.world.elapsed() - 5s);
     for (size_t at = 0; at < stage_.nodes.size(); ++at) {
@@ -103,6 +56,8 @@ Task<> SqlClients::act(size_t at) {
     co_await find_merger(at);
   } else if (choice < 12 && created_[view]) {
     co_await read_view(at, stage_.scenario.views[view], {from, now + 10s});
+  } else if (choice == 17 && stage_.scenario.has_dimensions) {
+    co_await scan_dimension(at, random.chance(0.5) ? stage_.model.wiring : stage_.model.districts);
   } else if (choice >= 18) {
     co_await aggregate(at, from);
   } else {
@@ -113,33 +68,41 @@ Task<> SqlClients::act(size_t at) {
 Task<bool> SqlClients::scan(size_t at, Timestamp from) {
   // All give the same rows. They are divided into rounds, by component, and by key, with helpers or without.
   constexpr std::array<std::string_view, 4> kForms{
-      "SELECT meter, ts, load FROM readings WHERE ts >= {}",
-      "SELECT meter, ts, load FROM readings WHERE ts >= {} AND meter <> -1",
-      "SELECT abs(meter), ts, sum(load)::int FROM readings WHERE ts >= {} GROUP BY 1, 2",
-      "SELECT meter, ts, sum(load)::int FROM readings WHERE ts >= {} GROUP BY 1, 2",
+      "SELECT meter, ts, load, version FROM readings WHERE ts >= {}",
+      "SELECT meter, ts, load, version FROM readings WHERE ts >= {} AND meter <> -1",
+      "SELECT abs(meter), ts, sum(load)::int, max(version) FROM readings WHERE ts >= {} GROUP BY 1, 2",
+      "SELECT meter, ts, sum(load)::int, max(version) FROM readings WHERE ts >= {} GROUP BY 1, 2",
   };
-  const Model::Moment began = stage_.model.now();
-  const auto batches =
+  const Moment began = stage_.model.now();
+  const auto answer =
       co_await attempt_sql(stage_, at, fmt::format(fmt::runtime(stage_.random.pick(kForms)), literal(from)));
-  if (!batches) co_return false;
-  stage_.check([&] { stage_.model.check_scan(readings_in(*batches), from, began); });
+  if (!answer) co_return false;
+  stage_.check([&] { stage_.model.readings.check_scan(rows_in(answer->batches), from, began); });
   ++stage_.counters["scans_checked"];
   co_return true;
+}
+
+Task<bool> SqlClients::scan_dimension(size_t at, Ledger& dimension) {
+  const Moment began = stage_.model.now();
+  const auto answer = co_await attempt_sql(stage_, at, select_all(dimension.table()));
+  if (answer) stage_.check([&] { dimension.check_scan(rows_in(answer->batches), kBeginningOfTime, began); });
+  co_return answer.has_value();
 }
 
 Task<bool> SqlClients::aggregate(size_t at, Timestamp from) {
   static const ViewSpec kTotals{
       .name = "an ad-hoc query", .slide = 10min, .size = 10min, .by_meter = true, .is_ad_hoc = true};
   Sighting sighting{&kTotals, from + kTotals.size, window::Status::kProvisional, {}, stage_.model.now()};
-  const auto batches = co_await attempt_sql(
+  const auto answer = co_await attempt_sql(
       stage_, at,
       fmt::format("SELECT min(ts), max(ts), meter, count(*), sum(load), max(load) FROM readings "
                   "WHERE ts >= {} AND ts < {} GROUP BY meter",
                   literal(from), literal(sighting.end)));
-  if (!batches) co_return false;
-  sighting.seen_at = stage_.world.elapsed();
+  if (!answer) co_return false;
+  sighting.seen_at = stage_.model.now();
+  sighting.is_read = true;
   stage_.check([&] {
-    for (const Batch& batch : *batches) {
+    for (const Batch& batch : answer->batches) {
       for (size_t row = 0; row < batch.rows; ++row) add_row(sighting.rows, batch, row);
     }
   });
@@ -149,33 +112,30 @@ Task<bool> SqlClients::aggregate(size_t at, Timestamp from) {
 
 Task<bool> SqlClients::read_view(size_t at, const ViewSpec& view, TimeRange ends) {
   const Timestamp passed = stage_.watermarks.empty() ? kBeginningOfTime : stage_.watermarks.rbegin()->first;
-  const Model::Moment began = stage_.model.now();
+  const Moment began = stage_.model.now();
   // With a condition on groups, saved windows are read though the mergers hold them too.
   const std::string_view of_all_groups = at % 2 == 0 ? " AND g >= -1" : "";
-  const auto batches =
+  const auto answer =
       co_await attempt_sql(stage_, at,
                            fmt::format("SELECT * FROM {} WHERE window_end >= {} AND window_end < {}{}",
                                        view.name, literal(ends.begin), literal(ends.end), of_all_groups));
-  if (!batches) co_return false;
+  if (!answer) co_return false;
 
   // A window without rows must have none that were saved. One that is only provisional may not be shown yet.
   std::map<Timestamp, Sighting> windows;
-
-  for (Timestamp end = floor_to(ends.begin, view.slide) + view.slide; end < ends.end; end += view.slide) {
-    if (end > passed || end - view.size < stage_.model.kept_from(view)) continue;
-    windows[end] = {&view, end, window::Status::kProvisional, {}, began, stage_.world.elapsed()};
-  }
+  const auto sighting_of = [&, now = stage_.model.now()](Timestamp end) -> Sighting& {
+    const Sighting empty{&view, end, window::Status::kProvisional, {}, began, now, now, true};
+    return windows.try_emplace(end, empty).first->second;
+  };
+  for (const Timestamp end : view.ends_in({ends.begin, std::min(ends.end, passed + 1us)})) sighting_of(end);
   stage_.check([&] {
-    for (const Batch& batch : *batches) {
+    for (const Batch& batch : answer->batches) {
       for (size_t row = 0; row < batch.rows; ++row) {
-        const Timestamp end = timestamp(batch.columns[1].as<int64_t>()[row]);
-        Sighting& sighting = windows[end];
-        sighting = {&view,
-                    end,
-                    status_named(batch.columns[6].string(row)),
-                    std::move(sighting.rows),
-                    began,
-                    stage_.world.elapsed()};
+        Sighting& sighting = sighting_of(timestamp(batch.columns[1].as<int64_t>()[row]));
+        const Timestamp start = timestamp(batch.columns[0].as<int64_t>()[row]);
+        require(view.is_edge(sighting.end) && start == view.start_of(sighting.end),
+                "{} has a window from {} to {}", view.name, show(start), show(sighting.end));
+        sighting.status = status_named(batch.columns.back().string(row));
         add_row(sighting.rows, batch, row);
       }
     }
@@ -185,20 +145,45 @@ Task<bool> SqlClients::read_view(size_t at, const ViewSpec& view, TimeRange ends
   co_return true;
 }
 
+Task<bool> SqlClients::recompute_view(size_t at, const ViewSpec& view) {
+  const auto rows_of = [from = literal(std::max(stage_.model.kept_from() + 10s,
+                                                Scenario::kBeforeAllWindows))](const std::string& source) {
+    return fmt::format(
+        "SELECT concat_ws(' ', window_end, g, n, total, top, low, kinds, latest, note) AS line FROM {} AS w "
+        "WHERE window_start >= {}",
+        source, from);
+  };
+  const std::string query =
+      stage_.model.replacements.contains(view.name) ? view.replacement().query() : view.query();
+  const auto answer = co_await attempt_sql(
+      stage_, at,
+      fmt::format("SELECT line FROM ({} UNION ALL {}) AS lines GROUP BY 1 HAVING count(*) <> 2",
+                  rows_of(view.name), rows_of("(" + query + ")")));
+  if (!answer) co_return false;
+  for (const Batch& batch : answer->batches) {
+    if (batch.rows > 0)
+      stage_.fail(fmt::format("{} and its query differ in {}", view.name, batch.columns[0].string(0)));
+  }
+  co_return true;
+}
+
 Task<> SqlClients::create_view(size_t at, size_t view) {
   const std::optional<size_t> source = stage_.scenario.views[view].source;
   if (source && !created_[*source]) co_return co_await create_view(at, *source);
   stage_.on_cue(Stage::Cue::kChangingSchema);
-  if (co_await attempt_sql(stage_, at, stage_.scenario.views[view].create_statement())) created_[view] = true;
+  if (!co_await attempt_sql(stage_, at, stage_.scenario.views[view].create_statement())) co_return;
+  created_[view] = true;
+  stage_.model.note_created(stage_.scenario.views[view].name);
 }
 
 Task<> SqlClients::churn_schema(size_t at) {
+  const auto join = stage_.scenario.has_dimensions ? ViewSpec::Join::kLeft : ViewSpec::Join::kNone;
   const std::array<std::string, 5> statements = {
       fmt::format("ALTER TABLE readings ADD COLUMN IF NOT EXISTS added{} text", stage_.random.below(3)),
       "CREATE TABLE IF NOT EXISTS spare (ts timestamptz PRIMARY KEY) WITH (event_time = 'ts', partitions = "
       "1)",
       "DROP TABLE IF EXISTS spare",
-      ViewSpec{.name = "passing", .slide = 3s, .size = 6s}.create_statement(),
+      ViewSpec{.name = "passing", .slide = 3s, .size = 6s, .districts = join}.create_statement(),
       "DROP MATERIALIZED VIEW IF EXISTS passing",
   };
   stage_.on_cue(Stage::Cue::kChangingSchema);
@@ -207,12 +192,11 @@ Task<> SqlClients::churn_schema(size_t at) {
 
 // Once a run, and repeated until it is known to have happened.
 Task<> SqlClients::restate(size_t at) {
-  if (!stage_.scenario.allowed_lateness) co_return;
+  if (!stage_.scenario.allowed_lateness && !stage_.scenario.changes_lateness) co_return;
   if (!restating_) {
-    const Timestamp end = feeds_.made_from();
-    const TimeRange period{end - stage_.random.between(1s, 30s), end};
-    if (period.begin < stage_.scenario.kept_from(10min) || !stage_.model.begin_restatement(period)) co_return;
-    restating_ = period;
+    const Timestamp end = stage_.scenario.event_time(stage_.world.elapsed());
+    restating_ = {end - stage_.random.between(1s, 30s), end};
+    stage_.model.readings.begin_restatement(*restating_);
   }
   if (restated_) co_return;
   const std::string call =
@@ -220,7 +204,7 @@ Task<> SqlClients::restate(size_t at) {
   if (!co_await attempt_sql(stage_, at, call)) co_return;
   restated_ = true;
   ++stage_.counters["restatements"];
-  stage_.check([&] { stage_.model.end_restatement(); });
+  stage_.check([&] { stage_.model.readings.end_restatement(); });
 }
 
 Task<> SqlClients::find_merger(size_t at) {

@@ -13,6 +13,9 @@ struct Stage {
   // Moments at which a fault does the most harm.
   enum class Cue : uint8_t { kAcknowledged, kChangingSchema };
 
+  // After a mild fault, for the cluster to be whole again.
+  static constexpr Duration kRespite = 6s;
+
   explicit Stage(uint64_t seed) : world(seed) { world.conditions = scenario.conditions; }
 
   // Runs a check, and keeps the first broken promise.
@@ -27,6 +30,32 @@ struct Stage {
   void fail(const std::string& why) {
     spdlog::critical("{}", why);
     if (failure.empty()) failure = fmt::format("at {} ms: {}", world.elapsed() / 1ms, why);
+  }
+
+  // Whether a fault, or what it leaves behind, may have struck a request that was sent then.
+  bool was_disturbed(Duration sent_at) const {
+    const auto was_sound = [&](std::optional<Duration> since) {
+      return since && (since == 0s || sent_at - *since > kRespite);
+    };
+    return (!scenario.mild && sent_at < healthy_at) || !std::ranges::all_of(sound_since, was_sound);
+  }
+
+  // Fails the run, unless a fault explains the error.
+  void judge_error(std::string_view what, const Error& error, Duration sent_at) {
+    // A node that is cut off from the catalog may not know of a view yet.
+    const bool is_of_faults = error.is(sqlstate::kUnavailable) || error.is(sqlstate::kUndefinedTable) ||
+                              (!scenario.mild && (error.is(sqlstate::kIo) || error.is(sqlstate::kDamaged)));
+    if (!is_of_faults || !was_disturbed(sent_at))
+      fail(fmt::format("{} failed with {}: {}", what, error.code(), error.message()));
+  }
+
+  // For a change: near the watermark, near retention's cutoff, or anywhere.
+  Timestamp draw_event_time() {
+    const Timestamp now = scenario.event_time(world.elapsed());
+    const Timestamp cutoff = std::max(model.gone_before(model.now()), Scenario::kFirstEventTime);
+    if (scenario.retention && random.chance(0.3)) return cutoff + random.between(-8s, 12s);
+    if (random.chance(0.6)) return now + random.between(-8s, 3s);
+    return now - random.between(0s, now - Scenario::kFirstEventTime + 10s);
   }
 
   // A node that is running and ready, if one is drawn.
@@ -54,6 +83,8 @@ struct Stage {
   // The least progress that all feeds have recorded, by when they had.
   std::map<Timestamp, Duration> watermarks;
   bool healed = false;
+  Duration healed_at = Duration::max();
+  Duration healthy_at = Duration::max();  // When `status --wait` returned after that.
   Counters counters;
   std::string failure;
 };

@@ -11,7 +11,7 @@ using window::Status;
 constexpr std::array kEmits = {Emit::kAll, Emit::kFinal, Emit::kChanges};
 constexpr Duration kFinalDelayMax = 5s;
 constexpr Duration kWholePeriod = 30s;
-constexpr Timestamp kBeforeAllWindows = Scenario::kFirstEventTime - 1min;
+constexpr Timestamp kBeforeAllWindows = Scenario::kBeforeAllWindows;
 
 }  // namespace
 
@@ -23,11 +23,7 @@ Subscriber::Subscriber(Stage& stage, const ViewSpec& view)
       seat_(stage) {}
 
 void Subscriber::tick() {
-  for (size_t at = 0; at < stage_.nodes.size(); ++at) {
-    const auto& node = stage_.nodes.node(at);
-    if (node && node->ready() && catalog::find(node->catalog.state()->views, view_.name))
-      stage_.model.note_created(view_);
-  }
+  if (stage_.random.chance(0.05)) stage_.check([&] { check_changes(); });
   const uint64_t seat = seat_.number();
   if (!seat_.keep()) {
     if (seat_.number() != seat) reading_on_.reset();
@@ -66,7 +62,7 @@ Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uin
     while (seat == seat_.number()) {
       const std::vector<window::EventPtr> events = co_await subscription->next();
       if (seat != seat_.number() || !machine.running()) co_return;
-      if (cursor_.empty()) owed_from_ = stage_.model.kept_from(view_);
+      if (cursor_.empty()) began_at_ = stage_.model.now();
       for (const window::EventPtr& event : events) stage_.check([&] { take(*event); });
       if (!dawdles_ || stage_.healed || !stage_.random.chance(0.05)) continue;
       ++stage_.counters["subscribers_stalled"];
@@ -76,7 +72,7 @@ Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uin
     }
   } catch (const Error& error) {
     if (seat != seat_.number() || !machine.running()) co_return;
-    if (!error.is("72000") || final_through_ - view_.size >= stage_.model.kept_from(view_))
+    if (!error.is("72000") || final_through_ - view_.size >= stage_.model.shown_from(view_, kNever))
       stage_.fail("a subscription failed: " + error.message());
     ++stage_.counters["subscriptions_overtaken_by_retention"];
     cursor_.clear();
@@ -93,7 +89,11 @@ void Subscriber::take(const window::Event& event) {
   }
   if (event.type == window::Event::Type::kChanged) {
     // All windows are within restate_within, so their rows must follow unless retention takes them.
-    changed_periods_.push_back(event.window);
+    spdlog::debug("{} has changed from {} to {}", view_.name, show(event.window.begin),
+                  show(event.window.end));
+    const TimeRange ends{std::max(event.window.begin, kBeforeAllWindows) + 1us,
+                         std::min(event.window.end, final_through_) + 1us};
+    for (const Timestamp end : view_.ends_in(ends)) told_.insert(end);
     for (const Timestamp end : std::views::keys(had_here_)) {
       if (event.window.begin < end && end <= event.window.end) read_again_.insert(end);
     }
@@ -101,6 +101,8 @@ void Subscriber::take(const window::Event& event) {
     if (!event.cursor.empty()) cursor_ = event.cursor;
     return;
   }
+  // What came by a former query is not compared with what comes by the new one.
+  if (std::exchange(replacement_, event.view->replacement) != event.view->replacement) had_here_.clear();
   ++stage_.counters[fmt::format("windows_{}", name_of(event.status))];
   require(event.status != Status::kFailed, "a window failed: {}", event.error ? event.error->message() : "");
   for (size_t row = 0; row < event.rows.rows; ++row) add_row(partial_, event.rows, row);
@@ -112,7 +114,7 @@ void Subscriber::take(const window::Event& event) {
   spdlog::debug("{} has a {} window ending at {}", view_.name, name_of(event.status), show(event.window.end));
   if (!event.cursor.empty()) cursor_ = event.cursor;
   sightings_.push_back(
-      {&view_, event.window.end, event.status, std::exchange(partial_, {}), {}, stage_.world.elapsed()});
+      {&view_, event.window.end, event.status, std::exchange(partial_, {}), {}, stage_.model.now(), {}});
   if (event.status == Status::kFinal) {
     take_final(event.window.end, sightings_.back().rows);
   } else if (event.status == Status::kRestated) {
@@ -163,13 +165,14 @@ void Subscriber::take_restated(Timestamp end, WindowRows rows) {
   }
   latest_[end] = std::move(rows);
   had_here_[end] = now;
+  told_.erase(end);
 }
 
 // A window that is passed without a message had an empty final.
 void Subscriber::pass_through(Timestamp through) {
-  const Timestamp after = std::max({final_through_, kBeforeAllWindows, owed_from_ + view_.size - 1us});
-  for (Timestamp end = floor_to(after, view_.slide) + view_.slide; end <= through; end += view_.slide)
-    sightings_.push_back({&view_, end, Status::kFinal, {}, {}, stage_.world.elapsed()});
+  for (const Timestamp end :
+       view_.ends_in({std::max(final_through_, kBeforeAllWindows) + 1us, through + 1us}))
+    sightings_.push_back({&view_, end, Status::kFinal, {}, {}, stage_.model.now(), began_at_});
   final_through_ = std::max(final_through_, through);
 }
 
@@ -177,8 +180,7 @@ void Subscriber::pass_through(Timestamp through) {
 void Subscriber::check_timeliness() const {
   if (!stage_.scenario.mild || !reading_on_ || !stage_.sound_since[*reading_on_]) return;
   const Duration since = std::max(reading_since_, *stage_.sound_since[*reading_on_]);
-  const Timestamp next_end =
-      floor_to(std::max(final_through_, Scenario::kFirstEventTime), view_.slide) + view_.slide;
+  const Timestamp next_end = view_.end_after(std::max(final_through_, Scenario::kFirstEventTime));
   const auto passed = stage_.watermarks.lower_bound(next_end);
   if (passed == stage_.watermarks.end() || since == Duration::max()) return;
   require(stage_.world.elapsed() - std::max(passed->second, since) <= kFinalDelayMax,
@@ -186,21 +188,26 @@ void Subscriber::check_timeliness() const {
           passed->second / 1ms, view_.name, *reading_on_);
 }
 
-std::optional<Timestamp> Subscriber::outdated(Timestamp through) const {
-  for (Timestamp end = floor_to(kBeforeAllWindows, view_.slide) + view_.slide; end <= through;
-       end += view_.slide) {
-    const auto expected = stage_.model.window(view_, end);
-    if (!expected || end - view_.size < owed_from_) continue;
-    const auto found = latest_.find(end);
-    if (found != latest_.end() ? found->second == *expected : expected->empty()) continue;
-    // Retention may take a window before its restatement is published. Then its period must have been told.
-    const bool was_told = std::ranges::any_of(
-        changed_periods_, [&](TimeRange period) { return period.begin < end && end <= period.end; });
-    if (!was_told || end - view_.size >= stage_.model.kept_from(view_) ||
-        !stage_.model.may_have_changed(view_, end))
-      return end;
+// Only wild faults take a majority away.
+void Subscriber::check_changes() const {
+  const Moment due{stage_.world.elapsed() - kChangeDelayMax};
+  if (due.elapsed < (stage_.scenario.mild && !dawdles_ ? 0s : stage_.healed_at)) return;
+  const std::string fault = outdated(due, false);
+  require(fault.empty(), "a subscriber has not heard of a change in time: {}", fault);
+  ++stage_.counters["changes_timed"];
+}
+
+std::string Subscriber::outdated(Moment due, bool needs_last_word) const {
+  const Model& model = stage_.model;
+  for (const Timestamp end : view_.ends_in({kBeforeAllWindows, final_through_ + 1us})) {
+    const Timestamp start = view_.start_of(end);
+    if (start < model.shown_from(view_, began_at_)) continue;
+    // Retention may take a window before its restatement is published.
+    const bool needs_rows = needs_last_word && start >= model.shown_from(view_, kNever);
+    if (!needs_rows && told_.contains(end)) continue;
+    if (std::string fault = fault_of(model, view_, latest_, end, due); !fault.empty()) return fault;
   }
-  return std::nullopt;
+  return "";
 }
 
 void Subscriber::judge_all() const {

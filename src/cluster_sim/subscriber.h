@@ -13,10 +13,10 @@ class Subscriber {
 
   void tick();
   Timestamp final_through() const { return final_through_; }
-  // A window that ends by `through`, and of which it lacks the last word. Needs Model::close().
-  std::optional<Timestamp> outdated(Timestamp through) const;
-  const ViewSpec& view() const { return view_; }
-  // Throws if a window was wrong. Needs Model::close().
+  // Empty if its windows have all that was known by `due`. Otherwise, which has not. Unless it must have the
+  // last word, it is enough to have been told of a window's period.
+  std::string outdated(Moment due, bool needs_last_word) const;
+  // Throws if a window was wrong.
   void judge_all() const;
 
  private:
@@ -27,6 +27,7 @@ class Subscriber {
   void take_restated(Timestamp end, WindowRows rows);
   void pass_through(Timestamp through);
   void check_timeliness() const;
+  void check_changes() const;
 
   Stage& stage_;
   const ViewSpec& view_;
@@ -37,15 +38,16 @@ class Subscriber {
   Duration reading_since_{};
 
   std::string cursor_;
-  WindowRows partial_;                      // Of a window that comes in several events.
-  WindowRows removed_;                      // Likewise.
-  uint32_t restatement_ = 0;                // The highest that it has had.
-  Timestamp owed_from_ = kBeginningOfTime;  // Retention may have taken windows that start earlier.
+  WindowRows partial_;        // Of a window that comes in several events.
+  WindowRows removed_;        // Likewise.
+  uint32_t restatement_ = 0;  // The highest that it has had.
+  uint32_t replacement_ = 0;  // Of the view in its last window.
+  Moment began_at_;           // Retention may have taken windows until then.
   Timestamp final_through_ = kBeginningOfTime;
-  std::map<Timestamp, WindowRows> latest_;  // Final or restated, by end.
+  Windows latest_;
   // The closed windows that have come since it last resumed, and when each was last restated.
   std::map<Timestamp, std::optional<Duration>> had_here_;
-  std::vector<TimeRange> changed_periods_;
+  std::set<Timestamp> told_;  // To have changed, since they last came.
   // Told to have changed since their last message, so that a subscriber may have any version of them.
   std::set<Timestamp> read_again_;
   std::vector<Sighting> sightings_;

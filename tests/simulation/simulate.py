@@ -39,6 +39,9 @@ RARE_PATHS = """
     losses_accepted records_given_up recoveries_disturbed nodes_rejoined
     bulk_loads_of_history changed_rows_sent tombstones_published batches_repeated
     query_portions_delegated_total query_portions_taken_back_total query_summaries_scanned_total
+    versions_corrected versions_erased edits_applied meters_erased meters_erased_before_a_time
+    erasures_refused changes_behind_saved_windows views_replaced latenesses_changed retentions_changed
+    changes_timed restores_in_place
 """.split()
 
 

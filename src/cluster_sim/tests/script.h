@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "cluster_sim/sql_clients.h"
+#include "cluster_sim/statements.h"
 
 namespace millrace::simulation {
 
@@ -30,9 +30,9 @@ class Script : public testing::Test {
   template <class... Args>
   Numbers sql(fmt::format_string<Args...> format, Args&&... args) {
     Numbers numbers;
-    const std::vector<Batch> batches =
+    const Answer answer =
         world.run(run_sql(*nodes.node(0), fmt::format(format, std::forward<Args>(args)...)));
-    for (const Batch& batch : batches)
+    for (const Batch& batch : answer.batches)
       std::ranges::copy(batch.columns[0].as<int64_t>(), std::back_inserter(numbers));
     return numbers;
   }
@@ -47,26 +47,17 @@ class Script : public testing::Test {
     nodes.spawn(0, [this, view, emit] {
       return listen({.views = {catalog::find(nodes.newest_catalog()->views, view)},
                      .emit = emit,
-                     .from = Scenario::kFirstEventTime});
+                     .from = Scenario::kBeforeAllWindows});
     });
   }
 
   sim::World world;
-  const Scenario scenario = plain_scenario();
+  const Scenario scenario;
   Deployment nodes{world, scenario};
   Operator operators{world, nodes};
   std::vector<window::EventPtr> events;
 
  private:
-  static Scenario plain_scenario() {
-    sim::Random random(0);
-    Scenario plain(random);
-    plain.nodes = 3;
-    plain.memory_bytes = 256 << 20;
-    plain.log_bytes_max = 1 << 20;
-    return plain;
-  }
-
   Task<> repeat(std::function<std::string()> next) {
     for (;;) co_await run_sql(*nodes.node(1), next());
   }
