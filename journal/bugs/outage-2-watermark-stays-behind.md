@@ -6,3 +6,4 @@
 - **Fix.** Records prove that only of a leap that is longer than the lateness.
 - **What remains.** Such a table still waits ten minutes, where 0.5.0 did not. Records that are older than the lateness, and about as old as the outage was long, still prolong the wait.
 - **Test.** `CutoffTest.RecordsWithinTheLatenessDoNotKeepTheWatermarkBehindAfterAnOutage`.
+- **Open.** The wait of ten minutes, which 0.5.0 does not have. `test_an_idle_watermark_catches_up_after_a_long_outage` is expected to fail.

@@ -9,6 +9,7 @@ from typing import Any
 import psycopg
 
 from harness.cluster import Cluster, Node, eventually
+from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, at, reading
 from harness.shims import form_with_shims, set_shims
 
@@ -97,10 +98,23 @@ def test_the_watermark_ignores_a_short_leap_that_spans_an_election(
     set_shims(cluster.nodes, "clock_shift_s", 86_400)
     moved = f"SELECT watermark FROM millrace.tables WHERE watermark > to_timestamp({time.time()})"
     cluster.restart()
-    eventually(lambda: cluster[0].sql(moved))
+    eventually(lambda: cluster[0].sql(moved), 120)   # The time that was logged can be a minute old.
     set_shims(cluster.nodes, "clock_shift_s", 0)
     [(watermark,)] = eventually(lambda: cluster[0].sql(moved))
     assert watermark.timestamp() < time.time() + 3600
+
+
+@known_issue("outage-2: a long outage is taken for a leap of the clocks, so an idle table's finals wait")
+def test_an_idle_watermark_catches_up_after_a_long_outage(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = form_with_records(make_cluster())
+    check_that_the_watermark_keeps_time(cluster[0])
+    for node in cluster.nodes:
+        node.kill()
+    set_shims(cluster.nodes, "clock_shift_s", 3600)
+    cluster.restart()
+    caught_up = "SELECT FROM millrace.tables WHERE watermark > now() - interval '1 minute'"
+    with where_it_shows():
+        eventually(lambda: cluster[0].sql(f"SELECT EXISTS ({caught_up})") == [(True,)], 5)
 
 
 def test_rows_set_aside_after_a_leap_get_the_right_time(make_cluster: Callable[..., Cluster]) -> None:
