@@ -18,8 +18,7 @@ void add_schemas_used(const MessageList& messages, Formats formats, std::set<uin
     add(messages[i].key.value_or(""));
 }
 
-std::string_view Contents::json_of(std::string_view bytes, Format format, const KeepsNull& keeps_null,
-                                   const StandIn& stand_in) {
+std::string_view Contents::json_of(std::string_view bytes, Format format, const KeepsNull& keeps_null) {
   const std::optional<Framed> framed = Framed::in(bytes);
   if (format == Format::kJson) return framed && !framed->body.empty() ? framed->body : bytes;
   if (!framed)
@@ -27,8 +26,7 @@ std::string_view Contents::json_of(std::string_view bytes, Format format, const 
   const Result<SchemaPtr>& schema = schemas_.at(framed->schema);
   if (!schema) throw Error(schema.error());
   json_.truncate(0);
-  stand_in ? (*schema)->print_json_with(framed->body, json_, stand_in)
-           : (*schema)->print_json(framed->body, json_, keeps_null);
+  (*schema)->print_json(framed->body, json_, keeps_null);
   return json_.view();
 }
 

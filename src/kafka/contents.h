@@ -33,16 +33,12 @@ class Contents {
   std::string_view json_of(std::string_view value, const KeepsNull& keeps_null = {}) {
     return json_of(value, formats_.value, keeps_null);
   }
-  std::string_view json_with(std::string_view value, const StandIn& stand_in) {
-    return json_of(value, formats_.value, {}, stand_in);
-  }
   std::string_view text_of(std::string_view key);
   // For a value that could not be read: the form in which it is set aside.
   std::string raw_form_of(std::string_view value) const;
 
  private:
-  std::string_view json_of(std::string_view bytes, Format format, const KeepsNull& keeps_null,
-                           const StandIn& stand_in = {});
+  std::string_view json_of(std::string_view bytes, Format format, const KeepsNull& keeps_null);
 
   Formats formats_;
   Schemas schemas_;

@@ -48,80 +48,40 @@ class Transformer {
     for (size_t next = 0; next < messages_.size();) {
       BatchBuilder rows(types_of(message_columns()));
       std::vector<size_t> sources;
-      std::optional<Error> unreadable;
-      for (bytes_ = 0;
-           !unreadable && next < messages_.size() && sources.size() < kRowsAtOnce && bytes_ < kBytesAtOnce;
+      for (bytes_ = 0; next < messages_.size() && sources.size() < kRowsAtOnce && bytes_ < kBytesAtOnce;
            ++next) {
         try {
-          add_row(messages_[next], rows, {});
+          add_row(messages_[next], rows);
           sources.push_back(next);
         } catch (const Error& error) {
           for (const MessageColumn column : {kKey, kValue})
             rows[column].truncate(std::min(rows[column].size(), sources.size()));
-          unreadable = error;
+          reject(messages_[next], error);
         }
       }
-      if (!sources.empty()) apply(completed(rows, sources.size()), sources);
-      if (unreadable && !read_around_bad_values(messages_[next - 1]))
-        reject(messages_[next - 1], *unreadable);
+      for (uint32_t column = kKey; column <= kOffset; ++column) {
+        if (!select_.uses(column)) rows[column].add_nulls(sources.size());
+      }
+      if (!sources.empty()) apply(rows.view(), sources);
     }
     if (records_) decoded_.records = records_->view();
     return std::move(decoded_);
   }
 
  private:
-  Batch completed(BatchBuilder& rows, size_t count) const {
-    for (uint32_t column = kKey; column <= kOffset; ++column) {
-      if (!select_.uses(column)) rows[column].add_nulls(count);
-    }
-    return rows.view();
+  std::string jsonb_of(const Message& message) {
+    return format::normalize_loaded_jsonb(format::without_byte_order_marks(contents_.json_of(message.value)),
+                                          true);
   }
 
-  // A bad value does no harm if the transform does not name its field, and makes the same records whatever
-  // stands in for it. The second catches one that takes the object around it whole.
-  bool read_around_bad_values(const Message& message) {
-    const auto records_with = [&](std::string_view json) {
-      BatchBuilder row(types_of(message_columns()));
-      add_row(message, row, [&](std::string_view field) { return select_.mentions(field) ? "" : json; });
-      return select_.apply(completed(row, 1), pool_);
-    };
-    std::vector<Batch> records;
-    bool is_same = false;
-    fault_of([&] {
-      records = records_with("null");
-      is_same = to_bytes(records).view() == to_bytes(records_with(R"("?")")).view();
-    });
-    if (!is_same) return false;
-    for (const Batch& some : records) keep(some);
-    return true;
-  }
-
-  // Throws what is no fault of the message.
-  static std::optional<Error> fault_of(const std::function<void()>& work) {
-    try {
-      work();
-      return std::nullopt;
-    } catch (const format::MissingZone&) {
-      throw;
-    } catch (const Error& error) {
-      if (error.is(sqlstate::kOutOfMemory) || error.is(sqlstate::kCancelled)) throw;
-      return error;
-    }
-  }
-
-  std::string jsonb_of(const Message& message, const StandIn& stand_in = {}) {
-    return format::normalize_loaded_jsonb(
-        format::without_byte_order_marks(contents_.json_with(message.value, stand_in)), true);
-  }
-
-  void add_row(const Message& message, BatchBuilder& rows, const StandIn& stand_in) {
+  void add_row(const Message& message, BatchBuilder& rows) {
     const auto add_string = [&](MessageColumn column, std::string_view text) {
       bytes_ += text.size();
       rows[column].add_string(text);
     };
     if (select_.uses(kKey))
       message.key ? add_string(kKey, contents_.text_of(*message.key)) : rows[kKey].add_null();
-    if (select_.uses(kValue)) add_string(kValue, jsonb_of(message, stand_in));
+    if (select_.uses(kValue)) add_string(kValue, jsonb_of(message));
     if (select_.uses(kHeaders))
       add_string(kHeaders, message.headers.empty() ? "{}" : format::normalize_jsonb(message.headers));
     if (const std::optional<int64_t> micros = micros_of(message); select_.uses(kTimestamp))
@@ -133,11 +93,16 @@ class Transformer {
 
   // An error does not say which row caused it, so the rows are halved until one is left.
   void apply(const Batch& rows, std::span<const size_t> sources) {
-    const std::optional<Error> fault = fault_of([&] {
+    try {
       for (const Batch& records : select_.apply(rows, pool_)) keep(records);
-    });
-    if (!fault) return;
-    if (rows.rows == 1) return reject(messages_[sources[0]], *fault);
+      return;
+    } catch (const format::MissingZone&) {
+      throw;
+    } catch (const Error& error) {
+      // These are no fault of the message.
+      if (error.is(sqlstate::kOutOfMemory) || error.is(sqlstate::kCancelled)) throw;
+      if (rows.rows == 1) return reject(messages_[sources[0]], error);
+    }
     const size_t half = rows.rows / 2;
     apply(rows.slice(0, half), sources.first(half));
     apply(rows.slice(half, rows.rows), sources.subspan(half));

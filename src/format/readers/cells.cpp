@@ -287,17 +287,6 @@ uint64_t Cells::series_of(size_t row) const {
   return hash;
 }
 
-uint64_t Cells::values_of(size_t row) const {
-  uint64_t hash = 0;
-  for (size_t column = 0; column < width_; ++column) {
-    const TypeId type = options_.schema[column].type.id;
-    if (type == TypeId::kTimestamp || type == TypeId::kLocalTimestamp) continue;
-    const std::string_view text = cells_[row * width_ + column];
-    hash = XXH3_64bits_withSeed(text.data(), text.size(), hash);
-  }
-  return hash;
-}
-
 std::string Cells::written_out(std::string_view cell, size_t row, size_t column) {
   const Type type = options_.schema[column].type;
   const bool is_binary = options_.syntax == Syntax::kCopyBinary;
@@ -463,9 +452,9 @@ void Cells::observe_local_times() {
   for (size_t row = 0; row < rows_; ++row) {
     const size_t in_step = converted_rows_ + row;
     if (times.is_null(in_step)) continue;
-    std::optional<Doubt> doubt = local_times_->observe(
-        records_.first_row + in_step, origins_[row].raw, cells_[row * width_ + column],
-        times.as<int64_t>()[in_step], [&] { return series_of(row); }, [&] { return values_of(row); });
+    std::optional<Doubt> doubt =
+        local_times_->observe(records_.first_row + in_step, origins_[row].raw, cells_[row * width_ + column],
+                              times.as<int64_t>()[in_step], [&] { return series_of(row); });
     if (faults_.contains(row)) continue;
     observe_other_times(row, doubt ? std::nullopt : std::optional(times.as<int64_t>()[in_step]));
     if (doubt) local_times_->add_doubt(located(row, column, std::move(*doubt)));

@@ -186,7 +186,6 @@ class Cells {
   }
   void parse(std::string_view cell, size_t row, size_t column);
   uint64_t series_of(size_t row) const;
-  uint64_t values_of(size_t row) const;  // A hash of all but its times.
   bool may_hide_records(size_t row, const Fault& fault) const;
   Error located(size_t row, const Fault& fault) const;
 

@@ -76,10 +76,10 @@ class LocalTimes {
   // Throws if the clocks skipped the time. One that `may_be_end` of an interval can be the time at which they
   // went forward, which is one instant by either offset. `text` was parsed as `micros`, here and below.
   void check_exists(std::string_view text, int64_t micros, bool may_be_end);
-  // Takes each row in turn, also one that is invalid for another cause. `series` and `values` give hashes,
+  // Takes each row in turn, also one that is invalid for another cause. `series` gives a hash,
   // and `line` is the whole row. Returns a doubt, to be completed and added, if the time is one of two.
   std::optional<Doubt> observe(uint64_t row, std::string_view line, std::string_view text, int64_t micros,
-                               absl::FunctionRef<uint64_t()> series, absl::FunctionRef<uint64_t()> values);
+                               absl::FunctionRef<uint64_t()> series);
   void add_doubt(Doubt doubt);
   std::vector<Doubt> take_doubts() { return std::exchange(doubts_, {}); }
   // Ends the stretch, as the end of the input does.

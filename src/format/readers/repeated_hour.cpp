@@ -33,7 +33,7 @@ void RepeatedHour::add_before(uint64_t series, int64_t position) {
   }
 }
 
-void RepeatedHour::add_within(uint64_t row, uint64_t series, uint32_t line, uint16_t values, int64_t position,
+void RepeatedHour::add_within(uint64_t row, uint64_t series, uint32_t line, int64_t position,
                               bool comes_from_after) {
   const auto [entry, is_new] = series_.try_emplace(series);
   if (series_.size() > kSeriesMax) {
@@ -67,11 +67,6 @@ void RepeatedHour::add_within(uint64_t row, uint64_t series, uint32_t line, uint
   }
   known.last = position;
   known.last_line = line;
-  if (position < length_) {
-    known.lines[known.second_rows > 0 ? 1 : 0][4 * position / length_] = 1 + line % 255;
-    known.second_run_varies |= known.second_rows > 1 && values != known.last_values;
-  }
-  known.last_values = values;
   if (known.second_rows > 0 && position == length_) close(known);
 }
 
@@ -127,21 +122,8 @@ void RepeatedHour::close(Series& series) {
   --open_series_;
 }
 
-// Whether the second run has several rows, and all seem to be lines of the first.
-bool RepeatedHour::looks_copied(const Series& series) {
-  const auto is_copy = [](uint8_t first, uint8_t second) { return second == 0 || second == first; };
-  return std::ranges::count(series.lines[1], 0) <= 2 &&
-         std::ranges::equal(series.lines[0], series.lines[1], is_copy);
-}
-
 bool RepeatedHour::is_proven(const Series& series) const {
   if (series.flawed || series.second_rows == 0 || !series.has_inner_row) return false;
-  // An idle meter has the same lines in both passes, and so has a busy one among many, by chance. Otherwise
-  // one pass was sent twice.
-  if (has_copies_ && looks_copied(series) &&
-      (!has_second_pass_ ||
-       (series.second_run_varies && order_.interleaved && series.turn_row == series.peak_row + 1)))
-    return false;
   // No row could be taken out to leave a single pass.
   if (series.overlaps && series.second_rows > 1 && series.turns_quickly) return half_in_order_;
   if (!mostly_in_order_ || (series.peak == length_ && series.last != length_)) return false;
@@ -167,12 +149,6 @@ void RepeatedHour::settle(Habits& habits) {
   habits.disorders += disorders_;
   mostly_in_order_ = habits.disorders * 10 <= habits.series;
   half_in_order_ = habits.disorders * 2 <= habits.series;
-  has_copies_ = std::ranges::any_of(series_ | std::views::values, [](const Series& series) {
-    return series.second_run_varies && looks_copied(series);
-  });
-  has_second_pass_ = std::ranges::any_of(series_ | std::views::values, [this](const Series& series) {
-    return !looks_copied(series) && is_proven(series);
-  });
   has_unlike_passes_ = std::ranges::any_of(series_ | std::views::values, [this](const Series& series) {
     return !series.turns_at_a_copy && is_proven(series);
   });
@@ -187,7 +163,6 @@ void RepeatedHour::settle(Habits& habits) {
   has_interval_ends_ = habits.has_interval_ends;
   // Input in the order of its series can look like input in the order of time, unless they take turns.
   const bool is_witnessed = second_from != UINT32_MAX && order_.interleaved;
-  if (has_copies_ && !has_second_pass_) return;
   if (order_.broken || order_.turns > 1 || first_until >= second_from) return;
   if (order_.turns == 0) {
     if (is_witnessed) change_between_ = {first_until, second_from};

@@ -30,10 +30,9 @@ class RepeatedHour {
   RepeatedHour(int64_t length, uint64_t first_row) : length_(length), first_row_(first_row) {}
 
   // Rows come in order. Those that are outside the hour have their real distance from the nearer pass. Throws
-  // if too many series are within it. `line` is a hash of the whole row, and `values` of all but its times.
+  // if too many series are within it. `line` is a hash of the whole row.
   void add_before(uint64_t series, int64_t position);
-  void add_within(uint64_t row, uint64_t series, uint32_t line, uint16_t values, int64_t position,
-                  bool comes_from_after);
+  void add_within(uint64_t row, uint64_t series, uint32_t line, int64_t position, bool comes_from_after);
   void add_after(uint64_t series, int64_t position);
 
   // Whether a row that far before the hour can show how far apart the rows of its series are.
@@ -58,15 +57,11 @@ class RepeatedHour {
     uint32_t peak_row = 0;
     uint32_t turn_row = 0;
     uint32_t last_line = 0;
-    // For each run and each quarter of the hour, a hash of the last line there, or 0.
-    std::array<std::array<uint8_t, 4>, 2> lines{};
-    uint16_t last_values = 0;
     uint8_t first_rows = 0, second_rows = 0;  // Up to three.
     bool overlaps : 1 = false;                // Each run has two rows or more in the other's span.
     bool turns_quickly : 1 = false;
     bool turns_at_a_copy : 1 = false;  // The second run begins with the very line that ended the first.
-    bool second_run_varies : 1 = false;
-    bool went_back : 1 = false;  // As the clocks do, and before any row at the hour's end.
+    bool went_back : 1 = false;        // As the clocks do, and before any row at the hour's end.
     bool has_end_row : 1 = false;
     bool leaves_in_step : 1 = false;
     bool has_inner_row : 1 = false;
@@ -92,7 +87,6 @@ class RepeatedHour {
   void step(Series& series, uint32_t row, int64_t position);
   void close(Series& series);
   bool is_quick(int64_t turn_step) const { return turn_step <= length_ / 2 + length_ / 20; }
-  static bool looks_copied(const Series& series);
   bool is_proven(const Series& series) const;
 
   int64_t length_;
@@ -109,8 +103,6 @@ class RepeatedHour {
   bool half_in_order_ = false;
   bool has_interval_ends_ = false;
   bool has_unlike_passes_ = false;  // Some series turns at a row that is no copy.
-  bool has_copies_ = false;         // Some series has the same varying values in both runs.
-  bool has_second_pass_ = false;    // Some has other values.
   // If the input is in the order of time, the first pass goes on until one row and the second from another.
   std::optional<std::pair<uint32_t, uint32_t>> change_between_;
 };

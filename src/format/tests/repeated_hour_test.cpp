@@ -369,19 +369,6 @@ TEST(RepeatedHour, ManyMetersWaitInAFile) {
   EXPECT_LT(loaded.memory_bytes, 5 << 20);
 }
 
-TEST(RepeatedHour, AFirstPassThatIsSentTwiceIsNotTakenForTheSecond) {
-  for (const int64_t step : {60, 600, 900, 1800}) {
-    for (const int meters : {1, 3}) {
-      const Export file{step, meters, true, false};
-      Night rows = file.night();
-      for (Reading& row : rows) row.second -= row.second >= 0 && row.second < kHour ? kHour : 0;
-      const Loaded loaded = load(file.text(rows));
-      EXPECT_EQ(loaded.wrong, 0) << step << " " << meters;
-      EXPECT_EQ(loaded.refused, 2 * kHour / step * meters) << step << " " << meters;
-    }
-  }
-}
-
 TEST(RepeatedHour, AnIdleMeterHasTheSameLinesInBothPasses) {
   std::string csv = "meter,ts,truth\n";
   for (const char* time :

@@ -85,8 +85,8 @@ void note_logical_type(Json json, AvroType& type) {
 
 class Printer {
  public:
-  Printer(std::string_view body, Buffer& out, const KeepsNull& keeps_null, const StandIn& stand_in)
-      : in_(body), out_(out), start_(out.size()), keeps_null_(keeps_null), stand_in_(stand_in) {}
+  Printer(std::string_view body, Buffer& out, const KeepsNull& keeps_null)
+      : in_(body), out_(out), start_(out.size()), keeps_null_(keeps_null) {}
 
   void print_whole(const AvroType& type) {
     print(type, 0);
@@ -108,7 +108,7 @@ class Printer {
       case Kind::kDouble:
         return print_float(out_, take<double>());
       case Kind::kString:
-        return print_value(print_text, in_.take(in_.take_zigzag()));
+        return print_text(out_, in_.take(in_.take_zigzag()));
       case Kind::kBytes:
       case Kind::kFixed:
         return print_binary(type);
@@ -123,18 +123,6 @@ class Printer {
         return out_.append("null");
       case Kind::kUnion:
         throw_malformed("a union holds another");
-    }
-  }
-
-  void print_value(const auto& print, auto... value) {
-    const size_t begin = out_.size();
-    try {
-      print(out_, value...);
-    } catch (const Error&) {
-      const std::string_view other = stand_in_ ? stand_in_(field_) : "";
-      if (other.empty()) throw;
-      out_.truncate(begin);
-      out_.append(other);
     }
   }
 
@@ -164,8 +152,8 @@ class Printer {
   void print_integer(const AvroType& type) {
     const int64_t value = in_.take_zigzag();
     if (type.kind == Kind::kInt && !std::in_range<int32_t>(value)) throw_malformed("a number is too long");
-    if (type.is_date) return print_value(print_days, value);
-    if (type.per_second != 0) return print_value(print_time, type.time, value, type.per_second);
+    if (type.is_date) return print_days(out_, value);
+    if (type.per_second != 0) return print_time(out_, type.time, value, type.per_second);
     format::print_integer(out_, value);
   }
 
@@ -173,7 +161,7 @@ class Printer {
     if (!type.is_uuid && !type.is_duration) {
       const std::string_view bytes =
           in_.take(type.kind == Kind::kFixed ? type.fixed_bytes : in_.take_zigzag());
-      return type.scale ? print_value(print_decimal, bytes, *type.scale) : print_bytes(out_, bytes);
+      return type.scale ? print_decimal(out_, bytes, *type.scale) : print_bytes(out_, bytes);
     }
     out_.put('"');
     if (type.is_uuid) {
@@ -195,9 +183,7 @@ class Printer {
       if (depth == 1 && type.kind == Kind::kNull && !(keeps_null_ && keeps_null_(name))) continue;
       if (!std::exchange(is_first, false)) out_.put(',');
       out_.append(lead);
-      const std::string_view outer = std::exchange(field_, name);
       print(type, depth);
-      field_ = outer;
     }
     out_.put('}');
   }
@@ -224,8 +210,6 @@ class Printer {
   Buffer& out_;
   size_t start_;
   const KeepsNull& keeps_null_;
-  const StandIn& stand_in_;
-  std::string_view field_;  // The innermost that is being printed.
 };
 
 class AvroSchema final : public MessageSchema {
@@ -240,23 +224,15 @@ class AvroSchema final : public MessageSchema {
   }
 
   void print_json(std::string_view body, Buffer& out, const KeepsNull& keeps_null) const override {
-    print(body, out, keeps_null, {});
-  }
-
-  void print_json_with(std::string_view body, Buffer& out, const StandIn& stand_in) const override {
-    print(body, out, {}, stand_in);
-  }
-
- private:
-  void print(std::string_view body, Buffer& out, const KeepsNull& keeps_null, const StandIn& stand_in) const {
     // Confluent's serializers write these without their length.
     if (root_->kind == Kind::kBytes) {
       if (body.size() > kMessageJsonBytesMax / 2) throw_past_limit(0);
       return root_->scale ? print_decimal(out, body, *root_->scale) : print_bytes(out, body);
     }
-    Printer(body, out, keeps_null, stand_in).print_whole(*root_);
+    Printer(body, out, keeps_null).print_whole(*root_);
   }
 
+ private:
   // `space` is the namespace around it, with a dot at its end unless it is empty.
   const AvroType* add(Json json, std::string space) {
     if (json.is_array()) {

@@ -22,10 +22,6 @@ inline constexpr size_t kNestingMax = 32;
 // optional one should need no column until it is used. If it is empty, none is.
 using KeepsNull = std::function<bool(std::string_view field)>;
 
-// The JSON to print for a value of this field that has none, such as text that is not UTF-8. Empty if that is
-// to fail the message.
-using StandIn = std::function<std::string_view(std::string_view field)>;
-
 // Immutable, and safe on any thread.
 class MessageSchema {
  public:
@@ -34,9 +30,6 @@ class MessageSchema {
   // Appends one line of JSON, without its end. `body` is what follows the schema's id. If it throws, it may
   // have appended a part.
   virtual void print_json(std::string_view body, Buffer& out, const KeepsNull& keeps_null) const = 0;
-  virtual void print_json_with(std::string_view body, Buffer& out, const StandIn& /*stand_in*/) const {
-    print_json(body, out, {});
-  }
 };
 
 using SchemaPtr = std::shared_ptr<const MessageSchema>;

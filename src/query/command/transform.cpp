@@ -59,7 +59,7 @@ void check_not_null(const Batch& records, const Schema& table) {
 
 Transform::Transform(std::string_view select, const std::string& input_name, const Schema& input,
                      const partition::TableDef& table, const std::optional<std::string>& zone)
-    : text_(select), table_(table.schema) {
+    : table_(table.schema) {
   for (const uint32_t column : table.key) table_[column].not_null = true;
   const expr::Context context{.zone = zone.value_or("UTC"),
                               .date_order = "",  // None, so times are read as a load reads them.

@@ -18,14 +18,12 @@ class Transform {
 
   // The values of other input columns make no difference.
   bool uses(uint32_t column) const { return used_[column]; }
-  bool mentions(std::string_view name) const { return text_.contains(name); }
 
   // The records, with all of the table's columns. Throws what any row causes, which is format::MissingZone if
   // an event time needs a zone and there is none; and kLimitExceeded if they take too much memory or work.
   std::vector<Batch> apply(Batch rows, const std::shared_ptr<QueryPool>& pool) const;
 
  private:
-  std::string text_;
   Schema table_;
   std::vector<Op> ops_;
   std::vector<bool> used_;
