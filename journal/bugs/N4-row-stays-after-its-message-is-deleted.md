@@ -9,3 +9,5 @@
   since an empty partition does not show what it had. For the same reason, clearing the whole window and sending it again would repeat rows that the topic still has.
 - **Cost.** A consumer of such a topic must remember each row's partition and offset. A topic that Kafka has cut gets a few needless tombstones.
 - **Test.** `publications/test_deleted_messages.py`.
+- **Still open,** as a model found, testing the fixes. A consumer that goes by keys and tombstones alone, as the manual of 0.5.0 told it to, keeps the row.
+  `test_a_row_gets_its_tombstone_though_its_message_is_gone` is expected to fail.

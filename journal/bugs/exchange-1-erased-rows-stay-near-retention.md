@@ -12,3 +12,6 @@
 - **Cost.** The first change of an old window has all later old ones exchanged, and an erasure a replaced view's saved windows. A new window takes the place of an old sliding one with the same end, even if retention has cut that.
   Old tumbling windows that retention reaches before any change stay as they were sent, up to the next common edge. Taking them back would lose other keys' history, which cannot be computed again.
 - **Test.** `publications/test_replaced_views_and_retention.py`.
+- **Still open,** as a model found, testing the fixes. A view went from 2 days to 7, and retention then cut 11 days before a common edge. The view shows the last week before that edge, but no change of it is sent.
+  After a correction the view had 71, and the webhook and the topic still had the old window's 20 after 62 s. 0.5.0 sends the 71. An erased key's rows stay likewise, also in old windows that have all their records.
+  `test_an_erasure_reaches_whole_windows_before_the_first_common_edge` is expected to fail.

@@ -333,3 +333,14 @@ def test_a_bad_avro_value_that_the_transform_ignores_does_no_harm(topic: Topic, 
     assert (1,) in saved
     with where_it_shows():
         assert (2,) in saved, causes(topic)
+
+
+def test_a_bad_avro_value_within_a_filtered_object_is_not_dropped(topic: Topic, registry: Registry) -> None:
+    encode = registry.avro(record(meter="long", ts=MILLIS, site=record("Site", street="string")))
+    good, bad = (encode({"meter": meter, "ts": START, "site": {"street": "Ring Nord"}}) for meter in (1, 2))
+    send(topic, good, bad.replace(b"Nord", "Süd ".encode("latin-1")))
+    subscribe(topic, registry, transform="""SELECT (value->>'meter')::bigint AS meter,
+        (value->>'ts')::timestamptz AS ts FROM message WHERE value->>'site' LIKE '%Ring%'""")
+    saved = rows(topic, 2, "meter")
+    assert (1,) in saved
+    assert (2,) in saved or causes(topic)

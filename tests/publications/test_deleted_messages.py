@@ -5,6 +5,7 @@ import json
 import pytest
 
 from harness.cluster import Cluster, eventually
+from harness.known import known_issue, where_it_shows
 from harness.meters import at, reading
 from harness.published import Alarms, Destinations
 
@@ -33,3 +34,25 @@ def test_a_row_leaves_though_its_message_is_gone(cluster: Cluster, destinations:
     assert len({tuple(json.loads(message.key)) for message in broker.delivered}) == 1
     kept = broker.delivered[8]
     assert [(each.key, each.value) for each in broker.delivered].count((kept.key, kept.value)) == 1
+
+
+@known_issue("N4: a row whose message Kafka has deleted gets no tombstone of its own")
+def test_a_row_gets_its_tombstone_though_its_message_is_gone(cluster: Cluster,
+                                                             destinations: Destinations) -> None:
+    """For a consumer that goes by keys alone, and knows no header."""
+    alarms, broker = Alarms(cluster[0]), destinations.broker
+    broker.create_topic("t", 1)
+    alarms.publish(destinations.kafka)
+    alarms.close_window(10, {1: 10})
+    eventually(destinations.in_topic)
+    alarms.alter("enabled = false")
+    eventually(lambda: alarms.status("state") == "disabled")
+    gone = broker.delivered[0]
+    broker.first["t"] = gone.offset + 2   # The message, and its transaction's marker.
+    alarms.node.sql(f"DELETE FROM {alarms.table}")
+    alarms.save(reading(2, 5, 10))
+    cluster.restart()   # So that no merger can tell which rows have left.
+    alarms.alter("enabled = true")
+    eventually(lambda: destinations.in_topic() == {(at(10), 2): 10})
+    with where_it_shows():
+        assert {message.key: message.value for message in broker.delivered}[gone.key] is None

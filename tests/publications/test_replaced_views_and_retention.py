@@ -5,6 +5,7 @@ from collections.abc import Callable
 import pytest
 
 from harness.cluster import Cluster, eventually
+from harness.known import known_issue, where_it_shows
 from harness.meters import START, at, reading
 from harness.published import Alarms, Destinations, copy_at
 
@@ -112,3 +113,21 @@ def test_an_erasure_reaches_exchanged_windows_within_a_tumbling_one_that_retenti
     expire(alarms, age + 7)
     is_erased = erase(alarms, destinations)
     eventually(is_erased, 10)
+
+
+@known_issue("exchange-1: no change reaches whole windows between the cutoff and the next common edge")
+def test_an_erasure_reaches_whole_windows_before_the_first_common_edge(
+        cluster: Cluster, destinations: Destinations) -> None:
+    alarms = Alarms(cluster[0])
+    replace(alarms, "TUMBLE({table}, ts, '2 days')")
+    fill(alarms, destinations)
+    replace(alarms, "TUMBLE({table}, ts, '7 days')")
+    age = 28 + int(START.timestamp()) // DAY % 14   # Of an edge that they share.
+    edge = at(MIDNIGHT - age * DAY)
+    expire(alarms, age + 11)
+    assert alarms.rows()[edge, 1] == 70
+    is_erased = erase(alarms, destinations)
+    for copy in (lambda: copy_at(destinations.receiver), destinations.in_topic):
+        eventually(lambda: all(meter == 2 for end, meter in copy() if end > edge))
+    with where_it_shows():
+        eventually(is_erased, 2)
