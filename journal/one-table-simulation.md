@@ -25,7 +25,7 @@ Earlier fixes were undone as patches in `tests/simulation/planted`. Only seeds t
 | leads-10 | `blank-a-cut-window` | 93 | 3 |
 | rollups-1 | `erase-by-the-time-of-day` | 93 | 3 |
 
-Undoing leads-11 was not caught in the 20 such seeds through 1,300.
+Undoing leads-11 was not caught in 20 such seeds, nor record-16 in 120, nor upkeep-3 in at least 39.
 
 ## Checks that were wrong
 
@@ -38,9 +38,9 @@ Undoing leads-11 was not caught in the 20 such seeds through 1,300.
 
 - A publication sent four windows a second on links of 20 ms, so a change that waited behind a restatement of 165 windows missed its minute. Subscribers are told of a period instead. Wild runs with erasures or dimensions give destinations 180 s.
 - A change holds no records that are past the retention already. So a plain view's window can expire a second after an erasure or a late record reached it, and its destination never hears. The check asks only for changes that came before the window was due.
-- `VACUUM` took over a minute, since savers rest three times as long as they work, and each later `VACUUM` puts off the folding that an earlier one waits for. It gets ten minutes.
+- `VACUUM` took over a minute, since savers rest three times as long as they work, and each later `VACUUM` puts off the folding that an earlier one waits for. It gets ten minutes, and so does [an erasure that cuts a stacked window](bugs/sim-9-erasure-waits-for-a-stack.md).
 
 ## Not done
 
 The constants that choose between deltas, patches and recomputation are not drawn from the seed. No view gets other windows, and no erasure is made just before a loss.
-A seed took about 2.0 s of a processor, on a machine with three times as much work as processors.
+Seeds 0 to 3,599 took 6,090 s of processor time, on a busy machine.

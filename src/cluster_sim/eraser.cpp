@@ -19,6 +19,17 @@ void Eraser::tick() {
         std::bind_front(stage_.random.chance(0.3) ? &Eraser::vacuum : &Eraser::read_aside, this));
 }
 
+bool Eraser::may_cut(const Erasure& erasure, const ViewSpec& view) const {
+  const Timestamp start = view.start_of(view.end_after(erasure.before));
+  return view.is_rollup && view.by_meter && start < std::min(erasure.before, stage_.model.kept_from());
+}
+
+bool Eraser::may_wait_for_savers() const {
+  return pending_ != nullptr && std::ranges::any_of(stage_.scenario.views, [&](const ViewSpec& view) {
+           return view.source && may_cut(*pending_, view);
+         });
+}
+
 Task<> Eraser::erase(size_t at) {
   const bool is_first_call = pending_ == nullptr;
   if (is_first_call) {
@@ -39,11 +50,8 @@ Task<> Eraser::erase(size_t at) {
     ++stage_.counters[before.empty() ? "meters_erased" : "meters_erased_before_a_time"];
     co_return;
   }
-  const auto may_cut = [&](const ViewSpec& view) {
-    const Timestamp start = view.start_of(view.end_after(erasure.before));
-    return view.is_rollup && view.by_meter && start < std::min(erasure.before, stage_.model.kept_from());
-  };
-  if (before.empty() || std::ranges::none_of(stage_.scenario.views, may_cut))
+  const auto is_cut = [&](const ViewSpec& view) { return may_cut(erasure, view); };
+  if (before.empty() || std::ranges::none_of(stage_.scenario.views, is_cut))
     stage_.fail("an erasure was refused, though it cuts no window without records");
   if (is_first_call) erasure.sent_at = kNever;
   ++stage_.counters["erasures_refused"];

@@ -23,8 +23,9 @@ namespace {
 constexpr Duration kTick = 100ms;
 // For each step after the healing.
 constexpr Duration kPatience = 60s;
-// It waits for the savers of roll-ups, which rest three times as long as they work.
-constexpr Duration kVacuumPatience = 10min;
+// VACUUM, and an erasure that cuts a stacked window, wait for savers that rest three times as long as they
+// work.
+constexpr Duration kSaversPatience = 10min;
 // Past the end of every window that has records.
 constexpr Duration kLongestWindow = 30s;
 constexpr double kBackupChance = 0.3;
@@ -99,7 +100,8 @@ class Run {
     stage_.healthy_at = stage_.world.elapsed();
     run_until("the administrator to finish", kPatience,
               [&] { return sql_.finished() && alterer_.finished(); });
-    run_until("the erasures", kPatience, [&] { return eraser_.finished(); });
+    run_until("the erasures", eraser_.may_wait_for_savers() ? kSaversPatience : kPatience,
+              [&] { return eraser_.finished(); });
     run_until("the corrections", kPatience,
               [&] { return std::ranges::all_of(correctors_, &Corrector::finished); });
     last_end_ = floor_to(stage_.scenario.event_time(stage_.world.elapsed()), 1s) + kLongestWindow;
@@ -140,7 +142,7 @@ class Run {
     read_somewhere([&](size_t at) { return column_adder_.read_back(at); });
     const Moment erased_by = std::min(stage_.model.now(), backups_ ? backups_->restore_began() : kNever);
     if (stage_.scenario.erases)
-      read_somewhere([&](size_t at) { return eraser_.check_purge(at, erased_by); }, kVacuumPatience);
+      read_somewhere([&](size_t at) { return eraser_.check_purge(at, erased_by); }, kSaversPatience);
     for (const ViewSpec& view : stage_.scenario.views) {
       read_somewhere([&](size_t at) { return sql_.read_view(at, view, all); });
       if (view.aggregates == ViewSpec::Aggregates::kMany)
