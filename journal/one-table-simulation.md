@@ -24,8 +24,12 @@ Earlier fixes were undone as patches in `tests/simulation/planted`. Only seeds t
 | field-2 | `trust-a-former-querys-rows` | 39 | 11 |
 | leads-10 | `blank-a-cut-window` | 93 | 3 |
 | rollups-1 | `erase-by-the-time-of-day` | 93 | 3 |
+| rollups-7 | `expire-before-changes-are-saved` | 40 | 4 |
+| upkeep-2 | `forget-a-dropped-tables-erasures` | 49 | 23 |
+| sim-3 | `tell-dimensions-apart-by-crc` | 68 | 20 |
+| sim-4 | `revise-from-stale-panes` | 87 | 32 |
 
-Undoing leads-11 was not caught in 20 such seeds, nor record-16 in 120, nor upkeep-3 in at least 39.
+Undoing leads-11 was not caught in 20 such seeds, nor record-16 in 120, nor perhaps-1 in 45, nor upkeep-3 in at least 39.
 
 ## Checks that were wrong
 
