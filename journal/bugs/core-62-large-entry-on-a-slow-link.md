@@ -7,3 +7,5 @@
 - **Fix.** From layout 7, whoever needs a large change [fetches it in pieces](../large-changes-in-pieces.md), once. A query waits for that while pieces keep coming.
 - **Cost.** A change of over 64 KiB takes several round trips and syncs. A statement still fails with `57P03` if its rows take longer than 8 s and half a second for each MiB.
 - **Test.** `tests/limits/test_large_messages.py`. Its test of 26 MB no longer waits before it reads.
+- **Open.** At 100 KB a second, peers were still lost in about one run of twenty, with no pause in any node's log. So that test is marked as expected to fail again, though not strictly.
+  The cause is not confirmed. `PieceSize` doubles after a single quick piece, so one may come to take over a second.

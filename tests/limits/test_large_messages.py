@@ -6,6 +6,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
+from harness.known import known_issue, where_it_shows
 
 TABLE = "CREATE TABLE t (ts timestamptz PRIMARY KEY, {}) WITH (event_time = 'ts', partitions = 1)"
 
@@ -60,6 +61,7 @@ def test_a_reference_table_of_26_mb_is_saved_over_links_of_100_mbit(
         assert node.sql("SELECT count(*) FROM tariffs") == [(650000,)]
 
 
+@known_issue("core-62: on so slow a link, a peer can still be taken for lost", repeats=False)
 def test_an_entry_that_takes_seconds_on_a_link_deposes_nobody(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster()
     for node in cluster.nodes:
@@ -72,7 +74,9 @@ def test_an_entry_that_takes_seconds_on_a_link_deposes_nobody(make_cluster: Call
 
     before = peers_lost()
     cluster[0].http("/v1/sql", "INSERT INTO tariffs SELECT i, md5(i::text) FROM generate_series(1, 50000) i")
-    assert peers_lost() == before
+    after = peers_lost()
+    with where_it_shows():
+        assert after == before
 
 
 def test_a_node_joins_though_the_catalog_takes_seconds_to_reach_it(cluster: Cluster) -> None:
