@@ -12,6 +12,7 @@
 #include "window/definition/marks.h"
 #include "window/definition/stacking.h"
 #include "window/export/compaction.h"
+#include "window/export/settling.h"
 
 namespace millrace::erasure {
 namespace {
@@ -88,6 +89,7 @@ class Erasure {
                   R"("before" cuts a saved window whose records have expired; nothing was erased: )"
                   "finalize the upgrade first, or choose a time that cuts no such window");
     }
+    co_await settle_totals();
 
     const Found records = co_await send_keys<Erase>(context_, *table_, erase_);
     state_ = context_.catalog.state();
@@ -111,6 +113,14 @@ class Erasure {
  private:
   Task<partition::ClockState> hold(partition::TableId table) {
     return holds_.emplace_back(router_, table, "an erasure").take();
+  }
+
+  Task<> settle_totals() {
+    const window::Settling settling =
+        co_await window::settle_totals(router_, *state_, table_->id, marks_, marks_.cutoff);
+    if (settling.behind.empty()) co_return;
+    throw Error(sqlstate::kUnavailable, R"(view "{}" has yet to save totals whose records have expired)",
+                settling.behind.front());
   }
 
   // Whether retention has stood still.

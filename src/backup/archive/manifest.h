@@ -52,6 +52,7 @@ struct SavedTable {
   std::map<partition::TableId, uint32_t> saved_restated;  // As `saved_from`, for SavedWindows::restated.
   // If its clock doubted the time: what erasures were dated by instead.
   std::optional<Timestamp> confirmed_time;
+  std::map<partition::TableId, Timestamp> settled;  // As `saved_from`: RollupMark::settled, as far as saved.
 
   uint64_t total(uint64_t SavedPartition::* count) const;
 };

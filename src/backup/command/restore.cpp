@@ -204,9 +204,15 @@ class TableRestorer {
   // computed again. Those that end before the result have lost records, were saved, and lack no change.
   Timestamp end_of_settled_totals(const TableDef& saved_windows, const window::Windows& windows) const {
     const catalog::ViewDef& view = *contents_.catalog.views.find(saved_windows.rollup->view);
+    if (!saved_.watermark || window::places_of_hash_key(contents_.catalog, view)) return kBeginningOfTime;
+    if (const auto known = saved_.settled.find(saved_windows.id); known != saved_.settled.end()) {
+      const Timestamp last = std::min({known->second, saved_.cutoff, *saved_.watermark});
+      return last > kBeginningOfTime ? last + 1us : last;
+    }
+    // The clock of layout 6 does not say.
     const std::optional<Timestamp> through =
         std::min(contents_.tables.at(saved_windows.id).watermark, saved_.watermark);
-    if (!through || window::places_of_hash_key(contents_.catalog, view)) return kBeginningOfTime;
+    if (!through) return kBeginningOfTime;
     Timestamp end = std::min(*through + 1us, window::first_whole_end(windows, saved_.cutoff));
     // An erasure spares only those that have lost all their records, and may not have been saved yet. One of
     // 0.5.0 spared the others too.

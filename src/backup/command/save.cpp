@@ -7,6 +7,7 @@
 #include "partition/clock/client.h"
 #include "partition/routing/protocol.h"
 #include "window/definition/context.h"
+#include "window/export/settling.h"
 
 namespace millrace::backup {
 namespace {
@@ -58,6 +59,7 @@ class TableSaver {
                             kPartitionsPerNode * catalog_.nodes.size(),
                             [this](PartitionId partition) { return save_partition(partition); });
     for (SavedPartition& partition : saved_.partitions) take_marks(partition.header);
+    co_await settle_totals();
     co_return saved_;
   }
 
@@ -95,6 +97,22 @@ class TableSaver {
     const uint32_t done = marks_.restatements_done();
     saved_.changes.add(done + 1, std::exchange(header.changes, {}).after(done),
                        partition::RestatementLog::kLimits);
+  }
+
+  // The roll-ups are copied after this.
+  Task<> settle_totals() {
+    const window::Settling settling =
+        co_await window::settle_totals(router_, catalog_, table_->id, marks_, saved_.cutoff);
+    for (const auto& view : std::views::values(catalog_.views)) {
+      const partition::RollupMark* rollup = settling.rollups.of_view(view->plan_id());
+      if (rollup != nullptr && rollup->settled)
+        saved_.settled[rollup->saved_in] = std::min(*rollup->settled, rollup->saved.through);
+    }
+    for (const std::string& view : settling.behind) {
+      saving_.session.report(fmt::format(
+          "View {} has yet to save totals whose records have expired, so a restore computes them again",
+          view));
+    }
   }
 
   // A failure far into a large partition comes after scatter() has run out of patience, hence the tries.

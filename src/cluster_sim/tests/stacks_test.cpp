@@ -1,31 +1,76 @@
 // Roll-ups on roll-ups, whose records have expired.
+#include "backup/command/commands.h"
 #include "cluster_sim/tests/script.h"
 
 namespace millrace::simulation {
 namespace {
 
-using Stacks = Script;
+constexpr int64_t kWindows = 200;
+
+class Stacks : public Script {
+ protected:
+  // Each window has one record, of meter 1. They are corrected from 1 to 2, and expire before the upper
+  // roll-up has saved that.
+  void expire_before_totals_are_saved(std::string_view keys) {
+    sql("CREATE TABLE r (meter int, ts timestamptz, kwh int, PRIMARY KEY (meter, ts)) "
+        "WITH (event_time = 'ts', partitions = 1)");
+    sql("CREATE MATERIALIZED VIEW fine WITH (retention = '5 years') AS SELECT {0}, sum(kwh) AS kwh "
+        "FROM TUMBLE(r, ts, '1 second') GROUP BY {0}",
+        keys);
+    sql("CREATE MATERIALIZED VIEW coarse WITH (retention = '5 years') AS SELECT window_start, "
+        "sum(kwh) AS kwh FROM TUMBLE(fine, window_start, '2 seconds') GROUP BY 1");
+    sql("INSERT INTO r SELECT 1, {} + g * interval '2 seconds', 1 FROM generate_series(1, {}) g", at(0),
+        kWindows);
+    sql("CALL seal('r', {})", at(2 * kWindows + 10));
+    world.run_for(5s);
+    // The upper saver then takes longer than retention waits for subscribers.
+    world.conditions = {.latency_max = 50ms, .job_delay_max = 100ms};
+    sql("UPDATE r SET kwh = 2");
+    sql("ALTER TABLE r SET (retention = '1 minute')");
+    while (sql("SELECT count(*) FROM r") != Numbers{0}) {
+      ASSERT_LT(world.elapsed(), 10min);
+      world.run_for(1s);
+    }
+  }
+
+  // The cutoff is within the last window.
+  Numbers expired_total() {
+    return sql("SELECT coalesce(sum(kwh), 0)::bigint FROM coarse WHERE window_start < {}", at(2 * kWindows));
+  }
+};
+
+TEST_F(Stacks, ATotalThatLacksAChangeKeepsAnErasedShare) {
+  expire_before_totals_are_saved("window_start, meter");
+  world.conditions = {};
+  sql(R"(CALL erase('r', '{{"meter": 1}}'))");
+  EXPECT_EQ(sql("SELECT count(*) FROM fine"), Numbers{0});
+  EXPECT_EQ(expired_total(), Numbers{2 * (kWindows - 1)});
+  world.run_for(1min);
+  EXPECT_EQ(expired_total(), Numbers{2 * (kWindows - 1)});
+}
+
+TEST_F(Stacks, ATotalThatLackedAChangeAtItsBackupKeepsAShareThatIsErasedLater) {
+  sim::Machine& client = world.add_client();
+  backup::MemoryStore store(client.runtime(), nodes.objects);
+  const backup::Session session{client.emplace<Rpc>(client.runtime()), nodes.addresses(),
+                                [](const std::string&) {}};
+  expire_before_totals_are_saved("window_start, meter");
+  world.conditions = {};
+  world.run(backup::save(session, {{}, store}));
+  world.run_for(1min);
+  sql(R"(CALL erase('r', '{{"meter": 1}}'))");
+  ASSERT_EQ(expired_total(), Numbers{2 * (kWindows - 1)});
+
+  sql("DROP TABLE r CASCADE");
+  world.run(backup::restore(session, {{}, store}, {}));
+  EXPECT_EQ(sql("SELECT count(*) FROM fine"), Numbers{0});
+  EXPECT_EQ(expired_total(), Numbers{2 * (kWindows - 1)});
+  world.run_for(10s);
+  EXPECT_EQ(expired_total(), Numbers{2 * (kWindows - 1)});
+}
 
 TEST_F(Stacks, ALossKeepsTheChangesThatOnlyTheSourceHasSaved) {
-  constexpr int kWindows = 200;
-  sql("CREATE TABLE r (meter int, ts timestamptz, kwh int, PRIMARY KEY (meter, ts)) "
-      "WITH (event_time = 'ts', partitions = 1)");
-  sql("CREATE MATERIALIZED VIEW fine WITH (retention = '5 years') AS SELECT window_start, sum(kwh) AS kwh "
-      "FROM TUMBLE(r, ts, '1 second') GROUP BY 1");
-  sql("CREATE MATERIALIZED VIEW coarse WITH (retention = '5 years') AS SELECT window_start, sum(kwh) AS kwh "
-      "FROM TUMBLE(fine, window_start, '2 seconds') GROUP BY 1");
-  sql("INSERT INTO r SELECT 1, {} + g * interval '2 seconds', 1 FROM generate_series(1, {}) g", at(0),
-      kWindows);
-  sql("CALL seal('r', {})", at(2 * kWindows + 10));
-  world.run_for(5s);
-  // The upper saver then takes longer than retention waits for subscribers.
-  world.conditions = {.latency_max = 50ms, .job_delay_max = 100ms};
-  sql("UPDATE r SET kwh = 2");
-  sql("ALTER TABLE r SET (retention = '1 minute')");
-  while (sql("SELECT count(*) FROM r") != Numbers{0}) {
-    ASSERT_LT(world.elapsed(), 10min);
-    world.run_for(1s);
-  }
+  expire_before_totals_are_saved("window_start");
   const auto total = [&] { return sql("SELECT sum(kwh)::bigint FROM coarse"); };
 
   for (const size_t lost : {1, 2}) {
@@ -37,8 +82,8 @@ TEST_F(Stacks, ALossKeepsTheChangesThatOnlyTheSourceHasSaved) {
   ASSERT_EQ(world.run(operators.accept_loss({})), "");
   await_health();
   world.run_for(30s);
-  ASSERT_EQ(sql("SELECT sum(kwh)::bigint FROM fine"), Numbers{int64_t{2} * kWindows});
-  EXPECT_EQ(total(), Numbers{int64_t{2} * kWindows});
+  ASSERT_EQ(sql("SELECT sum(kwh)::bigint FROM fine"), Numbers{2 * kWindows});
+  EXPECT_EQ(total(), Numbers{2 * kWindows});
 }
 
 }  // namespace

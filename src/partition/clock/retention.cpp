@@ -193,6 +193,8 @@ void Retention::advance(const Moment& moment) {
   if (record_.has_new_meaning) due = std::min(due, marks.cutoff);
   if (due < marks.expiring_before) marks.expiring_before = std::max(floor_to(due, 1s), kBeginningOfTime);
   cutoff_.review(moment);
+  if (active_layout() >= 7 && record_.erased_windows.empty())
+    marks.rollups.settle(marks.cutoff, marks.restatements);
 
   // A newer catalog than this node has may have lengthened the retention.
   if (!retention || moment.views.catalog_version < record_.catalog_version) return;

@@ -13,6 +13,11 @@ bool any_in_stack(const catalog::State& state, const catalog::ViewDef& view,
                                            [&](const catalog::Views::Ptr& source) { return test(*source); });
 }
 
+std::optional<Timestamp> settled_in(const View& view, const partition::ClockState& marks) {
+  const partition::RollupMark* rollup = marks.rollups.of_view(view.def->plan_id());
+  return rollup == nullptr ? std::nullopt : rollup->settled;
+}
+
 }  // namespace
 
 bool shows_erasable_windows(const catalog::State& state, const catalog::ViewDef& view) {
@@ -21,13 +26,24 @@ bool shows_erasable_windows(const catalog::State& state, const catalog::ViewDef&
   });
 }
 
+bool keeps_erased_shares(const catalog::State& state, const catalog::ViewDef& view) {
+  return view.source != 0 && shows_erasable_windows(state, view) && !is_grouped_by_hash_key(state, view);
+}
+
+TimeRange unsettled_ends(const Context& context, const View& view, const partition::ClockState& marks) {
+  const std::optional<Timestamp> settled = settled_in(view, marks);
+  if (settled <= kBeginningOfTime || !keeps_erased_shares(*context.catalog.state(), *view.def)) return {};
+  return {.begin = *settled + 1us};
+}
+
 EndSet outdated_by_erasures(const Context& context, const View& view, const partition::ClockState& marks,
                             uint32_t number) {
   const partition::RestatementLog& log = marks.restatements;
   const std::shared_ptr<const catalog::State> state = context.catalog.state();
   if (log.erased_windows.last() <= number || !shows_erasable_windows(*state, *view.def)) return {};
   EndSet erased = outdated_by(log.erased_windows.after(number), view);
-  if (!is_grouped_by_hash_key(*state, *view.def)) return erased.within({.begin = marks.cutoff + 1us});
+  if (!is_grouped_by_hash_key(*state, *view.def))
+    return erased.within({.begin = settled_in(view, marks).value_or(marks.cutoff) + 1us});
   // In a top, another key takes the erased one's place.
   const auto has_stacked_top = [](const catalog::ViewDef& one) {
     return one.source != 0 && parse_plan(one.plan).top;

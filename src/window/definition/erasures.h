@@ -8,10 +8,16 @@ namespace millrace::window {
 
 // Whether that can change what it shows.
 bool shows_erasable_windows(const catalog::State& state, const catalog::ViewDef& view);
+// Whether it has totals on top of a roll-up by the key.
+bool keeps_erased_shares(const catalog::State& state, const catalog::ViewDef& view);
+
+// The ends of the saved windows that a change can still outdate. The history of changes may cover more than
+// has changed, and a settled total would lose its erased shares if it were computed again.
+TimeRange unsettled_ends(const Context& context, const View& view, const partition::ClockState& marks);
 
 // The saved windows that the erasures after restatement `number` have made stale. A roll-up by the key loses
-// its own rows, so it needs only the windows that were cut. Totals on top of one stay once all their records
-// are gone.
+// its own rows, so it needs only the windows that were cut. Totals on top of one stay once they are
+// settled.
 EndSet outdated_by_erasures(const Context& context, const View& view, const partition::ClockState& marks,
                             uint32_t number);
 

@@ -13,6 +13,8 @@ struct RewriteWindows {
 
   partition::TableId saved_in;
   Rewriting wanted;
+
+  Permission permission() const { return {Right::kAdmin}; }
 };
 
 // What a window still needs.

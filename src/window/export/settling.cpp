@@ -1,0 +1,60 @@
+#include "window/export/settling.h"
+
+#include "partition/clock/client.h"
+#include "window/definition/erasures.h"
+#include "window/definition/marks.h"
+#include "window/export/compaction_messages.h"
+
+namespace millrace::window {
+namespace {
+
+constexpr Duration kPatience = 1min;
+constexpr Duration kPauseMax = 1s;
+
+bool is_settled(const catalog::ViewDef& view, const partition::ClockState& marks, Timestamp cutoff) {
+  const partition::RollupMark* rollup = marks.rollups.of_view(view.plan_id());
+  const Timestamp through = rollup == nullptr ? kBeginningOfTime : std::min(cutoff, rollup->saved.through);
+  return through <= kUsableTime.begin || rollup->needs_records ||
+         rollup->settled >= closed_through(Windows(window_of(view.plan)), through);
+}
+
+Task<> hurry(Rpc& rpc, Address node, RewriteWindows request) {
+  std::ignore = co_await rpc.call(std::move(node), request, kPauseMax);
+}
+
+}  // namespace
+
+Task<Settling> settle_totals(partition::Router& router, const catalog::State& state, partition::TableId table,
+                             partition::ClockState marks, Timestamp cutoff) {
+  std::vector<catalog::Views::Ptr> totals;
+  for (const auto& [name, saved_in] : state.tables) {
+    const catalog::Views::Ptr view = saved_in->rollup ? state.views.find(saved_in->rollup->view) : nullptr;
+    if (view && view->table == table && state.layout >= 7 && keeps_erased_shares(state, *view))
+      totals.push_back(view);
+  }
+  const Instant deadline = router.runtime().now() + kPatience;
+  TaskScope calls;
+  for (Duration pause = 20ms;; pause = std::min(pause + pause / 4, kPauseMax)) {
+    std::erase_if(totals, [&](const catalog::Views::Ptr& view) { return is_settled(*view, marks, cutoff); });
+    if (totals.empty() || router.runtime().now() >= deadline) break;
+    // A roll-up saves no restatement before those under it have.
+    std::set<partition::TableId> awaited;
+    for (catalog::Views::Ptr view : totals) {
+      for (; view; view = state.views.find(view->source)) {
+        if (const partition::RollupMark* rollup = marks.rollups.of_view(view->plan_id()))
+          awaited.insert(rollup->saved_in);
+      }
+    }
+    for (const partition::TableId saved_in : awaited) {
+      for (const catalog::NodeDef& node : state.nodes)
+        calls.spawn(hurry(router.rpc(), node.address, {saved_in, {.saved = marks.restatements_done()}}));
+    }
+    co_await sleep(router.runtime(), pause);
+    marks = (co_await partition::read_clock(router, table)).marks;
+  }
+  Settling settling{std::move(marks.rollups)};
+  for (const catalog::Views::Ptr& view : totals) settling.behind.push_back(view->name);
+  co_return settling;
+}
+
+}  // namespace millrace::window
