@@ -16,6 +16,11 @@ size_t description_bytes(const Prepared& prepared) {
 
 }  // namespace
 
+bool Prepared::runs_like(const Prepared& other) const {
+  return statement.text() == other.statement.text() && parameter_types == other.parameter_types &&
+         array_parameters == other.array_parameters && takes_table_zone == other.takes_table_zone;
+}
+
 KeptStatement::KeptStatement(SessionMemory& memory, Prepared prepared, std::string_view name)
     : prepared_(std::move(prepared)), parsed_bytes_(prepared_.statement.memory_bytes()) {
   // Some drivers give COMMIT a name.

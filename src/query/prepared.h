@@ -17,6 +17,9 @@ using ArrayParameters = std::map<uint32_t, Type>;
 // A statement whose names and types have been checked. Running it plans it again, against the catalog of
 // that moment.
 struct Prepared {
+  // Whether either can run with the other's parameters. Drivers prepare one text for several sets of types.
+  bool runs_like(const Prepared& other) const;
+
   Statement statement;
   std::vector<Type> parameter_types;
   std::optional<Schema> columns;  // Only if running it gives Execution::Kind::kRows.

@@ -419,3 +419,14 @@ def test_a_batch_converts_its_parameters_as_single_inserts_do(shared_cluster: Cl
                     f"INSERT INTO {name} (key, ts, c, d, e) VALUES (%s, %s, %s, %s, %s)", group)
             stored.append(connection.execute(f"SELECT * FROM {name} ORDER BY key").fetchall())
     assert stored[0] == stored[1] and len(stored[0]) == len(rows)
+
+
+def test_a_null_in_a_batch_moves_no_other_rows_time(cluster: Cluster) -> None:
+    cluster[0].sql("""CREATE TABLE outages (meter int, ts timestamptz, restored timestamptz,
+                      PRIMARY KEY (meter, ts)) WITH (event_time = ts, partitions = 1)""")
+    with cluster[0].connect() as connection:
+        connection.cursor().executemany(
+            "INSERT INTO outages VALUES (%s, '2026-01-05 08:00Z', %s AT TIME ZONE 'Europe/Berlin')",
+            [(meter, None if meter % 3 == 1 else datetime(2026, 1, 5, 10)) for meter in range(300)])
+    assert cluster[0].sql("SELECT restored, count(*) FROM outages GROUP BY 1 ORDER BY 1") == [
+        (datetime(2026, 1, 5, 9, tzinfo=timezone.utc), 200), (None, 100)]

@@ -6,7 +6,7 @@ bool InsertBatch::accepts(const Portal& portal) const {
   // Where rows may be set aside without an error, only running each alone tells how many of its own were
   // saved.
   if (portal.execution || !portal.prepared.rows_per_execution || session_.sets_invalid_aside()) return false;
-  return empty() || portal.prepared.statement.text() == prepared_.statement.text();
+  return empty() || portal.prepared.runs_like(prepared_);
 }
 
 void InsertBatch::add(Portal& portal) {
