@@ -17,7 +17,7 @@ audit::Actor actor_of(const Caller& caller) {
   return {caller.user, host_of_client(caller.address), audit::Port::kListen};
 }
 
-Actions actions_of(const catalog::Administer& request) {
+Actions actions_of(const catalog::Administer& request, const catalog::State& state) {
   using namespace catalog;
   const auto restore = [](const std::string& name, const char* step) {
     return Actions{{"RESTORE", name, step}};
@@ -37,9 +37,11 @@ Actions actions_of(const catalog::Administer& request) {
               actions.push_back({set.is_locked ? "LOCK" : "UNLOCK", user});
             return actions;
           },
-          [](const AddUsers& add) {
+          [&](const AddUsers& add) {
             Actions actions;
-            for (const User& user : add.users) actions.push_back({"RESTORE", user.name, "create role"});
+            for (const User& user : add.users) {
+              if (!state.users.contains(user.name)) actions.push_back({"RESTORE", user.name, "create role"});
+            }
             return actions;
           },
           [&](const CreateTable& create) { return restore(create.table.name, "create table"); },
@@ -103,9 +105,11 @@ Auditing::Auditing(Node& node, audit::RunOnDisk run_on_disk, Duration scrub_ever
         co_return std::nullopt;
       }),
   };
-  node.catalog.wrap_commands([this](const Caller& caller, const catalog::Administer& request, Task<> change) {
-    return audit::audited(&log, actor_of(caller), actions_of(request), std::move(change));
-  });
+  node.catalog.wrap_commands(
+      [this, &node](const Caller& caller, const catalog::Administer& request, Task<> change) {
+        return audit::audited(&log, actor_of(caller), actions_of(request, *node.catalog.state()),
+                              std::move(change));
+      });
   node.queries.add_table(
       {"millrace", "audit_log", audit::columns(), nullptr, [&node](const query::Viewer& viewer) {
          return audit::list_rows(node.rpc, node.catalog, viewer.user);

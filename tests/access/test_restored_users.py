@@ -54,3 +54,21 @@ def test_the_secret_stands_in_for_an_administrator(make_cluster: Callable[..., C
     cluster.run("backup", tmp_path / "backup", *secret)
     cluster.run("restore", tmp_path / "backup", "--table", "t", "--as", "u", *secret)
     assert run(cluster, "admin", "SELECT count(*) FROM u") == [(1,)]
+
+
+def test_a_restored_view_passes_on_no_more_than_its_owner_has(cluster: Cluster, tmp_path: Path) -> None:
+    cluster[0].sql("CREATE USER boss PASSWORD 'boss'")
+    run(cluster, "boss", """CREATE TABLE pay (id int PRIMARY KEY); INSERT INTO pay VALUES (1);
+                            CREATE USER ann PASSWORD 'ann'; CREATE USER bob PASSWORD 'bob';
+                            GRANT SELECT ON pay TO ann""")
+    run(cluster, "ann", "CREATE VIEW hers AS TABLE pay")
+    run(cluster, "boss", "GRANT SELECT ON hers TO bob; REVOKE SELECT ON pay FROM ann")
+    (tmp_path / "password").write_text("boss")
+    arguments = [tmp_path / "backup", "--user", "boss", "--password-file", tmp_path / "password"]
+    cluster.run("backup", *arguments)
+    run(cluster, "boss", "DROP TABLE pay CASCADE; DROP USER bob")
+    cluster.run("restore", *arguments)
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        run(cluster, "bob", "TABLE hers")
+    run(cluster, "boss", "GRANT SELECT ON pay TO ann")
+    assert run(cluster, "bob", "TABLE hers") == [(1,)]

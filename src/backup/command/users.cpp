@@ -51,12 +51,12 @@ Task<> restore_users(const Session& session, const State& original, std::map<uin
         "Everybody may still create views, since this cluster's users rely on that. The backup's cluster had "
         "run: REVOKE CREATE ON SCHEMA public FROM PUBLIC");
   }
+  // The catalog adds only those whose names are free. Of the others it notes which views they owned.
   for (const auto& [name, user] : original.users) {
-    if (present.users.contains(name)) continue;
     User& restored = added.users.emplace_back(*user);
     restored.drop_inherited();
     for (const std::string& role : user->member_of) {
-      if (!has_namesake(present, *original.users.at(role))) continue;
+      if (present.users.contains(name) || !has_namesake(present, *original.users.at(role))) continue;
       leave(restored, *original.users.at(role), original);
       session.report(fmt::format(
           "User {} does not join this cluster's own role {}, and has the rights of the backup's directly",
