@@ -5,6 +5,7 @@
 #include "base/async.h"
 #include "format/parse.h"
 #include "format/readers/cells.h"
+#include "query/command/record_sizes.h"
 #include "query/settings.h"
 #include "server/pg/types.h"
 
@@ -149,7 +150,9 @@ Task<std::unique_ptr<query::Execution>> try_plain_insert(Runtime& runtime, query
         [text = std::string(tuples), columns = copy->columns(),
          needs_offset = given.zone ? std::nullopt : given.event_time,
          options = query::format_options(given.zone.value_or("UTC"), session.show("DateStyle"))] {
-          return TupleReader(text, columns, needs_offset, options).read();
+          Batch read = TupleReader(text, columns, needs_offset, options).read();
+          query::check_record_sizes(read);
+          return read;
         });
   } catch (const Error&) {
     co_return nullptr;

@@ -24,6 +24,7 @@ def test_no_statement_makes_a_record_of_over_a_mebibyte(shared_cluster: Cluster)
         assert not ask(client, insert(1, MIB, "")).error
         for statement in [insert(2, MIB + 1, ""), insert(2, MIB + 1, "ON CONFLICT DO NOTHING"),
                           insert(1, MIB + 1, UPSERT), insert(2, MIB + 1, UPSERT),
+                          f"INSERT INTO {table} (meter, ts, note) VALUES (2, '{at(1)}', '{'x' * (MIB + 1)}')",
                           f"UPDATE {table} SET extra = '[1]'"]:
             assert ask(client, statement).error == "54000", statement
         with pytest.raises(psycopg.errors.ProgramLimitExceeded):
