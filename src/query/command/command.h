@@ -40,7 +40,6 @@ struct Session::State {
       SessionMemory::Held memory;
     };
 
-    uint64_t writes = 0;
     // No statement has failed, but for rows that it set aside. Otherwise COMMIT is no commit of the load.
     bool is_whole = true;
     bool fails_for_aside = false;  // The statement that is failing now does.
@@ -52,6 +51,7 @@ struct Session::State {
   struct Current {
     Timestamp began;
     uint64_t cursors_declared = 0;  // Before it.
+    uint64_t writes = 0;            // To stream tables, also before a BEGIN in the same text.
     bool has_queried = false;
     bool begins_anew = false;         // See Session::prolong_group().
     bool has_read_relations = false;  // The system's own do not count.
@@ -79,6 +79,7 @@ struct Session::State {
   // Records have been saved, or may be. From here on, ROLLBACK fails.
   void note_write();
   bool in_transaction() const { return block || grouping; }
+  uint64_t writes() const { return current ? current->writes : 0; }
   // Call as each statement starts, or is prepared.
   void note_statement();
   // Throws if it is too late in the transaction for these settings.

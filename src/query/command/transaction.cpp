@@ -58,13 +58,14 @@ Task<> commit_with_settings(SessionState& session) {
 }
 
 std::string roll_back(SessionState& session) {
-  const std::optional<Block> block = leave_block(session);
+  const uint64_t writes = session.writes();
+  leave_block(session);
   roll_back_settings(session);
   session.take_draft();
   session.audit.roll_back();
   session.close_cursors_since(end_transaction(session));
   session.holds.clear();
-  if (!block || block->writes == 0) return "ROLLBACK";
+  if (writes == 0) return "ROLLBACK";
   session.effects.end_transaction();  // This error tells of them.
   throw cannot_undo();
 }
@@ -97,7 +98,7 @@ std::string run_savepoint(SessionState& session, const PgQuery__TransactionStmt&
     SessionMemory::Held memory =
         session.memory.hold(2 * sizeof(Block::Savepoint), SessionMemory::Use::kRunning);
     block.savepoints.push_back({name, session.draft, session.settings, session.settings_after->commit,
-                                block.writes, block.health, session.cursors_declared, block.is_whole,
+                                session.writes(), block.health, session.cursors_declared, block.is_whole,
                                 session.audit.savepoint(), std::move(memory)});
     return "SAVEPOINT";
   }
@@ -109,7 +110,7 @@ std::string run_savepoint(SessionState& session, const PgQuery__TransactionStmt&
     block.savepoints.erase(found.base() - 1, block.savepoints.end());
     return "RELEASE";
   }
-  if (found->writes != block.writes) throw cannot_undo();
+  if (found->writes != session.writes()) throw cannot_undo();
   session.close_cursors_since(found->cursors_declared);
   session.draft = found->draft;
   session.audit.roll_back(found->audited);
@@ -200,7 +201,7 @@ void SessionState::check_may_change() const {
 
 void SessionState::note_write() {
   effects.note_write();
-  if (block) ++block->writes;
+  if (current && in_transaction()) ++current->writes;
 }
 
 SessionState::SettingsAfter& SessionState::save_settings() {
@@ -283,7 +284,10 @@ Task<> Session::commit_group() {
 }
 
 void Session::prolong_group() {
-  if (state_->current) state_->current->begins_anew = true;
+  if (state_->current) {
+    state_->current->begins_anew = true;
+    state_->current->writes = 0;
+  }
   if (state_->portals) state_->portals->close_since(0);
 }
 
@@ -295,7 +299,7 @@ void Session::note_failure() {
   state_->grouping = false;
   state_->text_arrived.reset();
   if (std::optional<Block>& block = state_->block) {
-    const bool goes_on = block->writes > 0 && state_->draft.empty() && block->health != Health::kAborted;
+    const bool goes_on = state_->writes() > 0 && state_->draft.empty() && block->health != Health::kAborted;
     block->health = goes_on ? Health::kImpaired : Health::kAborted;
     if (!std::exchange(block->fails_for_aside, false)) block->is_whole = false;
     state_->effects.end_statement();

@@ -134,9 +134,9 @@ class SqlCall {
     out.append(R"(],"rows":[)");
     if (has_rows) co_await write_rows(execution);
     if (session_.transaction() != query::Session::Transaction::kIdle) {
-      throw Error(
-          query::code::kActiveTransaction,
-          "a transaction cannot outlast its request, so it was rolled back; end the body with COMMIT");
+      throw Error(query::code::kActiveTransaction,
+                  "a transaction cannot outlast its request. Any writes to stream tables stay, and the rest "
+                  "is undone; end the body with COMMIT");
     }
     co_await watched(session_.commit_group());
     out.append(R"(],"warnings":[)");
