@@ -92,6 +92,9 @@ Task<CatalogPtr> TransactionState::catalog() {
   const CatalogPtr committed = engine_->catalog.state();
   if (empty()) co_return committed;
   if (base_ != committed) {
+    for (const auto& edit : edits_) {
+      if (const auto name = edit->named.given_anew(*committed)) throw dropped_meanwhile(*name);
+    }
     co_await move_added_rows_to(*committed);
     Result<catalog::State> result = drafted(*committed, change(*committed));
     if (!result) throw conflict(result.error());
@@ -140,6 +143,7 @@ void TransactionState::record(const CatalogPtr& seen, std::vector<Edit> edits, c
   authority_.actor = std::move(authority.actor);
   authority_.rights.merge(authority.rights);
   if (empty()) base_ = seen;
+  for (Edit& edit : edits) edit.named = NamedObjects(edit.step, base_ ? *base_ : *engine_->catalog.state());
   result_ = std::make_shared<catalog::State>(std::move(state));
   for (Edit& edit : edits) keep(std::move(edit));
 }
@@ -342,24 +346,36 @@ Task<partition::TablePtr> TransactionState::save_alteration(partition::TablePtr 
   std::set<uint64_t> statements;
   for (const auto& edit : edits_ | std::views::filter(alters))
     statements.insert(edit->statements.begin(), edit->statements.end());
+  const auto rest_after = [&](const partition::TableDef& saved) {
+    TransactionState rest = *this;
+    rest.base_ = nullptr;
+    std::erase_if(rest.edits_, alters);
+    // The transaction's own views have been checked against its alterations.
+    for (std::shared_ptr<const Edit>& edit : rest.edits_) {
+      const auto* expected = std::get_if<catalog::ExpectOpenFields>(&edit->step);
+      if (expected && expected->table == table->id)
+        edit = std::make_shared<Edit>(catalog::ExpectOpenFields::of(*table));
+    }
+    if (shortens) {
+      catalog::AlterTable shorten{saved};
+      shorten.table.options.retention = retention;
+      shorten.table.options.retention_in_doubt = false;
+      rest.keep({.step = std::move(shorten), .only_shortens_retention = true, .statements = statements});
+    }
+    return rest;
+  };
+  // A rest that no longer fits would pass for a conflict, in every run of the transaction.
+  first.authority_ = authority_;
+  if (const auto altered = drafted(*committed, first.change(*committed));
+      altered && drafted(*committed, change(*committed)) &&
+      !drafted(*altered, rest_after(*catalog::find(altered->tables, table->id)).change(*altered))) {
+    throw not_separable(table->name, Error(sqlstate::kUnsupported, "a view of it is altered too"));
+  }
   co_await audit.commit_part(statements, shortens, save_part(std::move(first), table->name));
 
   const partition::TablePtr saved = catalog::find(engine_->catalog.state()->tables, table->id);
   if (!saved) throw dropped_meanwhile(table->name);
-  std::erase_if(edits_, alters);
-  // The transaction's own views have been checked against its alterations.
-  for (std::shared_ptr<const Edit>& edit : edits_) {
-    const auto* expected = std::get_if<catalog::ExpectOpenFields>(&edit->step);
-    if (expected && expected->table == table->id)
-      edit = std::make_shared<Edit>(catalog::ExpectOpenFields::of(*table));
-  }
-  if (shortens) {
-    catalog::AlterTable shorten{*saved};
-    shorten.table.options.retention = retention;
-    shorten.table.options.retention_in_doubt = false;
-    keep({.step = std::move(shorten), .only_shortens_retention = true, .statements = std::move(statements)});
-  }
-  base_ = nullptr;
+  *this = rest_after(*saved);
   co_return saved;
 }
 
@@ -371,7 +387,13 @@ Task<partition::TablePtr> TransactionState::save_new_table(partition::TablePtr t
   };
   std::map<uint32_t, uint32_t> new_ids;
   const auto move_to = [&](Part& part, Edit edit) {
-    catalog::for_each_id(edit.step, [&](uint32_t& id) { id = is_draft_id(id) ? new_ids.at(id) : id; });
+    catalog::for_each_id(edit.step, [&](uint32_t& id) {
+      if (!is_draft_id(id)) return;
+      if (!new_ids.contains(id))
+        throw not_separable(table->name,
+                            Error(sqlstate::kUnsupported, "a view of it reads another new table"));
+      id = new_ids[id];
+    });
     if (edit.created != 0) {
       new_ids[edit.created] = part.next_id;
       edit.created = part.next_id++;

@@ -2,6 +2,7 @@
 // sees. Nothing is locked: saving them fails if another transaction has got in their way.
 #pragma once
 
+#include "query/command/named_objects.h"
 #include "query/command/session_audit.h"
 #include "query/engine.h"
 
@@ -51,6 +52,7 @@ class TransactionState {
     std::shared_ptr<Holding> holding;
     bool only_shortens_retention = false;
     std::set<uint64_t> statements;  // That it comes from.
+    NamedObjects named;
   };
   using Edits = std::vector<std::shared_ptr<const Edit>>;
 

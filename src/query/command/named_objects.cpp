@@ -1,0 +1,56 @@
+#include "query/command/named_objects.h"
+
+#include "query/parse/overloaded.h"
+
+namespace millrace::query {
+namespace {
+
+using catalog::State;
+
+template <auto kDefinitions, auto kIdentity>
+std::optional<uint64_t> identity_of(const State& state, const std::string& name) {
+  const auto found = catalog::find(state.*kDefinitions, name);
+  return found ? std::optional<uint64_t>((*found).*kIdentity) : std::nullopt;
+}
+
+constexpr auto kUser = identity_of<&State::users, &catalog::User::incarnation>;
+constexpr auto kSource = identity_of<&State::sources, &catalog::SourceDef::id>;
+constexpr auto kPublication = identity_of<&State::publications, &catalog::PublicationDef::id>;
+
+}  // namespace
+
+NamedObjects::NamedObjects(const catalog::Step& step, const State& committed) {
+  const auto note = [&](Identify identify, const std::string& name) {
+    if (const auto identity = identify(committed, name)) objects_.push_back({name, identify, *identity});
+  };
+  std::visit(Overloaded{
+                 [&](const catalog::CreateUser& create) {
+                   for (const std::string& role : create.user.member_of) note(kUser, role);
+                 },
+                 [&](const catalog::AlterRole& alter) {
+                   note(kUser, alter.name);
+                   for (const std::string& role : std::views::keys(alter.memberships)) note(kUser, role);
+                 },
+                 [&](const catalog::SetLocked& set) {
+                   for (const std::string& user : set.users) note(kUser, user);
+                 },
+                 [&](const catalog::SetPassword& set) { note(kUser, set.user); },
+                 [&](const catalog::Grant& grant) { note(kUser, grant.user); },
+                 [&](const catalog::DropUser& drop) { note(kUser, drop.name); },
+                 [&](const catalog::AlterSource& alter) { note(kSource, alter.name); },
+                 [&](const catalog::DropSource& drop) { note(kSource, drop.name); },
+                 [&](const catalog::DropPublication& drop) { note(kPublication, drop.name); },
+                 [](const auto&) {},
+             },
+             step);
+}
+
+std::optional<std::string> NamedObjects::given_anew(const State& committed) const {
+  for (const Object& object : objects_) {
+    if (object.identify(committed, object.name).value_or(object.identity) != object.identity)
+      return object.name;
+  }
+  return std::nullopt;
+}
+
+}  // namespace millrace::query
