@@ -192,23 +192,39 @@ def test_a_restore_needs_room_for_its_partitions(cluster: Cluster, make_cluster:
     assert small[0].sql("SELECT table_name FROM millrace.tables") == []
 
 
-def test_a_restore_needs_room_for_its_views(cluster: Cluster, make_cluster: Callable[..., Cluster],
-                                            tmp_path: Path) -> None:
-    script = "CREATE TABLE t (id int, ts timestamptz PRIMARY KEY) WITH (event_time = ts, partitions = 1);"
-    for number in range(12):
-        script += f"""CREATE MATERIALIZED VIEW area{number} AS SELECT window_end, count(*)
-                      FROM TUMBLE(t, ts, '10 seconds') WHERE id IN {tuple(range(5000))} GROUP BY 1;"""
-    cluster[0].sql(script)
+def test_smaller_nodes_take_any_views_unless_their_own_could_stop(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    def create(target: Cluster, table: str, views: int) -> None:
+        target[0].sql(f"""CREATE TABLE {table} (id int, ts timestamptz PRIMARY KEY)
+                          WITH (event_time = ts, partitions = 1)""")
+        target[0].sql(f"INSERT INTO {table} VALUES (1, '{at(0)}')")
+        for number in range(views):
+            target[0].sql(f"""CREATE MATERIALIZED VIEW {table}{number} AS SELECT window_end, count(*) AS n
+                              FROM TUMBLE({table}, ts, '10 seconds')
+                              WHERE id IN {tuple(range(5000 + number))} GROUP BY 1""")
+
+    def counts(relation: str) -> list[tuple[int, ...]]:
+        return small[0].sql(f"SELECT count(*) FROM {relation}")
+
+    create(cluster, "few", 12)
+    create(cluster, "many", 24)
     cluster.run("backup", tmp_path)
     small = make_cluster(arguments=["--memory", "128MiB"])
     small.form()
     with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="--memory"):
-        for statement in script.split(";"):
-            small[0].sql(statement)
-    small[0].sql("DROP TABLE t CASCADE")
-    restore = small.run("restore", tmp_path, check=False)
-    assert restore.returncode == 1 and "--memory" in restore.stderr
-    assert small[0].sql("SELECT table_name FROM millrace.tables") == []
+        create(small, "own", 12)
+    refused = small.run("restore", tmp_path, check=False)
+    assert refused.returncode == 1 and "--memory" in refused.stderr
+    assert small[0].sql("SELECT table_name FROM millrace.tables") == [("own",)]
+
+    small.run("restore", tmp_path, "--table", "few")
+    assert counts("own0") == counts("few11") == [(1,)]
+
+    small[0].sql("DROP TABLE own CASCADE; DROP TABLE few CASCADE")
+    small.run("restore", tmp_path)
+    assert counts("many") == counts("many0") == [(1,)]
+    with pytest.raises(psycopg.errors.OutOfMemory, match="--memory"):
+        counts("many23")
 
 
 def test_keep_spares_the_backup_of_an_interrupted_restore(cluster: Cluster, bucket: s3.StandIn) -> None:

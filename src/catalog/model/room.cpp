@@ -144,8 +144,10 @@ void check_room(const State& before, const Together& change, State& after) {
 }
 
 void check_room_to_restore(const State& present, const State& saved) {
-  check_plans(present.views.plan_bytes(), present.views.plan_bytes() + saved.views.plan_bytes(),
-              room_for_plans(present, UINT64_MAX));
+  // A node leaves out the views that it cannot run, so this only keeps the cluster's own running.
+  check_plans(
+      present.views.plan_bytes(), present.views.plan_bytes() + saved.views.plan_bytes(),
+      present.views.empty() ? UINT64_MAX : kRunningPlansPerLimit * room_for_plans(present, UINT64_MAX));
   const auto check_sum = [](uint64_t held, uint64_t added, uint64_t limit, std::string_view what) {
     check_growth(held, held + added, std::max(limit, added), what, "drop some of the cluster's first");
   };

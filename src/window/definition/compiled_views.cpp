@@ -9,7 +9,7 @@ namespace millrace::window {
 // Views that were made by an earlier release, or with more memory, may be past the limit on plans. They run
 // while they leave the node a quarter of its memory.
 std::set<ViewId> too_large_for(const catalog::State& state, uint64_t memory_bytes) {
-  const size_t bytes_max = 3 * catalog::plan_bytes_max(memory_bytes);
+  const size_t bytes_max = catalog::kRunningPlansPerLimit * catalog::plan_bytes_max(memory_bytes);
   if (state.views.plan_bytes() <= bytes_max) return {};
   std::set<std::pair<size_t, ViewId>> by_size;
   for (const auto& [name, def] : state.views) by_size.emplace(def->plan.size(), ViewId{def->plan_id()});
