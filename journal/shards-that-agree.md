@@ -46,6 +46,19 @@ With stalls of 50 ms, shared snapshots took the repeated reads for a subscriber 
 - Row changes lead from the versions that mergers gave out. A subscriber whose version is newer than those rows, or came from the records, has its window read again.
 - A shard whose rows did not change says nothing, yet may be the one that differs, as when a record leaves and comes back. So it publishes empty row changes whenever it is ahead.
 
+## Panes that agree
+
+A correction touches one pane, but a dimension's change touches many. So even one shard's window could have [half of it](bugs/joins-4-read-has-half-a-change.md).
+
+| option | why it was taken or left |
+|---|---|
+| One round pulls the sealed and the open panes | It needs no check, but a set has one seal round at a time, so finals would wait behind readers and revisions |
+| Compare the two rounds' counts of changes | Steady late records would make every read scan the table |
+| Every recomputation of a joining view keeps its snapshots | Those hold on to flushed memory, though few reads meet a change |
+| Compare the last dimension's change that reached the time before the panes' common edge | Taken. Late records and changes of later time cost nothing |
+
+Revisions could make the same comparison and be skipped. But sealed panes follow a change only with its restatement, so a backdated change every few seconds would leave a view with no revisions at all.
+
 ## What is not promised
 
 One change of a small dimension, like an `UPDATE` of many meters, reaches the partitions one by one. A result in between has it for some partitions' records only, and counts each record once.

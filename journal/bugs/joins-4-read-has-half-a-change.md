@@ -2,6 +2,12 @@
 
 - **Found by** a model, testing the fixes.
 - **How it showed.** Each meter had one row in a colocated dimension, which led to one in a small dimension. While those were updated, 62 of 477 reads of a hopping view had a meter in two groups of one provisional or restated window. 0.5.0 has it too.
-- **Cause.** Not traced. The window's panes are probably of different moments.
-- **State.** Open.
-- **Test.** `views/test_reads_amid_dimension_changes.py`.
+  The tests of the fix showed it in 13 of 59 first finals as well.
+- **Cause.** A window's panes came from several pulls, each with its own snapshot. There were three ways:
+  1. A merger pulls its sealed and its open panes in different rounds.
+  2. A stretch that went stale while others were being read again kept the old state for the next final.
+  3. A recomputation keeps panes from one run of windows to the next, and pulls a hopping view's layers one by one.
+- **Fix.** Each answer has a `DimensionStamp`, and panes whose stamps do not fit make no read or final. The reader asks again, and after four tries computes the window from the records. A recomputation that meets a change starts its run of windows again, from snapshots that the leaders keep. See [the decision](../shards-that-agree.md#panes-that-agree).
+- **Cost.** 25 bytes for each set in an answer. A read or final that races a change takes further rounds, and a scan if backdated changes come faster than the rounds.
+- **Still open.** Revisions are not checked, and a view on a view reads its source's windows one after another. All of it stays open until an upgrade is finalized.
+- **Tests.** `ChangingPrices` in `cluster_sim/tests/small_dimensions_test.cpp`, and `views/test_reads_amid_dimension_changes.py`, whose test of revisions is expected to fail.

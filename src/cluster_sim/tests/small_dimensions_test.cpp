@@ -68,5 +68,53 @@ TEST_F(SmallDimensions, NoFinalCountsACorrectedRecordTwice) {
   for (const window::EventPtr& event : events) ASSERT_EQ(event->rows.columns[0].as<int64_t>()[0], 20);
 }
 
+// Each pane has one record of the same meter, so a window that joins one price has an even cost.
+class ChangingPrices : public SmallDimensions {
+ protected:
+  static constexpr int kLastEnd = 600;
+
+  ChangingPrices() {
+    sql("DELETE FROM r WHERE meter > 1");
+    add_record(10);
+    world.conditions = {.latency_max = 30ms, .job_delay_max = 50ms};
+    keep_running([] { return "UPDATE prices SET by_day = by_day + 1"; });
+  }
+
+  void add_record(int second) { sql("INSERT INTO r VALUES (1, {}, 1)", at(second)); }
+
+  void expect_one_price(int first_end, int last_end, std::string_view order = "") {
+    EXPECT_EQ(sql("SELECT cost % 2 FROM costs WHERE window_end BETWEEN {} AND {} ORDER BY window_end {}",
+                  at(first_end), at(last_end), order),
+              Numbers((last_end - first_end) / 10 + 1));
+  }
+};
+
+TEST_F(ChangingPrices, AReadOfTheMergersPanesJoinsOnePriceInEachWindow) {
+  for (int sealed = 20; sealed < kLastEnd; sealed += 10) {
+    add_record(sealed);
+    sql("CALL seal('r', {})", at(sealed));
+    expect_one_price(sealed + 10, sealed + 10);
+  }
+}
+
+TEST_F(ChangingPrices, SoDoesAReadOfTheRecords) {
+  for (int start = 20; start < kLastEnd; start += 10) add_record(start);
+  sql("CALL seal('r', {})", at(10 * kLastEnd));
+  for (int turn = 0; turn < 10; ++turn) expect_one_price(20, kLastEnd, turn % 2 == 0 ? "ASC" : "DESC");
+}
+
+TEST_F(ChangingPrices, SoDoesAFirstFinal) {
+  subscribe("costs", window::Emit::kFinal);
+  for (int sealed = 20; sealed <= kLastEnd; sealed += 10) {
+    add_record(sealed);
+    sql("CALL seal('r', {})", at(sealed));
+    const auto is_its_final = [&](const window::EventPtr& event) {
+      return event->rows.rows > 0 && event->window.end == Scenario::kFirstEventTime + 1s * sealed;
+    };
+    ASSERT_TRUE(world.run_until([&] { return std::ranges::any_of(events, is_its_final); }, 5s));
+    EXPECT_EQ((*std::ranges::find_if(events, is_its_final))->rows.columns[1].as<int64_t>()[0] % 2, 0);
+  }
+}
+
 }  // namespace
 }  // namespace millrace::simulation

@@ -23,7 +23,8 @@ Basis PaneSnapshot::basis_of(TimeRange window) const {
 }
 
 AsOf PaneSnapshot::as_of(TimeRange window, const partition::ClockState& marks) const {
-  if (!can_change_shard) return {};
+  const bool is_stale = changes.stale.overlaps(window);
+  if (!can_change_shard) return {.is_torn = is_stale && lacks_rejoin};
   AsOf as_of{.restated = changes.restated, .open_series = window.end > sealed.end ? open_series : 0};
   for (const auto& [partition, position] : changes.positions)
     as_of.counts += XXH3_64bits_withSeed(&position.count, sizeof position.count, partition);
@@ -35,8 +36,13 @@ AsOf PaneSnapshot::as_of(TimeRange window, const partition::ClockState& marks) c
       as_of.last_move = std::min(entry.last, changes.last);
   }
   if (moved.overlaps(window)) as_of.last_move = changes.last;
-  as_of.is_torn = as_of.last_move > changes.restated && changes.stale.overlaps(window);
+  as_of.is_torn = is_stale && (lacks_rejoin || as_of.last_move > changes.restated);
   return as_of;
+}
+
+bool PaneSnapshot::mixes_dimensions(TimeRange window) const {
+  if (!freshness || window.end <= sealed.end) return false;
+  return freshness->stamp.is_mixed || (window.begin < sealed.end && !freshness->stamp.continues(stamp));
 }
 
 PaneCopy PaneSnapshot::copy_without(std::span<const PaneId> had) const {

@@ -13,6 +13,8 @@ struct PaneSnapshot : SealedStatus {
   Basis basis_of(TimeRange window) const;
   // `marks` are no older than the panes.
   AsOf as_of(TimeRange window, const partition::ClockState& marks) const;
+  // Whether a window's open panes may differ in a dimension's change from its other panes.
+  bool mixes_dimensions(TimeRange window) const;
   // For a replica that has the panes with those ids. Not for the event loop.
   PaneCopy copy_without(std::span<const PaneId> had) const;
   // A job on millions of groups takes so long that it must leave the urgent workers to other sets.

@@ -143,8 +143,9 @@ std::vector<PaneSetId> PullPlanner::suspended() const {
 }
 
 SealedStatus PullPlanner::status_of(const Progress& progress) {
-  return {progress.changes, !progress.owed.empty(), progress.confirmations.absorbed, progress.sealable,
-          progress.moved};
+  return {progress.changes,     !progress.owed.empty(), progress.confirmations.absorbed,
+          progress.sealable,    progress.moved,         progress.stamp,
+          progress.lacks_rejoin};
 }
 
 Edit PullPlanner::start(Progress& progress, PaneCopy sealed, Timestamp watermark) {
@@ -159,6 +160,7 @@ Edit PullPlanner::start(Progress& progress, PaneCopy sealed, Timestamp watermark
   progress.may_be_thinned = sealed.state.thinned_before != kBeginningOfTime;
   progress.sealable.reset();
   progress.moved = {};
+  progress.stamp = {};
   if (progress.changes.last > progress.changes.restated) progress.moved.add(range);
   progress.stretches = Stretches(*progress.set);
   progress.sealing_by.reset();
@@ -539,6 +541,10 @@ void PullPlanner::absorb_changes(Progress& progress, const Round& round, const P
   progress.owed = goes_forward ? changes.stale : progress.owed.within(edit.sealed);
   if (progress.owed.empty()) progress.wholly_restated = changes.restated;
   progress.moved = std::move(found.moved);
+  // What is stale as it goes forward is read again before it is used.
+  progress.lacks_rejoin =
+      !goes_forward && (progress.lacks_rejoin || found.stamp.before_end != progress.stamp.before_end);
+  progress.stamp = found.stamp;
   edit.may_thin = progress.may_be_thinned && changes.stale.empty();
   edit.deltas = std::move(found.deltas);
   edit.removals = std::move(found.removals);
@@ -579,9 +585,9 @@ std::optional<Edit> PullPlanner::absorb_refresh(Progress& progress, const Round&
             {.end = progress.sealed_through},
             adds ? kEndOfTime : frontier,
             std::move(found.panes),
-            missing_.empty()
-                ? std::optional(Freshness{progress.refreshes.absorbed, frontier, progress.lacked_changes})
-                : std::nullopt};
+            missing_.empty() ? std::optional(Freshness{progress.refreshes.absorbed, frontier,
+                                                       progress.lacked_changes, found.changes.stamp})
+                             : std::nullopt};
   edit.last_erasure = progress.last_erasure;
   for (const Receipt& receipt : progress.receipts)
     edit.open_series += XXH3_64bits(&receipt.series, sizeof receipt.series);

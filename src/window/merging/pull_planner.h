@@ -50,6 +50,7 @@ struct Freshness {
   RoundId round;
   Timestamp from;
   bool lacks_changes = false;  // Whether the partitions then had changes that the sealed panes lacked.
+  DimensionStamp stamp;
 };
 
 // What a set's sealed panes are good for.
@@ -62,6 +63,8 @@ struct SealedStatus {
   std::optional<Timestamp> sealable;
   // Covers the times of their moves that the clock did not know of at their last round. See AsOf.
   TimeRanges moved;
+  DimensionStamp stamp;       // Of their last round.
+  bool lacks_rejoin = false;  // Whether the stale stretches may lack a dimension's change that others have.
 };
 
 // A change to one set's merged panes. Apply them in order.
@@ -234,6 +237,8 @@ class PullPlanner {
     Instant restates_from;              // Until then, a restatement alone is no reason for a round.
     std::optional<Timestamp> sealable;  // As in SealedStatus.
     TimeRanges moved;                   // Likewise.
+    DimensionStamp stamp;               // Likewise.
+    bool lacks_rejoin = false;          // Likewise.
     Stretches stretches{*set};
     std::optional<RoundId> sealing_by;
     Timestamp sealing_through;

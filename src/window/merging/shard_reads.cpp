@@ -89,7 +89,8 @@ ReadWindows::Answer ShardRead::answer(Readiness ready, const partition::ClockSta
     annotate(result, marks, binding->view->def->dimensions);
     Basis basis = holding.basis_of(result.window);
     basis.shows_states = request.shows_states;
-    const AsOf as_of = holding.as_of(result.window, marks);
+    AsOf as_of = holding.as_of(result.window, marks);
+    as_of.is_torn |= holding.mixes_dimensions(result.window);
     answer.window_versions.push_back(encoded(std::move(result), basis, piece_bytes_max, as_of));
   }
   answer.rest = left_of(request.ends, sweep.ends, swept.rest, request.descending);

@@ -30,6 +30,10 @@ bool grows_with_records(const expr::State& state) {
   return state.distinct || state.kind >= expr::State::Kind::kDistinctSketch;
 }
 
+Error changed_during_read(const View& view) {
+  return {kClockMoved, "a large window of view \"{}\" changed while it was read", view.def->name};
+}
+
 }  // namespace
 
 Error loss_during_read(const View& view) {
@@ -185,13 +189,22 @@ Chunk Recomputation::finished(Chunk chunk, TimeRange ends, TimeRange some,
   return chunk;
 }
 
-Task<std::optional<Chunk>> Recomputation::sweep_unrolled(TimeRange some, const partition::ClockState& marks) {
+Task<std::optional<Chunk>> Recomputation::sweep_unrolled(TimeRange some, const partition::ClockState& marks,
+                                                         bool is_pinned) {
   if (!unrolled_) unrolled_ = std::make_shared<UnrolledView>(*view_, *context_.router.table(view_->table()));
   workspace_ = nullptr;
+  if (is_pinned) begin_slices();
   PanesFound found;
+  std::optional<uint64_t> joined_as;
   for (const auto& [set, range] : unrolled_->layers(some)) {
-    std::optional<std::vector<PackedPane>> panes = co_await pull_part(set, range, marks);
+    std::optional<std::vector<PackedPane>> panes = co_await pull_part(set, range, marks, is_pinned);
     if (!panes) co_return std::nullopt;
+    if (joined_as && joined_as != pulled_stamp_.any_time) {
+      if (is_pinned) throw changed_during_read(*view_);
+      found = {};
+      co_return co_await sweep_unrolled(some, marks, true);
+    }
+    joined_as = pulled_stamp_.any_time;
     found.add({std::move(*panes)});
     // Assembling takes several times what travels.
     charge_.set(8 * found.bytes());
@@ -213,14 +226,18 @@ Task<std::optional<Chunk>> Recomputation::sweep_unrolled(TimeRange some, const p
 
 Task<Chunk> Recomputation::sweep(TimeRange some, const partition::ClockState& marks) {
   const TimeRange needed = view_->windows.covered_by(some);
-  if (view_->depends_on_window) {
-    start_over(for_one_window(*view_, needed, *context_.router.table(view_->table())));
-  } else if (!workspace_ || options_.each_alone || slice_.count > 1 ||
-             last_loss_ != last_loss(marks.restatements.done, marks)) {
-    start_over(view_);
-  }
+  const SharedView view = view_->depends_on_window
+                              ? for_one_window(*view_, needed, *context_.router.table(view_->table()))
+                              : view_;
+  if (!workspace_ || options_.each_alone || slice_.count > 1 ||
+      last_loss_ != last_loss(marks.restatements.done, marks))
+    start_over(view);
   last_loss_ = last_loss(marks.restatements.done, marks);
-  co_await load(needed, marks);
+  if (!co_await load(needed, marks, false)) {
+    start_over(view);
+    if (!has_pinned_slices()) begin_slices();
+    if (!co_await load(needed, marks, true)) throw changed_during_read(*view_);
+  }
   const SweepRequest request{some, options_.descending, kChunkWindowsMax,
                              is_incomplete() ? kBeginningOfTime : marks.seal(),
                              is_incomplete() ? Status::kIncomplete : Status::kProvisional};
@@ -400,8 +417,13 @@ Task<Recomputation::Part> Recomputation::sweep_part_of_top(TimeRange window,
   co_return part;
 }
 
-// Makes the store hold just the panes of `needed`.
-Task<> Recomputation::load(TimeRange needed, const partition::ClockState& marks) {
+// Whether a record could move between two slices, so that they must be of one moment.
+bool Recomputation::has_pinned_slices() const {
+  return slice_.count > 1 && set_->can_regroup(*context_.router.table(view_->table()));
+}
+
+// Makes the store hold just the panes of `needed`. False if a dimension has changed between two of them.
+Task<bool> Recomputation::load(TimeRange needed, const partition::ClockState& marks, bool is_repeated) {
   held_ = intersection(held_, needed);
   if (is_empty(held_)) held_ = {needed.begin, needed.begin};
   while (held_ != needed) {
@@ -409,7 +431,8 @@ Task<> Recomputation::load(TimeRange needed, const partition::ClockState& marks)
         held_.end < needed.end
             ? TimeRange{held_.end, held_.end + std::min(pull_span_, needed.end - held_.end)}
             : TimeRange{held_.begin - std::min(pull_span_, held_.begin - needed.begin), held_.begin};
-    std::optional<std::vector<PackedPane>> pulled = co_await pull_part(set_, part, marks);
+    std::optional<std::vector<PackedPane>> pulled =
+        co_await pull_part(set_, part, marks, has_pinned_slices() || (is_repeated && part != needed));
     if (pulled) charge_.set(panes_->memory_bytes + bytes_to_unpack(*panes_, *pulled));
     if (!pulled || charge_.is_excessive()) {
       charge_.set(2 * panes_->memory_bytes);
@@ -420,6 +443,14 @@ Task<> Recomputation::load(TimeRange needed, const partition::ClockState& marks)
       if (needs_slices || part.end - part.begin < kPullSpanMin) throw too_large(*view_);
       pull_span_ = (part.end - part.begin) / 4;
       continue;
+    }
+    if (is_empty(held_)) {
+      held_stamp_ = pulled_stamp_;
+    } else {
+      const auto [earlier, later] = part.begin == held_.end ? std::pair(held_stamp_, pulled_stamp_)
+                                                            : std::pair(pulled_stamp_, held_stamp_);
+      if (!later.continues(earlier)) co_return false;
+      held_stamp_ = {earlier.before_begin, later.before_end};
     }
     // Or after one crowded instant, the rest of a day would be pulled in milliseconds.
     if (PanesFound{*pulled}.bytes() < kSmallChunkBytes / 16)
@@ -439,11 +470,13 @@ Task<> Recomputation::load(TimeRange needed, const partition::ClockState& marks)
     charge_.set(2 * panes_->memory_bytes);
     if (charge_.is_excessive()) throw too_large(*view_);
   }
+  co_return true;
 }
 
-// Nothing if it is too much.
+// Nothing if it is too much. Pinned parts are of the same moment as the first since begin_slices().
 Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(SharedPaneSet set, TimeRange part,
-                                                                      const partition::ClockState& marks) {
+                                                                      const partition::ClockState& marks,
+                                                                      bool is_pinned) {
   if (!missing_.empty()) options_.of_source.missing = missing_;
   if (source_) co_return co_await source_->pull(std::move(set), part, slice_, marks, options_.of_source);
   // A deposed leader would lack late records of any time.
@@ -453,7 +486,7 @@ Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(SharedPane
   const partition::TablePtr table = context_.router.table(view_->table());
   Pull request{{table->id, PullTerms::Purpose::kOnce, slice_, level, Priority::kScan},
                {{std::move(set), part}}};
-  if (slice_.count > 1 && active_layout() >= 7 && request.sets[0].set->can_regroup(*table)) {
+  if (is_pinned && active_layout() >= 7) {
     request.terms.sliced_read = sliced_read_;
     request.terms.as_of = sliced_as_of_;
     request.terms.level.sealed_through = marks.seal();  // The first snapshots serve all the window.
@@ -464,14 +497,14 @@ Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(SharedPane
     pulled = co_await pull(context_, request, without(table->partition_ids(), missing_), kPatience);
   } while (pulled.sets[0].is_slow && !std::exchange(is_slow_, true));
   leave_out(pulled.missing);
-  if (!pulled.is_consistent && request.terms.as_of)
-    throw Error(kClockMoved, "a large window of view \"{}\" changed while it was read", view_->def->name);
+  if (!pulled.is_consistent && request.terms.as_of) throw changed_during_read(*view_);
   if (!pulled.is_consistent) throw loss_during_read(*view_);
   if (pulled.cutoff > part.begin)
     throw Error(kClockMoved, "retention has passed part of view \"{}\"", view_->def->name);
   if (pulled.sets[0].error) throw Error(*pulled.sets[0].error);
   if (pulled.sets[0].is_too_much) co_return std::nullopt;
-  if (!sliced_as_of_) sliced_as_of_ = std::move(pulled.sets[0].changes.positions);
+  if (active_layout() >= 7) pulled_stamp_ = pulled.sets[0].changes.stamp;
+  if (is_pinned && !sliced_as_of_) sliced_as_of_ = std::move(pulled.sets[0].changes.positions);
   co_return std::move(pulled.sets[0].panes);
 }
 

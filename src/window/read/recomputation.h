@@ -78,11 +78,13 @@ class Recomputation {
   Task<Part> sweep_part_of_top(TimeRange window, const partition::ClockState& marks);
   Task<SharedWindowVersion> spool_parts(TimeRange window, const partition::ClockState& marks);
   // Nothing if it must be done the other way.
-  Task<std::optional<Chunk>> sweep_unrolled(TimeRange some, const partition::ClockState& marks);
+  Task<std::optional<Chunk>> sweep_unrolled(TimeRange some, const partition::ClockState& marks,
+                                            bool is_pinned = false);
   Chunk finished(Chunk chunk, TimeRange ends, TimeRange some, const partition::ClockState& marks) const;
-  Task<> load(TimeRange needed, const partition::ClockState& marks);
+  bool has_pinned_slices() const;
+  Task<bool> load(TimeRange needed, const partition::ClockState& marks, bool is_repeated);
   Task<std::optional<std::vector<PackedPane>>> pull_part(SharedPaneSet set, TimeRange part,
-                                                         const partition::ClockState& marks);
+                                                         const partition::ClockState& marks, bool is_pinned);
 
   const Context& context_;
   SharedView view_;
@@ -94,6 +96,8 @@ class Recomputation {
   std::shared_ptr<Workspace> workspace_;
   SharedPanes panes_;
   TimeRange held_{kEndOfTime, kEndOfTime};
+  DimensionStamp held_stamp_;
+  DimensionStamp pulled_stamp_;  // Of the last part.
   Timestamp watermark_ = kBeginningOfTime;
   uint32_t last_loss_ = 0;  // That the panes come after.
   std::vector<partition::PartitionId> missing_;

@@ -9,7 +9,7 @@
 
 namespace millrace::window {
 
-// The moves that some panes have. It is all zeros if no record can change its shard.
+// The moves that some panes have. Its numbers are zeros if no record can change its shard.
 struct AsOf {
   bool agrees_with(const AsOf& other) const {
     return !is_torn && !other.is_torn && open_series == other.open_series &&
@@ -21,7 +21,7 @@ struct AsOf {
   uint32_t restated = 0;     // They have every change through this restatement,
   uint32_t last_move = 0;    // and no move of any after this one.
   uint64_t open_series = 0;  // A digest of the open panes' Receipt::series, which a move there changes.
-  bool is_torn = false;      // They may have half of a move, since they are stale.
+  bool is_torn = false;      // They may have half of a move, or of a dimension's change.
 };
 
 }  // namespace millrace::window

@@ -204,6 +204,7 @@ Task<> PaneCache::answer_once(const PullPanes& request, std::span<const Known> s
   }
   for (size_t i = 0; Pass& pass : passes) {
     note_corrections(*sets[i].set, reading.views, pass.panes);
+    reply.sets[i].changes.stamp = stamp_of(*sets[i].set, request.sets[i].range, reading.views);
     PanesFound& found = reply.sets[i++];
     found.is_too_much = pass.is_too_much;
     found.is_slow = pass.is_too_much && pass.is_slow;
@@ -375,8 +376,11 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
       all[set].add(!has_range              ? PanesFound{.is_too_much = true}
                    : range == wanted.range ? panes.answer(wanted, terms.shard.index)
                                            : panes.answer({.range = range}, terms.shard.index));
+      all[set].changes.stamp.is_mixed |=
+          terms.purpose == Purpose::kRefresh && !panes.joins_as(reading.views, range);
     }
     all[set].changes.positions = positions;
+    all[set].changes.stamp.add(stamp_of(*sets[set].set, wanted.range, reading.views));
     if (chosen[set].empty()) continue;
     all[set].processor_time = chosen[set][0].entry->cost->take_unreported();
     if (terms.purpose == Purpose::kSeal)

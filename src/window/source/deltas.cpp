@@ -38,6 +38,19 @@ TimeRanges moved_after(uint32_t restated, std::span<const partition::Snapshot> v
   return times;
 }
 
+DimensionStamp stamp_of(const PaneSet& set, TimeRange range, std::span<const partition::Snapshot> views) {
+  DimensionStamp stamp;
+  if (set.dimensions.empty()) return stamp;
+  for (const partition::Snapshot& view : views) {
+    const auto digest_before = [&](Timestamp time) -> uint64_t {
+      const uint64_t last = view.last_dimension_change({.end = time});
+      return last == 0 ? 0 : checksum(to_bytes(last).view(), view.partition);
+    };
+    stamp.add({digest_before(range.begin), digest_before(range.end), digest_before(kEndOfTime)});
+  }
+  return stamp;
+}
+
 void note_latest(std::span<const partition::Snapshot> views, std::span<PanesFound> sets) {
   ChangesFound latest;
   for (const partition::Snapshot& view : views) {

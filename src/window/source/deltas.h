@@ -10,6 +10,7 @@ namespace millrace::window {
 struct SealedAt {
   TimeRange range;
   ChangePositions positions;
+  Positions dimension_changes;  // Each partition's last by then, if the set joins.
 };
 
 // As a merger has them.
@@ -18,6 +19,7 @@ ChangePositions positions_of(std::span<const partition::Snapshot> views);
 bool is_ahead_of(const ChangePositions& positions, std::span<const partition::Snapshot> views);
 // As ChangesFound::moved.
 TimeRanges moved_after(uint32_t restated, std::span<const partition::Snapshot> views);
+DimensionStamp stamp_of(const PaneSet& set, TimeRange range, std::span<const partition::Snapshot> views);
 // Sets ChangesFound::last and `seal`. They also bound what a former merger may have given out, so they come
 // from the newest snapshots even if the panes do not.
 void note_latest(std::span<const partition::Snapshot> views, std::span<PanesFound> sets);

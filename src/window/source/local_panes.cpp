@@ -91,6 +91,21 @@ bool LocalPanes::has_parts_of(std::span<const partition::Snapshot> views) const 
          });
 }
 
+Positions LocalPanes::dimension_changes_in(std::span<const partition::Snapshot> views) const {
+  Positions last;
+  if (set_->dimensions.empty()) return last;
+  for (const partition::PartitionId id : partitions_) last[id] = view_of(views, id).last_dimension_change({});
+  return last;
+}
+
+bool LocalPanes::joins_as(std::span<const partition::Snapshot> views, TimeRange range) const {
+  const Positions last = dimension_changes_in(views);
+  return (range.end <= sealed_through_ || last == dimension_changes_) &&
+         std::ranges::all_of(seals_, [&](const SealedAt& seal) {
+           return !seal.range.overlaps(range) || std::ranges::includes(last, seal.dimension_changes);
+         });
+}
+
 bool LocalPanes::keeps_changing(std::span<const partition::Snapshot> views) const {
   return has_replaced_ && !is_empty(outdated_within({sealed_through_, known_until_}, views));
 }
@@ -190,7 +205,8 @@ LocalPanes::Update LocalPanes::plan_seal(TimeRange range, std::span<const partit
                 .emptied_through = range.end,
                 .sealed_through = range.end,
                 .known_until = std::max(known_until_, range.end),
-                .positions = positions_};
+                .positions = positions_,
+                .dimension_changes = dimension_changes_in(views)};
   for (const partition::PartitionId id : partitions_) update.sealed_at[id] = position_of(view_of(views, id));
   std::vector<TimeRange> fine;
   if (priority != Priority::kScan) fine.push_back({range.end - kFineSealSpan, range.end + kLivePaneMax});
@@ -203,7 +219,8 @@ LocalPanes::Update LocalPanes::plan_refresh(Refresh kind, std::span<const partit
                                             Timestamp event_time) {
   Update update{.emptied_through = kEndOfTime,
                 .sealed_through = sealed_through_,
-                .known_until = kind == Refresh::kAnswer ? kEndOfTime : known_until_};
+                .known_until = kind == Refresh::kAnswer ? kEndOfTime : known_until_,
+                .dimension_changes = dimension_changes_in(views)};
   for (const partition::PartitionId id : partitions_) update.positions[id] = view_of(views, id).position;
   const std::vector<TimeRange> fine = {{sealed_through_, sealed_through_ + kFineSpan},
                                        {event_time - kFineSpan, event_time + kFineSpan}};
@@ -245,6 +262,7 @@ bool LocalPanes::finish(Update update) {
   if (!update.is_seal) {
     has_replaced_ = !is_empty(update.replaced);
     contents_ = std::move(update.contents);
+    dimension_changes_ = update.dimension_changes;
     refreshes_to_keep_contents_ = std::max(refreshes_to_keep_contents_ - 1, 0);
   }
   if (update.finds_changes) refreshes_to_keep_contents_ = kWaryRefreshes;
@@ -268,8 +286,9 @@ bool LocalPanes::finish(Update update) {
   }
   if (update.sealed_through > sealed_through_) {
     if (seals_.empty() || seals_.back().positions != update.sealed_at ||
+        seals_.back().dimension_changes != update.dimension_changes ||
         seals_.back().range.end != sealed_through_)
-      seals_.push_back({{.begin = sealed_through_}, std::move(update.sealed_at)});
+      seals_.push_back({{.begin = sealed_through_}, std::move(update.sealed_at), update.dimension_changes});
     seals_.back().range.end = update.sealed_through;
   }
   sealed_through_ = std::max(sealed_through_, update.sealed_through);
@@ -313,6 +332,7 @@ void LocalPanes::unite_with(const LocalPanes& other, uint64_t series) {
   }
   for (const Part& part : other.parts_) add_parts({part.pane});
   seals_.insert(seals_.end(), other.seals_.begin(), other.seals_.end());
+  dimension_changes_.insert(other.dimension_changes_.begin(), other.dimension_changes_.end());
   begin_ = std::max(begin_, other.begin_);
   series_ = series;
   forget_snapshots();

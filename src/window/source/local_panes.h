@@ -47,6 +47,7 @@ class LocalPanes {
     Timestamp known_until;
     Positions positions;
     ChangePositions sealed_at;
+    Positions dimension_changes;
   };
 
   enum class Refresh : uint8_t {
@@ -72,6 +73,8 @@ class LocalPanes {
 
   // Whether its parts have every record of these views.
   bool has_parts_of(std::span<const partition::Snapshot> views) const;
+  // Whether its parts of `range` were all read under the dimensions of these views.
+  bool joins_as(std::span<const partition::Snapshot> views, TimeRange range) const;
   // Whether it would have to replace open panes, as it did the last time. A fill is then not worth that,
   // since the next answer is likely to need it too.
   bool keeps_changing(std::span<const partition::Snapshot> views) const;
@@ -114,6 +117,7 @@ class LocalPanes {
 
   std::optional<Timestamp> part_across(Timestamp time) const;
   bool is_cut_at(Timestamp time) const;
+  Positions dimension_changes_in(std::span<const partition::Snapshot> views) const;
   using Test = std::function<bool(const partition::Snapshot& view, uint64_t position, TimeRange time)>;
   TimeRange failing_within(TimeRange range, std::span<const partition::Snapshot> views,
                            const Test& test) const;
@@ -134,6 +138,7 @@ class LocalPanes {
   Timestamp sealed_through_;
   Timestamp known_until_;
   Positions positions_;
+  Positions dimension_changes_;  // As in SealedAt, for the open parts.
   std::vector<SealedAt> seals_;  // From begin_ to sealed_through_, for each partition.
   // Only while knows_all(). What it has before sealed_through_ is counted already.
   std::shared_ptr<Filler> filler_;

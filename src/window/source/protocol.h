@@ -40,6 +40,27 @@ struct HeldPanes {
   TimeRanges stale;  // Parts of `range` that are to be read again whole.
 };
 
+// Tells whether the panes of two pulls join one state of each partition's dimensions.
+// It is all zeros for a set that joins none.
+struct DimensionStamp {
+  // Adds that of other partitions.
+  void add(const DimensionStamp& other) {
+    before_begin += other.before_begin;
+    before_end += other.before_end;
+    any_time += other.any_time;
+    is_mixed |= other.is_mixed;
+  }
+  // Of ranges that touch. If so, the earlier panes would have been the same in the snapshot of these.
+  bool continues(const DimensionStamp& earlier) const { return before_begin == earlier.before_end; }
+
+  // Digests of the last changes that reached the times before the range's beginning, those before its end,
+  // and any.
+  uint64_t before_begin = 0;
+  uint64_t before_end = 0;
+  uint64_t any_time = 0;
+  bool is_mixed = false;  // With a refresh: some of its panes were read under another state.
+};
+
 struct ChangesFound {
   void add(ChangesFound other) {
     std::ranges::move(other.deltas, std::back_inserter(deltas));
@@ -49,6 +70,7 @@ struct ChangesFound {
     last = std::max(last, other.last);
     seal = std::min(seal, other.seal);
     moved.add(other.moved);
+    stamp.add(other.stamp);
   }
 
   std::vector<PackedPane> deltas;   // The records that the held panes have gained.
@@ -61,6 +83,7 @@ struct ChangesFound {
   Timestamp seal = kEndOfTime;  // The least that the partitions have logged.
   Since<7> since_7;
   TimeRanges moved;  // The times of the moves up to there that the pull's restatement lacks. See AsOf.
+  DimensionStamp stamp;
 };
 
 // The changes of the restatements after `after` and through `through`, as far as the change logs have them.
