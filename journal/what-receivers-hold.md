@@ -27,6 +27,20 @@ For views that 0.5.0 replaced, the old windows are guessed from their size.
 
 The seeded test failed for over 30 of its first 300 seeds. Most had windows that became closed on the right, whose ends are shown a microsecond earlier than they are kept. The last 8 were an older bug (field-3). All 300 then passed.
 
+## The bridge
+
+Near retention's cutoff there may be no common edge to exchange from. Say that windows go from 2 days to 7, and the records before day 3 are gone. The view shows days 7 to 14, and the destination has days 6 to 8.
+
+| option | why not |
+|---|---|
+| Leave all windows up to day 14 | It was built first. Corrections and erasures then miss windows that have all their records (exchange-1) |
+| Send days 7 to 14, and leave 6 to 8 | One key's erasure would make a day count twice for all others |
+| Send them, and take 6 to 8 back | It would lose a day for all others |
+| Restate the old windows by the old query | The catalog would have to keep old plans and all that they join, and the destination would still lack the view's row |
+| **Leave the cut window, which ends on day 4, and send days 4 to 7 as one window of the new query** | Chosen |
+
+The bridge is computed from the records, as a view with that one window. Its start says that it is short. The cursor notes that it was sent, since the same time could also be where a publication's `from` stopped an exchange.
+
 ## A webhook's sequence
 
 It must rise after a recovery from one node with an old position and any clock. The first plan was to put the count of incarnations in the high bits. But a cluster that was recovered is likely to be restored into a new one,

@@ -7,11 +7,12 @@ import pytest
 from harness.cluster import Cluster, eventually
 from harness.known import known_issue, where_it_shows
 from harness.meters import START, at, reading
-from harness.published import Alarms, Destinations, copy_at
+from harness.published import Alarms, Destinations, Rows, copy_at
 
 pytestmark = pytest.mark.slow
 DAY = 86_400
 MIDNIGHT = -int(START.timestamp() % DAY)
+TODAY = int(START.timestamp()) // DAY
 
 
 def replace(alarms: Alarms, window: str) -> None:
@@ -115,19 +116,66 @@ def test_an_erasure_reaches_exchanged_windows_within_a_tumbling_one_that_retenti
     eventually(is_erased, 10)
 
 
-@known_issue("exchange-1: no change reaches whole windows between the cutoff and the next common edge")
-def test_an_erasure_reaches_whole_windows_before_the_first_common_edge(
+def await_total(destinations: Destinations, meter: int, total: int) -> None:
+    for copy in (lambda: copy_at(destinations.receiver), destinations.in_topic):
+        eventually(lambda: sum(kw for (_, of), kw in copy().items() if of == meter) == total)
+
+
+def await_among(destinations: Destinations, rows: Rows) -> None:
+    for copy in (lambda: copy_at(destinations.receiver), destinations.in_topic):
+        eventually(lambda: rows.items() <= copy().items())
+
+
+def correct(alarms: Alarms, meter: int, days_ago: int) -> None:
+    alarms.node.sql(f"UPDATE {alarms.table} SET kw = kw + 1"
+                    f" WHERE meter = {meter} AND ts = '{at(MIDNIGHT - days_ago * DAY)}'")
+
+
+def test_changes_reach_whole_windows_before_the_first_common_edge(
         cluster: Cluster, destinations: Destinations) -> None:
     alarms = Alarms(cluster[0])
     replace(alarms, "TUMBLE({table}, ts, '2 days')")
     fill(alarms, destinations)
     replace(alarms, "TUMBLE({table}, ts, '7 days')")
-    age = 28 + int(START.timestamp()) // DAY % 14   # Of an edge that they share.
-    edge = at(MIDNIGHT - age * DAY)
+    age = 28 + TODAY % 14   # Of an edge that they share.
+    total = 600 - 10 * (TODAY % 7)   # The last week is still open.
     expire(alarms, age + 11)
-    assert alarms.rows()[edge, 1] == 70
-    is_erased = erase(alarms, destinations)
+    eventually(lambda: min(alarms.rows()) == (at(MIDNIGHT - age * DAY), 1))
+    correct(alarms, 2, age + 3)
+    await_among(destinations, alarms.rows())
+    await_total(destinations, 2, total + 1)
+
+    cluster.restart()
+    cluster.await_health()
+    correct(alarms, 2, age + 8)   # Its old window has all its records, but the new one has not.
+    await_total(destinations, 2, total + 2)
+    erase(alarms, destinations)
+    last_cut = at(MIDNIGHT - (age + 10) * DAY)
     for copy in (lambda: copy_at(destinations.receiver), destinations.in_topic):
-        eventually(lambda: all(meter == 2 for end, meter in copy() if end > edge))
+        eventually(lambda: all(meter == 2 for end, meter in copy() if end > last_cut))
+    await_total(destinations, 2, total + 2)
+
+
+def test_windows_without_a_common_edge_count_each_record_once(
+        cluster: Cluster, destinations: Destinations) -> None:
+    alarms = Alarms(cluster[0])
+    replace(alarms, "TUMBLE({table}, ts, '2 days')")
+    fill(alarms, destinations)
+    expire(alarms, 20)
+    replace(alarms, "TUMBLE({table}, ts, '2 days', INTERVAL '1 day')")
+    bridged = at(MIDNIGHT - 16 * DAY)   # At the latest.
+    await_among(destinations, {key: kw for key, kw in alarms.rows().items() if key[0] > bridged})
+    await_total(destinations, 2, 600 - 10 * ((TODAY - 1) % 2))
+
+
+@known_issue("exchange-3: no change reaches the time of an old tumbling window that retention has cut")
+def test_a_correction_reaches_a_whole_window_within_a_tumbling_one_that_retention_has_cut(
+        cluster: Cluster, destinations: Destinations) -> None:
+    alarms = Alarms(cluster[0])
+    age = replace_fortnights(alarms, destinations)
+    expire(alarms, age + 7)
+    correct(alarms, 1, age + 2)
+    correct(alarms, 2, age)
+    await_total(destinations, 2, 601)
     with where_it_shows():
-        eventually(is_erased, 2)
+        assert destinations.in_topic().get((at(MIDNIGHT - (age + 1) * DAY), 1)) == 11

@@ -11,6 +11,7 @@ namespace millrace::window {
 namespace {
 
 constexpr std::string_view kChosen = "f";
+constexpr std::string_view kBridged = ".bridged";
 
 template <class T>
 bool read_number(std::string_view text, T& value, int base = 10) {
@@ -27,6 +28,8 @@ bool read_time(std::string_view text, Timestamp& time) {
 }
 
 bool read_origin(std::string_view text, Cursor& cursor) {
+  cursor.has_bridge = text.ends_with(kBridged);
+  if (cursor.has_bridge) text.remove_suffix(kBridged.size());
   const std::vector<std::string> parts = absl::StrSplit(std::string(text.substr(0, 100)), '.');
   if (!read_number(parts[0], cursor.cluster, 16) ||
       (parts.size() > 1 && !read_number(parts[1], cursor.clock_term, 16)))
@@ -86,6 +89,7 @@ std::string Cursor::to_string() const {
   if (tells_of_query)
     text += fmt::format(".{}.{}.{}", replacement, time_text(former_rows_through),
                         time_text(former_edges_through));
+  if (has_bridge) text += kBridged;
   return began_after == kBeginningOfTime ? text : text + suffix_for(began_after, chose_beginning);
 }
 

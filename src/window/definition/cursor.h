@@ -38,6 +38,8 @@ struct Cursor {
   // The subscriber's windows that end by these may be of a replaced query, and of one with other windows.
   Timestamp former_rows_through = kBeginningOfTime;
   Timestamp former_edges_through = kBeginningOfTime;
+  // The window that spans that time was sent as one that starts there. Only publications get such a bridge.
+  bool has_bridge = false;
 
   static std::string suffix_for(Timestamp began_after, bool chose_beginning);
 

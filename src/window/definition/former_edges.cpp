@@ -23,6 +23,19 @@ FormerWindows former_windows_of(const catalog::ViewDef& view, const WindowSpec& 
 
 bool tumbles(const Windows& windows) { return windows.spec().size == windows.spec().slide; }
 
+// The nearest, which may be `time` itself.
+std::optional<Timestamp> common_edge(std::span<const Windows> tiles, Timestamp time, bool goes_back) {
+  for (int step = 0; step < kStepsMax && kUsableTime.contains(time); ++step) {
+    const Timestamp tried = time;
+    for (const Windows& windows : tiles) {
+      time = goes_back ? std::min(time, windows.last_ending_by(tried).end)
+                       : std::max(time, windows.first_ending_after(tried - 1us).end);
+    }
+    if (time == tried) return time;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void note_replaced(catalog::ViewDef& view, const catalog::ViewDef& old) {
@@ -56,19 +69,6 @@ FormerEdges::FormerEdges(const View& view) {
   is_guessed_ = former.is_guessed;
 }
 
-// The nearest, which may be `time` itself.
-std::optional<Timestamp> FormerEdges::common_edge(Timestamp time, bool goes_back) const {
-  for (int step = 0; step < kStepsMax && kUsableTime.contains(time); ++step) {
-    const Timestamp tried = time;
-    for (const Windows& windows : tiles_) {
-      time = goes_back ? std::min(time, windows.last_ending_by(tried).end)
-                       : std::max(time, windows.first_ending_after(tried - 1us).end);
-    }
-    if (time == tried) return time;
-  }
-  return std::nullopt;
-}
-
 TimeRange FormerEdges::altered_by(partition::Change change) const {
   if (is_guessed_) change.times.end = std::min(change.times.end, kUsableTime.end) + all_[0].spec().size;
   TimeRange ends{kEndOfTime, kBeginningOfTime};
@@ -78,13 +78,13 @@ TimeRange FormerEdges::altered_by(partition::Change change) const {
     if (!is_empty(shown)) ends = hull(ends, {shown.begin + lag, shown.end + lag});
   }
   if (is_empty(ends)) return ends;
-  return {common_edge(ends.begin - 1us, true).value_or(kUsableTime.begin) + 1us,
-          common_edge(ends.end - 1us, false).value_or(kUsableTime.end) + 1us};
+  return {common_edge(tiles_, ends.begin - 1us, true).value_or(kUsableTime.begin) + 1us,
+          common_edge(tiles_, ends.end - 1us, false).value_or(kUsableTime.end) + 1us};
 }
 
 TimeRange FormerEdges::seam_at(Timestamp through) const {
   if (!tumble()) return {kEndOfTime, kEndOfTime};
-  return {common_edge(through, true).value_or(kUsableTime.begin) + 1us, through + 1us};
+  return {common_edge(tiles_, through, true).value_or(kUsableTime.begin) + 1us, through + 1us};
 }
 
 Timestamp FormerEdges::cut_by(Timestamp cutoff) const {
@@ -92,7 +92,13 @@ Timestamp FormerEdges::cut_by(Timestamp cutoff) const {
   const Timestamp present = all_.back().last_starting_by(cutoff - 1us).end;
   if (is_guessed_) return present;
   const Timestamp either = std::max(present, all_[all_.size() - 2].last_starting_by(cutoff - 1us).end);
-  return common_edge(either, false).value_or(either);
+  return common_edge(tiles_, either, false).value_or(either);
+}
+
+std::optional<Timestamp> FormerEdges::first_former_edge(Timestamp cutoff) const {
+  if (cutoff <= kUsableTime.begin || !tumble()) return std::nullopt;
+  const Timestamp end = all_[all_.size() - 2].last_starting_by(cutoff - 1us).end;
+  return common_edge(std::span(tiles_).first(tiles_.size() - 1), std::max(end, cutoff), false);
 }
 
 TimeRange FormerEdges::covered_by(TimeRange ends) const {

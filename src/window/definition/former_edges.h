@@ -33,11 +33,11 @@ class FormerEdges {
   TimeRange seam_at(Timestamp through) const;
   // Former windows that end by this cannot be exchanged, since retention has taken some of their records.
   Timestamp cut_by(Timestamp cutoff) const;
+  // Between tumbling windows: the first edge from `cutoff` on that no former window spans.
+  std::optional<Timestamp> first_former_edge(Timestamp cutoff) const;
   TimeRange covered_by(TimeRange ends) const;
 
  private:
-  std::optional<Timestamp> common_edge(Timestamp time, bool goes_back) const;
-
   std::vector<Windows> all_;    // Oldest first, and the present last.
   std::vector<Windows> tiles_;  // Those that tumble, if the present do.
   uint32_t until_ = 0;

@@ -232,8 +232,10 @@ Task<> ChangeFollower::send(Restatement restatement) {
   EndSet to_read = restatement.to_read.within(left);
   std::erase_if(restatement.rows,
                 [&](const auto& rows) { return !left.contains(rows.first) || to_read.contains(rows.first); });
-  if (sender_.keeps_copy())
+  if (sender_.keeps_copy()) {
     to_read = (co_await sender_.begin_exchange(restatement.exchanged, to_read)).within({left.begin});
+    restatement.rows.erase(sender_.cursor().former_rows_through);  // A bridge may have taken its place.
+  }
 
   if (const EndSet announced = restatement.announced.within(left);
       !announced.empty() && !is_empty(view_->windows.trimmed(announced.hull()))) {

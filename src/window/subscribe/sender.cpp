@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "window/definition/stacking.h"
+#include "window/subscribe/bridge.h"
 
 namespace millrace::window {
 namespace {
@@ -87,6 +88,8 @@ bool Sender::follow_replacement() {
   cursor_.former_rows_through = std::max(cursor_.former_rows_through, through);
   if (!former_.differ_since(had)) return false;
   cursor_.former_edges_through = cursor_.former_rows_through;
+  cursor_.has_bridge = false;
+  lasting_seam_ = kBeginningOfTime;
   cursor_.restating_through = kBeginningOfTime;
   return true;
 }
@@ -326,7 +329,11 @@ EndSet Sender::to_exchange(std::span<const partition::Change> changes, Timestamp
   const Timestamp through = cursor_.former_edges_through;
   if (through <= kUsableTime.begin) return {};
   EndSet ends;
-  ends.add(intersection(former_.seam_at(through), {.begin = began_after + 1us}));
+  if (cursor_.has_bridge) {
+    if (view_->windows.first_ending_after(through).end > began_after) chose_beginning = false;
+  } else if (through != lasting_seam_) {
+    ends.add(intersection(former_.seam_at(through), {.begin = began_after + 1us}));
+  }
   for (const partition::Change& change : changes) ends.add(former_.altered_by(change));
   // So the cursor says just which windows a copy has, even once retention has cut a former one.
   if (keeps_copy() && !ends.empty()) ends.add({.begin = ends.hull().begin});
@@ -343,13 +350,19 @@ Task<> Sender::announce_exchange(EndSet exchanged, Timestamp restating_through) 
 
 Task<EndSet> Sender::begin_exchange(EndSet exchanged, EndSet altered) {
   if (exchanged.empty()) co_return altered;
-  const Turns::Turn turn = co_await take_turn();
-  Timestamp shown_from = input_cutoff(context_, *view_, clock_->reading().marks);
-  if (const partition::RollupMark* rollup = clock_->reading().marks.rollups.of_view(view_->def->plan_id())) {
+  Turns::Turn turn = co_await take_turn();
+  const partition::ClockState& marks = clock_->reading().marks;
+  Timestamp shown_from = input_cutoff(context_, *view_, marks);
+  if (const partition::RollupMark* rollup = marks.rollups.of_view(view_->def->plan_id())) {
     const Timestamp cutoff = context_.partitions.clock(rollup->saved_in)->reading().marks.cutoff;
     shown_from = std::min(shown_from, saved_from(view_->windows, *rollup, cutoff));
   }
-  const Timestamp cut = exchanged_after_ = former_.cut_by(shown_from);
+  std::optional<TimeRange> bridge = find_bridge(context_, *view_, former_, marks);
+  if (bridge && (bridge->begin > std::min(former_.cut_by(shown_from), cursor_.former_edges_through) ||
+                 bridge->end > std::min(cursor_.through, marks.seal())))
+    bridge.reset();
+  const Timestamp cut = exchanged_after_ = bridge ? bridge->begin : former_.cut_by(shown_from);
+  is_bridging_ = bridge && !is_empty(*bridge) && exchanged.overlaps({cut, bridge->end + 1us});
   if (const EndSet retired = exchanged.within({.end = cut + 1us}); !retired.empty())
     notify_changed(former_.covered_by(retired.hull()));
   // A window sent beside a former tumbling one that retention has cut would count records twice.
@@ -361,13 +374,31 @@ Task<EndSet> Sender::begin_exchange(EndSet exchanged, EndSet altered) {
     altered.add(intersection(ends, {.end = cursor_.through + 1us}));
     notify_emptied(intersection(ends, {.begin = cursor_.through + 1us}));
   }
-  co_return altered;
+  if (!is_bridging_) co_return altered;
+  turn = nullptr;
+  if (bridge->end > cursor_.restating_through) co_await send_bridge(*bridge);
+  co_return altered.within({.begin = bridge->end + 1us});
+}
+
+Task<> Sender::send_bridge(TimeRange bridge) {
+  const SharedWindowVersion window_version =
+      co_await read_bridge(context_, view_, bridge, clock_->reading().marks);
+  if (!cursor_.has_bridge) {
+    const Turns::Turn turn = co_await take_turn();
+    // The mergers' rows are of the whole window.
+    cursor_.former_rows_through = std::max(cursor_.former_rows_through, bridge.end);
+    notify_emptied({bridge.begin + 1us, bridge.end + 1us}, true);
+  }
+  co_await send_restated(window_version);
 }
 
 void Sender::end_exchange(const EndSet& exchanged) {
   Timestamp& through = cursor_.former_edges_through;
-  if (exchanged.contains(through) && through > exchanged_after_)
-    through = std::max(exchanged.stretch_around(through).begin - 1us, exchanged_after_);
+  if (!exchanged.contains(through)) return;
+  const Timestamp first = is_bridging_ ? exchanged_after_ : exchanged.stretch_around(through).begin - 1us;
+  through = std::min(through, std::max(first, exchanged_after_));
+  cursor_.has_bridge |= is_bridging_;
+  if (through <= exchanged_after_) lasting_seam_ = through;
 }
 
 Task<> Sender::withdraw(TimeRange window) {
@@ -383,6 +414,8 @@ Task<> Sender::go_back_to(Timestamp through) {
   cursor_.through = through;
   cursor_.former_rows_through = std::min(cursor_.former_rows_through, through);
   cursor_.former_edges_through = std::min(cursor_.former_edges_through, through);
+  if (cursor_.has_bridge)
+    cursor_.has_bridge = view_->windows.first_ending_after(cursor_.former_edges_through).end <= through;
   if (given_through_) given_through_ = std::min(*given_through_, through);
   if (!is_empty(former)) keeps_copy() ? notify_emptied(former) : notify_changed(former_.covered_by(former));
 }

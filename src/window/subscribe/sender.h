@@ -91,7 +91,8 @@ class Sender {
                      bool chose_beginning) const;
   // For one that keeps no copy. That completes the windows that end by `restating_through`.
   Task<> announce_exchange(EndSet exchanged, Timestamp restating_through);
-  // For one that does: gives the windows to send in place of `altered`. Call end_exchange() after them.
+  // For one that does: sends any bridge, and gives the windows to send in place of `altered`. Call
+  // end_exchange() after them.
   Task<EndSet> begin_exchange(EndSet exchanged, EndSet altered);
   void end_exchange(const EndSet& exchanged);
 
@@ -124,6 +125,7 @@ class Sender {
   Task<Turns::Turn> take_turn();
   bool follow_replacement();
   void exchange_all();
+  Task<> send_bridge(TimeRange bridge);
   void notify(Event event);
   void notify_changed(TimeRange period);
   void notify_emptied(TimeRange ends, bool last_follows = false);
@@ -146,6 +148,8 @@ class Sender {
   std::shared_ptr<Renderer> renderer_;
   FormerEdges former_;
   Timestamp exchanged_after_ = kBeginningOfTime;  // Retention kept the last exchange from earlier windows.
+  bool is_bridging_ = false;                      // It has a bridge from there.
+  Timestamp lasting_seam_ = kBeginningOfTime;     // A former_edges_through that no exchange could move.
   Cursor cursor_;
   Signal advanced_;
   Timestamp retained_from_ = kBeginningOfTime;

@@ -1,0 +1,11 @@
+# No change reaches the time of an old window that retention has cut (open)
+
+- **Found by** a model, fixing [exchange-1](exchange-1-erased-rows-stay-near-retention.md).
+- **How it shows.** A published view goes from fortnights to days, and retention takes the first week of a fortnight before any change has had it exchanged. The view shows the second week's days, but a correction of one is not sent.
+  The destination keeps the fortnight as it was, just as it would if the view had not been replaced.
+- **Why there is no fix.** The fortnight's row is all that is left of the first week. It cannot be divided, since a maximum or a row under `HAVING` does not tell the first week's share. So a sender has three choices.
+  It can send the day beside the fortnight, as 0.5.0 did, and that day then counts twice (field-1). It can take the fortnight back, and every key then loses a week for good. Or it can leave it, which is wrong by just the correction.
+  Exchanging each window before retention cuts it does not help the one that is already cut when the view is replaced, and would send every final again.
+- **What could be mended.** After several changes of tumbling windows, the cursor does not say which of the old ones a destination has at the cutoff. So the exchange begins at an edge that all the old ones share.
+  A list of windows and periods in the cursor would narrow that to the one window. It has not been built.
+- **Test.** `test_a_correction_reaches_a_whole_window_within_a_tumbling_one_that_retention_has_cut` is expected to fail.
