@@ -27,6 +27,10 @@ constexpr int64_t kBacklogMin = 1000;
 // A successor may have another broker or password, because these no longer work.
 constexpr Duration kFinishingMax = 30s;
 
+bool gives_progress(const feed::Tally& tally) {
+  return tally.accepted() + tally.set_aside() > tally[Outcome::kInvalid] + tally[Outcome::kFuture];
+}
+
 Task<> both(Runtime& runtime, Task<> first, Task<> second) {
   std::vector<Task<>> tasks;
   tasks.push_back(std::move(first));
@@ -492,9 +496,23 @@ Task<> Reader::deliver(const Load& load, Parcel parcel) {
   if (parcel.runs.empty()) positions_.at(parcel.partition).acknowledged = parcel.next_offset;
 }
 
+// A partition whose rows give no progress must pass for silent, or it would hold the watermark for ever. Only
+// their outcomes tell, so after such rows its feed hears of none until some have given progress.
 Task<> Reader::write(const Load& load, TopicPartition partition, Decoded decoded) {
+  std::optional<feed::Tally> unreported;
+  if (!positions_.at(partition).gives_progress) {
+    unreported = co_await send(load, partition, decoded, feed::Purpose::kResend);
+    if (!gives_progress(*unreported)) co_return note_outcomes(*unreported);
+  }
   positions_.at(partition).last_message_at = runtime_.now();
-  feed::Request request = feeds_.begin(load.table, feed_of(partition), load.terms);
+  const feed::Tally tally = co_await send(load, partition, std::move(decoded), feed::Purpose::kDeliver);
+  positions_.at(partition).gives_progress = gives_progress(tally);
+  note_outcomes(unreported.value_or(tally));
+}
+
+Task<feed::Tally> Reader::send(const Load& load, TopicPartition partition, Decoded decoded,
+                               feed::Purpose purpose) {
+  feed::Request request = feeds_.begin(load.table, feed_of(partition), load.terms, purpose);
   if (!decoded.invalid.empty()) {
     status_.last_invalid = fmt::format("{}: {}", feed_of(partition), decoded.causes.back());
     co_await request.write_invalid(std::move(decoded.invalid), feed::Request::kForever, true,
@@ -511,7 +529,7 @@ Task<> Reader::write(const Load& load, TopicPartition partition, Decoded decoded
   const feed::Tally tally = request.tally();
   if (tally[Outcome::kUnacknowledged] > 0) throw Error(sqlstate::kUnavailable, "rows are unacknowledged");
   co_await request.finish();
-  note_outcomes(tally);
+  co_return tally;
 }
 
 void Reader::note_outcomes(const feed::Tally& tally) {

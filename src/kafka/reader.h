@@ -56,6 +56,7 @@ class Reader {
     Trail trail;
     std::optional<int64_t> acknowledged;  // Every message before this offset has its outcome.
     Instant last_message_at;
+    bool gives_progress = true;            // Whether its latest rows did.
     std::string trouble;                   // Why it last stopped, until it gets further.
     std::optional<Instant> resumes_at;     // While it is stopped.
     bool is_behind = false;                // When Kafka was last asked.
@@ -129,6 +130,7 @@ class Reader {
   Task<> deliver(Load load);
   Task<> deliver(const Load& load, Parcel parcel);
   Task<> write(const Load& load, TopicPartition partition, Decoded decoded);
+  Task<feed::Tally> send(const Load& load, TopicPartition partition, Decoded decoded, feed::Purpose purpose);
   void note_outcomes(const feed::Tally& tally);
 
   // These are in reader_rules.cpp.

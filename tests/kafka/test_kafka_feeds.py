@@ -1,5 +1,6 @@
 """What becomes of a subscription's feeds when it is dropped, is behind, or has a broker that is down."""
 
+import json
 import threading
 from collections.abc import Iterator
 from contextlib import closing, suppress
@@ -88,6 +89,24 @@ def test_a_busy_partition_that_gives_no_records_is_quiet(topic: Topic, idle_afte
         done.set()
         producing.join()
         producer.flush(60)
+
+
+@pytest.mark.parametrize("idle_after, timeout", [("never", "3 seconds"), ("1 second", "1 hour")])
+def test_a_partition_of_invalid_and_future_messages_is_quiet(topic: Topic, idle_after: str,
+                                                             timeout: str) -> None:
+    def produce_until(watermark: str) -> bool:
+        topic.produce(0, [20])
+        topic.broker.produce(topic.table, 1, ["heartbeat", json.dumps(reading(9, 86_400))])
+        return topic.watermark() == watermark
+
+    topic.node.sql(f"ALTER TABLE {topic.table} SET (feed_timeout = '{timeout}')")
+    topic.subscribe(f", idle_after = '{idle_after}'")
+    eventually(lambda: produce_until(at(15)), 30)
+    # Its next records count, though no more follow them.
+    topic.produce(1, [40])
+    progress = f"SELECT progress = '{at(35)}' FROM millrace.feeds WHERE feed LIKE '{topic.table}/%/1'"
+    eventually(lambda: topic.node.sql(progress) == [(True,)])
+    assert topic.count() == 10 and topic.aside("DISTINCT aside_reason") == [("future",), ("invalid",)]
 
 
 @pytest.fixture
