@@ -163,7 +163,7 @@ class SubscriptionStream : public Stream {
       co_await run_.rights->check();
       window::hide_records(events, *run_.rights);
       for (const window::EventPtr& event : events) {
-        if (event->type != window::Event::Type::kProgress) add(*event);
+        if (event->type != window::Event::Type::kProgress) take(*event);
       }
     }
     Batch rows = std::move(ready_.front());
@@ -172,6 +172,19 @@ class SubscriptionStream : public Stream {
   }
 
  private:
+  // A large window's last part may be empty, so each part's last row waits to see if it gets the cursor.
+  void take(const window::Event& event) {
+    if (Batch row = std::exchange(last_row_, {}); row.rows > 0 && !event.error) {
+      add_rows(event, std::move(row), false, event.rows.rows == 0);
+      if (event.rows.rows == 0) return;
+    }
+    if (const size_t count = event.rows.rows; event.whole && event.more && count > 0) {
+      last_row_ = event.rows.slice(count - 1, count);
+      return add_rows(event, event.rows.slice(0, count - 1), false, false);
+    }
+    add(event);
+  }
+
   void add(const window::Event& event) {
     if (event.type == window::Event::Type::kChanged || (event.error && is_closed(event.status)))
       return add_rows(event, window_alone(event.window), false, true);
@@ -220,6 +233,7 @@ class SubscriptionStream : public Stream {
   std::vector<Expr> outputs_;
   std::unique_ptr<window::Subscription> subscription_;
   std::deque<Batch> ready_;
+  Batch last_row_;
 };
 
 }  // namespace
