@@ -281,6 +281,9 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
   refuse_if(reads_relations && std::exchange(session.current->has_read_relations, true) &&
                 session.settings.show("transaction_isolation") == "repeatable read",
             "a second statement that reads tables or views under REPEATABLE READ");
+  // Opening or closing a feed takes the right to write, but changes no record.
+  if (!is(&prepared.statement.tree(), PG_QUERY__NODE__NODE_CALL_STMT))
+    co_await isolate_cursors(session, bound->binder.environment);
   co_await session.audit.note_bound(prepared.statement.tree(), bound->binder.environment);
   ExecutionPtr execution = co_await bound->command.run(session);
   if (*bound->binder.environment.context.has_used_now) session.effects.note_use_of_now();

@@ -1,6 +1,8 @@
 // Statements, between being bound and being run.
 #pragma once
 
+#include <list>
+
 #include "feed/transaction.h"
 #include "query/bind/binder.h"
 #include "query/command/activity.h"
@@ -13,6 +15,7 @@ namespace millrace::query {
 
 using ExecutionPtr = std::unique_ptr<Execution>;
 
+class Rowset;
 struct Cursor;
 
 struct Session::State {
@@ -109,6 +112,7 @@ struct Session::State {
   std::optional<SettingsAfter> settings_after;
   SessionMemory memory{engine.runtime()};
   std::map<std::string, KeptStatement> prepared;
+  std::list<Rowset*> rowsets;  // All that exist, and so those of cursors and portals.
   std::map<std::string, std::shared_ptr<Cursor>> cursors;
   Portals* portals = nullptr;
   uint64_t cursors_declared = 0;

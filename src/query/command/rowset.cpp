@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "column/builder.h"
 #include "format/printable.h"
+#include "query/command/record_editor.h"
 #include "query/deadline.h"
 #include "query/exec/core/stage.h"
 #include "query/exec/streams/sources.h"
@@ -20,6 +21,16 @@ class Completed : public Execution {
 
  private:
   std::string tag_;
+};
+
+class KeptStream : public Stream {
+ public:
+  explicit KeptStream(KeptRows rows) : rows_(std::move(rows)) {}
+
+  Task<std::optional<Batch>> next() override { return rows_.take(); }
+
+ private:
+  KeptRows rows_;
 };
 
 class QueryExecution : public Execution {
@@ -137,7 +148,8 @@ MemoryPtr memory_for_query(const SessionState& session, bool may_spill) {
 }
 
 Rowset::Rowset(SessionState& session, Plan plan, PlanTraits traits)
-    : run_{.engine = session.engine,
+    : session_(session),
+      run_{.engine = session.engine,
            .rights = catalog::ReadRights{session.engine.runtime(), session.engine.catalog, session.login,
                                          traits.reads},
            .memory = memory_for_query(session, !traits.endless),
@@ -149,7 +161,9 @@ Rowset::Rowset(SessionState& session, Plan plan, PlanTraits traits)
       types_(plan.types),
       plan_(over_saved_tables(session, std::move(plan))) {
   if (session.settings.show("transaction_isolation") == "repeatable read") refuse_second_reads(*plan_);
-  for (const partition::TableId table : tables_read(*plan_)) session.effects.note_read(table);
+  tables_ = tables_read(*plan_);
+  for (const partition::TableId table : tables_) session.effects.note_read(table);
+  session.rowsets.push_back(this);
 }
 
 // A subscription checks before each delivery, and waits while it cannot.
@@ -229,6 +243,25 @@ void Rowset::abandon() {
   interrupted_ = true;
   rows_.reset();
   run_.shared.clear();
+}
+
+Task<> Rowset::finish_reading(partition::TableId table) {
+  if (traits_.endless || interrupted_ || !tables_.contains(table)) co_return;
+  const auto ending = on_release([this] {
+    if (!tables_.empty()) abandon();
+  });
+  KeptRows rest(session_);
+  while (std::optional<Batch> batch = co_await next()) co_await rest.add(std::move(*batch));
+  rows_ = std::make_unique<KeptStream>(std::move(rest));
+  traits_.heavy = false;
+  tables_.clear();
+}
+
+Task<> isolate_cursors(SessionState& session, const Environment& writer) {
+  for (const auto& [table, right] : writer.rights_used) {
+    if ((catalog::bit(right) & catalog::kAllWrites) == 0) continue;
+    for (Rowset* rows : session.rowsets) co_await rows->finish_reading(table);
+  }
 }
 
 Task<Batch> Rowset::all() {

@@ -29,6 +29,7 @@ class Rowset {
  public:
   Rowset(SessionState& session, Plan plan, PlanTraits traits);
   Rowset(const Rowset&) = delete;
+  ~Rowset() { session_.rowsets.remove(this); }
 
   const Run& run() const { return run_; }
 
@@ -39,18 +40,25 @@ class Rowset {
   Task<> check_rights();
   // Stops the query, as if a call had failed.
   void abandon();
+  // If it reads that table, it runs to its end now, and keeps the rows. After a failure it is abandoned.
+  Task<> finish_reading(partition::TableId table);
 
  private:
   Task<std::unique_ptr<Stream>> start();
   Task<std::optional<Batch>> try_out_of_turn(Plan plan);
 
+  SessionState& session_;
   Run run_;
   PlanTraits traits_;
   std::vector<Type> types_;
-  std::optional<Plan> plan_;  // Until it starts.
+  std::optional<Plan> plan_;                  // Until it starts.
+  std::multiset<partition::TableId> tables_;  // That it may yet read.
   std::unique_ptr<Stream> rows_;
   bool interrupted_ = false;
 };
+
+// No snapshot spans partitions. So the cursors that a bound statement's writes would reach are read first.
+Task<> isolate_cursors(SessionState& session, const Environment& writer);
 
 struct Cursor {
   Cursor(SessionState& session, Query query, PlanTraits traits, bool outlasts_transaction)
