@@ -75,6 +75,13 @@ class Printer {
   std::vector<std::string> told_;
 };
 
+// A new subscription cannot take back the provisional rows of the last.
+void print_resumed(const Options& options) {
+  if (!options.json)
+    return fmt::print("resumed: provisional rows above no longer hold, unless they come again\n");
+  fmt::print("{{\"type\":\"resumed\",\"view\":{}}}\n", format::to_json_string(options.view));
+}
+
 int watch(const Options& options) {
   const std::optional<Timestamp> from = parse_time_option(options.from);
   ViewClient client(options.client, options.view);
@@ -84,6 +91,7 @@ int watch(const Options& options) {
   std::vector<window::EventPtr>
       parts;  // A window is printed once it is whole, so a failover repeats nothing.
   bool connected = true;
+  bool has_revised = false;  // In this subscription.
   for (uint64_t finals = 0; finals < options.finals;) {
     const auto events = client.call(request, 10s);
     if (std::exchange(connected, events.has_value()) && !connected) {
@@ -93,6 +101,7 @@ int watch(const Options& options) {
     if (!events) {
       ++request.id;
       parts.clear();
+      if (std::exchange(has_revised, false)) print_resumed(options);
       continue;
     }
     for (const window::EventPtr& event : *events) {
@@ -101,6 +110,7 @@ int watch(const Options& options) {
       for (const window::EventPtr& part : std::exchange(parts, {})) {
         options.json ? fmt::print("{}", part->json.view()) : printer.print(*part);
       }
+      has_revised |= event->type == window::Event::Type::kWindow && !is_closed(event->status);
       if (!event->cursor.empty()) request.after = {event->cursor};
       const bool closed = event->status == window::Status::kFinal || event->status == window::Status::kFailed;
       if (event->type == window::Event::Type::kWindow && closed && ++finals == options.finals) break;
