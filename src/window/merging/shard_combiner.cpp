@@ -293,7 +293,7 @@ ResultDelta ShardCombiner::join(ViewId view, Parts& parts, const ResultLog& whol
   std::vector<std::vector<SharedRowChanges>> changes;
   changes.reserve(parts.copies.size());
   for (ResultLog& copy : parts.copies) changes.push_back(copy.take_changes(news.restated));
-  news.changes = joined(changes);
+  news.changes = joined(changes, news.cover.covered_after);
   for (const SharedRowChanges& some : news.changes) {
     if (some->is_ahead()) news.cover.narrow({some->last});
   }

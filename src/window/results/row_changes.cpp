@@ -50,7 +50,8 @@ size_t RowChanges::bytes() const {
   return bytes;
 }
 
-std::vector<SharedRowChanges> joined(std::span<const std::vector<SharedRowChanges>> shards) {
+std::vector<SharedRowChanges> joined(std::span<const std::vector<SharedRowChanges>> shards,
+                                     Timestamp covered_after) {
   std::map<uint32_t, Numbered> by_number;
   for (size_t shard = 0; shard < shards.size(); ++shard) {
     uint32_t number = 0;  // A new merger may start with an earlier one.
@@ -68,9 +69,10 @@ std::vector<SharedRowChanges> joined(std::span<const std::vector<SharedRowChange
   for (Numbered& numbered : std::views::values(by_number)) {
     RowChanges& changes = numbered.all;
     for (const auto& [end, listings] : numbered.windows) add_joined(listings, changes.windows);
-    if (!numbered.is_consistent(shards.size())) {
+    if (!numbered.is_consistent(shards.size()))
       changes.as_of = {.last_move = std::max(changes.last, changes.number + 1), .is_torn = true};
-      for (WindowChange& change : changes.windows) change = {change.window};
+    for (WindowChange& change : changes.windows) {
+      if (changes.as_of.is_torn || change.window.end <= covered_after) change = {change.window};
     }
     all.push_back(std::make_shared<RowChanges>(std::move(changes)));
   }

@@ -38,7 +38,9 @@ using SharedRowChanges = std::shared_ptr<const RowChanges>;
 
 // One for each number, with the pieces of the shards' changes. Each shard's stay in order.
 // It is ahead only if the shards do not agree, and all its windows must then be read.
-std::vector<SharedRowChanges> joined(std::span<const std::vector<SharedRowChanges>> shards);
+// So must a window that ends by `covered_after`, since some shard does not list its part of that one.
+std::vector<SharedRowChanges> joined(std::span<const std::vector<SharedRowChanges>> shards,
+                                     Timestamp covered_after);
 // Not for the event loop.
 SharedRowChanges decoded(const View& view, const RowChanges& changes);
 

@@ -164,5 +164,55 @@ TEST_F(LargeMoves, AWindowThatIsComputedInSlicesCountsEachRecordOnce) {
   EXPECT_EQ(counted, kGroups);
 }
 
+TEST_F(LargeMoves, SoDoesAChangedWindowThatOnlyOneMergerStillHolds) {
+  constexpr int32_t kGroups = 600;
+  constexpr int kWindows = 100;
+  memory_of = {{1, size_t{48} << 20}, {2, size_t{72} << 20}};
+  form(3, 1, {.allowed_lateness = std::nullopt}, size_t{32} << 20);
+  const TestView& view = create({.window = {1s, 1s}, .keys = {"district"}, .restate_within = 24h});
+  ASSERT_EQ(table->shards.size(), 2);
+  subscribe(2, {.views = {view.def}, .emit = Emit::kChanges, .from = kBegin});
+  Timestamp seal = kBegin;
+  for (int window = 0; window < kWindows; ++window) {
+    std::vector<Record> many;
+    many.reserve(kGroups);
+    for (int32_t meter = 0; meter < kGroups; ++meter) many.push_back({meter, seal, meter});
+    write(many, seal += 1s);
+  }
+  const auto issued = [&] {
+    return nodes[0].partitions->clock(table->id)->reading().marks.restatements.issued;
+  };
+  // A late record starts a restatement. The moves come too late for that, but before the mergers pull.
+  for (int32_t meter = 0; meter < 10; ++meter) {
+    world->run_for(10s);
+    std::vector<Record> before;
+    std::vector<Record> after;
+    for (int window = 0; window < kWindows; ++window) {
+      Record& record = records[window * kGroups + meter];
+      before.push_back(record);
+      record.district += 1 + window;
+      after.push_back(record);
+    }
+    const uint32_t last = issued();
+    write(std::array{Record{meter, kBegin - 1s}}, {});
+    ASSERT_TRUE(world->run_until([&] { return issued() > last; }, 10s));
+    world->run_for(meter * 200us);
+    feed::Edits edits{batch_of(before)};
+    edits.replacements = batch_of(after);
+    world->run(feed::edit(*router, table, edits, router->runtime().now() + 50s));
+  }
+  world->run_for(40s);
+  expect_finals(view, kBegin);
+  Told again;
+  for (const EventPtr& event : told[view.def->id].events) {
+    again.take(*event, 1);
+    if (event->type != Event::Type::kWindow || event->more) continue;
+    int64_t counted = 0;
+    for (const std::string& row : again.windows[event->window.end].lines())
+      counted += std::stoll(row.substr(row.find('|') + 1));
+    EXPECT_EQ(counted, kGroups) << "at " << (event->window.end - kBegin) / 1s;
+  }
+}
+
 }  // namespace
 }  // namespace millrace::window
