@@ -84,6 +84,25 @@ def test_an_erasure_in_a_copy_spares_the_originals_later_backups(
     assert customers.counts("copy") == {1: 1, 3: 1}
 
 
+def test_an_erasure_in_a_copy_spares_the_table_that_the_backup_has_beside_it(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], customers: Customers, tmp_path: Path) -> None:
+    table = customers.table
+    cluster.run("restore", tmp_path, "--table", table, "--as", "copy")
+    customers.table = "copy"
+    customers.erase(1)
+    cluster.run("backup", tmp_path)
+    customers.sql(f"DROP TABLE {table}")
+    customers.sql("ALTER TABLE copy RENAME TO renamed")
+    other = make_cluster()
+    other.form()
+    other.run("restore", tmp_path, "--table", "copy")
+    for target in cluster, other:
+        target.run("restore", tmp_path, "--table", table)
+        customers.node = target[0]
+        assert customers.counts(table) == {1: 1, 3: 1}
+    assert customers.counts("copy") == {3: 1}
+
+
 def test_another_backups_missing_receipts_are_reported(cluster: Cluster, make_cluster: Callable[..., Cluster],
                                                        customers: Customers, tmp_path: Path) -> None:
     cluster.run("backup", tmp_path)

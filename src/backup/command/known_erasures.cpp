@@ -31,19 +31,20 @@ void pass_over(const std::string& backup, const Error& error, const Report& repo
 // For one table.
 class Search {
  public:
-  Search(partition::TablePtr table, uint64_t cluster) : table_(std::move(table)), cluster_(cluster) {}
+  Search(partition::TablePtr table, const State& saved) : table_(std::move(table)), saved_(saved) {}
 
   TableId table() const { return table_->id; }
 
   // What it is in `state`, dropped or not. It keeps its id when it is renamed, and its name when it is
-  // restored. After both, any table with its secret may be it.
+  // restored. After both, any table with its secret may be it, but for one that the backup has beside it.
   std::set<TableId> ids_in(const State& state) const {
     std::set<TableId> surely;
     std::set<TableId> perhaps;
     const auto note = [&](TableId id, const auto& other) {
       if (other.erasure_secret != table_->erasure_secret) return;
-      const bool is_same = other.name == table_->name || (state.cluster == cluster_ && id == table_->id);
-      (is_same ? surely : perhaps).insert(id);
+      const bool is_same =
+          other.name == table_->name || (state.cluster == saved_.cluster && id == table_->id);
+      if (is_same || !was_beside(state, id, other.name)) (is_same ? surely : perhaps).insert(id);
     };
     for (const auto& [name, other] : state.tables) {
       if (!other->rollup && !other->valid_from) note(other->id, *other);
@@ -104,6 +105,13 @@ class Search {
   // have.
   using Versions = std::multimap<lsm::Position, std::pair<std::string, StoredFile>>;
 
+  // Whether the backup knows that table of `state` as another, such as a copy that was restored with --as.
+  bool was_beside(const State& state, TableId id, const std::string& name) const {
+    const partition::TablePtr namesake = catalog::find(saved_.tables, name);
+    if (namesake && namesake->erasure_secret == table_->erasure_secret) return true;
+    return state.cluster == saved_.cluster && id < saved_.next_id;
+  }
+
   static Task<std::optional<StoredFile>> last_sound(const Archive& archive, const Versions& versions,
                                                     const Report& report) {
     for (const auto& [backup, file] : versions | std::views::values | std::views::reverse) {
@@ -118,7 +126,7 @@ class Search {
   }
 
   partition::TablePtr table_;
-  uint64_t cluster_;
+  const State& saved_;
   std::map<Log, Versions> files_;
   std::map<Log, Batch> given_;
   std::map<Copy, bool> is_complete_;  // Of `given_`.
@@ -129,11 +137,11 @@ class Search {
 // A backup that began earlier may have read a partition later, or before a loss. So it counts too, unless it
 // is of another cluster: the table has then gone on beside that one's copy.
 Task<std::map<TableId, KnownReceipts>> find_known_erasures(const Session& session, const Archive* archive,
-                                                           std::string name, uint64_t cluster,
+                                                           std::string name, const State& saved,
                                                            std::vector<partition::TablePtr> tables) {
   std::vector<Search> searches;
   for (const partition::TablePtr& table : tables) {
-    if (!table->rollup && !table->valid_from) searches.emplace_back(table, cluster);
+    if (!table->rollup && !table->valid_from) searches.emplace_back(table, saved);
   }
   std::vector<std::string> backups;
   if (archive != nullptr) backups = co_await archive->names();
@@ -141,7 +149,7 @@ Task<std::map<TableId, KnownReceipts>> find_known_erasures(const Session& sessio
     try {
       const Contents contents = co_await archive->read_contents(co_await archive->read_manifest(backup));
       is_later |= backup == name;
-      if (!is_later && contents.catalog.cluster != cluster) continue;
+      if (!is_later && contents.catalog.cluster != saved.cluster) continue;
       for (Search& search : searches) {
         search.add_dropped(contents.catalog);
         if (backup != name) search.add_files(backup, contents);

@@ -12,8 +12,8 @@ Task<> LaterBackups::read(const Session& session, const Archive* archive, std::s
   std::vector<partition::TablePtr> tables;
   for (const auto& [name, table] : wanted.tables)
     tables.push_back(catalog::find(contents_.catalog.tables, table->id));
-  tables_ = co_await find_known_erasures(session, archive, std::move(backup), contents_.catalog.cluster,
-                                         std::move(tables));
+  tables_ =
+      co_await find_known_erasures(session, archive, std::move(backup), contents_.catalog, std::move(tables));
   for (const auto& [id, known] : tables_) {
     const partition::TablePtr table = catalog::find(contents_.catalog.tables, id);
     const size_t partitions = table->partitions.size();
