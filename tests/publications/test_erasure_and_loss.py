@@ -3,13 +3,14 @@
 import itertools
 from collections.abc import Callable
 from contextlib import suppress
+from datetime import datetime, timezone
 from pathlib import Path
 
 import pytest
 
 from harness.cluster import Cluster, eventually
 from harness.erasure import Customers, meter, record
-from harness.meters import at
+from harness.meters import START, at
 from harness.published import Alarms, Destinations
 
 
@@ -128,3 +129,26 @@ def test_windows_are_taken_back_when_a_loss_takes_the_cursor_too(cluster: Cluste
     cluster.await_health()
     alarms.close_window(40, {1: 10})
     destinations.await_rows({(at(20), 1): 10, (at(40), 1): 10})
+
+
+@pytest.mark.slow
+def test_an_erasure_sends_no_change_of_a_sliding_total_that_retention_has_cut_into(
+        shared_cluster: Cluster, destinations: Destinations) -> None:
+    alarms = Alarms(shared_cluster[0])
+    sql, table = alarms.node.sql, alarms.table
+    alarms.view = f"{table}_totals"
+    sql(f"""CREATE MATERIALIZED VIEW {alarms.view} WITH (retention = '1 year') AS
+            SELECT window_end, meter / 10 AS meter, sum(kw) AS kw
+            FROM HOP({table}, ts, '10 seconds', '5 minutes') GROUP BY 1, 2""")
+    destinations.publish(alarms)
+    for end in 10, 400, 600, 900:
+        alarms.close_window(end, {1: 1, 2: 100})
+        destinations.await_rows(alarms.rows())
+        sql(f"UPDATE {table} SET kw = kw + 1 WHERE meter = 1")   # So the mergers keep the old panes.
+        destinations.await_rows(alarms.rows())
+    age = datetime.now(timezone.utc) - START
+    sql(f"ALTER TABLE {table} SET (retention = '{age.total_seconds() - 700:.0f} seconds')")
+    eventually(lambda: sql(f"SELECT count(*) FROM {table}") == [(4,)], 120)
+    sql(f"""CALL erase('{table}', '{{"meter": 2}}')""")
+    alarms.close_window(910, {1: 1})
+    destinations.await_rows(alarms.rows())

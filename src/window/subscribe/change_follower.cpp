@@ -162,6 +162,10 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
       next.exchanged.merge(to_exchange(marks.restatements.erased_windows.after(followed(), next.number)));
   }
   if (may_revert(context_, *view_->def)) next.to_read.merge(take_changes(marks.restatements.cut_windows));
+  // The mergers may still hold the panes of a saved window that retention has cut into. An erasure changes
+  // those, but the window stays as it was saved.
+  const Timestamp whole_from =
+      marks.rollups.of_view(view_->def->plan_id()) != nullptr ? marks.retained_from() : kBeginningOfTime;
   for (Stamp place = next.place; follows_rows; next.place = place) {
     const SharedRowChanges changes = result_log.next_changes(cursor.restated, place);
     if (!changes || changes->number > next.number) break;
@@ -169,8 +173,8 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
     for (const WindowChange& change : changes->windows) {
       // The mergers may have yet to hear of a shorter restate_within.
       const Timestamp end = change.window.end;
-      if (end > wanted_after && (recent.contains(end) || !next.announced.contains(end)))
-        next.rows[end].push_back(change);
+      if (end <= wanted_after || (!recent.contains(end) && next.announced.contains(end))) continue;
+      next.rows[end].push_back(change.window.begin < whole_from ? WindowChange{change.window} : change);
     }
   }
   // A change from before a loss may have been folded into a later one, and its windows opened again.
