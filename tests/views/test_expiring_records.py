@@ -8,6 +8,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import datetime, timedelta, timezone
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -26,8 +27,8 @@ FIRST = EPOCH + ((datetime.now(timezone.utc) - EPOCH) // (10 * DAY) - 4) * 10 * 
 
 
 class Readings(Meters):
-    def __init__(self, node: Node) -> None:
-        super().__init__(node, ", allowed_lateness = 'forever'", view=False, partitions=2)
+    def __init__(self, node: Node, partitions: int = 2) -> None:
+        super().__init__(node, ", allowed_lateness = 'forever'", view=False, partitions=partitions)
 
     def add_view(self, name: str, source: str, size: str, retention: str = "", where: str = "true") -> None:
         source = f"{self.table}_{source}, window_start" if source else f"{self.table}, ts"
@@ -293,6 +294,30 @@ def test_saved_windows_that_a_loss_took_whole_fail(make_cluster: Callable[..., C
         with pytest.raises(psycopg.errors.DataCorrupted):
             total(*hours)
     assert (total(0, 9), total(20, 30)) == ([(10,)], [(None,)])
+
+
+def test_lost_windows_stay_lost_in_the_backup_of_a_lone_survivor(make_cluster: Callable[..., Cluster],
+                                                                 tmp_path: Path) -> None:
+    cluster, other = make_cluster(4), make_cluster()
+    cluster.form()
+    readings = Readings(cluster[0], partitions=4)   # So every node has some.
+    readings.add_view("hourly", "", "1 hour", "5 years")
+    readings.load(range(10))
+    readings.keep("2 days")
+    eventually(lambda: readings.count() == 0)
+    cluster.await_health()
+    held = readings.node.sql("SELECT node FROM millrace.replicas WHERE table_name LIKE '%(saved windows)'")
+    for node in cluster.nodes:
+        if (node.address,) in held:
+            node.wipe()
+    cluster.recover()
+    cluster.run("backup", tmp_path)
+
+    other.form()
+    other.run("restore", tmp_path)
+    readings.node = other[0]
+    with pytest.raises(psycopg.errors.DataCorrupted):
+        readings.first_window("hourly")
 
 
 def test_an_erased_share_stays_out_of_windows_whose_records_expire_just_afterwards(

@@ -53,6 +53,8 @@ struct SavedTable {
   // If its clock doubted the time: what erasures were dated by instead.
   std::optional<Timestamp> confirmed_time;
   std::map<partition::TableId, Timestamp> settled;  // As `saved_from`: RollupMark::settled, as far as saved.
+  // As `saved_from`: the ends of the windows that an accepted loss took, and that are not yet marked as lost.
+  std::map<partition::TableId, TimeRange> lost;
 
   uint64_t total(uint64_t SavedPartition::* count) const;
 };

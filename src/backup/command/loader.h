@@ -9,6 +9,7 @@
 namespace millrace::backup {
 
 inline constexpr const char* kFeed = partition::kRestoreFeed;
+inline constexpr Duration kWritePatience = 10min;
 
 // A table that a restore has created.
 class NewTable {

@@ -10,7 +10,8 @@
 #include "window/definition/demands.h"
 #include "window/definition/marks.h"
 #include "window/definition/stacking.h"
-#include "window/read/records.h"
+#include "window/export/writer.h"
+#include "window/read/lost_windows.h"
 
 namespace millrace::backup {
 namespace {
@@ -18,6 +19,7 @@ namespace {
 using partition::TableDef;
 
 constexpr size_t kFeedsAtOnce = 64;
+constexpr size_t kHeadsAtOnce = 4096;
 constexpr Duration kAheadWhileRestoring = std::chrono::years(20'000);
 
 uint32_t id_of(const catalog::State& state, const std::string& relation) {
@@ -244,9 +246,12 @@ class TableRestorer {
     TableDef saved_in = window::define_saved_windows(*table_.def, view, rollup, view.id);
     saved_in.options.retention_in_doubt = original.options.retention_in_doubt;
     co_await table.create(std::move(saved_in), original.partitions.size());
-    const Timestamp settled = end_of_settled_totals(original, windows);
+    const TimeRange lost =
+        saved_.lost.contains(original.id) ? saved_.lost.at(original.id) : TimeRange{kEndOfTime, kEndOfTime};
+    const Timestamp settled = std::min(end_of_settled_totals(original, windows), lost.begin);
     co_await loader_.load_records(original, table, {kept.begin, std::max(kept.end, settled)});
     co_await partition::expire(table.router, table.def->id, kept.begin);
+    co_await mark_as_lost(view, table, window::intersection(lost, kept));
     if (settled > kept.end) {
       co_await partition::announce_views(table_.router, id(),
                                          window::demands_of(co_await session_.state())[id()]);
@@ -257,6 +262,22 @@ class TableRestorer {
     co_return kept.begin == kBeginningOfTime
         ? kept.begin
         : std::min(cutoff, windows.first_ending_after(kept.begin - 1us).begin);
+  }
+
+  Task<> mark_as_lost(const catalog::ViewDef& view, NewTable& table, TimeRange ends) const {
+    if (window::is_empty(ends)) co_return;
+    const window::Windows windows(window::window_of(view.plan));
+    feed::Request request = table.feeds.begin(table.def, "", {.is_restored = true});
+    for (TimeRange window = windows.first_ending_after(ends.begin - 1us); window.end < ends.end;) {
+      std::vector<window::WindowWriter::WaitingHead> heads;
+      for (; window.end < ends.end && heads.size() < kHeadsAtOnce;
+           window = windows.first_ending_after(window.end))
+        heads.push_back({window::head_number(restated_), window.end, window::lost_head(view, window)});
+      co_await request.write(window::WindowWriter::as_records(table.def->schema, heads), kWritePatience);
+      if (request.tally()[partition::Outcome::kUnacknowledged] > 0)
+        throw Error(sqlstate::kUnavailable, "records of table {} are unacknowledged", table.def->name);
+    }
+    co_await request.finish({feed::Progress::Kind::kUnchanged});
   }
 
   const Session& session_;

@@ -8,6 +8,8 @@
 #include "partition/routing/protocol.h"
 #include "window/definition/context.h"
 #include "window/export/settling.h"
+#include "window/read/lost_windows.h"
+#include "window/read/sources.h"
 
 namespace millrace::backup {
 namespace {
@@ -60,6 +62,7 @@ class TableSaver {
                             [this](PartitionId partition) { return save_partition(partition); });
     for (SavedPartition& partition : saved_.partitions) take_marks(partition.header);
     co_await settle_totals();
+    co_await find_lost_windows();
     co_return saved_;
   }
 
@@ -112,6 +115,20 @@ class TableSaver {
       saving_.session.report(fmt::format(
           "View {} has yet to save totals whose records have expired, so a restore computes them again",
           view));
+    }
+  }
+
+  // Their savers mark them only later, and on a lone survivor not at all.
+  Task<> find_lost_windows() {
+    for (const auto& view : std::views::values(catalog_.views)) {
+      const partition::RollupMark* rollup = marks_.rollups.of_view(view->plan_id());
+      partition::TablePtr saved_in =
+          rollup != nullptr ? catalog::find(catalog_.tables, rollup->saved_in) : nullptr;
+      if (!saved_in || !window::lacks_loss(rollup->saved, marks_)) continue;
+      partition::Router router(router_.rpc(), [saved_in](auto) { return saved_in; });
+      const TimeRange lost =
+          co_await window::find_lost_windows(router, window::window_of(view->plan), *rollup, saved_.cutoff);
+      if (!window::is_empty(lost)) saved_.lost[saved_in->id] = lost;
     }
   }
 

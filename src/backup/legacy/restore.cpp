@@ -18,7 +18,6 @@ using partition::TableDef;
 
 constexpr const char* kUnknownFeeds = "before-the-backup";
 constexpr size_t kPartitionsAtOnce = 8;
-constexpr Duration kWritePatience = 10min;
 
 Rows rows_within(const TableDef& table, const Batch& batch, TimeRange kept) {
   const auto times = batch.columns[table.event_time].as<int64_t>();

@@ -396,8 +396,7 @@ class Savers::Saver {
     WindowWriter writer(context_, feeds_, view_, saved_in_, next.restated);
     for (TimeRange window = view_->windows.first_ending_after(ends.begin - 1us); window.end < ends.end;
          window = view_->windows.first_ending_after(window.end)) {
-      co_await writer.add_head(head_number(next.restated), window.end,
-                               {window.begin, Status::kFailed, window_is_lost(*view_)});
+      co_await writer.add_head(head_number(next.restated), window.end, lost_head(*view_->def, window));
     }
     co_await writer.finish(next.through);
   }

@@ -11,6 +11,15 @@ namespace millrace::window {
 // start, and the first head with a number stays. Its calls throw Error, after which it is of no use.
 class WindowWriter {
  public:
+  struct WaitingHead {
+    int64_t number;
+    Timestamp end;
+    Head head;
+    bool may_count_more = false;  // Than its counted_through says.
+  };
+
+  static Batch as_records(const Schema& schema, std::span<const WaitingHead> all);
+
   // All that it writes must include restatement `restated`. It fails once a later one is the table's fence:
   // see SavedReader::list(). Without a number, it may only copy heads that the table has.
   WindowWriter(const Context& context, feed::Client& feeds, SharedView view, partition::TableId saved_in,
@@ -37,15 +46,7 @@ class WindowWriter {
     uint32_t fencing_token;
   };
 
-  struct WaitingHead {
-    int64_t number;
-    Timestamp end;
-    Head head;
-    bool may_count_more = false;  // Than its counted_through says.
-  };
-
   static Batch as_records(const Schema& schema, std::span<const WaitingRows> all);
-  static Batch as_records(const Schema& schema, std::span<const WaitingHead> all);
 
   Task<> add_part(const WindowResult& part, Head& head);
   Task<> add_waiting(size_t bytes);

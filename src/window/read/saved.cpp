@@ -15,16 +15,10 @@ constexpr Duration kPatience = 6s;
 constexpr Duration kAnswerTimeout = 30s;
 constexpr Duration kSpanMax = 100 * WindowSpec::kSizeMax;
 
-// The table's clock may know of the roll-up before this node's catalog does.
-Task<partition::TablePtr> find_table(const Context& context, partition::TableId id) {
-  if (id >= context.catalog.state()->next_id) or_throw(co_await context.catalog.sync());
-  co_return context.router.table(id);
-}
-
 template <class Request>
-Task<typename Request::Answer> ask(const Context& context, partition::TablePtr table, Request request) {
+Task<typename Request::Answer> ask(partition::Router& router, partition::TablePtr table, Request request) {
   std::optional<typename Request::Answer> answer = co_await partition::ask_role(
-      context.router, table->id, request.partition, kPatience, kAnswerTimeout, [&] { return request; });
+      router, table->id, request.partition, kPatience, kAnswerTimeout, [&] { return request; });
   if (!answer) throw partition::unreachable(*table, std::array{request.partition});
   co_return std::move(*answer);
 }
@@ -68,14 +62,14 @@ RunRows by_run(const ReadSavedRows& request, std::span<const ReadSavedRows::Answ
 // Raises `cutoff` to the partitions'.
 Task<RunRows> fetch(const Context& context, ReadSavedRows request, Timestamp& cutoff) {
   if (request.runs.empty()) co_return {};
-  const partition::TablePtr table = co_await find_table(context, request.table);
+  const partition::TablePtr table = co_await find_saved_table(context, request.table);
   const auto partitions = partitions_of_pages(*table, request.first_page, request.last_page);
   std::vector<ReadSavedRows::Answer> answers(partitions.size());
   co_await for_each_index(context.runtime, answers.size(), answers.size(), [&](size_t i) -> Task<> {
     ReadSavedRows own = request;
     own.partition = partitions[i];
     own.bytes_max /= partitions.size();
-    answers[i] = co_await ask(context, table, std::move(own));
+    answers[i] = co_await ask(context.router, table, std::move(own));
   });
   const bool may_be_dropped =
       std::ranges::min(request.runs, {}, &ReadSavedRows::Run::fence).fence <
@@ -156,16 +150,25 @@ SharedWindowVersion as_window_version(SavedPages pages) {
 }
 
 SavedReader::SavedReader(const Context& context, SharedView view, bool descending)
-    : context_(context),
-      view_(std::move(view)),
-      descending_(descending),
-      span_(4 * view_->plan.window.slide) {}
+    : context_(context), view_(std::move(view)), heads_(context.router, view_->plan.window, descending) {}
+
+Task<partition::TablePtr> find_saved_table(const Context& context, partition::TableId id) {
+  if (id >= context.catalog.state()->next_id) or_throw(co_await context.catalog.sync());
+  co_return context.router.table(id);
+}
 
 Task<SavedReader::Stretch> SavedReader::list(partition::TableId saved_in, TimeRange ends, uint32_t fence) {
-  ++context_.runtime.metrics()["window_saved_reads_total"];
-  const partition::TablePtr table = co_await find_table(context_, saved_in);
+  co_await find_saved_table(context_, saved_in);
+  Stretch stretch = co_await heads_.list(saved_in, ends, fence);
+  cutoff_ = std::max(cutoff_, heads_.cutoff());
+  co_return stretch;
+}
+
+Task<HeadReader::Stretch> HeadReader::list(partition::TableId saved_in, TimeRange ends, uint32_t fence) {
+  ++router_.runtime().metrics()["window_saved_reads_total"];
+  const partition::TablePtr table = router_.table(saved_in);
   ReadHeads::Answer answer = co_await ask(
-      context_, table,
+      router_, table,
       ReadHeads{saved_in, partitions_of_pages(*table, 0, 0).front(), ends, descending_, span_, fence});
   cutoff_ = std::max(cutoff_, answer.cutoff);
   last_loss_ = answer.last_loss;
@@ -173,7 +176,7 @@ Task<SavedReader::Stretch> SavedReader::list(partition::TableId saved_in, TimeRa
       std::transform_reduce(answer.records.begin(), answer.records.end(), int64_t{0}, std::plus(), weight_of);
   if (bytes < kStretchBytesMax / 4 && answer.rest != ends) span_ = std::min(4 * span_, kSpanMax);
   if (bytes > kStretchBytesMax / 4 * 3) span_ = span_ / 2 + 1us;
-  co_return co_await offload(context_.runtime, Priority::kScan, [answer = std::move(answer)] {
+  co_return co_await offload(router_.runtime(), Priority::kScan, [answer = std::move(answer)] {
     Stretch stretch{.rest = answer.rest};
     for (const HeadRecord& record : answer.records)
       stretch.windows.push_back(

@@ -17,17 +17,43 @@ struct SavedPages {
 SharedWindowVersion as_window_version(SavedPages pages);
 
 // Use it for one pass through the windows, in one direction. It throws kUnavailable for want of a majority.
-class SavedReader {
+class HeadReader {
  public:
   struct Stretch {
     std::vector<SavedWindow> windows;
     TimeRange rest;
   };
 
-  SavedReader(const Context& context, SharedView view, bool descending);
+  HeadReader(partition::Router& router, const WindowSpec& window, bool descending)
+      : router_(router), descending_(descending), span_(4 * window.slide) {}
 
   // Some windows from one end of `ends`, or none if that raises cutoff() into them. From then on the table
   // takes no head that lacks restatement `fence`.
+  Task<Stretch> list(partition::TableId saved_in, TimeRange ends, uint32_t fence = 0);
+
+  // As far as is known, the windows that end before this are past the roll-up's retention.
+  Timestamp cutoff() const { return cutoff_; }
+  // The last term in which the partition that gave the latest stretch had given replicas up, or 0.
+  consensus::Term last_loss() const { return last_loss_; }
+
+ private:
+  partition::Router& router_;
+  bool descending_;
+  Duration span_;  // It grows for as long as the stretches stay small.
+  Timestamp cutoff_ = kBeginningOfTime;
+  consensus::Term last_loss_ = 0;
+};
+
+// The table's clock may know of the roll-up before this node's catalog does.
+Task<partition::TablePtr> find_saved_table(const Context& context, partition::TableId id);
+
+// As HeadReader, and for their rows too.
+class SavedReader {
+ public:
+  using Stretch = HeadReader::Stretch;
+
+  SavedReader(const Context& context, SharedView view, bool descending);
+
   Task<Stretch> list(partition::TableId saved_in, TimeRange ends, uint32_t fence = 0);
   // Their rows, or at least those of `groups`. A window with many comes paged. None come if that raises
   // cutoff() into them.
@@ -37,18 +63,14 @@ class SavedReader {
   Task<std::vector<SavedPages>> open(partition::TableId saved_in, std::vector<SavedWindow> windows,
                                      GroupTerms groups);
 
-  // As far as is known, the windows that end before this are past the roll-up's retention.
   Timestamp cutoff() const { return cutoff_; }
-  // The last term in which the partition that gave the latest stretch had given replicas up, or 0.
-  consensus::Term last_loss() const { return last_loss_; }
+  consensus::Term last_loss() const { return heads_.last_loss(); }
 
  private:
   const Context& context_;
   SharedView view_;
-  bool descending_;
-  Duration span_;  // It grows for as long as the stretches stay small.
+  HeadReader heads_;
   Timestamp cutoff_ = kBeginningOfTime;
-  consensus::Term last_loss_ = 0;
   bool seeks_large_windows_ = true;  // Until the groups turn out to be many.
 };
 
