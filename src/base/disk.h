@@ -69,6 +69,8 @@ class Disk {
   static constexpr size_t kWitnessNotesBytesMax = 30'000;
   virtual std::optional<Bytes> read_witness_notes() = 0;
   virtual void write_witness_notes(std::string_view bytes) = 0;
+  // Differs between nodes, and lasts as long as the witness.
+  virtual uint64_t boot_id() = 0;
 };
 
 // Throws kIo unless `kept_bytes` would still be free after `bytes` more. A node stops if its log cannot be

@@ -49,6 +49,8 @@ class Runtime {
 
   // How long the machine has run, by a clock that nothing adjusts. Only its differences mean anything.
   virtual Duration uptime() const = 0;
+  // Unlike that, it keeps the pace of the wall clock, and counts the time in which the machine slept.
+  virtual Duration time_since_boot() const = 0;
   // Changes before a virtual machine resumes from a snapshot, if its hypervisor tells. Costs a load.
   virtual uint64_t machine_generation() const = 0;
 

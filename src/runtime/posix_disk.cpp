@@ -205,6 +205,7 @@ class PosixDisk final : public Disk {
   void write_witness(std::string_view bytes) override { witness_.value().write(bytes); }
   std::optional<Bytes> read_witness_notes() override { return witness_.value().read_notes(); }
   void write_witness_notes(std::string_view bytes) override { witness_.value().write_notes(bytes); }
+  uint64_t boot_id() override { return witness_.value().boot_id(); }
 
  private:
   fs::path root_;

@@ -29,6 +29,13 @@ std::mt19937_64 seeded_engine() {
   return std::mt19937_64(seed);
 }
 
+Duration read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) +
+         std::chrono::floor<Duration>(std::chrono::nanoseconds(time.tv_nsec));
+}
+
 void await_signal(asio::signal_set& signals, std::function<void()> handler) {
   signals.async_wait([&signals, handler = std::move(handler)](boost::system::error_code error, int) {
     if (error) return;
@@ -113,12 +120,9 @@ Timestamp SystemRuntime::wall_time() const {
 uint64_t SystemRuntime::random() { return parts_->engine(); }
 
 // A time service may speed up the steady clock by several percent.
-Duration SystemRuntime::uptime() const {
-  timespec time{};
-  clock_gettime(CLOCK_MONOTONIC_RAW, &time);
-  return std::chrono::seconds(time.tv_sec) +
-         std::chrono::floor<Duration>(std::chrono::nanoseconds(time.tv_nsec));
-}
+Duration SystemRuntime::uptime() const { return read_clock(CLOCK_MONOTONIC_RAW); }
+
+Duration SystemRuntime::time_since_boot() const { return read_clock(CLOCK_BOOTTIME); }
 
 uint64_t SystemRuntime::machine_generation() const {
   return parts_->vm_clock ? parts_->vm_clock->generation() : 0;

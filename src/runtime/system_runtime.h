@@ -55,6 +55,7 @@ class SystemRuntime final : public Runtime {
   Timestamp wall_time() const override;
   uint64_t random() override;
   Duration uptime() const override;
+  Duration time_since_boot() const override;
   uint64_t machine_generation() const override;
   Pause last_pause() override;
   void note_pause(Instant began) override;

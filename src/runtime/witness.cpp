@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <random>
 
 namespace millrace {
 
@@ -45,6 +46,7 @@ class SharedValue {
 struct Witness::Page {
   SharedValue<2040> witness;
   SharedValue<Disk::kWitnessNotesBytesMax> notes;
+  uint64_t boot_id;  // Zero until it is drawn.
 };
 
 void Witness::check_directory(const std::string& directory) {
@@ -77,6 +79,8 @@ Witness::Witness(const Address& node, const std::string& directory)
   void* memory = mmap(nullptr, sizeof(Page), PROT_READ | PROT_WRITE, MAP_SHARED, unlocked.number(), 0);
   if (memory == MAP_FAILED) throw_io_error("map", path);
   page_ = static_cast<Page*>(memory);
+  if (std::random_device device; page_->boot_id == 0)
+    page_->boot_id = std::uniform_int_distribution<uint64_t>(1)(device);
 }
 
 Witness::~Witness() { munmap(page_, sizeof(Page)); }
@@ -100,5 +104,7 @@ void Witness::write_notes(std::string_view bytes) {
   const std::scoped_lock lock(mutex_);
   page_->notes.write(bytes);
 }
+
+uint64_t Witness::boot_id() const { return page_->boot_id; }
 
 }  // namespace millrace

@@ -1,4 +1,4 @@
-// Two small values in shared memory, which outlast the process but not a reboot.
+// A few small values in shared memory, which outlast the process but not a reboot.
 #pragma once
 
 #include <mutex>
@@ -25,6 +25,7 @@ class Witness {
   void write(std::string_view bytes);
   std::optional<Bytes> read_notes();
   void write_notes(std::string_view bytes);
+  uint64_t boot_id() const;
 
  private:
   struct Page;

@@ -21,6 +21,7 @@ void Machine::start() {
   kill();
   powered_ = true;
   halt_reason_.clear();
+  if (disk_->boot == 0) disk_->boot = ++world_.boots_;
   processes_.push_back(std::make_unique<Process>(*this));
 }
 
@@ -70,13 +71,14 @@ std::optional<std::string> Machine::cut_file_short(std::string_view part) {
 }
 
 Machine::Image Machine::take_image() const {
-  return {copy_disk(), disk_->witness, disk_->witness_notes, world_.elapsed() - uptime_lost};
+  return {copy_disk(), disk_->witness, disk_->witness_notes, disk_->boot, world_.elapsed() - uptime_lost};
 }
 
 void Machine::roll_back(const Image& image) {
   restore_disk(image.disk);
   disk_->witness = image.witness;
   disk_->witness_notes = image.witness_notes;
+  disk_->boot = image.boot;
   uptime_lost = world_.elapsed() - image.uptime;
 }
 
@@ -87,6 +89,7 @@ void Machine::end_process(bool power_lost) {
     survivor->volume = disk_->volume.copy();
     survivor->witness = disk_->witness;
     survivor->witness_notes = disk_->witness_notes;
+    survivor->boot = disk_->boot;
     disk_.swap(survivor);
     process().end();
     world_.links_.close_all(address_, power_lost);
@@ -100,6 +103,7 @@ void Machine::end_process(bool power_lost) {
   disk_->volume.lose_power(world_.random());
   disk_->witness.reset();
   disk_->witness_notes.reset();
+  disk_->boot = 0;
   uptime_lost = world_.elapsed();
 }
 

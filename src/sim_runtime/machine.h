@@ -87,6 +87,7 @@ class Machine {
     Volume disk;
     std::optional<Bytes> witness;
     std::optional<Bytes> witness_notes;
+    uint64_t boot = 0;
     Duration uptime{};
   };
   Image take_image() const;

@@ -20,6 +20,7 @@ class MemoryDisk final : public Disk {
   Volume volume;
   std::optional<Bytes> witness;
   std::optional<Bytes> witness_notes;
+  uint64_t boot = 0;
   std::function<std::optional<uint64_t>()> capacity_bytes = [] { return std::nullopt; };
   // Called before each read, write, sync or change of names. `changes` is false for a read.
   std::function<Fate(const std::string& path, bool changes)> decide = [](const std::string&, bool) {
@@ -38,6 +39,7 @@ class MemoryDisk final : public Disk {
   void write_witness(std::string_view bytes) override { witness = Bytes::copy_of(bytes); }
   std::optional<Bytes> read_witness_notes() override { return witness_notes; }
   void write_witness_notes(std::string_view bytes) override { witness_notes = Bytes::copy_of(bytes); }
+  uint64_t boot_id() override { return boot; }
 
  private:
   void change(const std::string& path, const std::function<void(const std::string&)>& action);

@@ -30,6 +30,7 @@ class Process final : public Runtime, private Network {
   Timestamp wall_time() const override;
   uint64_t random() override;
   Duration uptime() const override;
+  Duration time_since_boot() const override { return uptime(); }
   uint64_t machine_generation() const override { return machine_.generation; }
   Pause last_pause() override { return last_pause_; }
   void note_pause(Instant began) override { last_pause_.add(began, now()); }

@@ -93,6 +93,7 @@ class World {
 
   Random random_;
   Duration elapsed_{};
+  uint64_t boots_ = 0;
   uint64_t events_scheduled_ = 0;
   std::vector<Event> events_;  // A heap.
   Links links_{*this};

@@ -7,6 +7,7 @@ from datetime import datetime, timedelta, timezone
 from typing import Any
 
 import psycopg
+import pytest
 
 from harness.cluster import Cluster, Node, eventually
 from harness.known import known_issue, where_it_shows
@@ -98,23 +99,28 @@ def test_the_watermark_ignores_a_short_leap_that_spans_an_election(
     set_shims(cluster.nodes, "clock_shift_s", 86_400)
     moved = f"SELECT watermark FROM millrace.tables WHERE watermark > to_timestamp({time.time()})"
     cluster.restart()
-    eventually(lambda: cluster[0].sql(moved), 120)   # The time that was logged can be a minute old.
+    eventually(lambda: cluster[0].sql(moved))
     set_shims(cluster.nodes, "clock_shift_s", 0)
     [(watermark,)] = eventually(lambda: cluster[0].sql(moved))
     assert watermark.timestamp() < time.time() + 3600
 
 
-@known_issue("outage-2: a long outage is taken for a leap of the clocks, so an idle table's finals wait")
-def test_an_idle_watermark_catches_up_after_a_long_outage(make_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.parametrize("machines", ["stay up", "reboot", "sleep"])
+def test_an_idle_watermark_catches_up_after_a_long_outage(make_cluster: Callable[..., Cluster],
+                                                          machines: str) -> None:
     cluster = form_with_records(make_cluster())
-    check_that_the_watermark_keeps_time(cluster[0])
-    for node in cluster.nodes:
+    eventually(lambda: cluster[0].sql("SELECT watermark FROM millrace.tables")[0][0])
+    stopped = [] if machines == "sleep" else cluster.nodes
+    for node in stopped:
         node.kill()
+        if machines == "reboot":
+            node.forget_witness()
     set_shims(cluster.nodes, "clock_shift_s", 3600)
-    cluster.restart()
-    caught_up = "SELECT FROM millrace.tables WHERE watermark > now() - interval '1 minute'"
-    with where_it_shows():
-        eventually(lambda: cluster[0].sql(f"SELECT EXISTS ({caught_up})") == [(True,)], 5)
+    set_shims(cluster.nodes, "boot_clock_shift_s", 0 if machines == "reboot" else 3600)
+    for node in stopped:
+        node.start()
+    caught_up = f"SELECT watermark > to_timestamp({time.time() + 3600}) FROM millrace.tables"
+    eventually(lambda: cluster[0].sql(caught_up) == [(True,)])
 
 
 def test_rows_set_aside_after_a_leap_get_the_right_time(make_cluster: Callable[..., Cluster]) -> None:
@@ -218,3 +224,20 @@ def test_fast_clocks_that_are_all_that_is_up_save_nothing(make_cluster: Callable
             node.start()
     eventually(lambda: send(fast[0], 0).get("saved") == 100)
     assert fast[0].sql(f"SELECT count(*) FROM t WHERE ts > to_timestamp({time.time() + 600})") == [(0,)]
+
+
+@known_issue("N16: after restarts, under half of the nodes cannot tell the time")
+def test_right_clocks_that_are_all_that_is_up_save_records(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(5)
+    cluster.form()
+    create_with_view(cluster, 1)
+    held = cluster[0].sql("SELECT node FROM millrace.replicas WHERE table_name = 't'")
+    majority = [node for node in cluster.nodes if (node.address,) in held][:2]
+    for node in cluster.nodes:
+        node.kill()
+    for node in majority:
+        node.start()
+    eventually(lambda: majority[0].sql("SELECT count(*) FROM t") == [(0,)])
+    reply = send(majority[0], 0)
+    with where_it_shows():
+        assert reply.get("saved") == 100

@@ -4,6 +4,8 @@ namespace millrace::partition {
 namespace {
 
 constexpr Duration kLeapBelievedAfter = 10min;
+// A smaller difference is the delay of a report, and is not worth a log entry.
+constexpr Duration kBootTimeSlack = 2s;
 
 }  // namespace
 
@@ -42,11 +44,42 @@ void ConfirmedTime::advance(const Moment& moment) {
   newest_saved_ = kBeginningOfTime;
 }
 
+void ConfirmedTime::catch_up(Timestamp counted, Instant now) {
+  if (carried_to(now) > counted - 1min) return;
+  time_ = counted;
+  at_ = now;
+}
+
 std::optional<Timestamp> ConfirmedTime::to_record() const {
   return time_.transform([](Timestamp time) { return floor_to(time, 1min); });
 }
 
+// The most that any has counted, since a machine can stand still with its clock.
+void SteadyTime::follow_machines(const Moment& moment) {
+  std::optional<Timestamp> counted;
+  for (const auto& [id, time_since_boot] : moment.times_since_boot) {
+    if (const auto boot = boot_times_.find(id); boot != boot_times_.end())
+      counted = std::max(counted, {boot->second + time_since_boot});
+  }
+  if (counted) time_.catch_up(*counted, moment.now);
+}
+
+void SteadyTime::note_boot_times(Timestamp time, const Moment& moment) {
+  std::erase_if(boot_times_, [&](const auto& boot) { return !moment.times_since_boot.contains(boot.first); });
+  for (const auto& [id, time_since_boot] : moment.times_since_boot) {
+    const Timestamp booted_at = time - time_since_boot;
+    Timestamp& noted = boot_times_.try_emplace(id, booted_at).first->second;
+    if (std::chrono::abs(noted - booted_at) > kBootTimeSlack) noted = booted_at;
+  }
+}
+
+void SteadyTime::hear(const FeedReport& report, const Moment& moment) {
+  follow_machines(moment);
+  time_.hear(report);
+}
+
 void SteadyTime::advance(const Moment& moment) {
+  follow_machines(moment);
   const Timestamp time = at(moment);
   // Records that are within the lateness by the cluster's time too do not tell a leap from an outage.
   const bool is_contradicted =
@@ -54,6 +87,7 @@ void SteadyTime::advance(const Moment& moment) {
   if (time == moment.cluster_time || is_contradicted) confirmed_at_ = moment.now;
   if (moment.now - confirmed_at_ >= kLeapBelievedAfter) time_ = {std::nullopt, moment.now};
   time_.advance(moment);
+  if (const std::optional<Timestamp> reached = time_.carried_to(moment.now)) note_boot_times(*reached, moment);
 }
 
 }  // namespace millrace::partition

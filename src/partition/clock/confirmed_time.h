@@ -19,6 +19,8 @@ class ConfirmedTime {
 
   void hear(const FeedReport& report);
   void advance(const Moment& moment);
+  // Takes a time that another steady clock has counted, if it has none or is well behind that.
+  void catch_up(Timestamp counted, Instant now);
 
   // Never later than the cluster's time.
   Timestamp at(const Moment& moment) const;
@@ -28,10 +30,10 @@ class ConfirmedTime {
   Duration set_back(const Moment& moment) const;
   // Whether the records that were saved since the last advance() are of about that time.
   bool has_records_of(Timestamp time) const;
-
- private:
+  // What the steady clock alone makes of it. Empty until the cluster's time has been sure.
   std::optional<Timestamp> carried_to(Instant now) const;
 
+ private:
   std::optional<Timestamp> time_;  // At `at_`.
   Instant at_;
   Duration set_back_;
@@ -40,17 +42,23 @@ class ConfirmedTime {
 
 // The time by which the watermark moves without records. It could not move back after a leap that was a
 // mistake, so this follows one only as far as saved records do, or once it has lasted ten minutes in which no
-// record has contradicted it. A long outage looks like a leap here too.
+// record has contradicted it. The machines' times since boot tell a leap from an outage. If all have
+// rebooted, nothing does, and it is taken for an outage.
 class SteadyTime {
  public:
-  SteadyTime(std::optional<Timestamp> last, Instant now) : time_(last, now), confirmed_at_(now) {}
+  // It takes `boot_times` over from an earlier term, and keeps them current.
+  SteadyTime(BootTimes& boot_times, Instant now)
+      : boot_times_(boot_times), time_(std::nullopt, now), confirmed_at_(now) {}
 
-  void hear(const FeedReport& report) { time_.hear(report); }
+  void hear(const FeedReport& report, const Moment& moment);
   void advance(const Moment& moment);
   Timestamp at(const Moment& moment) const { return time_.at(moment); }
-  std::optional<Timestamp> to_record() const { return time_.to_record(); }
 
  private:
+  void follow_machines(const Moment& moment);
+  void note_boot_times(Timestamp time, const Moment& moment);
+
+  BootTimes& boot_times_;
   ConfirmedTime time_;
   Instant confirmed_at_;  // By the cluster's time or by records.
 };

@@ -75,6 +75,9 @@ struct NodeReport {
   std::map<uint32_t, Timestamp> merged;  // By the shards that it merges. See ShardGroup::merged_through.
   std::vector<Slowdown> slowdowns;
   bool may_rest = false;  // The table is not being used there, and has no work that time alone brings.
+  Since<7> since_7;
+  uint64_t boot_id = 0;
+  Duration time_since_boot{};
 };
 
 // From a clock that does not rest, to a node that has not reported.

@@ -30,6 +30,9 @@ struct StatementHold {
 template <class T>
 using RecentValues = std::vector<std::pair<T, Duration>>;
 
+// When the machines of a clock's voters booted, in SteadyTime, by their boot ids.
+using BootTimes = std::map<uint64_t, Timestamp>;
+
 // All that a table clock replicates. Each log entry replaces it whole.
 struct ClockRecord {
   enum class FeedState : uint8_t { kOpen, kSilent, kClosed };
@@ -100,7 +103,7 @@ struct ClockRecord {
   std::map<Timestamp, uint32_t> change_holds;
   std::optional<Timestamp> deleted_before;  // Just past the newest deleted record, if the cutoff is further.
   Duration set_back{};                      // With `believed_time`.
-  std::optional<Timestamp> steady_time;     // If the clock never rests: see SteadyTime.
+  BootTimes boot_times;  // If the clock never rests.
 
   static ClockRecord from_saved(Bytes saved);
 
@@ -128,6 +131,7 @@ struct Moment {
   bool catalog_is_confirmed = true;         // Since this node began to lead the clock.
   Timestamp unchanged_before = kEndOfTime;  // See NodeReports, also for the next.
   std::optional<Epoch> without_late_records;
+  std::map<uint64_t, Duration> times_since_boot;  // Of the voters' machines, by their boot ids.
 
   bool knows_time() const { return cluster_time > kBeginningOfTime; }
 };

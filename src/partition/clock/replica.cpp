@@ -236,6 +236,8 @@ std::optional<Moment> ClockReplica::moment() const {
   // After a pause, every report may be from before it. This node's own clock is never held up.
   const Timestamp fastest =
       std::max({term_->node_reports.fastest_clock(now), runtime_.wall_time(), time->earliest});
+  auto times_since_boot = term_->node_reports.times_since_boot(group_->group().members().voters, now);
+  times_since_boot[runtime_.disk().boot_id()] = runtime_.time_since_boot();
   return Moment{.now = now,
                 .cluster_time = time->earliest,
                 .options = options(),
@@ -249,7 +251,8 @@ std::optional<Moment> ClockReplica::moment() const {
                 .saves_windows = table_->rollup.has_value(),
                 .catalog_is_confirmed = groups_.voters_current_at() >= term_->began_at,
                 .unchanged_before = term_->node_reports.unchanged_before(),
-                .without_late_records = term_->node_reports.without_late_records()};
+                .without_late_records = term_->node_reports.without_late_records(),
+ .times_since_boot = std::move(times_since_boot)};
 }
 
 Task<std::optional<Moment>> ClockReplica::await_moment(std::shared_ptr<Term> term) {

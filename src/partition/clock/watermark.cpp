@@ -49,7 +49,7 @@ void merge_old(std::vector<Absence>& absences) {
 
 Watermark::Watermark(ClockRecord& record, Instant now)
     : record_(record),
-      present_(record.steady_time, now),
+      present_(record.boot_times, now),
       holds_renewed_at_(record_.unnamed ? now + kHoldRenewal : now),
       holds_(record_.holding_senders, now),
       delivered_at_(now) {
@@ -61,9 +61,9 @@ Watermark::Watermark(ClockRecord& record, Instant now)
 
 void Watermark::advance(const Moment& moment) {
   present_.advance(moment);
-  // A rest would look like a leap to the next leader.
+  // After a rest, the next leader would doubt a leap that has long been believed.
   const bool never_rests = !record_.longest_view.empty() || moment.options.idle_advance;
-  record_.steady_time = never_rests && active_layout() >= 7 ? present_.to_record() : std::nullopt;
+  if (!never_rests || active_layout() < 7) record_.boot_times.clear();
   holds_.expire(moment.now, moment.options.feed_timeout);
   record_.holding_senders = holds_.senders();
   end_leases(moment.now);
@@ -75,7 +75,7 @@ void Watermark::advance(const Moment& moment) {
 }
 
 Refusals Watermark::hear(const FeedReport& report, const Moment& moment) {
-  present_.hear(report);
+  present_.hear(report, moment);
   if (const auto lease = lease_renewed_at_.find(report.feed); lease != lease_renewed_at_.end())
     lease->second = moment.now;
   // The sender was only paused or cut off.
