@@ -36,7 +36,7 @@ In 0.5.0 the longest write got worse, because the change now reached the stage a
 | A third lane, behind the ordinary one | It changes every link's frames. Small announcements would overtake the large one, and each node would then be sent it twice |
 | **The sender gives notice, and the receiver fetches one piece at a time** | Chosen. At most one piece is ever ahead of a write, and a keeper stops as soon as its log has the change |
 
-Pieces, also those of the log, begin at 16 KiB and double while one takes under 250 ms. So even at 1 Mbit/s none takes longer than a second.
+Pieces, also those of the log, begin at 16 KiB and double while one takes under 250 ms. So even at 1 Mbit/s none takes longer than a second. That left too little margin, so arriving bytes [now count as a sign of life](bugs/core-62-large-entry-on-a-slow-link.md#peers-that-were-still-lost) too.
 
 At first each change began at 16 KiB again, and so took several syncs that it shared with no other. Sixty updates of a table of 5,000 rows, from twelve sessions and with syncs of 5 ms, took 21 s, against 1.5 s in 0.5.0.
 Keeping the size from one change to the next gave 8 s. So the leader keeps it for 10 s, or until a piece takes a second, and also logs a change whole if it fits one piece.

@@ -23,9 +23,28 @@ A clock that may rest logs no such time, since its rest would look like a leap.
 
 **Erasures of 0.5.0.** A limit in the partition's header was the first idea. A restore would have brought the old receipt back from another backup, and erased the new records with it. So the correction is a receipt too, and travels with them.
 
+## An outage is no leap
+
+The fear was not overdone after all: the wait of idle tables was a regression (outage-2). A leap is a wall clock that gains on a steady one, and a machine's steady clock outlasts the process.
+
+| option | verdict |
+|---|---|
+| Begin anew in each term | An election or a restart during a leap would move the watermark again |
+| Doubt for less than ten minutes | Every outage still waits, and shorter leaps do harm |
+| Log the leader's own time since boot | It is lost with that one machine |
+| Go on doubting if all machines have rebooted | A power cut is the usual long outage, and 0.5.0 does not wait after it |
+| **Log when each voter's machine booted, and go by the most that any has counted** | Chosen. One voter that stayed up and reports is enough |
+
+The count is `CLOCK_BOOTTIME`, which goes on while a machine sleeps. A boot is known by a random id beside the witness, so a new container counts as one.
+Virtual machines that are all frozen with their clocks, and then set forward, do look like a leap. Retention and erasures still doubt every gap, since they cannot be undone and nobody's finals wait for them.
+
+The logged time was rounded down to a minute, so after an election in a leap the watermark stood still for up to that long. A test's wait had been raised from 60 to 120 s for it.
+That was a true reading of the code, but the stall was the product's fault. Boot times are exact to 2 s, and the wait is 60 s again.
+
 ## What cannot be mended
 
-Take two runs. In one, all nodes stop for a day. In the other, they restart at once with clocks that are a day ahead, and a meter's clock may be as wrong. Disks, clocks and requests are the same in both until the clocks are set back, so the nodes do the same.
+Take two runs. In one, all machines are off for a day. In the other, their machines reboot at once with clocks that are a day ahead, and a meter's clock may be as wrong. Disks, clocks and requests are the same in both until the clocks are set back, so the nodes do the same.
 
 - In the first run an erasure must refuse the key's records up to its latest stored one, for ever. So it does in the second, where records of those times are yet to come. Lifting it when the clocks go back would let slow clocks undo a right erasure.
-- In the first run an idle table's windows must close at some point. So they do in the second, if the leap lasts as long, and finals cannot be taken back.
+- In the first run an idle table's windows must close at once. So they do in the second, and finals cannot be taken back.
+- Without a reboot, clocks that are rightly set forward look like a wrong leap. Windows must close at some point after the first, and so they do after the second, if it lasts as long.

@@ -6,3 +6,15 @@
 - **Fix.** None. Refusing a second run with the lines of the first was tried, and undone because it [refused sound loads](hours-7-sound-load-by-meter-refused.md).
   It also missed copies whose values are constant, or whose rows alternate with those of sound meters.
 - **Test.** `test_a_copied_first_pass_is_not_stored_as_the_second_among_sound_meters` is expected to fail.
+
+## Why there is no fix
+
+Take two meters. One sends its first pass twice and loses the second. The other is sound, and had the same values in both passes, as an empty house or a constant load has every year.
+Their input is the same, byte for byte and in the same order, whatever other meters send around them. So any rule treats both alike.
+
+- If it stores the second run an hour later, the first meter has wrong rows. That is this bug.
+- If it drops the run as a repeat, the sound meter loses an hour without a word.
+- If it refuses the run or sets it aside, it breaks the promise that a meter which goes through the hour twice, in order, is stored. Loads that 0.5.0 saves would fail. That was the fix that was undone.
+
+Values that vary make a copy likelier, but not certain: with ten values and half-hourly readings, one sound meter in a hundred repeats both. A threshold only chooses how many of each kind are treated wrongly.
+0.5.0 avoided the first case for Kafka only by setting aside every message of that hour, [sound ones too](leads-14-kafka-lost-the-autumn-hour.md). An offset in the input tells the two apart.

@@ -4,6 +4,7 @@
 - **How it showed.** Two of three clocks were a day ahead for 3 s, under a feed with `progress=now`. The watermark stayed a day ahead, so no final came and nothing was saved or expired.
 - **Cause.** `now` and `idle_advance` took the cluster's time as it was.
 - **Fix.** They follow a leap of over ten minutes only as far as saved records do, or once it has lasted ten minutes in which no record contradicted it. The clock logs that time, so a new leader doubts the leap too. See [wrong clocks](../wrong-clocks.md).
-- **Cost.** After a long outage, or after clocks are rightly set forward, an idle table's finals can come ten minutes late. A table with views logs one more entry a minute if it has no retention.
+- **Cost.** After clocks are rightly set forward, an idle table's finals can come ten minutes late.
 - **Test.** test_the_watermark_ignores_a_short_leap_that_spans_an_election, and three tests of `CutoffTest`.
-- **What remains** is a leap that lasts on a table without records, which [cannot be told from an outage](../wrong-clocks.md#what-cannot-be-mended).
+- **What remains** is a leap that lasts on a table without records, or that comes with a reboot. It [cannot be told from an outage](../wrong-clocks.md#what-cannot-be-mended).
+  `CutoffTest.ALeapThatEndsLeavesNoWatermarkAhead` and the case with a reboot of the first test are expected to fail.

@@ -6,6 +6,7 @@
 
 #include "base/access.h"
 #include "base/bytes.h"
+#include "base/time.h"
 
 namespace millrace {
 
@@ -63,6 +64,8 @@ class Network {
   virtual bool is_transferring(const Address& /*peer*/) { return false; }
   // Whether a message from `peer` has come in part, or much has yet to reach it.
   virtual bool is_amid_transfer(const Address& /*peer*/) const { return false; }
+  // When a message from `peer` that has come only in part last got further, if there is one.
+  virtual Instant partly_heard_at(const Address& /*peer*/) const { return Instant::min(); }
   // Breaks the link soon, and sends nothing more of what waits for it.
   virtual void hang_up(const Address& /*peer*/) {}
   // What a linked client presented, unchecked. Null if `peer` is a node.

@@ -587,6 +587,8 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
       return;
     }
     ++peer.unanswered_ticks;
+    if (peer.silent_ticks > 0 && network_.partly_heard_at(address) > runtime_.now() - kTick)
+      peer.silent_ticks = 0;
     peer.silent |= ++peer.silent_ticks > kSilentTicksMax;
     if (peer.silent_ticks > 1 || peer.unanswered_ticks > 2)
       transmit(address, Lane::kUrgent, {.kind = peer.silent ? Kind::kUnheard : Kind::kPing});

@@ -2,10 +2,11 @@
 #pragma once
 
 #include "catalog/replication/client.h"
+#include "catalog/replication/presence.h"
 #include "cli/client.h"
 #include "format/parse.h"
 #include "format/print.h"
-#include "partition/routing/router.h"
+#include "partition/routing/inquiry.h"
 #include "server/remote.h"
 
 namespace millrace::cli {
@@ -46,12 +47,12 @@ class ViewClient {
   void learn(const catalog::State& state) {
     if (state.version < version_) return;
     version_ = state.version;
-    table_ = catalog::find(state.tables, view_->table);
     const auto has_left = [&](const Address& node) {
       return !state.find_node(node) && std::ranges::count(client_.seeds, node) == 0;
     };
     nodes_.erase(std::remove_if(nodes_.begin() + 1, nodes_.end(), has_left), nodes_.end());
     for (const catalog::NodeDef& node : state.nodes) {
+      names_[node.address] = node.address;
       if (std::ranges::count(nodes_, node.address) == 0) nodes_.push_back(node.address);
     }
   }
@@ -71,23 +72,30 @@ class ViewClient {
   }
 
   // Silence in the middle of a long reply is taken for a stall of the line, unless another node has lost this
-  // one too. That takes a node which shares a group with it.
+  // one too.
   Task<> inquire_after(Address node) {
-    if (!table_) co_return;
-    const std::vector<partition::PartitionId> partitions = table_->partition_ids();
-    const auto shared = std::ranges::find_if(
-        partitions, [&](partition::PartitionId id) { return table_->is_held_by(node, id); });
-    while (shared != partitions.end()) {
+    Rpc& rpc = client_.rpc;
+    if (!names_.contains(node)) {
+      const Result<Address> name = co_await rpc.call(node, catalog::ReadName{}, 5s);
+      if (!name) co_return;
+      names_[node] = *name;
+    }
+    const Address name = names_.at(node);
+    const auto is_witness = [&](const Address& other) {
+      return names_.contains(other) && names_.at(other) != name && rpc.can_reach(other);
+    };
+    for (;;) {
       co_await sleep(runtime(), 200ms);
-      router_.inquire_after(*table_, node, *shared);
+      const auto witness = std::ranges::find_if(nodes_, is_witness);
+      if (witness != nodes_.end() && rpc.doubts(node))
+        co_await partition::give_up_if_lost(rpc, node, *witness, catalog::HasLostNode{name});
     }
   }
 
   Client client_;
   window::ViewPtr view_;
-  partition::TablePtr table_;
-  partition::Router router_{client_.rpc, [this](partition::TableId) { return table_; }};
   std::vector<Address> nodes_;
+  std::map<Address, Address> names_;  // In the catalog, as far as they are known.
   size_t failures_ = 0;
   std::string last_failure_;
   uint64_t version_ = 0;  // Of the newest catalog that was seen.

@@ -507,6 +507,8 @@ void Host::drop(GroupId id) { impl_->drop(id); }
 
 void Host::note_new(GroupId id) { impl_->log.note_new(id); }
 
+Task<> Host::sync_log(Instant deadline) { return impl_->log.sync(deadline); }
+
 void Host::forget_if(const std::function<bool(GroupId)>& is_gone) {
   std::vector<GroupId> gone;
   for (const auto& [id, log] : impl_->log.groups()) {

@@ -74,6 +74,8 @@ class Host {
   // Before opening a group that was founded later than its table, while this process knew that table. It
   // cannot be among those that were dropped here, and so is not distrusted for them.
   void note_new(GroupId id);
+  // Returns once that would outlast a crash, or at the deadline.
+  Task<> sync_log(Instant deadline);
   // Forgets all of the groups that are not open and no longer exist.
   void forget_if(const std::function<bool(GroupId)>& is_gone);
 

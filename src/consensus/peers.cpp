@@ -141,6 +141,9 @@ void Peers::tick() {
   const Duration stall = std::max(now - std::exchange(ticked_at_, now) - 2 * kTickInterval, Duration::zero());
   for (auto& [address, peer] : peers_) {
     peer.heard_at = std::min(peer.heard_at + stall, now);
+    // On a slow link, its heartbeats wait behind a long message.
+    if (peer.heard && now - peer.heard_at > kHeartbeatInterval)
+      peer.heard_at = std::max(peer.heard_at, rpc_.runtime().network().partly_heard_at(address));
     const bool quiet = now - peer.heard_at > kSilenceMax;
     peer.silent = quiet && peer.watched();
     if (quiet) lose(address);

@@ -122,6 +122,10 @@ bool Link::is_amid_transfer() const {
          (is_in_message() || outbox_.bytes() + stream_->output().waiting_bytes > kMuchBytes);
 }
 
+Instant Link::partly_heard_at() const {
+  return phase_ == Phase::kOpen && is_in_message() ? std::chrono::floor<Duration>(heard_at_) : Instant::min();
+}
+
 void Link::close() {
   phase_ = Phase::kClosed;
   ends_->deadline.cancel();

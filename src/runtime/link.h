@@ -59,7 +59,8 @@ class Link : public std::enable_shared_from_this<Link> {
   // When it was made, or last read anything.
   std::chrono::steady_clock::time_point heard_at() const { return heard_at_; }
   size_t queued_bytes() const { return outbox_.bytes(); }
-  // These two as Network's.
+  // These three as Network's.
+  Instant partly_heard_at() const;
   bool is_transferring();
   bool is_amid_transfer() const;
   bool encrypted() const { return stream_ && stream_->encrypted(); }

@@ -89,6 +89,13 @@ class TcpNetwork final : public Network {
     return peer != peers_.end() && peer->second.sending->is_amid_transfer();
   }
 
+  Instant partly_heard_at(const Address& address) const override {
+    const auto peer = peers_.find(address);
+    if (peer == peers_.end()) return Instant::min();
+    const auto on = [](const Link* link) { return link ? link->partly_heard_at() : Instant::min(); };
+    return std::max(on(peer->second.dialled), on(peer->second.accepted));
+  }
+
   void hang_up(const Address& address) override {
     if (const auto peer = peers_.find(address); peer != peers_.end()) peer->second.sending->hang_up();
   }

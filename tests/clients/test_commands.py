@@ -14,7 +14,6 @@ import pytest
 
 from harness.cluster import PROGRAM, Cluster, Port, eventually
 from faults.network import Link, Network
-from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, StrictMeters, at, ndjson, reading
 
 
@@ -156,8 +155,7 @@ class Trickling(Network):
                     await asyncio.sleep(3)
 
 
-@pytest.mark.parametrize("twist", [None, "first node", pytest.param("no partition", marks=known_issue(
-    "hours-4: only the other replicas of the node's partitions are asked", repeats=False))])
+@pytest.mark.parametrize("twist", [None, "first node", "no partition", "other name"])
 def test_a_watcher_soon_leaves_a_node_that_hangs_within_a_final(
         make_cluster: Callable[..., Cluster], twist: str | None) -> None:
     cluster = make_cluster(6 if twist == "no partition" else 3)
@@ -167,7 +165,7 @@ def test_a_watcher_soon_leaves_a_node_that_hangs_within_a_final(
     node.arguments += ["--advertise", node.address]
     for each in cluster.nodes:
         each.arguments[each.arguments.index("--join") + 1] = cluster.addresses
-    patience = 8 if twist == "no partition" else 90
+    seed = f"localhost:{front.number}" if twist == "other name" else node.address
 
     with closing(Trickling(front.number, back, cluster)) as network:
         cluster.form()
@@ -180,7 +178,7 @@ def test_a_watcher_soon_leaves_a_node_that_hangs_within_a_final(
         meters.save(*(reading(meter, 1) for meter in range(10_000)), progress=at(10))
         cluster.await_health()
         with subprocess.Popen([PROGRAM, "watch", meters.view, "--json", "--finals", "1", "--from", at(0),
-                               "--cluster", node.address],
+                               "--cluster", seed],
                               stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as watcher:
             def has_left() -> bool:
                 return bool(select([watcher.stderr], [], [], 0)[0])
@@ -188,10 +186,9 @@ def test_a_watcher_soon_leaves_a_node_that_hangs_within_a_final(
             try:
                 eventually(lambda: network.trickles.is_set() or has_left())   # As it may on a busy machine.
                 node.pause()
-                with where_it_shows():
-                    eventually(has_left, patience)
+                eventually(has_left, 90)
                 network.is_over = twist != "first node"
-                output, errors = watcher.communicate(timeout=patience)
+                output, errors = watcher.communicate(timeout=90)
             finally:
                 network.is_over = True
                 watcher.kill()

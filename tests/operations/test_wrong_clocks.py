@@ -90,19 +90,24 @@ def test_retention_ignores_a_leap_until_a_record_confirms_it(make_cluster: Calla
     eventually(lambda: cluster[0].sql("SELECT count(*) FROM t") == [(1,)], 60)
 
 
+@pytest.mark.parametrize("reboots", [0, pytest.param(3, marks=known_issue(
+    "record-14: a leap that comes with a reboot of all machines is taken for an outage"))])
 def test_the_watermark_ignores_a_short_leap_that_spans_an_election(
-        make_cluster: Callable[..., Cluster]) -> None:
+        make_cluster: Callable[..., Cluster], reboots: int) -> None:
     cluster = form_with_records(make_cluster())
     eventually(lambda: cluster[0].sql("SELECT watermark FROM millrace.tables")[0][0])
     for node in cluster.nodes:
         node.kill()
+    for node in cluster.nodes[:reboots]:
+        node.forget_witness()
     set_shims(cluster.nodes, "clock_shift_s", 86_400)
     moved = f"SELECT watermark FROM millrace.tables WHERE watermark > to_timestamp({time.time()})"
     cluster.restart()
     eventually(lambda: cluster[0].sql(moved))
     set_shims(cluster.nodes, "clock_shift_s", 0)
     [(watermark,)] = eventually(lambda: cluster[0].sql(moved))
-    assert watermark.timestamp() < time.time() + 3600
+    with where_it_shows():
+        assert watermark.timestamp() < time.time() + 3600
 
 
 @pytest.mark.parametrize("machines", ["stay up", "reboot", "sleep"])

@@ -31,8 +31,13 @@ std::optional<State> Copy::read(Disk& disk) {
   }
 }
 
-Copy::Copy(Runtime& runtime, Duration file_age_max, std::function<void(StatePtr)> publish)
-    : runtime_(runtime), file_age_max_(file_age_max), publish_(std::move(publish)), advanced_(runtime) {
+Copy::Copy(Runtime& runtime, Duration file_age_max, std::function<Task<>(StatePtr)> prepare,
+           std::function<void(StatePtr)> publish)
+    : runtime_(runtime),
+      file_age_max_(file_age_max),
+      prepare_(std::move(prepare)),
+      publish_(std::move(publish)),
+      advanced_(runtime) {
   if (std::optional<State> stored = read(runtime.disk())) {
     newest_ = std::make_shared<State>(std::move(*stored));
     activate_layout(newest_->layout);
@@ -114,6 +119,7 @@ Task<> Copy::keep_saved() {
 }
 
 Task<bool> Copy::save(StatePtr state) {
+  co_await prepare_(state);
   try {
     co_await offload(runtime_, Priority::kFlush, [&disk = runtime_.disk(), state] {
       write_document(disk, kPath, kFormatVersion, to_stored(*state).view());

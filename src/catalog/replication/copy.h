@@ -22,8 +22,9 @@ class Copy {
   static std::optional<State> read(Disk& disk);
 
   // Reads the disk. `publish` is called with each state that the rest of the node may use. The file is
-  // written anew at `file_age_max`, in case it has been damaged.
-  Copy(Runtime& runtime, Duration file_age_max, std::function<void(StatePtr)> publish);
+  // written anew at `file_age_max`, in case it has been damaged. `prepare` comes before each write.
+  Copy(Runtime& runtime, Duration file_age_max, std::function<Task<>(StatePtr)> prepare,
+       std::function<void(StatePtr)> publish);
 
   const StatePtr& newest() const { return newest_; }
   // Notified when that changes.
@@ -56,6 +57,7 @@ class Copy {
 
   Runtime& runtime_;
   Duration file_age_max_;
+  std::function<Task<>(StatePtr)> prepare_;
   std::function<void(StatePtr)> publish_;
   StatePtr newest_ = std::make_shared<State>();
   std::deque<Bytes> recent_;  // The last changes before newest_.

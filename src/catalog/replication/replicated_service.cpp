@@ -5,7 +5,10 @@
 #include "catalog/access/visible.h"
 #include "catalog/replication/joining.h"
 #include "catalog/replication/loss_announcer.h"
+#include "catalog/replication/presence.h"
 #include "catalog/replication/receipts.h"
+#include "consensus/protocol.h"
+#include "partition/table/placement.h"
 
 namespace millrace::catalog {
 namespace {
@@ -73,7 +76,9 @@ ReplicatedService::ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceO
       options_(std::move(options)),
       upgrade_(std::move(upgrade)),
       changes_(runtime_),
-      copy_(runtime_, groups.options().file_age_max, [this](StatePtr state) { publish(std::move(state)); }),
+      copy_(runtime_, groups.options().file_age_max,
+            std::bind_front(&ReplicatedService::log_new_shards, this),
+            [this](StatePtr state) { publish(std::move(state)); }),
       tracker_(rpc, groups, copy_, options_.join,
                {.on_activated = [this] { publish(state_); },
                 .on_peer_left_behind =
@@ -112,6 +117,14 @@ void ReplicatedService::start(Observer observer) {
   handlers_.push_back(rpc_.serve<CollectReceipts>([this](Caller /*caller*/, CollectReceipts request) {
     return collect_receipts(router_, router_.table(request.table));
   }));
+  handlers_.push_back(
+      rpc_.serve<ReadName>([this](Caller, ReadName) -> Task<Address> { co_return rpc_.self(); }));
+  handlers_.push_back(rpc_.serve<HasLostNode>([this](Caller, HasLostNode request) -> Task<bool> {
+    if (!state_->find_node(request.node)) co_return false;  // A client may not have other addresses dialled.
+    if (rpc_.suspects(request.node)) co_return true;
+    co_return (co_await rpc_.call(rpc_.self(), consensus::HasLost{request.node}, Rpc::kSilenceMax))
+        .value_or(false);
+  }));
   serve<CheckMembers>();
   serve<Inquire>();
   serve<Found>();
@@ -137,6 +150,29 @@ void ReplicatedService::serve() {
       rpc_.serve<Request>([this](Caller, Request request) { return answer(std::move(request)); }));
 }
 
+// Of those that this node holds, in tables that it knows already. Returns whether there are any.
+bool ReplicatedService::note_new_shards(const State& next) {
+  bool has_any = false;
+  for (const auto& [name, table] : next.tables) {
+    partition::TablePtr known = find(state_->tables, name);
+    if (!known || known->id != table->id) known = find(state_->tables, table->id);
+    if (!known) continue;
+    for (size_t index = known->shards.size(); index < table->shards.size(); ++index) {
+      const partition::PartitionId shard = partition::shard_group(index);
+      if (!table->is_held_by(rpc_.self(), shard)) continue;
+      groups_.note_new(partition::group_id(table->id, shard));
+      has_any = true;
+    }
+  }
+  return has_any;
+}
+
+// After a restart with `next`, only the log could tell that they are new. A log that hangs must not stop the
+// node from following the catalog.
+Task<> ReplicatedService::log_new_shards(StatePtr next) {
+  if (note_new_shards(*next)) co_await groups_.sync_log(runtime_.now() + 1s);
+}
+
 void ReplicatedService::publish(StatePtr state) {
   if (options_.secured) {
     const auto secured = std::make_shared<State>(*state);
@@ -144,6 +180,7 @@ void ReplicatedService::publish(StatePtr state) {
     state = secured;
   }
   versions_.note(runtime_, state->version);
+  note_new_shards(*state);
   state_ = state;
   tracker_.follow(state);
   try {

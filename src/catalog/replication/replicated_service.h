@@ -79,6 +79,8 @@ class ReplicatedService final : public Service {
   consensus::Group* group() const { return keeper_ ? &keeper_->group() : nullptr; }
 
  private:
+  bool note_new_shards(const State& next);
+  Task<> log_new_shards(StatePtr next);
   void publish(StatePtr state);
   void hear(const Announcement& announcement);
   Task<> keep_in_touch();

@@ -146,6 +146,13 @@ GroupLog& SharedLog::group(GroupId id) {
   return found->second;
 }
 
+void SharedLog::note_new(GroupId id) {
+  const auto [found, added] = groups_.try_emplace(id);
+  if (!added) return;
+  found->second.set_lapse(0);
+  note_change(id, found->second);
+}
+
 void SharedLog::clear(GroupId id) {
   GroupLog& log = groups_.at(id);
   if (log.last_index() > 0) log.reset({});
@@ -240,6 +247,13 @@ void SharedLog::write() {
   urgent_ = false;
   writing_ = true;
   tasks_.spawn(run_write());
+}
+
+Task<> SharedLog::sync(Instant deadline) {
+  const uint64_t last = synced_sequence_ + (writing_ ? 1 : 0) + (changed_.empty() ? 0 : 1);
+  write();
+  while (synced_sequence_ < last && co_await written_.wait_until(deadline)) {
+  }
 }
 
 Task<> SharedLog::run_write() {

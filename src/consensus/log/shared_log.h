@@ -31,7 +31,7 @@ class SharedLog {
   // Made blank if it is new. The reference lasts until forget().
   GroupLog& group(GroupId id);
   // Likewise, for one that is known never to have been forgotten.
-  void note_new(GroupId id) { groups_.try_emplace(id); }
+  void note_new(GroupId id);
   const std::map<GroupId, GroupLog>& groups() const { return groups_; }
   // Forgets a group's entries, and keeps its ballot.
   void clear(GroupId id);
@@ -40,6 +40,8 @@ class SharedLog {
   // Notes that a group has something unwritten. write() then starts a write, now or soon.
   void note_change(GroupId id, const GroupLog& log);
   void write();
+  // Returns once the changes that were noted so far are synced, or at the deadline.
+  Task<> sync(Instant deadline);
   // How long the write in flight has taken so far.
   Duration write_delay() const { return writing_ ? runtime_.now() - write_started_at_ : Duration::zero(); }
   // How long the last write took. Zero once that is no longer news.

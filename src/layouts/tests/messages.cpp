@@ -5,6 +5,7 @@
 #include "backup/node/status_messages.h"
 #include "base/client_event.h"
 #include "catalog/protocol.h"
+#include "catalog/replication/presence.h"
 #include "catalog/replication/receipts.h"
 #include "consensus/envelope.h"
 #include "consensus/protocol.h"
@@ -40,6 +41,7 @@ namespace millrace::layouts {
 void add_messages(Description& description) {
   description.add_messages<audit::ListSegments, audit::AppendEvents, audit::ReadSegment>();
   description.add_messages<catalog::CollectReceipts, catalog::OfferUpdate, catalog::FetchPiece>();
+  description.add_messages<catalog::ReadName, catalog::HasLostNode>();
   description.add_messages<backup::SavePartition, backup::CheckRestored, backup::RestorePartition,
                            backup::NextStoreCall, backup::ReportBackup, backup::ListBackups>();
   description.add_messages<ClientEvent, partition::NoteRequest, partition::NoteCorrection>();

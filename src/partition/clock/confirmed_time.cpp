@@ -87,7 +87,8 @@ void SteadyTime::advance(const Moment& moment) {
   if (time == moment.cluster_time || is_contradicted) confirmed_at_ = moment.now;
   if (moment.now - confirmed_at_ >= kLeapBelievedAfter) time_ = {std::nullopt, moment.now};
   time_.advance(moment);
-  if (const std::optional<Timestamp> reached = time_.carried_to(moment.now)) note_boot_times(*reached, moment);
+  if (const std::optional<Timestamp> reached = time_.carried_to(moment.now))
+    note_boot_times(*reached, moment);
 }
 
 }  // namespace millrace::partition

@@ -89,10 +89,12 @@ std::optional<ClusterTime> NodeReports::weigh_clocks(Instant now, size_t clocks)
   return cluster;
 }
 
-std::map<uint64_t, Duration> NodeReports::times_since_boot(std::span<const Address> nodes, Instant now) const {
+std::map<uint64_t, Duration> NodeReports::times_since_boot(std::span<const Address> nodes,
+                                                           Instant now) const {
   std::map<uint64_t, Duration> times;
   for (const Address& node : nodes) {
-    if (const auto boot = boots_.find(node); boot != boots_.end()) times[boot->second.id] = now - boot->second.at;
+    if (const auto boot = boots_.find(node); boot != boots_.end())
+      times[boot->second.id] = now - boot->second.at;
   }
   return times;
 }

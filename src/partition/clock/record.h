@@ -103,7 +103,7 @@ struct ClockRecord {
   std::map<Timestamp, uint32_t> change_holds;
   std::optional<Timestamp> deleted_before;  // Just past the newest deleted record, if the cutoff is further.
   Duration set_back{};                      // With `believed_time`.
-  BootTimes boot_times;  // If the clock never rests.
+  BootTimes boot_times;                     // If the clock never rests.
 
   static ClockRecord from_saved(Bytes saved);
 

@@ -252,7 +252,7 @@ std::optional<Moment> ClockReplica::moment() const {
                 .catalog_is_confirmed = groups_.voters_current_at() >= term_->began_at,
                 .unchanged_before = term_->node_reports.unchanged_before(),
                 .without_late_records = term_->node_reports.without_late_records(),
- .times_since_boot = std::move(times_since_boot)};
+                .times_since_boot = std::move(times_since_boot)};
 }
 
 Task<std::optional<Moment>> ClockReplica::await_moment(std::shared_ptr<Term> term) {

@@ -97,7 +97,6 @@ void HostedTable::update(TablePtr table) {
     clock_replica_ = std::make_shared<ClockReplica>(groups_, router_, context_.group_commit, poll_, table);
   }
 
-  const size_t first_new_shard = std::exchange(has_been_updated_, true) ? shard_groups_.size() : SIZE_MAX;
   shard_groups_.resize(table->shards.size());
   for (uint32_t index = 0; std::shared_ptr<ShardGroup>& group : shard_groups_) {
     const PartitionId id = shard_group(index++);
@@ -106,7 +105,6 @@ void HostedTable::update(TablePtr table) {
     } else if (group) {
       group->follow_table(*table);
     } else {
-      if (shard_index(id) >= first_new_shard) groups_.note_new(group_id(table->id, id));
       group = std::make_shared<ShardGroup>(groups_, *table, id);
     }
   }

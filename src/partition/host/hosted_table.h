@@ -87,7 +87,6 @@ class HostedTable {
   std::shared_ptr<ClockReplica> clock_replica_;
   std::vector<std::shared_ptr<ShardGroup>> shard_groups_;
   std::pair<Instant, Timestamp> kept_from_{{}, kEndOfTime};  // With when that was asked for.
-  bool has_been_updated_ = false;
   bool rests_ = false;
   size_t dimension_bytes_ = SIZE_MAX;  // If it is a small dimension: about what it has, or more.
   std::vector<TablePtr> closing_tables_;

@@ -7,6 +7,7 @@
 
 #include "base/unexpected.h"
 #include "consensus/protocol.h"
+#include "partition/routing/inquiry.h"
 
 namespace millrace::partition {
 namespace {
@@ -14,8 +15,6 @@ namespace {
 // A call is slow after the first of these, and is then looked at again at the second.
 constexpr Duration kSlowCall = 100ms;
 constexpr Duration kLookAgainEvery = 200ms;
-// Time for a pong, before a witness is troubled, and again before it is asked anew.
-constexpr Duration kInquiryPause = 60ms;
 // Each costs a link for as long as a group is down.
 constexpr size_t kStrangersAskedMax = 6;
 
@@ -82,14 +81,7 @@ void Router::inquire_after(const TableDef& table, const Address& asked, Partitio
 }
 
 Task<> Router::inquire(Address node, Address witness) {
-  for (bool is_lost = false; !is_lost;) {
-    co_await sleep(runtime(), kInquiryPause);
-    if (!rpc_.doubts(node)) break;
-    const Result<bool> testimony = co_await rpc_.call(witness, consensus::HasLost{node}, Rpc::kSilenceMax);
-    if (!testimony) break;
-    is_lost = *testimony && rpc_.doubts(node);
-    if (is_lost) rpc_.give_up_on(node);
-  }
+  co_await give_up_if_lost(rpc_, node, std::move(witness), consensus::HasLost{node});
   inquired_after_.erase(node);
 }
 
