@@ -15,3 +15,4 @@
 - **Test.** `test_workers_that_divide_a_scan_do_not_count_on_the_same_room`, seen to fail; `test_millions_of_meters_at_one_instant`, which fails on 0.3.0; `test_a_window_of_millions_of_meters`, which need not; and `test_a_view_by_meter_under_steady_load`, with 5M meters, seen to fail.
 - **The rest.** Views borrowed room that uncounted buffers were using. Those are now measured and charged: see [the design](../memory-of-many.md). The steady load went from about 280 MiB with the program to between 223 and 245 in seven runs.
   That margin is too small to call it cured, since tables that grow within a step are still charged only afterwards. So it stays open, and its test may fail.
+  Eight later runs, on a busy machine, peaked at 208 to 238 MiB. No further fix was tried.
