@@ -5,4 +5,4 @@
 - **Cause.** Unknown. At a size that fits one core, finals come within 4.0 s.
 - **Fix.** None. What was run and tried is in [the table of reruns](../stalls-seen-once.md).
 - **Cost.** None.
-- **Test.** None, since it does not repeat.
+- **Test.** None. [With a disk to themselves](../late-finals-run-again.md), the hold keeps its limit and the resend takes 6.2 s.
