@@ -60,7 +60,8 @@ Task<bool> Backups::read_back(size_t at) {
   const auto answer = co_await attempt_sql(stage_, at, "SELECT meter, ts, load, version FROM restored");
   if (!answer) co_return false;
   stage_.check([&] {
-    stage_.model.readings.check_scan(rows_in(answer->batches), kBeginningOfTime, began_, restore_began_);
+    stage_.model.readings.check_scan(rows_in(answer->batches), kBeginningOfTime, began_, restore_began_,
+                                     ended_);
   });
   co_return true;
 }

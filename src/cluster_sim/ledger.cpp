@@ -215,7 +215,8 @@ void Ledger::on_refusal(const Key& key, State after, Moment sent_at) {
   withdraw(key, after);
 }
 
-void Ledger::check_scan(std::span<const Row> rows, Timestamp from, Moment began, Moment erased_by) {
+void Ledger::check_scan(std::span<const Row> rows, Timestamp from, Moment began, Moment erased_by,
+                        Moment copied_by) {
   std::set<Key> seen;
   for (const Row& row : rows) {
     const auto check = [&](bool holds, std::string_view fault) {
@@ -230,7 +231,7 @@ void Ledger::check_scan(std::span<const Row> rows, Timestamp from, Moment began,
     check(change != nullptr && change->value == row.value && row.key.time >= from,
           ", which it should not have");
     check(known_state(row.key, began) <= change->state, ", which was gone");
-    note_known(row.key, *change);
+    if (!only_copy_may_have(row, began, copied_by)) note_known(row.key, *change);
   }
   for (auto& [key, history] : std::ranges::subrange(keys_.lower_bound({from}), keys_.end())) {
     if (seen.contains(key) || may_have_vanished(key)) continue;
@@ -253,12 +254,18 @@ void Ledger::close() {
       // Whichever deletion was made, the last stands for it.
       if (!is_stored && change.state.is_deleted && change.tries > 0) timeline_.note_known(change);
       if (change.known_at != kNever) break;
+      if (change.tries > 0 && change.may_be_late && restated_.contains(key.time))
+        unrestated_[{key, change.state}] = change.sent_at;
       change.tries = 0;
     }
   }
 }
 
-void Ledger::rewind(Moment earliest) {
+void Ledger::rewind(Moment earliest, Moment latest) {
+  for (const auto& [key, state] : std::views::keys(unrestated_)) {
+    if (!state.is_deleted && only_copy_may_have({.key = key, .version = state.version}, earliest, latest))
+      find(key, state)->tries = 1;
+  }
   for (Change& change : keys_ | std::views::values | std::views::join) {
     if (change.known_at > earliest) static_cast<Timing&>(change) = {change.sent_at};
     if (change.promised_at > earliest) change.promised_at = kNever;
@@ -267,12 +274,20 @@ void Ledger::rewind(Moment earliest) {
 
 void Ledger::begin_restatement(TimeRange period) {
   restated_ = period;
+  restatement_ = {timeline_.now()};
   for (const auto& [key, history] : within(period)) {
     if (history.front().was_late) to_restate_.push_back(key);
   }
 }
 
+bool Ledger::only_copy_may_have(const Row& row, Moment began, Moment ended) const {
+  const auto sent = unrestated_.find({row.key, {row.version}});
+  return sent != unrestated_.end() && sent->second < std::min(ended, restatement_.known_at) &&
+         restatement_.sent_at < ended && began < restatement_.known_at;
+}
+
 void Ledger::end_restatement() {
+  timeline_.note_known(restatement_);
   for (const Key& key : std::exchange(to_restate_, {})) {
     if (!may_have_vanished(key)) note_known(key, keys_.at(key).front());
   }

@@ -66,15 +66,19 @@ class Ledger {
   // It was refused, because its time is closed.
   void on_refusal(const Key& key, State after, Moment sent_at);
   // Rows from `from` on, read by a query that began then. In a restored table, later erasures count too.
-  void check_scan(std::span<const Row> rows, Timestamp from, Moment began, Moment erased_by = {});
+  void check_scan(std::span<const Row> rows, Timestamp from, Moment began, Moment erased_by = {},
+                  Moment copied_by = {});
   // After a last scan, while nothing is being sent: what that did not find never happened.
   void close();
-  // For a table that goes back to a state since that moment.
-  void rewind(Moment earliest);
+  // For a table that goes back to a state between those moments.
+  void rewind(Moment earliest, Moment latest);
 
   // The late records of `period` may now move into the table. Those that are known to be late must.
   void begin_restatement(TimeRange period);
   void end_restatement();
+  // A restored table finishes the call that its backup met, as a new leader does. So it may save a late
+  // record that raced the call, though close() found that the original did not. The moments are the backup's.
+  bool only_copy_may_have(const Row& row, Moment began, Moment ended) const;
 
   State known_state(const Key& key, Moment at) const;
   // The first version of a record that has had an outcome, or that is known to be saved, near `time`.
@@ -105,7 +109,10 @@ class Ledger {
   std::array<std::map<Timestamp, const History*>, Scenario::kMetersMax> by_id_;
   std::set<Key> last_seen_;
   TimeRange restated_{kEndOfTime, kEndOfTime};
+  Timing restatement_;
   std::vector<Key> to_restate_;
+  std::map<std::pair<Key, State>, Moment>
+      unrestated_;  // Those that it might have saved, and when they were sent.
 };
 
 }  // namespace millrace::simulation

@@ -9,7 +9,7 @@ std::vector<Ledger*> Model::ledgers() {
 
 void Model::rewind(Moment earliest, Moment latest) {
   rewind_retention(earliest, latest);
-  for (Ledger* ledger : ledgers()) ledger->rewind(earliest);
+  for (Ledger* ledger : ledgers()) ledger->rewind(earliest, latest);
   for (Timing& replacement : std::views::values(replacements)) {
     if (replacement.known_at > earliest) replacement = {replacement.sent_at};
   }
