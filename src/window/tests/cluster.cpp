@@ -86,9 +86,12 @@ void Told::take(const Event& event, size_t key_count) {
   if (event.whole) window.rows.clear();
   for (const Event& part : std::exchange(parts, {})) {
     for (const std::string& line : lines_of(part.removed)) {
-      // One that got a closed window whole may have got it without the row already.
-      const bool was_there = window.rows.erase(key_of(line, key_count)) > 0;
-      EXPECT_TRUE(was_there || follows_whole);
+      // A closed window that was read may have had a later change already, which then comes once more.
+      const std::string key = key_of(line, key_count);
+      const bool was_there = window.rows.erase(key) > 0;
+      const bool is_repeat = window.removed_by_restatement.erase(key) > 0;
+      EXPECT_TRUE(was_there || follows_whole || is_repeat);
+      if (was_there && event.status == Status::kRestated) window.removed_by_restatement.insert(key);
     }
     for (const std::string& line : lines_of(part.rows)) window.rows[key_of(line, key_count)] = line;
   }

@@ -17,8 +17,9 @@ namespace millrace::window {
 struct Told {
   struct Window {
     Status status = Status::kProvisional;
-    std::map<std::string, std::string> rows;  // By key.
-    bool came_whole = false;                  // In its last message.
+    std::map<std::string, std::string> rows;       // By key.
+    bool came_whole = false;                       // In its last message.
+    std::set<std::string> removed_by_restatement;  // Keys.
     Lines lines() const;
   };
 
