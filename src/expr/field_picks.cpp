@@ -21,25 +21,6 @@ std::optional<std::string> plain_path(const std::string& list) {
   return path;
 }
 
-struct Picked {
-  uint32_t column;
-  std::string path;
-};
-
-std::optional<Picked> picked_field(const Expr& value) {
-  const bool by_list = value.is_call("#>") || value.is_call("#>>");
-  if (!by_list && !value.is_call("->") && !value.is_call("->>")) return std::nullopt;
-  const Expr& object = value.args[0];
-  const Expr& key = value.args[1];
-  if (key.type != kText || !key.value) return std::nullopt;
-  std::optional<Picked> picked = object.is_column() ? Picked{object.index} : picked_field(object);
-  const std::optional<std::string> steps =
-      by_list ? plain_path(*key.value) : format::to_json_string(*key.value);
-  if (!picked || !steps) return std::nullopt;
-  picked->path += *steps;
-  return picked;
-}
-
 // What `picking` gives, from the column that has the field's value.
 Expr from_value(const Expr& picking, uint32_t place) {
   return picking.type == kJsonb ? column(place, kJsonb) : call("#>>", {column(place, kJsonb), text("{}")});
@@ -47,7 +28,7 @@ Expr from_value(const Expr& picking, uint32_t place) {
 
 std::optional<Expr> number_apart(const Expr& value, const FieldPlacer& place) {
   if (!value.is_call("cast") || !is_number(value.type)) return std::nullopt;
-  const std::optional<Picked> picked = picked_field(value.args[0]);
+  const std::optional<PickedField> picked = picked_field(value.args[0]);
   if (!picked) return std::nullopt;
   const auto number = place(picked->column, {picked->path, FieldPick::Part::kNumber, value.type});
   const auto other = place(picked->column, {picked->path, FieldPick::Part::kOther, value.type});
@@ -62,10 +43,24 @@ std::optional<Expr> number_apart(const Expr& value, const FieldPlacer& place) {
 
 }  // namespace
 
+std::optional<PickedField> picked_field(const Expr& value) {
+  const bool by_list = value.is_call("#>") || value.is_call("#>>");
+  if (!by_list && !value.is_call("->") && !value.is_call("->>")) return std::nullopt;
+  const Expr& object = value.args[0];
+  const Expr& key = value.args[1];
+  if (key.type != kText || !key.value) return std::nullopt;
+  std::optional<PickedField> picked = object.is_column() ? PickedField{object.index} : picked_field(object);
+  const std::optional<std::string> steps =
+      by_list ? plain_path(*key.value) : format::to_json_string(*key.value);
+  if (!picked || !steps) return std::nullopt;
+  picked->path += *steps;
+  return picked;
+}
+
 Expr with_fields_apart(const Expr& value, const FieldPlacer& place) {
   return rewrite(value, [&](const Expr& node) -> std::optional<Expr> {
     if (std::optional<Expr> number = number_apart(node, place)) return number;
-    const std::optional<Picked> picked = picked_field(node);
+    const std::optional<PickedField> picked = picked_field(node);
     const std::optional<uint32_t> at = picked ? place(picked->column, {picked->path}) : std::nullopt;
     return at ? std::optional(from_value(node, *at)) : std::nullopt;
   });

@@ -9,6 +9,16 @@
 
 namespace millrace::expr {
 
+struct PickedField {
+  uint32_t column;
+  std::string path;  // As in FieldPick.
+
+  auto operator<=>(const PickedField&) const = default;
+};
+
+// Nothing unless `value` just picks a field of a column by constant names.
+std::optional<PickedField> picked_field(const Expr& value);
+
 // The number of the column that will hold this field of `column`. Nothing if there can be none.
 using FieldPlacer = std::function<std::optional<uint32_t>(uint32_t column, const FieldPick& pick)>;
 

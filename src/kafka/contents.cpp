@@ -18,7 +18,7 @@ void add_schemas_used(const MessageList& messages, Formats formats, std::set<uin
     add(messages[i].key.value_or(""));
 }
 
-std::string_view Contents::json_of(std::string_view bytes, Format format, const KeepsNull& keeps_null) {
+std::string_view Contents::json_of(std::string_view bytes, Format format, const Wanted& wanted) {
   const std::optional<Framed> framed = Framed::in(bytes);
   if (format == Format::kJson) return framed && !framed->body.empty() ? framed->body : bytes;
   if (!framed)
@@ -26,7 +26,7 @@ std::string_view Contents::json_of(std::string_view bytes, Format format, const 
   const Result<SchemaPtr>& schema = schemas_.at(framed->schema);
   if (!schema) throw Error(schema.error());
   json_.truncate(0);
-  (*schema)->print_json(framed->body, json_, keeps_null);
+  (*schema)->print_json(framed->body, json_, wanted);
   return json_.view();
 }
 

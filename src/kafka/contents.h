@@ -30,15 +30,15 @@ class Contents {
       : formats_(formats), schemas_(std::move(schemas)) {}
 
   // JSON as it was sent is not checked.
-  std::string_view json_of(std::string_view value, const KeepsNull& keeps_null = {}) {
-    return json_of(value, formats_.value, keeps_null);
+  std::string_view json_of(std::string_view value, const Wanted& wanted = {}) {
+    return json_of(value, formats_.value, wanted);
   }
   std::string_view text_of(std::string_view key);
   // For a value that could not be read: the form in which it is set aside.
   std::string raw_form_of(std::string_view value) const;
 
  private:
-  std::string_view json_of(std::string_view bytes, Format format, const KeepsNull& keeps_null);
+  std::string_view json_of(std::string_view bytes, Format format, const Wanted& wanted);
 
   Formats formats_;
   Schemas schemas_;

@@ -32,7 +32,7 @@ class Decoder {
   void add(const Message& message) {
     std::string_view json;
     try {
-      json = contents_.json_of(message.value, keeps_null_);
+      json = contents_.json_of(message.value, wanted_);
     } catch (const Error& error) {
       return reject(message, error.message());
     }
@@ -139,7 +139,7 @@ class Decoder {
 
   Contents& contents_;
   format::ReadOptions options_;
-  KeepsNull keeps_null_ = nulls_with_columns(options_);
+  Wanted wanted_{nulls_with_columns(options_)};
   size_t bytes_max_;
   Buffer lines_;
   std::vector<int64_t> offsets_;  // Of those.

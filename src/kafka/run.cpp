@@ -21,15 +21,15 @@ Run::Run(format::ReadOptions options, int64_t first_offset)
       first_offset_(first_offset) {}
 
 MessageList Run::add(const MessageList& messages, Contents& contents) {
-  const KeepsNull keeps_null = nulls_with_columns(options_);
+  const Wanted wanted{nulls_with_columns(options_)};
   MessageList alone;
   Buffer lines;
   for (size_t i = 0; i < messages.size(); ++i) {
     const Message message = messages[i];
     std::vector<std::string_view> records;
     try {
-      records = records_in(
-          format::trim(format::without_byte_order_marks(contents.json_of(message.value, keeps_null))));
+      records =
+          records_in(format::trim(format::without_byte_order_marks(contents.json_of(message.value, wanted))));
     } catch (const Error&) {
       records.clear();  // Read alone, it gets its cause.
     }

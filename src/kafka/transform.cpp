@@ -69,9 +69,9 @@ class Transformer {
   }
 
  private:
-  std::string jsonb_of(const Message& message) {
-    return format::normalize_loaded_jsonb(format::without_byte_order_marks(contents_.json_of(message.value)),
-                                          true);
+  std::string jsonb_of(const Message& message, const Wanted& wanted = {}) {
+    const std::string_view json = contents_.json_of(message.value, wanted);
+    return format::normalize_loaded_jsonb(format::without_byte_order_marks(json), true);
   }
 
   void add_row(const Message& message, BatchBuilder& rows) {
@@ -81,7 +81,7 @@ class Transformer {
     };
     if (select_.uses(kKey))
       message.key ? add_string(kKey, contents_.text_of(*message.key)) : rows[kKey].add_null();
-    if (select_.uses(kValue)) add_string(kValue, jsonb_of(message));
+    if (select_.uses(kValue)) add_string(kValue, jsonb_of(message, wanted_));
     if (select_.uses(kHeaders))
       add_string(kHeaders, message.headers.empty() ? "{}" : format::normalize_jsonb(message.headers));
     if (const std::optional<int64_t> micros = micros_of(message); select_.uses(kTimestamp))
@@ -139,6 +139,7 @@ class Transformer {
   Contents& contents_;
   const query::Transform& select_;
   const std::shared_ptr<query::QueryPool>& pool_;
+  Wanted wanted_{.is_used = [this](std::string_view path) { return select_.uses(kValue, path); }};
   size_t bytes_max_;
   size_t bytes_ = 0;  // Of the rows that are being made.
   std::optional<BatchBuilder> records_;

@@ -3,7 +3,7 @@
 import json
 from collections.abc import Iterator
 from contextlib import closing
-from datetime import date, time, timedelta, timezone
+from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
@@ -13,7 +13,6 @@ import pytest
 
 from harness.broker import Broker
 from harness.cluster import Cluster, eventually
-from harness.known import known_issue, where_it_shows
 from harness.meters import START, at, reading
 from harness.registry import Registry, framed
 from harness.topics import Topic, readers_started
@@ -322,17 +321,42 @@ def test_the_highest_version_wins(shared_cluster: Cluster, topic: Topic, transfo
                                           AND object = '{topic.table}' AND detail LIKE 'subscription %'"""))
 
 
-@known_issue("avro-1: one bad value makes a message invalid, though the transform ignores its field")
-def test_a_bad_avro_value_that_the_transform_ignores_does_no_harm(topic: Topic, registry: Registry) -> None:
-    encode = registry.avro(record(meter="long", ts=MILLIS, street="string"))
-    good, bad = (encode({"meter": meter, "ts": START, "street": "Ring"}) for meter in (1, 2))
-    send(topic, good, bad.replace(b"Ring", "Süd ".encode("latin-1")))
-    subscribe(topic, registry, transform="""SELECT (value->>'meter')::bigint AS meter,
-                                            (value->>'ts')::timestamptz AS ts FROM message""")
-    saved = rows(topic, 2, "meter")
-    assert (1,) in saved
-    with where_it_shows():
-        assert (2,) in saved, causes(topic)
+@pytest.mark.parametrize("note, saved", [
+    ("value#>>'{site,town}'", [0, 1, 2, 3, 4]), ("value->'site'->>'street'", [0, 2, 3, 4]),
+    ("i->>'checked'", [0, 1, 3, 4]), ("i::text", [0, 1, 3, 4]), ("value->'tags'->>'b'", [0, 1, 2, 3]),
+    ("value->'site'->>(i->>'part')", [0, 2, 3, 4]), ("value::text", [0])])
+def test_a_bad_avro_value_does_harm_only_if_the_transform_uses_it(topic: Topic, registry: Registry, note: str,
+                                                                  saved: list[int]) -> None:
+    items = {"type": "array", "items": record("Item", ts=MILLIS, part="string", checked=MILLIS)}
+    encode = registry.avro(record(site=record("Site", street="string", town="string"), items=items,
+                                  tags={"type": "map", "values": "string"}, meter="long"))
+
+    def message(meter: int, **tags: str) -> bytes:
+        item = {"ts": START, "part": "street", "checked": datetime.fromtimestamp(0, timezone.utc)}
+        return encode({"site": {"street": "Ring", "town": "Ulm"}, "items": [item], "tags": tags,
+                       "meter": meter})
+
+    send(topic, message(0), message(1).replace(b"Ring", "Süd ".encode("latin-1")),
+         message(2).replace(b"street\0", b"street" + b"\xfe" * 8 + b"\x7f"),
+         message(3, a="\0"), message(4, name="").replace(b"name", b"\xff" * 4))
+    subscribe(topic, registry, transform=f"""SELECT (value->>'meter')::bigint AS meter, {note} AS note,
+        (i->>'ts')::timestamptz AS ts FROM message, jsonb_array_elements(value->'items') items(i)""")
+    assert rows(topic, 5, "meter") == [(meter,) for meter in saved]
+    assert len(causes(topic)) == 5 - len(saved)
+
+
+def test_a_bad_protobuf_value_does_harm_only_if_the_transform_uses_it(topic: Topic, registry: Registry,
+                                                                      tmp_path: Path) -> None:
+    encode = registry.protobuf(tmp_path, {"reading.proto": """syntax = "proto3";
+        import "google/protobuf/timestamp.proto";
+        message Reading { int64 meter = 1; google.protobuf.Timestamp checked = 2; string street = 3;
+                          map<string, string> tags = 4; }"""}, "Reading")
+    send(topic, encode(f"meter: 1 checked {{ seconds: {2**50} }}"), encode(r'meter: 2 street: "\0"'),
+         encode(r'meter: 3 tags { key: "a" value: "\0" }'))
+    subscribe(topic, registry, format="protobuf", transform=f"""SELECT (value->>'meter')::bigint AS meter,
+        '{at(0)}'::timestamptz AS ts, value->'tags' AS extra FROM message""")
+    assert rows(topic, 3, "meter") == [(1,), (2,)]
+    assert len(causes(topic)) == 1
 
 
 def test_a_bad_avro_value_within_a_filtered_object_is_not_dropped(topic: Topic, registry: Registry) -> None:

@@ -85,8 +85,8 @@ void note_logical_type(Json json, AvroType& type) {
 
 class Printer {
  public:
-  Printer(std::string_view body, Buffer& out, const KeepsNull& keeps_null)
-      : in_(body), out_(out), start_(out.size()), keeps_null_(keeps_null) {}
+  Printer(std::string_view body, Buffer& out, const Wanted& wanted)
+      : in_(body), out_(out), start_(out.size()), keeps_null_(wanted.keeps_null), path_(out, wanted) {}
 
   void print_whole(const AvroType& type) {
     print(type, 0);
@@ -102,16 +102,16 @@ class Printer {
         return print_boolean();
       case Kind::kInt:
       case Kind::kLong:
-        return print_integer(type);
+        return path_.print_or("null", [&] { print_integer(type); });
       case Kind::kFloat:
         return print_float(out_, take<float>());
       case Kind::kDouble:
         return print_float(out_, take<double>());
       case Kind::kString:
-        return print_text(out_, in_.take(in_.take_zigzag()));
+        return print_string();
       case Kind::kBytes:
       case Kind::kFixed:
-        return print_binary(type);
+        return path_.print_or("null", [&] { print_binary(type); });
       case Kind::kEnum:
         return out_.append(take_part(type).lead);
       case Kind::kRecord:
@@ -141,6 +141,10 @@ class Printer {
 
   const AvroType* chosen(const AvroType* type) {
     return type->kind == Kind::kUnion ? take_part(*type).type : type;
+  }
+
+  void print_string() {
+    path_.print_or(R"("")", [&] { print_text(out_, in_.take(in_.take_zigzag())); });
   }
 
   void print_boolean() {
@@ -183,9 +187,16 @@ class Printer {
       if (depth == 1 && type.kind == Kind::kNull && !(keeps_null_ && keeps_null_(name))) continue;
       if (!std::exchange(is_first, false)) out_.put(',');
       out_.append(lead);
-      print(type, depth);
+      path_.in_member(out_.size() - lead.size(), [&] { print(type, depth); });
     }
     out_.put('}');
+  }
+
+  void print_member(const AvroType& type, size_t depth) {
+    const size_t name_at = out_.size();
+    print_string();
+    out_.put(':');
+    path_.in_member(name_at, [&] { print(type, depth); });
   }
 
   void print_items(const AvroType& type, size_t depth) {
@@ -196,11 +207,7 @@ class Printer {
       if (count < 0) in_.take_zigzag();  // The size of the block.
       for (uint64_t left = count < 0 ? -static_cast<uint64_t>(count) : count; left > 0; --left) {
         if (!std::exchange(is_first, false)) out_.put(',');
-        if (is_map) {
-          print_text(out_, in_.take(in_.take_zigzag()));
-          out_.put(':');
-        }
-        print(*type.parts[0].type, depth);
+        is_map ? print_member(*type.parts[0].type, depth) : print(*type.parts[0].type, depth);
       }
     }
     out_.put(is_map ? '}' : ']');
@@ -210,6 +217,7 @@ class Printer {
   Buffer& out_;
   size_t start_;
   const KeepsNull& keeps_null_;
+  FieldPath path_;
 };
 
 class AvroSchema final : public MessageSchema {
@@ -223,13 +231,13 @@ class AvroSchema final : public MessageSchema {
     named_.clear();
   }
 
-  void print_json(std::string_view body, Buffer& out, const KeepsNull& keeps_null) const override {
+  void print_json(std::string_view body, Buffer& out, const Wanted& wanted) const override {
     // Confluent's serializers write these without their length.
     if (root_->kind == Kind::kBytes) {
       if (body.size() > kMessageJsonBytesMax / 2) throw_past_limit(0);
       return root_->scale ? print_decimal(out, body, *root_->scale) : print_bytes(out, body);
     }
-    Printer(body, out, keeps_null).print_whole(*root_);
+    Printer(body, out, wanted).print_whole(*root_);
   }
 
  private:

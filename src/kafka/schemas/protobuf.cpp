@@ -112,7 +112,7 @@ class ParsedFiles final : public proto::compiler::SourceTreeDescriptorDatabase {
 
 class Printer {
  public:
-  explicit Printer(Buffer& out) : out_(out), start_(out.size()) {}
+  Printer(Buffer& out, const Wanted& wanted) : out_(out), start_(out.size()), path_(out, wanted) {}
 
   void print(const proto::Message& message, size_t depth) {
     const proto::Reflection& values = *message.GetReflection();
@@ -124,10 +124,13 @@ class Printer {
     bool is_first = true;
     const auto add = [&](const ProtoField& field, const std::string& name) {
       out_.append(std::exchange(is_first, false) ? "\"" : ",\"");
+      const size_t name_at = out_.size() - 1;
       out_.append(name);
       out_.append("\":");
-      field.is_repeated() ? print_items(message, field, depth + 1)
-                          : print_value(message, field, {}, depth + 1);
+      path_.in_member(name_at, [&] {
+        field.is_repeated() ? print_items(message, field, depth + 1)
+                            : print_value(message, field, {}, depth + 1);
+      });
     };
     out_.put('{');
     for (int i = 0; i < type.field_count(); ++i) {
@@ -227,7 +230,7 @@ class Printer {
     print_value(entry, key, {}, depth);
     out_.append(quote);
     out_.put(':');
-    print_value(entry, *entry.GetDescriptor()->map_value(), {}, depth);
+    path_.in_member(begin, [&] { print_value(entry, *entry.GetDescriptor()->map_value(), {}, depth); });
     return std::string(out_.view().substr(begin));
   }
 
@@ -267,18 +270,23 @@ class Printer {
         break;
       }
       case ProtoField::CPPTYPE_STRING:
-        (field.type() == ProtoField::TYPE_BYTES ? print_bytes : print_text)(
-            out_, get(&Reflection::GetString, &Reflection::GetRepeatedString));
+        path_.print_or(R"("")", [&] {
+          (field.type() == ProtoField::TYPE_BYTES ? print_bytes : print_text)(
+              out_, get(&Reflection::GetString, &Reflection::GetRepeatedString));
+        });
         break;
       case ProtoField::CPPTYPE_MESSAGE:
-        print(item ? values.GetRepeatedMessage(message, &field, *item) : values.GetMessage(message, &field),
-              depth);
+        path_.print_or("null", [&] {
+          print(item ? values.GetRepeatedMessage(message, &field, *item) : values.GetMessage(message, &field),
+                depth);
+        });
     }
     check_limits(out_, start_, depth);
   }
 
   Buffer& out_;
   size_t start_;
+  FieldPath path_;
 };
 
 class ProtobufSchema final : public MessageSchema {
@@ -289,7 +297,7 @@ class ProtobufSchema final : public MessageSchema {
     if (file_ == nullptr) throw Error(sqlstate::kInvalidText, "{}", files_.first_error());
   }
 
-  void print_json(std::string_view body, Buffer& out, const KeepsNull& /*keeps_null*/) const override {
+  void print_json(std::string_view body, Buffer& out, const Wanted& wanted) const override {
     // Parsed, two bytes can become a whole object.
     if (body.size() > kBodyBytesMax)
       throw Error(sqlstate::kLimitExceeded, "a Protobuf message can have at most {} MiB",
@@ -305,7 +313,7 @@ class ProtobufSchema final : public MessageSchema {
     stream.SetExtensionRegistry(&pool_, &factory_);
     if (!message.MergePartialFromCodedStream(&stream) || !stream.ConsumedEntireMessage())
       throw_malformed("it is not a " + type->full_name());
-    Printer(out).print(message, 0);
+    Printer(out, wanted).print(message, 0);
   }
 
  private:

@@ -16,7 +16,7 @@ constexpr int64_t kSchemaNotFound = 40403;
 // A JSON Schema only says which messages are valid, and the table decides that here.
 class JsonSchema final : public MessageSchema {
  public:
-  void print_json(std::string_view body, Buffer& out, const KeepsNull& /*keeps_null*/) const override {
+  void print_json(std::string_view body, Buffer& out, const Wanted& /*wanted*/) const override {
     out.append(body);
   }
 };

@@ -22,6 +22,14 @@ inline constexpr size_t kNestingMax = 32;
 // optional one should need no column until it is used. If it is empty, none is.
 using KeepsNull = std::function<bool(std::string_view field)>;
 
+// What is wanted of a message.
+struct Wanted {
+  KeepsNull keeps_null;
+  // If given, a value that JSON cannot hold is an error only at a path for which this is true. The path is as
+  // in FieldPick, and passes through arrays.
+  std::function<bool(std::string_view path)> is_used;
+};
+
 // Immutable, and safe on any thread.
 class MessageSchema {
  public:
@@ -29,7 +37,7 @@ class MessageSchema {
 
   // Appends one line of JSON, without its end. `body` is what follows the schema's id. If it throws, it may
   // have appended a part.
-  virtual void print_json(std::string_view body, Buffer& out, const KeepsNull& keeps_null) const = 0;
+  virtual void print_json(std::string_view body, Buffer& out, const Wanted& wanted) const = 0;
 };
 
 using SchemaPtr = std::shared_ptr<const MessageSchema>;

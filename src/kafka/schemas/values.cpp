@@ -28,7 +28,7 @@ void print_quoted_if(bool is_quoted, Buffer& out, const auto& print) {
 }  // namespace
 
 void throw_malformed(std::string_view what) {
-  throw Error("22P03", "the message does not fit its schema: {}", what);
+  throw Error(kMalformed, "the message does not fit its schema: {}", what);
 }
 
 void throw_past_limit(size_t depth) {

@@ -5,6 +5,7 @@
 
 namespace millrace::kafka {
 
+inline constexpr std::string_view kMalformed = "22P03";
 [[noreturn]] void throw_malformed(std::string_view what);
 
 // Reads no byte beyond the end.
@@ -41,6 +42,41 @@ class BinaryInput {
 inline void check_limits(const Buffer& out, size_t start, size_t depth) {
   if (depth > kNestingMax || out.size() - start > kMessageJsonBytesMax) throw_past_limit(depth);
 }
+
+// Follows a printer through a message, and spares it the bad values that nobody uses.
+class FieldPath {
+ public:
+  FieldPath(Buffer& out, const Wanted& wanted) : out_(out), wanted_(wanted) {}
+
+  // `print` gives the value of the member whose name and colon have been printed from `name_at` on.
+  void in_member(size_t name_at, const auto& print) {
+    if (!wanted_.is_used) return print();
+    const size_t outer = path_.size();
+    path_ += out_.view().substr(name_at, out_.size() - 1 - name_at);
+    print();
+    path_.resize(outer);
+  }
+
+  // `print` must have read all of a bad value when it throws.
+  void print_or(std::string_view stand_in, const auto& print) {
+    if (!wanted_.is_used) return print();
+    const size_t begin = out_.size();
+    const size_t length = path_.size();
+    try {
+      print();
+    } catch (const Error& error) {
+      path_.resize(length);
+      if (error.is(kMalformed) || error.is(sqlstate::kLimitExceeded) || wanted_.is_used(path_)) throw;
+      out_.truncate(begin);
+      out_.append(stand_in);
+    }
+  }
+
+ private:
+  Buffer& out_;
+  const Wanted& wanted_;
+  std::string path_;
+};
 
 // These append JSON that a column of the matching type takes.
 void print_text(Buffer& out, std::string_view text);

@@ -48,6 +48,50 @@ bool works_row_by_row(const Op& op) {
          std::holds_alternative<Unnest>(op);
 }
 
+// Follows the input's fields through `ops`. One whose path ends in a dot is used, but not what lies in it.
+std::set<expr::PickedField> fields_used_by(std::span<const Op> ops, std::vector<Type> types) {
+  using Origin = std::optional<expr::PickedField>;
+  std::set<expr::PickedField> used;
+  std::vector<Origin> origins(types.size());  // By column.
+  for (uint32_t column = 0; column < types.size(); ++column) origins[column].emplace(column);
+  const auto origin_of = [&](const Expr& value) -> Origin {
+    const Origin picked = value.is_column() ? expr::PickedField{value.index} : expr::picked_field(value);
+    Origin origin = picked ? origins[picked->column] : std::nullopt;
+    if (origin) origin->path += picked->path;
+    return origin;
+  };
+  const auto use = [&](const Expr& value) {
+    expr::rewrite(value, [&](const Expr& node) {
+      const Origin origin = origin_of(node);
+      if (origin) used.insert(*origin);
+      return origin ? std::optional(node) : std::nullopt;
+    });
+  };
+  const auto pass_on = [&](const Expr& value, bool is_intact) {
+    Origin origin = is_intact && value.type == expr::kJsonb ? origin_of(value) : std::nullopt;
+    origin ? void(used.insert({origin->column, origin->path + '.'})) : use(value);
+    return origin;
+  };
+  for (const Op& op : ops) {
+    if (const auto* project = std::get_if<Project>(&op)) {
+      std::vector<Origin> made;
+      made.reserve(project->values.size());
+      for (const Expr& value : project->values) made.push_back(pass_on(value, true));
+      origins = std::move(made);
+    } else if (const auto* unnest = std::get_if<Unnest>(&op)) {
+      origins.push_back(pass_on(unnest->container, !unnest->of_object && !unnest->as_text));
+    } else {
+      use(std::get<Filter>(op).condition);
+    }
+    types = types_after(op, std::move(types));
+    origins.resize(types.size());
+  }
+  for (const Origin& stored : origins) {
+    if (stored) used.insert(*stored);
+  }
+  return used;
+}
+
 void check_not_null(const Batch& records, const Schema& table) {
   for (size_t i = 0; i < table.size(); ++i) {
     if (table[i].not_null && records.columns[i].nulls.view().contains('\1'))
@@ -95,6 +139,13 @@ Transform::Transform(std::string_view select, const std::string& input_name, con
     if (makes_new_columns(op)) break;
   }
   for (uint32_t column = 0; column < input.size(); ++column) used_.push_back(used.contains(column));
+  fields_used_ = fields_used_by(ops_, types_of(input));
+}
+
+bool Transform::uses(uint32_t column, std::string_view path) const {
+  return std::ranges::any_of(fields_used_, [&](const expr::PickedField& field) {
+    return field.column == column && (path.starts_with(field.path) || field.path.starts_with(path));
+  });
 }
 
 std::vector<Batch> Transform::apply(Batch rows, const std::shared_ptr<QueryPool>& pool) const {

@@ -1,6 +1,9 @@
 // A SELECT that makes a table's records of rows that come from outside.
 #pragma once
 
+#include <set>
+
+#include "expr/field_picks.h"
 #include "partition/table/table.h"
 #include "query/exec/core/memory.h"
 #include "query/plan/op.h"
@@ -18,6 +21,8 @@ class Transform {
 
   // The values of other input columns make no difference.
   bool uses(uint32_t column) const { return used_[column]; }
+  // Likewise for what lies at a path in a jsonb column. That is as in FieldPick, and passes through arrays.
+  bool uses(uint32_t column, std::string_view path) const;
 
   // The records, with all of the table's columns. Throws what any row causes, which is format::MissingZone if
   // an event time needs a zone and there is none; and kLimitExceeded if they take too much memory or work.
@@ -27,6 +32,7 @@ class Transform {
   Schema table_;
   std::vector<Op> ops_;
   std::vector<bool> used_;
+  std::set<expr::PickedField> fields_used_;
 };
 
 }  // namespace millrace::query
