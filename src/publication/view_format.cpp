@@ -51,9 +51,15 @@ void ViewFormat::write_key(Buffer& out, std::string_view bounds, const Batch& ro
 }
 
 std::string ViewFormat::key_of_no_row(Timestamp time) const {
-  std::string key = '{' + bounds_of({time, time});
-  for (const KeyPart& part : key_) key += part.prefix + "null";
-  return key + '}';
+  Buffer group;
+  for (const KeyPart& part : key_) {
+    const Type type = view_->columns[part.column].type;
+    Column zero = Column::all_null(type, 1);
+    zero.nulls = {};
+    group.append(part.prefix);
+    type == expr::kNumeric || type == expr::kJsonb ? group.put('0') : part.writer.write(group, zero, 0);
+  }
+  return fmt::format("{{{}{}}}", bounds_of({time, time}), group.view());
 }
 
 std::string json_array_of(std::span<const std::string> texts) {

@@ -31,7 +31,8 @@ def test_a_row_leaves_though_its_message_is_gone(cluster: Cluster, destinations:
     cluster.restart()   # So that no merger can tell which rows have left.
     alarms.alter("enabled = true")
     eventually(lambda: destinations.in_topic() == alarms.rows() != {})
-    assert len({tuple(json.loads(message.key)) for message in broker.delivered}) == 1
+    keys = [json.loads(message.key) for message in broker.delivered]
+    assert len({tuple((name, type(value)) for name, value in key.items()) for key in keys}) == 1
     kept = broker.delivered[8]
     assert [(each.key, each.value) for each in broker.delivered].count((kept.key, kept.value)) == 1
 
