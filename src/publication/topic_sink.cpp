@@ -13,6 +13,9 @@ namespace {
 // The producer takes several times the text of a batch, so that follows the room.
 constexpr size_t kBatchBytesMin = size_t{16} << 10;
 constexpr size_t kBatchBytesMax = size_t{1} << 20;
+constexpr size_t kIndexBytesMin = size_t{64} << 10;
+// The index serves only readings that follow each other, since a topic may be made again.
+constexpr Duration kIndexKeptFor = 30s;
 
 // What kOriginHeader says. `last_end` never falls along a partition, so it shows how far back to read.
 struct Origin {
@@ -72,6 +75,7 @@ TopicSink::TopicSink(Runtime& runtime, std::unique_ptr<Topic> topic, Options opt
       room_(std::move(options.room)),
       batch_bytes_(std::clamp(room_.bytes / 2, kBatchBytesMin, kBatchBytesMax)),
       recent_(make_known({})),
+      index_(std::max(room_.bytes, kIndexBytesMin), runtime.memory()),
       committed_(runtime),
       charge_(runtime.memory()) {}
 
@@ -251,37 +255,43 @@ Task<TopicSink::Known> TopicSink::read_back(TimeRange ends, std::set<Timestamp>*
       std::ranges::any_of(partitions, [](TopicReader::Offsets each) { return each.first > 0; });
   const std::shared_ptr<SentRows> sent = make_known(ends, is_cut).rows;
   Known known{sent};
+  if (runtime_.now() - read_back_at_ > kIndexKeptFor) index_.clear();
   for (int32_t partition = 0; partition < std::ssize(partitions); ++partition) {
     TopicReader::Offsets left = partitions[partition];
     known.first_offsets.push_back(left.first);
     std::optional<Timestamp> lost_through;
     if (left.first == 0) lost_through = kBeginningOfTime;
     for (left.first = co_await find_start(*reader, partition, left, ends.begin); left.first < left.end;) {
+      if (lost_through) left.first = index_.next_wanted(partition, left.first, sent->known());
+      if (left.first >= left.end) break;
       TopicReader::Fetched fetched = co_await reader->read(partition, left);
       observer_.note_answer(0);
       runtime_.metrics()["publication_read_back_messages_total"] += std::ssize(fetched.messages);
-      left.first = fetched.next;
+      const TopicReader::Offsets stretch{std::exchange(left.first, fetched.next), fetched.next};
       for (size_t i = 0; i < fetched.messages.size() && !lost_through; ++i) {
         if (const auto origin = Origin::parse(fetched.messages[i].origin, id_))
           lost_through = origin->last_end;
       }
-      std::set<Timestamp> seen = co_await offload(
+      const std::set<Timestamp> seen = co_await offload(
           runtime_, Priority::kRevision, [sent, id = id_, ends, messages = std::move(fetched.messages)] {
             std::set<Timestamp> seen;
             for (const auto& [message, header] : messages) {
               const std::optional<Origin> origin = Origin::parse(header, id);
-              if (!origin || !ends.contains(origin->end)) continue;
-              sent->recall(origin->end, message);
+              if (!origin) continue;
+              if (ends.contains(origin->end)) sent->recall(origin->end, message);
               seen.insert(origin->end);
             }
             return seen;
           });
-      if (found != nullptr) found->merge(seen);
+      index_.note(partition, stretch, seen);
+      if (found != nullptr) found->insert(seen.lower_bound(ends.begin), seen.lower_bound(ends.end));
     }
     known.lost_through = std::max(known.lost_through, lost_through.value_or(kEndOfTime));
   }
   co_await offload(runtime_, Priority::kRevision, [sent] { sent->end_recall(); });
   known.ends = sent->known();
+  read_back_at_ = runtime_.now();
+  if (known.ends == ends) index_.clear();  // No reading need follow.
   co_return known;
 }
 

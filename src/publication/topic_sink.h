@@ -3,6 +3,7 @@
 
 #include "publication/sent_rows.h"
 #include "publication/sink.h"
+#include "publication/topic_index.h"
 
 namespace millrace::publication {
 
@@ -59,6 +60,8 @@ class TopicSink final : public Sink {
   Known older_;     // Some before those.
   Known prepared_;  // To replace `older_`. It has no rows while it is being read.
   Known* current_ = nullptr;
+  TopicIndex index_;
+  Instant read_back_at_;                      // When the last reading ended.
   std::shared_ptr<Replacement> replacement_;  // While a window comes whole.
   Timestamp last_end_;                        // The topic has no message of a later window.
   std::vector<MessageRun> unwritten_;

@@ -1,0 +1,49 @@
+#include "publication/topic_sink.h"
+
+#include <gtest/gtest.h>
+
+#include "sim_runtime/world.h"
+
+namespace millrace::publication {
+namespace {
+
+constexpr int64_t kWindows = 100;
+constexpr int64_t kRows = 200;
+
+// It has all rows of the windows that end at 1 to kWindows microseconds.
+struct FullTopic final : Topic, TopicReader, Sink::Observer {
+  Task<> fence() override { co_return; }
+  Task<> write(std::vector<MessageRun> /*runs*/) override { co_return; }
+  Task<> commit() override { co_return; }
+  Task<std::unique_ptr<TopicReader>> open_reader() override { co_return std::make_unique<FullTopic>(); }
+  Task<std::vector<Offsets>> offsets() override { co_return std::vector{Offsets{0, kWindows * kRows}}; }
+  Task<Fetched> read(int32_t /*partition*/, Offsets offsets) override {
+    Fetched fetched{.next = offsets.first};
+    for (; fetched.next < std::min(offsets.end, offsets.first + 100); ++fetched.next) {
+      fetched.messages.push_back(
+          {{std::to_string(fetched.next), "row"}, fmt::format("p {0} {0}", 1 + fetched.next / kRows)});
+    }
+    co_return fetched;
+  }
+  void note_answer(uint64_t /*rows*/) override {}
+  void note_error(const Error& error) override { ADD_FAILURE() << error.message(); }
+};
+
+TEST(TopicSink, ALongRestatementReadsTheTopicOnlyAFewTimes) {
+  sim::World world(1);
+  sim::Machine& machine = world.add_node("n:1");
+  machine.start();
+  Runtime& runtime = machine.runtime();
+  const Room room{100, std::make_shared<SpillSpace>(runtime.disk(), runtime.metrics())};
+  FullTopic observer;
+  TopicSink sink(runtime, std::make_unique<FullTopic>(), {"p", true, room}, observer);
+  world.run(sink.open(timestamp(kWindows)));
+  for (int64_t end = 1; end <= kWindows; ++end) {
+    const TimeRange ends{timestamp(end), timestamp(end + 1)};
+    ASSERT_EQ(world.run(sink.clear(ends, {})), std::set{timestamp(end)});
+  }
+  EXPECT_LT(runtime.metrics()["publication_read_back_messages_total"], 4 * kWindows * kRows);
+}
+
+}  // namespace
+}  // namespace millrace::publication
