@@ -40,8 +40,6 @@ Undoing leads-11 was not caught in 20 such seeds, nor record-16 in 120, nor perh
 
 ## What it excuses
 
-- A publication sent four windows a second on links of 20 ms, so a change that waited behind a restatement of 165 windows missed its minute. Subscribers are told of a period instead. Wild runs with erasures or dimensions give destinations 180 s.
-- A change holds no records that are past the retention already. So a plain view's window can expire a second after an erasure or a late record reached it, and its destination never hears. The check asks only for changes that came before the window was due.
 - `VACUUM` took over a minute, since savers rest three times as long as they work, and each later `VACUUM` puts off the folding that an earlier one waits for. It gets ten minutes, and so does [an erasure that cuts a stacked window](bugs/sim-9-erasure-waits-for-a-stack.md).
 
 ## Not done

@@ -1,7 +1,14 @@
-# A destination misses a change of a window that is expiring (open)
+# A destination missed a change of a window that was expiring
 
-- **Found by** the simulation. It has not been shown on real nodes.
-- **How it showed.** An erased key stayed in a topic, since its window expired a second after the erasure. In another run, a change waited behind a restatement of 165 windows, and missed its minute.
-- **Cause.** A change holds no records that are past the retention already. And a publication sent only four windows a second on links of 20 ms.
-- **Fix.** None has been tried.
-- **Test.** None yet. [The simulation](../one-table-simulation.md#what-it-excuses) excuses both.
+- **Found by** the simulation. A model then showed it on real nodes.
+- **How it showed.** An erased key stayed in a topic, since its window expired a second after the erasure. A late record or a dimension's change could be missed likewise.
+- **Cause.** A publication held only how far records are due, and only for the part of a change that was within the retention. The cutoff, which follows later, waited for roll-ups alone.
+- **Fix.** The cutoff waits for every change that a publication has not sent, within `hold_retention`. Until the clock knows of an erasure or a dimension's change, its statement holds the records, as it does for a roll-up.
+  A late record has no such statement, so a published window stays whole for as long as a partition could take a record for it.
+  A subscriber could miss a small dimension's change too, if the partitions logged it only after the cutoff had moved. So its statement has them log it first, whenever it reaches records that are about to expire. Only a seed showed that.
+- **What else was weighed.** Roll-ups wait only for the changes that came before the records had to wait. That would miss the second of two erasures in a row. A publication's hold has a limit, so it needs no such rule.
+- **Cost.** A published table keeps its records for one window longer. While changes of its oldest records come faster than they are sent, it keeps them for all of `hold_retention`. That bounds both.
+  An erasure in a published table writes to its clock. A dimension's change that reaches back past the retention waits for that clock and the partitions, or a few seconds if they are down.
+- **Test.** `publications/test_expiring_windows.py` and `PublishedCutoffTest`. The simulation no longer excuses it.
+- **Still open.** If the window was already past the retention at the change, and the hold runs out too, as `hold_retention = '0'` does at once, the publication skips the change and does not stop.
+  Stopping was rejected for now: a steady stream of erasures would then stop a healthy publication for good. `test_a_publication_stops_if_it_cannot_send_such_a_change` is expected to fail.

@@ -42,17 +42,9 @@ std::vector<std::string> Publications::create_statements() const {
           create("webhook", "url = 'http://receiver/'")};
 }
 
-// An erasure or a dimension's change may restate all history. A subscriber is then told of a period, but a
-// publication sends every window. On the slow links of a wild run that can take a minute, and the next change
-// waits.
-Duration Publications::change_delay_max() const {
-  const Scenario& scenario = stage_.scenario;
-  return kChangeDelayMax * (!scenario.mild && (scenario.erases || scenario.has_dimensions) ? 3 : 1);
-}
-
 void Publications::tick() {
   stage_.nodes.destinations.is_faulty = has_faults_ && !stage_.healed;
-  const Moment due{stage_.world.elapsed() - change_delay_max()};
+  const Moment due{stage_.world.elapsed() - kChangeDelayMax};
   if (due.elapsed < (has_faults_ ? stage_.healed_at : 0s) || !stage_.random.chance(0.05)) return;
   Timestamp through = kBeginningOfTime;
   for (const auto& [watermark, passed_at] : stage_.watermarks) {
@@ -125,13 +117,9 @@ void Publications::take_request(const HttpRequest& request) {
 std::string Publications::outdated(Moment due, Timestamp through) const {
   const Model& model = stage_.model;
   for (const Timestamp end : view_.ends_in({Scenario::kBeforeAllWindows, through + 1us})) {
-    // A change holds no records that are past the retention already, so their windows may go without it.
-    const Timestamp start = view_.start_of(end);
-    const bool may_be_cut = model.lowest_rollup(view_) == nullptr && start < model.kept_from();
-    const Moment owed = may_be_cut ? std::min(due, {start - stage_.scenario.kept_from(0s)}) : due;
     for (const auto& [where, copy] :
          {std::pair("in the topic", &in_topic_), {"at the webhook", &at_webhook_}}) {
-      if (const std::string fault = fault_of(model, view_, *copy, end, owed); !fault.empty())
+      if (const std::string fault = fault_of(model, view_, *copy, end, due); !fault.empty())
         return fmt::format("{}: {}", where, fault);
     }
   }

@@ -13,7 +13,6 @@ class Publications {
 
   std::vector<std::string> create_statements() const;
   void tick();
-  Duration change_delay_max() const;
   // Empty if both destinations have all that was known by `due`, of the windows through `through`. Otherwise,
   // which has not.
   std::string outdated(Moment due, Timestamp through) const;

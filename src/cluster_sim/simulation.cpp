@@ -133,10 +133,9 @@ class Run {
     }
     for (const Subscriber& subscriber : subscribers_)
       await_last_word(kChangeDelayMax, [&] { return subscriber.outdated(stage_.model.now(), true); });
-    if (publications_) {
-      await_last_word(publications_->change_delay_max(),
+    if (publications_)
+      await_last_word(kChangeDelayMax,
                       [&] { return publications_->outdated(stage_.model.now(), last_end_); });
-    }
     read_somewhere(
         [&](size_t at) { return sql_.aggregate(at, std::max(all.begin, stage_.model.kept_from())); });
     read_somewhere([&](size_t at) { return column_adder_.read_back(at); });

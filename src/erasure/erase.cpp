@@ -91,6 +91,7 @@ class Erasure {
     }
     co_await settle_totals();
 
+    if (rollups.empty() && table_->options.retention && is_published()) co_await hold(table_->id);
     const Found records = co_await send_keys<Erase>(context_, *table_, erase_);
     state_ = context_.catalog.state();
     for (const partition::TablePtr& dimension : colocated_with(*state_, table_->id))
@@ -111,6 +112,12 @@ class Erasure {
   }
 
  private:
+  bool is_published() const {
+    return std::ranges::any_of(state_->publications, [&](const auto& entry) {
+      return state_->views.find(entry.second->view)->table == table_->id;
+    });
+  }
+
   Task<partition::ClockState> hold(partition::TableId table) {
     return holds_.emplace_back(router_, table, "an erasure").take();
   }

@@ -6,6 +6,7 @@ namespace millrace::partition {
 
 void Cutoff::delete_before(Timestamp end, const ViewDemands& views) {
   ClockState& marks = record_.marks;
+  end = std::min(end, needed_by_publications().from);
   if (end <= marks.cutoff) return;
   if (end > std::max(held_from(), marks.retained_from())) {
     if (active_layout() < 7) return;
@@ -37,6 +38,14 @@ Timestamp Cutoff::unsaved_from() const {
   return changed == kEndOfTime ? changed : marks.rollups.needed_from(changed);
 }
 
+// Only a statement with a hold can change windows whose records are all past the retention.
+PublicationMarks::Hold Cutoff::needed_by_publications() const {
+  const RestatementLog& log = record_.marks.restatements;
+  const bool is_changing = !record_.statement_holds.empty() || record_.awaited_restatement() > log.done;
+  return record_.publications.needed_for_changes(is_changing ? kBeginningOfTime : step_.unchanged_before,
+                                                 step_.due, step_.retention, log);
+}
+
 Timestamp Cutoff::held_from() const {
   Timestamp from = std::max(unsaved_from(), record_.marks.retained_from());
   for (const StatementHold& hold : std::views::values(record_.statement_holds))
@@ -58,15 +67,15 @@ void Cutoff::apply(const ClockCommand::HoldRecords& command) {
 void Cutoff::apply(const ClockCommand::ReleaseRecords& command) {
   const ClockState& marks = record_.marks;
   record_.statement_holds.erase(command.holder);
-  if (marks.rollups.longest() != nullptr)
+  if (marks.rollups.longest() != nullptr || !record_.publications.by_id.empty())
     hold_until_saved(std::min(command.from, marks.retained_from()), marks.restatements_issued() + 1);
 }
 
 void Cutoff::review(const Moment& moment) {
   ClockState& marks = record_.marks;
   if (marks.waiting_before > marks.expiring_before) marks.waiting_before = kBeginningOfTime;
-  std::erase_if(record_.change_holds,
-                [saved = marks.rollups.restated_by_all()](const auto& hold) { return hold.second <= saved; });
+  const uint32_t saved = std::min(marks.rollups.restated_by_all(), marks.restatements_done());
+  std::erase_if(record_.change_holds, [saved](const auto& hold) { return hold.second <= saved; });
   if (!moment.knows_time() || !moment.time_is_sure) return;
   for (StatementHold& hold : std::views::values(record_.statement_holds))
     hold.lapses_at = std::min(hold.lapses_at, moment.cluster_time + ClockCommand::HoldRecords::kLease);
@@ -87,8 +96,8 @@ void Cutoff::pass_windows_of_stacks(const ViewDemands& views, Timestamp now) {
   if (deleted_before == kBeginningOfTime || active_layout() < 7) return;
   for (const WindowEnds::Stack& stack : views.window_ends.stacks) {
     const Timestamp end = stack.last_cut_end(deleted_before);
-    if (end <= marks.cutoff ||
-        end > std::min({marks.expiring_before, now - stack.source_retention, held_from()}))
+    if (end <= marks.cutoff || end > std::min({marks.expiring_before, now - stack.source_retention,
+                                               held_from(), needed_by_publications().from}))
       continue;
     raise(end, views);
     record_.deleted_before = deleted_before;
@@ -97,6 +106,8 @@ void Cutoff::pass_windows_of_stacks(const ViewDemands& views, Timestamp now) {
 
 std::string Cutoff::held_by() const {
   const ClockState& marks = record_.marks;
+  if (const auto [from, name] = needed_by_publications(); !name.empty() && from < marks.expiring_before)
+    return fmt::format("publication {}, which is behind", name);
   if (marks.retained_from() == marks.cutoff) return {};
   for (const StatementHold& hold : std::views::values(record_.statement_holds)) {
     if (hold.from < marks.retained_from()) return hold.reason;

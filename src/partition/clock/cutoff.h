@@ -4,7 +4,7 @@
 // A change of a dimension or an erasure reaches the oldest records, so a stream of them would keep those for
 // good. So when due records must wait, ClockState::retained_from() moves past them. Only the changes and
 // holds that came before are then waited for, and whoever makes a later one can tell which windows may miss
-// it.
+// it. Publications are waited for whenever their changes came, since each has a limit to its hold.
 #pragma once
 
 #include "partition/clock/record.h"
@@ -24,6 +24,10 @@ class Cutoff {
   void review(const Moment& moment);
   // Deletes what has waited. `moment` has the newest catalog, and `now` is the time that retention goes by.
   void advance(const Moment& moment, Timestamp now);
+  // Retention has taken a step, which would go to `due` but for the publications.
+  void note_step(const Moment& moment, Timestamp due, Duration retention) {
+    step_ = {moment.unchanged_before, due, retention};
+  }
   // As in ClockReading. Empty if no due record waits.
   std::string held_by() const;
 
@@ -31,12 +35,20 @@ class Cutoff {
   void apply(const ClockCommand::ReleaseRecords& command);
 
  private:
+  struct Step {
+    Timestamp unchanged_before = kBeginningOfTime;
+    Timestamp due = kBeginningOfTime;
+    Duration retention{};
+  };
+
+  PublicationMarks::Hold needed_by_publications() const;
   Timestamp held_from() const;
   Timestamp unsaved_from() const;
   void hold_until_saved(Timestamp from, uint32_t restatement);
   void pass_windows_of_stacks(const ViewDemands& views, Timestamp now);
 
   ClockRecord& record_;
+  Step step_;
 };
 
 }  // namespace millrace::partition

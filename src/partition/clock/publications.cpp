@@ -59,4 +59,19 @@ PublicationMarks::Hold PublicationMarks::limit_retention(Timestamp reached, Time
   return hold;
 }
 
+PublicationMarks::Hold PublicationMarks::needed_for_changes(Timestamp changing_from, Timestamp due,
+                                                            Duration retention,
+                                                            const RestatementLog& log) const {
+  Hold hold{kEndOfTime};
+  for (const auto& [id, mark] : by_id) {
+    const PublicationDemand& demand = mark.demand;
+    if (demand.window_size == 0s) continue;
+    const Timestamp unsent = log.changes.earliest_after(mark.progress.restated);
+    const Timestamp changed = std::max(std::min(unsent, changing_from), demand.from);
+    const Timestamp from = std::max(changed - demand.window_size, due - demand.hold(retention));
+    if (from < hold.from) hold = {from, unsent < changing_from ? demand.name : ""};
+  }
+  return hold;
+}
+
 }  // namespace millrace::partition

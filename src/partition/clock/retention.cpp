@@ -223,6 +223,7 @@ void Retention::advance(const Moment& moment) {
     record_.published.clear();
     record_.restated.clear();
   }
+  cutoff_.note_step(moment, due, *retention);
   PublicationMarks::Hold hold =
       record_.publications.limit_retention(marks.expiring_before, due, *retention, marks.restatements);
   due = hold.from;

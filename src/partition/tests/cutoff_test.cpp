@@ -49,6 +49,40 @@ class CutoffTest : public testing::Test {
   std::optional<Timekeeper> keeper_{Timekeeper({}, {})};
 };
 
+class PublishedCutoffTest : public CutoffTest {
+ protected:
+  PublishedCutoffTest() {
+    moment_.views = {2, "hourly", 1h};
+    moment_.views.publications = {{.id = 1, .name = "bills", .window_size = 1h, .hold_max = 48h}};
+    perform(ClockCommand::FollowViews{moment_.views});
+    send(0);
+  }
+
+  void send(uint32_t restated) {
+    perform(ClockCommand::NotePublished{1, {0, restated + 1, kSeal, restated}});
+  }
+};
+
+TEST_F(PublishedCutoffTest, DueRecordsWaitForAnUnsentChangeAsLongAsTheHoldAllows) {
+  wait(40s);
+  const uint32_t change = change_all();
+  wait(1min, 3s);
+  wait(1s);
+  report_due(900'000);
+  EXPECT_EQ(marks().cutoff, moment_.cluster_time - 24h - 48h);
+  EXPECT_EQ(keeper_->retention_held_by(moment_), "publication bills, which is behind");
+  send(change);
+  report_due(900'000);
+  EXPECT_EQ(marks().cutoff, at(900'000));
+}
+
+TEST_F(PublishedCutoffTest, AWindowStaysWholeWhileAPartitionMayHaveALateRecordForIt) {
+  moment_.unchanged_before = at(901'000);
+  wait(40s);
+  report_due(900'000);
+  EXPECT_EQ(marks().cutoff, at(901'000) - 1h);
+}
+
 TEST_F(CutoffTest, RecordsThatAreAlreadyDueWaitUntilTheirChangeIsSaved) {
   wait(40s);
   const uint32_t change = change_all();

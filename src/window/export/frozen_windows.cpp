@@ -18,9 +18,10 @@ using partition::ClockState;
 using partition::TableId;
 
 constexpr Duration kSurveyPatience = 4s;
+constexpr Duration kSoon = 1min;
 
-// Has the records of `table` stay, from the retained_from() of these marks, until its roll-ups have the
-// change.
+// Has the records of `table` stay, from the retained_from() of these marks, until its roll-ups and
+// publications have the change.
 Task<ClockState> hold_for_change(partition::Router& router, const catalog::State& state, TableId table,
                                  TableId dimension, Timestamp since) {
   ClockState marks = (co_await partition::read_clock(router, table)).marks;
@@ -28,7 +29,7 @@ Task<ClockState> hold_for_change(partition::Router& router, const catalog::State
   if (state.layout < 7) {
     // The clock cannot be asked to wait, so whatever is due may go first.
     if (const std::optional<Duration> retention = router.table(table)->options.deletes_after())
-      marks.waiting_before = marks.rollups.needed_from(router.runtime().wall_time() - *retention + 1min);
+      marks.waiting_before = marks.rollups.needed_from(router.runtime().wall_time() - *retention + kSoon);
     co_return marks;
   }
   if (partition::is_small_dimension(*router.table(dimension))) {
@@ -55,6 +56,13 @@ Task<std::string> warning_of_frozen_windows(partition::Router& router,
   for (const auto& [name, table] : state->tables) {
     const catalog::Views::Ptr view = table->rollup ? state->views.find(table->rollup->view) : nullptr;
     if (view && std::ranges::count(view->dimensions, dimension) > 0) rollups[view->table].push_back(view);
+  }
+  // These tables may have no roll-up to name, but their subscribers must hear before the windows expire.
+  for (const auto& [name, view] : state->views) {
+    if (std::ranges::count(view->dimensions, dimension) == 0) continue;
+    const std::optional<Duration> retention = catalog::find(state->tables, view->table)->options.retention;
+    if (retention && since < router.runtime().wall_time() - *retention + kSoon)
+      rollups.try_emplace(view->table);
   }
   std::vector<std::string> frozen;
   for (const auto& [table, views] : rollups) {
