@@ -307,14 +307,18 @@ def test_lost_windows_stay_lost_in_the_backup_of_a_lone_survivor(make_cluster: C
     eventually(lambda: readings.count() == 0)
     cluster.await_health()
     held = readings.node.sql("SELECT node FROM millrace.replicas WHERE table_name LIKE '%(saved windows)'")
+    [survivor] = (node for node in cluster.nodes if (node.address,) not in held)
+    survivor.sql("CREATE USER boss WITH SUPERUSER PASSWORD 'a long password'")
     for node in cluster.nodes:
         if (node.address,) in held:
             node.wipe()
     cluster.recover()
+    cluster.run("unlock", "boss")
+    cluster.command_environment = {"MILLRACE_USER": "boss", "MILLRACE_PASSWORD": "a long password"}
     cluster.run("backup", tmp_path)
 
     other.form()
-    other.run("restore", tmp_path)
+    other.run("restore", tmp_path, "--table", readings.table)
     readings.node = other[0]
     with pytest.raises(psycopg.errors.DataCorrupted):
         readings.first_window("hourly")

@@ -28,6 +28,8 @@ struct ReadHeads {
   bool descending = false;
   Duration span = 1us;  // It goes no further than this from the first window that there may be.
   uint32_t fence = 0;   // As in partition::ReadLevel.
+
+  Permission permission() const { return {Right::kAdmin}; }  // A backup looks for lost windows.
 };
 
 // The records of some runs that one partition has.
