@@ -1,6 +1,7 @@
 #include "query/prepared.h"
 
 #include "base/async.h"
+#include "expr/types.h"
 #include "query/parse/syntax.h"
 
 namespace millrace::query {
@@ -17,7 +18,10 @@ size_t description_bytes(const Prepared& prepared) {
 }  // namespace
 
 bool Prepared::runs_like(const Prepared& other) const {
-  return statement.text() == other.statement.text() && parameter_types == other.parameter_types &&
+  // Each number is bound by its own type, which drivers choose by the value.
+  const auto alike = [](Type a, Type b) { return a == b || (expr::is_number(a) && expr::is_number(b)); };
+  return statement.text() == other.statement.text() &&
+         std::ranges::equal(parameter_types, other.parameter_types, alike) &&
          array_parameters == other.array_parameters && takes_table_zone == other.takes_table_zone;
 }
 

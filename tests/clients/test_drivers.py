@@ -19,6 +19,7 @@ import asyncpg  # type: ignore
 import psycopg
 import pyodbc  # type: ignore
 import pytest
+from psycopg.pq import ExecStatus
 
 from harness.cluster import ROOT, Cluster, Node, eventually
 from harness.meters import START, Meters, StrictMeters, at, reading
@@ -430,3 +431,22 @@ def test_a_null_in_a_batch_moves_no_other_rows_time(cluster: Cluster) -> None:
             [(meter, None if meter % 3 == 1 else datetime(2026, 1, 5, 10)) for meter in range(300)])
     assert cluster[0].sql("SELECT restored, count(*) FROM outages GROUP BY 1 ORDER BY 1") == [
         (datetime(2026, 1, 5, 9, tzinfo=timezone.utc), 200), (None, 100)]
+
+
+def test_numbers_of_any_types_share_a_batch(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    insert = f"INSERT INTO {meters.table} VALUES ($1, '2026-01-05Z', $1 / 2)".encode()
+    numbers = [("int2", b"1"), ("float8", b"3"), ("int8", b"5"), ("numeric", b"7")]
+    for batch, saved in [([*numbers, ("int4", b"100000000")], []), (numbers, [0, 1.5, 2, 3.5])]:
+        with meters.node.connect() as connection:
+            wire = connection.pgconn
+            for name, _ in batch:
+                wire.prepare(name.encode(), insert, [psycopg.postgres.types[name].oid])
+            wire.enter_pipeline_mode()
+            for name, number in batch:
+                wire.send_query_prepared(name.encode(), [number])
+            wire.pipeline_sync()   # Only this sends them.
+            while (result := wire.get_result()) is None or result.status != ExecStatus.PIPELINE_SYNC:
+                assert not connection.closed
+            wire.exit_pipeline_mode()
+        assert [kw for kw, in meters.node.sql(f"SELECT kw FROM {meters.table} ORDER BY meter")] == saved
