@@ -153,8 +153,9 @@ ReplicaStatus sum_partitions(const partition::TableDef& table,
 Task<Table> tables(Engine& engine, std::string user) {
   const auto found = co_await find_replicas(engine);
   const std::vector<partition::TablePtr> all = readable_tables(engine, user);
-  std::vector<partition::ClockReading> last_heard(all.size());
-  for (size_t i = 0; i < all.size(); ++i) last_heard[i] = engine.partitions.clock(all[i]->id)->reading();
+  // What this node has last heard could pass for the present, and claim records that have expired.
+  const partition::ClockReading unknown{.retention_held_by =
+                                            "unknown, since the table's clock does not answer"};
   const auto readings = co_await ask_clocks(engine, all, partition::read_clock);
   const std::shared_ptr<const catalog::State> state = engine.catalog.state();
   Table rows;
@@ -162,7 +163,7 @@ Task<Table> tables(Engine& engine, std::string user) {
   for (size_t i = 0; i < all.size(); ++i) {
     const partition::TablePtr& table = all[i];
     const ReplicaStatus total = sum_partitions(*table, found);
-    const partition::ClockReading& clock = readings[i] ? *readings[i] : last_heard[i];
+    const partition::ClockReading& clock = readings[i] ? *readings[i] : unknown;
     rows.push_back(
         {expr::text(table->name), time(clock.marks.watermark), number(total.records), number(total.bytes),
          number(total.components), number(total.merge_backlog_bytes), integer(table->partitions.size()),

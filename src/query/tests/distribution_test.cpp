@@ -69,6 +69,18 @@ TEST(Distribution, AReadWithoutAMajorityFailsInTenSecondsOrWarns) {
               ElementsAre("up", "down", "down"));
 }
 
+TEST(Distribution, ANodeThatIsCutOffShowsNoOldWatermarkOrCutoff) {
+  SqlCluster cluster;
+  cluster.sql("CREATE TABLE t (ts timestamptz PRIMARY KEY) WITH (event_time = ts, partitions = 1)");
+  cluster.sql("CALL seal('t', '2020-01-01Z')");
+  const std::string known = "SELECT count(watermark) || ' ' || count(retention_held_by) FROM millrace.tables";
+  cluster.world.run_for(2s);
+  EXPECT_THAT(cluster.sql(known), ElementsAre("1 0"));
+  for (const size_t other : {1, 2}) cluster.world.cut(SqlCluster::address(other), SqlCluster::address(0));
+  cluster.world.run_for(5s);
+  EXPECT_THAT(cluster.sql(known), ElementsAre("0 1"));
+}
+
 TEST(Distribution, SystemViewsAnswerInTenSecondsWithoutAMajority) {
   SqlCluster cluster;
   for (int i = 0; i < 8; ++i) {
