@@ -179,3 +179,19 @@ def test_a_correction_reaches_a_whole_window_within_a_tumbling_one_that_retentio
     await_total(destinations, 2, 601)
     with where_it_shows():
         assert destinations.in_topic().get((at(MIDNIGHT - (age + 1) * DAY), 1)) == 11
+
+
+@known_issue("exchange-4: where the old windows share no edge, new ones do not meet those that are cut")
+def test_each_record_counts_once_after_two_replacements(cluster: Cluster, destinations: Destinations) -> None:
+    first, second, third = (f"TUMBLE({{table}}, ts, '3 days', INTERVAL '{(TODAY + days) % 3} days')"
+                            for days in (1, 2, 3))
+    alarms = Alarms(cluster[0])
+    replace(alarms, first)
+    fill(alarms, destinations)
+    replace(alarms, second)
+    destinations.await_rows(alarms.rows())
+    expire(alarms, 20)
+    replace(alarms, third)
+    await_among(destinations, {(at(MIDNIGHT - age * DAY), 2): 30 for age in (0, 3, 6)})
+    with where_it_shows():
+        assert sum(kw for (_, meter), kw in copy_at(destinations.receiver).items() if meter == 2) == 600

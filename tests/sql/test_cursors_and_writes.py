@@ -4,6 +4,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster
+from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, reading
 
 
@@ -39,3 +40,15 @@ def test_a_write_is_not_made_if_a_cursor_cannot_keep_its_rows(meters: Meters) ->
         with pytest.raises(psycopg.errors.QueryCanceled):
             session.execute("FETCH 1 FROM c")
         assert session.execute(f"DELETE FROM {meters.table}").rowcount == 3
+
+
+@known_issue("cursors-1: an open cursor gives the rows that it had read before their erasure")
+@pytest.mark.parametrize("reads", ["MOVE 1 FROM c", "DELETE FROM {} WHERE meter = 1"])
+def test_a_cursor_gives_no_erased_row(meters: Meters, reads: str) -> None:
+    with meters.node.connect() as session:
+        session.execute(f"DECLARE c CURSOR WITH HOLD FOR SELECT meter FROM {meters.table} ORDER BY 1")
+        session.execute(reads.format(meters.table))
+        meters.node.sql(f"""CALL erase('{meters.table}', '{{"meter": 3}}')""")
+        rows = session.execute("FETCH ALL FROM c").fetchall()
+    with where_it_shows():
+        assert (3,) not in rows
