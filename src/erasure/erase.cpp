@@ -126,7 +126,9 @@ class Erasure {
     const window::Settling settling =
         co_await window::settle_totals(router_, *state_, table_->id, marks_, marks_.cutoff);
     if (settling.behind.empty()) co_return;
-    throw Error(sqlstate::kUnavailable, R"(view "{}" has yet to save totals whose records have expired)",
+    throw Error(sqlstate::kUnavailable,
+                R"(view "{}" has yet to save totals whose records have expired, so nothing was erased; )"
+                "if it cannot run, give the nodes more memory or drop it",
                 settling.behind.front());
   }
 
