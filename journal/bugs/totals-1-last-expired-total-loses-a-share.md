@@ -1,9 +1,12 @@
-# The last total whose records have expired loses an erased key's share (open)
+# The last total whose records had expired lost an erased key's share
 
 - **Found by** a model, running the case of tools-1 again.
-- **How it shows.** All the records of two days had expired. After an erasure the first day's total was still 240, and the second's 216. 0.5.0 kept both, as the guide says.
-- **Cause.** A total stays if it ends by the table's cutoff, which is just past the newest deleted record. So the window that holds that record counts as if it had more, until a record of the next one goes.
-- **Fix.** None has been tried. `Cutoff::pass_windows_of_stacks` could pass such a window once all of it is due, and not wait for its source's retention.
-  Its remaining time would then stay closed after a longer retention, which a test forbids. The other way is a second boundary in the clock's log, which backups would need too.
-  The fault run's model goes by the cutoff as well, and must change with the fix.
-- **Test.** `tests/erasure/test_expired_totals.py`, expected to fail.
+- **How it showed.** All the records of two days had expired. After an erasure the first day's total was still 240, and the second's 216. 0.5.0 kept both, as the guide says.
+- **Cause.** A total stayed if it ended by the table's cutoff, which is just past the newest deleted record. So the window that held that record counted as if it had more.
+- **Fix.** An erasure and a backup first search that window for a record. If it has none, the clock notes how far the time is empty, and the total is [settled](../settled-totals.md) like the earlier ones. A late record takes that back, and a dimension's change does not.
+  Until an upgrade is finalized, a total that has lost records stays unless the key has a record in it, as in 0.5.0. A backup of layout 6 has no such note, so its restore computes that total again if it applies a later erasure.
+  A tester found that a read at first missed the second of two late records in different windows of that time. An accepted loss still has the total computed again, as in 0.5.0.
+- **Not chosen.** Moving the cutoff to the window's end needs no second boundary. But that would close the window's remaining time for good, and cannot be done at all while that time is within the retention.
+- **Cost.** The search ends at the first record that it finds. An erasure that finds none waits for one more restatement. Each change in a history has 8 more bytes.
+- **Test.** `tests/erasure/test_expired_totals.py`. The fault run's model went by the cutoff too, and now goes by the records.
+  Its workload is narrower in one case: if a meter has the last records of a total, the clerk deletes them before erasing it. A try that fails may have taken them or not, and the model cannot know which. The test above has that case without faults.

@@ -1,24 +1,60 @@
 """A saved total whose records have all expired keeps an erased key's share."""
 
+from pathlib import Path
+
 import pytest
 
 from harness.cluster import Cluster
-from harness.erasure import Customers, record
-from harness.known import known_issue, where_it_shows
+from harness.erasure import Customers, at, meter, record
 
 
 @pytest.mark.slow
-@known_issue("totals-1: the last total whose records have all expired loses an erased key's share")
-def test_so_does_the_last_that_retention_has_reached(cluster: Cluster) -> None:
+def test_so_does_the_last_that_retention_has_reached(cluster: Cluster, tmp_path: Path) -> None:
     customers = Customers(cluster[0])
-    customers.view("each", "sum(kw) AS kw", "meter", "retention = 'forever'", "1 minute")
-    customers.sql("""CREATE MATERIALIZED VIEW $t_total WITH (retention = 'forever') AS SELECT window_start,
-                     sum(kw) AS kw FROM TUMBLE($t_each, window_start, '10 minutes') GROUP BY 1""")
-    customers.send(record(meter, seconds) for meter in (1, 2) for seconds in (0, 600))
+    customers.view("each", "sum(kw) AS kw", "meter, owner", "retention = 'forever'", "1 minute")
+    customers.view("total", "sum(kw) AS kw", "owner", "retention = 'forever'", "10 minutes",
+                   "$t_each, window_start")
+    customers.view("short", "sum(kw) AS kw", "", "retention = 'forever'", "2 minutes",
+                   "$t_each, window_start")
+    customers.sql("""CREATE TABLE tariffs (id int, since timestamptz, price int, PRIMARY KEY (id, since))
+                     WITH (valid_from = 'since')""")
+    customers.sql("""CREATE MATERIALIZED VIEW priced AS SELECT window_start, sum(price)
+                     FROM TUMBLE($t, ts, '1 minute') r JOIN AS_OF(tariffs, r.ts) t ON t.id = r.kw
+                     GROUP BY 1""")
+    customers.send(record(number, seconds, 2**number) for number in range(4) for seconds in (0, 600))
     customers.expire_all()
+    customers.sql("ALTER TABLE $t SET (retention = '10 years')")
     customers.await_saved("total", 1200)
+
+    def totals() -> list[int]:
+        return [kw for (kw,) in customers.sql(
+            "SELECT sum(kw) FROM $t_total GROUP BY window_start ORDER BY window_start")]
+
+    def expect(wanted: list[int]) -> None:
+        assert totals() == wanted
+        customers.erase(9)
+        customers.sql("VACUUM $t")  # After an erasure, it waits until the changes are saved.
+        assert totals() == wanted
+
+    cluster.run("backup", tmp_path)
+    customers.erase(0)
+    expect([15, 15])
+
+    customers.sql("DROP TABLE $t CASCADE")
+    customers.sql("DROP TABLE tariffs")
+    cluster.run("restore", tmp_path)
+    assert customers.counts("$t_each") == {1: 2, 2: 2, 3: 2}
+    customers.sql(f"INSERT INTO tariffs VALUES (1, '{at(0)}', 1)")
+    expect([15, 15])
+
+    # With a record, it loses the erased shares, also in the groups that the record is not in.
+    assert customers.send([record(1, 780, 50), record(1, 900, 50)]) == {"saved": 2}
+    assert customers.sql("SELECT sum(kw) FROM $t_short") == [(130,)]
+    expect([15, 114])
+    customers.erase(1)
+    expect([15, 12])
+
+    assert customers.send([record(3, 900, 100)]) == {"saved": 1}
+    customers.sql(f"DELETE FROM $t WHERE meter = '{meter(3)}'")
     customers.erase(2)
-    first, last = customers.sql("SELECT kw FROM $t_total ORDER BY window_start")
-    assert first == (2,) and last in [(1,), (2,)]
-    with where_it_shows():
-        assert last == (2,)
+    expect([15, 12])

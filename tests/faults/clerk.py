@@ -208,7 +208,10 @@ class Clerk(Inspector):
         return self.delete_from("metered", self.random.choice(self.meters))
 
     def delete_from(self, table: str, key: int) -> bool:
-        if times := self.stored(table, key):
+        return self.delete_at(table, key, self.stored(table, key))
+
+    def delete_at(self, table: str, key: int, times: list[int]) -> bool:
+        if times:
             self.edit(f"DELETE FROM {table}", key, times)
         for ts in times:
             self.grid.delete(table, key, ts)
@@ -257,6 +260,11 @@ class Clerk(Inspector):
         if any(key == meter and self.grid.retained_from - 2 * DAY_MS < start < self.grid.expiring_before
                for key, start, *_ in self.grid.rows("meter_hours")):
             return False
+        # A try that fails may have taken a total's last records or not, and the next would go by that.
+        left = self.grid.left_in_cut_total()
+        if left and all(key == meter and ts < before for key, ts, _ in left):
+            self.delete_at("metered", meter, sorted(ts for _, ts, _ in left))
+            self.grid.recompute()
         bound = f", before => '{time_text(int(before))}'" if before < math.inf else ""
         call = f"CALL erase('metered', '{json.dumps({'id': meter})}'{bound})"
         if is_repeated := self.attempt(self.any_node(), call) is None:

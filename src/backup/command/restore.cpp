@@ -147,6 +147,10 @@ class TableRestorer {
     co_await partition::restore_absences(router, id(), saved_.absences);
     // Views must not answer for windows that retention had cut into, even if it has been lengthened since.
     co_await partition::expire(router, id(), saved_.cutoff);
+    for (const Timestamp settled : std::views::values(saved_.settled)) {
+      if (settled > saved_.cutoff && saved_.watermark)
+        co_await partition::note_empty_time(router, id(), {std::min(settled, *saved_.watermark), restated_});
+    }
   }
 
   Task<> restore_views() {
@@ -208,7 +212,7 @@ class TableRestorer {
     const catalog::ViewDef& view = *contents_.catalog.views.find(saved_windows.rollup->view);
     if (!saved_.watermark || window::places_of_hash_key(contents_.catalog, view)) return kBeginningOfTime;
     if (const auto known = saved_.settled.find(saved_windows.id); known != saved_.settled.end()) {
-      const Timestamp last = std::min({known->second, saved_.cutoff, *saved_.watermark});
+      const Timestamp last = std::min(known->second, *saved_.watermark);
       return last > kBeginningOfTime ? last + 1us : last;
     }
     // The clock of layout 6 does not say.

@@ -54,6 +54,9 @@ class TableSaver {
 
   Task<SavedTable> run() {
     co_await read_clock();
+    if (co_await window::note_empty_totals(router_, catalog_, table_->id, marks_,
+                                           kTriesMax * kLeaderPatience))
+      co_await read_clock();
     // A partition on full disks logs no seal, and the backup then takes the last that it did.
     co_await partition::await_level(router_, table_->id, {.sealed_through = marks_.seal()}, kSealPatience);
     saved_.partitions.resize(table_->partitions.size());
@@ -104,12 +107,16 @@ class TableSaver {
 
   // The roll-ups are copied after this.
   Task<> settle_totals() {
+    const std::optional<partition::Change> refill =
+        marks_.restatements.refilling(saved_.changes.after(marks_.restatements_done()), saved_.cutoff);
+    const Timestamp empty_before =
+        refill ? refill->times.begin : std::max(saved_.cutoff, marks_.restatements.empty.before);
     const window::Settling settling =
-        co_await window::settle_totals(router_, catalog_, table_->id, marks_, saved_.cutoff);
+        co_await window::settle_totals(router_, catalog_, table_->id, marks_, empty_before);
     for (const auto& view : std::views::values(catalog_.views)) {
       const partition::RollupMark* rollup = settling.rollups.of_view(view->plan_id());
       if (rollup != nullptr && rollup->settled)
-        saved_.settled[rollup->saved_in] = std::min(*rollup->settled, rollup->saved.through);
+        saved_.settled[rollup->saved_in] = std::min({*rollup->settled, rollup->saved.through, empty_before});
     }
     for (const std::string& view : settling.behind) {
       saving_.session.report(fmt::format(

@@ -59,12 +59,12 @@ void add_messages(Description& description) {
   description.add_messages<lsm::PauseMerges, lsm::ReadManifest, lsm::ManifestChanged, lsm::ReadComponent,
                            lsm::CheckComponent>();
   description.add_messages<node::Inspect>();
-  description.add_messages<partition::ReadWallClock, partition::ReadWallClocks, partition::WakeFollower,
-                           partition::ReportFeed, partition::FollowClock, partition::FollowHead,
-                           partition::RecordLogs, partition::RecordThroughHead, partition::ClockCommand,
-                           partition::ReadHeaders, partition::ReadEpoch, partition::FetchDimension,
-                           partition::FindRecords, partition::ErasureCommand, partition::WriteRows,
-                           partition::CheckLeading, partition::RestatePeriod, partition::AwaitLevel>();
+  description.add_messages<
+      partition::ReadWallClock, partition::ReadWallClocks, partition::WakeFollower, partition::ReportFeed,
+      partition::FollowClock, partition::FollowHead, partition::RecordLogs, partition::RecordThroughHead,
+      partition::ClockCommand, partition::ReadHeaders, partition::ReadEpoch, partition::FetchDimension,
+      partition::FindRecords, partition::ErasureCommand, partition::WriteRows, partition::CheckLeading,
+      partition::RestatePeriod, partition::AwaitLevel, partition::FindFirstRecord>();
   description.add_messages<publication::ListSenders>();
   description.add_messages<query::ListSessions, query::InterruptSessions, query::CancelByKey,
                            query::RunFragment, query::HelpScan, query::TakePortion, query::ReturnPage,

@@ -238,10 +238,15 @@ struct ClockCommand {
     uint64_t holder = 0;
     Timestamp from = kEndOfTime;
   };
+  // Since layout 7. The partitions were searched after restatement `since`, and later ones may prove it
+  // wrong.
+  struct NoteEmptyTime {
+    EmptyTime found;
+  };
   using Action =
       std::variant<Read, OpenFeed, CloseFeed, RetireFeeds, FollowViews, Seal, Restate, Expire, Lose,
                    NoteSaved, NoteOutlived, RestoreAbsences, RestoreChanges, Recall, ClaimPublication,
-                   NotePublished, NoteErasedWindows, HoldRecords, ReleaseRecords>;
+                   NotePublished, NoteErasedWindows, HoldRecords, ReleaseRecords, NoteEmptyTime>;
 
   struct Answer {
     ClockReading reading;

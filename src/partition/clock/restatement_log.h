@@ -39,6 +39,15 @@ struct Resumption {
   bool operator==(const Resumption&) const = default;
 };
 
+// The time from the cutoff to `before` has had no record since restatement `since`. Unlike the time before
+// the cutoff, it can take one.
+struct EmptyTime {
+  Timestamp before = kBeginningOfTime;
+  uint32_t since = 0;
+
+  bool operator==(const EmptyTime&) const = default;
+};
+
 // A restatement moves no rows. The clock issues a number, and each partition logs it, which gives that number
 // to the changes that it has had since the last. Whatever is labelled with a number has all the changes
 // through that one, and perhaps some later ones.
@@ -51,6 +60,8 @@ struct RestatementLog {
   consensus::Term resumed_in() const { return resumptions.empty() ? 0 : resumptions.back().term; }
   // Whether it shows a loss that is not yet among the `losses`.
   bool has_forgotten(const Sighting& sighting) const;
+  // Of the `empty` time from the first record on that `later` changes have put into it, if there is one.
+  std::optional<Change> refilling(std::span<const Change> later, Timestamp cutoff) const;
 
   static RestatementLog decode(Reader& in);
   bool operator==(const RestatementLog&) const = default;
@@ -71,6 +82,7 @@ struct RestatementLog {
   // that stays.
   ChangeHistory cut_windows;
   uint32_t last_erasure = 0;  // A result with this restatement has every erasure. It may be yet to come.
+  EmptyTime empty;            // As of `done`, and only as far as somebody has looked.
 };
 
 }  // namespace millrace::partition

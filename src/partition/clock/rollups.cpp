@@ -49,7 +49,12 @@ void RollupMarks::settle(Timestamp cutoff, const RestatementLog& log) {
     const uint32_t restated = rollup.saved.restated;
     if (rollup.needs_records || restated < log.erased_windows.last()) continue;
     rollup.settled = std::max(rollup.settled, {std::min(cutoff, log.changes.earliest_after(restated))});
+    if (restated >= log.empty.since) rollup.settled = std::max(rollup.settled, {log.empty.before});
   }
+}
+
+void RollupMarks::unsettle_after(Timestamp time) {
+  for (RollupMark& rollup : all_) rollup.settled = std::min(rollup.settled, {time});
 }
 
 Timestamp RollupMarks::needed_from(Timestamp due) const {

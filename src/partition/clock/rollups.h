@@ -37,7 +37,8 @@ struct RollupMark {
   // From the end of the first window that was saved to that of the last, once a saver has told.
   std::optional<TimeRange> written;
   // Of a stacked one, which retention does not wait for. The windows that end by this have lost all their
-  // records, and those that are saved lack no change and no erasure from before that. It never moves back.
+  // records, and those that are saved lack no change and no erasure from before that. It moves back
+  // only for a late record, and so never behind the cutoff.
   std::optional<Timestamp> settled;
 
   // For ClockReading::retention_held_by.
@@ -74,6 +75,7 @@ class RollupMarks {
                   std::optional<TimeRange> written = {});
   // Raises RollupMark::settled. `log` has every erasure that has taken rows from saved windows.
   void settle(Timestamp cutoff, const RestatementLog& log);
+  void unsettle_after(Timestamp time);
 
   // The time before which a new record might belong to a saved window that has lost others to `cutoff`, and
   // so cannot be computed again.

@@ -2,6 +2,7 @@
 
 #include "catalog/model/rollups.h"
 #include "catalog/model/stacked_views.h"
+#include "window/definition/marks.h"
 #include "window/definition/stacking.h"
 
 namespace millrace::window {
@@ -36,14 +37,24 @@ TimeRange unsettled_ends(const Context& context, const View& view, const partiti
   return {.begin = *settled + 1us};
 }
 
+EndSet unsettled_by(std::span<const partition::Change> pending, const Context& context, const View& view,
+                    const partition::ClockState& marks) {
+  const std::optional<partition::Change> refill = marks.restatements.refilling(pending, marks.cutoff);
+  if (!refill || !keeps_erased_shares(*context.catalog.state(), *view.def)) return {};
+  return outdated_by({&*refill, 1}, view);
+}
+
 EndSet outdated_by_erasures(const Context& context, const View& view, const partition::ClockState& marks,
                             uint32_t number) {
   const partition::RestatementLog& log = marks.restatements;
   const std::shared_ptr<const catalog::State> state = context.catalog.state();
   if (log.erased_windows.last() <= number || !shows_erasable_windows(*state, *view.def)) return {};
   EndSet erased = outdated_by(log.erased_windows.after(number), view);
-  if (!is_grouped_by_hash_key(*state, *view.def))
-    return erased.within({.begin = settled_in(view, marks).value_or(marks.cutoff) + 1us});
+  if (!is_grouped_by_hash_key(*state, *view.def)) {
+    // Before layout 7, nothing tells whether a total that has lost records has any left.
+    const std::optional<Timestamp> settled = settled_in(view, marks);
+    return erased.within({.begin = settled ? *settled + 1us : first_whole_end(view.windows, marks.cutoff)});
+  }
   // In a top, another key takes the erased one's place.
   const auto has_stacked_top = [](const catalog::ViewDef& one) {
     return one.source != 0 && parse_plan(one.plan).top;

@@ -22,16 +22,43 @@ Task<> hurry(Rpc& rpc, Address node, RewriteWindows request) {
   std::ignore = co_await rpc.call(std::move(node), request, kPauseMax);
 }
 
-}  // namespace
-
-Task<Settling> settle_totals(partition::Router& router, const catalog::State& state, partition::TableId table,
-                             partition::ClockState marks, Timestamp cutoff) {
+std::vector<catalog::Views::Ptr> totals_of(const catalog::State& state, partition::TableId table) {
   std::vector<catalog::Views::Ptr> totals;
   for (const auto& [name, saved_in] : state.tables) {
     const catalog::Views::Ptr view = saved_in->rollup ? state.views.find(saved_in->rollup->view) : nullptr;
     if (view && view->table == table && state.layout >= 7 && keeps_erased_shares(state, *view))
       totals.push_back(view);
   }
+  return totals;
+}
+
+}  // namespace
+
+Task<std::optional<partition::ClockState>> note_empty_totals(partition::Router& router,
+                                                             const catalog::State& state,
+                                                             partition::TableId table,
+                                                             partition::ClockState marks, Duration patience) {
+  if (marks.cutoff <= kUsableTime.begin) co_return std::nullopt;
+  const Timestamp from = marks.empty_before();
+  Timestamp first_end = kEndOfTime;
+  Timestamp last_end = from;
+  for (const catalog::Views::Ptr& view : totals_of(state, table)) {
+    const Windows windows(window_of(view->plan));
+    const TimeRange first = windows.first_ending_after(from);
+    if (first.begin >= marks.cutoff) continue;
+    first_end = std::min(first_end, first.end);
+    last_end = std::max(last_end, windows.last_starting_by(marks.cutoff - 1us).end);
+  }
+  if (first_end > marks.seal()) co_return std::nullopt;
+  const Timestamp before =
+      co_await partition::find_first_record(router, table, {from, last_end}, first_end, patience);
+  if (before < first_end) co_return std::nullopt;
+  co_return (co_await partition::note_empty_time(router, table, {before, marks.restatements_done()})).marks;
+}
+
+Task<Settling> settle_totals(partition::Router& router, const catalog::State& state, partition::TableId table,
+                             partition::ClockState marks, Timestamp cutoff) {
+  std::vector<catalog::Views::Ptr> totals = totals_of(state, table);
   const Instant deadline = router.runtime().now() + kPatience;
   TaskScope calls;
   for (Duration pause = 20ms;; pause = std::min(pause + pause / 4, kPauseMax)) {

@@ -14,6 +14,13 @@ struct Settling {
   std::vector<std::string> behind;  // The views that did not get there in time.
 };
 
+// The cutoff stops at the last record that has gone, so the totals that it lies in may have none left either.
+// Tells the clock if so, and returns its state then. That lacks the news if a change has come in between.
+Task<std::optional<partition::ClockState>> note_empty_totals(partition::Router& router,
+                                                             const catalog::State& state,
+                                                             partition::TableId table,
+                                                             partition::ClockState marks, Duration patience);
+
 // Hurries the savers, until the saved totals that end by `cutoff` are settled. See RollupMark::settled.
 // `marks` are the last that the caller has read.
 Task<Settling> settle_totals(partition::Router& router, const catalog::State& state, partition::TableId table,
