@@ -11,7 +11,7 @@ class Script : public testing::Test {
  protected:
   using Numbers = std::vector<int64_t>;
 
-  Script() {
+  explicit Script(Scenario given = {}) : scenario(std::move(given)) {
     operators.found_cluster();
     await_health();
   }

@@ -1,5 +1,8 @@
 // Records keep moving between the groups of two shards. Every result must count each of them once.
+#include <gtest/gtest-spi.h>
+
 #include "feed/edit.h"
+#include "window/sharing/sharing.h"
 #include "window/tests/cluster.h"
 
 namespace millrace::window {
@@ -139,6 +142,29 @@ TEST_F(Moves, WindowsComeFromTheRecordsIfTheShardsNeverMeet) {
 }
 
 using LargeMoves = ClusterTest;
+
+TEST_F(LargeMoves, ANewLeaderDoesNotGoOnWithTheSlicesOfACorrectedOpenWindow) {
+  form(1);
+  write(std::array{Record{1, kBegin, 1}}, {});
+  const ModelView model{.window = {10s, 10s}, .keys = {"district"}};
+  const SharedPaneSet set =
+      unshared(compile(std::make_shared<catalog::ViewDef>(model.def("v", table->id)), *table));
+  PullPanes later_slice{{table->id, PullTerms::Purpose::kOnce, {1, 4}},
+                        table->partition_ids(),
+                        {{set->id, set->encoded, {kBegin, kBegin + 10s}}}};
+  later_slice.terms.as_of.emplace();
+  const auto goes_on = [&](uint64_t read) {
+    later_slice.terms.sliced_read = read;
+    return or_throw(world->run(router->rpc().call(nodes[0].machine->address(), later_slice, 5s)))
+        .is_consistent;
+  };
+  EXPECT_TRUE(goes_on(1));
+  edit(0, Record{1, kBegin, 2});
+  EXPECT_TRUE(goes_on(1));
+  // A known issue: it has no snapshots of this read, and goes on all the same.
+  const bool went_on = goes_on(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(went_on) << "regroup-3", "regroup-3");
+}
 
 TEST_F(LargeMoves, AWindowThatIsComputedInSlicesCountsEachRecordOnce) {
   constexpr int32_t kGroups = 100'000;
