@@ -6,7 +6,8 @@
 - **Fix.** An erasure and a backup first search that window for a record. If it has none, the clock notes how far the time is empty, and the total is [settled](../settled-totals.md) like the earlier ones. A late record takes that back, and a dimension's change does not.
   Until an upgrade is finalized, a total that has lost records stays unless the key has a record in it, as in 0.5.0. A backup of layout 6 has no such note, so its restore computes that total again if it applies a later erasure.
   A tester found that a read at first missed the second of two late records in different windows of that time. An accepted loss still has the total computed again, as in 0.5.0.
+  Another found that a backup failed on disks too full for the clock to log the note. It now says so and goes on, and its restore computes that total again.
 - **Not chosen.** Moving the cutoff to the window's end needs no second boundary. But that would close the window's remaining time for good, and cannot be done at all while that time is within the retention.
 - **Cost.** The search ends at the first record that it finds. An erasure that finds none waits for one more restatement. Each change in a history has 8 more bytes.
 - **Test.** `tests/erasure/test_expired_totals.py`. The fault run's model went by the cutoff too, and now goes by the records.
-  Its workload is narrower in one case: if a meter has the last records of a total, the clerk deletes them before erasing it. A try that fails may have taken them or not, and the model cannot know which. The test above has that case without faults.
+  If an erasure that takes a total's last records fails and is repeated, the model accepts that total with or without the expired share, since the first try may have taken them. Deleting those records beforehand failed, because retention had closed their hour.

@@ -1,11 +1,13 @@
 """A saved total whose records have all expired keeps an erased key's share."""
 
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
-from harness.cluster import Cluster
+from harness.cluster import Cluster, eventually
 from harness.erasure import Customers, at, meter, record
+from harness.shims import form_with_shims, set_shims
 
 
 @pytest.mark.slow
@@ -58,3 +60,20 @@ def test_so_does_the_last_that_retention_has_reached(cluster: Cluster, tmp_path:
     customers.sql(f"DELETE FROM $t WHERE meter = '{meter(3)}'")
     customers.erase(2)
     expect([15, 12])
+
+
+@pytest.mark.slow
+def test_such_a_total_stops_no_backup_of_full_disks(make_cluster: Callable[..., Cluster],
+                                                    tmp_path: Path) -> None:
+    cluster = make_cluster()
+    form_with_shims(cluster)
+    customers = Customers(cluster[0])
+    customers.view("each", "count(*) AS n", "meter", "retention = 'forever'", "1 minute")
+    customers.stack("total", "each", options="retention = 'forever'")
+    customers.send([record(1, 0)])
+    customers.expire_all()
+    customers.await_saved("total", 360)
+    set_shims(cluster.nodes, "free_bytes", 1 << 20)
+    eventually(lambda: all(node.metric("millrace_log_full") for node in cluster.nodes))
+    cluster.run("backup", tmp_path / "backup")
+    assert list(tmp_path.glob("backup/backups/*"))

@@ -138,10 +138,10 @@ class Grid:
             return view.group == "parity" and end <= first_record
         return window_of(end - 1, view.zone)[0] < self.retained_from
 
-    def left_in_cut_total(self) -> list[tuple[int, ...]]:
-        """The records that remain of the last total that has lost some."""
+    def cut_total(self) -> tuple[int, list[tuple[int, ...]]]:
+        """The end of the last total that has lost records, and those that it still has."""
         end = window_of(self.retained_from - 1, self.views["total_days"].zone)[1]
-        return [row for row in self.rows("metered") if row[1] < end]
+        return end, [row for row in self.rows("metered") if row[1] < end]
 
     def _input(self, view: GridView) -> Iterator[list[int]]:
         if view.source:

@@ -54,9 +54,7 @@ class TableSaver {
 
   Task<SavedTable> run() {
     co_await read_clock();
-    if (co_await window::note_empty_totals(router_, catalog_, table_->id, marks_,
-                                           kTriesMax * kLeaderPatience))
-      co_await read_clock();
+    if (co_await note_empty_totals()) co_await read_clock();
     // A partition on full disks logs no seal, and the backup then takes the last that it did.
     co_await partition::await_level(router_, table_->id, {.sealed_through = marks_.seal()}, kSealPatience);
     saved_.partitions.resize(table_->partitions.size());
@@ -92,6 +90,24 @@ class TableSaver {
     for (const partition::FeedStatus& feed : co_await partition::list_feeds(router_, table_->id)) {
       if (feed.state == "open" && !feed.is_leased) saved_.open_feeds.push_back(feed.feed);
     }
+  }
+
+  // A clock on full disks answers but logs nothing, and that is when a backup is needed most. After any other
+  // fault, either it does not answer, which fails the backup, or a further try succeeds.
+  Task<bool> note_empty_totals() {
+    for (int tries = 0; tries < kTriesMax; ++tries) {
+      try {
+        co_return (co_await window::note_empty_totals(router_, catalog_, table_->id, marks_,
+                                                      kTriesMax * kLeaderPatience))
+            .has_value();
+      } catch (const Error& error) {
+        if (!error.is(sqlstate::kUnavailable)) throw;
+      }
+      co_await read_clock();
+    }
+    saving_.session.report(fmt::format(
+        "Table {} takes no writes, so a restore computes its last expired totals again", table_->name));
+    co_return false;
   }
 
   // The partition was read after the clock, and may be ahead of it or behind.
