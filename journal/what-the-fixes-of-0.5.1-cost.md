@@ -49,3 +49,30 @@ All fixes together make the hub cost 1.45 times the CPU of 0.5.0, and its statem
 
 Finals were checked but not timed, because the first that can be timed comes 40 s into a run. No restatement was timed either.
 Nothing in the `grid` runs was meant to put views behind, so they show what that fix costs under a plain load, and not what it gains.
+
+## One state of the dimensions for each final
+
+8c551e5d [pulls panes again](shards-that-agree.md#panes-that-agree) if a dimension changed between two pulls. It and its parent ran in turn, three times each, by the method above, but for long enough to time finals.
+
+```sh
+millrace bench hub --meters 3000000 --seconds 65 --seed 1 --sample-every 8 --node-arg=--memory=16GiB --json
+```
+
+Each of the six runs timed 1,575 finals and checked 469 windows, and none was wrong. The figures are medians, with ranges.
+
+| figure | bfdc18d0, its parent | 8c551e5d |
+|---|---|---|
+| Finals from the watermark, median, ms | 141 (140 to 146) | 152 (139 to 158) |
+| The same, p99 | 161 (155 to 162) | 191 (160 to 202) |
+| Finals from the window's end plus lateness, p99, ms | 1,431 (1,429 to 1,433) | 1,606 (1,416 to 1,854) |
+| A late reading reaches a subscriber of changes, p99, ms | 1,087 (1,051 to 1,110) | 1,086 (1,059 to 1,194) |
+| Statements, p99, ms | 224 (216 to 226) | 215 (205 to 221) |
+| Acknowledgements, p99, ms | 66.5 (63.4 to 66.9) | 63.0 (62.4 to 63.5) |
+| Server CPU-seconds | 209 (193 to 215) | 211 (207 to 221) |
+| Bytes sent for a record | 420 (420 to 422) | 426 (424 to 428) |
+
+The fix probably delays finals by about 30 ms at p99. Two of its runs were above the parent's range and one was within it, so three runs do not settle the size. Its worst final came 205 ms after the watermark, where the limit is 5 s.
+In those two runs the p99 from the window's end was 0.2 and 0.4 s longer. That is far more than the delay from the watermark, and its cause was not looked for.
+The nodes send about 1% more, and the median CPU lies within the parent's range. The fix's runs waited 4 to 7 s in all for the host's CPUs, and the parent's 1 to 6 s.
+
+The 60 s runs of `grid` and `mixed --hot-keys` were not repeated, so [the published figures](../docs/internals/benchmark.md#results) are still those of a commit before 0.5.0.
