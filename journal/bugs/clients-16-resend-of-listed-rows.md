@@ -13,3 +13,6 @@ the reply lists every row. A 429 would say the same, but senders that follow the
 **Cost.** A longer reply and resend, in that case alone.
 
 **Test.** `test_sending_the_listed_rows_again_saves_every_reading` in `tests/ingest/test_parsing.py`, and `tests/ingest/test_retry_advice.py` for random bodies while some partitions have no majority.
+
+**The tester's script** now gets 400 with `22007`, from 0.5.0 too. That is right by [the guide](../../docs/guide/loading.md#local-time): every meter's two lines for 02:00 are the same, so nothing tells them from repeated lines.
+With another value in each hour it reaches its trigger and passes, on 0.5.0 and on 68153696. The 503 lists all 480,000 rows, and after the resend each is stored in its own hour.

@@ -11,3 +11,5 @@
   [3](strain-3-reader-throttles-writes.md) and [4](strain-4-uploads-fail-as-throttle-lifts.md). A next try needs a share for each feed, a cost for each owner of views, and waiting that no timeout counts.
 - **Cost.** Each part of a divided scan decodes its records.
 - **Test.** `test_finals_keep_up_with_the_writes_that_are_taken`; and `test_a_view_that_outruns_the_processors_is_suspended_by_name`.
+- **The tester's script** no longer reaches its trigger: in one run the three nodes used 0.6 cores in all, and the count's slowest final took 0.1 s. It does not look at whether the dear views were suspended,
+  and was not run with more of them, so it says nothing about the part that is still a known issue.

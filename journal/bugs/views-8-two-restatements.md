@@ -10,3 +10,5 @@
 - **Test.** `Deliveries.AWindowWithoutPanesWaitsForARestatementThatWaitsForAnother`.
 - **The tester's script** counted on a restatement of 48,000 records taking a second. Since the fix of views-5 it is over too soon, and the script says that it missed its
   trigger. With 200 times the records, and nothing else changed, the two overlap again and it passes.
+- **That script still fails now and then,** because it waits only 20 s. If the window is restated with one of the second call's two records, the count of 3 comes 30 s later, since a window
+  [comes whole at most that often](../../docs/guide/views.md). That is within the promised 60 s. With a longer wait, eight runs each of 0.5.0 and 68153696 all ended with 3, and one of each took the 30 s.
