@@ -47,6 +47,7 @@ Entries use the names that the code had when they were written.
 - [Kafka subscriptions](kafka.md)
 - [The catalog logs a large change in pieces](large-changes-in-pieces.md)
 - [A group for each of thirty million meters](large-views.md)
+- [Late finals, run again for 0.5.1](late-finals-run-again.md)
 - [Late records are ordinary rows, and a restatement moves nothing](late-records.md)
 - [Looking up and storing late rows](late-rows-on-disk.md)
 - [Ordered folders, ordinary names, and checks that run side by side](layout-and-ci.md)
@@ -95,6 +96,7 @@ Entries use the names that the code had when they were written.
 - [A certificate that says nothing about the secret, and tokens that can be revoked](secrets-and-tokens.md)
 - [Seeks for lists of keys](seeks-for-lists-of-keys.md)
 - [The SQL and HTTP ports](server.md)
+- [Settled totals](settled-totals.md)
 - [One hold on the watermark](simpler-holds.md)
 - [Costs in the simulation](simulated-costs.md)
 - [The whole-cluster simulation](simulation.md)
