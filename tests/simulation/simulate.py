@@ -3,6 +3,7 @@
 
 import argparse
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -13,7 +14,10 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 BATCH_SEEDS = 25
-BATCH_SECONDS_MAX = 600
+# A batch has hung after this much processor time. It yields to other work, so the time of day tells little,
+# and only ends one that waits for good.
+BATCH_CPU_SECONDS_MAX = 600
+BATCH_SECONDS_MAX = 2400
 
 # The seeds that show a known issue, with its id and its failure. Each must fail in just that way. A change
 # that shifts a seed's schedule may take it off this list, but only a fix takes its issue off the README's.
@@ -62,7 +66,8 @@ class Results:
 
 def run_process(program: Path, seeds: range) -> tuple[str, bool]:
     """Returns the output, and whether the process ran all its seeds."""
-    command = [str(program), str(seeds.start), str(len(seeds))]
+    command = ["prlimit", f"--cpu={BATCH_CPU_SECONDS_MAX}:{BATCH_CPU_SECONDS_MAX + 1}", "--core=0",
+               str(program), str(seeds.start), str(len(seeds))]
     try:
         done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
                               timeout=BATCH_SECONDS_MAX)
@@ -71,6 +76,8 @@ def run_process(program: Path, seeds: range) -> tuple[str, bool]:
     output = done.stdout.decode(errors="replace")
     if done.returncode in (0, 1) and "\nreached " in output:
         return output, True
+    if done.returncode == -signal.SIGXCPU:
+        return f"{output}it hung\n", False
     return f"{output}it ended with status {done.returncode}\n", False
 
 
