@@ -147,8 +147,10 @@ class Clerk(Inspector):
 
     def stored(self, table: str, key: int) -> list[int]:
         """The times of one of the key's rows, or of a few in a row."""
-        times = sorted(ts for ts in self.grid.tables[table][key]
-                       if self.grid.expiring_before <= ts < self.now + DAY_MS)
+        since = self.grid.expiring_before
+        if table == "metered":   # A record in an hour that retention has cut cannot be changed.
+            since = max(since, self.first_whole_hour())
+        times = sorted(ts for ts in self.grid.tables[table][key] if since <= ts < self.now + DAY_MS)
         return times[self.random.randrange(len(times) or 1):][:self.random.choice([1, 1, 5])]
 
     def edit(self, statement: str, key: int, times: list[int]) -> None:
