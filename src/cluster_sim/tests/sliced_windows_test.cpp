@@ -1,6 +1,4 @@
 // A window has too many groups for a node's memory, and its records move between them while it is read.
-#include <gtest/gtest-spi.h>
-
 #include "cluster_sim/tests/script.h"
 
 namespace millrace::simulation {
@@ -38,9 +36,7 @@ TEST_F(SlicedWindows, AViewOnAViewCountsEachRecordOnce) {
   sql("CALL seal('r', {})", at(3600));
   world.conditions = {.latency_max = 5ms, .job_delay_max = 5ms};
   keep_running([] { return std::string(kMove); });
-  const Numbers counts = sql("SELECT count(*) FROM v GROUP BY meter");
-  // A known issue: each slice reads the source anew.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(counts, Numbers(40, 1)) << "regroup-3", "regroup-3");
+  EXPECT_EQ(sql("SELECT count(*) FROM v GROUP BY meter"), Numbers(40, 1));
 }
 
 }  // namespace

@@ -126,6 +126,13 @@ std::vector<std::optional<Expr>> keys_on_records(const catalog::State& state, co
   return keys;
 }
 
+bool can_regroup(const Context& context, const View& view) {
+  const partition::TablePtr table = context.router.table(view.table());
+  return std::ranges::any_of(
+      keys_on_records(*context.catalog.state(), *view.def),
+      [&](const std::optional<Expr>& key) { return !key || can_change(*key, *table); });
+}
+
 std::optional<Rows> places_of_hash_key(const catalog::State& state, const catalog::ViewDef& view) {
   const partition::TablePtr table = catalog::find(state.tables, view.table);
   if (!table) return std::nullopt;

@@ -29,6 +29,9 @@ EndSet outdated_by(std::span<const partition::Change> changes, const View& view)
 std::vector<std::optional<expr::Expr>> keys_on_records(const catalog::State& state,
                                                        const catalog::ViewDef& view);
 
+// Whether a change of records can take a row of its source to another group.
+bool can_regroup(const Context& context, const View& view);
+
 // Which of its keys are the columns of the table's hash key. Nothing unless it has them all.
 std::optional<Rows> places_of_hash_key(const catalog::State& state, const catalog::ViewDef& view);
 // If so, erasure takes rows from its saved windows, even where no record is left to change.

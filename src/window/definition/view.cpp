@@ -201,4 +201,9 @@ SharedView for_one_window(const View& view, TimeRange window, const partition::T
                                 table);
 }
 
+bool can_change(const expr::Expr& value, const partition::TableDef& table) {
+  const auto is_fixed = [&](uint32_t column) { return std::ranges::count(table.key, column) > 0; };
+  return has_attributes(value) || !std::ranges::all_of(expr::columns_used(value), is_fixed);
+}
+
 }  // namespace millrace::window

@@ -75,4 +75,7 @@ ViewPlan with_bounds(ViewPlan plan, const expr::Expr& start, const expr::Expr& e
 // The view with one window's bounds there.
 SharedView for_one_window(const View& view, TimeRange window, const partition::TableDef& table);
 
+// Whether a change of a record, or of what it joins, can change this value of it.
+bool can_change(const expr::Expr& value, const partition::TableDef& table);
+
 }  // namespace millrace::window

@@ -18,6 +18,8 @@ constexpr uint32_t kChunkWindowsMax = 1024;
 constexpr int kUnrolledWindowsMin = 64;
 constexpr uint32_t kSlicesMax = 64;
 constexpr size_t kSmallChunkBytes = size_t{4} << 20;
+// See SourceRows::end_slice(). No caller gets it.
+constexpr std::string_view kSourceChanged = "40000";
 
 Task<Chunk> ranked(Runtime& runtime, SharedView view, Chunk chunk) {
   co_return co_await offload_stoppable(runtime, Priority::kScan, [view, chunk = std::move(chunk)]() mutable {
@@ -90,6 +92,13 @@ void Recomputation::start_over(const SharedView& view) {
 void Recomputation::begin_slices() {
   sliced_read_ = context_.runtime.random() | 1;
   sliced_as_of_.reset();
+  if (source_) source_->begin_slices();
+}
+
+ReadDemands Recomputation::demands_of_source() const {
+  ReadDemands demands = options_.of_source;
+  if (!missing_.empty()) demands.missing = missing_;
+  return demands;
 }
 
 void Recomputation::leave_out(std::vector<partition::PartitionId> missing) {
@@ -166,6 +175,7 @@ Task<Chunk> Recomputation::take(TimeRange ends, partition::ClockState marks) {
     if (view_->ranking) chunk = co_await ranked(context_.runtime, view_, std::move(chunk));
   } catch (const Error& error) {
     workspace_ = nullptr;
+    if (error.is(kSourceChanged)) co_return {.rest = ends};
     if (!error.is(sqlstate::kOutOfMemory)) throw;
     chunk_span_ = span / 8 + 1us;
     if (!is_one_window) co_return {.rest = ends};
@@ -233,11 +243,14 @@ Task<Chunk> Recomputation::sweep(TimeRange some, const partition::ClockState& ma
       last_loss_ != last_loss(marks.restatements.done, marks))
     start_over(view);
   last_loss_ = last_loss(marks.restatements.done, marks);
+  const bool slices_source = source_ && slice_.count > 1;
+  if (slices_source) co_await source_->begin_slice(needed, demands_of_source());
   if (!co_await load(needed, marks, false)) {
     start_over(view);
     if (!has_pinned_slices()) begin_slices();
     if (!co_await load(needed, marks, true)) throw changed_during_read(*view_);
   }
+  if (slices_source && !source_->end_slice()) throw Error(kSourceChanged, "a view's source has changed");
   const SweepRequest request{some, options_.descending, kChunkWindowsMax,
                              is_incomplete() ? kBeginningOfTime : marks.seal(),
                              is_incomplete() ? Status::kIncomplete : Status::kProvisional};
@@ -292,10 +305,11 @@ Task<Recomputation::Part> Recomputation::take_part(TimeRange window, partition::
 }
 
 Task<SharedWindowVersion> Recomputation::spool(TimeRange window, partition::ClockState marks) {
-  for (slice_.count = 4;; slice_.count *= 4) {
+  for (slice_.count = 4;;) {
     try {
       co_return co_await spool_parts(window, marks);
     } catch (const Error& error) {
+      if (error.is(kSourceChanged)) continue;
       if (error.is(SpillSpace::kDiskFull)) {
         throw Error(error.code(), "a window of view \"{}\" fits neither the node's memory nor its disk",
                     view_->def->name);
@@ -303,6 +317,7 @@ Task<SharedWindowVersion> Recomputation::spool(TimeRange window, partition::Cloc
       if (!error.is(sqlstate::kOutOfMemory)) throw;
       if (slice_.count >= kSlicesMax) co_return failed({.window = window, .error = error}, marks);
     }
+    slice_.count *= 4;
     pull_span_ = kEndOfTime - Timestamp();
   }
 }
@@ -477,8 +492,7 @@ Task<bool> Recomputation::load(TimeRange needed, const partition::ClockState& ma
 Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(SharedPaneSet set, TimeRange part,
                                                                       const partition::ClockState& marks,
                                                                       bool is_pinned) {
-  if (!missing_.empty()) options_.of_source.missing = missing_;
-  if (source_) co_return co_await source_->pull(std::move(set), part, slice_, marks, options_.of_source);
+  if (source_) co_return co_await source_->pull(std::move(set), part, slice_, marks, demands_of_source());
   // A deposed leader would lack late records of any time.
   const partition::ReadLevel level{.confirmed = true,
                                    .sealed_through = std::min(part.end, marks.seal()),

@@ -70,6 +70,7 @@ class Recomputation {
 
   void start_over(const SharedView& view);
   void begin_slices();
+  ReadDemands demands_of_source() const;
   void annotate(WindowResult& result, const partition::ClockState& marks) const;
   SharedWindowVersion failed(WindowResult result, const partition::ClockState& marks) const;
   Task<Chunk> sweep(TimeRange some, const partition::ClockState& marks);

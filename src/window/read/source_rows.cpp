@@ -1,6 +1,7 @@
 #include "window/read/source_rows.h"
 
 #include "base/stoppable.h"
+#include "column/kernels.h"
 #include "window/definition/stacking.h"
 #include "window/read/reader.h"
 #include "window/read/subtotals.h"
@@ -45,11 +46,25 @@ class RowCursor final : public lsm::Cursor {
   size_t given_ = 0;
 };
 
+// It does not depend on the rows' order, or on how they are divided.
+uint64_t digest_of(std::span<const WindowResult> windows) {
+  uint64_t digest = 0;
+  for (const WindowResult& result : windows) {
+    std::vector<uint64_t> hashes(result.rows.rows, micros(result.window.begin));
+    for (const Column& column : result.rows.columns) mix_hashes(column, hashes);
+    for (const uint64_t hash : hashes) digest += hash;
+  }
+  return digest;
+}
+
 // The panes of one pull, while they fill.
 class Aggregation {
  public:
-  Aggregation(const Context& context, const View& view, const SharedPaneSet& set, TimeRange part, Shard slice)
+  // It adds its rows to `digest`, if there is one.
+  Aggregation(const Context& context, const View& view, const SharedPaneSet& set, TimeRange part, Shard slice,
+              std::optional<uint64_t>& digest)
       : context_(context),
+        digest_(digest),
         part_(part),
         time_column_(view.plan.table_columns),
         filler_(std::make_shared<Filler>(
@@ -72,6 +87,9 @@ class Aggregation {
     const Turns::Turn turn = co_await filling_.take();
     if (is_too_much_) co_return false;
     if (waiting_.empty()) co_return true;
+    if (digest_)
+      *digest_ +=
+          co_await offload(context_.runtime, Priority::kScan, [all = waiting_] { return digest_of(all); });
     const auto scan = std::make_shared<Scan>(std::vector{filler_}, part_, time_column_, false, kStepBytes);
     for (const WindowResult& rows : std::exchange(waiting_, {}))
       scan->read(std::make_unique<RowCursor>(rows, scan->spec().columns));
@@ -87,15 +105,6 @@ class Aggregation {
     co_return true;
   }
 
-  // Adds all their pages, and catches up.
-  Task<bool> add_paged(SharedView source, std::vector<SharedWindowVersion> windows) {
-    co_await for_each_index(context_.runtime, windows.size(), kPagedWindowsAtOnce, [&](size_t i) -> Task<> {
-      for (PageReader pages(context_, source, windows[i]); pages.has_more() && co_await catch_up();)
-        add(co_await pages.next());
-    });
-    co_return co_await catch_up();
-  }
-
   Task<std::vector<PackedPane>> finish() {
     if (filler_->has_failed()) throw Error(sqlstate::kInternal, "the rows of a view could not be aggregated");
     std::vector<SplitPane> filled = co_await offload(context_.runtime, Priority::kScan,
@@ -108,6 +117,7 @@ class Aggregation {
 
  private:
   const Context& context_;
+  std::optional<uint64_t>& digest_;
   TimeRange part_;
   uint32_t time_column_;
   std::shared_ptr<Filler> filler_;
@@ -118,7 +128,83 @@ class Aggregation {
   Charge charge_;
 };
 
+// Adds all their pages, and catches up.
+template <class Sink>
+Task<bool> add_paged(const Context& context, SharedView source, std::vector<SharedWindowVersion> windows,
+                     Sink& sink) {
+  co_await for_each_index(context.runtime, windows.size(), kPagedWindowsAtOnce, [&](size_t i) -> Task<> {
+    for (PageReader pages(context, source, windows[i]); pages.has_more() && co_await sink.catch_up();)
+      sink.add(co_await pages.next());
+  });
+  co_return co_await sink.catch_up();
+}
+
 }  // namespace
+
+// A source's rows, on disk.
+class KeptRows {
+ public:
+  KeptRows(Runtime& runtime, std::shared_ptr<Spool> spool)
+      : runtime_(runtime), spool_(std::move(spool)), writing_(runtime, 1) {}
+
+  void add(WindowResult rows) {
+    rows.keys = {};
+    if (rows.error || rows.rows.rows > 0) waiting_.push_back(std::move(rows));
+  }
+
+  // Writes the rows that were added.
+  Task<bool> catch_up() {
+    const Turns::Turn turn = co_await writing_.take();
+    if (waiting_.empty()) co_return true;
+    for (const WindowResult& rows : waiting_) starts_.push_back(rows.window.begin);
+    co_await offload(runtime_, Priority::kScan, [spool = spool_, all = std::exchange(waiting_, {})] {
+      for (const WindowResult& rows : all) spool->add(to_bytes(rows));
+    });
+    co_return true;
+  }
+
+  // As SourceRows::read().
+  Task<bool> read(TimeRange part, Aggregation& sink) const {
+    for (size_t page = 0; page < starts_.size(); ++page) {
+      if (!part.contains(starts_[page])) continue;
+      sink.add(co_await offload(runtime_, Priority::kScan, [spool = spool_, page] {
+        return from_bytes<WindowResult>(spool->read(page));
+      }));
+      if (!co_await sink.catch_up()) co_return false;
+    }
+    co_return true;
+  }
+
+ private:
+  Runtime& runtime_;
+  std::shared_ptr<Spool> spool_;
+  std::vector<Timestamp> starts_;  // Of each page's window.
+  std::vector<WindowResult> waiting_;
+  Turns writing_;
+};
+
+void SourceRows::begin_slices() {
+  first_digest_.reset();
+  kept_ = nullptr;
+}
+
+Task<> SourceRows::begin_slice(TimeRange window, ReadDemands demands) {
+  digest_ = !has_changed_ && can_regroup(context_, *view_) ? std::optional<uint64_t>(0) : std::nullopt;
+  if (!has_changed_ || kept_) co_return;
+  const auto kept = std::make_shared<KeptRows>(
+      context_.runtime, co_await offload(context_.runtime, Priority::kScan, [space = context_.spill] {
+        return std::make_shared<Spool>(space);
+      }));
+  if (demands.subtotals) demands.subtotals = demands.subtotals->of_source();
+  co_await read(window, std::move(demands), *kept);
+  kept_ = kept;
+}
+
+bool SourceRows::end_slice() {
+  if (!first_digest_) first_digest_ = digest_;
+  has_changed_ |= digest_ != first_digest_;
+  return digest_ == first_digest_;
+}
 
 Task<std::optional<TimeRange>> SourceRows::find_saved(TimeRange range, const partition::ClockState& marks) {
   std::optional<TimeRange> extent;
@@ -170,17 +256,26 @@ Task<std::optional<std::vector<PackedPane>>> SourceRows::pull(SharedPaneSet set,
 
 Task<std::optional<std::vector<PackedPane>>> SourceRows::aggregate(SharedPaneSet set, TimeRange part,
                                                                    Shard slice, ReadDemands demands) {
+  if (is_empty(part)) co_return std::vector<PackedPane>();
+  Aggregation aggregation(context_, *view_, set, part, slice, digest_);
+  Task<bool> reading =
+      kept_ && slice.count > 1 ? kept_->read(part, aggregation) : read(part, std::move(demands), aggregation);
+  if (!co_await reading) co_return std::nullopt;
+  co_return co_await aggregation.finish();
+}
+
+template <class Sink>
+Task<bool> SourceRows::read(TimeRange part, ReadDemands demands, Sink& sink) {
   const SharedView source = source_of(context_, *view_);
   const TimeRange ends{source->windows.first_starting_from(part.begin).end,
                        source->windows.last_starting_by(part.end - 1us).end + 1us};
-  if (is_empty(ends)) co_return std::vector<PackedPane>();
+  if (is_empty(ends)) co_return true;
   WindowReader reader(context_, source,
                       {.view = source->def,
                        .ends = ends,
                        .allow_incomplete = allow_incomplete_,
                        .terms = view_->narrowed_by});
   reader.serve_as_source(demands);
-  Aggregation aggregation(context_, *view_, set, part, slice);
   for (std::vector<SharedWindowVersion> paged;;) {
     const SharedWindowVersion window_version = co_await reader.next_of_any_size();
     if (reader.last_retired() && !reader.is_incomplete())
@@ -194,14 +289,14 @@ Task<std::optional<std::vector<PackedPane>>> SourceRows::aggregate(SharedPaneSet
                 R"(by the time zones' rules for that time, a window of view "{}" cuts one of "{}")",
                 view_->def->name, source->def->name);
     }
-    aggregation.add(std::move(result));
+    sink.add(std::move(result));
     if (window_version->is_paged()) paged.push_back(window_version);
-    if (!reader.has_window_version() && !co_await aggregation.add_paged(source, std::exchange(paged, {})))
-      co_return std::nullopt;
+    if (!reader.has_window_version() && !co_await add_paged(context_, source, std::exchange(paged, {}), sink))
+      co_return false;
   }
   if (!warning_) warning_ = reader.warning();
   is_incomplete_ |= reader.is_incomplete();
-  co_return co_await aggregation.finish();
+  co_return true;
 }
 
 void SourceRows::annotate(WindowResult& result) const {

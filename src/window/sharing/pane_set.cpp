@@ -118,10 +118,7 @@ bool PaneSet::can_be_thinned() const {
 }
 
 bool PaneSet::can_regroup(const partition::TableDef& table) const {
-  const auto is_fixed = [&](uint32_t column) { return std::ranges::count(table.key, column) > 0; };
-  return std::ranges::any_of(def.keys, [&](const expr::Expr& key) {
-    return has_attributes(key) || !std::ranges::all_of(expr::columns_used(key), is_fixed);
-  });
+  return std::ranges::any_of(def.keys, [&](const expr::Expr& key) { return can_change(key, table); });
 }
 
 std::string PaneSet::name() const { return fmt::format("{:08x}", std::to_underlying(id) >> 32); }

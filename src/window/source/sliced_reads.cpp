@@ -17,9 +17,15 @@ void SlicedReads::keep(uint64_t read, std::span<const partition::Snapshot> views
 bool SlicedReads::go_back(const PullPanes& request, std::span<partition::Snapshot> views) const {
   const PullTerms& terms = request.terms;
   for (partition::Snapshot& view : views) {
-    if (const auto found = kept_.find({terms.sliced_read, view.partition}); found != kept_.end())
-      view = found->second.view;
+    const auto found = kept_.find({terms.sliced_read, view.partition});
+    if (found != kept_.end()) view = found->second.view;
     if (!terms.as_of || request.sets.empty()) continue;
+    // Moves of open records are not counted, so any of them may have come after the first answer.
+    const TimeRange open = intersection(request.sets[0].range, {.begin = terms.level.sealed_through});
+    if (found == kept_.end() && !is_empty(open) &&
+        (view.records.last_tombstone(open) > 0 ||
+         (terms.level.joins && view.last_dimension_change(open) > 0)))
+      return false;
     const auto known = terms.as_of->find(view.partition);
     const ChangePosition first = known == terms.as_of->end() ? ChangePosition() : known->second;
     if (view.header.change_count != first.count &&

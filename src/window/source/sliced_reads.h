@@ -13,7 +13,7 @@ class SlicedReads {
   // Call it after each pull of that PullTerms::sliced_read.
   void keep(uint64_t read, std::span<const partition::Snapshot> views);
   // Replaces `views` by those of the request's earlier pulls. False if one is not kept, and records of the
-  // request's time have moved since.
+  // request's time may have moved since.
   bool go_back(const PullPanes& request, std::span<partition::Snapshot> views) const;
 
  private:

@@ -1,5 +1,4 @@
 // Records keep moving between the groups of two shards. Every result must count each of them once.
-#include <gtest/gtest-spi.h>
 
 #include "feed/edit.h"
 #include "window/sharing/sharing.h"
@@ -161,9 +160,7 @@ TEST_F(LargeMoves, ANewLeaderDoesNotGoOnWithTheSlicesOfACorrectedOpenWindow) {
   EXPECT_TRUE(goes_on(1));
   edit(0, Record{1, kBegin, 2});
   EXPECT_TRUE(goes_on(1));
-  // A known issue: it has no snapshots of this read, and goes on all the same.
-  const bool went_on = goes_on(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(went_on) << "regroup-3", "regroup-3");
+  EXPECT_FALSE(goes_on(2)) << "it has no snapshots of this read";
 }
 
 TEST_F(LargeMoves, AWindowThatIsComputedInSlicesCountsEachRecordOnce) {
