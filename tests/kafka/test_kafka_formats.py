@@ -13,6 +13,7 @@ import pytest
 
 from harness.broker import Broker
 from harness.cluster import Cluster, eventually
+from harness.known import known_issue, where_it_shows
 from harness.meters import START, at, reading
 from harness.registry import Registry, framed
 from harness.topics import Topic, readers_started
@@ -324,7 +325,9 @@ def test_the_highest_version_wins(shared_cluster: Cluster, topic: Topic, transfo
 @pytest.mark.parametrize("note, saved", [
     ("value#>>'{site,town}'", [0, 1, 2, 3, 4]), ("value->'site'->>'street'", [0, 2, 3, 4]),
     ("i->>'checked'", [0, 1, 3, 4]), ("i::text", [0, 1, 3, 4]), ("value->'tags'->>'b'", [0, 1, 2, 3]),
-    ("value->'site'->>(i->>'part')", [0, 2, 3, 4]), ("value::text", [0])])
+    ("value->'site'->>(i->>'part')", [0, 2, 3, 4]), ("value::text", [0]),
+    pytest.param("value#>>'{items,0,part}'", [0, 1, 2, 3, 4],
+                 marks=known_issue("avro-1: a path with a subscript counts as a use of the whole value"))])
 def test_a_bad_avro_value_does_harm_only_if_the_transform_uses_it(topic: Topic, registry: Registry, note: str,
                                                                   saved: list[int]) -> None:
     items = {"type": "array", "items": record("Item", ts=MILLIS, part="string", checked=MILLIS)}
@@ -341,7 +344,9 @@ def test_a_bad_avro_value_does_harm_only_if_the_transform_uses_it(topic: Topic, 
          message(3, a="\0"), message(4, name="").replace(b"name", b"\xff" * 4))
     subscribe(topic, registry, transform=f"""SELECT (value->>'meter')::bigint AS meter, {note} AS note,
         (i->>'ts')::timestamptz AS ts FROM message, jsonb_array_elements(value->'items') items(i)""")
-    assert rows(topic, 5, "meter") == [(meter,) for meter in saved]
+    stored = rows(topic, 5, "meter")
+    with where_it_shows():
+        assert stored == [(meter,) for meter in saved]
     assert len(causes(topic)) == 5 - len(saved)
 
 

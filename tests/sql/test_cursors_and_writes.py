@@ -5,7 +5,8 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.known import known_issue, where_it_shows
-from harness.meters import Meters, reading
+from harness.meters import Meters, at, reading
+from harness.postgres import ask
 
 
 @pytest.fixture
@@ -40,6 +41,16 @@ def test_a_write_is_not_made_if_a_cursor_cannot_keep_its_rows(meters: Meters) ->
         with pytest.raises(psycopg.errors.QueryCanceled):
             session.execute("FETCH 1 FROM c")
         assert session.execute(f"DELETE FROM {meters.table}").rowcount == 3
+
+
+@known_issue("cursors-3: a long INSERT of literals is tried again after its cursor has failed")
+def test_nor_is_a_long_insert_of_literals(meters: Meters) -> None:
+    rows = ", ".join(f"({meter}, '{at(0)}', 1)" for meter in range(10, 200))
+    with meters.node.connect() as session:
+        session.execute(f"DECLARE c CURSOR WITH HOLD FOR SELECT 1 / (meter - 2) FROM {meters.table}")
+        error = ask(session, f"INSERT INTO {meters.table} (meter, ts, kw) VALUES {rows}").error
+    with where_it_shows():
+        assert error == "22012"
 
 
 @known_issue("cursors-1: an open cursor gives the rows that it had read before their erasure")

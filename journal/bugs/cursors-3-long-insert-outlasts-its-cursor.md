@@ -1,0 +1,7 @@
+# A long INSERT of literals is made though its session's cursor failed (open)
+
+- **Found by** a model, testing the fix of [cursors that saw later writes](tclients-2-cursor-sees-later-writes.md).
+- **How it shows.** A write first reads its session's cursors to their ends, and should fail with one that fails. An `INSERT` of over 2 KiB of literals succeeds instead. The cursor's next `FETCH` is an error, so no answer is wrong.
+- **Cause.** Such an `INSERT` is first tried as a `COPY`, and any error there sends it the ordinary way. By then the cursor is canceled, and is passed over.
+- **Fix.** None was tried.
+- **Test.** `test_nor_is_a_long_insert_of_literals` is expected to fail.
