@@ -124,19 +124,8 @@ class Erasure {
   }
 
   Task<> settle_totals() {
-    const auto note_empty = [this](partition::ClockState marks) {
-      return window::note_empty_totals(router_, *state_, table_->id, std::move(marks), kPatience);
-    };
-    std::optional<partition::ClockState> noted = co_await note_empty(marks_);
-    // The change that took their last record may have had no number yet, and would pass for a new record.
-    if (noted || marks_.empty_before() > marks_.cutoff) {
-      co_await partition::await_restatement(router_, table_->id);
-      const partition::ClockState later = (co_await partition::read_clock(router_, table_->id)).marks;
-      noted = (co_await note_empty(later)).value_or(later);
-    }
-    const partition::ClockState& marks = noted ? *noted : marks_;
     const window::Settling settling =
-        co_await window::settle_totals(router_, *state_, table_->id, marks, marks.empty_before());
+        co_await window::settle_empty_totals(router_, *state_, table_->id, marks_, kPatience);
     if (settling.behind.empty()) co_return;
     throw Error(sqlstate::kUnavailable,
                 R"(view "{}" has yet to save totals whose records have expired, so nothing was erased; )"

@@ -72,3 +72,20 @@ def test_a_cut_that_its_savers_would_not_follow_waits_for_the_upgrade(
     customers.erase(1, before=120)
     for view in "each", "coarse":
         assert customers.counts(f"$t_{view}", "sum(n)") == {0: 2, 1: 1}
+
+
+@pytest.mark.slow
+def test_finalizing_leaves_an_expired_total_its_erased_share(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = previous_release(make_cluster())
+    customers = Customers(cluster[0])
+    customers.view("each", "sum(kw) AS n", "meter", KEPT, "1 minute")
+    customers.stack("total", "each", options=KEPT, size="10 minutes")
+    customers.send(record(number, seconds, 2**number) for number in range(4) for seconds in (0, 600))
+    customers.expire_all()
+    customers.await_saved("total", 1200)
+    customers.erase(3)
+    upgrade(cluster)
+    for number in 2, 1:  # Each VACUUM waits until the totals have followed what came before it.
+        customers.sql("VACUUM $t")
+        assert customers.sql("SELECT n FROM $t_total") == [(15,), (15,)]
+        customers.erase(number)

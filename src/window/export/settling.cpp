@@ -84,4 +84,17 @@ Task<Settling> settle_totals(partition::Router& router, const catalog::State& st
   co_return settling;
 }
 
+Task<Settling> settle_empty_totals(partition::Router& router, const catalog::State& state,
+                                   partition::TableId table, partition::ClockState marks, Duration patience) {
+  const std::optional<partition::ClockState> noted =
+      co_await note_empty_totals(router, state, table, marks, patience);
+  // The change that took their last record may have had no number yet, and would pass for a new record.
+  if (noted || marks.empty_before() > marks.cutoff) {
+    co_await partition::await_restatement(router, table);
+    const partition::ClockState later = (co_await partition::read_clock(router, table)).marks;
+    marks = (co_await note_empty_totals(router, state, table, later, patience)).value_or(later);
+  }
+  co_return co_await settle_totals(router, state, table, marks, marks.empty_before());
+}
+
 }  // namespace millrace::window

@@ -1,6 +1,7 @@
 // Totals on top of a roll-up by the key keep an erased share once their records have expired, so they cannot
 // be computed again after an erasure. Retention does not wait for them to save a change. Whoever is about to
-// take rows from their source does: an erasure, and a backup, whose restore applies later erasures.
+// take rows from their source does: an erasure, a backup, whose restore applies later erasures, and the
+// VACUUM that follows up the erasures from before an upgrade.
 #pragma once
 
 #include "catalog/model/state.h"
@@ -25,5 +26,9 @@ Task<std::optional<partition::ClockState>> note_empty_totals(partition::Router& 
 // `marks` are the last that the caller has read.
 Task<Settling> settle_totals(partition::Router& router, const catalog::State& state, partition::TableId table,
                              partition::ClockState marks, Timestamp cutoff);
+
+// Both in turn, for a caller that holds retention and is about to have saved windows computed again.
+Task<Settling> settle_empty_totals(partition::Router& router, const catalog::State& state,
+                                   partition::TableId table, partition::ClockState marks, Duration patience);
 
 }  // namespace millrace::window
