@@ -43,7 +43,7 @@ def erase(alarms: Alarms, destinations: Destinations) -> Callable[[], bool]:
 
 
 def check_erasure(alarms: Alarms, destinations: Destinations) -> None:
-    eventually(erase(alarms, destinations), 10)
+    eventually(erase(alarms, destinations))
 
 
 @pytest.mark.parametrize("exchanged", [False, True])
@@ -101,7 +101,7 @@ def test_no_window_is_sent_beside_a_tumbling_one_that_retention_has_cut(
     erase(alarms, destinations)
     for copy in (lambda: copy_at(destinations.receiver), destinations.in_topic):
         eventually(lambda: all(meter == 2 for end, meter in copy() if end > at(MIDNIGHT - 28 * DAY)))
-        eventually(lambda: sum(kw for (_, meter), kw in copy().items() if meter == 2) == 600, 10)
+        eventually(lambda: sum(kw for (_, meter), kw in copy().items() if meter == 2) == 600)
 
 
 def test_an_erasure_reaches_exchanged_windows_within_a_tumbling_one_that_retention_has_cut(
@@ -113,7 +113,7 @@ def test_an_erasure_reaches_exchanged_windows_within_a_tumbling_one_that_retenti
     eventually(lambda: copy_at(destinations.receiver).get((end, 1)) == 11)
     expire(alarms, age + 7)
     is_erased = erase(alarms, destinations)
-    eventually(is_erased, 10)
+    eventually(is_erased)
 
 
 def await_total(destinations: Destinations, meter: int, total: int) -> None:
