@@ -341,6 +341,7 @@ Polled Consumer::poll(PollLimits limits) {
       run->stop =
           Error(message->err == RD_KAFKA_RESP_ERR__AUTO_OFFSET_RESET ? kOutOfRange : sqlstate::kUnavailable,
                 "{}", rd_kafka_message_errstr(message.get()));
+      run->stop_offset = message->offset;
       stop(last);
     } else {
       run->next_offset = message->offset + 1;
@@ -395,6 +396,10 @@ std::map<TopicPartition, Digest> Consumer::read_again(Stretches stretches, Durat
     const auto wanted = stretches.find(partition_of(*message));
     if (wanted == stretches.end()) continue;
     const auto& [partition, stretch] = *wanted;
+    // An earlier look may have gone on to a wild offset, behind a damaged batch.
+    if (message->err == RD_KAFKA_RESP_ERR__AUTO_OFFSET_RESET &&
+        (message->offset < stretch.first || message->offset > stretch.last))
+      continue;
     Digest& digest = found[partition];
     // A new leader's high watermark may lag for a moment, so the rest is awaited.
     if (message->err == RD_KAFKA_RESP_ERR__PARTITION_EOF && message->offset <= stretch.last) {

@@ -65,6 +65,7 @@ struct Messages {
   std::optional<int64_t> next_offset;
   // Why the partition is no longer read, until it is assigned again. kOutOfRange if its log lacks the offset.
   std::optional<Error> stop;
+  int64_t stop_offset = 0;  // The one that librdkafka was fetching.
 };
 
 using Polled = std::map<TopicPartition, Messages>;

@@ -451,8 +451,10 @@ Task<> Reader::note_polled(TopicPartition partition, const Messages& messages) {
     position.trouble.clear();
   }
   if (!messages.stop) co_return;
-  // Behind a damaged batch, librdkafka may fetch from a wild offset, and tell of that even after a stop.
-  if (messages.stop->is(kOutOfRange) && !position.trouble.empty() &&
+  // Behind a damaged batch, librdkafka may fetch from a wild offset. It may tell of that after a stop, or
+  // before it has told of the damage.
+  const bool may_be_wild = !position.trouble.empty() || messages.stop_offset != position.trail.next_offset();
+  if (messages.stop->is(kOutOfRange) && may_be_wild &&
       co_await is_in_range(partition, position.trail.next_offset())) {
     position.resumes_at = runtime_.now() + kRetryDelay;
   } else if (messages.stop->is(kOutOfRange)) {

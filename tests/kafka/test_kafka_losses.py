@@ -9,6 +9,7 @@ from datetime import timedelta
 import pytest
 
 from harness.changing_broker import COMMIT, DENIED, FETCH, OUT_OF_RANGE, ChangingBroker, Request
+from harness.checksum import crc32c
 from harness.cluster import Cluster, eventually
 from harness.meters import START, at, reading
 from harness.topics import ChangingTopic, first_reader, readers_started
@@ -111,6 +112,29 @@ def test_a_reader_that_starts_at_a_damaged_batch_shows_its_lag_and_no_loss(share
     topic.await_commit(200)
     assert topic.count() == 200
     assert topic.readers("last_loss") == {(None,)} or readers_started(shared_cluster) > started
+
+
+def test_the_refusal_of_a_wild_offset_is_no_loss_though_no_damage_was_told(topic: ChangingTopic) -> None:
+    broker, log = topic.broker, read_from_start(topic)
+    # A batch without messages leads librdkafka astray as damaged bytes do, but it tells of nothing.
+    body = struct.pack(">hiqqqhii", 0, 1_000_000, 0, 0, -1, -1, -1, 0)
+    astray = [struct.pack(">qiibI", 100, len(body) + 9, 0, 2, crc32c(body)) + body]
+    version, fetch = broker.answers[FETCH]
+
+    def mislead(request: Request) -> bytes:
+        def answer(name: str, number: int) -> bytes:
+            return struct.pack(">hqqii", 0, 110, 110, 0, len(astray[0])) + astray.pop()
+
+        if not astray or struct.unpack(">qi", request.getvalue()[-12:])[0] != 100:
+            return fetch(request)
+        request.numbers("iiiib")
+        return bytes(4) + request.by_partition(answer)
+
+    broker.answers[FETCH] = version, mislead
+    eventually(lambda: not astray)
+    log += topic.messages(10)
+    topic.await_commit(110)
+    assert topic.count() == 110 and topic.readers("last_loss") == {(None,)}
 
 
 def test_a_loss_is_stored_before_the_offset_passes_it(cluster: Cluster) -> None:
