@@ -222,8 +222,9 @@ class Feeder {
     if (now.schema.size() == before.schema.size() && now.options.open_column == before.options.open_column)
       return;
     const auto next = std::make_shared<partition::TableDef>(now);
-    if (now.options.zone != before.options.zone) {
-      // One input has one zone, so its sender must go on noticing that the table has another.
+    if (now.options.zone != before.options.zone || now.name != before.name) {
+      // One input has one zone and one table, so its sender must go on noticing that either has changed.
+      next->name = before.name;
       next->options.zone = before.options.zone;
       next->epoch = before.epoch;
     }
@@ -260,6 +261,7 @@ class Feeder {
     co_await stop_if_interrupted();
     request_began_ = client_.runtime.now();
     feed::Terms terms = server::terms_for(read_options(*read_under_));
+    terms.is_of_client = true;
     terms.cannot_read_again = is_live_;
     upload_.emplace(client_.runtime,
                     feeds_.begin(read_under_, feed_->name(), std::move(terms),

@@ -14,7 +14,7 @@ namespace millrace::cli {
 class ViewClient {
  public:
   ViewClient(const ClientOptions& options, const std::string& name) : client_(options) {
-    const catalog::State state = runtime().run(catalog::fetch_state_with(client_.rpc, client_.seeds, name));
+    const catalog::State state = runtime().run(catalog::fetch_state_for_names(client_.rpc, client_.seeds));
     view_ = catalog::find(state.views, name);
     if (!view_) throw Error(sqlstate::kUndefinedTable, "view \"{}\" does not exist", name);
     nodes_ = client_.seeds;

@@ -88,8 +88,9 @@ class Feed::Impl {
 
   Task<> send(Batch records) {
     if (broken_) throw Error(sqlstate::kUnavailable, "earlier records are unacknowledged");
-    feed::Request request = feeds_.begin(definition_, name_, {.takes_table_zone = options_.zone.empty()},
-                                         options_.resend ? feed::Purpose::kResend : feed::Purpose::kDeliver);
+    feed::Request request =
+        feeds_.begin(definition_, name_, {.is_of_client = true, .takes_table_zone = options_.zone.empty()},
+                     options_.resend ? feed::Purpose::kResend : feed::Purpose::kDeliver);
     const std::vector<Outcome> outcomes = co_await order_.write(
         records, [&](Duration /*waited*/) { return request.write(std::move(records), options_.patience); });
     tally_.add(outcomes);

@@ -17,6 +17,9 @@ Task<std::vector<Outcome>> Sender::send(Shipment write, Instant deadline, Origin
 }
 
 Task<Delivery> Sender::deliver_all(Shipment write, Instant deadline, Origin origin) {
+  // A client reads under one definition for long, and would have each of its writes refused once.
+  if (terms_.is_of_client && router_.table(current_->id)->epoch > current_->epoch)
+    current_ = router_.table(current_->id);
   Route route =
       write.aside_as || terms_.is_restored || terms_.fencing_token ? Route::kDirect : Route::kCheapest;
   Delivery whole = co_await deliver(router_, current_, as_of_now(write, origin), deadline, route);
@@ -62,8 +65,9 @@ void Sender::withdraw_doubtful(const Batch& rows, Delivery& delivery) const {
 }
 
 Shipment Sender::as_of_now(Shipment write, Origin origin) const {
+  const bool goes_by_name = terms_.authorise || terms_.is_of_client;
   // The request may have begun after the rename, on a node that had not heard of it, and mean another table.
-  if (terms_.authorise && current_->name != read_under_->name) {
+  if (goes_by_name && current_->name != read_under_->name) {
     throw Error(sqlstate::kUnavailable,
                 "table \"{}\" was renamed to \"{}\" while this input was read; send it again",
                 read_under_->name, current_->name);
@@ -74,7 +78,7 @@ Shipment Sender::as_of_now(Shipment write, Origin origin) const {
     throw Error(sqlstate::kUnavailable,
                 "the zone of \"{}\" changed while this input was read; send the rest again", current_->name);
   }
-  if (terms_.authorise || terms_.named_fields || goes_by_zone) write.epoch = current_->epoch;
+  if (goes_by_name || terms_.named_fields || goes_by_zone) write.epoch = current_->epoch;
   write.is_restored = terms_.is_restored;
   write.fencing_token = terms_.fencing_token;
   write.on_conflict = {may_correct(), terms_.revives, !terms_.keeps_conflicts_out};

@@ -11,6 +11,8 @@ namespace millrace::feed {
 struct Terms {
   // Set on a node. Throws unless the user may write, by the catalog as the node knows it at the call.
   std::function<void()> authorise;
+  // Set by a command or the library. As on a node, the request then fails once the table has another name.
+  bool is_of_client = false;
   // Set if fields were matched to columns by name: how their values were read.
   std::optional<format::Options> named_fields;
   format::Conventions conventions;    // Likewise.

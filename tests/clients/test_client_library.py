@@ -39,6 +39,18 @@ def test_records_count_once_though_a_node_is_killed(example: Path, cluster: Clus
     assert meters.node.sql("SELECT feed, state FROM millrace.feeds") == [("example", "closed")]
 
 
+def test_a_feed_fails_when_its_table_is_renamed(example: Path, cluster: Cluster) -> None:
+    meters = StrictMeters(cluster[0], view=False)
+    with start(example, meters, 10_000_000) as sender:
+        try:
+            eventually(lambda: meters.node.sql(f"SELECT 1 FROM {meters.table} LIMIT 1"))
+            meters.node.sql(f"ALTER TABLE {meters.table} RENAME TO former")
+            output, _ = sender.communicate(timeout=60)
+        finally:
+            sender.kill()
+    assert f'57P03: table "{meters.table}" was renamed' in output
+
+
 @pytest.mark.parametrize("columns, message", [
     ("kw int, note text", '22P02: column "kw"'),
     ("kw real", "22023: 4 values for 3 columns"),

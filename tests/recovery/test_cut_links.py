@@ -3,14 +3,14 @@
 import re
 import time
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
 from itertools import combinations
 
 import pytest
 
-from harness.cluster import Cluster, Port, eventually
-from faults.network import Link, Network
+from harness.cluster import Cluster, eventually
+from faults.network import Link
 from harness.meters import Meters, at, next_with, reading, subscribe
+from harness.proxies import behind_proxies
 
 SIZE = 5
 
@@ -35,22 +35,6 @@ def ways_to_part_a_merger_from_a_leader(cluster: Cluster) -> Iterator[tuple[set[
             yield from ((cut, here) for here in range(SIZE) if all(
                 any(b in near[a] for a, b in combinations(group & near[here], 2))
                 for group in groups.values()))
-
-
-@contextmanager
-def behind_proxies(cluster: Cluster) -> Iterator[Network]:
-    fronts = [Port() for _ in cluster.nodes]
-    backs = [int(node.address.split(":")[1]) for node in cluster.nodes]
-    for node, front in zip(cluster.nodes, fronts):
-        node.address = str(front)
-        node.arguments += ["--advertise", node.address]
-        node.arguments[node.arguments.index("--join") + 1] = ",".join(map(str, fronts))
-
-    def pids() -> dict[int, int]:
-        return {number: node.process.pid for number, node in enumerate(cluster.nodes) if node.process}
-
-    with closing(Network([front.number for front in fronts], backs, pids)) as network:
-        yield network
 
 
 @pytest.mark.slow

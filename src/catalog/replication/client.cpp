@@ -147,14 +147,29 @@ Task<Result<State>> fetch_state(Rpc& rpc, std::vector<Address> seeds, Duration t
   co_return co_await ask_in_turn(rpc, seeds, timeout, request, answering);
 }
 
-Task<State> fetch_state_with(Rpc& rpc, std::vector<Address> seeds, std::string relation) {
+Task<std::optional<State>> fetch_state_from_most(Rpc& rpc, std::vector<Address> nodes) {
+  std::optional<State> newest;
+  size_t ended = 0;
+  size_t answered = 0;
+  Signal ended_one(rpc.runtime());
+  const auto ask = [&](Address node) -> Task<> {
+    if (Result<State> state = co_await fetch_state(rpc, {node}, 0s)) {
+      if (!newest || state->version >= newest->version) newest = std::move(*state);
+      ++answered;
+    }
+    ++ended;
+    ended_one.notify();
+  };
+  TaskScope asking;
+  for (const Address& node : nodes) asking.spawn(ask(node));
+  while (ended < nodes.size() && 2 * answered <= nodes.size()) co_await ended_one.wait();
+  co_return newest;
+}
+
+Task<State> fetch_state_for_names(Rpc& rpc, std::vector<Address> seeds) {
   State state = or_throw(co_await fetch_state(rpc, std::move(seeds)));
-  if (state.has_relation(relation)) co_return state;
-  const std::vector<Address> keepers = state.keepers;
-  co_await for_each_index(rpc.runtime(), keepers.size(), keepers.size(), [&](size_t i) -> Task<> {
-    Result<State> other = co_await fetch_state(rpc, {keepers[i]}, 0s);
-    if (other && other->version > state.version) state = std::move(*other);
-  });
+  std::optional<State> kept = co_await fetch_state_from_most(rpc, state.keepers);
+  if (kept && kept->version > state.version) state = std::move(*kept);
   co_return state;
 }
 

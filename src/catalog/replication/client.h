@@ -17,8 +17,11 @@ namespace millrace::catalog {
 Task<Result<State>> fetch_state(Rpc& rpc, std::vector<Address> seeds, Duration timeout = 10s,
                                 Describe request = {});
 
-// As fetch_state(), but a node that is cut off does not settle that there is no such relation. Throws Error.
-Task<State> fetch_state_with(Rpc& rpc, std::vector<Address> seeds, std::string relation);
+// Asks all at once, and gives the newest answer once most have answered, or the others have failed.
+Task<std::optional<State>> fetch_state_from_most(Rpc& rpc, std::vector<Address> nodes);
+
+// As fetch_state(), but a node that is cut off does not settle what a name stands for. Throws Error.
+Task<State> fetch_state_for_names(Rpc& rpc, std::vector<Address> seeds);
 
 // Fails with kOtherCluster if three or most of `nodes` belong to another cluster than `rpc`, and none to its
 // own.

@@ -5,7 +5,7 @@
 namespace millrace::catalog {
 
 Task<> RemoteTable::open(std::string name) {
-  const State state = co_await fetch_state_with(rpc_, seeds_, name);
+  const State state = co_await fetch_state_for_names(rpc_, seeds_);
   version_ = state.version;
   table_ = state.stream_table(name);
   if (!table_) throw Error(sqlstate::kUndefinedTable, "stream table \"{}\" does not exist", name);
@@ -36,21 +36,7 @@ Task<bool> RemoteTable::refresh() {
 }
 
 Task<> RemoteTable::refresh_from_replicas() {
-  const std::vector<Address> nodes = table_->replicas(0);
-  size_t ended = 0;
-  size_t answered = 0;
-  Signal ended_one(rpc_.runtime());
-  const auto ask = [&](Address node) -> Task<> {
-    if (const Result<State> state = co_await fetch_state(rpc_, {node}, 0s)) {
-      learn(*state);
-      ++answered;
-    }
-    ++ended;
-    ended_one.notify();
-  };
-  TaskScope asking;
-  for (const Address& node : nodes) asking.spawn(ask(node));
-  while (ended < nodes.size() && 2 * answered <= nodes.size()) co_await ended_one.wait();
+  if (const auto state = co_await fetch_state_from_most(rpc_, table_->replicas(0))) learn(*state);
 }
 
 void RemoteTable::learn(const State& state) {
