@@ -377,12 +377,14 @@ def test_a_stopped_node_does_not_leave_its_transactions_holding(cluster: Cluster
         node.kill()
 
 
-def fail_part_way(cluster: Cluster, meters: Meters, second: int) -> None:
+def fail_part_way(cluster: Cluster, meters: Meters, second: int,
+                  once: Callable[[], bool] = lambda: True) -> None:
     before = meters.count()
     with start_feed(cluster, meters, "--hold") as load:
         assert load.stdin
         load.stdin.write(readings(second))
         eventually(lambda: meters.count() == before + 5)
+        eventually(once)
         load.stdin.write(b"no record\n")
     assert load.returncode == 1
 
@@ -445,9 +447,14 @@ def test_loads_that_keep_failing_do_not_stop_finals(shared_cluster: Cluster) -> 
 def test_a_load_that_fails_after_another_timed_out_starts_no_new_wait(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], STRICT + ", feed_timeout = '2 seconds'")
     fail_part_way(shared_cluster, meters, 10)
-    meters.save(feed="north", progress=at(500))
-    time.sleep(2.5)
-    fail_part_way(shared_cluster, meters, 600)
+    [stand_in] = (feed for feed, state in feeds(meters) if state == "open")
+
+    def has_timed_out() -> bool:
+        meters.save(feed="north", progress=at(500))
+        return (stand_in, "silent") in feeds(meters)
+
+    time.sleep(2.5)  # So the next load has no time to turn silent itself.
+    fail_part_way(shared_cluster, meters, 600, once=has_timed_out)
     meters.await_watermark(at(500))
 
 
