@@ -40,7 +40,7 @@ Undoing leads-11 was not caught in 20 such seeds, nor record-16 in 120, nor perh
 
 ## What it excuses
 
-- `VACUUM` took over a minute, since savers rest three times as long as they work, and each later `VACUUM` puts off the folding that an earlier one waits for. It gets ten minutes, and so does [an erasure that cuts a stacked window](bugs/sim-9-erasure-waits-for-a-stack.md).
+- `VACUUM` took over a minute, since savers rest three times as long as they work, and each later `VACUUM` puts off the folding that an earlier one waits for. It gets ten minutes, and so did an erasure that cuts a stacked window, until [that was fixed](bugs/sim-9-erasure-waits-for-a-stack.md).
 
 ## Not done
 

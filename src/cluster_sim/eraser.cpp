@@ -24,12 +24,6 @@ bool Eraser::may_cut(const Erasure& erasure, const ViewSpec& view) const {
   return view.is_rollup && view.by_meter && start < std::min(erasure.before, stage_.model.kept_from());
 }
 
-bool Eraser::may_wait_for_savers() const {
-  return pending_ != nullptr && std::ranges::any_of(stage_.scenario.views, [&](const ViewSpec& view) {
-           return view.source && may_cut(*pending_, view);
-         });
-}
-
 Task<> Eraser::erase(size_t at) {
   const bool is_first_call = pending_ == nullptr;
   if (is_first_call) {

@@ -11,8 +11,6 @@ class Eraser {
 
   void tick();
   bool finished() const { return pending_ == nullptr && calls_.are_done(); }
-  // Whether its call may cut a stacked window without records. That can take minutes: the known issue sim-9.
-  bool may_wait_for_savers() const;
   // Runs VACUUM, and checks that no disk has a value of a record that was erased by then. False if the
   // cluster could not answer.
   Task<bool> check_purge(size_t at, Moment erased_by);

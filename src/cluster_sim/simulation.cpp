@@ -23,8 +23,7 @@ namespace {
 constexpr Duration kTick = 100ms;
 // For each step after the healing.
 constexpr Duration kPatience = 60s;
-// VACUUM, and an erasure that cuts a stacked window, wait for savers that rest three times as long as they
-// work.
+// VACUUM waits for savers that rest three times as long as they work.
 constexpr Duration kSaversPatience = 10min;
 // Past the end of every window that has records.
 constexpr Duration kLongestWindow = 30s;
@@ -100,8 +99,7 @@ class Run {
     stage_.healthy_at = stage_.world.elapsed();
     run_until("the administrator to finish", kPatience,
               [&] { return sql_.finished() && alterer_.finished(); });
-    run_until("the erasures", eraser_.may_wait_for_savers() ? kSaversPatience : kPatience,
-              [&] { return eraser_.finished(); });
+    run_until("the erasures", kPatience, [&] { return eraser_.finished(); });
     run_until("the corrections", kPatience,
               [&] { return std::ranges::all_of(correctors_, &Corrector::finished); });
     last_end_ = floor_to(stage_.scenario.event_time(stage_.world.elapsed()), 1s) + kLongestWindow;

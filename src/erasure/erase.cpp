@@ -138,7 +138,8 @@ class Erasure {
     if (!recomputed_.empty()) {
       const uint32_t done = (co_await partition::read_clock(router_, table_->id)).marks.restatements_done();
       for (const partition::TableId saved_in : recomputed_)
-        co_await window::await_rewriting(router_, context_.catalog, saved_in, {.saved = done});
+        co_await window::await_rewriting(router_, context_.catalog, saved_in,
+                                         {.saved = done, .is_urgent = true});
     }
     bool has_lasted = !holds_.empty();
     for (partition::RetentionHold& one : holds_) has_lasted &= co_await one.release();

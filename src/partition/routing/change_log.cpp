@@ -54,7 +54,15 @@ std::optional<ChangedRows> ChangeLog::Reader::after(uint64_t count, TimeRange wa
       if (times.overlaps(wanted)) found.marked.push_back(times);
     }
   }
-  return found;
+  if (only == nullptr) return found;
+  const auto can_join = [only](const LoggedChanges& changes) {
+    return std::ranges::all_of(*only, [&](TableId id) {
+      return changes.dimensions.find(id) && changes.removed_dimensions.find(id);
+    });
+  };
+  if (std::ranges::all_of(found.logged, can_join) && std::ranges::all_of(found.removing, can_join))
+    return found;
+  return std::nullopt;
 }
 
 std::optional<uint64_t> ChangeLog::Reader::count_at(uint32_t restatement) const {

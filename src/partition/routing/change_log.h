@@ -67,7 +67,8 @@ class ChangeLog {
   class Reader {
    public:
     // The changes to `wanted` by the entries after that PartitionState::change_count. Nothing if the log does
-    // not reach back that far. With `only`, the changes of other dimensions are left out.
+    // not reach back that far. With `only`, the changes of other dimensions are left out, and it reaches back
+    // only to when views began to join these.
     std::optional<ChangedRows> after(uint64_t count, TimeRange wanted = {},
                                      const std::set<TableId>* only = nullptr) const;
     // The count when that restatement was logged, given that a change has come since. Nothing likewise.

@@ -34,6 +34,10 @@ constexpr Duration kBatchPauseMax = 1h;
 constexpr Duration kChangesEndAfter = 10min;
 constexpr int kRestPerWork = 3;
 constexpr Duration kWorkAtOnce = 1s;
+// A saver that leaves its turn unused for this long is busy with new windows, and loses its place.
+constexpr Duration kTurnKeptFor = 10s;
+// Whoever still waits asks again within this.
+constexpr Duration kUrgentFor = 5s;
 
 // The nodes that cannot run some views, if this is the node that saves those in their stead.
 std::map<Address, std::set<ViewId>> left_to_largest_node(const catalog::State& state, const Address& self) {
@@ -82,6 +86,13 @@ Head empty_head(TimeRange window, Status status, const ClockState& marks) {
 
 }  // namespace
 
+// Those that have waited since before that batch ended go first, or one of them might never.
+Instant Savers::Resaving::Turn::free_at(Instant last_batch) const {
+  const bool yields = std::ranges::any_of(std::views::values(waiting_since),
+                                          [&](Instant since) { return since < last_batch; });
+  return yields ? rested_at + kTurnKeptFor : rested_at;
+}
+
 class Savers::Saver {
  public:
   Saver(const Context& context, feed::Client& feeds, Resaving& resaving, const SharedView& view,
@@ -98,7 +109,11 @@ class Savers::Saver {
     tasks_.spawn(run());
   }
 
+  ~Saver() { stop_waiting(); }
+
   bool rewrite(Rewriting wanted) {
+    if (wanted.is_urgent && saved_.restated < wanted.saved)
+      resaving_.urgent_until = context_.runtime.now() + kUrgentFor;
     wanted_ = {std::max(wanted_.saved, wanted.saved), std::max(wanted_.folded, wanted.folded)};
     return is_empty(unconverted_) && saved_.restated >= wanted.saved && folded_ >= wanted.folded;
   }
@@ -112,14 +127,22 @@ class Savers::Saver {
         co_await catch_up();
         next_at = context_.runtime.now() + jittered(context_.runtime, kReviewEvery);
         pause = kReviewEvery;
-        if (!std::exchange(awaits_turn_, false) && is_empty(unconverted_)) co_await wait_for_work();
+        if (std::exchange(awaits_turn_, false)) continue;
+        stop_waiting();
+        if (is_empty(unconverted_)) co_await wait_for_work();
       } catch (const Error& error) {
+        stop_waiting();
         ++context_.runtime.metrics()["window_saves_failed_total"];
         spdlog::warn("view {} cannot save its windows for now: {}", view_->def->name, error.message());
         pause = error.is(sqlstate::kUnavailable) ? 1s : std::min(2 * pause, kRetryDelayMax);
         next_at = context_.runtime.now() + jittered(context_.runtime, pause);
       }
     }
+  }
+
+  void stop_waiting() {
+    for (Resaving::Turn* turn : {&resaving_.usual, &resaving_.for_vacuum})
+      turn->waiting_since.erase(saved_in_);
   }
 
   // Until a window has closed or changed. Progress without either is reported now and then.
@@ -276,8 +299,12 @@ class Savers::Saver {
     const bool holds_up_vacuum = wanted_.saved > saved_.restated;
     if (batch_due_at_ && now < *batch_due_at_ && !holds_up_vacuum) co_return;
     Resaving::Turn& turn = holds_up_vacuum ? resaving_.for_vacuum : resaving_.usual;
-    awaits_turn_ = turn.is_taken || now < turn.rested_at;
-    if (awaits_turn_) co_return;
+    awaits_turn_ = turn.is_taken || now < turn.free_at(last_batch_);
+    if (!awaits_turn_ || !turn.waiting_since.contains(saved_in_)) stop_waiting();
+    if (awaits_turn_) {
+      turn.waiting_since.try_emplace(saved_in_, now);
+      co_return;
+    }
     if (!batch_due_at_ || now - *batch_due_at_ > kChangesEndAfter) changing_since_ = now;
     const bool has_wasted_room = co_await save_batch(changed, marks, turn);
     const Duration pause =
@@ -320,10 +347,15 @@ class Savers::Saver {
     Instant working_since = context_.runtime.now();
     const auto rested_at = [&] {
       const Instant now = context_.runtime.now();
-      return now + kRestPerWork * (now - working_since);
+      return now < resaving_.urgent_until ? now : now + kRestPerWork * (now - working_since);
     };
     turn.is_taken = true;
-    const std::shared_ptr<void> taken = on_release([&] { turn = {false, rested_at()}; });
+    std::erase_if(turn.waiting_since, [&](const auto& waiting) { return waiting.second < last_batch_; });
+    const std::shared_ptr<void> taken = on_release([&] {
+      turn.is_taken = false;
+      turn.rested_at = rested_at();
+      last_batch_ = context_.runtime.now();
+    });
     const uint32_t restated = marks.restatements.done;
     const auto rest = [&]() -> Task<> {
       if (context_.runtime.now() - working_since < kWorkAtOnce) co_return;
@@ -479,6 +511,7 @@ class Savers::Saver {
   uint32_t folded_ = 0;
   TimeRange unfolded_{kEndOfTime, kEndOfTime};
   bool awaits_turn_ = false;
+  Instant last_batch_;  // When it ended.
   Instant changing_since_;
   std::optional<Instant> batch_due_at_;       // Nothing before the first.
   std::optional<Timestamp> outlived_before_;  // As it last reported.

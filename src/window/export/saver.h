@@ -6,11 +6,13 @@
 
 namespace millrace::window {
 
-// What a VACUUM waits for. Each is a restatement.
+// What a VACUUM or an erasure waits for. Each number is a restatement.
 struct Rewriting {
   uint32_t saved = 0;
   // The patches through this are folded in, and the windows that it knew as closed are saved.
   uint32_t folded = 0;
+  Since<7> since_7;
+  bool is_urgent = false;  // The node's savers then go without their rests.
 };
 
 // It only ever follows the table's clock, which holds how far each has come. So a new merger goes on from
@@ -31,10 +33,15 @@ class Savers {
     struct Turn {
       bool is_taken = false;
       Instant rested_at;
+      std::map<partition::TableId, Instant> waiting_since;
+
+      // When a saver whose last batch ended at `last_batch` may take it.
+      Instant free_at(Instant last_batch) const;
     };
 
     Turn usual;
     Turn for_vacuum;  // Other tables' roll-ups may keep the usual one for as long as their records change.
+    Instant urgent_until;
   };
 
   Task<> run();
