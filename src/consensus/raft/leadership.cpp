@@ -232,7 +232,8 @@ void Leadership::send_append(const Address& address, Follower& follower, std::ve
 void Leadership::send_rebase(const Address& address, Follower& follower) {
   // A leader that itself lacks a snapshot must not make the follower give up a state that may be the last.
   if (!world_.has_state()) return;
-  if (!must_skip_ahead(follower)) return world_.send(address, Rebase{stamp(follower), log_.base()});
+  if (!must_skip_ahead(follower))
+    return world_.send(address, Rebase{stamp(follower), log_.base(), log_.commit() < first_index_});
   const LogIndex commit = log_.commit();
   const Base base{log_.id_at(commit), log_.last_command_through(commit), log_.members_at(commit)};
   world_.send(address, Rebase{stamp(follower), base, true});

@@ -211,10 +211,13 @@ void Raft::handle(const Address& from, Rebase& rebase) {
   if (contradicts_committed(last)) return diverge();
   if (last.index > log_.commit() && !log_.holds(last)) {
     // It costs a write, and frees nothing if the log has been restarted in this term already.
-    const bool is_in_vain = log_.last_index() == log_.base().last.index && log_.last().term == term();
+    const bool is_in_vain =
+        log_.last_index() == log_.base().last.index && (log_.last().term == term() || rebased_in_ == term());
     if (is_in_vain && !rebase.is_needed && world_.is_full()) return reply(false, log_.last_index());
     world_.count("raft_rebases_total");
     log_.reset(std::move(rebase.base));
+    // A leader of 0.5.0 does not say when its first entry needs another.
+    if (active_layout() >= 7) rebased_in_ = term();
   }
   note_match(last.index);
   reply_due_ = true;

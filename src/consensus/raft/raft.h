@@ -158,6 +158,7 @@ class Raft {
   LogIndex leader_commit_ = 0;
   LogIndex leader_membership_ = 0;
   std::optional<uint64_t> needed_bytes_;
+  std::optional<Term> rebased_in_;
   bool reply_due_ = false;
 
   Candidacy candidacy_ = Candidacy::kNone;

@@ -18,7 +18,7 @@ class Script final : public Surroundings {
   Fitness fitness() const override { return Fitness::kFit; }
   LogIndex applied() const override { return stored; }
   bool has_state() const override { return true; }
-  bool is_full() const override { return false; }
+  bool is_full() const override { return has_full_log; }
   bool confirm_wanted_voters(Instant /*since*/) override { return true; }
   void send(const Address& to, Message::Body body) override { sent_.emplace_back(to, std::move(body)); }
   void load_for(const Address& /*follower*/, LogIndex /*first*/, LogIndex /*last*/) override {}
@@ -36,6 +36,7 @@ class Script final : public Surroundings {
 
   Instant time{1h};
   LogIndex stored = 0;
+  bool has_full_log = false;
   bool has_diverged = false;
 
  private:
@@ -139,6 +140,42 @@ TEST_F(Clauses, AReplicaKeepsCommittedEntriesThatItsLeaderLacksAndStops) {
   receive("b", 2, Rebase{.base = {{2, 20}, 20, {.voters = {"a", "b", "c"}}}});
   EXPECT_EQ(log.last(), (EntryId{1, 10}));
   EXPECT_TRUE(world.sent_to<AppendReply>("b").empty());
+}
+
+TEST_F(Clauses, AFullFollowerRestartsItsLogOnceForALeaderWhoseBaseIsOfAnOlderTerm) {
+  world.has_full_log = true;
+  const auto base_after = [&](Term term, LogIndex index, bool is_needed) {
+    receive("b", term,
+            Rebase{.base = {{1, index}, index, {.voters = {"a", "b", "c"}}}, .is_needed = is_needed});
+    return log.base().last.index;
+  };
+  EXPECT_EQ(base_after(2, 10, false), 10);
+  EXPECT_EQ(base_after(2, 20, false), 10);
+  EXPECT_EQ(base_after(2, 30, true), 30);
+  EXPECT_EQ(base_after(3, 40, false), 40);
+  world.has_full_log = false;
+  EXPECT_EQ(base_after(3, 50, false), 50);
+}
+
+TEST_F(Clauses, ALeaderNeedsAFollowerToRestartItsLogUntilItsFirstEntryIsCommitted) {
+  const Membership members{.voters = {"a", "b", "c"},
+                           .lineages = {{"a", kFirst}, {"b", kFirst}, {"c", kFirst}}};
+  receive("c", 1, Rebase{.base = {{1, 10}, 10, members}});
+  world.stored = 10;
+  wait(10s);
+  receive("b", 1, VoteGrant{2, true, kFirst});
+  receive("b", 2, VoteGrant{2, false, kFirst});
+  ASSERT_NE(raft.leadership(), nullptr);
+  const auto answer = [&](const Address& follower, bool accepted, LogIndex index) {
+    receive(follower, 2,
+            AppendReply{world.sent_to<Append>(follower).back().stamp, accepted, index, index, kFirst, true});
+  };
+  answer("c", false, 0);
+  ASSERT_FALSE(world.sent_to<Rebase>("c").empty());
+  EXPECT_TRUE(world.sent_to<Rebase>("c").back().is_needed);
+  answer("b", true, log.last_index());
+  wait(kKeepAliveInterval);
+  EXPECT_FALSE(world.sent_to<Rebase>("c").back().is_needed);
 }
 
 TEST_F(Clauses, AnElectionByVotersWhoseDisksMayBeOldSkipsTheTermsThatTheyMayHaveForgotten) {
