@@ -101,15 +101,12 @@ Task<> Corrector::edit(size_t at) {
     ledger_.offer_deletion(*key, version);
   }
   const Ledger::State after{row ? row->version : version, !row};
-  // A known issue, sim-8: a node whose catalog is behind may refuse by any earlier allowed_lateness.
-  const bool is_behind =
-      stage_.nodes.node(at)->catalog.state()->version < stage_.nodes.newest_catalog()->version;
   const auto answer =
       co_await attempt_sql(stage_, at, edit_statement(ledger_.table(), *key, version, row), "55000");
   if (!answer) co_return;
   const bool was_found = answer->tag.ends_with(" 1");
   stage_.check([&] {
-    answer->is_refused ? ledger_.on_refusal(*key, after, is_behind ? Moment() : sent_at)
+    answer->is_refused ? ledger_.on_refusal(*key, after, sent_at)
                        : ledger_.on_edit(*key, version, after, was_found, sent_at);
   });
   if (!was_found) co_return;

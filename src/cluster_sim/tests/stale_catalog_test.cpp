@@ -1,6 +1,4 @@
 // A node reaches a table's partition, but not the catalog.
-#include <gtest/gtest-spi.h>
-
 #include "cluster_sim/tests/script.h"
 
 namespace millrace::simulation {
@@ -44,8 +42,7 @@ TEST_F(StaleCatalog, NoEditOfADimensionIsRefusedByALatenessThatWasLifted) {
   } catch (const Error& error) {
     if (!error.is(sqlstate::kUnavailable)) refusal = error.code();
   }
-  // A known issue, sim-8.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, ""), "55000");
+  EXPECT_EQ(refusal, "");
 }
 
 }  // namespace

@@ -126,6 +126,10 @@ Task<KeptRows> RecordEditor::plan(Rowset& changes) {
 Task<partition::Limits> RecordEditor::read_limits() const {
   using partition::Limits;
   partition::Router& router = session_.engine.router();
+  // Its table's options close its time, and its own definition may be all that has been confirmed.
+  if (table_->colocate_with != 0 &&
+      !catalog::closing_tables(*session_.engine.catalog.state(), table_).empty())
+    or_throw(co_await session_.engine.catalog.confirm_definitions({&table_->colocate_with, 1}));
   const CatalogPtr catalog = session_.engine.catalog.state();
   const partition::TableOptions& options = table_->options;
   const partition::WindowEnds window_ends = window::window_ends_of(*catalog, table_->id);
