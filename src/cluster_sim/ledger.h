@@ -40,7 +40,8 @@ class Ledger {
     int32_t value = 0;
     bool may_be_late = true;
     bool was_late = false;
-    int tries = 1;  // Less those that surely changed nothing.
+    int tries = 1;              // Less those that surely changed nothing.
+    Moment saving_try_sent_at;  // If its outcome has said that it was the one.
   };
 
   using History = std::vector<Change>;  // By state.

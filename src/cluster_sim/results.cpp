@@ -58,6 +58,13 @@ class Reckoning {
     return std::min(counts(change), follows ? Counts::kYes : Counts::kPerhaps);
   }
 
+  // A lengthened retention takes records for a window that has lost others. Nothing can restate that one.
+  Counts counts_row(const Ledger::Change& change) const {
+    const Timestamp gone_before = model_.gone_before(std::max(change.sent_at, change.saving_try_sent_at));
+    const bool was_cut = rollup_ == nullptr && !view_.is_ad_hoc && start_ < gone_before;
+    return std::min(counts(change), was_cut ? Counts::kPerhaps : Counts::kYes);
+  }
+
   Counts counts_erasure(const Erasure& erasure, Timestamp time) const {
     if (rollup_ == nullptr || !view_.by_meter || rollup_->joins_groups)
       return counts_for_record(erasure, time);
@@ -83,8 +90,8 @@ class Reckoning {
   }
 
   Choice loads_of(const Key& key, const Ledger::History& history) const {
-    const Choice stored =
-        values_of(model_.readings, key, history, [&](const Timing& change) { return counts(change); });
+    const Choice stored = values_of(model_.readings, key, history,
+                                    [&](const Ledger::Change& change) { return counts_row(change); });
     Choice loads{.may_lack = stored.may_lack};
     for (const int32_t load : stored.values) {
       loads.may_lack |= load < view_.load_min;

@@ -55,6 +55,7 @@ Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uin
   partial_.clear();
   removed_.clear();
   had_here_.clear();
+  resumed_after_ = final_through_;
   reading_on_ = at;
   reading_since_ = stage_.world.elapsed();
   try {
@@ -85,6 +86,7 @@ void Subscriber::take(const window::Event& event) {
     spdlog::debug("{} is final through {}, the watermark is {}, and it waits for {}", view_.name,
                   show(event.final_through.value_or(kBeginningOfTime)),
                   show(event.watermark.value_or(kBeginningOfTime)), fmt::join(event.waiting_for, ", "));
+    if (event.final_through > final_through_) passed_by_ = event.view->replacement;
     return pass_through(event.final_through.value_or(kBeginningOfTime));
   }
   if (event.type == window::Event::Type::kChanged) {
@@ -115,9 +117,14 @@ void Subscriber::take(const window::Event& event) {
   if (!event.cursor.empty()) cursor_ = event.cursor;
   sightings_.push_back(
       {&view_, event.window.end, event.status, std::exchange(partial_, {}), {}, stage_.model.now(), {}});
-  if (event.status == Status::kFinal) {
+  // Progress gives no cursor. So a window that the former query had left empty can lie after the one that it
+  // resumed from.
+  const bool is_of_new_query = event.status == Status::kFinal && event.window.end <= resumed_after_ &&
+                               replacement_ > passed_by_ &&
+                               latest_.lower_bound(event.window.end) == latest_.end();
+  if (event.status == Status::kFinal && !is_of_new_query) {
     take_final(event.window.end, sightings_.back().rows);
-  } else if (event.status == Status::kRestated) {
+  } else if (event.status == Status::kRestated || is_of_new_query) {
     take_restated(event.window.end, sightings_.back().rows);
   } else {
     require(emit_ == Emit::kAll && !latest_.contains(event.window.end),

@@ -42,8 +42,10 @@ class Subscriber {
   WindowRows removed_;        // Likewise.
   uint32_t restatement_ = 0;  // The highest that it has had.
   uint32_t replacement_ = 0;  // Of the view in its last window.
+  uint32_t passed_by_ = 0;    // Likewise, when progress last passed a window.
   Moment began_at_;           // Retention may have taken windows until then.
   Timestamp final_through_ = kBeginningOfTime;
+  Timestamp resumed_after_ = kBeginningOfTime;  // What that was when it last resumed.
   Windows latest_;
   // The closed windows that have come since it last resumed, and when each was last restated.
   std::map<Timestamp, std::optional<Duration>> had_here_;
