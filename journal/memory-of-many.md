@@ -30,7 +30,7 @@ All rested on one rule: a statement may always have one batch, uncounted, so tha
 | Turns | Chosen where smaller batches do not help: tables of over 32 columns, and the stored records that corrections copy |
 | Keep the text, and parse again | Chosen for prepared statements. A shared limit alone would have refused pools that fit |
 
-A turn stops counting after a second, and each table always has one. The first design tied it to its rows alone. But a failed part keeps its keys, and an idle upload its last batch, so turns would have leaked.
+A turn stops counting after a second, [unless memory is short](bugs/turns-1-slow-copies-pile-up.md), and each table always has one. The first design tied it to its rows alone. But a failed part keeps its keys, and an idle upload its last batch, so turns would have leaked.
 
 Only what a client keeps on purpose is refused: prepared texts, portals, cursors and savepoints, beyond a quarter of the memory.
 A first version refused most statements of an ordinary pool with 1,000 parameters in each: its set of parameters took seven times as much as its text. That is now kept as bits.

@@ -19,17 +19,21 @@ Task<MemoryTurns::Turn> MemoryTurns::take(TableId table, size_t bytes) {
 }
 
 void MemoryTurns::give_turns() {
+  const MemoryBudget& memory = runtime_.memory();
+  // The budget is charged for all that a process uses beyond another 15%, so this is three quarters.
+  const bool is_short = memory.used_bytes() >= memory.limit_bytes() / 100 * 60;
   size_t bytes = 0;
-  for (const Taker& taker : takers_) bytes += taker.has_turn.ready() ? taker.bytes : 0;
+  for (const Taker& taker : takers_)
+    bytes += taker.has_turn.ready() && (is_short || !taker.is_slow) ? taker.bytes : 0;
   std::set<TableId> served;
   for (Taker& taker : takers_) {
-    if (taker.bytes == 0) continue;
+    if (taker.is_slow) continue;
     const bool is_first = served.insert(taker.table).second;
     if (taker.has_turn.ready() || (!is_first && bytes >= bytes_max_)) continue;
     bytes += taker.bytes;
     taker.has_turn.set();
     taker.lapse = runtime_.after(1s, [this, &taker] {
-      taker.bytes = 0;
+      taker.is_slow = true;
       give_turns();
     });
   }

@@ -9,8 +9,9 @@
 namespace millrace::partition {
 
 // Turns are given in order while there is room. Each table can always have one, and so never waits for
-// another. A turn stops counting after a second, so that slow queries, idle clients and lost majorities hold
-// up nobody for long. Use it only on the loop. It must outlive its turns.
+// another. A turn is slow after a second. Its table can then have another, and it takes up room only while
+// the node is short of memory, so that slow queries, idle clients and lost majorities hold up nobody for
+// long. Use it only on the loop. It must outlive its turns.
 class MemoryTurns {
  public:
   using Turn = std::shared_ptr<void>;
@@ -25,6 +26,7 @@ class MemoryTurns {
     size_t bytes;
     Future<> has_turn;
     Timer lapse;
+    bool is_slow = false;
   };
 
   void give_turns();
