@@ -21,6 +21,11 @@ constexpr size_t kPieceBytesMax = WriteRows::kBytesMax / 8 * 3;
 constexpr size_t kLikelyValueBytes = 3;
 // Fewer rows cost hardly more to send again than to ask first whether they have found their leader.
 constexpr size_t kCheckedRowsMin = 512;
+// A busy leader keeps a request waiting for up to 20 s, and one whose disk is full or failing for a second.
+constexpr Duration kAnswerWithin = 30s;
+constexpr Duration kBusyAfter = 2s;
+constexpr Duration kBusyPatience = 2min;
+static_assert(kBusyPatience + kAnswerWithin < partition::WriteId::kRepeatableFor);
 
 // A batch's row numbers, gathered by partition and otherwise in order.
 class RowsByPartition {
@@ -131,11 +136,19 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
     if (write.replacements) request.replacements = write.replacements->take(rows);
     return request;
   };
-  const auto timeout = [&] { return std::clamp<Duration>(deadline - router.runtime().now(), 300ms, 30s); };
+  const auto timeout = [&] {
+    return std::clamp<Duration>(deadline - router.runtime().now(), 300ms, kAnswerWithin);
+  };
+  const Duration patience = deadline - began;
+  Instant busy_at = began;
   const auto send = [&](Address node, std::vector<PartitionId> partitions) -> Task<Result<Redirects>> {
     Rows rows;
-    auto call = router.rpc().call(std::move(node), request_for(partitions, rows), timeout());
+    const Instant sent_at = router.runtime().now();
+    auto call = router.rpc().call(std::move(node), request_for(partitions, rows),
+                                  write.replacements ? kAnswerWithin : timeout());
     Result<WriteRows::Reply> reply = co_await call;
+    const Duration held = router.runtime().now() - sent_at;
+    if (write.replacements && held >= kBusyAfter && held < kAnswerWithin) busy_at = sent_at + held;
     if (!reply) {
       in_doubt.insert(partitions.begin(), partitions.end());
       co_return std::unexpected(reply.error());
@@ -173,7 +186,13 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
     return checks ? send_if_led(std::move(node), std::move(partitions))
                   : send(std::move(node), std::move(partitions));
   };
-  co_await scatter(router, table.id, std::move(used), deadline - router.runtime().now(), std::cref(attempt));
+  for (;;) {
+    const Instant now = router.runtime().now();
+    used = co_await scatter(router, table.id, std::move(used), deadline - now, std::cref(attempt));
+    const Instant renewed = std::min(busy_at + patience, began + kBusyPatience);
+    if (used.empty() || renewed <= std::max(deadline, router.runtime().now())) break;
+    deadline = renewed;
+  }
   std::erase_if(in_doubt, [&](PartitionId partition) {
     return is_remembered() && std::ranges::all_of(rows_of[partition], is_answered);
   });

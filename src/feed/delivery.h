@@ -43,7 +43,8 @@ struct Delivery {
 // Sends each node its share of `write`, and sends again whatever is unacknowledged, until `deadline`. Of two
 // rows with one key, the earlier reaches its leader first. Writes whose outcomes would
 // differ the second time get a partition::WriteId. Without one, edits are not sent again to a partition that
-// is in doubt.
+// is in doubt. Edits that are given up leave a statement half done, so their time begins anew whenever a busy
+// leader has kept them waiting, for up to two minutes.
 Task<Delivery> deliver(partition::Router& router, partition::TablePtr table, Shipment write, Instant deadline,
                        Route route);
 
