@@ -112,3 +112,16 @@ def test_savepoints_of_all_sessions_are_added_up(sessions: list[Connection]) -> 
     assert sessions[0].execute("SELECT %s + 1", [1]).fetchall() == [(2,)]
     sessions[0].pgconn.prepare(b"end", b"COMMIT")
     assert sessions[0].pgconn.exec_prepared(b"end", []).command_status == b"COMMIT"
+
+
+@pytest.mark.parametrize("rows, note_bytes", [(1000, 1024), (3000, 512)])
+def test_a_write_beside_many_cursors(small: Cluster, rows: int, note_bytes: int) -> None:
+    """It has each of them read its rows first."""
+    small[0].sql(f"""INSERT INTO t SELECT g, to_timestamp(0), repeat(md5(g::text), {note_bytes // 32})
+                     FROM generate_series(1, {rows}) g""")
+    with small[0].connect() as session:
+        session.execute("BEGIN;" + "".join(f"DECLARE c{n} CURSOR FOR TABLE t;" for n in range(300)))
+        assert within_memory(small.nodes, lambda: session.execute("DELETE FROM t").rowcount) == rows
+        assert small[0].sql("SELECT count(DISTINCT g) FROM generate_series(1, 500000) g") == [(500000,)]
+        for cursor in "c0", "c299":
+            assert sorted(row[0] for row in session.execute(f"FETCH ALL {cursor}")) == [*range(1, rows + 1)]

@@ -69,7 +69,8 @@ Task<feed::Edited> edit_in(SessionState& session, partition::TablePtr table, fee
 
 }  // namespace
 
-KeptRows::KeptRows(SessionState& session) : session_(&session), memory_(memory_for_query(session)) {}
+KeptRows::KeptRows(SessionState& session, MemoryPtr memory)
+    : session_(&session), memory_(memory ? std::move(memory) : memory_for_query(session)) {}
 
 Task<> KeptRows::add(Batch rows) {
   std::vector<Batch> full;
@@ -84,6 +85,12 @@ Task<> KeptRows::add(Batch rows) {
   }
   for (Batch& batch : full)
     pages_.push_back(co_await keep(session_->engine.runtime(), memory_, std::move(batch)));
+}
+
+Task<> KeptRows::put_away() {
+  if (!gathered_) co_return;
+  Batch newest = std::exchange(gathered_, std::nullopt)->view();
+  pages_.push_back(co_await keep(session_->engine.runtime(), memory_, std::move(newest)));
 }
 
 size_t KeptRows::next_bytes() const {

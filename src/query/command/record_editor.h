@@ -17,10 +17,13 @@ namespace millrace::query {
 // Rows that a statement has put by, in memory or on disk, in batches of a size to send.
 class KeptRows {
  public:
-  explicit KeptRows(SessionState& session);
+  // Those with the same `memory` spill as one.
+  explicit KeptRows(SessionState& session, MemoryPtr memory = nullptr);
 
   bool empty() const { return pages_.empty() && !gathered_; }
   Task<> add(Batch rows);
+  // For rows that may wait long. Otherwise the newest batch is neither counted nor spilled.
+  Task<> put_away();
   // Of the oldest batch.
   size_t next_bytes() const;
   // Takes that.

@@ -250,8 +250,11 @@ Task<> Rowset::finish_reading(partition::TableId table) {
   const auto ending = on_release([this] {
     if (!tables_.empty()) abandon();
   });
-  KeptRows rest(session_);
+  const auto earlier = std::ranges::find_if(session_.rowsets, [](Rowset* rows) { return !!rows->kept_in_; });
+  kept_in_ = earlier == session_.rowsets.end() ? memory_for_query(session_) : (*earlier)->kept_in_;
+  KeptRows rest(session_, kept_in_);
   while (std::optional<Batch> batch = co_await next()) co_await rest.add(std::move(*batch));
+  co_await rest.put_away();
   rows_ = std::make_unique<KeptStream>(std::move(rest));
   traits_.heavy = false;
   tables_.clear();

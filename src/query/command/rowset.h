@@ -54,6 +54,8 @@ class Rowset {
   std::optional<Plan> plan_;                  // Until it starts.
   std::multiset<partition::TableId> tables_;  // That it may yet read.
   std::unique_ptr<Stream> rows_;
+  MemoryPtr
+      kept_in_;  // After finish_reading(). A session's cursors share one, since each may have a minimum.
   bool interrupted_ = false;
 };
 
