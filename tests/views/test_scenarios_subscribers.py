@@ -1,7 +1,7 @@
 """Subscribers through failures and changes: cases that users of other stream systems have reported."""
 
 import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from datetime import datetime, timezone
 from typing import Any
@@ -70,8 +70,12 @@ def test_a_subscriber_is_never_left_silent_when_nodes_stop(cluster: Cluster) -> 
                    for wait in message["waiting_for"])
 
 
-def test_one_stalled_subscriber_of_400_holds_up_no_other_and_can_resume(shared_cluster: Cluster) -> None:
-    meters = StrictMeters(shared_cluster[0])
+def test_one_stalled_subscriber_of_400_holds_up_no_other_and_can_resume(
+        make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    cluster[0].environment["MALLOC_CONF"] = "dirty_decay_ms:0"  # So that what is resident is in use.
+    cluster.form()
+    meters = StrictMeters(cluster[0])
     meters.node.sql(f"""CREATE MATERIALIZED VIEW bulky AS
                         SELECT window_end, meter, repeat('x', 1000) AS padding
                         FROM TUMBLE({meters.table}, ts, INTERVAL '10 seconds') GROUP BY window_end, meter""")
