@@ -19,14 +19,6 @@ BATCH_SEEDS = 25
 BATCH_CPU_SECONDS_MAX = 600
 BATCH_SECONDS_MAX = 2400
 
-# The seeds that show a known issue, with its id and its failure. Each must fail in just that way. A change
-# that shifts a seed's schedule may take it off this list, but only a fix takes its issue off the README's.
-EXPECTED_FAILURES = {
-    876: ("sim-11", "waited in vain for the erasures"),
-    1780: ("sim-12", "the last word never came: in the topic: the final window of v0 ending at -34"),
-    2690: ("sim-13", "v3 on n0 is still not final there"),
-}
-
 # A run of this many seeds must reach each of these, or it has stopped testing what it is meant to.
 COVERAGE_SEEDS = 1000
 RARE_PATHS = """
@@ -61,7 +53,6 @@ RARE_PATHS = """
 class Results:
     failures: dict[int, str] = field(default_factory=dict)
     reached: Counter[str] = field(default_factory=Counter)
-    expected: set[int] = field(default_factory=set)
 
 
 def run_process(program: Path, seeds: range) -> tuple[str, bool]:
@@ -96,10 +87,6 @@ def run_batch(program: Path, seeds: range) -> Results:
             else:
                 results.failures[seed] = results.failures.get(seed, "") + line + "\n"
         seeds = range(seeds.stop if complete else seed + 1, seeds.stop)
-    for seed, (_, failure) in EXPECTED_FAILURES.items():
-        if failure in results.failures.get(seed, ""):
-            del results.failures[seed]
-            results.expected.add(seed)
     return results
 
 
@@ -112,7 +99,6 @@ def run_seeds(program: Path, seeds: range, jobs: int, failures_max: int) -> tupl
         for batch, results in zip(batches, pool.map(lambda batch: run_batch(program, batch), batches)):
             total.failures.update(results.failures)
             total.reached.update(results.reached)
-            total.expected.update(results.expected)
             done += len(batch)
             if sys.stderr.isatty():
                 print(f"\r{done}/{len(seeds)} seeds, {len(total.failures)} failed", end="", file=sys.stderr)
@@ -135,11 +121,6 @@ def main() -> int:
     started = time.monotonic()
     results, done = run_seeds(args.program, range(args.first, args.first + args.seeds), args.jobs,
                               args.failures_max)
-    for seed, (issue, failure) in EXPECTED_FAILURES.items():
-        if seed in results.expected:
-            print(f"seed {seed} shows the known issue {issue}: {failure}")
-        elif args.first <= seed < args.first + done:
-            results.failures.setdefault(seed, f"it no longer shows the known issue {issue}")
     for seed, text in sorted(results.failures.items()):
         print(f"seed {seed}: {text}")
     if args.counters:
@@ -148,8 +129,7 @@ def main() -> int:
     missed = [name for name in RARE_PATHS if done >= COVERAGE_SEEDS and not results.reached[name]]
     if missed:
         print("No seed reached", ", ".join(missed))
-    print(f"{done} seeds in {time.monotonic() - started:.0f} s, {len(results.failures)} failed, "
-          f"and {len(results.expected)} failed as expected")
+    print(f"{done} seeds in {time.monotonic() - started:.0f} s, {len(results.failures)} failed")
     return 1 if results.failures or missed else 0
 
 
