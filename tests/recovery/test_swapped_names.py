@@ -6,6 +6,7 @@ from pathlib import Path
 
 from harness.cluster import PROGRAM, Cluster, eventually
 from harness.meters import at
+from harness.postgres import ask
 from harness.proxies import behind_proxies
 
 TABLES = "".join(f"""CREATE TABLE {name} (id int, ts timestamptz, PRIMARY KEY (id, ts))
@@ -35,8 +36,9 @@ def test_a_node_that_has_missed_a_swap_does_not_mislead_a_load(make_cluster: Cal
         cluster[0].sql(TABLES)
         cluster.await_health()
         network.cuts.append({(0, 1), (1, 0), (0, 2), (2, 0)})  # The command still reaches all three.
-        eventually(lambda: cluster[1].sql("CREATE TABLE IF NOT EXISTS probe (id int PRIMARY KEY)") == [])
-        eventually(lambda: [cluster[1].sql(f"TABLE {name}") for name in ("t", "next")])
+        with cluster[1].connect() as session:
+            after_elections = "TABLE t; TABLE next; CREATE TABLE IF NOT EXISTS probe (id int PRIMARY KEY)"
+            eventually(lambda: ask(session, after_elections).error is None)
         cluster[1].sql(SWAP)
         cluster.run("feed", "t", file)
         assert [cluster[1].sql(f"SELECT id FROM {name}") for name in ("t", "former")] == [[(1,)], []]
