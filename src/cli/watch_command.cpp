@@ -5,6 +5,7 @@
 
 #include "cli/command.h"
 #include "cli/view_client.h"
+#include "window/definition/cursor.h"
 
 namespace millrace::cli {
 namespace {
@@ -82,6 +83,13 @@ void print_resumed(const Options& options) {
   fmt::print("{{\"type\":\"resumed\",\"view\":{}}}\n", format::to_json_string(options.view));
 }
 
+// A window that changed before it was sent comes as restated, and then moves the cursor on as a final does.
+bool is_first_final(const window::Event& event, std::span<const std::string> after) {
+  if (event.type != window::Event::Type::kWindow || !is_closed(event.status)) return false;
+  return event.status != window::Status::kRestated || after.empty() ||
+         window::Cursor::parse(event.cursor).through > window::Cursor::parse(after.front()).through;
+}
+
 int watch(const Options& options) {
   const std::optional<Timestamp> from = parse_time_option(options.from);
   ViewClient client(options.client, options.view);
@@ -111,9 +119,9 @@ int watch(const Options& options) {
         options.json ? fmt::print("{}", part->json.view()) : printer.print(*part);
       }
       has_revised |= event->type == window::Event::Type::kWindow && !is_closed(event->status);
+      const bool is_final = is_first_final(*event, request.after);
       if (!event->cursor.empty()) request.after = {event->cursor};
-      const bool closed = event->status == window::Status::kFinal || event->status == window::Status::kFailed;
-      if (event->type == window::Event::Type::kWindow && closed && ++finals == options.finals) break;
+      if (is_final && ++finals == options.finals) break;
     }
     std::ignore = std::fflush(stdout);
     if (std::ferror(stdout) != 0) return 1;

@@ -102,6 +102,20 @@ def test_verify_recomputes_finals(meters: Meters, shared_cluster: Cluster) -> No
     assert "1 of 1 final" in middle.stdout
 
 
+def test_watch_counts_a_window_that_it_first_gets_as_restated(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    meters.send(reading(1, 0), reading(1, 10), reading(1, 20), feed="north", progress=at(30))
+    eventually(lambda: meters.node.sql(f"SELECT DISTINCT window_status FROM {meters.view}") == [("final",)])
+    meters.send(reading(2, 0), reading(2, 10))
+
+    def statuses() -> list[str]:
+        shown = shared_cluster.run("watch", meters.view, "--emit", "final", "--from", at(0), "--finals", 3,
+                                   "--json", timeout=60)
+        return [line["status"] for line in map(json.loads, shown.stdout.splitlines()) if "status" in line]
+
+    eventually(lambda: statuses() == ["restated", "restated", "final"])
+
+
 def test_a_live_pipe_and_its_watcher_outlast_their_node(cluster: Cluster) -> None:
     meters = Meters(cluster[1])
     common = ["--cluster", cluster[0].address]
