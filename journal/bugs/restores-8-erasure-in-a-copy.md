@@ -1,8 +1,11 @@
 # A restore erased keys that had been erased only in a copy of the table
 
 - **Found by** a model, reading the restore's code.
-- **How it showed.** A table was restored beside itself with `--as`, and a key was erased in the copy. A backup then had both. Restoring the original from it left that key out, if the cluster had the copy. 0.5.0 did not do that.
+- **How it showed.** A table was restored beside itself with `--as`, and a key was erased in the copy. The original was dropped and restored, and lacked that key. 0.5.0 did that only if a later backup had the copy and not the original.
 - **Cause.** A table that was restored and then renamed is known only by its secret. So where the table itself was missing, any other with its secret stood for it.
-- **Fix.** A table that the backup knows as another never stands for it: by its name, or in the same cluster by its id.
-- **Cost.** None. A copy that was made after the backup still stands for a table that is gone, since it may have taken its place.
-- **Test.** test_an_erasure_in_a_copy_spares_the_table_that_the_backup_has_beside_it.
+- **Fix.** A restore gives each new table the names of the others with its secret, in the cluster and in the backup. It stands for none of those until it is renamed to one. `--finalize` does the same for the copies that the cluster has then.
+  A first fix went by what the restored backup has. That missed a copy that was made later, and caused [tops-2](tops-2-name-of-a-former-copy.md).
+- **Not chosen.** Marking every `--as` would be simpler. But a copy of a table that is gone has taken its place, and 0.5.0 applies its erasures. Noting the survivors at the drop would not follow a copy into another cluster.
+  Marking the older table too would let an interrupted restore cut a renamed successor off. For the same reason, an unfinished table no longer counts as the table itself.
+- **Cost.** A set of names in each table's definition, from layout 7. Until then a copy's later backups count, as in 0.5.0.
+- **Test.** test_an_erasure_in_a_later_copy_counts_only_once_that_has_taken_the_tables_place, test_an_erasure_in_a_copy_that_it_made_spares_the_original and test_an_erasure_in_a_copy_spares_the_table_that_the_backup_has_beside_it.

@@ -1,5 +1,6 @@
 """What the previous release has erased stays erased, and what it has kept is kept."""
 
+import json
 from collections.abc import Callable
 from pathlib import Path
 
@@ -89,3 +90,17 @@ def test_finalizing_leaves_an_expired_total_its_erased_share(make_cluster: Calla
         customers.sql("VACUUM $t")
         assert customers.sql("SELECT n FROM $t_total") == [(15,), (15,)]
         customers.erase(number)
+
+
+def test_an_erasure_in_a_copy_that_it_made_spares_the_original(make_cluster: Callable[..., Cluster],
+                                                               tmp_path: Path) -> None:
+    cluster = previous_release(make_cluster())
+    customers = Customers(cluster[0])
+    customers.send([record(1, 0)])
+    cluster.run("backup", tmp_path / "saved")
+    cluster.run("restore", tmp_path / "saved", "--table", customers.table, "--as", "copy")
+    customers.sql(f"CALL erase('copy', '{json.dumps({'meter': meter(1)})}')")
+    upgrade(cluster)
+    customers.sql("DROP TABLE $t")
+    cluster.run("restore", tmp_path / "saved")
+    assert customers.counts() == {1: 1}

@@ -1,5 +1,6 @@
 """A restore applies every erasure that its location or its cluster knows of."""
 
+import json
 from collections.abc import Callable
 from pathlib import Path
 
@@ -7,7 +8,7 @@ import pytest
 
 from harness.backups import names
 from harness.cluster import Cluster
-from harness.erasure import Customers, record
+from harness.erasure import Customers, meter, record
 from harness.known import known_issue, where_it_shows
 
 
@@ -101,6 +102,57 @@ def test_an_erasure_in_a_copy_spares_the_table_that_the_backup_has_beside_it(
         customers.node = target[0]
         assert customers.counts(table) == {1: 1, 3: 1}
     assert customers.counts("copy") == {3: 1}
+
+
+def test_an_erasure_in_a_later_copy_counts_only_once_that_has_taken_the_tables_place(
+        cluster: Cluster, customers: Customers, tmp_path: Path) -> None:
+    table = customers.table
+    [first] = names(tmp_path)
+
+    def erase_in_copy(name: str, number: int) -> None:
+        cluster.run("restore", tmp_path, "--backup", first, "--table", table, "--as", name)
+        customers.sql(f"CALL erase('{name}', '{json.dumps({'meter': meter(number)})}')")
+
+    def restored() -> set[int]:
+        cluster.run("restore", tmp_path, "--backup", first)
+        keys = set(customers.counts())
+        customers.sql("DROP TABLE $t")
+        return keys
+
+    erase_in_copy("dropped", 3)
+    erase_in_copy("copy", 1)
+    customers.sql("DROP TABLE $t, dropped")
+    cluster.run("backup", tmp_path)
+    assert restored() == {1, 3}
+    customers.sql("ALTER TABLE copy RENAME TO $t")
+    customers.sql("ALTER TABLE $t RENAME TO successor")
+    assert restored() == {3}
+
+
+def test_a_copy_of_a_table_that_is_gone_takes_its_place(cluster: Cluster, customers: Customers,
+                                                        tmp_path: Path) -> None:
+    table = customers.table
+    customers.sql("DROP TABLE $t")
+    cluster.run("restore", tmp_path, "--table", table, "--as", "successor")
+    customers.table = "successor"
+    customers.erase(1)
+    cluster.run("restore", tmp_path)
+    assert customers.counts(table) == {3: 1}
+
+
+def test_a_table_that_takes_a_former_copys_name_is_still_itself(cluster: Cluster, customers: Customers,
+                                                                tmp_path: Path) -> None:
+    cluster.run("restore", tmp_path, "--table", customers.table, "--as", "old")
+    cluster.run("backup", tmp_path)
+    customers.sql("DROP TABLE $t, old")
+    cluster.run("restore", tmp_path, "--table", customers.table)
+    customers.erase(1)
+    cluster.run("restore", tmp_path, "--table", "old")
+    assert customers.counts("old") == {1: 1, 3: 1}
+    customers.sql("DROP TABLE old")
+    customers.sql("ALTER TABLE $t RENAME TO old")
+    cluster.run("restore", tmp_path, "--table", customers.table)
+    assert customers.counts() == {3: 1}
 
 
 def test_another_backups_missing_receipts_are_reported(cluster: Cluster, make_cluster: Callable[..., Cluster],

@@ -36,7 +36,7 @@ class Search {
   TableId table() const { return table_->id; }
 
   // What it is in `state`, dropped or not. It keeps its id when it is renamed, and its name when it is
-  // restored. After both, any table with its secret may be it, but for one that the backup has beside it.
+  // restored. After both, any table with its secret may be it, but for one that has been beside it.
   std::set<TableId> ids_in(const State& state) const {
     std::set<TableId> surely;
     std::set<TableId> perhaps;
@@ -44,10 +44,14 @@ class Search {
       if (other.erasure_secret != table_->erasure_secret) return;
       const bool is_same =
           other.name == table_->name || (state.cluster == saved_.cluster && id == table_->id);
-      if (is_same || !was_beside(state, id, other.name)) (is_same ? surely : perhaps).insert(id);
+      if (is_same) {
+        surely.insert(id);
+      } else if (!other.beside.contains(table_->name) && !was_beside(state, id, other.name)) {
+        perhaps.insert(id);
+      }
     };
     for (const auto& [name, other] : state.tables) {
-      if (!other->rollup && !other->valid_from) note(other->id, *other);
+      if (!other->rollup && !other->valid_from && !other->is_restoring) note(other->id, *other);
     }
     const bool is_there = !surely.empty();
     for (const auto& dropped : state.dropped_receipts) note(dropped->table, *dropped);
@@ -107,8 +111,9 @@ class Search {
 
   // Whether the backup knows that table of `state` as another, such as a copy that was restored with --as.
   bool was_beside(const State& state, TableId id, const std::string& name) const {
+    // Before layout 7, no table knows that of itself, and only its name tells.
     const partition::TablePtr namesake = catalog::find(saved_.tables, name);
-    if (namesake && namesake->erasure_secret == table_->erasure_secret) return true;
+    if (state.layout < 7 && namesake && namesake->erasure_secret == table_->erasure_secret) return true;
     return state.cluster == saved_.cluster && id < saved_.next_id;
   }
 
@@ -164,8 +169,7 @@ Task<std::map<TableId, KnownReceipts>> find_known_erasures(const Session& sessio
     search.add_dropped(present);
     for (const TableId id : search.ids_in(present)) {
       const partition::TablePtr table = catalog::find(present.tables, id);
-      if (table && !table->is_restoring && present.layout >= 7)
-        search.add(present, co_await collect(session, present, id));
+      if (table && present.layout >= 7) search.add(present, co_await collect(session, present, id));
     }
     const KnownReceipts& known = all[search.table()] = co_await search.finish(archive, session.report);
     if (known.given.empty() || present.layout >= 7) continue;

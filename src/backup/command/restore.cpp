@@ -2,6 +2,7 @@
 
 #include "backup/command/loader.h"
 #include "backup/command/users.h"
+#include "catalog/model/copies.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/room.h"
 #include "catalog/model/stacked_views.h"
@@ -452,6 +453,7 @@ Task<> fill_tables(const Session& session, std::list<TableRestorer>& tables) {
 
 Contents narrowed(Contents contents, const RestoreOptions& options, const Report& report) {
   contents.catalog = upgrade::converted(std::move(contents.catalog));
+  catalog::note_copies(contents.catalog, contents.catalog);
   if (!options.with_subscriptions) contents.catalog.sources.clear();
   if (options.table.empty()) return contents;
 
@@ -493,7 +495,10 @@ Contents narrowed(Contents contents, const RestoreOptions& options, const Report
   return contents;
 }
 
-Task<> restore_contents(const Session& session, Contents contents, Loader& loader) {
+Task<> restore_contents(const Session& session, Contents contents, const RestoreOptions& options,
+                        Loader& loader) {
+  const catalog::State present = co_await session.state();
+  catalog::note_copies(contents.catalog, present, options.table);
   keep_for_dropped_views(contents, session.report);
   hold_retentions(contents.catalog);
   const catalog::State& original = contents.catalog;

@@ -8,6 +8,7 @@
 
 #include "catalog/model/authority.h"
 #include "catalog/model/colocation.h"
+#include "catalog/model/copies.h"
 #include "catalog/model/dropped_receipts.h"
 #include "catalog/model/given_up.h"
 #include "catalog/model/logins.h"
@@ -477,6 +478,7 @@ void apply_change(State& state, const FinalizeUpgrade& finalize) {
       add_first_passes(source, *find(state.tables, source.table));
       put(state.sources, std::move(source));
     }
+    note_copies(state, state);
   }
   state.layout = std::max(state.layout, finalize.layout);
 }

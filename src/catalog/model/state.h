@@ -296,6 +296,7 @@ struct TableReceipts {
   partition::TableId table = 0;
   std::string name;
   Int128 erasure_secret = 0;
+  std::set<std::string> beside;
   std::map<partition::PartitionId, Batch> by_partition;  // Those that have any.
   bool is_complete = true;
 };

@@ -14,7 +14,7 @@ constexpr Duration kPatience = 5s;
 }  // namespace
 
 Task<TableReceipts> collect_receipts(partition::Router& router, partition::TablePtr table) {
-  TableReceipts all{table->id, table->name, table->erasure_secret};
+  TableReceipts all{table->id, table->name, table->erasure_secret, table->beside};
   size_t unanswered = table->partitions.size();
   const Future<> ended(router.runtime());
   const auto ask = [&](partition::PartitionId partition) -> Task<> {

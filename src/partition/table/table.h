@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/network.h"
 #include "base/retired.h"
@@ -138,6 +139,10 @@ struct TableDef {
   // Keys the hashes of erased keys. A restored table has its original's.
   Int128 erasure_secret = 0;
   ColumnRules rules;  // Each DEFAULT has its value, and came with the table.
+
+  Since<7> since_7;
+  // The names of the tables with its secret whose place it has not taken. See catalog/model/copies.h.
+  std::set<std::string> beside;
 
   // Throws while it is being restored.
   void check_is_whole() const;
