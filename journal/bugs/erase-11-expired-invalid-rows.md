@@ -1,10 +1,11 @@
-# An invalid row that expired before an erasure returns with a restore (open)
+# An invalid row that expired before an erasure returns with a restore (partly open)
 
 - **Found by** a model, while it mended erase-7.
 - **How it showed.** A backup had an invalid row of a key. The row expired, the key was erased, and a restore of the backup had the row.
 - **Cause.** The erasure leaves a receipt only for the texts that it finds. The key's own receipt is a hash, which cannot be searched for in a text.
-- **Fix.** None yet. A restore could parse each word of an invalid row as a key, and hash it. That needs every partition's receipts in each partition, all combinations of words for a key of several columns, and finds nothing in binary messages.
-  Dropping all invalid rows that the erasure could not search would lose other customers'.
-  [A patch](../patches/expired-invalid-rows.patch) does the first, also for Avro and Protobuf, and came too late to land. Its tests passed once, and it has had no lint, simulation or tester.
-  It tries 256 to 65,536 keys for each row, so it misses a key of three columns among over 40 numbers. It does not search a backup of 0.4.0.
-- **Test.** test_a_restore_lacks_an_invalid_row_that_had_expired_before_the_erasure, which is expected to fail.
+- **Fix.** A restore parses the words of each invalid row as keys, and hashes them. It also reads numbers and texts as Avro and Protobuf write them. A key that has a later receipt is then judged as an erasure would judge it.
+  Dropping all invalid rows that the erasure could not search would lose other customers'. Keeping the keys would keep what was to be erased.
+- **What remains.** A key of several columns needs every combination of words, and only its hash is known. So the search must stop somewhere: at 65,536 keys for a row, and down to 256 if a partition has many such rows. That misses a key of three columns among over 40 numbers, and a text of over 128 bytes that has several words.
+  A backup of 0.4.0 is not searched, and nor is any until the upgrade is finalized.
+- **Cost.** Each partition with rows set aside or a colocated dimension gets the receipts of all later erasures, at 48 bytes each. It was not timed.
+- **Test.** test_a_restore_lacks_an_invalid_row_that_had_expired_before_the_erasure, and Mentions.ThePossibleKeysHaveTheOneThatIsSpelled. test_so_it_does_if_the_row_has_many_numbers is expected to fail.

@@ -1,5 +1,6 @@
 """An erasure is `purged` only while no copy of its key is left, wherever that was kept."""
 
+import json
 from pathlib import Path
 
 import pytest
@@ -114,18 +115,39 @@ def test_a_restored_dimension_loses_its_invalid_rows(shared_cluster: Cluster, tm
     assert traces(63, shared_cluster) == set()
 
 
-@known_issue("erase-11: a restore brings back an invalid row that had expired before the erasure")
+def restore_after_expiry(cluster: Cluster, location: Path, table: str, unused: object, key: object) -> None:
+    """Erases the key when only the backup still has the invalid rows."""
+    node = cluster[0]
+    cluster.run("backup", location)
+    node.sql(f"ALTER TABLE {table} SET (retention = '1 second')")
+    eventually(lambda: not node.sql(f"SELECT 1 FROM {table}_aside"))
+    node.sql(f"CALL erase('{table}', '{json.dumps(unused)}')")
+    node.sql(f"VACUUM {table}")  # Until their files are written again, an erasure still finds the rows.
+    node.sql(f"CALL erase('{table}', '{json.dumps(key)}')")
+    node.sql(f"DROP TABLE {table} CASCADE")
+    cluster.run("restore", location, "--table", table)
+
+
 def test_a_restore_lacks_an_invalid_row_that_had_expired_before_the_erasure(shared_cluster: Cluster,
                                                                             tmp_path: Path) -> None:
-    customers = Customers(shared_cluster[0], "partitions = 1")
-    customers.send([record(65, 0) | {"kw": "none"}])
-    shared_cluster.run("backup", tmp_path)
-    customers.sql("ALTER TABLE $t SET (retention = '1 second')")
-    eventually(lambda: not customers.sql("SELECT 1 FROM $t_aside"))
-    customers.erase(66)
-    customers.sql("VACUUM $t")  # Until its files are written again, an erasure still finds the row.
-    customers.erase(65)
-    customers.sql("DROP TABLE $t")
-    shared_cluster.run("restore", tmp_path, "--table", customers.table)
+    customers = with_invalid_homes(shared_cluster)
+    customers.send([invalid_home(66) | {"owner": meter(65)}], "_homes")
+    customers.send(record(number, seconds) | {"kw": "none"} for number in (65, 66) for seconds in range(10))
+    restore_after_expiry(shared_cluster, tmp_path, customers.table,
+                         [{"meter": f"unused {number}"} for number in range(20)], {"meter": meter(65)})
+    kept = [json.loads(raw)["meter"] for (raw,) in customers.sql(
+        "SELECT aside_raw FROM $t_aside UNION ALL SELECT aside_raw FROM $t_homes_aside")]
+    assert kept == [meter(66)] * 11
+
+
+@known_issue("erase-11: a restore brings back an expired invalid row that spells too many keys")
+def test_so_it_does_if_the_row_has_many_numbers(shared_cluster: Cluster, tmp_path: Path) -> None:
+    node = shared_cluster[0]
+    node.sql("""CREATE TABLE triples (a int, b int, c int, ts timestamptz, PRIMARY KEY (a, b, c, ts))
+                WITH (event_time = 'ts', partitions = 1)""")
+    numbers = " ".join(map(str, range(100, 200)))
+    node.http("/v1/tables/triples/records?on_error=aside", f"ts,a,b,c\n{numbers},7,8,9\n",
+              {"Content-Type": "text/csv"})
+    restore_after_expiry(shared_cluster, tmp_path, "triples", dict(a=0, b=0, c=0), dict(a=7, b=8, c=9))
     with where_it_shows():
-        assert customers.sql("SELECT aside_raw FROM $t_aside") == []
+        assert node.sql("SELECT aside_raw FROM triples_aside") == []

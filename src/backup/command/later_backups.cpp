@@ -1,6 +1,7 @@
 #include "backup/command/later_backups.h"
 
 #include "backup/node/later_erasures.h"
+#include "column/flags.h"
 #include "window/export/compaction.h"
 #include "window/read/old_pages.h"
 
@@ -17,14 +18,21 @@ Task<> LaterBackups::read(const Session& session, const Archive* archive, std::s
   for (const auto& [id, known] : tables_) {
     const partition::TablePtr table = catalog::find(contents_.catalog.tables, id);
     const size_t partitions = table->partitions.size();
-    for (partition::PartitionId partition = 0; partition < partitions && !erase_from(id); ++partition) {
+    BatchBuilder keys(lsm::receipt_shape().types);
+    for (partition::PartitionId partition = 0; partition < partitions; ++partition) {
       const LaterErasures erasures = erasures_in(*table, partition);
       if (archive == nullptr) {
         if (std::ranges::any_of(erasures.given, &Batch::rows)) erased_.insert(id);
-      } else if ((co_await read_receipts(*archive, erasures)).rows > 0) {
-        erased_.insert(id);
+        continue;
       }
+      const Batch lacking = co_await read_receipts(*archive, erasures);
+      if (lacking.rows > 0) erased_.insert(id);
+      keys.append(lacking, rows_where(lacking.rows, [&](size_t row) {
+                    const lsm::RuleTerms terms = lsm::RuleTerms::of(lacking, row);
+                    return terms.times.begin == kBeginningOfTime && terms.made_at >= erasures.began_at;
+                  }));
     }
+    if (keys.size() > 0) keys_[id] = keys.view();
   }
 }
 
@@ -48,7 +56,10 @@ LaterErasures LaterBackups::erasures_in(const partition::TableDef& table,
   if (const std::optional<Timestamp> confirmed = contents_.tables.at(source).confirmed_time)
     erasures.began_at = std::min(began_at_, *confirmed - 2min);
   for (const auto& [name, dimension] : state.tables) {
-    if (dimension->colocate_with == table.id && dimension->options.version_column)
+    if (dimension->colocate_with != table.id) continue;
+    for (const uint32_t column : dimension->hash_key)
+      erasures.key_names[dimension->id].push_back(dimension->schema[column].name);
+    if (dimension->options.version_column)
       erasures.version_columns[dimension->id] = *dimension->options.version_column;
   }
   const auto concerns = [&](partition::PartitionId id) { return table.rollup || id == partition; };
@@ -56,6 +67,8 @@ LaterErasures LaterBackups::erasures_in(const partition::TableDef& table,
   for (partition::PartitionId id = 0; id < own.size(); ++id) {
     if (own[id].receipts && concerns(id)) erasures.applied.push_back(*own[id].receipts);
   }
+  if (keys_.contains(table.id) && (own[partition].set_aside > 0 || !erasures.key_names.empty()))
+    erasures.all_keys = keys_.at(table.id);
   if (!tables_.contains(source)) return erasures;
   for (const auto& [id, file] : tables_.at(source).files) {
     if (concerns(id)) erasures.receipts.push_back(file);

@@ -27,6 +27,7 @@ class LaterBackups {
   Timestamp began_at_ = kBeginningOfTime;  // Their backup. One of 0.4.0 is older than any erasure.
   std::map<partition::TableId, KnownReceipts> tables_;
   std::set<partition::TableId> erased_;
+  std::map<partition::TableId, Batch> keys_;  // See LaterErasures::all_keys.
 };
 
 }  // namespace millrace::backup

@@ -119,7 +119,7 @@ class Download {
   }
 
   Task<> erase(partition::Store& whole, Batch receipts, const LaterErasures& erasures) {
-    co_await erase_in(whole, table_, receipts, erasures.began_at);
+    co_await erase_in(whole, table_, receipts, erasures);
     for (const partition::AttachedDimension& attached : std::vector(whole.header().colocated)) {
       const auto dimension = std::make_shared<partition::TableDef>(partition::table_of(attached));
       dimension->colocate_with = table_->id;
@@ -127,6 +127,10 @@ class Download {
       if (const auto version = erasures.version_columns.find(attached.id);
           version != erasures.version_columns.end())
         dimension->options.version_column = version->second;
+      if (const auto names = erasures.key_names.find(attached.id); names != erasures.key_names.end()) {
+        for (size_t place = 0; const uint32_t column : dimension->hash_key)
+          dimension->schema[column].name = names->second.at(place++);
+      }
       // It may have gained columns since it was attached.
       for (const Type type :
            whole.of(*dimension)->records().shape().types | std::views::drop(attached.types.size()))
@@ -135,21 +139,30 @@ class Download {
           runtime_, Priority::kScan,
           std::bind_front(receipts_for_dimension, receipts, whole.records().disk_snapshot(),
                           whole.of(*dimension)->records().disk_snapshot(), attached.attached_at));
-      co_await erase_in(whole, dimension, lacking, erasures.began_at);
+      co_await erase_in(whole, dimension, lacking, erasures);
     }
   }
 
   // It also sweeps the image's own rules, so no erased byte reaches the table.
-  Task<> erase_in(partition::Store& whole, partition::TablePtr table, Batch receipts, Timestamp began_at) {
+  Task<> erase_in(partition::Store& whole, partition::TablePtr table, Batch receipts,
+                  const LaterErasures& erasures) {
     partition::Store& store = *whole.of(*table);
+    if (erasures.all_keys) {
+      receipts =
+          co_await offload(runtime_, Priority::kScan,
+                           [receipts, keys = *erasures.all_keys, table, aside = store.aside().snapshot()] {
+                             return with_unsearched_texts(receipts, keys, *table, aside);
+                           });
+    }
     if (receipts.rows == 0 && lsm::rules_of(store.records().disk_snapshot()).empty() &&
         lsm::rules_of(store.aside().disk_snapshot()).empty())
       co_return;
     ErasingEntries all;
     while (!all.unmatched) {
-      all = co_await offload(runtime_, Priority::kScan, [receipts, table, began_at, image = store.view(0)] {
-        return entries_for(receipts, *table, image, began_at);
-      });
+      all = co_await offload(runtime_, Priority::kScan,
+                             [receipts, table, began_at = erasures.began_at, image = store.view(0)] {
+                               return entries_for(receipts, *table, image, began_at);
+                             });
       for (const Entry& entry : all.entries) {
         whole.follow(whole.records().position() + 1,
                      &store == &whole ? entry : Entry{.dimension = table->id, .nested = to_bytes(entry)},

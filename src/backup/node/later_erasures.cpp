@@ -151,6 +151,23 @@ Batch receipts_for_dimension(const Batch& later, const lsm::Snapshot& table, con
                            std::array{to_stored(since), to_stored(later)}, {});
 }
 
+Batch with_unsearched_texts(const Batch& receipts, const Batch& keys, const partition::TableDef& table,
+                            const lsm::Snapshot& aside) {
+  const Batch found = partition::receipts_for_texts(table, aside, keys);
+  if (found.rows == 0) return receipts;
+  std::set<int64_t> known;
+  for (size_t row = 0; row < receipts.rows; ++row) {
+    if (const RuleTerms terms = RuleTerms::of(receipts, row); terms.names_arrivals())
+      known.insert(terms.text_digest());
+  }
+  BatchBuilder all(lsm::receipt_shape().types);
+  all.append(receipts);
+  all.append(found, rows_where(found.rows, [&](size_t row) {
+               return !known.contains(RuleTerms::of(found, row).text_digest());
+             }));
+  return all.view();
+}
+
 ErasingEntries entries_for(const Batch& receipts, const partition::TableDef& table,
                            const partition::Snapshot& image, Timestamp began_at) {
   if (const lsm::Erasure invalid =

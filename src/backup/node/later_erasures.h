@@ -18,6 +18,11 @@ Task<Batch> read_receipts(const Archive& archive, LaterErasures erasures);
 Batch receipts_for_dimension(const Batch& later, const lsm::Snapshot& table, const lsm::Snapshot& dimension,
                              lsm::Position attached_at);
 
+// An erasure leaves no receipt for an invalid row that had expired by then. This adds those, given the
+// receipts of the `keys`. It is for a worker.
+Batch with_unsearched_texts(const Batch& receipts, const Batch& keys, const partition::TableDef& table,
+                            const lsm::Snapshot& aside);
+
 struct ErasingEntries {
   std::vector<partition::Entry> entries;
   // The receipts of the keys that the image lacks. Nothing if more entries must follow these. Otherwise the

@@ -76,6 +76,9 @@ struct LaterErasures {
   // times.
   Timestamp began_at = kEndOfTime;
   std::map<partition::TableId, uint32_t> version_columns;  // Of the colocated dimensions.
+  // For invalid rows, which lie in any partition: the receipts of all the keys that were erased since.
+  std::optional<Batch> all_keys;
+  std::map<partition::TableId, std::vector<std::string>> key_names;  // Of the colocated dimensions.
 };
 
 // Has a replica fetch an image and give it to its partition, if it can. The table must be one that is being

@@ -245,6 +245,31 @@ Batch rules_for_texts(const TableDef& table, const lsm::Snapshot& aside, const B
   return rules.view();
 }
 
+Batch receipts_for_texts(const TableDef& table, const lsm::Snapshot& aside, const Batch& receipts) {
+  constexpr size_t kKeysTried = 64 << 20;
+  size_t rows = 0;
+  for_each_invalid(aside, [&](auto... /*row*/) { ++rows; });
+  BatchBuilder found(lsm::receipt_shape().types);
+  if (rows == 0) return found.view();
+  const size_t keys_per_row = std::clamp<size_t>(kKeysTried / rows, 256, 64 << 10);
+  lsm::ErasedKeys erased(table.erasure_secret);
+  erased.add(receipts);
+  std::set<int64_t> texts;
+  for_each_invalid(aside, [&](Timestamp /*at*/, std::string_view raw, std::string_view cause) {
+    const Batch possible = possible_keys(table, raw, cause, keys_per_row);
+    if (possible.rows == 0) return;
+    ColumnBuilder earliest(Type{TypeId::kTimestamp});
+    for (size_t row = 0; row < possible.rows; ++row) earliest.add(micros(kBeginningOfTime));
+    const Rows known = erased.among(possible, earliest.view());
+    if (known.empty() || !Mentions(table, possible.take(known)).key_in(raw, cause)) return;
+    if (const int64_t text = erased.text_digest(raw); texts.insert(text).second) {
+      found[0].add(erased.digest_of(possible, known.front()));
+      lsm::RuleTerms::for_text(text).add_to(found, 1);
+    }
+  });
+  return found.view();
+}
+
 lsm::Erasure plan_for_invalid(const TableDef& table, const lsm::Snapshot& aside, const Batch& text_rules) {
   if (text_rules.rows == 0) return {};
   std::map<int64_t, uint32_t> rule_of;
