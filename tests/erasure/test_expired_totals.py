@@ -1,12 +1,14 @@
 """A saved total whose records have all expired keeps an erased key's share."""
 
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.erasure import Customers, at, meter, record
+from harness.erasure import Customers, at, meter, previous_release, record, upgrade
+from harness.known import known_issue, where_it_shows
 from harness.shims import form_with_shims, set_shims
 
 
@@ -62,18 +64,64 @@ def test_so_does_the_last_that_retention_has_reached(cluster: Cluster, tmp_path:
     expect([15, 12])
 
 
-@pytest.mark.slow
-def test_such_a_total_stops_no_backup_of_full_disks(make_cluster: Callable[..., Cluster],
-                                                    tmp_path: Path) -> None:
-    cluster = make_cluster()
-    form_with_shims(cluster)
+def with_expired_total(cluster: Cluster) -> Customers:
+    """Its only window counts one record of meter 1, and one of meter 2."""
     customers = Customers(cluster[0])
     customers.view("each", "count(*) AS n", "meter", "retention = 'forever'", "1 minute")
     customers.stack("total", "each", options="retention = 'forever'")
-    customers.send([record(1, 0)])
+    customers.send([record(1, 0), record(2, 0)])
     customers.expire_all()
     customers.await_saved("total", 360)
+    return customers
+
+
+def restore_after_erasure(cluster: Cluster, customers: Customers, location: Path) -> None:
+    customers.erase(1)
+    customers.sql("DROP TABLE $t CASCADE")
+    cluster.run("restore", location, "--table", customers.table)
+    assert customers.counts("$t_each") == {2: 1}
+
+
+@pytest.mark.slow
+def test_so_does_one_in_a_backup_of_full_disks(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = make_cluster()
+    form_with_shims(cluster)
+    customers = with_expired_total(cluster)
     set_shims(cluster.nodes, "free_bytes", 1 << 20)
     eventually(lambda: all(node.metric("millrace_log_full") for node in cluster.nodes))
     cluster.run("backup", tmp_path / "backup")
-    assert list(tmp_path.glob("backup/backups/*"))
+    set_shims(cluster.nodes, "free_bytes", 1 << 40)
+    eventually(lambda: not any(node.metric("millrace_log_full") for node in cluster.nodes))
+    restore_after_erasure(cluster, customers, tmp_path / "backup")
+    assert customers.sql("SELECT n FROM $t_total") == [(2,)]
+
+
+@pytest.mark.slow
+def test_so_does_one_in_a_backup_of_the_previous_release(make_cluster: Callable[..., Cluster],
+                                                         tmp_path: Path) -> None:
+    cluster = previous_release(make_cluster())
+    with ThreadPoolExecutor() as pool:
+        emptied, refilled = pool.map(with_expired_total, [cluster, cluster])
+    refilled.sql("ALTER TABLE $t SET (retention = '10 years')")
+    eventually(lambda: refilled.send([record(1, 300)]) == {"saved": 1})
+    cluster.run("backup", tmp_path / "backup")
+    upgrade(cluster)
+    for customers, total in (emptied, 2), (refilled, 1):
+        restore_after_erasure(cluster, customers, tmp_path / "backup")
+        assert customers.sql("SELECT n FROM $t_total") == [(total,)]
+
+
+@pytest.mark.slow
+@known_issue("totals-3: an accepted loss takes an erased share from the last expired total")
+def test_so_it_does_after_an_accepted_loss(cluster: Cluster) -> None:
+    customers = with_expired_total(cluster)
+    customers.erase(1)
+    customers.sql("VACUUM $t")  # So the survivor has the erasure too.
+    assert customers.sql("SELECT n FROM $t_total") == [(2,)]
+    for node in cluster.nodes:
+        node.kill()
+    cluster[0].start()
+    cluster.recover()
+    totals = customers.sql("SELECT n FROM $t_total")
+    with where_it_shows():
+        assert totals == [(2,)]

@@ -15,6 +15,7 @@ import pytest
 
 from harness.cluster import Cluster, Node, eventually
 from harness.erasure import previous_release, upgrade
+from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, StrictMeters, at, reading, subscribe
 from harness.shims import form_with_shims, set_shims
 
@@ -296,10 +297,17 @@ def test_saved_windows_that_a_loss_took_whole_fail(make_cluster: Callable[..., C
     assert (total(0, 9), total(20, 30)) == ([(10,)], [(None,)])
 
 
+@pytest.mark.parametrize("is_finalized", [True, pytest.param(False, marks=known_issue(
+    "restores-9: until an upgrade is finalized, a restore shows lost windows as empty"))])
 def test_lost_windows_stay_lost_in_the_backup_of_a_lone_survivor(make_cluster: Callable[..., Cluster],
-                                                                 tmp_path: Path) -> None:
+                                                                 tmp_path: Path, is_finalized: bool) -> None:
     cluster, other = make_cluster(4), make_cluster()
-    cluster.form()
+    if is_finalized:
+        cluster.form()
+    else:
+        for node in previous_release(cluster).nodes:
+            node.program = None
+        cluster.restart()
     readings = Readings(cluster[0], partitions=4)   # So every node has some.
     readings.add_view("hourly", "", "1 hour", "5 years")
     readings.load(range(10))
@@ -320,7 +328,7 @@ def test_lost_windows_stay_lost_in_the_backup_of_a_lone_survivor(make_cluster: C
     other.form()
     other.run("restore", tmp_path, "--table", readings.table)
     readings.node = other[0]
-    with pytest.raises(psycopg.errors.DataCorrupted):
+    with where_it_shows(pytest.fail.Exception), pytest.raises(psycopg.errors.DataCorrupted):
         readings.first_window("hourly")
 
 

@@ -50,6 +50,8 @@ class Loader {
   virtual Task<bool> has_saved_windows(const partition::TableDef& original, TimeRange ends) = 0;
   // Whether it applies an erasure that the backup lacks.
   virtual bool erases_from(const partition::TableDef& original) const = 0;
+  // Once its records are loaded: the backup is known to have had none from its cutoff to this time.
+  virtual Timestamp empty_before(const partition::TableDef& /*original*/) const { return kBeginningOfTime; }
 };
 
 // What the options choose of a backup's contents, converted to this release.

@@ -224,7 +224,7 @@ class TableRestorer {
     // An erasure spares only those that have lost all their records, and may not have been saved yet. One of
     // 0.5.0 spared the others too.
     if (loader_.erases_from(original_) || (has_receipts() && !saved_.saved_restated.empty()))
-      end = std::min(end, saved_.cutoff + 1us);
+      end = std::min(end, std::max(saved_.cutoff, loader_.empty_before(original_)) + 1us);
     const Timestamp unsaved = saved_.changes.earliest_after(restated_in(saved_windows));
     if (unsaved < end) end = unsaved + 1us;
     return end;

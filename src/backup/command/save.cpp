@@ -105,8 +105,8 @@ class TableSaver {
       }
       co_await read_clock();
     }
-    saving_.session.report(fmt::format(
-        "Table {} takes no writes, so a restore computes its last expired totals again", table_->name));
+    unlogged_ = co_await window::find_empty_totals(router_, catalog_, table_->id, marks_,
+                                                   kTriesMax * kLeaderPatience);
     co_return false;
   }
 
@@ -121,18 +121,26 @@ class TableSaver {
                        partition::RestatementLog::kLimits);
   }
 
-  // The roll-ups are copied after this.
-  Task<> settle_totals() {
+  // Of the records that have been copied.
+  Timestamp empty_before() const {
     const std::optional<partition::Change> refill =
         marks_.restatements.refilling(saved_.changes.after(marks_.restatements_done()), saved_.cutoff);
-    const Timestamp empty_before =
-        refill ? refill->times.begin : std::max(saved_.cutoff, marks_.restatements.empty.before);
-    const window::Settling settling =
-        co_await window::settle_totals(router_, catalog_, table_->id, marks_, empty_before);
+    return refill ? refill->times.begin : std::max(saved_.cutoff, marks_.restatements.empty.before);
+  }
+
+  // The roll-ups are copied after this.
+  Task<> settle_totals() {
+    window::Settling settling =
+        co_await window::settle_totals(router_, catalog_, table_->id, marks_, empty_before());
+    if (unlogged_) {
+      marks_.restatements.empty = *unlogged_;
+      settling.rollups.settle(unlogged_->before, marks_.restatements);
+    }
     for (const auto& view : std::views::values(catalog_.views)) {
       const partition::RollupMark* rollup = settling.rollups.of_view(view->plan_id());
       if (rollup != nullptr && rollup->settled)
-        saved_.settled[rollup->saved_in] = std::min({*rollup->settled, rollup->saved.through, empty_before});
+        saved_.settled[rollup->saved_in] =
+            std::min({*rollup->settled, rollup->saved.through, empty_before()});
     }
     for (const std::string& view : settling.behind) {
       saving_.session.report(fmt::format(
@@ -217,6 +225,7 @@ class TableSaver {
   partition::TablePtr table_;
   partition::Router router_;
   partition::ClockState marks_;
+  std::optional<partition::EmptyTime> unlogged_;  // What the clock would have noted, as of `marks_`.
   SavedTable saved_;
   Instant next_check_at_;
 };

@@ -17,8 +17,14 @@ struct CopyContext {
 Task<SavePartition::Reply> upload(const CopyContext& context, partition::Replica& replica,
                                   partition::Image image, const SavePartition& request);
 
-// Returns what Replica::restore() takes. The files lie under `directory`.
-Task<consensus::ReceivedSnapshot> download(const CopyContext& context, partition::TablePtr table,
-                                           const RestorePartition& request, std::string directory);
+struct Downloaded {
+  consensus::ReceivedSnapshot files;      // For Replica::restore().
+  std::optional<Timestamp> first_record;  // Of the time that was searched. See RestoreAndSearch.
+};
+
+// The files lie under `directory`.
+Task<Downloaded> download(const CopyContext& context, partition::TablePtr table,
+                          const RestorePartition& request, std::optional<TimeRange> searched,
+                          std::string directory);
 
 }  // namespace millrace::backup

@@ -25,7 +25,7 @@ class Download {
         table_(std::move(table)),
         directory_(std::move(directory)) {}
 
-  Task<consensus::ReceivedSnapshot> run(const RestorePartition& request) {
+  Task<Downloaded> run(const RestorePartition& request, std::optional<TimeRange> searched) {
     require_room(runtime_.disk(), request.saved.bytes, kFreeBytesMin);
     co_await on_disk([directory = directory_](Disk& disk) { disk.make_directory(directory); });
     const std::unique_ptr<partition::Store> whole = make_store("whole");
@@ -33,13 +33,21 @@ class Download {
     if (!request.saved.image.name.empty()) co_await fill(*whole, request.saved);
     const Batch receipts = co_await read_receipts(context_.archive, request.erasures);
     if (!request.only) {
+      Downloaded done;
+      if (searched) {
+        done.first_record =
+            co_await offload(runtime_, Priority::kScan,
+                             std::bind_front(&lsm::Snapshot::first_time, whole->records().snapshot(),
+                                             *searched, searched->begin));
+      }
       co_await erase(*whole, receipts, request.erasures);
-      co_return co_await finish(*whole);
+      done.files = co_await finish(*whole);
+      co_return done;
     }
 
     const std::unique_ptr<partition::Store> part = make_store("part");
     co_await copy_records(whole->records().snapshot(), request, receipts, *part);
-    co_return co_await finish(*part);
+    co_return Downloaded{co_await finish(*part)};
   }
 
  private:
@@ -219,10 +227,11 @@ class Download {
 
 }  // namespace
 
-Task<consensus::ReceivedSnapshot> download(const CopyContext& context, partition::TablePtr table,
-                                           const RestorePartition& request, std::string directory) {
+Task<Downloaded> download(const CopyContext& context, partition::TablePtr table,
+                          const RestorePartition& request, std::optional<TimeRange> searched,
+                          std::string directory) {
   Download download(context, std::move(table), std::move(directory));
-  co_return co_await download.run(request);
+  co_return co_await download.run(request, searched);
 }
 
 }  // namespace millrace::backup

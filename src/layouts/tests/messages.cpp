@@ -43,7 +43,8 @@ void add_messages(Description& description) {
   description.add_messages<catalog::CollectReceipts, catalog::OfferUpdate, catalog::FetchPiece>();
   description.add_messages<catalog::ReadName, catalog::HasLostNode>();
   description.add_messages<backup::SavePartition, backup::CheckRestored, backup::RestorePartition,
-                           backup::NextStoreCall, backup::ReportBackup, backup::ListBackups>();
+                           backup::RestoreAndSearch, backup::NextStoreCall, backup::ReportBackup,
+                           backup::ListBackups>();
   description.add_messages<ClientEvent, partition::NoteRequest, partition::NoteCorrection>();
   description.add_messages<catalog::Announcement, catalog::PassOn, catalog::Consult, catalog::AwaitVersion,
                            catalog::Load, catalog::Sizes, catalog::FloorsDue, catalog::Describe,

@@ -26,39 +26,52 @@ std::vector<catalog::Views::Ptr> totals_of(const catalog::State& state, partitio
   std::vector<catalog::Views::Ptr> totals;
   for (const auto& [name, saved_in] : state.tables) {
     const catalog::Views::Ptr view = saved_in->rollup ? state.views.find(saved_in->rollup->view) : nullptr;
-    if (view && view->table == table && state.layout >= 7 && keeps_erased_shares(state, *view))
-      totals.push_back(view);
+    if (view && view->table == table && keeps_erased_shares(state, *view)) totals.push_back(view);
   }
   return totals;
 }
 
 }  // namespace
 
+Timestamp end_of_cut_totals(const catalog::State& state, partition::TableId table, Timestamp cutoff) {
+  Timestamp end = kBeginningOfTime;
+  for (const catalog::Views::Ptr& view : totals_of(state, table))
+    end = std::max(end, Windows(window_of(view->plan)).last_starting_by(cutoff - 1us).end);
+  return end;
+}
+
+Task<std::optional<partition::EmptyTime>> find_empty_totals(partition::Router& router,
+                                                            const catalog::State& state,
+                                                            partition::TableId table,
+                                                            partition::ClockState marks, Duration patience) {
+  if (state.layout < 7 || marks.cutoff <= kUsableTime.begin) co_return std::nullopt;
+  const Timestamp from = marks.empty_before();
+  Timestamp first_end = kEndOfTime;
+  for (const catalog::Views::Ptr& view : totals_of(state, table)) {
+    const TimeRange first = Windows(window_of(view->plan)).first_ending_after(from);
+    if (first.begin < marks.cutoff) first_end = std::min(first_end, first.end);
+  }
+  if (first_end > marks.seal()) co_return std::nullopt;
+  const Timestamp last_end = end_of_cut_totals(state, table, marks.cutoff);
+  const Timestamp before =
+      co_await partition::find_first_record(router, table, {from, last_end}, first_end, patience);
+  if (before < first_end) co_return std::nullopt;
+  co_return partition::EmptyTime{before, marks.restatements_done()};
+}
+
 Task<std::optional<partition::ClockState>> note_empty_totals(partition::Router& router,
                                                              const catalog::State& state,
                                                              partition::TableId table,
                                                              partition::ClockState marks, Duration patience) {
-  if (marks.cutoff <= kUsableTime.begin) co_return std::nullopt;
-  const Timestamp from = marks.empty_before();
-  Timestamp first_end = kEndOfTime;
-  Timestamp last_end = from;
-  for (const catalog::Views::Ptr& view : totals_of(state, table)) {
-    const Windows windows(window_of(view->plan));
-    const TimeRange first = windows.first_ending_after(from);
-    if (first.begin >= marks.cutoff) continue;
-    first_end = std::min(first_end, first.end);
-    last_end = std::max(last_end, windows.last_starting_by(marks.cutoff - 1us).end);
-  }
-  if (first_end > marks.seal()) co_return std::nullopt;
-  const Timestamp before =
-      co_await partition::find_first_record(router, table, {from, last_end}, first_end, patience);
-  if (before < first_end) co_return std::nullopt;
-  co_return (co_await partition::note_empty_time(router, table, {before, marks.restatements_done()})).marks;
+  const auto found = co_await find_empty_totals(router, state, table, std::move(marks), patience);
+  if (!found) co_return std::nullopt;
+  co_return (co_await partition::note_empty_time(router, table, *found)).marks;
 }
 
 Task<Settling> settle_totals(partition::Router& router, const catalog::State& state, partition::TableId table,
                              partition::ClockState marks, Timestamp cutoff) {
-  std::vector<catalog::Views::Ptr> totals = totals_of(state, table);
+  std::vector<catalog::Views::Ptr> totals;
+  if (state.layout >= 7) totals = totals_of(state, table);
   const Instant deadline = router.runtime().now() + kPatience;
   TaskScope calls;
   for (Duration pause = 20ms;; pause = std::min(pause + pause / 4, kPauseMax)) {

@@ -15,8 +15,16 @@ struct Settling {
   std::vector<std::string> behind;  // The views that did not get there in time.
 };
 
+// Of the last total that starts before the cutoff, or kBeginningOfTime if the table has no totals.
+Timestamp end_of_cut_totals(const catalog::State& state, partition::TableId table, Timestamp cutoff);
+
 // The cutoff stops at the last record that has gone, so the totals that it lies in may have none left either.
-// Tells the clock if so, and returns its state then. That lacks the news if a change has come in between.
+Task<std::optional<partition::EmptyTime>> find_empty_totals(partition::Router& router,
+                                                            const catalog::State& state,
+                                                            partition::TableId table,
+                                                            partition::ClockState marks, Duration patience);
+// Also tells the clock if so, and returns its state then. That lacks the news if a change has come in
+// between.
 Task<std::optional<partition::ClockState>> note_empty_totals(partition::Router& router,
                                                              const catalog::State& state,
                                                              partition::TableId table,
