@@ -183,13 +183,16 @@ def test_a_restore_that_may_only_read_outlasts_keep(
 def test_a_restore_needs_room_for_its_partitions(cluster: Cluster, make_cluster: Callable[..., Cluster],
                                                  tmp_path: Path) -> None:
     columns = ", ".join(f"c{number} int" for number in range(900))
-    cluster[0].sql(f"""CREATE TABLE t (ts timestamptz, {columns}, PRIMARY KEY (c0, ts))
-                       WITH (event_time = ts, partitions = 120)""")
+    for table in "t", "u", "v":
+        cluster[0].sql(f"""CREATE TABLE {table} (ts timestamptz, {columns}, PRIMARY KEY (c0, ts))
+                           WITH (event_time = ts, partitions = 120)""")
     cluster.run("backup", tmp_path)
     small = make_cluster(arguments=["--memory", "128MiB"])
     small.form()
-    assert "a fifth of the --memory" in small.run("restore", tmp_path, check=False).stderr
+    assert "past its --memory" in small.run("restore", tmp_path, check=False).stderr
     assert small[0].sql("SELECT table_name FROM millrace.tables") == []
+    small.run("restore", tmp_path, "--table", "t")  # CREATE TABLE would refuse it.
+    assert small[0].sql("SELECT count(*) FROM t") == [(0,)]
 
 
 def test_smaller_nodes_take_any_views_unless_their_own_could_stop(

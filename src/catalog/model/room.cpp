@@ -1,5 +1,7 @@
 #include "catalog/model/room.h"
 
+#include "catalog/model/placement.h"
+
 namespace millrace::catalog {
 namespace {
 
@@ -12,6 +14,9 @@ constexpr uint64_t kBytesPerPart = 32;
 constexpr uint64_t kTableBytes = 24 << 10;
 constexpr uint64_t kReplicaBytes = 17 << 10;
 constexpr uint64_t kReplicaBytesPerColumn = 256;
+// With these, it comes to a node's whole peak.
+constexpr uint64_t kWholeReplicaBytes = 23 << 10;
+constexpr uint64_t kIdleNodeBytes = 48 << 20;
 
 uint64_t reference_bytes(const State& state, const TableSizes& unrecorded) {
   uint64_t bytes = 0;
@@ -82,25 +87,54 @@ void check_plans(uint64_t before, uint64_t after, uint64_t limit) {
       limit >> 10);
 }
 
-void check_replicas(const State& before, const State& after) {
+// A node that gets a replica of a table from `first_new` on, and whose empty tables take more than `room`
+// gives for its memory.
+const NodeDef* overfull_node(const State& state, uint32_t first_new, uint64_t replica_bytes,
+                             uint64_t (*room)(uint64_t)) {
   std::map<std::string_view, uint64_t> held;
   std::set<std::string_view> gaining;
-  for (const auto& [name, table] : after.tables) {
+  for (const auto& [name, table] : state.tables) {
     for (const partition::Replicas& replicas : table->partitions) {
       for (const Address& node : replicas)
-        held[node] += kReplicaBytes + kReplicaBytesPerColumn * table->schema.size();
-      if (table->id >= before.next_id) gaining.insert(replicas.begin(), replicas.end());
+        held[node] += replica_bytes + kReplicaBytesPerColumn * table->schema.size();
+      if (table->id >= first_new) gaining.insert(replicas.begin(), replicas.end());
     }
   }
-  for (const NodeDef& node : after.nodes) {
+  for (const NodeDef& node : state.nodes) {
     if (node.memory_bytes == 0 || !gaining.contains(node.address)) continue;
-    if (held[node.address] + kTableBytes * after.tables.size() <= node.memory_bytes / 5) continue;
-    throw Error(
-        sqlstate::kLimitExceeded,
-        "the tables' partitions would take over a fifth of the --memory of node {}, even while empty; "
-        "give the table fewer partitions, drop some tables, or add memory or nodes",
-        node.address);
+    if (held[node.address] + kTableBytes * state.tables.size() > room(node.memory_bytes)) return &node;
   }
+  return nullptr;
+}
+
+void check_replicas(const State& before, const State& after) {
+  const NodeDef* node =
+      overfull_node(after, before.next_id, kReplicaBytes, [](uint64_t memory) { return memory / 5; });
+  if (node == nullptr) return;
+  throw Error(sqlstate::kLimitExceeded,
+              "the tables' partitions would take over a fifth of the --memory of node {}, even while empty; "
+              "give the table fewer partitions, drop some tables, or add memory or nodes",
+              node->address);
+}
+
+// A restore cannot choose fewer partitions, so it need leave no room for work.
+void check_restored_replicas(const State& present, const State& saved) {
+  State after = present;
+  for (const auto& [name, original] : saved.tables) {
+    partition::TableDef table = *original;
+    table.id = after.next_id++;
+    table.partitions = place_groups(after.nodes, table.partitions.size(), kReplicas * table.id);
+    after.tables[fmt::format("{} {}", name, table.id)] =
+        std::make_shared<const partition::TableDef>(std::move(table));
+  }
+  const NodeDef* node = overfull_node(after, present.next_id, kWholeReplicaBytes, [](uint64_t memory) {
+    return memory - std::min(memory / 2, kIdleNodeBytes);
+  });
+  if (node == nullptr) return;
+  throw Error(sqlstate::kLimitExceeded,
+              "the tables' partitions would take node {} past its --memory, even while empty; "
+              "add memory or nodes, drop some tables, or restore fewer with --table",
+              node->address);
 }
 
 }  // namespace
@@ -144,6 +178,7 @@ void check_room(const State& before, const Together& change, State& after) {
 }
 
 void check_room_to_restore(const State& present, const State& saved) {
+  check_restored_replicas(present, saved);
   // A node leaves out the views that it cannot run, so this only keeps the cluster's own running.
   check_plans(
       present.views.plan_bytes(), present.views.plan_bytes() + saved.views.plan_bytes(),

@@ -528,15 +528,15 @@ Task<State> ReplicatedService::describe(std::string user, Describe request) {
 }
 
 Task<> ReplicatedService::administer(Administer request) {
-  Change change = std::visit([](auto held) { return Change(std::move(held)); }, request.change);
   if (auto* create = std::get_if<CreateTable>(&request.change)) {
     create->table.partitions.clear();
     create->table.relocations.clear();
     create->table.shards.clear();
     create->table.former_shard_count = 0;
-    change = Together{{*create}};  // So that the nodes must have room for it, as for a statement's.
   }
-  or_throw(co_await change_for_request(std::move(change), runtime_.last_pause().date_input(runtime_.now())));
+  or_throw(co_await change_for_request(
+      std::visit([](auto held) { return Change(std::move(held)); }, request.change),
+      runtime_.last_pause().date_input(runtime_.now())));
 }
 
 Task<CheckMembers::Reply> ReplicatedService::answer(CheckMembers request) {
