@@ -91,7 +91,7 @@ def test_so_does_one_in_a_backup_of_full_disks(make_cluster: Callable[..., Clust
     eventually(lambda: all(node.metric("millrace_log_full") for node in cluster.nodes))
     cluster.run("backup", tmp_path / "backup")
     set_shims(cluster.nodes, "free_bytes", 1 << 40)
-    eventually(lambda: not any(node.metric("millrace_log_full") for node in cluster.nodes))
+    cluster.restart()  # A node that runs would refuse erasures until it has noticed the room.
     restore_after_erasure(cluster, customers, tmp_path / "backup")
     assert customers.sql("SELECT n FROM $t_total") == [(2,)]
 

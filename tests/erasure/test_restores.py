@@ -133,11 +133,29 @@ def test_a_copy_of_a_table_that_is_gone_takes_its_place(cluster: Cluster, custom
                                                         tmp_path: Path) -> None:
     table = customers.table
     customers.sql("DROP TABLE $t")
-    cluster.run("restore", tmp_path, "--table", table, "--as", "successor")
+    for name in "look", "successor":
+        cluster.run("restore", tmp_path, "--table", table, "--as", name)
+    customers.sql("DROP TABLE look")
     customers.table = "successor"
     customers.erase(1)
     cluster.run("restore", tmp_path)
     assert customers.counts(table) == {3: 1}
+
+
+@pytest.mark.parametrize("takes_its_place", [True, pytest.param(False, marks=known_issue(
+    "restores-8: an erasure in the copy of a renamed table reaches a backup from before the rename"))])
+def test_a_copy_beside_a_renamed_table(cluster: Cluster, customers: Customers, tmp_path: Path,
+                                       takes_its_place: bool) -> None:
+    customers.sql("ALTER TABLE $t RENAME TO renamed")
+    cluster.run("restore", tmp_path, "--table", customers.table, "--as", "copy")
+    customers.sql(f"CALL erase('copy', '{json.dumps({'meter': meter(1)})}')")
+    customers.sql("DROP TABLE renamed")
+    if takes_its_place:
+        customers.sql("ALTER TABLE copy RENAME TO renamed")
+    cluster.run("restore", tmp_path)
+    counts = customers.counts()
+    with where_it_shows():
+        assert counts == ({3: 1} if takes_its_place else {1: 1, 3: 1})
 
 
 def test_a_table_that_takes_a_former_copys_name_is_still_itself(cluster: Cluster, customers: Customers,

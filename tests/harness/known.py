@@ -16,7 +16,7 @@ def known_issue(reason: str, repeats: bool = True) -> pytest.MarkDecorator:
 
 
 @contextmanager
-def where_it_shows(failure: type[Exception] = AssertionError) -> Iterator[None]:
+def where_it_shows(failure: type[BaseException] = AssertionError) -> Iterator[None]:
     try:
         yield
     except failure as shown:

@@ -148,7 +148,7 @@ Task<> restore_named(const Session& session, const Place& place, const RestoreOp
   LaterBackups later(contents);
   co_await later.read(session, &archive, options.backup, wanted.catalog);
   ImageLoader loader(session, place, options.backup, contents, later);
-  co_await restore_contents(session, std::move(wanted), options, loader);
+  co_await restore_contents(session, std::move(wanted), loader);
 }
 
 // A try that fails has dropped its tables, so the next one gets new partitions.

@@ -58,7 +58,6 @@ class Loader {
 Contents narrowed(Contents contents, const RestoreOptions& options, const Report& report);
 
 // Makes all that the catalog of such contents has.
-Task<> restore_contents(const Session& session, Contents contents, const RestoreOptions& options,
-                        Loader& loader);
+Task<> restore_contents(const Session& session, Contents contents, Loader& loader);
 
 }  // namespace millrace::backup

@@ -495,10 +495,9 @@ Contents narrowed(Contents contents, const RestoreOptions& options, const Report
   return contents;
 }
 
-Task<> restore_contents(const Session& session, Contents contents, const RestoreOptions& options,
-                        Loader& loader) {
+Task<> restore_contents(const Session& session, Contents contents, Loader& loader) {
   const catalog::State present = co_await session.state();
-  catalog::note_copies(contents.catalog, present, options.table);
+  catalog::note_copies(contents.catalog, present);
   keep_for_dropped_views(contents, session.report);
   hold_retentions(contents.catalog);
   const catalog::State& original = contents.catalog;

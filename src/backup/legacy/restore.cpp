@@ -201,7 +201,7 @@ Task<> restore(Session session, RestoreOptions options) {
   LaterBackups later(all);
   co_await later.read(session, nullptr, "", contents.catalog);
   RowLoader loader(session, manifest, later);
-  co_await restore_contents(session, std::move(contents), options, loader);
+  co_await restore_contents(session, std::move(contents), loader);
 }
 
 }  // namespace millrace::backup::legacy

@@ -2,7 +2,7 @@
 
 namespace millrace::catalog {
 
-void note_copies(State& state, const State& known, const std::string& original) {
+void note_copies(State& state, const State& known) {
   std::map<Int128, std::set<std::string>> names;
   for (const auto& [name, table] : known.tables) {
     if (!table->rollup && !table->valid_from && !table->is_restoring)
@@ -11,7 +11,6 @@ void note_copies(State& state, const State& known, const std::string& original) 
   for (auto& [name, table] : state.tables) {
     if (table->rollup || table->valid_from) continue;
     std::set<std::string> beside = names[table->erasure_secret];
-    if (!beside.empty() && !original.empty()) beside.insert(original);
     beside.insert(table->beside.begin(), table->beside.end());
     beside.erase(name);
     if (beside == table->beside) continue;

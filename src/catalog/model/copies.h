@@ -7,8 +7,7 @@
 
 namespace millrace::catalog {
 
-// Adds to each TableDef::beside of `state` the other tables of `known` that have its secret. If there are
-// any, it adds `original` too: the table's name in the backup that it is being restored from.
-void note_copies(State& state, const State& known, const std::string& original = "");
+// Adds to each TableDef::beside of `state` the other tables of `known` that have its secret.
+void note_copies(State& state, const State& known);
 
 }  // namespace millrace::catalog

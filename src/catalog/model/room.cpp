@@ -124,8 +124,7 @@ void check_restored_replicas(const State& present, const State& saved) {
     partition::TableDef table = *original;
     table.id = after.next_id++;
     table.partitions = place_groups(after.nodes, table.partitions.size(), kReplicas * table.id);
-    after.tables[fmt::format("{} {}", name, table.id)] =
-        std::make_shared<const partition::TableDef>(std::move(table));
+    put(after.tables, std::move(table));
   }
   const NodeDef* node = overfull_node(after, present.next_id, kWholeReplicaBytes, [](uint64_t memory) {
     return memory - std::min(memory / 2, kIdleNodeBytes);
