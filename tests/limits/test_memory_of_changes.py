@@ -7,6 +7,7 @@ from contextlib import ExitStack
 import pytest
 
 from harness.cluster import Cluster, eventually
+from harness.known import known_issue, where_it_shows
 from harness.memory import LIMIT_MIB, within_memory
 from harness.meters import Meters, at
 from harness.postgres import ask
@@ -61,3 +62,35 @@ def test_a_small_request_that_corrects_large_records(small: Cluster) -> None:
         save(keys[first:first + 10], "x" * 400_000, 1)
     within_memory(small.nodes, lambda: save(keys, "x", 2))
     assert node.sql("SELECT DISTINCT v FROM t") == [(2,)]
+
+
+@known_issue("joins-5: a read of a large open window can fail amid changes of a dimension", repeats=False)
+@pytest.mark.slow
+def test_many_changes_of_a_dimension_under_a_large_view(small: Cluster) -> None:
+    """Each moves a meter to another group, in all of the view's panes."""
+    node, meters = small[0], 150_000
+    table = Meters(node, view=False, partitions=3).table
+    node.sql(f"""CREATE TABLE homes (id bigint, since timestamptz, town bigint, PRIMARY KEY (id, since))
+                 WITH (valid_from = 'since', colocate_with = '{table}')""")
+    node.sql(f"INSERT INTO homes SELECT g, '2020-01-01Z', 0 FROM generate_series(1, {meters}) g")
+    node.sql(f"""CREATE MATERIALIZED VIEW v AS SELECT window_end, meter, town, count(*), max(kw)
+                 FROM HOP({table}, ts, '10 seconds', '30 seconds') r JOIN AS_OF(homes, r.ts) h ON id = meter
+                 GROUP BY 1, 2, 3""")
+    errors: set[str | None] = set()
+
+    def load_and_move() -> None:
+        for step in range(8):
+            time, end = at(10 * step), at(10 * step + 10)
+            node.sql(f"INSERT INTO {table} SELECT g, '{time}', 1 FROM generate_series(1, {meters}) g")
+            node.sql(f"CALL seal('{table}', '{time}')")
+            for meter in range(20 * step, 20 * step + 20):
+                node.sql(f"UPDATE homes SET town = 1 WHERE id = {meter + 1}")
+                errors.add(ask(reader, f"SELECT count(*) FROM v WHERE window_end = '{end}'").error)
+
+    with node.connect() as reader:
+        within_memory(small.nodes, load_and_move)
+        moved = f"SELECT count(*) FROM v WHERE window_end = '{at(70)}' AND town = 1"
+        assert eventually(lambda: ask(reader, moved).rows) == [("160",)]
+    assert errors <= {None, "53200", "57P03"}
+    with where_it_shows():
+        assert errors == {None}

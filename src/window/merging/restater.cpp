@@ -20,6 +20,15 @@ bool can_fail(const ViewPlan& plan) {
          std::ranges::any_of(plan.outputs, [](const expr::Expr& output) { return expr::can_fail(output); });
 }
 
+size_t bytes_only_in(const Panes& older, const Panes& newer) {
+  size_t bytes = 0;
+  for (const SharedPane& pane : older.list) {
+    const Timestamp start = pane->range.begin;
+    if (std::ranges::count(newer.within({start, start + 1us}), pane) == 0) bytes += pane->memory_bytes;
+  }
+  return bytes;
+}
+
 struct Step {
   std::vector<std::pair<size_t, WindowChange>> changes;  // By view.
   std::map<size_t, Timestamp> failed_through;            // Likewise.
@@ -57,11 +66,9 @@ Restater::Restater(Shared& shared)
 void Restater::note_edit(const MergedPanes::Applied& applied, Timestamp sealed_through) {
   const auto& [holding, unpatched, is_replaced, wants_thinning] = applied;
   if (is_replaced || (unpatched && versions_.size() == kVersionsMax)) {
-    versions_.clear();
-    deltas_.clear();
-    given_.clear();
-    exact_after_ = std::max(exact_after_, holding.changes.last);
+    forget_versions(holding);
   } else if (unpatched) {
+    if (!versions_.empty()) versions_.back().own_bytes = bytes_only_in(*versions_.back().panes, *unpatched);
     const TimeRange sealed{versions_.empty() ? kBeginningOfTime : versions_.back().sealed.end,
                            sealed_through + 1us};
     versions_.push_back({unpatched, deltas_.size(), std::exchange(given_, {}), sealed});
@@ -72,7 +79,18 @@ void Restater::note_edit(const MergedPanes::Applied& applied, Timestamp sealed_t
     if (!doubt_through_) doubt_through_ = holding.sealable;
     is_in_doubt_ = !doubt_through_ || holding.sealed.end < *doubt_through_;
   }
-  weigh(holding);
+  // A change that moves records between groups rewrites whole panes, so each version can have its own.
+  const size_t bytes = weigh(holding);
+  const ViewMemory& memory = *shared_.context.memory;
+  if (versions_.size() > 1 && memory.is_short() && bytes > memory.room_bytes() / 4) forget_versions(holding);
+}
+
+void Restater::forget_versions(const PaneSnapshot& holding) {
+  versions_.clear();
+  deltas_.clear();
+  given_.clear();
+  versions_charge_.set(0);
+  exact_after_ = std::max(exact_after_, holding.changes.last);
 }
 
 void Restater::doubt(const PaneSnapshot& holding) {
@@ -81,17 +99,13 @@ void Restater::doubt(const PaneSnapshot& holding) {
   exact_after_ = std::max(exact_after_, holding.changes.last);
 }
 
-// The panes that only the first version has are most of what it holds on to.
-void Restater::weigh(const PaneSnapshot& holding) {
+size_t Restater::weigh(const PaneSnapshot& holding) {
+  if (!versions_.empty()) versions_.back().own_bytes = bytes_only_in(*versions_.back().panes, *holding.panes);
   size_t bytes = 0;
   for (const SharedPane& delta : deltas_) bytes += delta->memory_bytes;
-  for (const SharedPane& pane :
-       versions_.empty() ? std::span<const SharedPane>() : versions_[0].panes->list) {
-    const Timestamp start = pane->range.begin;
-    if (std::ranges::count(holding.panes->within({start, start + 1us}), pane) == 0)
-      bytes += pane->memory_bytes;
-  }
+  for (const Version& version : versions_) bytes += version.own_bytes;
   versions_charge_.set(bytes);
+  return bytes;
 }
 
 void Restater::note_given(const WindowSpec& window, TimeRange ends) {

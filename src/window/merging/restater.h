@@ -52,6 +52,7 @@ class Restater {
     // The ends that were sealed since the version before, or all for the first. Another merger may have given
     // those out.
     TimeRange sealed;
+    size_t own_bytes = 0;  // Of the panes that the next version, or the store, no longer has.
   };
 
   // One view's part in a job.
@@ -87,7 +88,8 @@ class Restater {
   Task<> compare(Job& job);
   Task<> compare(Job& job, ChangeSweep::Request request, std::span<Target* const> targets);
   void finish(Job& job);
-  void weigh(const PaneSnapshot& holding);
+  size_t weigh(const PaneSnapshot& holding);
+  void forget_versions(const PaneSnapshot& holding);
 
   Shared& shared_;
   // Since the last job began.
