@@ -190,6 +190,21 @@ TEST_F(Faults, AReadFailsInTimeOnANodeThatNobodyHears) {
   }
 }
 
+TEST_F(Faults, AReadOutlastsALeaderThatFailsLateInALongScan) {
+  costs = {.cores = 2, .counted = {{"stolen_seconds", 1s}}};
+  form();
+  std::vector<Record> old(300);
+  for (Record& record : old) record = random_record(world->random(), kStart - 1h + 1s);
+  write(old, kStart);
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"district"}});
+  world->run_for(5s);
+  const TimeRange ends{kStart - 1h + 10s, kStart - 1h + 11s};
+  nodes[1].machine->runtime().metrics()["stolen_seconds"] += 20;  // From its workers.
+  world->schedule(6s, [&] { nodes[1].machine->kill(); });
+  EXPECT_EQ(lines_of(read(0, {view.def, ends}).at(0).rows), view.model.results(records, ends)[ends.begin]);
+  EXPECT_FALSE(nodes[1].machine->running());
+}
+
 TEST_F(Faults, HistoryHasRecordsThatALeaderTookBeforeItHeardOfTheWatermark) {
   form(4);
   write({}, kStart - 1h);
