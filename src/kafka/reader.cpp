@@ -65,6 +65,7 @@ Reader::Reader(const Surroundings& surroundings, const catalog::SourceDef& sourc
     status_.state = "stopping";
   }
   tasks_.spawn(run());
+  tasks_.spawn(keep_trying_catalog());
 }
 
 Task<> Reader::run() {
@@ -421,6 +422,11 @@ Task<> Reader::start_fetching() {
   std::vector<TopicPartition> due;
   std::vector<TopicPartition> running;
   for (auto& [partition, position] : positions_) {
+    if (awaiting_catalog_.contains(partition)) {
+      position.trouble =
+          fmt::format("{}: waiting for the catalog, which has no majority", feed_of(partition));
+      continue;
+    }
     if (!position.passes || unmarked_.contains(partition) || position.resumes_at > runtime_.now()) continue;
     (std::exchange(position.resumes_at, std::nullopt) ? due : running).push_back(partition);
   }

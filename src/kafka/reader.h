@@ -67,6 +67,7 @@ class Reader {
     Instant fetched_at;
     Runs runs;                             // While records wait in them.
     std::optional<Passes> passes;          // As the catalog has them, once it has been taken over.
+    int64_t taken_over_at = 0;             // The offset from which it was to be read then.
     bool is_known_log = false;             // Whether reading goes on from a committed landmark.
     std::optional<Goal> goal;              // Kept until it has been reached.
     std::optional<int64_t> lost_landmark;  // The offset of one that Kafka is known to have deleted.
@@ -151,8 +152,11 @@ class Reader {
   Task<> drop_passes_of_other_logs(Offsets ends);
   Task<std::vector<TopicPartition>> close_abandoned_passes(Offsets ends);
   Task<> close_passes_left_open();
-  Passes passes_with(const Parcel& parcel);
+  Passes passes_with(const TopicPartition& partition, const std::optional<Stretch>& own);
+  bool add_to_note(const Parcel& parcel, catalog::NoteReading& note);
   Task<> note_reading(const Load& load);
+  void adopt_passes(const catalog::NoteReading& stored);
+  Task<> keep_trying_catalog();
   Task<> close_own_passes();
 
   // These are in reader_checks.cpp.
@@ -225,7 +229,9 @@ class Reader {
   std::string missing_topic_;
   std::string awaited_;  // Why what has been fetched cannot be read yet.
   std::map<TopicPartition, Position> positions_;
-  std::map<TopicPartition, Reach> reaches_;  // They outlast a new start.
+  std::map<TopicPartition, Reach> reaches_;    // They outlast a new start.
+  bool lacks_catalog_ = false;                 // From a change that failed, until the catalog answers.
+  std::set<TopicPartition> awaiting_catalog_;  // They are not fetched meanwhile.
   ReaderStatus status_;
   Bookmarks uncommitted_;  // Of what is saved, until Kafka has confirmed them.
   bool is_delivering_ = false;

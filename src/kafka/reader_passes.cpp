@@ -2,12 +2,14 @@
 // offset that any reader may have written in it. So whatever Kafka's offsets say, a message that is read
 // again meets the rule that first made records of it.
 //
-// An open pass has no end, so that reading and failovers need no catalog. Its reader closes it when the
-// subscription changes. If that reader is gone, a successor closes it where the log ends.
+// A pass is opened as soon as its partition is taken over, and has no end, so that reading and failovers need
+// no catalog. Its reader closes it when the subscription changes, which removes it if it has made no record.
+// If that reader is gone, a successor closes it where the log ends.
 #include <algorithm>
 
 #include "kafka/blocking.h"
 #include "kafka/reader.h"
+#include "server/running.h"
 
 namespace millrace::kafka {
 namespace {
@@ -60,18 +62,17 @@ Task<> Reader::store(catalog::NoteReading note) {
   or_throw(stored);
 }
 
-// The two cases in which the group's offset does end a pass. Nothing else tells how far reading went before
-// passes were kept. And whoever moves it with Kafka's tools wants the rest to be read afresh.
+// The group's offset ends a pass only if it was moved with Kafka's tools, to have the rest read afresh.
 Task<> Reader::heed_offsets(Bookmarks starts) {
   catalog::NoteReading note{.source = source_};
   Bookmarks moved;
   for (const auto& [partition, start] : starts) {
     if (!is_mine(partition)) continue;
     Passes passes = passes_of(partition);
-    if (is_open(passes) && (start.is_foreign || (!passes.back().reader && !may_continue(passes.back()))))
+    if (is_open(passes) && start.is_foreign)
       close_last(passes, start.next_offset - 1, *router_.table(table_));
     for (Pass& pass : passes) {
-      if (pass.last) give_witness(pass, start.last_message);
+      if (pass.last || pass.rule != rule_number_) give_witness(pass, start.last_message);
     }
     if (start.is_foreign) {
       moved[partition] = start;
@@ -100,8 +101,13 @@ Task<> Reader::take_over() {
   for (const TopicPartition& partition : co_await close_abandoned_passes(ends)) {
     const Passes passes = passes_of(partition);
     if (is_open(passes) && !may_continue(passes.back())) continue;  // Another has opened it meanwhile.
-    reaches_.try_emplace(partition, Reach{.of_others = ends.at(partition) - 1});
-    positions_.at(partition).passes = passes;
+    Position& position = positions_.at(partition);
+    const int64_t last = ends.at(partition) - 1;
+    Reach& reach = reaches_.try_emplace(partition, Reach{.of_others = last}).first->second;
+    // A pass that has made no record has no witness to say that its log has been replaced.
+    if (!position.is_known_log) reach.of_others = std::min(reach.of_others, last);
+    position.passes = passes;
+    position.taken_over_at = position.trail.next_offset();
   }
 }
 
@@ -176,51 +182,90 @@ Task<> Reader::close_passes_left_open() {
   co_await close_abandoned_passes(ends.offsets);
 }
 
-// The partition's passes, once they have the parcel's messages.
-Passes Reader::passes_with(const Parcel& parcel) {
-  Passes passes = passes_of(parcel.partition);
-  if (passes != positions_.at(parcel.partition).passes) throw Error(kStartAgain, "");
-  if (!parcel.own) return passes;
-  Reach& reach = reaches_.at(parcel.partition);
-  reach.own = std::max(reach.own, parcel.own->last);
+// The partition's passes, once the last is this reader's, is open, and has the messages of `own`.
+Passes Reader::passes_with(const TopicPartition& partition, const std::optional<Stretch>& own) {
+  Passes passes = passes_of(partition);
+  const Position& position = positions_.at(partition);
+  if (passes != position.passes) throw Error(kStartAgain, "");
+  Reach& reach = reaches_.at(partition);
+  if (own) reach.own = std::max(reach.own, own->last);
   if (catalog_.state()->layout < 7) return passes;
   if (passes.empty() || passes.back().rule != rule_number_) {
     if (passes.size() == kPassesMax) passes.erase(passes.begin());
-    passes.push_back({.rule = rule_number_, .first = parcel.own->first});
+    passes.push_back({.rule = rule_number_, .first = position.taken_over_at});
   }
   Pass& pass = passes.back();
   pass.reader = number_;
-  pass.first = std::min(pass.first, parcel.own->first);
+  if (own) pass.first = std::min(pass.first, own->first);
   reach.own = std::max(reach.own, std::exchange(pass.last, std::nullopt).value_or(-1));
-  for (Pass& each : passes) give_witness(each, parcel.first_message);
   return passes;
 }
 
+// Returns whether the parcel must wait until that is stored. A later message will do for a witness.
+bool Reader::add_to_note(const Parcel& parcel, catalog::NoteReading& note) {
+  const std::shared_ptr<const catalog::SourceDef> stored = source();
+  const std::string feed = feed_of(parcel.partition);
+  const Passes before = passes_in(*stored, feed);
+  Passes after = passes_with(parcel.partition, parcel.own);
+  const bool needs_pass = parcel.own && after != before;
+  for (Pass& pass : after) {
+    if (parcel.own) give_witness(pass, parcel.first_message);
+  }
+  replace_passes(parcel.partition, before, std::move(after), note);
+  int64_t least = stored->first_invalid.contains(feed) ? stored->first_invalid.at(feed) : INT64_MAX;
+  for (const Decoded& decoded : parcel.decoded) {
+    if (!decoded.invalid_offsets.empty() && *decoded.invalid_offsets.begin() < least)
+      note.first_invalid[feed] = least = *decoded.invalid_offsets.begin();
+  }
+  return needs_pass || note.first_invalid.contains(feed);
+}
+
 // Stored before any record is written, so that REFRESH PUBLICATION misses no invalid message, and nothing
-// saves another a second time.
+// saves another a second time. If the catalog is down, it starts again without the partitions that need it.
 Task<> Reader::note_reading(const Load& load) {
-  if (load.parcels.empty()) co_return;
+  catalog::NoteReading note{.source = source_};
+  for (const auto& [partition, position] : positions_) {
+    if (!lacks_catalog_ && position.passes && !is_being_read(*position.passes) &&
+        catalog_.state()->layout >= 7)
+      replace_passes(partition, passes_of(partition), passes_with(partition, std::nullopt), note);
+  }
+  if (load.parcels.empty() && note.passes.empty()) co_return;
   // So these messages were in the log before any successor asked where it ends.
   if (!co_await confirm_place_()) throw Error(kStartAgain, "");
-  const std::shared_ptr<const catalog::SourceDef> stored = source();
-  catalog::NoteReading note{.source = source_};
+  std::set<TopicPartition> waiting;
   for (const Parcel& parcel : load.parcels) {
-    replace_passes(parcel.partition, passes_of(parcel.partition), passes_with(parcel), note);
-    const std::string feed = feed_of(parcel.partition);
-    int64_t least = stored->first_invalid.contains(feed) ? stored->first_invalid.at(feed) : INT64_MAX;
-    for (const Decoded& decoded : parcel.decoded) {
-      if (!decoded.invalid_offsets.empty() && *decoded.invalid_offsets.begin() < least)
-        note.first_invalid[feed] = least = *decoded.invalid_offsets.begin();
-    }
+    if (add_to_note(parcel, note)) waiting.insert(parcel.partition);
   }
   if (!note.passes.empty()) note.rules[rule_number_] = rule_;
-  co_await store(note);
-  for (const Parcel& parcel : load.parcels) {
-    const std::string feed = feed_of(parcel.partition);
-    if (!note.passes.contains(feed)) continue;
-    std::optional<Passes>& known = positions_.at(parcel.partition).passes;
-    if (known != note.passes_before.at(feed)) throw Error(kStartAgain, "");
-    if (!is_open(*std::exchange(known, note.passes.at(feed)))) reaches_.at(parcel.partition).of_others = -1;
+  if (!lacks_catalog_) {
+    const std::optional<Error> error = co_await server::failure_of(store(note));
+    if (!error) co_return adopt_passes(note);
+    if (!error->is(sqlstate::kUnavailable)) throw Error(*error);
+    lacks_catalog_ = true;
+  }
+  if (waiting.empty()) co_return;
+  awaiting_catalog_.merge(waiting);
+  throw Error(kStartAgain, "");
+}
+
+void Reader::adopt_passes(const catalog::NoteReading& stored) {
+  if (stored.passes.empty()) return;
+  for (auto& [partition, position] : positions_) {
+    const std::string feed = feed_of(partition);
+    if (!stored.passes.contains(feed)) continue;
+    if (position.passes != stored.passes_before.at(feed)) throw Error(kStartAgain, "");
+    if (!is_open(*std::exchange(position.passes, stored.passes.at(feed))))
+      reaches_.at(partition).of_others = -1;
+  }
+}
+
+Task<> Reader::keep_trying_catalog() {
+  while (true) {
+    if (lacks_catalog_ && co_await catalog_.sync()) {
+      lacks_catalog_ = false;
+      awaiting_catalog_.clear();
+    }
+    co_await sleep(runtime_, kRetryDelay);
   }
 }
 
