@@ -7,3 +7,4 @@
 - **Not chosen.** A pipe could move to the table that now has the name. But its feed and its progress are in the former table, and the columns may differ.
 - **Cost.** A pipe no longer outlasts a plain rename. A command asks three more nodes when it starts, and so waits twice for a catalog without a majority.
 - **Tests.** `tests/recovery/test_swapped_names.py` and `test_a_feed_fails_when_its_table_is_renamed`. The tester's script for `watch` passes too.
+- **A slip in the fix.** The failed pipe advised `close_feed` on the name that the table had had, which after a swap is the other table. It now gives the present name.

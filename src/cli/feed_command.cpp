@@ -131,7 +131,7 @@ class Feeder {
     if (error) {
       if (error->is(sqlstate::kUndefinedTable)) throw Error(*error);
       co_await server::failure_of(feed_->stop(all_answered && tally_.stored() == 0));
-      throw Error(error->code(), "{}{}", error->message(), feed_->how_to_release());
+      throw Error(error->code(), "{}{}", error->message(), feed_->how_to_release(table_.definition()->name));
     }
     co_await feed_->finish();
     co_return tally_.set_aside() > 0 && options_.on_error != "aside" ? 1 : 0;
@@ -150,7 +150,7 @@ class Feeder {
     const auto exit = [this] {
       constexpr int kInterrupted = 130;
       print_summary();
-      tell(stderr, "millrace: interrupted{}\n", feed_->how_to_release());
+      tell(stderr, "millrace: interrupted{}\n", feed_->how_to_release(table_.definition()->name));
       std::_Exit(kInterrupted);
     };
     const Timer patience = client_.runtime.after(kWaitToClose, exit);

@@ -81,15 +81,15 @@ Task<> LoadFeed::patiently(std::function<Task<>()> action) {
   }
 }
 
-std::string LoadFeed::how_to_release() const {
+std::string LoadFeed::how_to_release(const std::string& name) const {
   if (left_open_.empty() || table_->valid_from) return "";
   const auto quoted = [](const std::string& text) { return absl::StrReplaceAll(text, {{"'", "''"}}); };
   return fmt::format(
       "\nThe feed {} stays open and holds the watermark of {}, so finals wait. To finish the load, send it "
       "again "
       "with {}that --name. To give it up, run in SQL: CALL close_feed('{}', '{}')",
-      left_open_, table_->name, options_.name.empty() ? "the same first record, or with " : "",
-      quoted(table_->name), quoted(left_open_));
+      left_open_, name, options_.name.empty() ? "the same first record, or with " : "", quoted(name),
+      quoted(left_open_));
 }
 
 }  // namespace millrace::cli

@@ -31,7 +31,8 @@ class LoadFeed {
   Task<> stop(bool saved_nothing);
   Task<> interrupt();
   // A line for the user if a feed stays open, and otherwise nothing.
-  std::string how_to_release() const;
+  // `name` is the one that its table has now.
+  std::string how_to_release(const std::string& name) const;
 
  private:
   Task<> patiently(std::function<Task<>()> action);

@@ -25,6 +25,7 @@ def test_a_live_pipe_saves_nothing_in_a_table_that_was_swapped_out(cluster: Clus
         _, errors = pipe.communicate(f"2,{at(2)}\n", timeout=60)
     assert cluster[0].sql("SELECT id FROM former") == [(1,)]
     assert pipe.returncode == 1 and 'renamed to "former"' in errors
+    assert "close_feed('former', 'north')" in errors
 
 
 def test_a_node_that_has_missed_a_swap_does_not_mislead_a_load(make_cluster: Callable[..., Cluster],
