@@ -8,6 +8,7 @@
 - **Views on views.** Their slices each read the source anew. Starting again after every change of the source was rejected, since such a window would never come under steady corrections. Always keeping the source's rows on disk would fill it for sources that never change.
   So each slice makes a digest of its source rows. After a difference, the rows are read once and kept on disk for all slices.
   On three nodes of 160 MiB, with 500,000 groups and 40 records moved ten times a second, 12 of 12 reads were wrong before, and none of 12 after. They took about as long.
+  The first version made no digest for a view that is grouped by the primary key. A tester showed that a top under it moves rows between such groups too.
 - **Open windows.** Moves in an open pane are not counted, so a leader without the snapshots refuses an open window that has ever been corrected.
 - **Still open.** Leaders keep no snapshots until an upgrade is finalized. The README lists that with regroup-2.
 - **Tests.** `LargeMoves` in `window/tests/moves_test.cpp`, and `cluster_sim/tests/sliced_windows_test.cpp`, in which 14 of 40 moving records were missing and others came up to four times.

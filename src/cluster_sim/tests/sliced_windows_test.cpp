@@ -39,5 +39,19 @@ TEST_F(SlicedWindows, AViewOnAViewCountsEachRecordOnce) {
   EXPECT_EQ(sql("SELECT count(*) FROM v GROUP BY meter"), Numbers(40, 1));
 }
 
+TEST_F(SlicedWindows, AViewOnATopHasOneWinnerOfEachPlace) {
+  sql("CREATE MATERIALIZED VIEW fine AS SELECT * FROM (SELECT window_start, meter / 2 AS pair, meter, "
+      "row_number() OVER (PARTITION BY window_start, meter / 2 ORDER BY max(feeder)) AS place "
+      "FROM TUMBLE(r, ts, '5 seconds') WHERE meter < 10000 GROUP BY 1, 2, 3) ranked WHERE place <= 1");
+  // Only this one is too large, by its long keys.
+  sql("CREATE MATERIALIZED VIEW v AS SELECT window_start, repeat(meter::text, 400), min(pair) AS pair "
+      "FROM TUMBLE(fine, window_start, '10 seconds') GROUP BY 1, 2 HAVING min(pair) < 40");
+  sql("CALL seal('r', {})", at(3600));
+  world.conditions = {.latency_max = 5ms, .job_delay_max = 5ms};
+  keep_running(
+      [] { return std::string("UPDATE r SET feeder = -feeder WHERE meter < 80 AND meter % 2 = 1"); });
+  for (int read = 0; read < 3; ++read) EXPECT_EQ(sql("SELECT count(*) FROM v GROUP BY pair"), Numbers(40, 1));
+}
+
 }  // namespace
 }  // namespace millrace::simulation

@@ -128,6 +128,11 @@ std::vector<std::optional<Expr>> keys_on_records(const catalog::State& state, co
 
 bool can_regroup(const Context& context, const View& view) {
   const partition::TablePtr table = context.router.table(view.table());
+  // A change takes a top's place from one key, and gives it to another.
+  const auto has_top = [](const catalog::Views::Ptr& source) {
+    return parse_plan(source->plan).top.has_value();
+  };
+  if (std::ranges::any_of(catalog::views_under(*context.catalog.state(), *view.def), has_top)) return true;
   return std::ranges::any_of(
       keys_on_records(*context.catalog.state(), *view.def),
       [&](const std::optional<Expr>& key) { return !key || can_change(*key, *table); });
