@@ -125,6 +125,11 @@ std::vector<Address> Replica::snapshot_sources(size_t failures) const {
     if (voter != self() && hears(voter))
       sources.insert(voter == leader() ? sources.begin() : sources.end(), voter);
   }
+  // A restore may have given its image to a learner alone.
+  if (failures >= sources.size()) {
+    std::ranges::copy_if(raft_.members().learners, std::back_inserter(sources),
+                         [this](const Address& learner) { return learner != self() && hears(learner); });
+  }
   if (sources.empty()) throw Error(sqlstate::kUnavailable, "no other replica is within reach");
   std::ranges::rotate(sources, sources.begin() + failures % sources.size());
   return sources;

@@ -298,5 +298,23 @@ TEST(Replication, AMachineThatIsRebuiltFromBeforeADamagedEntryStillGetsIt) {
   EXPECT_EQ(cluster.ledger(0).commands().size(), 1);
 }
 
+TEST(Replication, VotersThatAllAwaitASnapshotTakeALearners) {
+  Cluster cluster({.nodes = 4});
+  ASSERT_TRUE(cluster.write("a"));
+  cluster.set_voters(0, {0, 1, 3});
+  ASSERT_TRUE(cluster.world.run_until([&] { return !cluster.ledger(3).commands().empty(); }));
+  for (const size_t voter : {0, 1, 2}) {
+    ASSERT_FALSE(cluster.group(voter).members().votes(Cluster::address(3)));
+    cluster.group(voter).await_snapshot("its table is being restored");
+  }
+  // A later leader cannot commit its first entry, and so cannot promote the learner.
+  const size_t leader = cluster.leader().value();
+  for (const size_t node : {leader, size_t{3}}) cluster.machine(node).pause();
+  cluster.world.run_for(5s);
+  for (const size_t node : {leader, size_t{3}}) cluster.machine(node).resume();
+  EXPECT_TRUE(cluster.write("b")) << cluster.describe();
+  EXPECT_TRUE(cluster.converge()) << cluster.describe();
+}
+
 }  // namespace
 }  // namespace millrace::consensus
