@@ -9,7 +9,7 @@ using partition::PartitionId;
 
 // Silence ends a call long before this. It bounds only a scan that makes progress.
 constexpr Duration kScanTimeMax = 1h;
-constexpr int kLostScansMax = 4;
+constexpr int kFurtherSearchesMax = 4;
 constexpr size_t kReplyBytesMax = Network::kMessageBytesMax / 2;
 
 size_t bytes_of(std::span<const PanesFound> sets) {
@@ -43,10 +43,10 @@ class Collector {
     };
     if (from_ == From::kLeaders) {
       Duration left = patience;
-      for (int round = 0; round <= kLostScansMax && left > 0s; ++round) {
+      for (int round = 0; round <= kFurtherSearchesMax && left > 0s; ++round) {
         co_await partition::scatter(context_.router, terms.table, pulled_.missing, left, attempt);
-        if (!scan_lost_at_) break;
-        left = *std::exchange(scan_lost_at_, std::nullopt) + patience - context_.runtime.now();
+        if (!scanned_until_) break;
+        left = *std::exchange(scanned_until_, std::nullopt) + patience - context_.runtime.now();
       }
     } else {
       // A shard keeps its gatherers whichever node merges it, and a reader keeps its own.
@@ -112,9 +112,8 @@ class Collector {
     const Instant asked_at = context_.runtime.now();
     Result<PullPanes::Reply> reply = co_await call(node, message_for(node, asked), patience);
     const Instant now = context_.runtime.now();
-    if (!reply && request_.terms.purpose == PullTerms::Purpose::kOnce &&
-        now - asked_at >= 2 * Rpc::kSilenceMax)
-      scan_lost_at_ = now;
+    if (request_.terms.purpose == PullTerms::Purpose::kOnce && now - asked_at >= 2 * Rpc::kSilenceMax)
+      scanned_until_ = now;
     if (!reply) co_return std::unexpected(reply.error());
     // A leader and the one that it has replaced may both answer.
     if (std::ranges::all_of(reply->served, [&](PartitionId id) { return is_missing(id); })) add(*reply);
@@ -145,8 +144,8 @@ class Collector {
   From from_;
   Pulled pulled_;
   Charge charge_;
-  // A leader that had been scanning then failed. The search for the next begins only then.
-  std::optional<Instant> scan_lost_at_;
+  // Only at the end of a long scan, or its failure, can the search begin for the partitions that it left out.
+  std::optional<Instant> scanned_until_;
 };
 
 void count_arrival(Metrics& metrics, std::string_view how, const Pulled& pulled) {
