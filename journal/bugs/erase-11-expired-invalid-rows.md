@@ -7,5 +7,7 @@
   Dropping all invalid rows that the erasure could not search would lose other customers'. Keeping the keys would keep what was to be erased.
 - **What remains.** A key of several columns needs every combination of words, and only its hash is known. So the search must stop somewhere: at 65,536 keys for a row, and down to 256 if a partition has many such rows. That misses a key of three columns among over 40 numbers, and a text of over 128 bytes that has several words.
   A backup of 0.4.0 is not searched, and nor is any until the upgrade is finalized.
-- **Cost.** Each partition with rows set aside or a colocated dimension gets the receipts of all later erasures, at 48 bytes each. It was not timed.
-- **Test.** test_a_restore_lacks_an_invalid_row_that_had_expired_before_the_erasure, and Mentions.ThePossibleKeysHaveTheOneThatIsSpelled. test_so_it_does_if_the_row_has_many_numbers is expected to fail.
+- **A regression.** A model tester erased a million keys, and the restore took nodes of 256 MiB to between 281 and 361, where they had needed 193. Each partition's request had the receipts of all.
+  It now has at most 100,000, and the restore says if there are more. Having the nodes read the others' files would need no limit, but the cluster's own receipts are in no file.
+- **Cost.** Each partition with rows set aside or a colocated dimension gets up to 4.8 MB of receipts. 40,000 invalid rows of 30 words took a restore 1.3 s with a `bigint` key, 5.5 s with `text` and 22 s with `numeric`.
+- **Test.** test_a_restore_lacks_an_invalid_row_that_had_expired_before_the_erasure, and Mentions.ThePossibleKeysHaveTheOneThatIsSpelled. The limit has test_a_restore_says_if_it_searches_for_only_some_keys. test_so_it_does_if_the_row_has_many_numbers is expected to fail.

@@ -151,3 +151,15 @@ def test_so_it_does_if_the_row_has_many_numbers(shared_cluster: Cluster, tmp_pat
     restore_after_expiry(shared_cluster, tmp_path, "triples", dict(a=0, b=0, c=0), dict(a=7, b=8, c=9))
     with where_it_shows():
         assert node.sql("SELECT aside_raw FROM triples_aside") == []
+
+
+def test_a_restore_says_if_it_searches_for_only_some_keys(cluster: Cluster, tmp_path: Path) -> None:
+    node = cluster[0]
+    node.sql("""CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
+                WITH (event_time = 'ts', partitions = 4)""")
+    node.http("/v1/tables/t/records?on_error=aside", "id,ts\n-1,never\n", {"Content-Type": "text/csv"})
+    cluster.run("backup", tmp_path)
+    for first in range(0, 105_000, 15_000):
+        node.sql(f"CALL erase('t', '{json.dumps([{'id': first + n} for n in range(15_000)])}')")
+    assert "over 100000 keys" in cluster.run("restore", tmp_path, "--table", "t", "--as", "copy").stdout
+    assert node.sql("SELECT count(*) FROM copy_aside") == [(1,)]

@@ -6,6 +6,12 @@
 #include "window/read/old_pages.h"
 
 namespace millrace::backup {
+namespace {
+
+// Of LaterErasures::all_keys. A node holds them once for each partition that it is fetching.
+constexpr size_t kSearchedKeysMax = 100'000;
+
+}  // namespace
 
 Task<> LaterBackups::read(const Session& session, const Archive* archive, std::string backup,
                           const catalog::State& wanted) {
@@ -19,6 +25,8 @@ Task<> LaterBackups::read(const Session& session, const Archive* archive, std::s
     const partition::TablePtr table = catalog::find(contents_.catalog.tables, id);
     const size_t partitions = table->partitions.size();
     BatchBuilder keys(lsm::receipt_shape().types);
+    size_t erased_keys = 0;
+    bool may_have_invalid_rows = contents_.tables.at(id).total(&SavedPartition::set_aside) > 0;
     for (partition::PartitionId partition = 0; partition < partitions; ++partition) {
       const LaterErasures erasures = erasures_in(*table, partition);
       if (archive == nullptr) {
@@ -27,12 +35,22 @@ Task<> LaterBackups::read(const Session& session, const Archive* archive, std::s
       }
       const Batch lacking = co_await read_receipts(*archive, erasures);
       if (lacking.rows > 0) erased_.insert(id);
-      keys.append(lacking, rows_where(lacking.rows, [&](size_t row) {
-                    const lsm::RuleTerms terms = lsm::RuleTerms::of(lacking, row);
-                    return terms.times.begin == kBeginningOfTime && terms.made_at >= erasures.began_at;
-                  }));
+      Rows rows = rows_where(lacking.rows, [&](size_t row) {
+        const lsm::RuleTerms terms = lsm::RuleTerms::of(lacking, row);
+        return terms.times.begin == kBeginningOfTime && terms.made_at >= erasures.began_at;
+      });
+      erased_keys += rows.size();
+      rows.resize(std::min(rows.size(), kSearchedKeysMax - keys.size()));
+      keys.append(lacking, rows);
+      may_have_invalid_rows |= !erasures.key_names.empty();
     }
     if (keys.size() > 0) keys_[id] = keys.view();
+    if (erased_keys > keys.size() && may_have_invalid_rows) {
+      session.report(fmt::format(
+          "Table {}: over {} keys have been erased since, so invalid rows that had expired by then may still "
+          "mention some. Repeat those erasures",
+          table->name, kSearchedKeysMax));
+    }
   }
 }
 
