@@ -156,6 +156,11 @@ class Sender::Attempt {
 
   Timestamp through() const { return format_->shown(cursor_.through); }
 
+  Timestamp next_end() const {
+    if (!window::kUsableTime.contains(cursor_.through)) return through();
+    return format_->shown(format_->windows().first_ending_after(cursor_.through).end);
+  }
+
   Timestamp start_of(Timestamp end) const {
     const window::Windows& windows = format_->windows();
     return format_->shown(windows.last_ending_by(end + windows.spec().lag()).begin);
@@ -184,7 +189,8 @@ class Sender::Attempt {
     if (in_doubt_.empty()) co_return;
     if (event->type == Event::Type::kWindow) in_doubt_.erase(event->window.end);
     // The cursor passes an empty window without a message, but that may have had rows when it was last sent.
-    for (; !in_doubt_.empty() && *in_doubt_.begin() <= through(); in_doubt_.erase(in_doubt_.begin()))
+    // One that ends before the next is of a former query, and may overlap the last that has been sent.
+    for (; !in_doubt_.empty() && *in_doubt_.begin() < next_end(); in_doubt_.erase(in_doubt_.begin()))
       co_await take_window(emptied(*in_doubt_.begin(), *event));
     if (in_doubt_.empty()) co_await commit();
   }

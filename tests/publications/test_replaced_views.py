@@ -52,6 +52,20 @@ def test_old_windows_give_way_only_where_a_new_one_overlaps_them(shared_cluster:
     alarms.node.sql(f"DROP TABLE {alarms.table} CASCADE")
 
 
+def test_a_new_sender_takes_back_an_old_window_that_a_new_one_overlaps(cluster: Cluster,
+                                                                       destinations: Destinations) -> None:
+    alarms, receiver = Alarms(cluster[0]), destinations.receiver
+    replace(alarms, 20)
+    receiver.answer = lambda _: 503   # It takes the window, but the sender cannot tell.
+    alarms.publish(destinations.webhook)
+    alarms.save(reading(1, 25, 10), feed="f", progress=at(40))
+    eventually(lambda: copy_at(receiver) == {(at(40), 1): 10})
+    replace(alarms, 30)
+    cluster.restart()
+    receiver.answer = lambda _: 200
+    eventually(lambda: copy_at(receiver) == {(at(30), 1): 10})
+
+
 def check_that_filtered_rows_leave(alarms: Alarms, destinations: Destinations) -> None:
     publish_through(alarms, destinations, 20)
     replace(alarms, 10, "meter <> 1")

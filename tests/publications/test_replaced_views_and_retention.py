@@ -1,5 +1,6 @@
 """A published view gets other windows, and retention then takes some of its records."""
 
+import time
 from collections.abc import Callable
 
 import pytest
@@ -19,6 +20,14 @@ def replace(alarms: Alarms, window: str) -> None:
     alarms.node.sql(f"CREATE OR REPLACE MATERIALIZED VIEW {alarms.view} AS {alarms.select(window)}")
 
 
+def has_saved_positions(alarms: Alarms) -> bool:
+    """That takes a second. After a failover before then, all windows come again, perhaps with new edges."""
+    senders = "SELECT node, rows_sent FROM millrace.publications WHERE state = 'running' AND lag = '0'"
+    before = alarms.node.sql(senders)
+    time.sleep(2)
+    return len(before) == 2 and alarms.node.sql(senders) == before
+
+
 def fill(alarms: Alarms, destinations: Destinations) -> None:
     """Two meters read once a day for 60 days, and all of that is published."""
     destinations.publish(alarms)
@@ -26,6 +35,7 @@ def fill(alarms: Alarms, destinations: Destinations) -> None:
                 feed="f", progress=at(MIDNIGHT))
     eventually(lambda: alarms.watermark() == at(MIDNIGHT))
     eventually(lambda: alarms.rows() == copy_at(destinations.receiver) == destinations.in_topic() != {})
+    eventually(lambda: has_saved_positions(alarms))
 
 
 def expire(alarms: Alarms, days: int) -> None:
