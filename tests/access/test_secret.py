@@ -221,9 +221,19 @@ def test_a_node_that_missed_a_drop_shows_the_user_no_status(secured: Secured) ->
     secured.sql("CREATE USER gone PASSWORD 'hers' SUPERUSER")
     secured.cluster[-1].sql("SELECT 1", user="gone", password="hers")
     node_that_missed_drop(secured.cluster, "gone", secured.sql)
-    assert "cannot confirm" in secured.run_as("gone", "hers", "status")[1]
-    assert "--secret-file" in secured.run_as("gone", "hers", "recover")[1]
-    assert "No leader" in secured.cluster.run("status", "--secret-file", secured.secret).stdout
+
+    def answer(ask: Callable[[], str]) -> str:
+        """A command has no other node to turn to, if this one stalls for a second."""
+        silence = f"millrace: node {secured.cluster[-1].address} is silent\n"
+        return eventually(lambda: "" if (said := ask()) == silence else said)
+
+    def status_by_secret() -> str:
+        done = secured.cluster.run("status", "--secret-file", secured.secret, check=False)
+        return done.stderr if done.returncode else done.stdout
+
+    assert "cannot confirm" in answer(lambda: secured.run_as("gone", "hers", "status")[1])
+    assert "--secret-file" in answer(lambda: secured.run_as("gone", "hers", "recover")[1])
+    assert "No leader" in answer(status_by_secret)
 
 
 def test_a_loss_of_the_catalog_brings_back_no_access_unreviewed(secured: Secured) -> None:

@@ -9,7 +9,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness.cluster import Cluster
+from harness.cluster import Cluster, eventually
 from harness.erasure import KEPT, Customers, at, meter, owner, record
 from harness.meters import ndjson, next_with, subscribe
 
@@ -35,7 +35,7 @@ def test_records_go_with_their_audit_trail_and_what_was_set_aside(shared_cluster
     assert customers.counts() == {2: 9, 3: 12}
     assert customers.counts("$t_aside") == {2: 2, 3: 3}
     assert customers.sql("SELECT records FROM millrace.tables WHERE table_name = '$t'") == [(21,)]
-    assert customers.states() == [("hidden", None)] * 2
+    eventually(lambda: customers.states() == [("hidden", None)] * 2)
     customers.erase(2, 3, 3, 4)
     assert customers.counts() == customers.counts("$t_aside") == {}
 

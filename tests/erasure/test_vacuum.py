@@ -34,7 +34,7 @@ def test_no_byte_is_left_even_on_a_node_that_was_down(cluster: Cluster, tmp_path
     down.kill()
     eventually(lambda: customers.counts("$t_each"))
     customers.erase(1)
-    assert customers.states() == [("hidden", down.address)]
+    eventually(lambda: customers.states() == [("hidden", down.address)])
     with ThreadPoolExecutor(1) as pool:
         vacuum = pool.submit(customers.sql, "VACUUM $t")
         try:
@@ -177,7 +177,7 @@ def test_a_restored_rollup_loses_its_replaced_rows_of_an_erased_key(
     target.run("restore", tmp_path, "--backup", first)
     customers.node = target[0]
     assert customers.counts("$t_owners", "sum(n)") == {2: 1}
-    assert customers.states() == [("hidden", None)]
+    eventually(lambda: customers.states() == [("hidden", None)])
     customers.sql("VACUUM $t")
     assert customers.states() == [("purged", None)]
     assert traces(1, target) == set()

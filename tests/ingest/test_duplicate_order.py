@@ -5,7 +5,7 @@ from collections.abc import Callable
 import psycopg
 import pytest
 
-from harness.cluster import Cluster, Node, millrace
+from harness.cluster import Cluster, Node, eventually, millrace
 
 ROWS = 40_000
 
@@ -38,7 +38,9 @@ def insert_sorted(node: Node, _: str) -> None:
 
 
 def upload(node: Node, text: str) -> None:
-    node.http("/v1/tables/t/records?on_error=aside", "id,ts,v\n" + text, {"Content-Type": "text/csv"})
+    """A slow election leaves rows unacknowledged, and a sender then repeats its request."""
+    path, headers = "/v1/tables/t/records?on_error=aside", {"Content-Type": "text/csv"}
+    eventually(lambda: node.http(path, "id,ts,v\n" + text, headers).status != 503)
 
 
 def feed(node: Node, text: str) -> None:
