@@ -60,3 +60,17 @@ Each connection now counts for 16 KiB, and a small node makes those files smalle
 
 Small nodes flush sooner: unflushed rows get about 25% of 256 MiB, and 15% of 128. A crowded node computes smaller batches, and parses prepared statements at each use.
 Searches for stored versions take turns, two at a time at 256 MiB and eight at 1 GiB. A backlog is logged in entries of 4 MiB instead of 16. None of this was timed.
+
+## The tests' margins
+
+Every test that judges memory ran up to four times: on a core and a half, on under one core, and twice on about one core with stalls. The allocator fills a node to 192 MiB of 256 by design, so that is the usual peak.
+
+| test | largest peak, of 256 MiB |
+|---|---|
+| A view by 5M meters (record-3, which may fail) | 237 |
+| 100 `COPY`s into a wide table | 227 |
+| Correcting large records | 218 |
+| 100 `UPDATE`s, and scans of several views | 213 |
+| Any other | 210 |
+
+Nodes of 128 MiB whose peak is judged reached 96. A merge of long texts added 14 MiB where 21 are allowed, and the node of a stalled subscriber held 180 MB of 250.
