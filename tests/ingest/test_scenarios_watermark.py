@@ -18,9 +18,11 @@ STRICT = ", allowed_lateness = '0'"
 
 
 def test_the_last_window_of_a_quiet_stream_closes_under_idle_advance(shared_cluster: Cluster) -> None:
-    meters = StrictMeters(shared_cluster[0], ", idle_advance = '1 second'")
+    meters = StrictMeters(shared_cluster[0])
     with subscribe(meters.node, view=meters.view, emit="final", since=at(0)) as messages:
-        assert meters.send(reading(1, 1), reading(1, 2), reading(1, 3), feed="north").status == 200
+        meters.save(reading(1, 1), reading(1, 2), reading(1, 3), feed="north")
+        # Only now, or the table could be idle before they are in.
+        meters.node.sql(f"ALTER TABLE {meters.table} SET (idle_advance = '1 second')")
         assert [row["kw"] for row in next_with(messages, status="final")["rows"]] == [3]
 
 

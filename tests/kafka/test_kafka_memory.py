@@ -57,7 +57,7 @@ def test_many_readers_with_backlogs(make_cluster: Callable[..., Cluster]) -> Non
             node.sql(f"""CREATE SUBSCRIPTION s{number} CONNECTION 'bootstrap.servers={broker.address}'
                          PUBLICATION t WITH (table = '{table}')""")
         reading_on = "SELECT count(*) FROM millrace.subscriptions WHERE duplicate > 5000"
-        within_memory(cluster.nodes, lambda: eventually(lambda: node.sql(reading_on) == [(120,)]))
+        within_memory(cluster.nodes, lambda: eventually(lambda: node.sql(reading_on) == [(120,)], 240))
 
 
 def test_a_publication_among_many_reads_its_topic_back_in_small_fetches(

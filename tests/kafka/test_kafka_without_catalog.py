@@ -13,8 +13,7 @@ from harness.meters import Meters, reading
 
 
 def table_apart_from_two_keepers(cluster: Cluster) -> tuple[Meters, list[Node]]:
-    cluster.await_health()
-    keepers = set(re.findall(r"(\S+) +- +up +1 ", cluster.run("status").stdout))
+    keepers = set(re.findall(r"(\S+) +- +up +1 ", cluster.run("status", "--wait", 120).stdout))
     node = next(node for node in cluster.nodes if node.address not in keepers)
     for _ in range(30):
         meters = Meters(node, view=False, partitions=1)

@@ -56,8 +56,7 @@ def test_a_clock_on_old_disks_deletes_nothing_before_the_catalog_answers(
         make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(6)
     form_with_shims(cluster)
-    cluster.await_health()
-    status = cluster.run("status").stdout
+    status = cluster.run("status", "--wait", 120).stdout
     keepers = [node for node in cluster.nodes if re.search(rf"{node.address} +- +up +1 ", status)]
     holders = [node for node in cluster.nodes if node not in keepers]
     for table in (f"t{number}" for number in range(12)):
@@ -94,8 +93,7 @@ def test_a_clock_on_old_disks_deletes_nothing_before_the_catalog_answers(
 def test_the_catalog_keeps_what_any_running_node_knows(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(4)
     cluster.form()
-    cluster.await_health()
-    status = cluster.run("status").stdout
+    status = cluster.run("status", "--wait", 120).stdout
     keepers = [node for node in cluster.nodes if re.search(rf"{node.address} +- +up +1 ", status)]
     *destroyed, survivor = keepers
     [other] = (node for node in cluster.nodes if node not in keepers)
@@ -150,8 +148,7 @@ def test_keepers_whose_disks_are_old_do_not_split_the_catalog(make_cluster: Call
                                                               tmp_path: Path, others_run: bool) -> None:
     cluster = make_cluster(4)
     cluster.form()
-    cluster.await_health()
-    status = cluster.run("status").stdout
+    status = cluster.run("status", "--wait", 120).stdout
     keepers = [node for node in cluster.nodes if re.search(rf"{node.address} +- +up +1 ", status)]
     old, empty, behind = keepers
     [other] = (node for node in cluster.nodes if node not in keepers)

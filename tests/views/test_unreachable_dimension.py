@@ -24,8 +24,7 @@ def test_other_views_get_their_finals_and_can_be_read(make_cluster: Callable[...
                                                       joins_another: bool) -> None:
     cluster = make_cluster(6)
     cluster.form()
-    cluster.await_health()
-    keepers = set(re.findall(r"(\S+) +- +up +1 ", cluster.run("status").stdout))
+    keepers = set(re.findall(r"(\S+) +- +up +1 ", cluster.run("status", "--wait", 120).stdout))
     assert len(keepers) >= 3
     meters = Meters(cluster[0], ", allowed_lateness = '1 day'", view=not joins_another, partitions=2)
     if joins_another:
