@@ -31,7 +31,7 @@ The invariant is now that the catalog has an offset in a pass before any record 
 The log's end is a bound only if no deposed reader writes what it fetched later. So a reader confirms with a majority that it still leads, between fetching a load and writing it.
 
 A message goes on to the next rule only if it is invalid as a whole. That is judged by the columns that the table had when the pass was closed, or a new column would give the old rule a message that a later one has saved.
-A pass is opened when its partition is taken over, since [the catalog may be down](bugs/passes-1-reader-stops-without-the-catalog.md) when the first message comes. Its reader removes it if it has made no record, so a first attempt that sets everything aside binds nothing, unless that reader dies. It has a witness, one message's checksum, or a topic that is made anew would be read by an old rule.
+A pass is opened only before its rule makes a record, so a first attempt that sets everything aside binds nothing. Opening it sooner [was tried, and undone](bugs/passes-1-reader-stops-without-the-catalog.md). It has a witness, one message's checksum, or a topic that is made anew would be read by an old rule.
 
 Finalizing an upgrade from 0.5.0 gives each partition a pass from offset 0, as does restoring that release's backup. Until then a change of rule is refused. That pass [ends as any other](bugs/passes-2-disabled-for-the-upgrade.md) whose reader is gone.
 

@@ -67,7 +67,6 @@ class Reader {
     Instant fetched_at;
     Runs runs;                             // While records wait in them.
     std::optional<Passes> passes;          // As the catalog has them, once it has been taken over.
-    int64_t taken_over_at = 0;             // The offset from which it was to be read then.
     bool is_known_log = false;             // Whether reading goes on from a committed landmark.
     std::optional<Goal> goal;              // Kept until it has been reached.
     std::optional<int64_t> lost_landmark;  // The offset of one that Kafka is known to have deleted.

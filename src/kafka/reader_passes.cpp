@@ -2,9 +2,8 @@
 // offset that any reader may have written in it. So whatever Kafka's offsets say, a message that is read
 // again meets the rule that first made records of it.
 //
-// A pass is opened as soon as its partition is taken over, and has no end, so that reading and failovers need
-// no catalog. Its reader closes it when the subscription changes, which removes it if it has made no record.
-// If that reader is gone, a successor closes it where the log ends.
+// An open pass has no end, so that reading and failovers need no catalog. Its reader closes it when the
+// subscription changes. If that reader is gone, a successor closes it where the log ends.
 #include <algorithm>
 
 #include "kafka/blocking.h"
@@ -101,13 +100,8 @@ Task<> Reader::take_over() {
   for (const TopicPartition& partition : co_await close_abandoned_passes(ends)) {
     const Passes passes = passes_of(partition);
     if (is_open(passes) && !may_continue(passes.back())) continue;  // Another has opened it meanwhile.
-    Position& position = positions_.at(partition);
-    const int64_t last = ends.at(partition) - 1;
-    Reach& reach = reaches_.try_emplace(partition, Reach{.of_others = last}).first->second;
-    // A pass that has made no record has no witness to say that its log has been replaced.
-    if (!position.is_known_log) reach.of_others = std::min(reach.of_others, last);
-    position.passes = passes;
-    position.taken_over_at = position.trail.next_offset();
+    reaches_.try_emplace(partition, Reach{.of_others = ends.at(partition) - 1});
+    positions_.at(partition).passes = passes;
   }
 }
 
@@ -182,21 +176,21 @@ Task<> Reader::close_passes_left_open() {
   co_await close_abandoned_passes(ends.offsets);
 }
 
-// The partition's passes, once the last is this reader's, is open, and has the messages of `own`.
+// The partition's passes, once they have the messages of `own`.
 Passes Reader::passes_with(const TopicPartition& partition, const std::optional<Stretch>& own) {
   Passes passes = passes_of(partition);
-  const Position& position = positions_.at(partition);
-  if (passes != position.passes) throw Error(kStartAgain, "");
+  if (passes != positions_.at(partition).passes) throw Error(kStartAgain, "");
+  if (!own) return passes;
   Reach& reach = reaches_.at(partition);
-  if (own) reach.own = std::max(reach.own, own->last);
+  reach.own = std::max(reach.own, own->last);
   if (catalog_.state()->layout < 7) return passes;
   if (passes.empty() || passes.back().rule != rule_number_) {
     if (passes.size() == kPassesMax) passes.erase(passes.begin());
-    passes.push_back({.rule = rule_number_, .first = position.taken_over_at});
+    passes.push_back({.rule = rule_number_, .first = own->first});
   }
   Pass& pass = passes.back();
   pass.reader = number_;
-  if (own) pass.first = std::min(pass.first, own->first);
+  pass.first = std::min(pass.first, own->first);
   reach.own = std::max(reach.own, std::exchange(pass.last, std::nullopt).value_or(-1));
   return passes;
 }
@@ -223,15 +217,10 @@ bool Reader::add_to_note(const Parcel& parcel, catalog::NoteReading& note) {
 // Stored before any record is written, so that REFRESH PUBLICATION misses no invalid message, and nothing
 // saves another a second time. If the catalog is down, it starts again without the partitions that need it.
 Task<> Reader::note_reading(const Load& load) {
-  catalog::NoteReading note{.source = source_};
-  for (const auto& [partition, position] : positions_) {
-    if (!lacks_catalog_ && position.passes && !is_being_read(*position.passes) &&
-        catalog_.state()->layout >= 7)
-      replace_passes(partition, passes_of(partition), passes_with(partition, std::nullopt), note);
-  }
-  if (load.parcels.empty() && note.passes.empty()) co_return;
+  if (load.parcels.empty()) co_return;
   // So these messages were in the log before any successor asked where it ends.
   if (!co_await confirm_place_()) throw Error(kStartAgain, "");
+  catalog::NoteReading note{.source = source_};
   std::set<TopicPartition> waiting;
   for (const Parcel& parcel : load.parcels) {
     if (add_to_note(parcel, note)) waiting.insert(parcel.partition);

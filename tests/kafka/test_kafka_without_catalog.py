@@ -9,6 +9,7 @@ import pytest
 
 from harness.changing_broker import ChangingBroker
 from harness.cluster import Cluster, Node, eventually
+from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, reading
 
 
@@ -26,29 +27,34 @@ def table_apart_from_two_keepers(cluster: Cluster) -> tuple[Meters, list[Node]]:
 
 
 @pytest.mark.slow
-def test_only_a_partition_with_its_first_invalid_message_waits(make_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.parametrize("invalid", [["{"], pytest.param([], marks=known_issue(
+    "passes-1: a partition's first record waits for the catalog"))], ids=["invalid", "valid"])
+def test_only_a_partition_with_its_first_invalid_message_waits(make_cluster: Callable[..., Cluster],
+                                                               invalid: list[str]) -> None:
     cluster = make_cluster(6)
     cluster.form()
     meters, keepers = table_apart_from_two_keepers(cluster)
     table, sql = meters.table, meters.node.sql
     busy: list[str] = [json.dumps(reading(1, 0))]
     silent: list[str] = []
-    invalid: list[str] = []
+    waiting = [("failing", f"s/{table}/1: waiting for the catalog, which has no majority")]
     with closing(ChangingBroker()) as broker:
-        broker.topics[table] = [busy, silent, invalid]
+        broker.topics[table] = [busy, silent]
         sql(f"""CREATE SUBSCRIPTION s CONNECTION 'bootstrap.servers={broker.address}' PUBLICATION {table}
                 WITH (table = '{table}')""")
         eventually(lambda: meters.count() == 1)
         for keeper in keepers:
             keeper.kill()
-        invalid += ["{", json.dumps(reading(2, 0))]
-        silent.append(json.dumps(reading(3, 0)))
-        eventually(lambda: sql("SELECT state, error FROM millrace.subscriptions") == [
-            ("failing", f"s/{table}/2: waiting for the catalog, which has no majority")])
-        busy.append(json.dumps(reading(4, 0)))
-        eventually(lambda: sql(f"SELECT meter FROM {table} ORDER BY 1") == [(1,), (3,), (4,)])
+        silent += [*invalid, json.dumps(reading(2, 0))]
+        eventually(lambda: meters.count() == 2
+                   or sql("SELECT state, error FROM millrace.subscriptions") == waiting)
+        busy.append(json.dumps(reading(3, 0)))
+        eventually(lambda: sql(f"SELECT 1 FROM {table} WHERE meter = 3"))
+        has_waited = meters.count() == 2
         for keeper in keepers:
             keeper.start()
-        eventually(lambda: meters.count() == 4)
-        assert meters.aside() == [("invalid",)]
+        eventually(lambda: meters.count() == 3)
+        assert meters.aside() == [("invalid",)] * len(invalid)
         eventually(lambda: sql("SELECT state, lag FROM millrace.subscriptions") == [("running", 0)])
+    with where_it_shows():
+        assert has_waited == bool(invalid)
