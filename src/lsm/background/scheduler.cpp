@@ -168,6 +168,7 @@ void Scheduler::tick() {
   merge_pace_.let_pass(kTick);
   routine_flushes_max_ = std::max(kRoutineFlushes, 2 * flushes_running_);
   runtime_.metrics()["lsm_memory_bytes"] = slices_memory_.bytes();
+  runtime_.metrics()["lsm_trees"] = members_.size();
   review_members();
   start_flushes();
   start_merges();

@@ -16,6 +16,17 @@ namespace {
 
 // Every manifest has a tree's rules, so beyond this many an erasure waits for the sweep.
 constexpr size_t kRulesMax = 128 << 10;
+constexpr Duration kRoomCheckInterval = 5ms;
+
+// For one tree. Together, a node's rules then take half of the least memory that its trees are ever left.
+size_t rule_bytes_max(Runtime& runtime) {
+  return runtime.memory().slices_bytes_max() / 16 / std::max<size_t>(runtime.metrics()["lsm_trees"], 1);
+}
+
+// If the disk is full, an entry waits for both in the leader.
+bool lacks_memory(const lsm::Scheduler& scheduler) {
+  return !scheduler.has_room() && scheduler.has_disk_room();
+}
 
 // For the rules that claim to have been made well after `now`.
 Batch redating_rules(const TableDef& table, const lsm::Snapshot& records, Timestamp now) {
@@ -180,6 +191,9 @@ Task<> Eraser::read_receipts() {
 }
 
 void Eraser::follow_clock() {
+  if (!wants_sweep_ && !store_.header().erasures.is_purged() && !context_.table->is_restoring &&
+      is_sweep_due())
+    tasks_.spawn(sweep_if_due());
   if (!store_.header().has_old_erasures() || context_.table->rollup || active_layout() < 7) return;
   const ClusterTime time = context_.clock->time();
   // Clocks that are slow would make a right erasure look like that.
@@ -210,6 +224,13 @@ Task<> Eraser::redate_old_rules(Timestamp now) {
   });
   if (rules.rows > 0) co_await read_receipts();
   is_redating_ = false;
+}
+
+Task<> Eraser::sweep_if_due() {
+  wants_sweep_ = true;
+  const Semaphore::Permit turn = co_await turn_.acquire();
+  if (is_sweep_due()) co_await log([this](DraftEntry& draft) { begin_sweep(draft); });
+  wants_sweep_ = false;
 }
 
 // A table from before 0.5.0 gets its secret while it has leaders.
@@ -276,6 +297,15 @@ Task<> Eraser::run(ErasureCommand::Action action, Future<Outcome> outcome) {
           if constexpr (!std::is_same_v<Kind, ErasureCommand::Read> &&
                         !std::is_same_v<Kind, ErasureCommand::Find>)
             turn.emplace(co_await turn_.acquire());
+          constexpr bool kTakesMemory = std::is_same_v<Kind, ErasureCommand::Erase> ||
+                                        std::is_same_v<Kind, ErasureCommand::Drop> ||
+                                        std::is_same_v<Kind, ErasureCommand::EraseInvalid>;
+          // Not in its turn, since it may take a sweep to make room.
+          while (kTakesMemory && lacks_memory(context_.scheduler)) {
+            turn.reset();
+            co_await sleep(context_.runtime, kRoomCheckInterval);
+            turn.emplace(co_await turn_.acquire());
+          }
           co_await carry_out(std::move(kind), answer);
         },
         std::move(action));
@@ -290,6 +320,21 @@ Task<> Eraser::run(ErasureCommand::Action action, Future<Outcome> outcome) {
 Task<> Eraser::log(std::function<void(DraftEntry&)> fill) { co_await leader_.propose_alone(std::move(fill)); }
 
 bool Eraser::is_sweeping() const { return store_.records().is_sweeping() || store_.aside().is_sweeping(); }
+
+// Every flush writes the rules again, scans must look for their rows, and they take the memory of new rows.
+bool Eraser::is_sweep_due() const {
+  const auto has_too_many = [this](const lsm::Snapshot& tree) {
+    const lsm::ErasureRules& rules = lsm::rules_of(tree);
+    return !rules.empty() && (rules.rows().rows >= context_.scheduler.tuning().carried_rows_max / 2 ||
+                              rules.memory_bytes() > rule_bytes_max(context_.runtime));
+  };
+  return !is_sweeping() &&
+         (has_too_many(store_.records().disk_snapshot()) || has_too_many(store_.aside().disk_snapshot()));
+}
+
+void Eraser::begin_sweep(DraftEntry& draft) {
+  draft.entry.aside = draft.entry.records = store_.records().erase(draft.position, {.begins_sweep = true});
+}
 
 Task<> Eraser::carry_out(ErasureCommand::Read read, Answer& answer) const {
   if (read.receipts_max == 0) co_return;
@@ -430,9 +475,7 @@ Task<> Eraser::add_rows(Batch rows) {
 
 void Eraser::add_to(DraftEntry& draft, const ErasureCommand::Erase& erase, ErasurePlan plan) {
   const TableDef& table = *context_.table;
-  // Every flush writes the rules again, and scans must look for their rows.
-  const size_t rules = lsm::rules_of(store_.records().disk_snapshot()).rows().rows;
-  plan.records.begins_sweep = rules >= context_.scheduler.tuning().carried_rows_max / 2 && !is_sweeping();
+  plan.records.begins_sweep = is_sweep_due();
   draft.entry.aside = lsm::encode_erasure(in_aside(table, plan.records, draft.header.last_aside_at + 1us));
   draft.entry.records = store_.records().erase(draft.position, std::move(plan.records));
   draft.late.add_erased(std::move(plan.removed), table.event_time, plan.marked, draft.header.cutoff,
@@ -451,7 +494,7 @@ void Eraser::note_rule(DraftEntry& draft, Timestamp made_at) const {
 Task<> Eraser::carry_out(ErasureCommand::Sweep /*sweep*/, Answer& /*answer*/) {
   if (is_sweeping()) throw Error(sqlstate::kBusy, "an earlier sweep is still running");
   co_await log([this](DraftEntry& draft) {
-    draft.entry.aside = draft.entry.records = store_.records().erase(draft.position, {.begins_sweep = true});
+    begin_sweep(draft);
     draft.header.erasures.last_sweep = draft.position;
   });
 }

@@ -52,6 +52,7 @@ class Eraser {
   Task<Batch> read_inherited() const;
   Task<> read_receipts();
   Task<> redate_old_rules(Timestamp now);
+  Task<> sweep_if_due();
   void follow_secret();
   // Of the part's whole frame, in order.
   Rows covered(const lsm::ErasedKeys& keys, const Part& part) const;
@@ -73,6 +74,9 @@ class Eraser {
   Task<Timestamp> delete_later_rows(lsm::ErasureRules rules);
   void note_rule(DraftEntry& draft, Timestamp made_at) const;
   bool is_sweeping() const;
+  bool is_sweep_due() const;
+  // The entry of a sweep.
+  void begin_sweep(DraftEntry& draft);
   // Their keys are absent.
   Task<> add_rows(Batch rows);
   void add_to(DraftEntry& draft, const ErasureCommand::Erase& erase, ErasurePlan plan);
@@ -90,6 +94,7 @@ class Eraser {
   Instant began_at_ = Instant::min();  // The last erasure.
   std::optional<std::vector<Part>> waiting_;  // While the receipts are being read.
   bool is_redating_ = false;
+  bool wants_sweep_ = false;
   MemoryCharge charge_;
   Semaphore turn_;
   TaskScope tasks_;

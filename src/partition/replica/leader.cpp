@@ -247,15 +247,18 @@ void Leader::propose() {
   const bool has_room =
       context_.scheduler.has_room() || (context_.table->rollup && context_.scheduler.has_memory_to_spare());
   // What is acknowledged must be on two disks, also after a recovery.
-  const bool can_take = !in_gap && has_room && group_.has_room() && !group_.is_alone() && time.is_known() &&
-                        (through_ == nullptr || !through_->is_pending(context_.table->id));
+  const bool can_log = !in_gap && group_.has_room() && !group_.is_alone() && time.is_known() &&
+                       (through_ == nullptr || !through_->is_pending(context_.table->id));
+  const bool can_take = can_log && has_room;
+  // The eraser waits for memory by itself, since only its sweeps free what rules take.
+  const bool can_draft = can_log && (has_room || context_.scheduler.has_disk_room());
 
   // In an entry of their own, so that views which do not join can skip it.
   if (small_dimensions_.has_differences() && !group_.is_exhausted()) propose_rows({}, time);
   if (!group_.is_exhausted()) propose_rows(can_take ? take_waiting() : std::vector<Part>(), time);
   corrections_.drop_if([this](const Part& part) { return eraser_.has_overtaken(part); });
   if (can_take && !corrections_.empty() && !group_.is_exhausted()) propose_corrections(time);
-  if (can_take && to_draft_ && !group_.is_exhausted()) propose_draft(time);
+  if (can_draft && to_draft_ && !group_.is_exhausted()) propose_draft(time);
 
   if (!can_take) {
     const Instant now = context_.runtime.now();

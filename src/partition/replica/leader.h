@@ -80,8 +80,8 @@ class Leader {
   void end_doubt(Timestamp seal_of_clock);
   // Logs a change to the header with the next entry.
   void amend(const std::function<void(PartitionState&)>& change);
-  // Has `fill` make an entry of its own, once there is room. The result is set when that is committed. One at
-  // a time.
+  // Has `fill` make an entry of its own, once the disk and the log have room. The result is set when that is
+  // committed. One at a time.
   Future<> propose_alone(std::function<void(DraftEntry&)> fill);
   Eraser& eraser() { return eraser_; }
   // Earlier records are in no window that has yet to close.
