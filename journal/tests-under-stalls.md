@@ -59,3 +59,16 @@ Two of the three got a right error that they did not expect. In the third a read
 ## What is left
 
 An election in the middle of a write can still fail a test that counts its outcomes. A stall of over about 3 s can use up the patience of a write over HTTP, and most tests take a 503 for a failure. A test that changes the catalog through two nodes on its own connections can fail after a stall of 1 s.
+
+## Contention finds what stalls do not
+
+The whole suite also ran with 11 workers on 8 cores, beside compilers, with syncs of 10 to 40 ms, and with clocks shifted to other days and over midnight. No test depended on the date.
+Ten clusters on one or two cores were the best way to repeat a failure.
+
+| what failed | how often | whose fault |
+|---|---|---|
+| [A damaged Kafka batch counted as a loss](bugs/kafka-wild-offset-taken-for-a-loss.md) | 2 whole runs of 3 | The product's |
+| [An old window stayed after a failover](bugs/publish-old-window-in-doubt-stays.md) | 1 of 72, with stalls | The product's |
+| A failed load's timeout had half a second to spare | 3 of 150 | The test's |
+| Six tests took a stalled node's answer for a failure, or had too little time | Once each, with stalls of up to 2 s | The tests' |
+| A Kafka reader hung at its start | Only with shifted clocks | By its stack, the shift's: librdkafka takes a deadline from `gettimeofday`, which was shifted, and waits by the kernel's clock |
