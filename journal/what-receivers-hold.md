@@ -40,6 +40,7 @@ Near retention's cutoff there may be no common edge to exchange from. Say that w
 | **Leave the cut window, which ends on day 4, and send days 4 to 7 as one window of the new query** | Chosen |
 
 The bridge is computed from the records, as a view with that one window. Its start says that it is short. The cursor notes that it was sent, since the same time could also be where a publication's `from` stopped an exchange.
+It also lists the periods of the old windows, so that the cut one is known after several replacements ([exchange-4](bugs/exchange-4-old-windows-without-a-common-edge.md)).
 
 ## A webhook's sequence
 

@@ -191,17 +191,33 @@ def test_a_correction_reaches_a_whole_window_within_a_tumbling_one_that_retentio
         assert destinations.in_topic().get((at(MIDNIGHT - (age + 1) * DAY), 1)) == 11
 
 
-@known_issue("exchange-4: where the old windows share no edge, new ones do not meet those that are cut")
-def test_each_record_counts_once_after_two_replacements(cluster: Cluster, destinations: Destinations) -> None:
-    first, second, third = (f"TUMBLE({{table}}, ts, '3 days', INTERVAL '{(TODAY + days) % 3} days')"
-                            for days in (1, 2, 3))
+@pytest.mark.parametrize("is_cut_at_first", [False, True])
+def test_each_record_counts_once_after_two_replacements(cluster: Cluster, destinations: Destinations,
+                                                        is_cut_at_first: bool) -> None:
+    """No two kinds share an edge. The cutoff is in one of the second windows, or still in one of the first."""
+    first, second, third = (f"TUMBLE({{table}}, ts, '{size} days', INTERVAL '{(TODAY - age) % size} days')"
+                            for size, age in ((12, 11), (3, 1), (3, 0)))
     alarms = Alarms(cluster[0])
     replace(alarms, first)
     fill(alarms, destinations)
+    if is_cut_at_first:
+        expire(alarms, 32)
     replace(alarms, second)
-    destinations.await_rows(alarms.rows())
-    expire(alarms, 20)
+    await_among(destinations, {(at(MIDNIGHT - age * DAY), 2): 30 for age in (1, 4, 7)})
+    await_total(destinations, 2, 590)
+    expire(alarms, 32)
     replace(alarms, third)
     await_among(destinations, {(at(MIDNIGHT - age * DAY), 2): 30 for age in (0, 3, 6)})
-    with where_it_shows():
-        assert sum(kw for (_, meter), kw in copy_at(destinations.receiver).items() if meter == 2) == 600
+    await_total(destinations, 2, 600)
+
+
+def test_a_change_reaches_old_windows_before_the_first_edge_that_all_old_ones_share(
+        cluster: Cluster, destinations: Destinations) -> None:
+    alarms = Alarms(cluster[0])
+    age = replace_fortnights(alarms, destinations)
+    correct(alarms, 1, 60)
+    destinations.await_rows(alarms.rows())
+    replace(alarms, "TUMBLE({table}, ts, '12 hours')")
+    expire(alarms, age + 7)
+    correct(alarms, 2, age + 2)
+    await_total(destinations, 2, 601)

@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::string_view kChosen = "f";
 constexpr std::string_view kBridged = ".bridged";
+constexpr char kBeforePeriod = 'p';
 
 template <class T>
 bool read_number(std::string_view text, T& value, int base = 10) {
@@ -27,7 +28,20 @@ bool read_time(std::string_view text, Timestamp& time) {
   return TimeRange().contains(time);
 }
 
+bool read_periods(std::string_view text, std::vector<FormerPeriod>& periods) {
+  for (const absl::string_view period : absl::StrSplit(std::string(text), kBeforePeriod)) {
+    const std::pair<std::string, std::string> parts = absl::StrSplit(period, absl::MaxSplits('.', 1));
+    auto& [replacement, through] = periods.emplace_back();
+    if (!read_number(parts.first, replacement) || !read_time(parts.second, through)) return false;
+  }
+  return true;
+}
+
 bool read_origin(std::string_view text, Cursor& cursor) {
+  const size_t first_period = text.find(kBeforePeriod);
+  if (first_period != text.npos && !read_periods(text.substr(first_period + 1), cursor.former_periods))
+    return false;
+  text = text.substr(0, first_period);
   cursor.has_bridge = text.ends_with(kBridged);
   if (cursor.has_bridge) text.remove_suffix(kBridged.size());
   const std::vector<std::string> parts = absl::StrSplit(std::string(text.substr(0, 100)), '.');
@@ -90,6 +104,8 @@ std::string Cursor::to_string() const {
     text += fmt::format(".{}.{}.{}", replacement, time_text(former_rows_through),
                         time_text(former_edges_through));
   if (has_bridge) text += kBridged;
+  for (const FormerPeriod& period : former_periods)
+    text += fmt::format("{}{}.{}", kBeforePeriod, period.replacement, time_text(period.through));
   return began_after == kBeginningOfTime ? text : text + suffix_for(began_after, chose_beginning);
 }
 

@@ -49,6 +49,8 @@ void note_replaced(catalog::ViewDef& view, const catalog::ViewDef& old) {
   }
   FormerWindows former = former_windows_of(old, before);
   if (differs) {
+    if (former.by_replacement.size() == kSpecsMax) former.by_replacement.erase(former.by_replacement.begin());
+    former.by_replacement[former.specs.empty() ? 0 : former.until + 1] = before;
     std::erase(former.specs, before);
     if (former.specs.size() == kSpecsMax) former.specs.erase(former.specs.begin());
     former.specs.push_back(before);
@@ -65,6 +67,7 @@ FormerEdges::FormerEdges(const View& view) {
   for (const WindowSpec& spec : former.specs) all_.emplace_back(spec);
   all_.push_back(view.windows);
   if (tumbles(view.windows)) std::ranges::copy_if(all_, std::back_inserter(tiles_), tumbles);
+  by_replacement_ = former.by_replacement;
   until_ = former.until;
   is_guessed_ = former.is_guessed;
 }
@@ -95,10 +98,29 @@ Timestamp FormerEdges::cut_by(Timestamp cutoff) const {
   return common_edge(tiles_, either, false).value_or(either);
 }
 
-std::optional<Timestamp> FormerEdges::first_former_edge(Timestamp cutoff) const {
+std::optional<Timestamp> FormerEdges::first_former_edge(Timestamp cutoff, const Cursor& cursor) const {
   if (cutoff <= kUsableTime.begin || !tumble()) return std::nullopt;
-  const Timestamp end = all_[all_.size() - 2].last_starting_by(cutoff - 1us).end;
-  return common_edge(std::span(tiles_).first(tiles_.size() - 1), std::max(end, cutoff), false);
+  std::optional<Timestamp> edge = edge_in_periods(cutoff, cursor.former_periods);
+  if (!edge) {
+    const Timestamp end = all_[all_.size() - 2].last_starting_by(cutoff - 1us).end;
+    edge = common_edge(std::span(tiles_).first(tiles_.size() - 1), std::max(end, cutoff), false);
+  }
+  return edge <= cursor.former_edges_through ? edge : std::nullopt;
+}
+
+// Nothing unless the windows from the cutoff on are all known, and tumble.
+std::optional<Timestamp> FormerEdges::edge_in_periods(Timestamp cutoff,
+                                                      std::span<const FormerPeriod> periods) const {
+  std::optional<Timestamp> edge;
+  for (const auto& [replacement, through] : std::views::reverse(periods)) {
+    if (through < cutoff) break;
+    const auto later = by_replacement_.upper_bound(replacement);
+    if (later == by_replacement_.begin()) return std::nullopt;
+    const Windows windows(std::prev(later)->second);
+    if (!tumbles(windows)) return std::nullopt;
+    if (const Timestamp end = windows.last_starting_by(cutoff - 1us).end; end <= through) edge = end;
+  }
+  return edge;
 }
 
 TimeRange FormerEdges::covered_by(TimeRange ends) const {

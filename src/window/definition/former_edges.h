@@ -2,6 +2,7 @@
 // may still hold those. See journal/what-receivers-hold.md.
 #pragma once
 
+#include "window/definition/cursor.h"
 #include "window/definition/end_set.h"
 #include "window/definition/view.h"
 
@@ -12,6 +13,8 @@ struct FormerWindows {
   std::vector<WindowSpec> specs;  // Oldest first, each once.
   uint32_t until = 0;             // The ViewDef::replacement of the last query that had one of them.
   bool is_guessed = false;        // Before layout 7, only the longest size was kept.
+  // Those that are not guessed, by the least ViewDef::replacement that a query with them can have had.
+  std::map<uint32_t, WindowSpec> by_replacement;
 };
 
 // Gives `view` what it must remember of the one that it replaces. Throws if that cannot be stored yet.
@@ -33,13 +36,17 @@ class FormerEdges {
   TimeRange seam_at(Timestamp through) const;
   // Former windows that end by this cannot be exchanged, since retention has taken some of their records.
   Timestamp cut_by(Timestamp cutoff) const;
-  // Between tumbling windows: the first edge from `cutoff` on that no former window spans.
-  std::optional<Timestamp> first_former_edge(Timestamp cutoff) const;
+  // Between tumbling windows: the first edge from `cutoff` on that no former window spans at a destination
+  // with that cursor. Nothing if that lies after all of them, or is not known.
+  std::optional<Timestamp> first_former_edge(Timestamp cutoff, const Cursor& cursor) const;
   TimeRange covered_by(TimeRange ends) const;
 
  private:
+  std::optional<Timestamp> edge_in_periods(Timestamp cutoff, std::span<const FormerPeriod> periods) const;
+
   std::vector<Windows> all_;    // Oldest first, and the present last.
   std::vector<Windows> tiles_;  // Those that tumble, if the present do.
+  std::map<uint32_t, WindowSpec> by_replacement_;
   uint32_t until_ = 0;
   bool is_guessed_ = false;
 };

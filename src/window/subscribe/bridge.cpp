@@ -21,8 +21,8 @@ SharedView with_window(const View& view, TimeRange window, const partition::Tabl
 }  // namespace
 
 std::optional<TimeRange> find_bridge(const Context& context, const View& view, const FormerEdges& former,
-                                     const partition::ClockState& marks) {
-  const std::optional<Timestamp> start = former.first_former_edge(input_cutoff(context, view, marks));
+                                     const Cursor& cursor, const partition::ClockState& marks) {
+  const std::optional<Timestamp> start = former.first_former_edge(input_cutoff(context, view, marks), cursor);
   if (!start) return std::nullopt;
   const TimeRange around = view.windows.first_ending_after(*start);
   // Edges that differ only by the side on which windows are closed are shown alike.

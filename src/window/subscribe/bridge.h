@@ -13,7 +13,7 @@ namespace millrace::window {
 // It starts where the former windows that must stay end, and is empty if a present one starts there too.
 // Nothing if the windows do not tumble, or it could not be computed.
 std::optional<TimeRange> find_bridge(const Context& context, const View& view, const FormerEdges& former,
-                                     const partition::ClockState& marks);
+                                     const Cursor& cursor, const partition::ClockState& marks);
 
 // The view's result for just that time. Throws kUnavailable if retention has cut it meanwhile.
 Task<SharedWindowVersion> read_bridge(const Context& context, SharedView view, TimeRange bridge,

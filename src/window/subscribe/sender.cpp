@@ -87,11 +87,26 @@ bool Sender::follow_replacement() {
   const Timestamp through = cursor_.through + (is_edge(cursor_.through) ? 0us : view_->plan.window.lag());
   cursor_.former_rows_through = std::max(cursor_.former_rows_through, through);
   if (!former_.differ_since(had)) return false;
+  if (keeps_copy() && first_copied() < kEndOfTime) note_former_period({had, cursor_.former_rows_through});
   cursor_.former_edges_through = cursor_.former_rows_through;
   cursor_.has_bridge = false;
   lasting_seam_ = kBeginningOfTime;
   cursor_.restating_through = kBeginningOfTime;
   return true;
+}
+
+// The windows that have been exchanged belong to the new period.
+void Sender::note_former_period(FormerPeriod latest) {
+  const Timestamp cutoff = input_cutoff(context_, *view_, clock_->reading().marks);
+  std::vector<FormerPeriod> periods;
+  for (FormerPeriod period : cursor_.former_periods) {
+    period.through = std::min(period.through, cursor_.former_edges_through);
+    if (period.through >= cutoff &&
+        period.through > (periods.empty() ? kBeginningOfTime : periods.back().through))
+      periods.push_back(period);
+  }
+  periods.push_back(latest);
+  cursor_.former_periods = std::move(periods);
 }
 
 void Sender::forget_windows() {
@@ -126,6 +141,7 @@ Cursor Sender::as_given(Cursor cursor) const {
   // A node of 0.5.0 would refuse these. Whoever resumes without them has all its windows doubted.
   if (active_layout() < 7) {
     cursor.replacement = 0;
+    cursor.former_periods.clear();
     cursor.former_rows_through = cursor.former_edges_through = kBeginningOfTime;
   }
   return cursor;
@@ -352,13 +368,14 @@ Task<EndSet> Sender::begin_exchange(EndSet exchanged, EndSet altered) {
   if (exchanged.empty()) co_return altered;
   Turns::Turn turn = co_await take_turn();
   const partition::ClockState& marks = clock_->reading().marks;
-  Timestamp shown_from = input_cutoff(context_, *view_, marks);
+  const Timestamp whole_from = input_cutoff(context_, *view_, marks);
+  Timestamp shown_from = whole_from;
   if (const partition::RollupMark* rollup = marks.rollups.of_view(view_->def->plan_id())) {
     const Timestamp cutoff = context_.partitions.clock(rollup->saved_in)->reading().marks.cutoff;
     shown_from = std::min(shown_from, saved_from(view_->windows, *rollup, cutoff));
   }
-  std::optional<TimeRange> bridge = find_bridge(context_, *view_, former_, marks);
-  if (bridge && (bridge->begin > std::min(former_.cut_by(shown_from), cursor_.former_edges_through) ||
+  std::optional<TimeRange> bridge = find_bridge(context_, *view_, former_, cursor_, marks);
+  if (bridge && ((shown_from < whole_from && bridge->begin > former_.cut_by(shown_from)) ||
                  bridge->end > std::min(cursor_.through, marks.seal())))
     bridge.reset();
   const Timestamp cut = exchanged_after_ = bridge ? bridge->begin : former_.cut_by(shown_from);

@@ -124,6 +124,7 @@ class Sender {
   Timestamp first_copied() const { return std::min(*options_.copies_from, earliest_end_); }
   Task<Turns::Turn> take_turn();
   bool follow_replacement();
+  void note_former_period(FormerPeriod latest);
   void exchange_all();
   Task<> send_bridge(TimeRange bridge);
   void notify(Event event);
