@@ -211,15 +211,20 @@ Task<Table> views(Engine& engine, std::string user) {
     const partition::TablePtr table = catalog::find(state->tables, status.view->table);
     if (!table || !state->allows(user, Right::kRead, status.view->id)) continue;
     const partition::TablePtr saved = catalog::saved_windows_of(*state, status.view->id);
-    rows.push_back(
-        {expr::text(status.view->name), expr::text(status.pane_set), time(status.final_through),
-         number(status.subscribers), expr::text(table->name), expr::text(status.merger),
-         expr::text(status.view->sql), interval(saved ? saved->rollup->retention : std::nullopt),
-         time(saved ? status.saved_through : std::nullopt),
-         time(saved ? status.old_meaning_before : std::nullopt), interval(status.finals_behind),
-         expr::constant(expr::kDouble, std::chrono::duration<double>(status.processor_time).count()),
-         number(status.memory_bytes), text_or_null(status.suspended_for),
-         text_or_null(state->name_of(status.view->source).value_or(""))});
+    // Only pane sets are measured.
+    const auto if_measured = [&](Expr value) {
+      return status.pane_set == "none" ? expr::null(value.type) : value;
+    };
+    rows.push_back({expr::text(status.view->name), expr::text(status.pane_set), time(status.final_through),
+                    number(status.subscribers), expr::text(table->name), expr::text(status.merger),
+                    expr::text(status.view->sql), interval(saved ? saved->rollup->retention : std::nullopt),
+                    time(saved ? status.saved_through : std::nullopt),
+                    time(saved ? status.old_meaning_before : std::nullopt),
+                    if_measured(interval(status.finals_behind)),
+                    if_measured(expr::constant(expr::kDouble,
+                                               std::chrono::duration<double>(status.processor_time).count())),
+                    if_measured(number(status.memory_bytes)), text_or_null(status.suspended_for),
+                    text_or_null(state->name_of(status.view->source).value_or(""))});
   }
   co_return rows;
 }

@@ -8,9 +8,9 @@ const PAGE_ROWS = 100;
 
 const VIEW_ORDERS = {
   name: 'view_name',
-  lag: 'finals_behind DESC, view_name',
-  'processor time': 'cpu_seconds DESC, view_name',
-  memory: 'memory_bytes DESC, view_name',
+  lag: 'finals_behind DESC NULLS LAST, view_name',
+  'processor time': 'cpu_seconds DESC NULLS LAST, view_name',
+  memory: 'memory_bytes DESC NULLS LAST, view_name',
   subscribers: 'subscribers DESC, view_name',
 };
 const BADGES = {running: 'good', succeeded: 'good', starting: 'provisional', disabled: 'provisional', unknown: 'provisional'};
@@ -44,7 +44,7 @@ const LISTS = {
       figure('lag', (row) => seconds(row.behind)),
       text('', (row) => row.suspended_for && badge('failed', `suspended: lack of ${row.suspended_for}`)),
       figure('processor time', (row) => seconds(row.cpu_seconds)),
-      figure('memory', (row) => bytes(row.memory_bytes)),
+      figure('memory', (row) => (row.memory_bytes === null ? '–' : bytes(row.memory_bytes))),
       figure('subscribers', (row) => count(row.subscribers)),
       text('query', (row) => row.definition),
     ],
