@@ -12,3 +12,18 @@
 - **Test.** `publications/test_expiring_windows.py` and `PublishedCutoffTest`. The simulation no longer excuses it.
 - **Still open.** If the window was already past the retention at the change, and the hold runs out too, as `hold_retention = '0'` does at once, the publication skips the change and does not stop.
   Stopping was rejected for now: a steady stream of erasures would then stop a healthy publication for good. `test_a_publication_stops_if_it_cannot_send_such_a_change` is expected to fail.
+
+## An attempt to stop the publication
+
+[The patch](../patches/overtaken-changes.patch) marks a publication whenever the cutoff passes a window with an unsent change, and that test then passes. To spare healthy ones, a publication that has sent all that is 20 s old
+holds the records for up to a minute more, and further erasures wait until those have gone. With a fast webhook and a hold of 0 or 5 s, two minutes of erasures without a pause then stopped nothing, and the longest waits seen were about 3 s.
+
+A model, testing it, stopped healthy publications for good in two ways, so it was not taken:
+
+| load | destination | result |
+|---|---|---|
+| An erasure a second, with a hold of 50 to 60 s | Down for only 30 s | 2 of 4 stopped. So did 1 of 2 with changes of a colocated dimension |
+| A change of a joined dimension every 3 s, with the default hold | Never down, but it answers in 2 s | Stopped |
+
+The wrong guess was that the hold is there for an outage. Steady changes of the oldest records use it up beforehand ([sim-10c](sim-10c-changes-hold-a-published-table.md)), so that must be mended first.
+A dimension's changes cannot be made to wait, since they are saved before the clock hears of them. What is left to try is to hide due windows from reads, send their last changes, and only then delete them. That needs a second cutoff in every reader.
