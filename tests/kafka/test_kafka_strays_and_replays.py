@@ -140,6 +140,27 @@ def test_what_the_last_release_saved_but_did_not_commit_is_not_saved_twice(
 
 
 @pytest.mark.slow
+@known_issue("passes-3: a pass that was left open gives its rule to messages that it never read")
+def test_a_topic_that_is_made_anew_after_an_upgrade_goes_by_the_new_zone(
+        old_cluster: Cluster, broker: ChangingBroker) -> None:
+    topic = subscribed(old_cluster, broker, "Asia/Dubai")
+    topic.await_commit(produce(topic, 10))
+    replace_programs(old_cluster)
+    eventually(lambda: "finalize the upgrade first" in refusal_of_new_zone(topic, "TABLE"))
+    topic.node.sql(f"ALTER SUBSCRIPTION {topic.table} DISABLE")
+    old_cluster.restart()  # No reader is left that knows how far it had read.
+    old_cluster.run("upgrade", "--finalize")
+    topic.node.sql(f"DROP SUBSCRIPTION {topic.table}")
+    broker.delete(topic.table)
+    topic.make([])
+    produce(topic, 1, meter=100)
+    create(topic, "zone = 'Asia/Tokyo'")
+    eventually(lambda: topic.count() == 11)
+    with where_it_shows():
+        assert topic.node.sql(f"SELECT count(DISTINCT ts) FROM {topic.table}") == [(2,)]
+
+
+@pytest.mark.slow
 @known_issue("refresh-1: a subscription that is made anew before finalizing forgets its invalid messages")
 def test_a_refresh_finds_what_was_invalid_before_a_drop_and_an_upgrade(
         old_cluster: Cluster, broker: ChangingBroker) -> None:
