@@ -9,6 +9,7 @@ import pytest
 from harness.cluster import Cluster, eventually
 from harness.erasure import Customers, at, meter, previous_release, record, upgrade
 from harness.known import known_issue, where_it_shows
+from harness.meters import next_with, subscribe
 from harness.shims import form_with_shims, set_shims
 
 
@@ -73,6 +74,22 @@ def with_expired_total(cluster: Cluster) -> Customers:
     customers.expire_all()
     customers.await_saved("total", 360)
     return customers
+
+
+@pytest.mark.slow
+def test_subscribers_hear_when_it_is_no_longer_saved(shared_cluster: Cluster) -> None:
+    customers = with_expired_total(shared_cluster)
+    customers.stack("kept", "each", options="retention = 'forever'")
+    customers.await_saved("kept", 360)
+    customers.erase(1)
+    with subscribe(customers.node, view=f"{customers.table}_total", emit="final", since=at(0)) as messages:
+        final = next_with(messages, type="window")
+        assert final["rows"][0]["n"] == 2
+        customers.sql("ALTER MATERIALIZED VIEW $t_total RESET (retention)")
+        assert customers.sql("SELECT n FROM $t_total") == [(1,)]
+        assert next_with(messages, status="restated", window_end=final["window_end"])["rows"][0]["n"] == 1
+    customers.sql("VACUUM $t")
+    assert customers.sql("SELECT n FROM $t_kept") == [(2,)]
 
 
 def restore_after_erasure(cluster: Cluster, customers: Customers, location: Path) -> None:

@@ -128,6 +128,21 @@ Task<> await_hearing(Rpc& rpc, partition::TablePtr table, std::vector<PartitionI
   if (!co_await ended) throw unfinished(*table, left);
 }
 
+// A saved total keeps the shares of erased keys. Once its retention is reset, it is computed from a source
+// that lacks them, so its subscribers have to follow the erasures again.
+Task<> restate_erased_windows(partition::Router& router, partition::TableId table) {
+  const partition::ClockState marks = (co_await partition::read_clock(router, table)).marks;
+  for (const partition::Change& erased : marks.restatements.erased_windows.after(0))
+    co_await partition::note_erased_windows(router, table, erased.times, {kEndOfTime, kEndOfTime});
+}
+
+Task<> await_drop(partition::Router& router, partition::TablePtr table, std::shared_ptr<const State> state) {
+  // A replica that knows of the drop is gone, and one replica alone commits nothing.
+  co_await await_hearing(router.rpc(), table, table->partition_ids(), state);
+  const Views::Ptr unsaved = table->rollup ? find(state->views, table->rollup->view) : nullptr;
+  if (unsaved && unsaved->source != 0) co_await restate_erased_windows(router, unsaved->table);
+}
+
 // Those with a view whose name no longer stands for the same query.
 std::set<uint32_t> tables_of_changed_views(const State& before, const State& after) {
   std::set<uint32_t> tables;
@@ -242,9 +257,8 @@ Task<Result<>> await_fences(partition::Router& router, const Tombstone& tombston
                             std::shared_ptr<const State> state) {
   std::vector<Task<>> fences;
   fences.reserve(tombstone.dropped.size() + tombstone.fenced.size());
-  // A replica that knows of the drop is gone, and one replica alone commits nothing.
   for (const partition::TablePtr& table : tombstone.dropped)
-    fences.push_back(await_hearing(router.rpc(), table, table->partition_ids(), state));
+    fences.push_back(await_drop(router, table, state));
   for (const partition::TableId id : tombstone.fenced) {
     if (const partition::TablePtr table = find(state->tables, id))
       fences.push_back(await_epoch(router, table, table));
