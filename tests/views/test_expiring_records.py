@@ -14,7 +14,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, Node, eventually
-from harness.erasure import previous_release, upgrade
+from harness.erasure import KEPT, Customers, previous_release, record, upgrade
 from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, StrictMeters, at, reading, subscribe
 from harness.shims import form_with_shims, set_shims
@@ -353,3 +353,17 @@ def test_an_erased_share_stays_out_of_windows_whose_records_expire_just_afterwar
             time.sleep(0.2)
     eventually(lambda: readings.count() == 0)
     assert meter > 1 and node.sql(f"SELECT DISTINCT kw FROM {table}_daily WHERE kw < {meter}") == []
+
+
+def test_a_record_that_a_longer_retention_let_in_counts_if_that_ends_at_once(shared_cluster: Cluster) -> None:
+    def backfill(customers: Customers) -> int:
+        customers.view("each", "sum(kw) AS n", "meter", KEPT, "1 minute")
+        customers.send([record(0, 0, 1)])
+        customers.expire_all()
+        customers.sql("ALTER TABLE $t SET (retention = '1 year')")
+        assert customers.send([record(0, 1300, 100)]) == {"saved": 1}
+        customers.expire_all()
+        return int(customers.sql("SELECT sum(n) FROM $t_each")[0][0])
+
+    with ThreadPoolExecutor() as pool:
+        assert list(pool.map(backfill, [Customers(shared_cluster[0]) for _ in range(4)])) == [101] * 4

@@ -27,8 +27,9 @@ void NodeReports::hear(const NodeReport& report, Instant now, bool is_extra) {
   if (!report.slowdowns.empty()) slowed_[report.node] = {now, report.slowdowns};
   for (const PartitionId id : report.leads) {
     if (id >= partitions_.size()) continue;
-    partitions_[id] = {now, std::max(partitions_[id].restated, report.restated), report.seal,
-                       report.unchanged_before, report.has_pending};
+    partitions_[id] = {now,          std::max(partitions_[id].restated, report.restated),
+                       report.seal,  report.unchanged_before,
+                       report.epoch, report.has_pending};
     if (!report.has_pending && report.views.options && report.views.options->allowed_lateness == 0s)
       partitions_[id].without_late_records = report.epoch;
   }
@@ -118,7 +119,8 @@ Timestamp NodeReports::sealed_through() const {
   return std::ranges::min(partitions_, {}, &Partition::seal).seal;
 }
 
-Timestamp NodeReports::unchanged_before() const {
+Timestamp NodeReports::unchanged_before(Epoch epoch) const {
+  if (std::ranges::min(partitions_, {}, &Partition::epoch).epoch < epoch) return kBeginningOfTime;
   return std::ranges::min(partitions_, {}, &Partition::unchanged_before).unchanged_before;
 }
 

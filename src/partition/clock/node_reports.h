@@ -34,8 +34,9 @@ class NodeReports {
   Timestamp sealed_through() const;
   // The mergers of all `shards` are known to have the panes of every window that ends by this.
   Timestamp merged_through(size_t shards) const;
-  // No partition has a change before this that the clock lacks, or will get one.
-  Timestamp unchanged_before() const;
+  // No partition has a change before this that the clock lacks, or will get one under the table's `epoch`. A
+  // report from an earlier epoch tells nothing, since a longer retention may have come and gone after it.
+  Timestamp unchanged_before(Epoch epoch) const;
   // Whether some partition has changes that no restatement has numbered.
   bool has_pending() const;
   // The earliest epoch that a partition has, if none saves late records or has pending changes.
@@ -63,6 +64,7 @@ class NodeReports {
     uint32_t restated;
     Timestamp seal = kBeginningOfTime;
     Timestamp unchanged_before = kBeginningOfTime;
+    Epoch epoch = 0;
     bool has_pending = false;
     std::optional<Epoch> without_late_records;
   };

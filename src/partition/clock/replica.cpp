@@ -250,7 +250,7 @@ std::optional<Moment> ClockReplica::moment() const {
                 .last_loss = group_->group().members().last_loss,
                 .saves_windows = table_->rollup.has_value(),
                 .catalog_is_confirmed = groups_.voters_current_at() >= term_->began_at,
-                .unchanged_before = term_->node_reports.unchanged_before(),
+                .unchanged_before = term_->node_reports.unchanged_before(table_->epoch),
                 .without_late_records = term_->node_reports.without_late_records(),
                 .times_since_boot = std::move(times_since_boot)};
 }

@@ -34,6 +34,10 @@ uint32_t last_change_in_the_way(const ClockState& marks, Timestamp due) {
   return last;
 }
 
+void spare_from(Timestamp time, ClockState& marks) {
+  if (time < marks.expiring_before) marks.expiring_before = std::max(floor_to(time, 1s), kBeginningOfTime);
+}
+
 // Notes that `step` has passed and that the value is now `latest`. Returns the value of kPublishingTime ago.
 template <class T>
 std::optional<T> published_value(RecentValues<T>& lately, T latest, Duration step) {
@@ -62,6 +66,12 @@ void Retention::hear_of_node(const NodeReport& report) {
   cutoff_.raise(report.cutoff, report.views);
   // Its retention may be too short. With the newest catalog an epoch is lower only after an accepted loss.
   if (report.epoch < marks.retention_epoch && report.views.catalog_version < record_.catalog_version) return;
+  // The partitions now take records by that retention, which this node's own catalog may never show.
+  if (report.epoch != marks.retention_epoch && report.views.options && marks.rollups.longest() != nullptr) {
+    const std::optional<Duration> retention = report.views.options->retention;
+    spare_from(marks.rollups.needed_from(retention ? report.wall_time - *retention : kBeginningOfTime),
+               marks);
+  }
   marks.retention_epoch = report.epoch;
   cutoff_.delete_before(std::min(report.expiring_end, marks.expiring_before), report.views);
 }
@@ -191,7 +201,7 @@ void Retention::advance(const Moment& moment) {
     due = std::min(due, std::max(marks.expiring_before, needed_for_restatements_from(marks, moment)));
   // Which windows are restated, and which stay as they were, goes by the present cutoff.
   if (record_.has_new_meaning) due = std::min(due, marks.cutoff);
-  if (due < marks.expiring_before) marks.expiring_before = std::max(floor_to(due, 1s), kBeginningOfTime);
+  spare_from(due, marks);
   cutoff_.review(moment);
   if (active_layout() >= 7 && record_.erased_windows.empty())
     marks.rollups.settle(marks.cutoff, marks.restatements);

@@ -622,6 +622,30 @@ TEST_F(TimekeeperTest, ARollupKeepsOnlyTheWindowsThatARestatementMayChange) {
   EXPECT_EQ(expiring_later(), at(4'700));
 }
 
+TEST_F(TimekeeperTest, AReportFromAnEarlierEpochRulesOutNoChange) {
+  NodeReports reports(2, moment_.now);
+  reports.hear({.leads = {0, 1}, .unchanged_before = at(9'000), .epoch = 1}, moment_.now);
+  EXPECT_EQ(reports.unchanged_before(1), at(9'000));
+  reports.hear({.leads = {0}, .unchanged_before = at(9'000), .epoch = 3}, moment_.now);
+  EXPECT_EQ(reports.unchanged_before(3), kBeginningOfTime);
+  reports.hear({.leads = {1}, .unchanged_before = at(2'000), .epoch = 3}, moment_.now);
+  EXPECT_EQ(reports.unchanged_before(3), at(2'000));
+}
+
+TEST_F(TimekeeperTest, ALongerRetentionThatOnlyAnotherNodeHasSeenSparesARollupsRecords) {
+  moment_.views = {1, "load", 5min, {{.view = 1, .saved_in = 2, .window_size = 5min}}};
+  moment_.options.retention = 1min;
+  state("north", 5'000);
+  perform(ClockCommand::NoteSaved{2, {0, at(5'000)}});
+  for (int i = 0; i < 6; ++i, pass(10s)) state("north", 5'000);
+  EXPECT_EQ(marks().expiring_before, at(4'700));
+
+  NodeReport report{.wall_time = at(10'000), .views = moment_.views, .epoch = 1};
+  report.views.options = TableOptions{.retention = 8'000s};
+  keeper_->hear_of_node(report);
+  EXPECT_EQ(marks().expiring_before, at(1'700));
+}
+
 TEST_F(TimekeeperTest, RetentionWaitsForAPartitionThatLogsNoSeal) {
   moment_.options.retention = 1min;
   moment_.views = {1, "load", 5min};
