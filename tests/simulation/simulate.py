@@ -19,6 +19,12 @@ BATCH_SEEDS = 25
 BATCH_CPU_SECONDS_MAX = 600
 BATCH_SECONDS_MAX = 2400
 
+# The seeds that show a known issue, with its id and its failure. Each must fail in just that way. A change
+# that shifts a seed's schedule may take it off this list, but only a fix takes its issue off the README's.
+EXPECTED_FAILURES = {
+    582: ("sim-16", "version 2 of meter 3 at 15.09655 in readings was not saved, and is in the table"),
+}
+
 # A run of this many seeds must reach each of these, or it has stopped testing what it is meant to.
 COVERAGE_SEEDS = 1000
 RARE_PATHS = """
@@ -53,6 +59,7 @@ RARE_PATHS = """
 class Results:
     failures: dict[int, str] = field(default_factory=dict)
     reached: Counter[str] = field(default_factory=Counter)
+    expected: set[int] = field(default_factory=set)
 
 
 def run_process(program: Path, seeds: range) -> tuple[str, bool]:
@@ -87,6 +94,10 @@ def run_batch(program: Path, seeds: range) -> Results:
             else:
                 results.failures[seed] = results.failures.get(seed, "") + line + "\n"
         seeds = range(seeds.stop if complete else seed + 1, seeds.stop)
+    for seed, (_, failure) in EXPECTED_FAILURES.items():
+        if failure in results.failures.get(seed, ""):
+            del results.failures[seed]
+            results.expected.add(seed)
     return results
 
 
@@ -99,6 +110,7 @@ def run_seeds(program: Path, seeds: range, jobs: int, failures_max: int) -> tupl
         for batch, results in zip(batches, pool.map(lambda batch: run_batch(program, batch), batches)):
             total.failures.update(results.failures)
             total.reached.update(results.reached)
+            total.expected.update(results.expected)
             done += len(batch)
             if sys.stderr.isatty():
                 print(f"\r{done}/{len(seeds)} seeds, {len(total.failures)} failed", end="", file=sys.stderr)
@@ -121,6 +133,11 @@ def main() -> int:
     started = time.monotonic()
     results, done = run_seeds(args.program, range(args.first, args.first + args.seeds), args.jobs,
                               args.failures_max)
+    for seed, (issue, failure) in EXPECTED_FAILURES.items():
+        if seed in results.expected:
+            print(f"seed {seed} shows the known issue {issue}: {failure}")
+        elif args.first <= seed < args.first + done:
+            results.failures.setdefault(seed, f"it no longer shows the known issue {issue}")
     for seed, text in sorted(results.failures.items()):
         print(f"seed {seed}: {text}")
     if args.counters:
@@ -129,7 +146,8 @@ def main() -> int:
     missed = [name for name in RARE_PATHS if done >= COVERAGE_SEEDS and not results.reached[name]]
     if missed:
         print("No seed reached", ", ".join(missed))
-    print(f"{done} seeds in {time.monotonic() - started:.0f} s, {len(results.failures)} failed")
+    print(f"{done} seeds in {time.monotonic() - started:.0f} s, {len(results.failures)} failed, "
+          f"and {len(results.expected)} failed as expected")
     return 1 if results.failures or missed else 0
 
 
