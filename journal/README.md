@@ -19,6 +19,7 @@ Entries use the names that the code had when they were written.
 - [Windows that are closed on the right](closed-windows.md)
 - [Colocated dimensions](colocated-dimensions.md)
 - [Taking corrected records out of panes](corrections-in-panes.md)
+- [0.5.1 against 0.5.0, with all its fixes](cost-of-0-5-1.md)
 - [A change should cost what it changes](cost-of-changes.md)
 - [What steady late records cost subscribers of whole windows](cost-of-late-records.md)
 - [Where the hub's time goes](costs-of-the-hub.md)

@@ -75,4 +75,4 @@ The fix probably delays finals by about 30 ms at p99. Two of its runs were above
 In those two runs the p99 from the window's end was 0.2 and 0.4 s longer. That is far more than the delay from the watermark, and its cause was not looked for.
 The nodes send about 1% more, and the median CPU lies within the parent's range. The fix's runs waited 4 to 7 s in all for the host's CPUs, and the parent's 1 to 6 s.
 
-The 60 s runs of `grid` and `mixed --hot-keys` were not repeated, so [the published figures](../docs/internals/benchmark.md#results) are still those of a commit before 0.5.0.
+The 60 s runs of `grid` and `mixed --hot-keys` were [repeated for the release](cost-of-0-5-1.md).
