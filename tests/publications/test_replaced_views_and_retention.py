@@ -194,7 +194,7 @@ def test_a_correction_reaches_a_whole_window_within_a_tumbling_one_that_retentio
 @pytest.mark.parametrize("is_cut_at_first", [False, True])
 def test_each_record_counts_once_after_two_replacements(cluster: Cluster, destinations: Destinations,
                                                         is_cut_at_first: bool) -> None:
-    """No two kinds share an edge. The cutoff is in one of the second windows, or still in one of the first."""
+    """No two kinds share an edge. The cutoff is in a window of the second kind, or still of the first."""
     first, second, third = (f"TUMBLE({{table}}, ts, '{size} days', INTERVAL '{(TODAY - age) % size} days')"
                             for size, age in ((12, 11), (3, 1), (3, 0)))
     alarms = Alarms(cluster[0])
