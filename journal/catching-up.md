@@ -39,3 +39,8 @@ The real runs are one each, on a host with 50 to 70 runnable processes for 32 co
 
 - A move still has both leaders read their open records once more, and spread leaders cost more than gathered ones for as long as they stay spread. In the last run the nodes ended on 2.5 cores, and so had not gone back to their one.
 - A node that is short of memory for views still keeps sealed panes only briefly, and a merger that cannot hold its open panes pulls them whole again.
+
+## On the code of the release
+
+Twelve nodes shared three cores under 1,200 varied views, and the eight busiest had one core for 35 s. At the end of three runs, finals were 20, 24 and 80 s behind. The 24 s were on a busy machine.
+In the run of 80 s they were still falling behind, while the nodes scanned their records again and again. One run of 0.5.0 ended 90 s behind.
