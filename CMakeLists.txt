@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(millrace VERSION 0.5.1 LANGUAGES CXX)
+project(millrace VERSION 0.6.0 LANGUAGES CXX)
 
 if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
   message(FATAL_ERROR "Millrace needs Clang (g++ 12 miscompiles coroutines). Run ./dev build.")

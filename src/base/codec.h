@@ -30,7 +30,8 @@ struct Since {
 // A position in encoded bytes. Reading past their end throws.
 class Reader {
  public:
-  explicit Reader(Bytes bytes, uint32_t layout = kLayout) : bytes_(std::move(bytes)), layout_(layout) {}
+  explicit Reader(Bytes bytes, uint32_t layout = kUnmarkedLayout)
+      : bytes_(std::move(bytes)), layout_(layout) {}
 
   uint32_t layout() const { return layout_; }
   size_t remaining() const { return bytes_.size() - offset_; }
@@ -61,7 +62,7 @@ class Reader {
 };
 
 inline bool has_reached(const Buffer& out, uint32_t layout) {
-  if (layout <= kLayout) return true;
+  if (layout <= kUnmarkedLayout) return true;
   invariant(out.layout() != 0, "a struct that has changed goes only into bytes that name their layout");
   return out.layout() >= layout;
 }
@@ -201,7 +202,7 @@ Bytes to_bytes(const T& value) {
 }
 
 template <class T>
-T from_bytes(Bytes bytes, uint32_t layout = kLayout) {
+T from_bytes(Bytes bytes, uint32_t layout = kUnmarkedLayout) {
   Reader in(std::move(bytes), layout);
   return decode<T>(in);
 }

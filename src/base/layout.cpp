@@ -10,10 +10,10 @@ namespace {
 // The upgrade tests find this in the program's file, and raise it to make a next release.
 const volatile struct {
   char label[24] = "millrace newest layout:";
-  uint32_t layout = 7;
+  uint32_t layout = 8;
 } kNewest;
 
-std::atomic<uint32_t> active = kLayout;
+std::atomic<uint32_t> active = kOldestLayout;
 
 }  // namespace
 

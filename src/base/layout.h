@@ -7,9 +7,11 @@
 
 namespace millrace {
 
-// The oldest that a running cluster can have, and the layout of all bytes that name none. Earlier ones are
-// only read, and converted.
-inline constexpr uint32_t kLayout = 6;
+// The layout of all bytes that name none, such as a log entry. It stays the same in every release.
+inline constexpr uint32_t kUnmarkedLayout = 6;
+
+// The oldest that a running cluster can have. Earlier ones are only read, and converted.
+inline constexpr uint32_t kOldestLayout = 7;
 
 // The newest that this program knows.
 uint32_t newest_layout();

@@ -9,7 +9,7 @@ namespace millrace {
 template <class T, uint32_t kFirstWithout>
 struct Retired {
   void encode(Buffer& out) const {
-    if constexpr (kFirstWithout > kLayout) {
+    if constexpr (kFirstWithout > kUnmarkedLayout) {
       if (!has_reached(out, kFirstWithout)) millrace::encode(out, T());
     }
   }

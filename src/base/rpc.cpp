@@ -688,7 +688,7 @@ Rpc::Body Rpc::open(const Address& from, Bytes bytes, bool is_tagged) {
   Reader in(std::move(bytes));
   const uint32_t layout = in.get<uint8_t>();
   const uint32_t reply_layout = in.get<uint8_t>();
-  if (std::min(layout, reply_layout) < kLayout)
+  if (std::min(layout, reply_layout) < kUnmarkedLayout)
     throw Error(sqlstate::kProtocolViolation, "a message has no layout");
   if (layout > active_layout()) {
     const bool is_between_nodes =

@@ -50,7 +50,7 @@ void add_erasure_secrets(catalog::State& state) {
 
 catalog::State converted(catalog::State state) {
   follow_zone_rules(state);
-  if (state.layout >= kLayout) return state;
+  if (state.layout >= kUnmarkedLayout) return state;
   suspend_grants_on_ownerless_views(state);
   spare_stream_tables(state);
   for (catalog::NodeDef& node : state.nodes) {
@@ -60,7 +60,7 @@ catalog::State converted(catalog::State state) {
   add_columns_of_saved_rows(state);
   log_lost_retentions(state);
   add_erasure_secrets(state);
-  state.layout = kLayout;
+  state.layout = kUnmarkedLayout;
   return state;
 }
 

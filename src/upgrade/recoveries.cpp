@@ -51,7 +51,7 @@ void convert_recoveries(Disk& disk, const Address& self) {
   identity.incarnations = incarnations_of(*state);
   if (!identity.incarnations.empty()) identity.active_plan = {state->cluster, identity.incarnations};
   const Bytes file = *read_document(disk, catalog::Copy::kPath, kLastCopyVersion);
-  if (stored_reader(file).layout() < kLayout && from_stored<OldCopy>(file).leftovers > 0)
+  if (stored_reader(file).layout() < kUnmarkedLayout && from_stored<OldCopy>(file).leftovers > 0)
     identity.stop = {"it holds tables by definitions that its cluster has lost"};
   if (identity.active_plan || identity.stop) identity.write(disk);
 }

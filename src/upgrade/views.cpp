@@ -101,7 +101,7 @@ void give_todays_meanings(catalog::State& state) {
     if (!plan) continue;
     drop_added_casts(*view, *plan);
     ViewPlan stored = window::decode_plan(view->plan);
-    const uint32_t format = std::exchange(stored.format, kLayout);
+    const uint32_t format = std::exchange(stored.format, kUnmarkedLayout);
     ViewDef renewed = *view;
     renewed.plan = to_bytes(*plan);
     if (renewed.plan != to_bytes(stored) || (format < 3 && has_changed_since_0_3(stored)) ||

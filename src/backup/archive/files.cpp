@@ -23,7 +23,7 @@ Reader archived_reader(Bytes bytes) {
 Bytes to_archived(const Batch& rows) {
   Buffer out;
   out.append(kLayoutMark);
-  out.put(kLayout);
+  out.put(kUnmarkedLayout);
   encode(out, rows);
   return out.share();
 }

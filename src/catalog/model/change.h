@@ -346,6 +346,6 @@ Int128 erasure_secret_for(const State& state, partition::TableId table);
 Result<> place_new_tables(const std::vector<NodeDef>& nodes, uint32_t next_id, Change& change);
 
 // The state after `change`, by the rules of the release that logged it in `layout`. Deterministic.
-Result<State> changed(State state, const Change& change, uint32_t layout = kLayout);
+Result<State> changed(State state, const Change& change, uint32_t layout = kUnmarkedLayout);
 
 }  // namespace millrace::catalog

@@ -101,7 +101,8 @@ bool State::needs_conversion() const {
   const auto agrees = [](const NodeDef& node) {
     return node.state == NodeState::kLost || node.program.zone_rules == format::zone_rules_id();
   };
-  return layout < kLayout || (zone_rules.id != format::zone_rules_id() && std::ranges::all_of(nodes, agrees));
+  return layout < kUnmarkedLayout ||
+         (zone_rules.id != format::zone_rules_id() && std::ranges::all_of(nodes, agrees));
 }
 
 uint32_t State::common_layout() const {

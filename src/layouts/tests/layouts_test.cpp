@@ -38,7 +38,7 @@ TEST(Layouts, TheNewestIsPinnedWhole) {
 }
 
 TEST(Layouts, NothingThatIsPinnedHasChanged) {
-  for (uint32_t layout = kLayout; layout <= newest_layout(); ++layout) {
+  for (uint32_t layout = kUnmarkedLayout; layout <= newest_layout(); ++layout) {
     const Lines pinned = lines_of(file_of(layout));
     const Lines now = described(layout);
     EXPECT_FALSE(pinned.empty()) << file_of(layout);

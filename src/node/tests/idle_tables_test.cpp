@@ -76,7 +76,7 @@ TEST_F(IdleTables, OneThatWouldNotFitIsRefused) {
   for (const uint32_t partitions : {1000, 10'000}) {
     catalog::Change change = catalog::Together{.steps = {cluster.table("wide", partitions)}};
     ASSERT_TRUE(catalog::place_new_tables(state.nodes, state.next_id, change));
-    const Result<catalog::State> after = catalog::changed(state, change, kLayout);
+    const Result<catalog::State> after = catalog::changed(state, change, kUnmarkedLayout);
     EXPECT_TRUE(partitions == 1000 ? after.has_value()
                                    : !after && after.error().is(sqlstate::kLimitExceeded));
   }

@@ -227,7 +227,7 @@ Bytes Leader::note_changes(const LateRows& late) {
                                      limits_at(context_.clock->time()).expired_before);
   // An entry names no layout, so each replica fills in Change::dimension and records_from.
   Buffer out;
-  out.set_layout(kLayout);
+  out.set_layout(kUnmarkedLayout);
   encode(out, logged);
   if (!logged.rejoined.empty() && active_layout() >= 7) encode(out, records_from);
   return out.share();

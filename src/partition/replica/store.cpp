@@ -151,7 +151,7 @@ void Store::conclude(lsm::Position position, const Entry& entry, Effect effect, 
 
 Store::Effect Store::effect_of(lsm::Position position, const Entry& entry) const {
   const bool is_new = position > records_.position();
-  Reader changes(entry.changes, kLayout);
+  Reader changes(entry.changes, kUnmarkedLayout);
   auto logged = entry.changes.empty() ? LoggedChanges() : decode<LoggedChanges>(changes);
   const Timestamp records_from = changes.remaining() > 0 ? decode<Timestamp>(changes) : kBeginningOfTime;
   if (entry.header.empty()) return {is_new, records_.note(), {}, std::move(logged)};

@@ -31,9 +31,9 @@ TEST(StoredLayouts, TheCurrentLayoutKeepsEveryField) {
 }
 
 struct Next {
-  Retired<uint16_t, kLayout + 1> dropped;
+  Retired<uint16_t, kUnmarkedLayout + 1> dropped;
   std::string name;
-  Since<kLayout + 1> since_next;
+  Since<kUnmarkedLayout + 1> since_next;
   uint32_t added = 7;
 
   bool operator==(const Next&) const = default;
@@ -48,10 +48,10 @@ TEST(StoredLayouts, TheNextReleaseCanWriteThisOnes) {
     return out.share();
   };
   const std::vector<std::pair<uint16_t, std::string>> present{{0, "a"}, {0, "b"}};
-  EXPECT_EQ(in_layout(kLayout).view(), to_bytes(present).view());
-  EXPECT_EQ(from_bytes<std::vector<Next>>(in_layout(kLayout)),
+  EXPECT_EQ(in_layout(kUnmarkedLayout).view(), to_bytes(present).view());
+  EXPECT_EQ(from_bytes<std::vector<Next>>(in_layout(kUnmarkedLayout)),
             (std::vector<Next>{{.name = "a"}, {.name = "b"}}));
-  EXPECT_EQ(from_bytes<std::vector<Next>>(in_layout(kLayout + 1), kLayout + 1), values);
+  EXPECT_EQ(from_bytes<std::vector<Next>>(in_layout(kUnmarkedLayout + 1), kUnmarkedLayout + 1), values);
 }
 
 TEST(StoredLayouts, ALaterLayoutIsRefused) {

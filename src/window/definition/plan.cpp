@@ -13,7 +13,7 @@ namespace {
 
 Reader reader_of(const Bytes& stored) {
   const auto format = from_bytes<uint32_t>(stored);
-  if (format > kLayout)
+  if (format > kUnmarkedLayout)
     throw Error(sqlstate::kUnsupported, "this view was created by a newer version of Millrace");
   return Reader(stored, format);
 }
@@ -28,7 +28,7 @@ ViewPlan decode_plan(const Bytes& stored) {
 ViewPlan parse_plan(const Bytes& stored) {
   ViewPlan plan = decode_plan(stored);
   if (plan.format < 6) drop_old_meanings(plan);
-  plan.format = kLayout;
+  plan.format = kUnmarkedLayout;
   return plan;
 }
 

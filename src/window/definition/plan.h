@@ -38,7 +38,7 @@ struct ViewPlan {
   // With a top, `outputs` see one more.
   uint32_t rank_column() const { return kFirstKey + keys.size() + states.size(); }
 
-  uint32_t format = kLayout;
+  uint32_t format = kUnmarkedLayout;
   WindowSpec window;
 
   // `filter`, `keys` and `states` see the table's columns as they were when the view was created, followed by

@@ -537,7 +537,7 @@ bool Savers::follow_catalog() {
   bool are_any = false;
   const std::shared_ptr<const catalog::State> state = context_.catalog.state();
   // Until the upgrade has converted it, the tables lack the columns for rows.
-  if (state->layout < kLayout) return false;
+  if (state->layout < kUnmarkedLayout) return false;
   if (std::exchange(catalog_version_, state->version) != state->version)
     left_to_this_node_ = left_to_largest_node(*state, context_.rpc.self());
   for (const auto& [name, table] : state->tables) {
