@@ -228,7 +228,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     std::vector<Address> route;
     if (suspects(via)) {
       route = watch(via).via;
-      if (route.empty() || route.size() == kDetourNodesMax || active_layout() < 7) return;
+      if (route.empty() || route.size() == kDetourNodesMax) return;
     }
     route.push_back(via);
     Peer& peer = watch(address);
@@ -690,6 +690,10 @@ Rpc::Body Rpc::open(const Address& from, Bytes bytes, bool is_tagged) {
   const uint32_t reply_layout = in.get<uint8_t>();
   if (std::min(layout, reply_layout) < kUnmarkedLayout)
     throw Error(sqlstate::kProtocolViolation, "a message has no layout");
+  // The previous release writes an earlier layout until it has learnt its cluster's, so only what it reads
+  // counts.
+  if (reply_layout < kOldestLayout)
+    throw Error(sqlstate::kProtocolViolation, "release {} does not work with 0.5.0 or earlier", release());
   if (layout > active_layout()) {
     const bool is_between_nodes =
         is_tagged && cluster() != 0 && !self().empty() && runtime_.network().credentials(from) == nullptr;

@@ -282,13 +282,6 @@ class Feeder {
 
   Task<std::string> warning_of_frozen_windows(Timestamp since) {
     const window::WarnOfFrozenWindows request{read_under_->id, since};
-    Result<catalog::State> fetched = co_await catalog::fetch_state(client_.rpc, client_.seeds);
-    if (fetched && fetched->layout < 7) {
-      const auto state = std::make_shared<const catalog::State>(std::move(*fetched));
-      partition::Router router(client_.rpc,
-                               [state](partition::TableId id) { return catalog::find(state->tables, id); });
-      co_return co_await window::warning_of_frozen_windows(router, state, request.dimension, since);
-    }
     for (const Address& node : client_.seeds) {
       if (Result<std::string> warning = co_await client_.rpc.call(node, request, 1min))
         co_return std::move(*warning);

@@ -84,12 +84,6 @@ class Erasure {
     const std::vector<Rollup> rollups = rollups_of(*state_, table_->id);
     if (!rollups.empty()) judge_by(co_await hold(table_->id));
     for (const Rollup& rollup : rollups) co_await check_cut(rollup);
-    // A saver of 0.5.0 would leave them as they are.
-    if (!recomputed_.empty() && active_layout() < 7) {
-      throw Error(sqlstate::kUnsupported,
-                  R"("before" cuts a saved window whose records have expired; nothing was erased: )"
-                  "finalize the upgrade first, or choose a time that cuts no such window");
-    }
     co_await settle_totals();
 
     if (rollups.empty() && table_->options.retention && is_published()) co_await hold(table_->id);
@@ -149,10 +143,6 @@ class Erasure {
   void judge_by(partition::ClockState marks) {
     marks_ = std::move(marks);
     restated_from_ = marks_.retained_from();
-    // A clock of 0.5.0 keeps no record for an erasure once it is due.
-    if (const std::optional<Duration> retention = table_->options.deletes_after();
-        retention && active_layout() < 7)
-      restated_from_ = std::max(restated_from_, erase_.made_at - *retention);
   }
 
   Task<> judge_again() {
@@ -208,7 +198,7 @@ class Erasure {
 
     const Timestamp first_kept = co_await window::first_saved_end(router_, saved_in->id);
     Timestamp end = std::max(ends.begin, first_kept);
-    if (end < ends.end && active_layout() >= 7) {
+    if (end < ends.end) {
       end = (co_await send_keys<ErasureCommand::Find>(context_, *saved_in, of_saved(*columns, ends.end),
                                                       TimeRange{end, ends.end}))
                 .earliest;
@@ -236,7 +226,6 @@ class Erasure {
   }
 
   Task<> erase_invalid() {
-    if (active_layout() < 7) co_return;
     uint64_t rows = (co_await send_keys<ErasureCommand::EraseInvalid>(context_, *table_, erase_)).rows;
     for (const partition::TablePtr& dimension : colocated_with(*state_, table_->id))
       rows += (co_await send_keys<ErasureCommand::EraseInvalid>(context_, *dimension, erase_)).rows;
@@ -259,10 +248,8 @@ class Erasure {
       std::ignore = co_await context_.catalog.sync();
       state_ = context_.catalog.state();
     }
-    if (!window::is_empty(erased) || active_layout() >= 7) {
-      const TimeRange cut = window::is_empty(erased) ? erased : TimeRange{erase_.before - 1us, erase_.before};
-      co_await partition::note_erased_windows(router_, table_->id, erased, is_cutting_ ? cut : lsm::kNoTime);
-    }
+    const TimeRange cut = window::is_empty(erased) ? erased : TimeRange{erase_.before - 1us, erase_.before};
+    co_await partition::note_erased_windows(router_, table_->id, erased, is_cutting_ ? cut : lsm::kNoTime);
     co_await partition::await_restatement(router_, table_->id);
   }
 
@@ -323,7 +310,7 @@ Task<std::vector<std::string>> erase(Context context, partition::TablePtr table,
   if (keys.rows == 0) co_return {};
   keys = co_await offload(context.runtime(), Priority::kScan, [keys] { return distinct(keys); });
   // A long outage looks like a leap, so the keys' own records confirm the time too.
-  if (!before && now < by_clocks && !table->valid_from && active_layout() >= 7) {
+  if (!before && now < by_clocks && !table->valid_from) {
     const Found found = co_await send_keys<ErasureCommand::Find>(
         context, *table, {keys, now, now, table->hash_key}, TimeRange{now, by_clocks});
     now = std::max(now, found.before);

@@ -168,7 +168,7 @@ class Vacuum {
 }  // namespace
 
 bool needs_mending(const partition::TableDef& table, const partition::ErasureProgress& progress) {
-  return table.rollup && progress.exact_through < progress.last_rule && active_layout() >= 7;
+  return table.rollup && progress.exact_through < progress.last_rule;
 }
 
 Task<bool> vacuum(Context context, TableId table) {

@@ -235,7 +235,7 @@ Expr call(std::string_view name, std::vector<Expr> args, const Context& context)
       name = "clear to_timestamp";
     } else if (overload.zoned) {
       return cast(call("make_timestamp", std::move(args)), kTimestamp, context);
-    } else if (active_layout() >= 7) {  // Or a node that it is sent to may lack the function.
+    } else {
       if (name == "timezone") return call("clear timezone", moved(call("zone of", moved(args[0])), args[1]));
       Expr zone = call("zone or offset of", moved(args.back()));
       args.pop_back();

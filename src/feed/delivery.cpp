@@ -77,8 +77,7 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
                      Instant deadline, Route route, std::span<Outcome> outcomes, Delivery& whole) {
   const std::vector<PartitionId> partition_of_row = partitions_of(table, write.rows, write.unparsed());
   std::optional<partition::WriteId> id;
-  if ((write.replacements || !write.on_conflict.sets_aside) && !write.aside_as && active_layout() >= 7)
-    id = router.take_write_id();
+  if ((write.replacements || !write.on_conflict.sets_aside) && !write.aside_as) id = router.take_write_id();
   if (route == Route::kCheapest && !id &&
       co_await send_through_relays(router, table, write, partition_of_row, deadline, outcomes, whole))
     co_return;

@@ -28,7 +28,7 @@ Runtime& with_prepared_disk(Runtime& runtime) {
 Storage::Storage(Runtime& runtime, const Options& options)
     : rpc(with_prepared_disk(runtime)),
       groups(rpc, options.log),
-      catalog(rpc, groups, options.catalog, upgrade::converted),
+      catalog(rpc, groups, options.catalog, upgrade::converted_to_run),
       scheduler(runtime, options.trees, [this] { return groups.log_pressure(); }),
       router(
           rpc,

@@ -12,7 +12,7 @@ inline void advance_sequence(Position& position, Timestamp created_at, uint64_t 
   // Numbers rise by about one a millisecond, so a recovery skips those of 49 days. It may have left one node,
   // with an old position and a wrong clock, and either of the two that is less far behind will do.
   constexpr uint64_t kSkipped = uint64_t{1} << 32;
-  if (active_layout() >= 7 && incarnations > position.incarnations)
+  if (incarnations > position.incarnations)
     position.batch += kSkipped * (incarnations - std::exchange(position.incarnations, incarnations));
   // A later publication begins a thousand times as far ahead, and so above these, even in another cluster.
   const auto least = static_cast<uint64_t>(micros(created_at) + micros(std::max(now, Timestamp())) / 1000);

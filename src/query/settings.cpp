@@ -270,8 +270,6 @@ std::map<std::string, std::string> Settings::reported() const {
   if (values_.contains("TimeZone")) {
     if (time_zone == "UTC") time_zone = kStatedUtc;
     if (time_zone == kZoneInDoubt) time_zone = "UTC";
-  } else if (time_zone == kUnstatedZone && reports_no_zone_as_utc_) {
-    time_zone = "UTC";
   }
   return settings;
 }

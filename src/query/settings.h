@@ -46,8 +46,6 @@ class Settings {
 
   std::map<std::string, std::string> values_;
   std::map<std::string, std::string> defaults_;
-  // A pooler keeps the default of the first node that it met, so all report 0.5.0's while one may run that.
-  bool reports_no_zone_as_utc_ = active_layout() < 7;
 };
 
 // These take the values that SHOW gives. The order is "MDY", "DMY" or "YMD".

@@ -64,4 +64,10 @@ catalog::State converted(catalog::State state) {
   return state;
 }
 
+catalog::State converted_to_run(catalog::State state) {
+  state = converted(std::move(state));
+  catalog::raise_layout(state, kOldestLayout);
+  return state;
+}
+
 }  // namespace millrace::upgrade

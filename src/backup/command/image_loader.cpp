@@ -75,8 +75,7 @@ class ImageLoader final : public Loader {
   std::optional<TimeRange> time_to_search(const TableDef& original) const {
     const catalog::State& state = contents_.catalog;
     const Timestamp cutoff = contents_.tables.at(original.id).cutoff;
-    if (state.layout >= 7 || active_layout() < 7 || !erases_from(original) ||
-        cutoff <= window::kUsableTime.begin)
+    if (state.layout >= 7 || !erases_from(original) || cutoff <= window::kUsableTime.begin)
       return std::nullopt;
     const TimeRange times{cutoff, window::end_of_cut_totals(state, original.id, cutoff)};
     return times.begin < times.end ? std::optional(times) : std::nullopt;

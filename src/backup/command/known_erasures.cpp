@@ -169,13 +169,9 @@ Task<std::map<TableId, KnownReceipts>> find_known_erasures(const Session& sessio
     search.add_dropped(present);
     for (const TableId id : search.ids_in(present)) {
       const partition::TablePtr table = catalog::find(present.tables, id);
-      if (table && present.layout >= 7) search.add(present, co_await collect(session, present, id));
+      if (table) search.add(present, co_await collect(session, present, id));
     }
-    const KnownReceipts& known = all[search.table()] = co_await search.finish(archive, session.report);
-    if (known.given.empty() || present.layout >= 7) continue;
-    throw Error(
-        sqlstate::kUnsupported,
-        "the cluster cannot yet apply the erasures of a table that was dropped; finalize its upgrade first");
+    all[search.table()] = co_await search.finish(archive, session.report);
   }
   co_return all;
 }

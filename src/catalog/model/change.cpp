@@ -472,15 +472,7 @@ void apply_change(State& state, const FinalizeUpgrade& finalize) {
     if (node.program.newest_layout < finalize.layout)
       throw Error(sqlstate::kInvalidParameter, "node {} has not been upgraded", node.address);
   }
-  if (state.layout < 7 && finalize.layout >= 7) {
-    for (const auto& [name, def] : ByName<SourceDef>(state.sources)) {
-      SourceDef source = *def;
-      add_first_passes(source, *find(state.tables, source.table));
-      put(state.sources, std::move(source));
-    }
-    note_copies(state, state);
-  }
-  state.layout = std::max(state.layout, finalize.layout);
+  raise_layout(state, finalize.layout);
 }
 
 void apply_change(State& state, const SetNodeState& set) {
@@ -684,6 +676,18 @@ Result<> place_new_tables(const std::vector<NodeDef>& nodes, uint32_t next_id, C
     if (Result<> placed = place_table(nodes, kReplicas * next_id++, *create); !placed) return placed;
   }
   return {};
+}
+
+void raise_layout(State& state, uint32_t layout) {
+  if (state.layout < 7 && layout >= 7) {
+    for (const auto& [name, def] : ByName<SourceDef>(state.sources)) {
+      SourceDef source = *def;
+      add_first_passes(source, *find(state.tables, source.table));
+      put(state.sources, std::move(source));
+    }
+    note_copies(state, state);
+  }
+  state.layout = std::max(state.layout, layout);
 }
 
 Result<State> changed(State state, const Change& change, uint32_t layout) {

@@ -345,6 +345,10 @@ Int128 erasure_secret_for(const State& state, partition::TableId table);
 // Places the tables that `change` creates on some of `nodes`. `next_id` is the state's.
 Result<> place_new_tables(const std::vector<NodeDef>& nodes, uint32_t next_id, Change& change);
 
+// Takes `state` from layout 6 or later to `layout`, and fills in what the layouts between have added.
+// Deterministic.
+void raise_layout(State& state, uint32_t layout);
+
 // The state after `change`, by the rules of the release that logged it in `layout`. Deterministic.
 Result<State> changed(State state, const Change& change, uint32_t layout = kUnmarkedLayout);
 

@@ -101,7 +101,7 @@ bool State::needs_conversion() const {
   const auto agrees = [](const NodeDef& node) {
     return node.state == NodeState::kLost || node.program.zone_rules == format::zone_rules_id();
   };
-  return layout < kUnmarkedLayout ||
+  return layout < kOldestLayout ||
          (zone_rules.id != format::zone_rules_id() && std::ranges::all_of(nodes, agrees));
 }
 

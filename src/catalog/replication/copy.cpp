@@ -97,7 +97,7 @@ Update Copy::small_update_from(uint64_t version) const {
   if (update.whole) {
     for (const auto& [name, table] : update.whole->reference_tables) bytes += table->rows.memory_bytes();
   }
-  return bytes > kWholeBytesMax && active_layout() >= 7 ? Update{.after = newest_->version} : update;
+  return bytes > kWholeBytesMax ? Update{.after = newest_->version} : update;
 }
 
 Task<> Copy::keep_saved() {

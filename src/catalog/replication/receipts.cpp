@@ -56,7 +56,7 @@ void check_needs_no_receipts(const State& state, const partition::TableDef& tabl
 Task<> add_receipts(partition::Router& router, std::shared_ptr<const State> state, Change& change) {
   // A restore's own drops come alone, and are of tables that have taken no erasure.
   auto* together = std::get_if<Together>(&change);
-  if (active_layout() < 7 || together == nullptr) co_return;
+  if (together == nullptr) co_return;
   for (size_t room = kDroppedReceiptsMax; Step& step : together->steps) {
     auto* drop = std::get_if<DropTable>(&step);
     const partition::TablePtr table = drop != nullptr ? find(state->tables, drop->id) : nullptr;

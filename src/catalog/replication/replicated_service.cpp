@@ -399,8 +399,7 @@ Task<Result<Consult::Reply>> ReplicatedService::ask(Address node, std::optional<
   Consult request{rpc_.self(), copy_.newest()->version, std::move(proposal)};
   request.takes_notice = copy_.newest()->cluster != 0;
   // A node that is reached only by a detour may know no way back to fetch a parcel.
-  if (request.proposal && active_layout() >= 7 && bytes_of_rows(request.proposal->change) > kWholeBytesMax &&
-      !rpc_.suspects(node)) {
+  if (request.proposal && bytes_of_rows(request.proposal->change) > kWholeBytesMax && !rpc_.suspects(node)) {
     const Change change = std::exchange(request.proposal->change, Together());
     request.change = parcels_.offer({request.proposal->id, 0}, [&] { return to_stored(change); });
   }

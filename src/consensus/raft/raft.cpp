@@ -216,8 +216,7 @@ void Raft::handle(const Address& from, Rebase& rebase) {
     if (is_in_vain && !rebase.is_needed && world_.is_full()) return reply(false, log_.last_index());
     world_.count("raft_rebases_total");
     log_.reset(std::move(rebase.base));
-    // A leader of 0.5.0 does not say when its first entry needs another.
-    if (active_layout() >= 7) rebased_in_ = term();
+    rebased_in_ = term();
   }
   note_match(last.index);
   reply_due_ = true;

@@ -9,7 +9,6 @@ void Cutoff::delete_before(Timestamp end, const ViewDemands& views) {
   end = std::min(end, needed_by_publications().from);
   if (end <= marks.cutoff) return;
   if (end > std::max(held_from(), marks.retained_from())) {
-    if (active_layout() < 7) return;
     if (unsaved_from() < end) hold_until_saved(marks.retained_from(), marks.restatements_done());
     marks.waiting_before = end;
   }
@@ -20,7 +19,7 @@ void Cutoff::raise(Timestamp cutoff, const ViewDemands& views) {
   ClockState& marks = record_.marks;
   if (cutoff <= marks.cutoff) return;
   // These windows go back to how they were saved, and subscribers may have had them with a later change.
-  if (const Timestamp from = std::max(unsaved_from(), marks.cutoff); from < cutoff && active_layout() >= 7) {
+  if (const Timestamp from = std::max(unsaved_from(), marks.cutoff); from < cutoff) {
     record_.cut_windows.push_back({{from, cutoff}, marks.seal(), true});
     coalesce(record_.cut_windows);
   }
@@ -93,7 +92,7 @@ void Cutoff::advance(const Moment& moment, Timestamp now) {
 void Cutoff::pass_windows_of_stacks(const ViewDemands& views, Timestamp now) {
   const ClockState& marks = record_.marks;
   const Timestamp deleted_before = record_.deleted_before.value_or(marks.cutoff);
-  if (deleted_before == kBeginningOfTime || active_layout() < 7) return;
+  if (deleted_before == kBeginningOfTime) return;
   for (const WindowEnds::Stack& stack : views.window_ends.stacks) {
     const Timestamp end = stack.last_cut_end(deleted_before);
     if (end <= marks.cutoff || end > std::min({marks.expiring_before, now - stack.source_retention,

@@ -45,7 +45,7 @@ void Restatements::advance(const Moment& moment) {
   if (moment.options.allowed_lateness != 0s) {
     marks.late_records_are_restated = false;
   } else if (moment.without_late_records >= marks.retention_epoch && log().done == log().issued) {
-    marks.late_records_are_restated = active_layout() >= 7;
+    marks.late_records_are_restated = true;
   }
 }
 
@@ -116,7 +116,6 @@ void Restatements::apply(const ClockCommand::NoteErasedWindows& command, const M
     coalesce(changes, limits.changes_per_entry);
   };
   add(command.times, record_.erased_windows, kErasedWindowsLimits);
-  if (active_layout() < 7) return;
   add(command.cut, record_.cut_windows, kCutWindowsLimits);
   log().last_erasure = log().issued + 1;
 }

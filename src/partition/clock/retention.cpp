@@ -180,7 +180,7 @@ Timestamp Retention::published_through(const Moment& moment, Duration step) {
 // Likewise the earliest time whose restated windows they have not had time to get.
 Timestamp Retention::lately_restated_from(Duration step) {
   const ChangeHistory& changes = record_.marks.restatements.changes;
-  RecentValues<uint32_t>& lately = active_layout() >= 7 ? record_.restated : unlogged_restated_;
+  RecentValues<uint32_t>& lately = record_.restated;
   if (lately.empty()) lately.emplace_back(changes.last(), kPublishingTime);
   return changes.holds_from_after(published_value(lately, changes.last(), step).value_or(0));
 }
@@ -189,8 +189,7 @@ void Retention::advance(const Moment& moment) {
   review_dropped_view(moment);
   time_.advance(moment);
   record_.believed_time = moment.options.retention ? time_.to_record() : std::nullopt;
-  if (moment.time_is_sure && active_layout() >= 7)
-    record_.set_back = record_.believed_time ? time_.set_back(moment) : 0s;
+  if (moment.time_is_sure) record_.set_back = record_.believed_time ? time_.set_back(moment) : 0s;
   const std::optional<Duration> retention = moment.options.deletes_after();
   Timestamp due = retention && moment.knows_time() ? time_.at(moment) - *retention : kBeginningOfTime;
   ClockState& marks = record_.marks;
@@ -203,8 +202,7 @@ void Retention::advance(const Moment& moment) {
   if (record_.has_new_meaning) due = std::min(due, marks.cutoff);
   spare_from(due, marks);
   cutoff_.review(moment);
-  if (active_layout() >= 7 && record_.erased_windows.empty())
-    marks.rollups.settle(marks.cutoff, marks.restatements);
+  if (record_.erased_windows.empty()) marks.rollups.settle(marks.cutoff, marks.restatements);
 
   // A newer catalog than this node has may have lengthened the retention.
   if (!retention || moment.views.catalog_version < record_.catalog_version) return;

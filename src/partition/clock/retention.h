@@ -58,7 +58,6 @@ class Retention {
   Instant began_at_;
   Instant expired_at_;
   ConfirmedTime time_;
-  RecentValues<uint32_t> unlogged_restated_;  // Stands in for the record's until layout 7 is active.
   std::string holding_publication_;
   bool waits_for_subscribers_ = false;  // To get a restatement.
 };

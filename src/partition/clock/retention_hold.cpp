@@ -26,11 +26,10 @@ RetentionHold::~RetentionHold() {
 }
 
 Task<ClockState> RetentionHold::take() {
-  if (active_layout() >= 7) holder_ = router_.runtime().random() | 1;
-  ClockReading reading = co_await (holder_ == 0 ? read_clock(router_, table_)
-                                                : hold_records(router_, table_, holder_, reason_, from_));
+  holder_ = router_.runtime().random() | 1;
+  ClockReading reading = co_await hold_records(router_, table_, holder_, reason_, from_);
   from_ = reading.marks.retained_from();
-  if (holder_ != 0) renewal_.spawn(keep_renewing());
+  renewal_.spawn(keep_renewing());
   co_return std::move(reading.marks);
 }
 

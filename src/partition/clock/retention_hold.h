@@ -6,8 +6,7 @@
 
 namespace millrace::partition {
 
-// The hold is in the clock's log, and lapses a minute after its process has gone. Until the upgrade to layout
-// 7 is finalized nothing is held, which release() tells if it mattered.
+// The hold is in the clock's log, and lapses a minute after its process has gone.
 class RetentionHold {
  public:
   // `reason` is for ClockReading::retention_held_by.

@@ -63,7 +63,7 @@ void Watermark::advance(const Moment& moment) {
   present_.advance(moment);
   // After a rest, the next leader would doubt a leap that has long been believed.
   const bool never_rests = !record_.longest_view.empty() || moment.options.idle_advance;
-  if (!never_rests || active_layout() < 7) record_.boot_times.clear();
+  if (!never_rests) record_.boot_times.clear();
   holds_.expire(moment.now, moment.options.feed_timeout);
   record_.holding_senders = holds_.senders();
   end_leases(moment.now);

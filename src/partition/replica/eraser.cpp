@@ -194,7 +194,7 @@ void Eraser::follow_clock() {
   if (!wants_sweep_ && !store_.header().erasures.is_purged() && !context_.table->is_restoring &&
       is_sweep_due())
     tasks_.spawn(sweep_if_due());
-  if (!store_.header().has_old_erasures() || context_.table->rollup || active_layout() < 7) return;
+  if (!store_.header().has_old_erasures() || context_.table->rollup) return;
   const ClusterTime time = context_.clock->time();
   // Clocks that are slow would make a right erasure look like that.
   const ClockReading& clock = context_.clock->reading();
@@ -485,8 +485,7 @@ void Eraser::add_to(DraftEntry& draft, const ErasureCommand::Erase& erase, Erasu
 
 void Eraser::note_rule(DraftEntry& draft, Timestamp made_at) const {
   ErasureProgress& progress = draft.header.erasures;
-  if (active_layout() >= 7 && progress.exact_through >= progress.last_rule)
-    progress.exact_through = draft.position;
+  if (progress.exact_through >= progress.last_rule) progress.exact_through = draft.position;
   progress.last_rule = draft.position;
   progress.unpurged_since = std::min(progress.unpurged_since, made_at);
 }

@@ -229,7 +229,7 @@ Bytes Leader::note_changes(const LateRows& late) {
   Buffer out;
   out.set_layout(kUnmarkedLayout);
   encode(out, logged);
-  if (!logged.rejoined.empty() && active_layout() >= 7) encode(out, records_from);
+  if (!logged.rejoined.empty()) encode(out, records_from);
   return out.share();
 }
 
@@ -349,7 +349,7 @@ AsideWriter Leader::start_aside(ClusterTime time) {
   settle_aside_stamps();
   const Timestamp now = arrival_time(time);
   AsideStamps& stamps = header_.aside_stamps;
-  if (active_layout() >= 7) stamps.note_use(now, time_without_leaps(context_.clock->reading()));
+  stamps.note_use(now, time_without_leaps(context_.clock->reading()));
   return {*context_.table, std::max(stamps.stamp_of(now), header_.aside_cutoff()), header_.last_aside_at};
 }
 

@@ -48,7 +48,7 @@ Task<> set_beginning(Engine& engine, PublicationDef& def, const catalog::ViewDef
   partition::ClockReading clock;
   if (!catalog::is_draft_id(view.table)) clock = co_await partition::read_clock(engine.router(), view.table);
   const partition::ClockState& marks = clock.marks;
-  if (def.id == 0 && active_layout() >= 7)
+  if (def.id == 0)
     def.created_at = clock.time.is_known() ? clock.time.earliest : engine.router().runtime().wall_time();
   def.from = from.value_or(marks.watermark.value_or(kBeginningOfTime));
   def.retained_from = std::max(marks.cutoff, marks.expiring_before);

@@ -26,9 +26,6 @@ constexpr size_t kCopiesInFlight = 4;  // Of a batch: its rows, their request, i
 constexpr Duration kPatienceMax = 2min;
 constexpr Duration kClockPatience = 2s;
 
-// The leaders of earlier releases refuse them.
-bool edits_pass_max_ahead() { return active_layout() >= 7; }
-
 bool has_times_as_versions(const partition::TableDef& table) {
   return table.options.version_column && table.schema[*table.options.version_column].type == expr::kTimestamp;
 }
@@ -147,7 +144,7 @@ Task<partition::Limits> RecordEditor::read_limits() const {
   partition::ClockReading clock;
   if (needs_clock) {
     clock = co_await reading;
-  } else if (kind_ == Kind::kUpsert || !edits_pass_max_ahead()) {
+  } else if (kind_ == Kind::kUpsert) {
     // Only max_ahead is at stake, which is not worth failing for while the partitions answer.
     try {
       clock = co_await within(router.runtime(), router.runtime().now() + kClockPatience, std::move(reading));
@@ -174,7 +171,7 @@ Task<partition::Limits> RecordEditor::read_limits() const {
 void RecordEditor::check_limits(const Batch& records, bool are_edited) const {
   const auto times = records.columns[table_->event_time].as<int64_t>();
   const bool has_versions = kind_ != Kind::kDelete && has_times_as_versions(*table_);
-  partition::Limits::Record record{.is_edited = are_edited && edits_pass_max_ahead()};
+  partition::Limits::Record record{.is_edited = are_edited};
   for (size_t row = 0; row < records.rows; ++row) {
     record.time = timestamp(times[row]);
     if (has_versions)

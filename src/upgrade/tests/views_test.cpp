@@ -126,7 +126,7 @@ TEST_F(ViewsTest, NewRulesForAZoneRestateTheViewsThatMayUseIt) {
     std::vector<uint32_t> digests = format::zone_digests();
     std::erase(digests, format::zone_digest("europe/moscow"));
     state.zone_rules = {state.zone_rules.id + 2, std::make_shared<const std::vector<uint32_t>>(digests)};
-    state = converted(state);
+    state = converted_to_run(state);
     EXPECT_FALSE(state.needs_conversion());
     return is_restated(state);
   };

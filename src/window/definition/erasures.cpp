@@ -59,7 +59,7 @@ EndSet outdated_by_erasures(const Context& context, const View& view, const part
   const auto has_stacked_top = [](const catalog::ViewDef& one) {
     return one.source != 0 && parse_plan(one.plan).top;
   };
-  if (active_layout() < 7 || any_in_stack(*state, *view.def, has_stacked_top)) return erased;
+  if (any_in_stack(*state, *view.def, has_stacked_top)) return erased;
   return outdated_by(log.cut_windows.after(number), view);
 }
 

@@ -42,11 +42,6 @@ void note_replaced(catalog::ViewDef& view, const catalog::ViewDef& old) {
   view.former_size = former_size_after(old);
   const WindowSpec before = window_of(old.plan);
   const bool differs = before != window_of(view.plan);
-  if (active_layout() < 7) {
-    if (!differs) return;
-    throw Error(sqlstate::kUnsupported, "to give view \"{}\" other windows, finalize the upgrade first",
-                view.name);
-  }
   FormerWindows former = former_windows_of(old, before);
   if (differs) {
     if (former.by_replacement.size() == kSpecsMax) former.by_replacement.erase(former.by_replacement.begin());

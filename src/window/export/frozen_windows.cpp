@@ -22,16 +22,10 @@ constexpr Duration kSoon = 1min;
 
 // Has the records of `table` stay, from the retained_from() of these marks, until its roll-ups and
 // publications have the change.
-Task<ClockState> hold_for_change(partition::Router& router, const catalog::State& state, TableId table,
-                                 TableId dimension, Timestamp since) {
+Task<ClockState> hold_for_change(partition::Router& router, TableId table, TableId dimension,
+                                 Timestamp since) {
   ClockState marks = (co_await partition::read_clock(router, table)).marks;
   if (since >= marks.seal()) co_return marks;
-  if (state.layout < 7) {
-    // The clock cannot be asked to wait, so whatever is due may go first.
-    if (const std::optional<Duration> retention = router.table(table)->options.deletes_after())
-      marks.waiting_before = marks.rollups.needed_from(router.runtime().wall_time() - *retention + kSoon);
-    co_return marks;
-  }
   if (partition::is_small_dimension(*router.table(dimension))) {
     // The partitions would otherwise log the change only when they next look.
     const Survey found = co_await survey_leaders(router,
@@ -68,7 +62,7 @@ Task<std::string> warning_of_frozen_windows(partition::Router& router,
   for (const auto& [table, views] : rollups) {
     std::optional<ClockState> marks;
     try {
-      marks = co_await hold_for_change(router, *state, table, dimension, since);
+      marks = co_await hold_for_change(router, table, dimension, since);
     } catch (const Error& error) {
       note_if_unexpected(router.runtime().metrics(), error,
                          {sqlstate::kUndefinedTable, sqlstate::kUnavailable});

@@ -197,7 +197,7 @@ class Savers::Saver {
     if (saved_.restated > marks.restatements_done()) co_return;
     if (changes_ && changes_->after() != saved_.restated) changes_ = nullptr;
     if (saved_.restated < marks.restatements_done()) co_await follow_restatements(marks);
-    if (!written_ && active_layout() >= 7) {
+    if (!written_) {
       written_ = co_await find_written_windows(context_, view_, saved_in_);
       if (saved_.through > kBeginningOfTime) co_await report(saved_);
     }
@@ -419,7 +419,7 @@ class Savers::Saver {
       changed.add(lost);
     }
     co_await save_again(changed, marks, next.through, []() -> Task<> { co_return; });
-    if (active_layout() >= 7) written_ = co_await find_written_windows(context_, view_, saved_in_);
+    written_ = co_await find_written_windows(context_, view_, saved_in_);
     co_await report(next);
   }
 
@@ -537,7 +537,7 @@ bool Savers::follow_catalog() {
   bool are_any = false;
   const std::shared_ptr<const catalog::State> state = context_.catalog.state();
   // Until the upgrade has converted it, the tables lack the columns for rows.
-  if (state->layout < kUnmarkedLayout) return false;
+  if (state->layout < kOldestLayout) return false;
   if (std::exchange(catalog_version_, state->version) != state->version)
     left_to_this_node_ = left_to_largest_node(*state, context_.rpc.self());
   for (const auto& [name, table] : state->tables) {

@@ -244,8 +244,7 @@ Task<> Restater::compare(Job& job, ChangeSweep::Request request, std::span<Targe
 
 void Restater::finish(Job& job) {
   const ChangesHeld& changes = job.holding.changes;
-  const AsOf as_of =
-      job.targets.empty() || active_layout() < 7 ? AsOf() : job.holding.as_of(job.holding.sealed, job.marks);
+  const AsOf as_of = job.targets.empty() ? AsOf() : job.holding.as_of(job.holding.sealed, job.marks);
   for (auto& [served, cover, windows, is_compared] : job.targets) {
     ResultLog& result_log = served.outlet->result_log;
     if (result_log.last_loss() != changes.last_loss) continue;

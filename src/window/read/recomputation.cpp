@@ -500,7 +500,7 @@ Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(SharedPane
   const partition::TablePtr table = context_.router.table(view_->table());
   Pull request{{table->id, PullTerms::Purpose::kOnce, slice_, level, Priority::kScan},
                {{std::move(set), part}}};
-  if (is_pinned && active_layout() >= 7) {
+  if (is_pinned) {
     request.terms.sliced_read = sliced_read_;
     request.terms.as_of = sliced_as_of_;
     request.terms.level.sealed_through = marks.seal();  // The first snapshots serve all the window.
@@ -517,7 +517,7 @@ Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(SharedPane
     throw Error(kClockMoved, "retention has passed part of view \"{}\"", view_->def->name);
   if (pulled.sets[0].error) throw Error(*pulled.sets[0].error);
   if (pulled.sets[0].is_too_much) co_return std::nullopt;
-  if (active_layout() >= 7) pulled_stamp_ = pulled.sets[0].changes.stamp;
+  pulled_stamp_ = pulled.sets[0].changes.stamp;
   if (is_pinned && !sliced_as_of_) sliced_as_of_ = std::move(pulled.sets[0].changes.positions);
   co_return std::move(pulled.sets[0].panes);
 }

@@ -120,7 +120,6 @@ Task<GatherPanes::Reply> PaneServer::answer(GatherPanes request) {
 }
 
 Task<SurveyRecords::Reply> PaneServer::answer(SurveyRecords request) const {
-  request.level.joins |= active_layout() < 7;  // Until then, callers may not say.
   partition::Views views =
       co_await context_.partitions.read(request.table, request.partitions, request.level);
   SurveyRecords::Reply reply{std::move(views.redirected)};

@@ -138,12 +138,6 @@ Cursor Sender::as_given(Cursor cursor) const {
   if (retained_from_ > kUsableTime.begin &&
       cursor.through < view_->windows.last_starting_by(retained_from_ - 1us).end)
     cursor.claims_from = retained_from_;
-  // A node of 0.5.0 would refuse these. Whoever resumes without them has all its windows doubted.
-  if (active_layout() < 7) {
-    cursor.replacement = 0;
-    cursor.former_periods.clear();
-    cursor.former_rows_through = cursor.former_edges_through = kBeginningOfTime;
-  }
   return cursor;
 }
 
