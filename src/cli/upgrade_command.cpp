@@ -1,10 +1,14 @@
 // `millrace upgrade`: shows how far a rolling upgrade has come, and ends it.
 #include <fmt/ranges.h>
+#include <unistd.h>
+
+#include <iostream>
 
 #include "catalog/replication/client.h"
 #include "cli/client.h"
 #include "cli/command.h"
 #include "node/survey.h"
+#include "upgrade/consequences.h"
 
 namespace millrace::cli {
 namespace {
@@ -12,6 +16,7 @@ namespace {
 struct Options {
   ClientOptions client;
   bool finalize = false;
+  bool consents = false;
 };
 
 void print_progress(const catalog::State& state) {
@@ -32,8 +37,21 @@ void print_progress(const catalog::State& state) {
   }
 }
 
+// Lists what finalizing changes for the things that the cluster has. Throws unless the operator consents.
+void ask_for_consent(const catalog::State& state, bool has_consented) {
+  const std::vector<std::string> consequences = upgrade::consequences_of_finalizing(state);
+  for (const std::string& consequence : consequences) fmt::print("{}\n", consequence);
+  if (consequences.empty() || has_consented) return;
+  if (::isatty(STDIN_FILENO) != 0) {
+    fmt::print("Finalize? Type yes to consent: ");
+    std::fflush(stdout);
+    if (std::string answer; std::getline(std::cin, answer) && answer == "yes") return;
+  }
+  throw Error(sqlstate::kCancelled, "nothing was changed; to consent to the above, add --yes");
+}
+
 // The catalog knows what a node last ran. One that is down may come back with another program.
-Task<> finalize(Client& client, const node::Survey& survey) {
+Task<> finalize(Client& client, const node::Survey& survey, bool has_consented) {
   uint32_t layout = 0;
   for (const catalog::NodeDef& node : survey.state.nodes) {
     if (!survey.nodes.contains(node.address)) {
@@ -42,13 +60,14 @@ Task<> finalize(Client& client, const node::Survey& survey) {
     }
     layout = std::max(layout, node.program.newest_layout);
   }
+  if (survey.state.common_layout() > survey.state.layout) ask_for_consent(survey.state, has_consented);
   co_await catalog::administer(client.rpc, client.seeds, {catalog::FinalizeUpgrade{layout}});
   fmt::print("The cluster writes layout {}.\n", layout);
 }
 
-Task<> upgrade(Client& client, bool finalizes) {
+Task<> run(Client& client, const Options& options) {
   const node::Survey survey = co_await node::survey(client.rpc, client.seeds);
-  if (finalizes) co_return co_await finalize(client, survey);
+  if (options.finalize) co_return co_await finalize(client, survey, options.consents);
   print_progress(survey.state);
 }
 
@@ -57,6 +76,8 @@ const Command kCommand("upgrade", "Show which release each node runs, or end a r
                          const auto options = std::make_shared<Options>();
                          app.add_flag("--finalize", options->finalize,
                                       "Write the new formats from now on. It cannot be undone");
+                         app.add_flag("--yes", options->consents,
+                                      "Consent to the changes of meaning that --finalize lists");
                          options->client.add_to(app);
                          app.footer(
                              "Restart one node at a time with the new program, and run `millrace status "
@@ -64,7 +85,7 @@ const Command kCommand("upgrade", "Show which release each node runs, or end a r
                              "Until --finalize, any node can go back to the old program in the same way.");
                          return [options] {
                            Client client(options->client);
-                           client.runtime.run(upgrade(client, options->finalize));
+                           client.runtime.run(run(client, *options));
                            return EXIT_SUCCESS;
                          };
                        });

@@ -1,13 +1,10 @@
 """A change needs the rights for all that it really does, when it commits."""
 
-from collections.abc import Callable
-
 import pytest
 from psycopg import errors
 
-from harness.cluster import Cluster, Port, eventually
+from harness.cluster import Cluster, Port
 from harness.logins import basic
-from harness.programs import PREVIOUS
 from harness.staff import JOIN, Staff, dimension, stream_table, windows
 
 
@@ -98,23 +95,3 @@ def test_a_token_creates_no_user_without_a_password(cluster: Cluster) -> None:
     token = cluster[0].http("/v1/tokens", "", basic("root", "root")).json()["token"]
     reply = cluster[0].http("/v1/sql", "CREATE ROLE eve SUPERUSER", {"Authorization": f"Bearer {token}"})
     assert reply.status == 403
-
-
-def test_replicas_of_two_releases_agree_on_what_only_the_older_allows(
-        make_cluster: Callable[..., Cluster]) -> None:
-    cluster = make_cluster()
-    for node in cluster.nodes:
-        node.program = PREVIOUS
-    cluster.form()
-    staff = Staff(cluster)
-    staff.run(f"""CREATE VIEW prices AS SELECT 11 AS cents; GRANT admin ON places TO ann;
-                  CREATE MATERIALIZED VIEW billing AS {windows(JOIN)}""")
-    cluster[1].program = None
-    cluster[1].restart()
-    eventually(lambda: staff.refusal("TABLE prices", node=1) is None)
-    for statement in "CREATE VIEW copied AS TABLE prices", "DROP TABLE places CASCADE":
-        assert staff.refusal(statement, "ann", node=1) == "42501"
-        staff.run(statement, "ann", node=0)
-    for number in range(3):
-        assert staff.run("TABLE copied", node=number) == [(11,)]
-        assert staff.refusal("TABLE billing", node=number) == "42P01"

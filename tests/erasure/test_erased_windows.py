@@ -9,7 +9,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.erasure import KEPT, Customers, at, meter, owner, previous_release, record, traces, upgrade
+from harness.erasure import KEPT, Customers, at, meter, owner, record, release_0_5_0, traces, upgrade
 from harness.meters import next_with, subscribe
 
 
@@ -60,9 +60,9 @@ def test_a_cut_window_with_all_its_records_keeps_the_later_share(shared_cluster:
         customers.sql("VACUUM $t")
 
 
-def test_an_upgrade_gives_back_the_share_that_the_previous_release_took(
+def test_an_upgrade_gives_back_the_share_that_0_5_0_took(
         make_cluster: Callable[..., Cluster]) -> None:
-    cluster = previous_release(make_cluster())
+    cluster = release_0_5_0(make_cluster())
     customers = with_records_past_retention(cluster)
     customers.erase(1, before=150)
     customers.sql("VACUUM $t")

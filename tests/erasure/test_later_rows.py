@@ -9,9 +9,9 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, eventually
-from harness.erasure import Customers, at, meter, owner, previous_release, record, traces, upgrade
+from harness.erasure import Customers, at, meter, owner, record, release_0_5_0, traces, upgrade
 from harness.known import known_issue, where_it_shows
-from harness.programs import PREVIOUS
+from harness.programs import RELEASE_0_5_0
 from harness.shims import form_with_shims, set_shims
 
 YEARS = range(2100, 2124)
@@ -70,9 +70,9 @@ def test_rows_that_lay_ahead_leave_no_byte_and_no_restore_brings_them_back(share
     assert customers.send(tariffs(21, in_month(1)), "_tariffs") == {"saved": 24}
 
 
-def test_rules_that_the_previous_release_made_for_such_rows_lapse(
+def test_rules_that_0_5_0_made_for_such_rows_lapse(
         make_cluster: Callable[..., Cluster]) -> None:
-    cluster = previous_release(make_cluster())
+    cluster = release_0_5_0(make_cluster())
     customers = with_tariffs(cluster)
     for number in 1, 2:
         customers.sql("VACUUM $t")
@@ -180,8 +180,9 @@ def test_a_restore_applies_an_erasure_that_followed_an_outage(make_cluster: Call
 def test_an_upgrade_ends_an_erasure_from_a_leap_of_the_clocks(make_cluster: Callable[..., Cluster],
                                                               tmp_path: Path) -> None:
     cluster = make_cluster()
+    cluster.program = RELEASE_0_5_0
     for node in cluster.nodes:
-        node.program = PREVIOUS
+        node.program = RELEASE_0_5_0
     form_with_shims(cluster)
     customers = Customers(cluster[0], "partitions = 1")
     set_shims(cluster.nodes, "clock_shift_s", 365 * 86_400)

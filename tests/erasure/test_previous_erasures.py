@@ -1,19 +1,18 @@
-"""What the previous release has erased stays erased, and what it has kept is kept."""
+"""What release 0.5.0 has erased stays erased, and what it has kept is kept."""
 
 import json
 from collections.abc import Callable
 from pathlib import Path
 
-import psycopg
 import pytest
 
-from harness.cluster import Cluster, eventually
-from harness.erasure import KEPT, Customers, at, meter, previous_release, record, upgrade
+from harness.cluster import Cluster
+from harness.erasure import KEPT, Customers, at, meter, record, release_0_5_0, upgrade
 
 
 def test_a_dimension_keeps_the_rows_that_it_took_after_an_erasure(make_cluster: Callable[..., Cluster],
                                                                   tmp_path: Path) -> None:
-    cluster = previous_release(make_cluster())
+    cluster = release_0_5_0(make_cluster())
     customers = Customers(cluster[0])
     customers.erase(1, 2)
     customers.dimension("homes")
@@ -43,7 +42,7 @@ def with_only_rollups_left(cluster: Cluster) -> Customers:
 @pytest.mark.slow
 def test_a_restore_blanks_the_cut_window_that_it_blanked(make_cluster: Callable[..., Cluster],
                                                          tmp_path: Path) -> None:
-    cluster = previous_release(make_cluster())
+    cluster = release_0_5_0(make_cluster())
     customers = with_only_rollups_left(cluster)
     saved = tmp_path / "saved"
     cluster.run("backup", saved)
@@ -58,26 +57,8 @@ def test_a_restore_blanks_the_cut_window_that_it_blanked(make_cluster: Callable[
 
 
 @pytest.mark.slow
-def test_a_cut_that_its_savers_would_not_follow_waits_for_the_upgrade(
-        make_cluster: Callable[..., Cluster]) -> None:
-    cluster = previous_release(make_cluster())
-    customers = with_only_rollups_left(cluster)
-    cluster[0].kill()
-    cluster[0].program = None
-    cluster[0].start()
-    eventually(lambda: customers.counts("$t_coarse", "sum(n)") == {0: 2, 1: 2})
-    with pytest.raises(psycopg.errors.FeatureNotSupported, match="finalize the upgrade first"):
-        customers.erase(1, before=120)
-    assert customers.states() == []
-    upgrade(cluster)
-    customers.erase(1, before=120)
-    for view in "each", "coarse":
-        assert customers.counts(f"$t_{view}", "sum(n)") == {0: 2, 1: 1}
-
-
-@pytest.mark.slow
 def test_finalizing_leaves_an_expired_total_its_erased_share(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = previous_release(make_cluster())
+    cluster = release_0_5_0(make_cluster())
     customers = Customers(cluster[0])
     customers.view("each", "sum(kw) AS n", "meter", KEPT, "1 minute")
     customers.stack("total", "each", options=KEPT, size="10 minutes")
@@ -94,7 +75,7 @@ def test_finalizing_leaves_an_expired_total_its_erased_share(make_cluster: Calla
 
 def test_an_erasure_in_a_copy_that_it_made_spares_the_original(make_cluster: Callable[..., Cluster],
                                                                tmp_path: Path) -> None:
-    cluster = previous_release(make_cluster())
+    cluster = release_0_5_0(make_cluster())
     customers = Customers(cluster[0])
     customers.send([record(1, 0)])
     cluster.run("backup", tmp_path / "saved")

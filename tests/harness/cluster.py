@@ -40,10 +40,11 @@ def eventually(check: Callable[[], T], seconds: float = 60) -> T:
     return result
 
 
-def millrace(*arguments: object, check: bool = True, **options: Any) -> subprocess.CompletedProcess[str]:
+def millrace(*arguments: object, check: bool = True, program: Path = PROGRAM,
+             **options: Any) -> subprocess.CompletedProcess[str]:
     """Runs a command to its end. `options` go to subprocess.run."""
     options.setdefault("timeout", 180)
-    done = subprocess.run([str(PROGRAM), *map(str, arguments)], capture_output=True, text=True, **options)
+    done = subprocess.run([str(program), *map(str, arguments)], capture_output=True, text=True, **options)
     assert not check or done.returncode == 0, f"millrace {arguments} failed:\n{done.stdout}{done.stderr}"
     return done
 
@@ -287,6 +288,7 @@ class Cluster:
         """Starts nothing yet. `arguments` go to every node, and `ports`, if any, are their --listen ports."""
         directory.mkdir(exist_ok=True)
         self.directory = directory
+        self.program = PROGRAM  # Of the commands.
         self.command_environment: dict[str, str] = {}
         self._arguments = [*arguments]
         for option, default in {"--threads": 2, "--memory": "1GiB"}.items():
@@ -309,7 +311,7 @@ class Cluster:
         for node in self.nodes[:founders]:
             node.start()
         addresses = ",".join(node.address for node in self.nodes[:founders])
-        return millrace("init", addresses, *arguments, cwd=self.directory).stdout
+        return millrace("init", addresses, *arguments, program=self.program, cwd=self.directory).stdout
 
     def compile_library(self, source: str) -> Path:
         """Of a C file among the tests, for a node to preload."""
@@ -341,7 +343,7 @@ class Cluster:
     def run(self, command: str, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
         """Runs a client command against this cluster."""
         options.setdefault("env", os.environ | self.command_environment)
-        return millrace(command, "--cluster", self.addresses, *arguments, **options)
+        return millrace(command, "--cluster", self.addresses, *arguments, program=self.program, **options)
 
     def recover(self, *others: Node, check: bool = True) -> subprocess.CompletedProcess[str]:
         """Accepts the loss of the nodes that are not running, and of `others`."""

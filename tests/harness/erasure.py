@@ -13,10 +13,10 @@ from datetime import timedelta
 from pathlib import Path
 from typing import Any
 
-from .cluster import Cluster, Node, Response, eventually
+from .cluster import PROGRAM, Cluster, Node, Response, eventually
 from .files import files_under
 from .meters import START, ndjson
-from .programs import PREVIOUS
+from .programs import PREVIOUS, RELEASE_0_5_0
 
 KEPT = "retention = '10 years'"
 _numbers = itertools.count()
@@ -85,11 +85,22 @@ def previous_release(cluster: Cluster) -> Cluster:
     return cluster
 
 
+def release_0_5_0(cluster: Cluster) -> Cluster:
+    """Forms it of that release's nodes. They serve no later release's commands, so it uses their own."""
+    cluster.program = RELEASE_0_5_0
+    for node in cluster.nodes:
+        node.program = RELEASE_0_5_0
+    cluster.form()
+    return cluster
+
+
 def upgrade(cluster: Cluster) -> None:
+    """Stops all nodes, starts them as this release, and finalizes."""
+    cluster.program = PROGRAM
     for node in cluster.nodes:
         node.program = None
     cluster.restart()
-    eventually(lambda: cluster.run("upgrade", "--finalize", check=False).returncode == 0)
+    eventually(lambda: cluster.run("upgrade", "--finalize", "--yes", check=False).returncode == 0)
 
 
 class Customers:

@@ -1,4 +1,4 @@
-"""Other builds of the program: the previous release, and those that are made by changing its file."""
+"""Other builds of the program: earlier releases, and those that are made by changing its file."""
 
 import os
 import struct
@@ -6,7 +6,9 @@ from pathlib import Path
 
 from .cluster import ROOT
 
-PREVIOUS = Path(os.environ.get("MILLRACE_PREVIOUS", ROOT / "build/previous/millrace"))
+PREVIOUS = Path(os.environ.get("MILLRACE_PREVIOUS", ROOT / "build/releases/millrace-0.5.1"))
+# The newest whose clusters must stop for an upgrade. It leaves states that later releases no longer make.
+RELEASE_0_5_0 = PREVIOUS.with_name("millrace-0.5.0")
 
 
 def with_india_an_hour_later(program: bytes) -> bytes:

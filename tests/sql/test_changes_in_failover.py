@@ -67,7 +67,7 @@ def test_changes_are_whole_beside_the_previous_release(make_cluster: Callable[..
                  "ON CONFLICT (meter, ts) DO UPDATE SET kw = r.kw + 1", "INSERT 0 50"),
                 (f"INSERT INTO {table} VALUES (1, '{at(86400)}', 1)", "INSERT 0 1"),
                 (f"ALTER TABLE {table} RESET (max_ahead)", "ALTER TABLE"),
-                (f"UPDATE {table} SET kw = 9", "23514"),
-                (f"DELETE FROM {table} WHERE kw = 2", "DELETE 50")]:
+                (f"DELETE FROM {table} WHERE kw = 2", "DELETE 50"),
+                (f"UPDATE {table} SET kw = 9", "UPDATE 26")]:
             got = ask(connection, statement)
             assert (got.error or got.message) == answer, got.message

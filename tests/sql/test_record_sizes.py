@@ -8,9 +8,9 @@ import pytest
 
 from harness.cluster import Cluster, eventually
 from harness.known import known_issue, where_it_shows
+from harness.erasure import release_0_5_0, upgrade
 from harness.meters import Meters, at
 from harness.postgres import ask
-from harness.programs import PREVIOUS
 
 OPEN = ", allowed_lateness = 'forever'"
 MIB = 1 << 20
@@ -33,17 +33,12 @@ def test_no_statement_makes_a_record_of_over_a_mebibyte(shared_cluster: Cluster)
     assert shared_cluster[0].sql(f"SELECT meter, length(note), extra FROM {table}") == [(1, MIB, None)]
 
 
-def test_larger_records_of_the_previous_release_can_be_changed(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = make_cluster()
-    for node in cluster.nodes:
-        node.program = PREVIOUS
-    cluster.form()
+def test_larger_records_of_0_5_0_can_be_changed(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = release_0_5_0(make_cluster())
     table = Meters(cluster[0], OPEN, view=False).table
     cluster[0].sql(f"""INSERT INTO {table} SELECT meter, '{at(1)}', 1, repeat('x', size) || repeat('y', size)
                        FROM (VALUES (1, 1), (2, {MIB}), (3, {8 * MIB})) AS sizes(meter, size)""")
-    cluster[0].program = None
-    cluster[0].restart()
-    cluster.await_health()
+    upgrade(cluster)
     with cluster[0].connect() as client:
         assert ask(client, f"UPDATE {table} SET kw = 2").error == "54000"  # The last is too large to send.
         assert ask(client, f"UPDATE {table} SET kw = 3 WHERE kw = 1 AND meter < 3").message == "UPDATE 2"

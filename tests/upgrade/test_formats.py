@@ -219,7 +219,7 @@ def test_an_upgraded_cluster_applies_its_erasures_to_a_backup_of_0_4(tmp_path: P
     with closing(stored.cluster_in(tmp_path)) as cluster:
         stored.resume(cluster)
         eventually(lambda: cluster[0].sql("SELECT count(release) FROM millrace.nodes", **ADMIN) == [(3,)])
-        stored.run_as_admin(cluster, "upgrade", "--finalize")
+        stored.run_as_admin(cluster, "upgrade", "--finalize", "--yes")
         ask = partial(cluster[0].sql, **ADMIN)
         ask(f"CALL erase('readings', '{json.dumps([{'id': stored.LATE[0]}, {'id': stored.RECORDS[5][0]}])}')")
         stored.run_as_admin(cluster, "restore", tmp_path / "backup", "--table", "readings", "--as", "copy")

@@ -70,7 +70,7 @@ def test_every_answer_is_right_on_the_way_there_and_back_and_there_again(make_cl
             await_each_change()
             backups.append(backup.result())
         eventually(lambda: "no way back" in cluster.run("upgrade").stdout)
-        cluster.run("upgrade", "--finalize")
+        cluster.run("upgrade", "--finalize", "--yes")
         await_each_change()
         cluster.restart()
         await_each_change()

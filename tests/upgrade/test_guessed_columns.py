@@ -5,14 +5,14 @@ from collections.abc import Callable
 import pytest
 
 from harness.cluster import Cluster
-from harness.erasure import Customers, previous_release, record, upgrade
+from harness.erasure import Customers, record, release_0_5_0, upgrade
 
 
 @pytest.mark.parametrize("rest", [
     "NATURAL JOIN $t_aside", "WHERE EXISTS (SELECT 1 FROM $t_aside WHERE aside_cause = advice.aside_cause)",
     "WHERE aside_cause IN (SELECT aside_cause FROM $t_aside)"], ids=["natural", "exists", "in"])
 def test_a_view_keeps_its_answer_through_an_upgrade(make_cluster: Callable[..., Cluster], rest: str) -> None:
-    cluster = previous_release(make_cluster())
+    cluster = release_0_5_0(make_cluster())
     customers = Customers(cluster[0])
     customers.send([record(1, 0), record(2, 0) | {"kw": "much"}])
     customers.sql("CREATE TABLE advice (aside_cause text PRIMARY KEY, remedy text)")
@@ -26,7 +26,7 @@ def test_a_view_keeps_its_answer_through_an_upgrade(make_cluster: Callable[..., 
 
 
 def test_nested_views_are_not_too_complex_after_an_upgrade(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = previous_release(make_cluster())
+    cluster = release_0_5_0(make_cluster())
     customers = Customers(cluster[0])
     customers.send([record(1, 0)])
     customers.sql("CREATE VIEW sound_0 AS SELECT kw FROM $t")

@@ -2,16 +2,18 @@
 
 from collections.abc import Callable
 
+import pytest
+
 from harness.cluster import Cluster
-from harness.programs import PREVIOUS
+from harness.erasure import previous_release, release_0_5_0, upgrade
 
 
-def test_no_column_moves_in_a_view_of_the_systems_relations(make_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.parametrize("form", [release_0_5_0, previous_release])
+def test_no_column_moves_in_a_view_of_the_systems_relations(make_cluster: Callable[..., Cluster],
+                                                            form: Callable[[Cluster], Cluster]) -> None:
     """If one does, add the relation's old columns to src/query/bind/former_columns.cpp."""
-    cluster = make_cluster()
-    for node in cluster.nodes:
-        node.program = PREVIOUS
-    cluster.form()
+    cluster = form(make_cluster())
+    node = cluster[0]
     node.sql("CREATE TABLE t (ts timestamptz PRIMARY KEY) WITH (event_time = ts, partitions = 1)")
     relations = [name for (name,) in node.sql("""
         SELECT nspname || '.' || relname FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace
@@ -20,7 +22,5 @@ def test_no_column_moves_in_a_view_of_the_systems_relations(make_cluster: Callab
     for name in relations:
         node.sql(f"""CREATE VIEW "{name}" AS
                      SELECT r.*, 'last' AS mark FROM (SELECT 1) one LEFT JOIN {name} r ON false""")
-    for node in cluster.nodes:
-        node.program = None
-    cluster.restart()
+    upgrade(cluster)
     assert [name for name in relations if node.sql(f'SELECT mark::text FROM "{name}"') != [("last",)]] == []

@@ -4,9 +4,9 @@ from collections.abc import Callable
 
 import pytest
 
-from harness.cluster import PROGRAM, Cluster, Node, eventually
+from harness.cluster import Cluster, Node, eventually
+from harness.erasure import release_0_5_0, upgrade
 from harness.meters import at, next_with, subscribe
-from harness.programs import PREVIOUS
 
 WINDOWS = "TUMBLE(r, ts, '1 minute') r"
 PRICES = f"""CREATE MATERIALIZED VIEW prices AS SELECT window_end, r.id, max(price) AS n
@@ -75,30 +75,13 @@ def test_a_view_that_is_made_again_joins_the_rows_of_now(cluster: Cluster, kind:
 
 
 def test_an_upgrade_frees_the_views_that_a_drop_had_stopped(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = make_cluster()
-    for node in cluster.nodes:
-        node.program = PREVIOUS
-    cluster.form()
+    cluster = release_0_5_0(make_cluster())
     create(cluster[0], "small", TOTAL, USAGE, PRICES)
     close_minute(cluster[0], 0)
     eventually(lambda: finals_keep_up(cluster[0], 0))
     cluster[0].sql("DROP MATERIALIZED VIEW prices")
     close_minute(cluster[0], 1)
-    for node in cluster.nodes:
-        node.program = PROGRAM
-        node.restart()
-        cluster.await_health()
+    upgrade(cluster)
     close_minute(cluster[0], 2)
     eventually(lambda: finals_keep_up(cluster[0], 2), 20)
     assert final(cluster[0], "usage", 1) == [5] * 10
-
-    # Nodes that go back must make do with the new view's pane set.
-    cluster[0].sql("UPDATE tariff SET price = 2")
-    cluster[0].sql(PRICES)
-    eventually(lambda: finals_keep_up(cluster[0], 2))
-    for minute, node in enumerate(cluster.nodes, 3):
-        node.program = PREVIOUS
-        node.restart()
-        cluster.await_health()
-        close_minute(node, minute)
-        assert final(node, "prices", minute) == [2] * 10

@@ -14,8 +14,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, Node, eventually
-from harness.erasure import KEPT, Customers, previous_release, record, upgrade
-from harness.known import known_issue, where_it_shows
+from harness.erasure import KEPT, Customers, previous_release, record, release_0_5_0, upgrade
 from harness.meters import Meters, StrictMeters, at, reading, subscribe
 from harness.shims import form_with_shims, set_shims
 
@@ -250,15 +249,15 @@ def test_rows_set_aside_under_slow_clocks_stay_for_the_retention(
     assert readings.aside("ts") == aside
 
 
-@pytest.mark.parametrize("release", ["this", "finalized", "not finalized"])
+@pytest.mark.parametrize("release", ["this", "finalized", "not finalized", "0.5.0"])
 def test_saved_windows_that_a_loss_took_whole_fail(make_cluster: Callable[..., Cluster],
                                                    release: str) -> None:
-    """Unless it is this release that saves them, the previous one does."""
+    """Unless it is this release that saves them, an earlier one does."""
     cluster = make_cluster(6)
     if release == "this":
         cluster.form()
     else:
-        previous_release(cluster)
+        (release_0_5_0 if release == "0.5.0" else previous_release)(cluster)
     readings = Readings(cluster[0])
     readings.add_view("hourly", "", "1 hour", "5 years")
     readings.load(range(10), feed="north", progress=(FIRST + 10 * HOUR).isoformat())
@@ -268,12 +267,12 @@ def test_saved_windows_that_a_loss_took_whole_fail(make_cluster: Callable[..., C
     behind, *wiped = (node for node in cluster.nodes if (node.address,) in held)
     readings.node = next(node for node in cluster.nodes if (node.address,) not in held)
     behind.kill()
-    if release == "finalized":  # That needs all nodes.
+    if release in ("finalized", "0.5.0"):  # That needs all nodes.
         behind.change_machine()
     readings.load(range(10, 20), feed="north")
     readings.keep("2 days")
     eventually(lambda: readings.count() == 0)
-    if release == "finalized":
+    if release in ("finalized", "0.5.0"):
         upgrade(cluster)
         behind.return_to_old_machine()
     elif release == "not finalized":
@@ -297,8 +296,7 @@ def test_saved_windows_that_a_loss_took_whole_fail(make_cluster: Callable[..., C
     assert (total(0, 9), total(20, 30)) == ([(10,)], [(None,)])
 
 
-@pytest.mark.parametrize("is_finalized", [True, pytest.param(False, marks=known_issue(
-    "restores-9: until an upgrade is finalized, a restore shows lost windows as empty"))])
+@pytest.mark.parametrize("is_finalized", [True, False])
 def test_lost_windows_stay_lost_in_the_backup_of_a_lone_survivor(make_cluster: Callable[..., Cluster],
                                                                  tmp_path: Path, is_finalized: bool) -> None:
     cluster, other = make_cluster(4), make_cluster()
@@ -328,7 +326,7 @@ def test_lost_windows_stay_lost_in_the_backup_of_a_lone_survivor(make_cluster: C
     other.form()
     other.run("restore", tmp_path, "--table", readings.table)
     readings.node = other[0]
-    with where_it_shows(pytest.fail.Exception), pytest.raises(psycopg.errors.DataCorrupted):
+    with pytest.raises(psycopg.errors.DataCorrupted):
         readings.first_window("hourly")
 
 

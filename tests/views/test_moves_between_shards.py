@@ -7,9 +7,7 @@ from contextlib import suppress
 import psycopg
 
 from harness.cluster import Cluster
-from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, at, next_with, reading, subscribe
-from harness.programs import PREVIOUS
 
 METERS = 20
 
@@ -54,18 +52,3 @@ def test_a_final_of_two_shards_counts_a_moving_record_once(make_cluster: Callabl
     cluster = make_cluster(6)
     cluster.form()
     assert set(totals_of_finals(cluster)) == {METERS}
-
-
-@known_issue("regroup-2: until an upgrade is finalized, shards that differ are joined", repeats=False)
-def test_so_it_does_before_finalizing(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = make_cluster(6)
-    for node in cluster.nodes:
-        node.program = PREVIOUS
-    cluster.form()
-    for node in cluster.nodes[:2]:
-        node.program = None
-        node.restart()
-        cluster.await_health()
-    for total in totals_of_finals(cluster):
-        with where_it_shows():
-            assert total == METERS
