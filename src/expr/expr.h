@@ -100,7 +100,6 @@ struct Context {
   // Has kLocalTime built, and with a `table_zone` kUseOfZone too.
   bool may_be_stored = false;
   std::optional<std::string> table_zone;
-  bool is_zone_in_doubt = false;       // The client may have stated `zone`, or none.
   std::shared_ptr<bool> has_used_now;  // If there is one, now() and its kin set it.
 };
 

@@ -29,8 +29,7 @@ struct CopyOptions {
   std::optional<size_t> event_time;
   // The session's, or else the table's. Nothing if neither has one.
   std::optional<std::string> zone;
-  bool is_zone_in_doubt = false;  // It is the table's, but the client may have stated another.
-  bool is_wide = false;           // See Execution::take_turn().
+  bool is_wide = false;  // See Execution::take_turn().
 };
 
 // Destroying it cancels the statement. After an exception, or after destroying a task that it returned, only

@@ -275,6 +275,7 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
   environment.parameter_types.assign(prepared.parameter_types.begin(), prepared.parameter_types.end());
   if (sets.size() > 1) environment.parameter_sets = std::move(sets);
   const std::shared_ptr<Bound> bound = co_await bind(session, std::move(environment), prepared.statement);
+  session.has_bound = true;
   check_columns(prepared, bound->command.columns.value_or(Schema()));
   // No snapshot outlasts its statement, so one such statement is all that this level can promise.
   const bool reads_relations = !bound->binder.environment.relations_used.empty();
@@ -319,6 +320,7 @@ Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets s
 Task<ExecutionPtr> start(SessionState& session, Prepared prepared, ParameterSets sets) {
   Runtime& runtime = session.engine.runtime();
   session.note_statement();
+  session.has_bound = false;
   session.activity.start(prepared.statement, runtime.wall_time());
   runtime.metrics()["sql_statements_total"] += std::ssize(sets);
   return within(runtime, session.deadline(), run(session, std::move(prepared), std::move(sets)),
@@ -342,6 +344,8 @@ Session::Session(Service& service, std::string user) : Session(service, catalog:
 Session::~Session() { state_->engine.sessions.erase(pid()); }
 
 int32_t Session::pid() const { return state_->activity.pid; }
+
+bool Session::has_bound() const { return state_->has_bound; }
 
 void Session::set_cancel_key(uint32_t key) { state_->activity.cancel_key = key; }
 

@@ -74,6 +74,9 @@ class Session {
   // it.
   uint64_t commits() const;
 
+  // Whether the last statement got past binding. One that failed before that has had no effect at all.
+  bool has_bound() const;
+
   // Statements by name: the extended protocol's are also those of PREPARE, DEALLOCATE and DISCARD, but for
   // the unnamed one. Adding one throws if the name is taken, or there is no room.
   void keep_prepared(const std::string& name, Prepared prepared);

@@ -22,9 +22,9 @@ namespace {
 // The zone of a session that has stated none. Drivers know it for UTC, and a pooler can tell it from a stated
 // UTC.
 constexpr std::string_view kUnstatedZone = "Etc/Universal";
-// What SET TimeZone = 'UTC' is reported as, so that a pooler restores it beyond doubt.
+// What SET TimeZone = 'UTC' is reported as. A pooler restores the reported name on its other connections, and
+// a node that still runs 0.5.1 refuses local times after a pooler's plain UTC.
 constexpr std::string_view kStatedUtc = "Etc/UTC";
-constexpr std::string_view kZoneInDoubt = "in doubt";  // It is never shown, and cannot be set.
 
 // Gives the value as SHOW prints it, or nothing if it is not valid.
 using Check = std::optional<std::string> (*)(std::string_view value);
@@ -230,20 +230,11 @@ void Settings::reset(std::string_view name) { values_.erase(spelling(name)); }
 
 bool Settings::has(std::string_view name) const { return find_definition(name) != nullptr; }
 
-bool Settings::has_zone() const { return value_of("TimeZone") != kUnstatedZone && !is_zone_in_doubt(); }
-
-void Settings::take_utc_from_pooler() {
-  reset("TimeZone");
-  // Unless the pooler itself is configured to state it.
-  if (value_of("TimeZone") != "UTC") values_["TimeZone"] = kZoneInDoubt;
-}
-
-bool Settings::is_zone_in_doubt() const { return value_of("TimeZone") == kZoneInDoubt; }
+bool Settings::has_zone() const { return value_of("TimeZone") != kUnstatedZone; }
 
 std::string Settings::show(std::string_view name) const {
   std::string value = value_of(name);
-  const bool names_no_zone = value == kUnstatedZone || value == kZoneInDoubt;
-  return names_no_zone && spelling(name) == "TimeZone" ? "UTC" : std::move(value);
+  return value == kUnstatedZone && spelling(name) == "TimeZone" ? "UTC" : std::move(value);
 }
 
 std::string Settings::value_of(std::string_view name) const {
@@ -267,10 +258,7 @@ std::map<std::string, std::string> Settings::reported() const {
     if (definition.reported) settings.emplace(definition.name, value_of(definition.name));
   }
   std::string& time_zone = settings.at("TimeZone");
-  if (values_.contains("TimeZone")) {
-    if (time_zone == "UTC") time_zone = kStatedUtc;
-    if (time_zone == kZoneInDoubt) time_zone = "UTC";
-  }
+  if (values_.contains("TimeZone") && time_zone == "UTC") time_zone = kStatedUtc;
   return settings;
 }
 

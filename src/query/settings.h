@@ -5,7 +5,6 @@
 #include <optional>
 #include <string>
 
-#include "base/layout.h"
 #include "base/time.h"
 #include "format/options.h"
 
@@ -29,11 +28,6 @@ class Settings {
 
   // Whether the client has said what its zone is, even if that is UTC.
   bool has_zone() const;
-  // A pooler asks for UTC both for a client that has stated it, and for one that has stated no zone, if it
-  // learnt that default before the upgrade from 0.5.0. The zone is then in doubt: a local time is stored
-  // neither in UTC nor in its table's zone.
-  void take_utc_from_pooler();
-  bool is_zone_in_doubt() const;
   bool allows_incomplete() const { return show("millrace.allow_incomplete") == "on"; }
   bool expects_aside() const { return show("millrace.on_error") == "aside"; }
   bool resends() const { return show("millrace.resend") == "on"; }
@@ -46,6 +40,15 @@ class Settings {
 
   std::map<std::string, std::string> values_;
   std::map<std::string, std::string> defaults_;
+};
+
+// A call of set_config(). Without a value, it resets the setting.
+struct SettingChange {
+  void apply_to(Settings& settings) const { value ? settings.set(name, *value) : settings.reset(name); }
+
+  std::string name;
+  std::optional<std::string> value;
+  bool is_local = false;  // It lasts only until the transaction ends.
 };
 
 // These take the values that SHOW gives. The order is "MDY", "DMY" or "YMD".

@@ -128,6 +128,19 @@ class TupleReader {
   std::string string_;
 };
 
+// Null if the COPY is refused as it is parsed or bound. Any later error, such as that of a cursor which had
+// to be read first, is the INSERT's own: a second try would not meet it again. So is a timeout.
+Task<std::unique_ptr<query::Execution>> try_copy(query::Session& session, std::string target) {
+  std::optional<query::Statement> copy;
+  try {
+    copy = query::Statement::parse(fmt::format("COPY {} FROM STDIN", target)).at(0);
+    co_return co_await session.execute(*copy);
+  } catch (const Error& error) {
+    if (copy && (session.has_bound() || error.is(sqlstate::kCancelled))) throw;
+  }
+  co_return nullptr;
+}
+
 }  // namespace
 
 Task<std::unique_ptr<query::Execution>> try_plain_insert(Runtime& runtime, query::Session& session,
@@ -140,10 +153,10 @@ Task<std::unique_ptr<query::Execution>> try_plain_insert(Runtime& runtime, query
     co_return nullptr;
   }
 
-  std::unique_ptr<query::Execution> copy;
+  const std::unique_ptr<query::Execution> copy = co_await try_copy(session, std::move(target));
+  if (!copy) co_return nullptr;
   Batch rows;
   try {
-    copy = co_await session.execute(query::Statement::parse(fmt::format("COPY {} FROM STDIN", target)).at(0));
     const query::CopyOptions& given = copy->copy_options();
     rows = co_await offload(
         runtime, Priority::kIntake,

@@ -43,14 +43,13 @@ def test_a_write_is_not_made_if_a_cursor_cannot_keep_its_rows(meters: Meters) ->
         assert session.execute(f"DELETE FROM {meters.table}").rowcount == 3
 
 
-@known_issue("cursors-3: a long INSERT of literals is tried again after its cursor has failed")
 def test_nor_is_a_long_insert_of_literals(meters: Meters) -> None:
     rows = ", ".join(f"({meter}, '{at(0)}', 1)" for meter in range(10, 200))
     with meters.node.connect() as session:
         session.execute(f"DECLARE c CURSOR WITH HOLD FOR SELECT 1 / (meter - 2) FROM {meters.table}")
         error = ask(session, f"INSERT INTO {meters.table} (meter, ts, kw) VALUES {rows}").error
-    with where_it_shows():
-        assert error == "22012"
+    assert error == "22012"
+    assert meters.node.sql(f"SELECT count(*) FROM {meters.table}") == [(3,)]
 
 
 @known_issue("cursors-1: an open cursor gives the rows that it had read before their erasure")

@@ -181,9 +181,7 @@ class Cells {
   void add_strings(size_t column, const KnownStrings& known);
   void convert_cell(size_t row, size_t column);
   std::string written_out(std::string_view cell, size_t row, size_t column);
-  bool lacks_zone(size_t column) const {
-    return options_.is_zone_in_doubt || (options_.lacks_zone && column == options_.event_time);
-  }
+  bool lacks_zone(size_t column) const { return options_.lacks_zone && column == options_.event_time; }
   void parse(std::string_view cell, size_t row, size_t column);
   uint64_t series_of(size_t row) const;
   bool may_hide_records(size_t row, const Fault& fault) const;

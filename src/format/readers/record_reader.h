@@ -50,8 +50,7 @@ struct ReadOptions {
   // Whether nobody has said what `values.zone` is. An event time that needs it then stops the reading with
   // MissingZone, even if invalid records are kept: the rest would go the same way.
   bool lacks_zone = false;
-  bool is_zone_in_doubt = false;  // Likewise, but for the times of every column.
-  Conventions conventions;        // Not for the COPY syntaxes.
+  Conventions conventions;  // Not for the COPY syntaxes.
   // Whether reading goes on after an invalid record.
   bool keep_invalid = false;
   // Whether the input would also end if its writer were killed, so that only a line end shows a row to be

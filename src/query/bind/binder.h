@@ -83,6 +83,10 @@ struct Binder {
   bool hides_rows = false;  // It reads a view over something that the user may not read.
   // Otherwise the statement may run by this node's copy while the catalog is out of reach.
   bool needs_confirmed_catalog = false;
+  // The calls that are whole columns of a SELECT statement. Only these may be calls of set_config, since it
+  // is plain when they run.
+  std::set<const PgQuery__FuncCall*> outermost_calls;
+  std::vector<SettingChange> setting_changes;  // What those calls will do, in order.
 };
 
 // What a column's declared type says of its values' size. Its Type cannot: a computed numeric has a precision

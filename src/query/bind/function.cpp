@@ -32,6 +32,27 @@ Expr current_setting(Binder& binder, Nodes args) {
   return expr::text(settings.show(*name->value));
 }
 
+// set_config(name, value, is_local). Expressions have no effects, so the change is noted for the statement to
+// make, and the call stands for the value that the setting will have.
+Expr set_config(Level& level, const PgQuery__FuncCall& call, Clause clause) {
+  Binder& binder = level.binder;
+  const Nodes args = MILLRACE_LIST(call, args);
+  if (args.size() != 3)
+    throw Error(code::kUndefinedFunction, "set_config takes a name, a value and whether the change is local");
+  refuse_if(!binder.outermost_calls.contains(&call), "set_config other than as a whole column of a SELECT");
+  const size_t mentions = level.mentions;
+  bind_exprs(level, args, clause);
+  refuse_if(level.mentions != mentions, "set_config of a column");
+  const std::optional<Expr> name = binder.constant(*args[0], expr::kText, "set_config");
+  const std::optional<Expr> value = binder.constant(*args[1], expr::kText, "set_config");
+  const std::optional<Expr> is_local = binder.constant(*args[2], expr::kBoolean, "set_config");
+  if (!name || !value || !is_local) return expr::null(expr::kText);  // It is only being described.
+  if (name->is_null()) throw Error(code::kNullNotAllowed, "SET requires parameter name");
+  binder.setting_changes.push_back({*name->value, value->value, *is_local == expr::boolean(true)});
+  binder.setting_changes.back().apply_to(binder.environment.settings);
+  return expr::text(binder.environment.settings.show(*name->value));
+}
+
 size_t outer_mentions(const Level& level) {
   return level.outer ? level.outer->mentions + outer_mentions(*level.outer) : 0;
 }
@@ -126,6 +147,7 @@ Expr bind_function(Level& level, const PgQuery__FuncCall& call, Clause clause) {
   if (name == "generate_series") return bind_series_as_value(level, args, clause);
   if (name == "current_setting" && !args.empty() && level.context().now)
     return current_setting(level.binder, args);
+  if (name == "set_config") return set_config(level, call, clause);
   if (args.empty()) return bind_keyword_function(level, name);
   return level.call(name, bind_exprs(level, args, clause));
 }

@@ -116,7 +116,8 @@ struct Session::State {
   std::map<std::string, std::shared_ptr<Cursor>> cursors;
   Portals* portals = nullptr;
   uint64_t cursors_declared = 0;
-  uint64_t commits = 0;  // See Session::commits().
+  bool has_bound = false;  // See Session::has_bound().
+  uint64_t commits = 0;    // See Session::commits().
   RecordEffects effects;
   // Of the tables that the transaction has written to. See hold_watermark().
   std::map<partition::TableId, feed::Transaction> holds;
@@ -153,6 +154,8 @@ Command bind_command(Binder& binder, const Statement& statement);
 // The same, for each kind of statement.
 Command select_command(Binder& binder, const Node& select);
 std::optional<Command> interrupt_command(Binder& binder, const Node& select);
+// For a SELECT that has been bound, and calls set_config.
+Command set_config_command(Binder& binder, Query query);
 Command explain_command(Binder& binder, const PgQuery__ExplainStmt& explain);
 Command declare_command(Binder& binder, const Statement& statement);
 Command copy_command(Binder& binder, const PgQuery__CopyStmt& copy);

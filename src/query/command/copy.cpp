@@ -144,7 +144,6 @@ Task<ExecutionPtr> copy_in(SessionState& session, Target target, std::vector<uin
     options.zone = session.settings.show("TimeZone");
   } else if (target.stream) {
     options.zone = target.stream->options.zone;
-    options.is_zone_in_doubt = session.settings.is_zone_in_doubt() && options.zone.value_or("UTC") != "UTC";
   }
   std::unique_ptr<Writer> writer = co_await open_writer(session, target);
   co_return std::make_unique<CopyIn>(session, std::move(writer), target, std::move(listed),

@@ -2,7 +2,6 @@
 // run with the argument in place of the call, and the sessions are then stopped together.
 #include "column/builder.h"
 #include "query/command/rowset.h"
-#include "query/exec/streams/sources.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -57,10 +56,7 @@ Task<ExecutionPtr> run(SessionState& session, Plan plan, PlanTraits traits, Sche
     given.is_null(row) ? outcomes.add_null()
                        : outcomes.add<uint8_t>(found.contains(given.as<int32_t>()[row]));
   rows.columns[place] = outcomes.view();
-
-  Query query{Plan(Opaque{"", [rows](Run&) { return open_rows(rows); }}, columns)};
-  for (const Field& column : columns) query.names.push_back(column.name);
-  co_return give_rows(session, std::move(query), {}, "SELECT");
+  co_return give_known_rows(session, columns, rows);
 }
 
 }  // namespace

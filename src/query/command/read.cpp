@@ -162,7 +162,12 @@ std::optional<Schema> fetched_columns(const SessionState& session, const PgQuery
 
 Command select_command(Binder& binder, const Node& select) {
   if (std::optional<Command> interrupt = interrupt_command(binder, select)) return std::move(*interrupt);
+  for (const Node* target : MILLRACE_LIST(*select.select_stmt, target_list)) {
+    const Node* value = target->res_target->val;
+    if (is(value, PG_QUERY__NODE__NODE_FUNC_CALL)) binder.outermost_calls.insert(value->func_call);
+  }
   Query query = bind_query(binder, select);
+  if (!binder.setting_changes.empty()) return set_config_command(binder, std::move(query));
   return rows_command(std::move(query), PlanTraits(binder), "SELECT");
 }
 

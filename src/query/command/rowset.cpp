@@ -284,6 +284,12 @@ ExecutionPtr give_rows(SessionState& session, Query query, PlanTraits traits, st
   return std::make_unique<QueryExecution>(session, std::move(query), traits, std::move(tag), std::move(copy));
 }
 
+ExecutionPtr give_known_rows(SessionState& session, const Schema& columns, const Batch& rows) {
+  Query query{Plan(Opaque{"", [rows](Run&) { return open_rows(rows); }}, columns)};
+  for (const Field& column : columns) query.names.push_back(column.name);
+  return give_rows(session, std::move(query), {}, "SELECT");
+}
+
 Query text_table(std::vector<std::string> names, const std::vector<std::vector<std::string>>& rows) {
   Values values;
   for (const std::vector<std::string>& row : rows) {

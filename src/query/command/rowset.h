@@ -83,6 +83,8 @@ struct Cursor {
 // Gives a query's rows. The tag gets their count, unless it is SHOW's or EXPLAIN's.
 ExecutionPtr give_rows(SessionState& session, Query query, PlanTraits traits, std::string tag,
                        std::optional<CopyOptions> copy = {});
+// The result of a SELECT that has already run.
+ExecutionPtr give_known_rows(SessionState& session, const Schema& columns, const Batch& rows);
 
 // A query over rows of text that are at hand.
 Query text_table(std::vector<std::string> names, const std::vector<std::vector<std::string>>& rows);

@@ -1,4 +1,5 @@
-// SET, and forgetting prepared statements and cursors.
+// SET and set_config, and forgetting prepared statements and cursors.
+#include <absl/strings/match.h>
 #include <fmt/ranges.h>
 
 #include "query/command/rowset.h"
@@ -24,15 +25,7 @@ void forget_named_statements(SessionState& session) {
   session.prepared.erase(session.prepared.upper_bound(""), session.prepared.end());
 }
 
-// In PgBouncer's very words, each of whose statements has a semicolon.
-bool is_poolers_utc(const Statement& statement) {
-  return statement.text() == "SET TimeZone='UTC'" && statement.source().starts_with("SET ") &&
-         statement.source().ends_with("';");
-}
-
-void apply(Settings& settings, const Statement& statement) {
-  if (is_poolers_utc(statement)) return settings.take_utc_from_pooler();
-  const PgQuery__VariableSetStmt& set = *statement.tree().variable_set_stmt;
+void apply(Settings& settings, const PgQuery__VariableSetStmt& set) {
   const std::string_view name = set.name;
   switch (set.kind) {
     case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE:
@@ -54,22 +47,29 @@ void apply(Settings& settings, const Statement& statement) {
   }
 }
 
-std::string run_set(SessionState& session, const Statement& statement) {
-  const PgQuery__VariableSetStmt& set = *statement.tree().variable_set_stmt;
-  const bool local = set.is_local || std::string_view(set.name).starts_with("TRANSACTION") ||
-                     std::string_view(set.name).starts_with("transaction_");
-  if (session.in_transaction()) {
-    SessionState::SettingsAfter& after = session.save_settings();
-    Settings wanted = session.settings;
-    apply(wanted, statement);
-    if (set.kind != PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL) session.check_characteristics(wanted);
-    session.settings = std::move(wanted);
-    if (!local) apply(after.commit, statement);
-  } else if (local) {
-    session.warn(Error(code::kNoTransaction, "this SET only has an effect in a transaction block"));
-  } else {
-    apply(session.settings, statement);
+// A local change has no effect outside a transaction.
+void change_settings(SessionState& session, bool is_local, const std::function<void(Settings&)>& change) {
+  if (!session.in_transaction()) {
+    if (!is_local) change(session.settings);
+    return;
   }
+  SessionState::SettingsAfter& after = session.save_settings();
+  Settings wanted = session.settings;
+  change(wanted);
+  session.check_characteristics(wanted);
+  session.settings = std::move(wanted);
+  if (!is_local) change(after.commit);
+}
+
+bool is_of_one_transaction(std::string_view name) {
+  return absl::StartsWithIgnoreCase({name.data(), name.size()}, "transaction");
+}
+
+std::string run_set(SessionState& session, const PgQuery__VariableSetStmt& set) {
+  const bool is_local = set.is_local || is_of_one_transaction(set.name);
+  if (is_local && !session.in_transaction())
+    session.warn(Error(code::kNoTransaction, "this SET only has an effect in a transaction block"));
+  change_settings(session, is_local, [&](Settings& settings) { apply(settings, set); });
   const bool resets = set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET ||
                       set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL;
   return resets ? "RESET" : "SET";
@@ -108,6 +108,20 @@ std::string run_discard(SessionState& session, const PgQuery__DiscardStmt& disca
   return "DISCARD ALL";
 }
 
+// As in PostgreSQL, a query that gives no row changes nothing.
+Task<ExecutionPtr> run_set_config(SessionState& session, Query query, PlanTraits traits,
+                                  std::vector<SettingChange> changes) {
+  const Schema columns = query.columns();
+  Rowset result(session, std::move(query.plan), std::move(traits));
+  const Batch rows = co_await result.all();
+  if (rows.rows == 0) changes.clear();
+  for (const SettingChange& change : changes) {
+    change_settings(session, change.is_local || is_of_one_transaction(change.name),
+                    [&](Settings& settings) { change.apply_to(settings); });
+  }
+  co_return give_known_rows(session, columns, rows);
+}
+
 template <class Run>
 Command tagged(Run run) {
   return {{}, [run](SessionState& session) { return at_once(completed(run(session))); }};
@@ -124,6 +138,15 @@ void set_characteristics(Settings& settings, Nodes definitions, std::string_view
   }
 }
 
+Command set_config_command(Binder& binder, Query query) {
+  refuse_if(binder.subscribes, "set_config beside subscribe()");
+  Schema columns = query.columns();
+  return {std::move(columns), [query = std::move(query), traits = PlanTraits(binder),
+                               changes = binder.setting_changes](SessionState& session) mutable {
+            return run_set_config(session, std::move(query), traits, std::move(changes));
+          }};
+}
+
 std::optional<Command> session_command(const SessionState& session, const Statement& statement) {
   const Node& node = statement.tree();
   switch (node.node_case) {
@@ -132,7 +155,7 @@ std::optional<Command> session_command(const SessionState& session, const Statem
     case PG_QUERY__NODE__NODE_FETCH_STMT:
       return fetch_command(session, *node.fetch_stmt);
     case PG_QUERY__NODE__NODE_VARIABLE_SET_STMT:
-      return tagged([statement](SessionState& state) { return run_set(state, statement); });
+      return tagged([&](SessionState& state) { return run_set(state, *node.variable_set_stmt); });
     case PG_QUERY__NODE__NODE_TRANSACTION_STMT:
       return transaction_command(*node.transaction_stmt);
     case PG_QUERY__NODE__NODE_DEALLOCATE_STMT:

@@ -256,17 +256,7 @@ void Session::group_statements() {
 }
 
 Error Session::as_told(const Error& error, bool can_roll_back) const {
-  const bool may_be_of_doubt = error.is("22007") && state_->settings.is_zone_in_doubt();
-  const Error explained =
-      may_be_of_doubt
-          ? Error(
-                error.code(),
-                "{}. This session's zone is in doubt: PgBouncer sends SET TimeZone='UTC'; also for clients "
-                "that state none, until it is restarted after the upgrade from 0.5.0. To state UTC, name it "
-                "Etc/UTC",
-                error.message())
-          : error;
-  return state_->effects.as_told(explained, can_roll_back && state_->block);
+  return state_->effects.as_told(error, can_roll_back && state_->block);
 }
 
 void Session::group_statements_of_text() {

@@ -33,7 +33,7 @@ std::optional<Batch> parameters_as_rows(const Environment& environment, const Pg
                                         const Target& target) {
   const Schema& table = target.columns();
   const auto& sets = environment.parameter_sets;
-  if (sets.empty() || !insert.select_stmt || environment.context.is_zone_in_doubt) return std::nullopt;
+  if (sets.empty() || !insert.select_stmt) return std::nullopt;
   const Nodes lists = MILLRACE_LIST(*insert.select_stmt->select_stmt, values_lists);
   if (lists.size() != 1) return std::nullopt;
   const Nodes values = MILLRACE_LIST(*lists[0]->list, items);
@@ -92,7 +92,6 @@ void prepare_to_place_times(const partition::TableDef& table, Environment& envir
   const std::optional<std::string> stated =
       environment.settings.has_zone() ? context.zone : table.options.zone;
   context.may_be_stored = true;
-  context.is_zone_in_doubt = environment.settings.is_zone_in_doubt();
   if (stated != context.zone) context.table_zone = stated;
   // Another zone does not reach into a plain view, which keeps its creator's: by default, UTC.
   context.lacks_zone = stated != "UTC";
@@ -282,12 +281,8 @@ partition::TablePtr bind_called_table(Binder& binder, const Expr& name, Right ri
   if (!name.is_null()) {
     table = stream_table(*binder.environment.catalog, *name.value);
     binder.environment.require(right, table->id, table->name);
-    const std::string zone = table->options.zone.value_or("UTC");
-    if (binder.environment.settings.is_zone_in_doubt() && zone != "UTC") {
-      prepare_to_place_times(*table, binder.environment);  // The two readings must agree.
-    } else if (!binder.environment.settings.has_zone()) {
-      binder.environment.context.zone = zone;
-    }
+    if (!binder.environment.settings.has_zone())
+      binder.environment.context.zone = table->options.zone.value_or("UTC");
   }
   place_local_parameters(binder.environment);
   return table;

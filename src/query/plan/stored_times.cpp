@@ -74,7 +74,6 @@ Expr as_only_used(const Expr& value, const expr::Context& context) {
 }
 
 Expr as_stored(const Expr& value, const expr::Context& context) {
-  if (context.table_zone && context.is_zone_in_doubt) return as_only_used(value, context);
   const Expr with_conditions = expr::rewrite(value, [&](const Expr& node) {
     return node.type == expr::kBoolean ? std::optional(as_only_used(node, context)) : std::nullopt;
   });
@@ -109,7 +108,7 @@ void place_series(Series& series, const expr::Context& context) {
 
 void place_stored_times(Plan& plan, uint32_t event_time, const expr::Context& context) {
   // It picks no rows, so no other statement can disagree with it.
-  if (context.table_zone && !context.is_zone_in_doubt && only_lists_values(plan)) {
+  if (context.table_zone && only_lists_values(plan)) {
     return for_each_expr(plan, [](Expr& value) {
       if (is_undecided(value)) try_constants(value = with_reading(value, 1));
     });

@@ -107,7 +107,6 @@ Task<> Runner::receive_rows(Execution& copy) {
        .event_time = given.event_time,
        .values = query::format_options(given.zone.value_or("UTC"), session_.show("DateStyle")),
        .lacks_zone = !given.zone,
-       .is_zone_in_doubt = given.is_zone_in_doubt,
        .keep_invalid = session_.sets_invalid_aside(),
        .make_spool_file = spool_files_of(queries_)},
       [&](size_t wanted_bytes) { return gather_copy_data(wanted_bytes, done); },

@@ -1,0 +1,41 @@
+"""Django connects with its default settings, and reads and writes a stream table through a model."""
+
+from datetime import datetime, timezone
+
+import django
+from django.conf import settings
+from django.db import connection, models
+
+from harness.cluster import Cluster
+from harness.meters import Meters
+
+NOON = datetime(2025, 7, 1, 12, tzinfo=timezone.utc)
+
+
+def test_a_model_reads_and_writes_records(shared_cluster: Cluster) -> None:
+    node = shared_cluster[0]
+    table = Meters(node, ", zone = 'Europe/Berlin', allowed_lateness = 'forever'", view=False).table
+    host, port = node.sql_address.split(":")
+    settings.configure(USE_TZ=True, DATABASES={"default": {
+        "ENGINE": "django.db.backends.postgresql", "NAME": "millrace", "USER": "millrace", "HOST": host,
+        "PORT": port}})
+    django.setup()
+
+    class Reading(models.Model):  # type: ignore[misc]
+        meter = models.BigIntegerField(primary_key=True)
+        ts = models.DateTimeField()
+        kw = models.IntegerField()
+
+        class Meta:
+            app_label, db_table, managed = "grid", table, False
+
+    try:
+        Reading.objects.bulk_create([Reading(meter, NOON, 10 * meter) for meter in (1, 2, 3)])
+        assert Reading.objects.filter(meter=3).update(kw=models.F("kw") + 1) == 1
+        assert Reading.objects.filter(ts__gte=NOON).aggregate(kw=models.Sum("kw")) == {"kw": 61}
+        assert [each.ts for each in Reading.objects.order_by("meter").iterator()] == [NOON] * 3
+        with connection.cursor() as cursor:
+            cursor.execute("SELECT set_config('TimeZone', %s, false)", ["UTC"])  # As Django 4.2 and later do.
+            assert cursor.fetchall() == [("UTC",)]
+    finally:
+        connection.close()
