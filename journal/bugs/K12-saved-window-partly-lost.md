@@ -1,5 +1,7 @@
 # A saved window that lost part of its rows fails
 
+This is [outside the fault model](../outside-the-fault-model.md), and the promises say so. Its test, if any, asserts that behaviour.
+
 - **Found by** the project's own list of known issues.
 - **How it showed.** After an accepted loss it gives XX001, and cannot be restated.
 - **Cause.** Its records have expired, and every copy of some of its pages was given up.

@@ -1,5 +1,7 @@
 # A machine that is rolled back with its memory passes for current
 
+This is [outside the fault model](../outside-the-fault-model.md), and the promises say so. Its test, if any, asserts that behaviour.
+
 - **Found by** a model's review of the limits that the manual stated.
 - **How it showed.** A node is given back an earlier disk and the witness of that time. It votes with a replica that missed a saved record, while the third is down,
   and the record is gone.

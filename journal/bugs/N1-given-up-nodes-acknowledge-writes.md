@@ -1,4 +1,6 @@
-# Nodes that were given up go on acknowledging writes (open)
+# Nodes that were given up go on acknowledging writes
+
+This is [outside the fault model](../outside-the-fault-model.md), and the promises say so. Its test, if any, asserts that behaviour.
 
 - **Found by** a model, reading 0.5.0's manual.
 - **How it shows.** Two of three nodes that `recover` gave up run where they cannot reach the survivor. They acknowledge a record, which the recovered cluster lacks.

@@ -1,5 +1,7 @@
 # A backup of 0.4.0 brought erased keys back
 
+This is [outside the fault model](../outside-the-fault-model.md), and the promises say so. Its test, if any, asserts that behaviour.
+
 - **Found by** a model, reading 0.5.0.
 - **How it showed.** It was a known limit.
 - **Cause.** Such a backup stands alone, so nothing told its restore of erasures.

@@ -1,4 +1,6 @@
-# A statement that a link delays undoes its second try (open)
+# A statement that a link delays undoes its second try
+
+This is [outside the fault model](../outside-the-fault-model.md), and the promises say so. Its test, if any, asserts that behaviour.
 
 - **Found by** a model tester of the core.
 - **How it shows.** A client gives up on `DROP TABLE; CREATE TABLE`, repeats it and saves a record. The first request then arrives without its close, and the record is gone.

@@ -1,5 +1,7 @@
 # A group that old disks resumed counted no loss
 
+This is [outside the fault model](../outside-the-fault-model.md), and the promises say so. Its test, if any, asserts that behaviour.
+
 - **Found by** a model tester of the fix for [tools-28](tools-28-empty-nodes-resume-unannounced.md).
 - **How it showed.** Beside a replica that lagged, one node came back empty and one from a snapshot, before `recover` was run. The table had 117 of 300 records, and
   views kept the rest. In the catalog's group, the nodes kept two catalogs.

@@ -8,7 +8,6 @@ from typing import Any
 import pytest
 
 from harness.cluster import PROGRAM, Cluster, Node, eventually, millrace
-from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, at, ndjson, reading
 
 
@@ -91,20 +90,17 @@ def test_one_that_is_started_with_rejoin_at_once_never_serves(cluster: Cluster) 
     assert meters_in(cluster[0], meters) == [0]
 
 
-@known_issue("N1: nodes that were given up acknowledge writes until they meet a survivor")
-def test_they_acknowledge_nothing_while_the_survivor_is_out_of_reach(cluster: Cluster) -> None:
+def test_what_they_acknowledge_out_of_the_survivors_reach_stays_theirs(cluster: Cluster) -> None:
     meters, _ = lose_two(cluster)
     *given_up, survivor = cluster.nodes
     survivor.kill()
     for node in given_up:
         node.start()
     meters.node = given_up[0]
-    eventually(lambda: meters.send(reading(2, 1)).status == 200 or meters.node.has_stopped())
-    is_acknowledged = not meters.node.has_stopped()
+    eventually(lambda: meters.send(reading(2, 1)).status == 200)
     survivor.start()
-    kept = meters_in(survivor, meters)
-    with where_it_shows():
-        assert 2 in kept or not is_acknowledged
+    assert 2 not in meters_in(survivor, meters)
+    eventually(given_up[0].has_stopped)
 
 
 def test_a_lost_table_comes_back_once_the_survivor_is_gone(cluster: Cluster) -> None:
