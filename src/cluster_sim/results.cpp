@@ -71,9 +71,8 @@ class Reckoning {
     // A window without records that `before` cuts had no row of the key, and it gets none.
     if (rollup_ == &view_ && view_.total_divisor > 1 && erasure.before < sighting_.end)
       return counts_for_record(erasure, time);
-    if (!view_.joins_groups) return counts(erasure);
-    // A total on top of a roll-up by the key stays only if it is saved, and all its records have expired.
-    return std::max(counts_for_record(erasure, time), std::min(counts(erasure), Counts::kPerhaps));
+    // A roll-up by the key loses the key's rows, and every view on it equals its query over that.
+    return counts(erasure);
   }
 
   static Choice values_of(const Ledger& ledger, const Key& key, const Ledger::History& history, auto counts) {

@@ -4,15 +4,17 @@
 
 #include <list>
 
+#include "base/finalized.h"
 #include "catalog/model/rollups.h"
+#include "catalog/model/stacked_views.h"
 #include "format/print.h"
 #include "lsm/rows/keys.h"
 #include "partition/clock/client.h"
 #include "partition/clock/retention_hold.h"
+#include "window/definition/erasures.h"
 #include "window/definition/marks.h"
 #include "window/definition/stacking.h"
 #include "window/export/compaction.h"
-#include "window/export/settling.h"
 
 namespace millrace::erasure {
 namespace {
@@ -22,7 +24,6 @@ using partition::TableDef;
 using Erase = ErasureCommand::Erase;
 
 constexpr size_t kChunkBytesMax = 1 << 20;
-constexpr Duration kPatience = 6s;
 
 // Sorted, so that each of a partition's searches is for keys that lie together.
 Batch distinct(const Batch& keys) {
@@ -84,7 +85,7 @@ class Erasure {
     const std::vector<Rollup> rollups = rollups_of(*state_, table_->id);
     if (!rollups.empty()) judge_by(co_await hold(table_->id));
     for (const Rollup& rollup : rollups) co_await check_cut(rollup);
-    co_await settle_totals();
+    for (const Rollup& rollup : rollups) co_await judge_total(rollup);
 
     if (rollups.empty() && table_->options.retention && is_published()) co_await hold(table_->id);
     const Found records = co_await send_keys<Erase>(context_, *table_, erase_);
@@ -99,6 +100,11 @@ class Erasure {
     const bool was_held = co_await release();
     if (!was_held && !rollups_of(*state_, table_->id).empty()) co_await judge_again();
     warn_of_frozen(records.earliest);
+    if (!lowered_.empty()) {
+      warnings_.push_back(
+          fmt::format("totals whose records have expired lose the erased keys' shares, in: {}",
+                      fmt::join(lowered_, ", ")));
+    }
     if (!unchanged_.empty()) {
       warnings_.push_back(fmt::format("saved windows whose records have expired stay as they are, in: {}",
                                       fmt::join(unchanged_, ", ")));
@@ -117,14 +123,41 @@ class Erasure {
     return holds_.emplace_back(router_, table, "an erasure").take();
   }
 
-  Task<> settle_totals() {
-    const window::Settling settling =
-        co_await window::settle_empty_totals(router_, *state_, table_->id, marks_, kPatience);
-    if (settling.behind.empty()) co_return;
-    throw Error(sqlstate::kUnavailable,
-                R"(view "{}" has yet to save totals whose records have expired, so nothing was erased; )"
-                "if it cannot run, give the nodes more memory or drop it",
-                settling.behind.front());
+  // A total follows its source for as long as that has the windows, whether or not the records have expired.
+  Task<> judge_total(const Rollup& rollup) {
+    const auto& [view, saved_in] = rollup;
+    const Timestamp expired_before = std::min(restated_from_, erase_.before);
+    if (expired_before <= window::kUsableTime.begin || !window::is_total(*state_, *view)) co_return;
+    Timestamp& from = lowered_from_[view->id] = co_await hold_input(*view);
+    for (const catalog::Views::Ptr& source : catalog::views_under(*state_, *view)) {
+      if (window::is_total(*state_, *source)) from = std::max(from, co_await hold_input(*source));
+    }
+    if (from > window::kUsableTime.begin)
+      from = window::Windows(window::window_of(view->plan)).first_starting_from(from).begin;
+    if (from >= expired_before) co_return;
+    refuse_until_finalized(fmt::format(R"(an erasure that lowers the saved totals of "{}")", view->name));
+    for (const catalog::Views::Ptr& source : catalog::views_under(*state_, *view)) {
+      if (co_await end_of_saved_rows(*source) > from + 1us) lowered_.insert(view->name);
+    }
+  }
+
+  // Just past the last of the view's saved windows in which the keys have rows whose records have expired.
+  Task<Timestamp> end_of_saved_rows(const catalog::ViewDef& view) {
+    if (const auto known = ends_of_saved_rows_.find(view.id); known != ends_of_saved_rows_.end())
+      co_return known->second;
+    const partition::TablePtr saved_in = catalog::saved_windows_of(*state_, view.id);
+    const std::optional<Rows> columns = window::saved_columns_of_hash_key(*state_, view);
+    if (!saved_in || !columns) co_return kBeginningOfTime;
+    const Timestamp end = end_of_blanked(view);
+    const Found found = co_await send_keys<ErasureCommand::Find>(context_, *saved_in, of_saved(*columns, end),
+                                                                 TimeRange{.end = end});
+    co_return ends_of_saved_rows_[view.id] = found.before;
+  }
+
+  // The keys' rows are blanked in the saved windows that end before this.
+  Timestamp end_of_blanked(const catalog::ViewDef& view) const {
+    const window::Windows windows(window::window_of(view.plan));
+    return std::min(erase_.before + 1us, window::first_whole_end(windows, restated_from_));
   }
 
   // Whether retention has stood still.
@@ -262,13 +295,13 @@ class Erasure {
       is_cutting_ |= !window::is_empty(cut_ends(*view, restated_from_));
       if (saved_in->rollup->had_pages)
         co_await window::await_rewriting(router_, context_.catalog, saved_in->id, {});
-      const Timestamp ends_before =
-          std::min(erase_.before + 1us, window::first_whole_end(windows, restated_from_));
-      co_await send_keys<Erase>(context_, *saved_in, of_saved(*columns, ends_before));
+      co_await send_keys<Erase>(context_, *saved_in, of_saved(*columns, end_of_blanked(*view)));
     }
     const Timestamp end = co_await window::first_saved_end(router_, saved_in->id);
     const Timestamp start = end == kEndOfTime ? end : windows.last_ending_by(end).begin;
-    if (!columns && start < std::min(restated_from_, erase_.before)) unchanged_.insert(view->name);
+    const Timestamp lowered_from = lowered_from_.contains(view->id) ? lowered_from_[view->id] : kEndOfTime;
+    if (!columns && start < std::min({restated_from_, erase_.before, lowered_from}))
+      unchanged_.insert(view->name);
     co_return columns ? start : kEndOfTime;
   }
 
@@ -296,6 +329,9 @@ class Erasure {
   bool is_cutting_ = false;                     // One of those, in a roll-up by the key.
   // The roll-ups that need their sources' saved windows for that, each after those sources.
   std::vector<partition::TableId> recomputed_;
+  std::map<uint32_t, Timestamp> lowered_from_;  // By the id of a total: its earlier windows stay as they are.
+  std::map<uint32_t, Timestamp> ends_of_saved_rows_;  // By view.
+  std::set<std::string> lowered_;
   std::set<std::string> unchanged_;
   std::vector<std::string> warnings_;
 };

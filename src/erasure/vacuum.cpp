@@ -2,9 +2,7 @@
 
 #include "erasure/protocol.h"
 #include "partition/clock/client.h"
-#include "partition/clock/retention_hold.h"
 #include "window/export/compaction.h"
-#include "window/export/settling.h"
 
 namespace millrace::erasure {
 namespace {
@@ -14,7 +12,6 @@ using partition::PartitionId;
 using partition::TableId;
 
 constexpr Duration kAnswerTimeMax = 3s;
-constexpr Duration kPatience = 6s;
 constexpr Duration kLogPurgeTimeMax = 10min;  // A node that is down is noticed long before.
 constexpr size_t kRollupsAtOnce = 16;
 constexpr Duration kPollPause = 100ms;
@@ -81,22 +78,10 @@ class Vacuum {
       }
     }
     if (notes.empty()) co_return;
-    partition::RetentionHold hold(router_, purge_.table, "a VACUUM");
-    co_await settle_totals(co_await hold.take());
     times.end = (co_await partition::read_clock(router_, purge_.table)).marks.seal();
     co_await partition::note_erased_windows(router_, purge_.table, times, times);
     co_await restate();
     for (ErasureCommand& note : notes) co_await send(router_, std::move(note));
-    co_await hold.release();
-  }
-
-  Task<> settle_totals(partition::ClockState marks) {
-    const std::shared_ptr<const catalog::State> state = context_.catalog.state();
-    const window::Settling settling =
-        co_await window::settle_empty_totals(router_, *state, purge_.table, std::move(marks), kPatience);
-    if (settling.behind.empty()) co_return;
-    throw Error(sqlstate::kUnavailable, R"(view "{}" has yet to save totals whose records have expired)",
-                settling.behind.front());
   }
 
   Task<std::vector<PartitionId>> unpurged_in(TableId table) {

@@ -306,18 +306,6 @@ std::optional<TimeRange> Snapshot::extent(TimeRange within) const {
   return is_empty(all) ? std::nullopt : std::optional(all);
 }
 
-Timestamp Snapshot::first_time(TimeRange within, Timestamp exact_from) const {
-  Timestamp first = within.end;
-  for (const std::unique_ptr<Cursor>& cursor : scan({within, {state_->shape.time}})) {
-    while (first >= exact_from && first > cursor->extent().begin) {
-      const std::optional<Batch> rows = cursor->next();
-      if (!rows) break;
-      if (rows->rows > 0) first = std::min(first, extent_of(rows->columns.front()).begin);
-    }
-  }
-  return first;
-}
-
 bool Snapshot::can_scan_after(Position position, TimeRange time) const {
   return is_in_memory_after(*this, position, time) &&
          last_tombstone(time) <= state_->tombstones.recent->earlier_positions + position;

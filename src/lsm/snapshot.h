@@ -74,9 +74,6 @@ class Snapshot {
   uint64_t generation() const;
   // Covers the event time of every row in `within`. Nothing if there is surely none.
   std::optional<TimeRange> extent(TimeRange within = {}) const;
-  // The time of the first row in `within`, or else its end. Any row before `exact_from` ends the search.
-  // Throws as Cursor::next does.
-  Timestamp first_time(TimeRange within, Timestamp exact_from) const;
 
   // False once some rows in `time` that were logged after `position` may have left memory, or any may have
   // been hidden since.

@@ -56,23 +56,6 @@ def test_a_restore_blanks_the_cut_window_that_it_blanked(make_cluster: Callable[
         assert customers.counts(f"$t_{view}", "sum(n)") == {0: 2}
 
 
-@pytest.mark.slow
-def test_finalizing_leaves_an_expired_total_its_erased_share(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = release_0_5_0(make_cluster())
-    customers = Customers(cluster[0])
-    customers.view("each", "sum(kw) AS n", "meter", KEPT, "1 minute")
-    customers.stack("total", "each", options=KEPT, size="10 minutes")
-    customers.send(record(number, seconds, 2**number) for number in range(4) for seconds in (0, 600))
-    customers.expire_all()
-    customers.await_saved("total", 1200)
-    customers.erase(3)
-    upgrade(cluster)
-    for number in 2, 1:  # Each VACUUM waits until the totals have followed what came before it.
-        customers.sql("VACUUM $t")
-        assert customers.sql("SELECT n FROM $t_total") == [(15,), (15,)]
-        customers.erase(number)
-
-
 def test_an_erasure_in_a_copy_that_it_made_spares_the_original(make_cluster: Callable[..., Cluster],
                                                                tmp_path: Path) -> None:
     cluster = release_0_5_0(make_cluster())

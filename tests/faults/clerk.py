@@ -255,15 +255,10 @@ class Clerk(Inspector):
         return True
 
     def erase(self, meter: int, before: float) -> bool:
-        """Not while the meter has a share in a day whose last records may be going."""
-        if any(key == meter and self.grid.retained_from - 2 * DAY_MS < start < self.grid.expiring_before
-               for key, start, *_ in self.grid.rows("meter_hours")):
-            return False
         bound = f", before => '{time_text(int(before))}'" if before < math.inf else ""
         call = f"CALL erase('metered', '{json.dumps({'id': meter})}'{bound})"
         if is_repeated := self.attempt(self.any_node(), call) is None:
             self.insist(call)
-            self.follow_failed_try(meter, before)
         latest = {table: max(self.grid.tables[table][meter]) for table in ERASED_FROM}
         for grid in self.grid, *(grid for _, grid in self.backups):
             grid.erase(meter, before)
@@ -275,19 +270,6 @@ class Clerk(Inspector):
             if ts > self.grid.erased_before[meter]:
                 self.write(table, [(meter, ts, 1), (meter, ts - 1, 1)])
         return True
-
-    def follow_failed_try(self, meter: int, before: float) -> None:
-        """It may have taken a total's last records. The next try has then left the expired share in that."""
-        end, left = self.grid.cut_total()
-        if not left or any(key != meter or ts >= before for key, ts, _ in left):
-            return
-        emptied = deepcopy(self.grid)
-        for _, ts, _ in left:
-            emptied.delete("metered", meter, ts)
-        emptied.recompute()
-        shown = self.insist(f"SELECT member, n, total FROM total_days WHERE window_end = '{time_text(end)}'")
-        if sorted(map(list, shown)) == emptied.windows["total_days"].get(end, []):
-            self.grid.windows, self.grid.counted = emptied.windows, emptied.counted
 
     def vacuum(self) -> bool:
         self.attempt(self.any_node(), "SET statement_timeout = '2s'; VACUUM metered")

@@ -81,7 +81,6 @@ class Grid:
         self.erased_before: dict[int, float] = defaultdict(float)
         self.retained_from = 0
         self.expiring_before = 0   # Records before it may go at any moment.
-        self.counted = set[int]()   # The times of the records, as of the last recompute().
         self.views = {view.name: view for view in VIEWS}
         self.windows: dict[str, Windows] = {view.name: {} for view in VIEWS}
 
@@ -116,8 +115,6 @@ class Grid:
         self.tables[table][key] = {ts: value for ts, value in self.tables[table][key].items() if ts >= before}
 
     def recompute(self) -> None:
-        earlier, self.counted = self.counted, {ts for _, ts, _ in self.rows("metered")}
-        first = min((ts for ts in earlier | self.counted if ts >= self.retained_from), default=math.inf)
         for view in self.views.values():
             sums: dict[tuple[int, int], list[int]] = defaultdict(lambda: [0, 0])
             for ts, key, count, total in self._input(view):
@@ -125,23 +122,15 @@ class Grid:
                     group = sums[window_of(ts, view.zone)[1], member]
                     group[0] += count
                     group[1] += total * view.factor
-            windows = {end: rows for end, rows in self.windows[view.name].items()
-                       if self._stays(view, end, first)}
+            windows = {end: rows for end, rows in self.windows[view.name].items() if self._stays(view, end)}
             for (end, member), group in sorted(sums.items()):
-                if not self._stays(view, end, first):
+                if not self._stays(view, end):
                     windows.setdefault(end, []).append([member, *group])
             self.windows[view.name] = windows
 
-    def _stays(self, view: GridView, end: int, first_record: float) -> bool:
-        """Whether the window no longer follows its input. A total does for as long as it has a record."""
-        if view.source:
-            return view.group == "parity" and end <= first_record
-        return window_of(end - 1, view.zone)[0] < self.retained_from
-
-    def cut_total(self) -> tuple[int, list[tuple[int, ...]]]:
-        """The end of the last total that has lost records, and those that it still has."""
-        end = window_of(self.retained_from - 1, self.views["total_days"].zone)[1]
-        return end, [row for row in self.rows("metered") if row[1] < end]
+    def _stays(self, view: GridView, end: int) -> bool:
+        """Whether the window has lost input, and so stays as it is. No source here loses a window."""
+        return not view.source and window_of(end - 1, view.zone)[0] < self.retained_from
 
     def _input(self, view: GridView) -> Iterator[list[int]]:
         if view.source:

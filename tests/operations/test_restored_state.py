@@ -13,7 +13,6 @@ from harness.backups import names
 from harness.cluster import Cluster, eventually
 from harness.erasure import Customers, at, files_with, record
 from harness.known import known_issue, where_it_shows
-from harness.programs import PREVIOUS
 from harness.s3 import URL, held_up
 
 
@@ -92,42 +91,6 @@ def test_a_restored_rollup_saves_its_windows_after_a_vacuum(cluster: Cluster, tm
     customers.sql("VACUUM")
     assert customers.counts("$t_each") == {2: 2}
     assert not files_with(1, (node.data / "tables" for node in cluster.nodes))
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("previous", [False, True])
-def test_saved_totals_keep_an_erased_share_through_a_restore(make_cluster: Callable[..., Cluster],
-                                                             cluster: Cluster, tmp_path: Path,
-                                                             previous: bool) -> None:
-    original = make_cluster()
-    for node in original.nodes:
-        node.program = PREVIOUS if previous else None
-    original.form()
-    customers = Customers(original[0])
-    customers.view("each", "sum(kw) AS kw", "meter", "retention = 'forever'", "1 minute")
-    customers.sql("""CREATE MATERIALIZED VIEW $t_total WITH (retention = 'forever') AS SELECT window_start,
-                     sum(kw) AS kw FROM TUMBLE($t_each, window_start, '10 minutes') GROUP BY 1""")
-    customers.send([*(record(1, minute * 60) for minute in range(1, 30)), record(2, 0), record(2, 600)])
-    customers.seal(25 * 60)
-    customers.await_saved("total", 20 * 60)
-    customers.send([record(1, 0)])  # An older backup does not say that this change was saved.
-    expire_before(customers, 14 * 60)
-    customers.await_saved("total", 20 * 60)
-    customers.erase(2)
-    totals = "SELECT kw FROM $t_total ORDER BY window_start"
-    # The second still has some of its records, so since 0.5.1 it follows the erasure.
-    saved = [(11,), (11 if previous else 10,), (10,)]
-    assert customers.sql(totals) == saved
-    original.run("backup", tmp_path)
-
-    cluster.run("restore", tmp_path)
-    customers.node = cluster[0]
-    assert customers.sql(totals) == saved
-    assert customers.send([record(3, minute * 60, kw=100) for minute in (19, 29)]) == {"saved": 2}
-    customers.seal(30 * 60)
-    customers.await_saved("total", 30 * 60)
-    # One that is computed again may lack the share.
-    assert customers.sql(totals) in [[(11,), (second,), (110,)] for second in (110, 100 + saved[1][0])]
 
 
 def test_a_restore_that_may_only_read_says_that_it_has_no_lease(cluster: Cluster, bucket: s3.StandIn) -> None:

@@ -49,10 +49,10 @@ struct SavedTable {
   std::vector<uint64_t> losses;
   std::vector<SavedPartition> partitions;
   Since<7> since_7;
-  std::map<partition::TableId, uint32_t> saved_restated;  // As `saved_from`, for SavedWindows::restated.
+  Retired<std::map<partition::TableId, uint32_t>, 8> saved_restated;
   // If its clock doubted the time: what erasures were dated by instead.
   std::optional<Timestamp> confirmed_time;
-  std::map<partition::TableId, Timestamp> settled;  // As `saved_from`: RollupMark::settled, as far as saved.
+  Retired<std::map<partition::TableId, Timestamp>, 8> settled;
   // As `saved_from`: the ends of the windows that an accepted loss took, and that are not yet marked as lost.
   std::map<partition::TableId, TimeRange> lost;
 

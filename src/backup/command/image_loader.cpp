@@ -4,8 +4,6 @@
 #include "backup/command/install.h"
 #include "backup/command/later_backups.h"
 #include "backup/command/loader.h"
-#include "window/definition/end_set.h"
-#include "window/export/settling.h"
 
 namespace millrace::backup {
 namespace {
@@ -28,16 +26,8 @@ class ImageLoader final : public Loader {
     if (kept.begin >= kept.end) co_return 0;
     const SavedTable& saved = contents_.tables.at(original.id);
     const size_t at_once = kPartitionsPerNode * (co_await session_.state()).nodes.size();
-    const std::optional<TimeRange> searched = time_to_search(original);
-    std::map<partition::PartitionId, Timestamp> firsts;
-    const AskToRestore ask = [&](Address node,
-                                 RestorePartition request) -> Task<Result<RestorePartition::Reply>> {
-      if (!searched) co_return co_await dispatcher_.call(std::move(node), std::move(request));
-      const auto first =
-          co_await dispatcher_.call(std::move(node), RestoreAndSearch{request.table, request, *searched});
-      if (!first) co_return std::unexpected(first.error());
-      if (*first) firsts[request.partition] = **first;
-      co_return std::monostate();
+    const AskToRestore ask = [this](Address node, RestorePartition request) {
+      return dispatcher_.call(std::move(node), std::move(request));
     };
     co_await for_each_index(
         runtime_, saved.partitions.size(), at_once, [&](partition::PartitionId partition) {
@@ -47,11 +37,6 @@ class ImageLoader final : public Loader {
                                 later_.erasures_in(original, partition)},
                                ask);
         });
-    if (searched) {
-      if (firsts.size() < saved.partitions.size())
-        throw Error(sqlstate::kChangedMeanwhile, "a node's answer about table {} was lost", original.name);
-      empty_before_[original.id] = std::ranges::min(std::views::values(firsts));
-    }
     co_return saved.total(&SavedPartition::records);
   }
 
@@ -63,30 +48,12 @@ class ImageLoader final : public Loader {
   // Its table's clock had not heard of it yet.
   Task<bool> has_saved_windows(const TableDef& /*original*/, TimeRange /*ends*/) override { co_return false; }
 
-  bool erases_from(const TableDef& original) const override { return later_.erase_from(original.id); }
-
-  Timestamp empty_before(const TableDef& original) const override {
-    return empty_before_.contains(original.id) ? empty_before_.at(original.id) : kBeginningOfTime;
-  }
-
  private:
-  // A backup of layout 6 does not say whether the totals that its cutoff lies in have any record left. Only
-  // those that have lose the share of a key that has been erased since.
-  std::optional<TimeRange> time_to_search(const TableDef& original) const {
-    const catalog::State& state = contents_.catalog;
-    const Timestamp cutoff = contents_.tables.at(original.id).cutoff;
-    if (state.layout >= 7 || !erases_from(original) || cutoff <= window::kUsableTime.begin)
-      return std::nullopt;
-    const TimeRange times{cutoff, window::end_of_cut_totals(state, original.id, cutoff)};
-    return times.begin < times.end ? std::optional(times) : std::nullopt;
-  }
-
   const Session& session_;
   Runtime& runtime_;
   const Contents& contents_;
   const LaterBackups& later_;
   Dispatcher dispatcher_;
-  std::map<partition::TableId, Timestamp> empty_before_;
 };
 
 Task<std::vector<std::string>> finished_backups(const Archive& archive) {

@@ -48,10 +48,6 @@ class Loader {
   virtual Task<uint64_t> load_aside(const partition::TableDef& original, NewTable& table) = 0;
   // For a roll-up that has no SavedTable::saved_from.
   virtual Task<bool> has_saved_windows(const partition::TableDef& original, TimeRange ends) = 0;
-  // Whether it applies an erasure that the backup lacks.
-  virtual bool erases_from(const partition::TableDef& original) const = 0;
-  // Once its records are loaded: the backup is known to have had none from its cutoff to this time.
-  virtual Timestamp empty_before(const partition::TableDef& /*original*/) const { return kBeginningOfTime; }
 };
 
 // What the options choose of a backup's contents, converted to this release.

@@ -9,8 +9,8 @@
 #include "partition/clock/client.h"
 #include "upgrade/catalog.h"
 #include "window/definition/demands.h"
+#include "window/definition/erasures.h"
 #include "window/definition/marks.h"
-#include "window/definition/stacking.h"
 #include "window/export/writer.h"
 #include "window/read/lost_windows.h"
 
@@ -148,10 +148,6 @@ class TableRestorer {
     co_await partition::restore_absences(router, id(), saved_.absences);
     // Views must not answer for windows that retention had cut into, even if it has been lengthened since.
     co_await partition::expire(router, id(), saved_.cutoff);
-    for (const Timestamp settled : std::views::values(saved_.settled)) {
-      if (settled > saved_.cutoff && saved_.watermark)
-        co_await partition::note_empty_time(router, id(), {std::min(settled, *saved_.watermark), restated_});
-    }
   }
 
   Task<> restore_views() {
@@ -180,6 +176,7 @@ class TableRestorer {
       const Timestamp cutoff = whole_from[def->id] = whole_from.at(def->source);
       const partition::TablePtr saved_windows = catalog::saved_windows_of(contents_.catalog, def->id);
       if (!saved_windows) continue;
+      report_lowering(*def);
       view.id = id_of(co_await session_.state(), view.name);
       whole_from[def->id] =
           co_await restore_saved_windows(view, *saved_windows, cutoff, rollups.emplace_back(session_));
@@ -190,48 +187,18 @@ class TableRestorer {
     for (NewTable& rollup : rollups) co_await rollup.alter(mark_whole);
   }
 
-  bool has_receipts() const {
-    return std::ranges::any_of(saved_.partitions,
-                               [](const SavedPartition& one) { return one.receipts.has_value(); });
+  // Up to 0.5.1, a saved total whose records had expired kept the shares of erased keys.
+  void report_lowering(const catalog::ViewDef& rollup) const {
+    const auto has_receipts = [](const SavedPartition& one) { return one.receipts.has_value(); };
+    if (contents_.catalog.layout >= 8 || saved_.cutoff == kBeginningOfTime ||
+        !window::is_total(contents_.catalog, rollup) || std::ranges::none_of(saved_.partitions, has_receipts))
+      return;
+    session_.report(fmt::format(
+        "View {} is computed from its source again, and loses any shares of erased keys", rollup.name));
   }
 
-  // The last restatement that they had saved. A backup of layout 6 shows only the last that their saver had
-  // begun on. Computing them again is then the safer choice, unless a key has been erased.
-  uint32_t restated_in(const TableDef& saved_windows) const {
-    if (const auto known = saved_.saved_restated.find(saved_windows.id); known != saved_.saved_restated.end())
-      return known->second;
-    if (!loader_.erases_from(original_) && !has_receipts()) return 0;
-    uint32_t begun = 0;
-    for (const SavedPartition& partition : contents_.tables.at(saved_windows.id).partitions)
-      begun = std::max(begun, partition.header.fence);
-    return begun;
-  }
-
-  // Totals on top of a roll-up keep the share of a key that has been erased from it, so they cannot be
-  // computed again. Those that end before the result have lost records, were saved, and lack no change.
-  Timestamp end_of_settled_totals(const TableDef& saved_windows, const window::Windows& windows) const {
-    const catalog::ViewDef& view = *contents_.catalog.views.find(saved_windows.rollup->view);
-    if (!saved_.watermark || window::places_of_hash_key(contents_.catalog, view)) return kBeginningOfTime;
-    if (const auto known = saved_.settled.find(saved_windows.id); known != saved_.settled.end()) {
-      const Timestamp last = std::min(known->second, *saved_.watermark);
-      return last > kBeginningOfTime ? last + 1us : last;
-    }
-    // The clock of layout 6 does not say.
-    const std::optional<Timestamp> through =
-        std::min(contents_.tables.at(saved_windows.id).watermark, saved_.watermark);
-    if (!through) return kBeginningOfTime;
-    Timestamp end = std::min(*through + 1us, window::first_whole_end(windows, saved_.cutoff));
-    // An erasure spares only those that have lost all their records, and may not have been saved yet. One of
-    // 0.5.0 spared the others too.
-    if (loader_.erases_from(original_) || (has_receipts() && !saved_.saved_restated.empty()))
-      end = std::min(end, std::max(saved_.cutoff, loader_.empty_before(original_)) + 1us);
-    const Timestamp unsaved = saved_.changes.earliest_after(restated_in(saved_windows));
-    if (unsaved < end) end = unsaved + 1us;
-    return end;
-  }
-
-  // Only those that have lost input to `cutoff`, and settled totals. The view saves the others again, and so
-  // as the restored records have them. Returns the time from which it has all its windows.
+  // Only those that have lost input to `cutoff`. The view saves the others again, and so as the restored
+  // records or its source's windows have them. Returns the time from which it has all its windows.
   Task<Timestamp> restore_saved_windows(const catalog::ViewDef& view, const TableDef& original,
                                         Timestamp cutoff, NewTable& table) {
     const window::Windows windows(window::window_of(view.plan));
@@ -253,16 +220,9 @@ class TableRestorer {
     co_await table.create(std::move(saved_in), original.partitions.size());
     const TimeRange lost =
         saved_.lost.contains(original.id) ? saved_.lost.at(original.id) : TimeRange{kEndOfTime, kEndOfTime};
-    const Timestamp settled = std::min(end_of_settled_totals(original, windows), lost.begin);
-    co_await loader_.load_records(original, table, {kept.begin, std::max(kept.end, settled)});
+    co_await loader_.load_records(original, table, kept);
     co_await partition::expire(table.router, table.def->id, kept.begin);
     co_await mark_as_lost(view, table, window::intersection(lost, kept));
-    if (settled > kept.end) {
-      co_await partition::announce_views(table_.router, id(),
-                                         window::demands_of(co_await session_.state())[id()]);
-      co_await partition::note_saved(table_.router, id(), table.def->id, {restated_, settled - 1us},
-                                     kEndOfTime);
-    }
     if (!rollup.is_restored) co_return cutoff;
     co_return kept.begin == kBeginningOfTime
         ? kept.begin

@@ -7,7 +7,6 @@
 #include "partition/clock/client.h"
 #include "partition/routing/protocol.h"
 #include "window/definition/context.h"
-#include "window/export/settling.h"
 #include "window/read/lost_windows.h"
 #include "window/read/sources.h"
 
@@ -54,7 +53,6 @@ class TableSaver {
 
   Task<SavedTable> run() {
     co_await read_clock();
-    if (co_await note_empty_totals()) co_await read_clock();
     // A partition on full disks logs no seal, and the backup then takes the last that it did.
     co_await partition::await_level(router_, table_->id, {.sealed_through = marks_.seal()}, kSealPatience);
     saved_.partitions.resize(table_->partitions.size());
@@ -62,7 +60,6 @@ class TableSaver {
                             kPartitionsPerNode * catalog_.nodes.size(),
                             [this](PartitionId partition) { return save_partition(partition); });
     for (SavedPartition& partition : saved_.partitions) take_marks(partition.header);
-    co_await settle_totals();
     co_await find_lost_windows();
     co_return saved_;
   }
@@ -82,32 +79,12 @@ class TableSaver {
                          restatements.losses.empty() ? 0 : restatements.losses.back().number}};
     if (clock.confirmed_time < clock.time.earliest - 1min) saved_.confirmed_time = clock.confirmed_time;
     for (const auto& view : std::views::values(catalog_.views)) {
-      if (const partition::RollupMark* rollup = marks_.rollups.of_view(view->plan_id())) {
+      if (const partition::RollupMark* rollup = marks_.rollups.of_view(view->plan_id()))
         saved_.saved_from[rollup->saved_in] = rollup->from;
-        saved_.saved_restated[rollup->saved_in] = rollup->saved.restated;
-      }
     }
     for (const partition::FeedStatus& feed : co_await partition::list_feeds(router_, table_->id)) {
       if (feed.state == "open" && !feed.is_leased) saved_.open_feeds.push_back(feed.feed);
     }
-  }
-
-  // A clock on full disks answers but logs nothing, and that is when a backup is needed most. After any other
-  // fault, either it does not answer, which fails the backup, or a further try succeeds.
-  Task<bool> note_empty_totals() {
-    for (int tries = 0; tries < kTriesMax; ++tries) {
-      try {
-        co_return (co_await window::note_empty_totals(router_, catalog_, table_->id, marks_,
-                                                      kTriesMax * kLeaderPatience))
-            .has_value();
-      } catch (const Error& error) {
-        if (!error.is(sqlstate::kUnavailable)) throw;
-      }
-      co_await read_clock();
-    }
-    unlogged_ = co_await window::find_empty_totals(router_, catalog_, table_->id, marks_,
-                                                   kTriesMax * kLeaderPatience);
-    co_return false;
   }
 
   // The partition was read after the clock, and may be ahead of it or behind.
@@ -119,34 +96,6 @@ class TableSaver {
     const uint32_t done = marks_.restatements_done();
     saved_.changes.add(done + 1, std::exchange(header.changes, {}).after(done),
                        partition::RestatementLog::kLimits);
-  }
-
-  // Of the records that have been copied.
-  Timestamp empty_before() const {
-    const std::optional<partition::Change> refill =
-        marks_.restatements.refilling(saved_.changes.after(marks_.restatements_done()), saved_.cutoff);
-    return refill ? refill->times.begin : std::max(saved_.cutoff, marks_.restatements.empty.before);
-  }
-
-  // The roll-ups are copied after this.
-  Task<> settle_totals() {
-    window::Settling settling =
-        co_await window::settle_totals(router_, catalog_, table_->id, marks_, empty_before());
-    if (unlogged_) {
-      marks_.restatements.empty = *unlogged_;
-      settling.rollups.settle(unlogged_->before, marks_.restatements);
-    }
-    for (const auto& view : std::views::values(catalog_.views)) {
-      const partition::RollupMark* rollup = settling.rollups.of_view(view->plan_id());
-      if (rollup != nullptr && rollup->settled)
-        saved_.settled[rollup->saved_in] =
-            std::min({*rollup->settled, rollup->saved.through, empty_before()});
-    }
-    for (const std::string& view : settling.behind) {
-      saving_.session.report(fmt::format(
-          "View {} has yet to save totals whose records have expired, so a restore computes them again",
-          view));
-    }
   }
 
   // Their savers mark them only later, and on a lone survivor not at all.
@@ -225,7 +174,6 @@ class TableSaver {
   partition::TablePtr table_;
   partition::Router router_;
   partition::ClockState marks_;
-  std::optional<partition::EmptyTime> unlogged_;  // What the clock would have noted, as of `marks_`.
   SavedTable saved_;
   Instant next_check_at_;
 };

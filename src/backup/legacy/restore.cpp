@@ -100,8 +100,6 @@ class RowLoader final : public Loader {
     co_return has_any;
   }
 
-  bool erases_from(const TableDef& original) const override { return later_.erase_from(original.id); }
-
  private:
   // Or erased records would be saved when they are sent again. The receipts go in an image without rows.
   Task<> give_receipts(const TableDef& original, NewTable& table) {

@@ -17,14 +17,8 @@ struct CopyContext {
 Task<SavePartition::Reply> upload(const CopyContext& context, partition::Replica& replica,
                                   partition::Image image, const SavePartition& request);
 
-struct Downloaded {
-  consensus::ReceivedSnapshot files;      // For Replica::restore().
-  std::optional<Timestamp> first_record;  // Of the time that was searched. See RestoreAndSearch.
-};
-
-// The files lie under `directory`.
-Task<Downloaded> download(const CopyContext& context, partition::TablePtr table,
-                          const RestorePartition& request, std::optional<TimeRange> searched,
-                          std::string directory);
+// Gives the files for Replica::restore(), which lie under `directory`.
+Task<consensus::ReceivedSnapshot> download(const CopyContext& context, partition::TablePtr table,
+                                           const RestorePartition& request, std::string directory);
 
 }  // namespace millrace::backup

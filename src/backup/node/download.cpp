@@ -25,7 +25,7 @@ class Download {
         table_(std::move(table)),
         directory_(std::move(directory)) {}
 
-  Task<Downloaded> run(const RestorePartition& request, std::optional<TimeRange> searched) {
+  Task<consensus::ReceivedSnapshot> run(const RestorePartition& request) {
     require_room(runtime_.disk(), request.saved.bytes, kFreeBytesMin);
     co_await on_disk([directory = directory_](Disk& disk) { disk.make_directory(directory); });
     const std::unique_ptr<partition::Store> whole = make_store("whole");
@@ -33,21 +33,13 @@ class Download {
     if (!request.saved.image.name.empty()) co_await fill(*whole, request.saved);
     const Batch receipts = co_await read_receipts(context_.archive, request.erasures);
     if (!request.only) {
-      Downloaded done;
-      if (searched) {
-        done.first_record =
-            co_await offload(runtime_, Priority::kScan,
-                             std::bind_front(&lsm::Snapshot::first_time, whole->records().snapshot(),
-                                             *searched, searched->begin));
-      }
       co_await erase(*whole, receipts, request.erasures);
-      done.files = co_await finish(*whole);
-      co_return done;
+      co_return co_await finish(*whole);
     }
 
     const std::unique_ptr<partition::Store> part = make_store("part");
     co_await copy_records(whole->records().snapshot(), request, receipts, *part);
-    co_return Downloaded{co_await finish(*part)};
+    co_return co_await finish(*part);
   }
 
  private:
@@ -227,11 +219,10 @@ class Download {
 
 }  // namespace
 
-Task<Downloaded> download(const CopyContext& context, partition::TablePtr table,
-                          const RestorePartition& request, std::optional<TimeRange> searched,
-                          std::string directory) {
+Task<consensus::ReceivedSnapshot> download(const CopyContext& context, partition::TablePtr table,
+                                           const RestorePartition& request, std::string directory) {
   Download download(context, std::move(table), std::move(directory));
-  co_return co_await download.run(request, searched);
+  co_return co_await download.run(request);
 }
 
 }  // namespace millrace::backup

@@ -99,19 +99,6 @@ struct RestorePartition {
   Permission permission() const { return {Right::kAdmin}; }
 };
 
-// It also finds the image's first record of `times`, before the erasures take any. It needs layout 7.
-struct RestoreAndSearch {
-  static constexpr std::string_view kName = "backup.restore_and_search";
-  using Reply = std::optional<Timestamp>;  // Or the end of `times`. Nothing if it has not fetched the image.
-
-  partition::TableId table = 0;
-  RestorePartition restore;  // Of the same table. Its own `access` is not used.
-  TimeRange times;
-  Access access;
-
-  Permission permission() const { return {Right::kAdmin}; }
-};
-
 struct StoreCall {
   enum class Kind : uint8_t { kGet, kPut, kList };
 

@@ -30,7 +30,7 @@ class Service::Impl {
         open_store_(std::move(open_store)),
         throttle_(runtime_, groups),
         handlers_{serve_copy(rpc, &Impl::save), rpc.serve<CheckRestored>(std::bind_front(&Impl::check, this)),
-                  serve_copy(rpc, &Impl::restore), serve_copy(rpc, &Impl::restore_and_search),
+                  serve_copy(rpc, &Impl::restore),
                   rpc.serve<NextStoreCall>(std::bind_front(&Impl::next_call, this))} {}
 
  private:
@@ -104,37 +104,26 @@ class Service::Impl {
   }
 
   Task<std::monostate> restore(RestorePartition request) {
-    co_await install(std::move(request), std::nullopt);
-    co_return {};
-  }
-
-  Task<std::optional<Timestamp>> restore_and_search(RestoreAndSearch request) {
-    request.restore.access = std::move(request.access);
-    return install(std::move(request.restore), request.times);
-  }
-
-  Task<std::optional<Timestamp>> install(RestorePartition request, std::optional<TimeRange> searched) {
     const std::shared_ptr<ObjectStore> store = co_await open(request.access);
     const Held held = find(request.table, request.partition);
     const partition::TablePtr table = held.table->table();
     if (!table->is_restoring)
       throw Error(sqlstate::kInvalidParameter, "table {} is not being restored", table->name);
-    if (!held.replica || !held.replica->can_restore()) co_return std::nullopt;
+    if (!held.replica || !held.replica->can_restore()) co_return {};
 
     const std::string directory =
         fmt::format("{}/restore-{:016x}", consensus::Snapshots::kStagingDirectory, runtime_.random());
     const auto until_done =
         on_release([storage = scheduler_.storage(), directory] { storage->discard(directory); });
     const CopyContext context{{runtime_, *store}, scheduler_, throttle_};
-    Downloaded done = co_await download(context, table, request, searched, directory);
+    consensus::ReceivedSnapshot files = co_await download(context, table, request, directory);
     for (partition::TableId unused = UINT32_MAX;
          partition::AttachedDimension& dimension : request.saved.header.colocated)
       dimension.id =
           request.dimensions.contains(dimension.id) ? request.dimensions.at(dimension.id) : unused--;
     // Receipts in no file are those of a table that this cluster has, or that was dropped.
-    co_await held.replica->restore(std::move(done.files), request.saved.header,
-                                   !request.erasures.given.empty());
-    co_return done.first_record;
+    co_await held.replica->restore(std::move(files), request.saved.header, !request.erasures.given.empty());
+    co_return {};
   }
 
   Runtime& runtime_;

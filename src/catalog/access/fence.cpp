@@ -128,12 +128,14 @@ Task<> await_hearing(Rpc& rpc, partition::TablePtr table, std::vector<PartitionI
   if (!co_await ended) throw unfinished(*table, left);
 }
 
-// A saved total keeps the shares of erased keys. Once its retention is reset, it is computed from a source
-// that lacks them, so its subscribers have to follow the erasures again.
+// A total that 0.5.1 saved may still have the shares of erased keys. Once its retention is reset, it is
+// computed from a source that lacks them, so its subscribers have to read it again. The clock of a restored
+// table does not know which windows those erasures reached.
 Task<> restate_erased_windows(partition::Router& router, partition::TableId table) {
   const partition::ClockState marks = (co_await partition::read_clock(router, table)).marks;
-  for (const partition::Change& erased : marks.restatements.erased_windows.after(0))
-    co_await partition::note_erased_windows(router, table, erased.times, {kEndOfTime, kEndOfTime});
+  if (marks.retained_from() == kBeginningOfTime) co_return;
+  co_await partition::note_erased_windows(router, table, {.end = marks.retained_from()},
+                                          {kEndOfTime, kEndOfTime});
 }
 
 Task<> await_drop(partition::Router& router, partition::TablePtr table, std::shared_ptr<const State> state) {

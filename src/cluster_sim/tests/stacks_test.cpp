@@ -33,23 +33,20 @@ class Stacks : public Script {
     }
   }
 
-  // The cutoff is within the last window.
-  Numbers expired_total() {
-    return sql("SELECT coalesce(sum(kwh), 0)::bigint FROM coarse WHERE window_start < {}", at(2 * kWindows));
-  }
+  Numbers total() { return sql("SELECT coalesce(sum(kwh), 0)::bigint FROM coarse"); }
 };
 
-TEST_F(Stacks, ATotalThatLacksAChangeKeepsAnErasedShare) {
+TEST_F(Stacks, AnErasureLowersATotalThatStillLacksAChange) {
   expire_before_totals_are_saved("window_start, meter");
   world.conditions = {};
   sql(R"(CALL erase('r', '{{"meter": 1}}'))");
   EXPECT_EQ(sql("SELECT count(*) FROM fine"), Numbers{0});
-  EXPECT_EQ(expired_total(), Numbers{2 * (kWindows - 1)});
+  EXPECT_EQ(total(), Numbers{0});
   world.run_for(1min);
-  EXPECT_EQ(expired_total(), Numbers{2 * (kWindows - 1)});
+  EXPECT_EQ(total(), Numbers{0});
 }
 
-TEST_F(Stacks, ATotalThatLackedAChangeAtItsBackupKeepsAShareThatIsErasedLater) {
+TEST_F(Stacks, ARestoredTotalHasTheChangesThatOnlyItsSourceHadSaved) {
   sim::Machine& client = world.add_client();
   backup::MemoryStore store(client.runtime(), nodes.objects);
   const backup::Session session{client.emplace<Rpc>(client.runtime()), nodes.addresses(),
@@ -57,22 +54,21 @@ TEST_F(Stacks, ATotalThatLackedAChangeAtItsBackupKeepsAShareThatIsErasedLater) {
   expire_before_totals_are_saved("window_start, meter");
   world.conditions = {};
   world.run(backup::save(session, {{}, store}));
-  world.run_for(1min);
-  sql(R"(CALL erase('r', '{{"meter": 1}}'))");
-  ASSERT_EQ(expired_total(), Numbers{2 * (kWindows - 1)});
+  sql("DROP TABLE r CASCADE");
+  world.run(backup::restore(session, {{}, store}, {}));
+  EXPECT_EQ(total(), Numbers{2 * kWindows});
 
+  sql(R"(CALL erase('r', '{{"meter": 1}}'))");
   sql("DROP TABLE r CASCADE");
   world.run(backup::restore(session, {{}, store}, {}));
   EXPECT_EQ(sql("SELECT count(*) FROM fine"), Numbers{0});
-  EXPECT_EQ(expired_total(), Numbers{2 * (kWindows - 1)});
+  EXPECT_EQ(total(), Numbers{0});
   world.run_for(10s);
-  EXPECT_EQ(expired_total(), Numbers{2 * (kWindows - 1)});
+  EXPECT_EQ(total(), Numbers{0});
 }
 
 TEST_F(Stacks, ALossKeepsTheChangesThatOnlyTheSourceHasSaved) {
   expire_before_totals_are_saved("window_start");
-  const auto total = [&] { return sql("SELECT sum(kwh)::bigint FROM coarse"); };
-
   for (const size_t lost : {1, 2}) {
     nodes.machine(lost).wipe_disk();
     nodes.start(lost);

@@ -20,6 +20,17 @@ Lines described(uint32_t layout) {
   return description.lines();
 }
 
+// No node sends or answers these requests any more. A node of the previous release that sends one gets an
+// error.
+bool is_withdrawn(const std::string& line) {
+  static const std::vector<std::string> kNames{"backup.restore_and_search", "backup::RestoreAndSearch",
+                                               "partition.first_record", "partition::FindFirstRecord"};
+  const std::string subject = line.substr(line.find(' ') + 1);
+  return std::ranges::any_of(kNames, [&](const std::string& name) {
+    return subject.starts_with(name) && std::string_view(":. ").contains(subject[name.size()]);
+  });
+}
+
 std::string file_of(uint32_t layout) { return fmt::format("tests/layout_{}.txt", layout); }
 
 Lines lines_of(const std::filesystem::path& path) {
@@ -43,7 +54,8 @@ TEST(Layouts, NothingThatIsPinnedHasChanged) {
     const Lines now = described(layout);
     EXPECT_FALSE(pinned.empty()) << file_of(layout);
     for (const std::string& line : pinned)
-      EXPECT_TRUE(now.contains(line)) << "Layout " << layout << " no longer has\n" << line;
+      EXPECT_TRUE(now.contains(line) || is_withdrawn(line)) << "Layout " << layout << " no longer has\n"
+                                                            << line;
   }
 }
 

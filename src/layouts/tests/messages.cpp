@@ -43,8 +43,7 @@ void add_messages(Description& description) {
   description.add_messages<catalog::CollectReceipts, catalog::OfferUpdate, catalog::FetchPiece>();
   description.add_messages<catalog::ReadName, catalog::HasLostNode>();
   description.add_messages<backup::SavePartition, backup::CheckRestored, backup::RestorePartition,
-                           backup::RestoreAndSearch, backup::NextStoreCall, backup::ReportBackup,
-                           backup::ListBackups>();
+                           backup::NextStoreCall, backup::ReportBackup, backup::ListBackups>();
   description.add_messages<ClientEvent, partition::NoteRequest, partition::NoteCorrection>();
   description.add_messages<catalog::Announcement, catalog::PassOn, catalog::Consult, catalog::AwaitVersion,
                            catalog::Load, catalog::Sizes, catalog::FloorsDue, catalog::Describe,
@@ -60,12 +59,12 @@ void add_messages(Description& description) {
   description.add_messages<lsm::PauseMerges, lsm::ReadManifest, lsm::ManifestChanged, lsm::ReadComponent,
                            lsm::CheckComponent>();
   description.add_messages<node::Inspect>();
-  description.add_messages<
-      partition::ReadWallClock, partition::ReadWallClocks, partition::WakeFollower, partition::ReportFeed,
-      partition::FollowClock, partition::FollowHead, partition::RecordLogs, partition::RecordThroughHead,
-      partition::ClockCommand, partition::ReadHeaders, partition::ReadEpoch, partition::FetchDimension,
-      partition::FindRecords, partition::ErasureCommand, partition::WriteRows, partition::CheckLeading,
-      partition::RestatePeriod, partition::AwaitLevel, partition::FindFirstRecord>();
+  description.add_messages<partition::ReadWallClock, partition::ReadWallClocks, partition::WakeFollower,
+                           partition::ReportFeed, partition::FollowClock, partition::FollowHead,
+                           partition::RecordLogs, partition::RecordThroughHead, partition::ClockCommand,
+                           partition::ReadHeaders, partition::ReadEpoch, partition::FetchDimension,
+                           partition::FindRecords, partition::ErasureCommand, partition::WriteRows,
+                           partition::CheckLeading, partition::RestatePeriod, partition::AwaitLevel>();
   description.add_messages<publication::ListSenders>();
   description.add_messages<query::ListSessions, query::InterruptSessions, query::CancelByKey,
                            query::RunFragment, query::HelpScan, query::TakePortion, query::ReturnPage,

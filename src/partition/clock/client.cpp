@@ -110,10 +110,6 @@ Task<> note_erased_windows(Router& router, TableId table, TimeRange times, TimeR
   co_await command(router, table, ClockCommand::NoteErasedWindows{.times = times, .cut = cut});
 }
 
-Task<ClockReading> note_empty_time(Router& router, TableId table, EmptyTime found) {
-  co_return (co_await command(router, table, ClockCommand::NoteEmptyTime{found})).reading;
-}
-
 Task<ClockReading> hold_records(Router& router, TableId table, uint64_t holder, std::string reason,
                                 Timestamp from) {
   co_return (co_await command(router, table, ClockCommand::HoldRecords{holder, std::move(reason), from}))

@@ -69,8 +69,6 @@ Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows 
 Task<> note_outlived(Router& router, TableId saved_in, Timestamp before, uint64_t catalog_version);
 // Tells subscribers that an erasure has taken rows from the saved windows that overlap `times`.
 Task<> note_erased_windows(Router& router, TableId table, TimeRange times, TimeRange cut);
-// Lets the totals that end within that time be settled. It needs layout 7.
-Task<ClockReading> note_empty_time(Router& router, TableId table, EmptyTime found);
 
 // Makes the caller a publication's only sender, and tells where the last one had got to.
 Task<PublicationMark> claim_publication(Router& router, TableId table, uint32_t publication);

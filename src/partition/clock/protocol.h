@@ -238,8 +238,7 @@ struct ClockCommand {
     uint64_t holder = 0;
     Timestamp from = kEndOfTime;
   };
-  // Since layout 7. The partitions were searched after restatement `since`, and later ones may prove it
-  // wrong.
+  // Retired. Only 0.5.1 sends it, and it does nothing.
   struct NoteEmptyTime {
     EmptyTime found;
   };

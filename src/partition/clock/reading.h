@@ -76,8 +76,6 @@ struct ClockState {
 
   // A change that is restated by now reaches every saved window that has its records from here on.
   Timestamp retained_from() const { return std::max(cutoff, waiting_before); }
-  // No record is before this, apart from late ones that no restatement has numbered yet.
-  Timestamp empty_before() const { return std::max(cutoff, restatements.empty.before); }
   // What partitions log as their seal.
   Timestamp seal() const { return sealing ? watermark.value_or(kBeginningOfTime) : kBeginningOfTime; }
   uint32_t restatements_issued() const { return restatements.issued; }

@@ -17,12 +17,6 @@ bool RestatementLog::has_forgotten(const Sighting& sighting) const {
   });
 }
 
-std::optional<Change> RestatementLog::refilling(std::span<const Change> later, Timestamp cutoff) const {
-  const Timestamp first = std::max(first_record_of(later), cutoff);
-  if (first >= empty.before) return std::nullopt;
-  return Change{{first, empty.before}, empty.before};
-}
-
 RestatementLog RestatementLog::decode(Reader& in) {
   using millrace::decode;
   if (in.layout() < 6) return decode_listed_restatements(in);
@@ -36,7 +30,7 @@ RestatementLog RestatementLog::decode(Reader& in) {
   if (in.layout() < 7) return log;
   log.cut_windows = decode<ChangeHistory>(in);
   log.last_erasure = decode<uint32_t>(in);
-  log.empty = decode<EmptyTime>(in);
+  log.empty = decode<decltype(log.empty)>(in);
   return log;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/codec.h"
+#include "base/retired.h"
 #include "consensus/types.h"
 #include "partition/table/changes.h"
 
@@ -39,13 +40,10 @@ struct Resumption {
   bool operator==(const Resumption&) const = default;
 };
 
-// The time from the cutoff to `before` has had no record since restatement `since`. Unlike the time before
-// the cutoff, it can take one.
+// Only layout 7 has it, in retired fields.
 struct EmptyTime {
   Timestamp before = kBeginningOfTime;
   uint32_t since = 0;
-
-  bool operator==(const EmptyTime&) const = default;
 };
 
 // A restatement moves no rows. The clock issues a number, and each partition logs it, which gives that number
@@ -60,8 +58,6 @@ struct RestatementLog {
   consensus::Term resumed_in() const { return resumptions.empty() ? 0 : resumptions.back().term; }
   // Whether it shows a loss that is not yet among the `losses`.
   bool has_forgotten(const Sighting& sighting) const;
-  // Of the `empty` time from the first record on that `later` changes have put into it, if there is one.
-  std::optional<Change> refilling(std::span<const Change> later, Timestamp cutoff) const;
 
   static RestatementLog decode(Reader& in);
   bool operator==(const RestatementLog&) const = default;
@@ -82,7 +78,7 @@ struct RestatementLog {
   // that stays.
   ChangeHistory cut_windows;
   uint32_t last_erasure = 0;  // A result with this restatement has every erasure. It may be yet to come.
-  EmptyTime empty;            // As of `done`, and only as far as somebody has looked.
+  Retired<EmptyTime, 8> empty;
 };
 
 }  // namespace millrace::partition

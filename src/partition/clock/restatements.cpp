@@ -120,12 +120,6 @@ void Restatements::apply(const ClockCommand::NoteErasedWindows& command, const M
   log().last_erasure = log().issued + 1;
 }
 
-void Restatements::apply(const ClockCommand::NoteEmptyTime& command, const Moment& /*moment*/) {
-  EmptyTime found = command.found;
-  found.before = std::min(found.before, first_record_of(log().changes.after(found.since)));
-  if (found.before > log().empty.before && found.since <= log().done) log().empty = found;
-}
-
 void Restatements::add_precaution(const Moment& moment) {
   add_loss(kBeginningOfTime, true, moment);
   forget_resumptions();
@@ -198,12 +192,6 @@ void Restatements::finish(std::vector<Change> changes) {
   }
   log().changes.add(log().issued, changes, RestatementLog::kLimits,
                     std::max(marks.cutoff, marks.expiring_before));
-  // The totals that have a record again follow their sources again, and so lose the shares that those have.
-  if (const std::optional<Change> refill = log().refilling(changes, marks.cutoff)) {
-    log().empty.before = refill->times.begin;
-    record_.marks.rollups.unsettle_after(refill->times.begin);
-    record_.erased_windows.push_back(*refill);
-  }
   log().erased_windows.add(log().issued, std::exchange(record_.erased_windows, {}), kErasedWindowsLimits);
   log().cut_windows.add(log().issued, std::exchange(record_.cut_windows, {}), kCutWindowsLimits);
   log().done = log().issued;

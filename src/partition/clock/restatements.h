@@ -45,7 +45,7 @@ class Restatements {
   void apply(const ClockCommand::RestoreChanges& command, const Moment& moment);
   void apply(const ClockCommand::Recall& command, const Moment& moment);
   void apply(const ClockCommand::NoteErasedWindows& command, const Moment& moment);
-  void apply(const ClockCommand::NoteEmptyTime& command, const Moment& moment);
+  void apply(const ClockCommand::NoteEmptyTime& /*retired*/, const Moment& /*moment*/) {}
 
  private:
   RestatementLog& log() const { return record_.marks.restatements; }

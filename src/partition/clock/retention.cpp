@@ -202,7 +202,6 @@ void Retention::advance(const Moment& moment) {
   if (record_.has_new_meaning) due = std::min(due, marks.cutoff);
   spare_from(due, marks);
   cutoff_.review(moment);
-  if (record_.erased_windows.empty()) marks.rollups.settle(marks.cutoff, marks.restatements);
 
   // A newer catalog than this node has may have lengthened the retention.
   if (!retention || moment.views.catalog_version < record_.catalog_version) return;

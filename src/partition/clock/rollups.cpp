@@ -29,7 +29,6 @@ void RollupMarks::follow(std::vector<RollupMark> wanted, Timestamp cutoff) {
     const RollupMark before = known == all_.end() ? RollupMark{} : *known;
     rollup.saved = before.saved;
     rollup.written = before.written;
-    rollup.settled = before.settled;
     rollup.old_meaning_before = rollup.meaning > before.meaning ? cutoff : before.old_meaning_before;
   }
   all_ = std::move(wanted);
@@ -42,19 +41,6 @@ void RollupMarks::note_saved(TableId saved_in, SavedWindows saved, Timestamp fro
   if (written && saved >= known->saved) known->written = written;
   known->saved = std::max(known->saved, saved);
   if (known->from == kEndOfTime) known->from = from;
-}
-
-void RollupMarks::settle(Timestamp cutoff, const RestatementLog& log) {
-  for (RollupMark& rollup : all_) {
-    const uint32_t restated = rollup.saved.restated;
-    if (rollup.needs_records || restated < log.erased_windows.last()) continue;
-    rollup.settled = std::max(rollup.settled, {std::min(cutoff, log.changes.earliest_after(restated))});
-    if (restated >= log.empty.since) rollup.settled = std::max(rollup.settled, {log.empty.before});
-  }
-}
-
-void RollupMarks::unsettle_after(Timestamp time) {
-  for (RollupMark& rollup : all_) rollup.settled = std::min(rollup.settled, {time});
 }
 
 Timestamp RollupMarks::needed_from(Timestamp due) const {

@@ -36,10 +36,7 @@ struct RollupMark {
   Since<7> since_7;
   // From the end of the first window that was saved to that of the last, once a saver has told.
   std::optional<TimeRange> written;
-  // Of a stacked one, which retention does not wait for. The windows that end by this have lost all their
-  // records, and those that are saved lack no change and no erasure from before that. It moves back
-  // only for a late record, and so never behind the cutoff.
-  std::optional<Timestamp> settled;
+  Retired<std::optional<Timestamp>, 8> settled;
 
   // For ClockReading::retention_held_by.
   std::string as_holder() const;
@@ -73,9 +70,6 @@ class RollupMarks {
   void follow(std::vector<RollupMark> wanted, Timestamp cutoff);
   void note_saved(TableId saved_in, SavedWindows saved, Timestamp from,
                   std::optional<TimeRange> written = {});
-  // Raises RollupMark::settled. `log` has every erasure that has taken rows from saved windows.
-  void settle(Timestamp cutoff, const RestatementLog& log);
-  void unsettle_after(Timestamp time);
 
   // The time before which a new record might belong to a saved window that has lost others to `cutoff`, and
   // so cannot be computed again.

@@ -79,11 +79,6 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
     const std::shared_ptr<HostedTable> table = find(request.table);
     co_return (co_await table->read(request.table, std::move(request.partitions), request.level)).redirected;
   }));
-  handlers_.push_back(rpc.serve<FindFirstRecord>(
-      [this](Caller /*caller*/, FindFirstRecord request) -> Task<FindFirstRecord::Reply> {
-        const std::shared_ptr<HostedTable> table = find(request.table);
-        co_return co_await table->find(std::move(request));
-      }));
   handlers_.push_back(
       rpc.serve<FollowHead>([this](Caller /*caller*/, FollowHead request) -> Task<FollowHead::Reply> {
         const std::shared_ptr<ClockFollower> follower = clock(request.follow.table);

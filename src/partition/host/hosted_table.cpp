@@ -460,25 +460,6 @@ Task<ErasureCommand::Reply> HostedTable::answer(ErasureCommand command) {
   co_return {std::nullopt, std::move(elsewhere.leader), std::move(elsewhere.whereabouts)};
 }
 
-Task<FindFirstRecord::Reply> HostedTable::find(FindFirstRecord request) {
-  Views views = co_await read(request.table, std::move(request.partitions), {.confirmed = true});
-  TimeRange& times = request.times;
-  for (const Snapshot& view : views.served) {
-    times.end = std::min(times.end, view.header.seal);
-    if (times.end < request.exact_from) break;
-    try {
-      times.end = co_await offload(
-          context_.runtime, Priority::kScan,
-          std::bind_front(&lsm::Snapshot::first_time, view.records, times, request.exact_from));
-    } catch (const Error& error) {
-      if (!error.is(sqlstate::kDamaged) && !error.is(sqlstate::kIo)) throw;
-      // Another replica may be able to read its files.
-      throw Error(sqlstate::kUnavailable, "{}", error.message());
-    }
-  }
-  co_return {std::move(views.redirected), times.end};
-}
-
 Task<FindRecords::Reply> HostedTable::find(FindRecords request) {
   FindRecords::Reply reply;
   const auto find_in = [&](PartitionId partition, Batch keys) -> Task<> {

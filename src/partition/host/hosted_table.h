@@ -54,7 +54,6 @@ class HostedTable {
   Task<WriteRows::Reply> write(WriteRows request, const Address& sender, bool is_trusted);
   Task<Views> read(TableId table, std::vector<PartitionId> partitions, ReadLevel level);
   Task<FindRecords::Reply> find(FindRecords request);
-  Task<FindFirstRecord::Reply> find(FindFirstRecord request);
   Task<RestatePeriod::Reply> restate(RestatePeriod request);
   Task<ErasureCommand::Reply> answer(ErasureCommand command);
   Redirect redirect(PartitionId partition) const;

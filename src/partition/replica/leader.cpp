@@ -216,20 +216,17 @@ Bytes Leader::note_changes(const LateRows& late) {
   const Timestamp needed_from = needed_by_views_from();
   LoggedChanges logged = late.logged(++header_.change_count, store_.records().shape().types, needed_from,
                                      has_views && !store_.change_log().is_half_full());
-  Timestamp records_from = logged.dimension == 0 ? first_record_of(logged.changes) : kEndOfTime;
   if (const std::optional<TimeRange> doubted = std::exchange(doubted_, std::nullopt)) {
-    records_from = std::min(records_from, doubted->begin);
     logged.marked.push_back(*doubted);
     logged.changes.push_back({.times = *doubted, .seal = doubted->end, .removes = true});
     coalesce(logged.changes, PartitionState::kChangeLimits.changes_per_entry);
   }
   small_dimensions_.mark_differences(logged, header_.cutoff,
                                      limits_at(context_.clock->time()).expired_before);
-  // An entry names no layout, so each replica fills in Change::dimension and records_from.
+  // An entry names no layout, so each replica fills in Change::dimension.
   Buffer out;
   out.set_layout(kUnmarkedLayout);
   encode(out, logged);
-  if (!logged.rejoined.empty()) encode(out, records_from);
   return out.share();
 }
 

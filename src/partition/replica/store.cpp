@@ -151,9 +151,8 @@ void Store::conclude(lsm::Position position, const Entry& entry, Effect effect, 
 
 Store::Effect Store::effect_of(lsm::Position position, const Entry& entry) const {
   const bool is_new = position > records_.position();
-  Reader changes(entry.changes, kUnmarkedLayout);
+  Reader changes(entry.changes, kUnmarkedLayout);  // In an entry of 0.5.1, an unused time may follow them.
   auto logged = entry.changes.empty() ? LoggedChanges() : decode<LoggedChanges>(changes);
-  const Timestamp records_from = changes.remaining() > 0 ? decode<Timestamp>(changes) : kBeginningOfTime;
   if (entry.header.empty()) return {is_new, records_.note(), {}, std::move(logged)};
   // The header is kept, and would pin the whole message.
   if (entry.changes.empty() && header_.changes.entries.empty() && header_.rejoined.entries.empty())
@@ -163,10 +162,7 @@ Store::Effect Store::effect_of(lsm::Position position, const Entry& entry) const
   header.changes = header_.changes;
   header.rejoined = header_.rejoined;
   if (header.restated > header_.restated) header.changes.renumber(header_.restated, header.restated);
-  for (Change& change : logged.changes) {
-    change.dimension = logged.dimension;
-    change.records_from = records_from;
-  }
+  for (Change& change : logged.changes) change.dimension = logged.dimension;
   header.changes.add(header.restated + 1, logged.changes, PartitionState::kChangeLimits);
   for (const TimeRange times : logged.rejoined) header.rejoined.add(times, position);
   Effect effect{is_new, to_stored(header), {}, std::move(logged)};

@@ -69,22 +69,4 @@ Task<std::vector<PartitionId>> await_level(Router& router, TableId table, ReadLe
   co_return co_await scatter(router, table, router.table(table)->partition_ids(), patience, attempt);
 }
 
-Task<Timestamp> find_first_record(Router& router, TableId table, TimeRange times, Timestamp exact_from,
-                                  Duration patience) {
-  constexpr Duration kAnswerTimeMax = 1min;
-  Timestamp first = times.end;
-  const auto attempt = [&](Address node, std::vector<PartitionId> partitions) -> Task<Result<Redirects>> {
-    const FindFirstRecord request{table, std::move(partitions), times, exact_from};
-    Result<FindFirstRecord::Reply> reply =
-        co_await router.rpc().call(std::move(node), request, kAnswerTimeMax);
-    if (!reply) co_return std::unexpected(reply.error());
-    first = std::min(first, reply->first);
-    co_return std::move(reply->redirected);
-  };
-  const std::vector<PartitionId> missing =
-      co_await scatter(router, table, router.table(table)->partition_ids(), patience, attempt);
-  if (!missing.empty() && first >= exact_from) throw unreachable(*router.table(table), missing);
-  co_return first;
-}
-
 }  // namespace millrace::partition

@@ -138,26 +138,4 @@ struct AwaitLevel {
 // Returns the table's partitions that did not get to `level` within `patience`.
 Task<std::vector<PartitionId>> await_level(Router& router, TableId table, ReadLevel level, Duration patience);
 
-// Since layout 7. Finds the time of a partition's first record within `times`. The answer is no later than
-// their end or the partition's seal, so a record that comes before it afterwards is logged as a change.
-struct FindFirstRecord {
-  struct Reply {
-    Redirects redirected;
-    Timestamp first = kEndOfTime;
-  };
-
-  static constexpr std::string_view kName = "partition.first_record";
-
-  TableId table;
-  std::vector<PartitionId> partitions;
-  TimeRange times;
-  Timestamp exact_from;  // Any record before this will do.
-
-  Permission permission() const { return {Right::kAdmin, table}; }
-};
-
-// The least answer of all the table's partitions. Throws kUnavailable.
-Task<Timestamp> find_first_record(Router& router, TableId table, TimeRange times, Timestamp exact_from,
-                                  Duration patience);
-
 }  // namespace millrace::partition

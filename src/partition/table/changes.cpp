@@ -23,7 +23,6 @@ void join_within(std::vector<Change>& sorted, Duration gap) {
       last.dimension = last.dimension == 0 || change.dimension == 0 ? 0 : Change::kSeveralDimensions;
     last.removes |= change.removes;
     last.expired_before = std::min(last.expired_before, change.holds_from());
-    last.records_from = std::min(last.records_from, change.first_record());
   }
   sorted.resize(joined);
 }
@@ -64,12 +63,6 @@ void coalesce(std::vector<Change>& changes, size_t count_max) {
   const auto widest_joined = gaps.end() - count_max;
   std::ranges::nth_element(gaps, widest_joined);
   join_within(changes, *widest_joined);
-}
-
-Timestamp first_record_of(std::span<const Change> changes) {
-  Timestamp first = kEndOfTime;
-  for (const Change& change : changes) first = std::min(first, change.first_record());
-  return first;
 }
 
 std::vector<Change> ChangeHistory::after(uint32_t number, uint32_t through) const {

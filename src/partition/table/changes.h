@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/retired.h"
 #include "base/time.h"
 
 namespace millrace::partition {
@@ -17,7 +18,6 @@ struct Change {
   // Whether it matters to a view that joins those.
   bool reaches(std::span<const uint32_t> dimensions) const;
   Timestamp holds_from() const { return std::max(times.begin, expired_before); }
-  Timestamp first_record() const { return std::max(times.begin, records_from); }
 
   TimeRange times;
   Timestamp seal;        // The latest under which records of `times` changed.
@@ -27,16 +27,13 @@ struct Change {
   Timestamp expired_before = kBeginningOfTime;
   Since<7> since_7;
   uint32_t dimension = 0;  // If no record has changed, but only the rows that they join in this one.
-  Timestamp records_from = kBeginningOfTime;  // No record before this has come, gone or been replaced.
+  Retired<Timestamp, 8> records_from;
 
   auto operator<=>(const Change&) const = default;
 };
 
 // Sorts `changes`, joins those that touch, and then the closest until at most `count_max` are left.
 void coalesce(std::vector<Change>& changes, size_t count_max = SIZE_MAX);
-
-// The least Change::first_record(), or kEndOfTime.
-Timestamp first_record_of(std::span<const Change> changes);
 
 // It is exact while the changes are few. After that, older restatements are folded together, so an answer may
 // cover more than was asked for, but never less.

@@ -111,30 +111,6 @@ TEST_F(CutoffTest, ARestatementNamesTheWindowsThatExpiredWithoutAChange) {
   EXPECT_THAT(cut.after(missed), testing::ElementsAre(Change{{at(1'000), at(2'000)}, kSeal, true}));
 }
 
-TEST_F(CutoffTest, AStackedRollupIsSettledOnceItHasSavedWhatCameBeforeTheCutoff) {
-  moment_.views.catalog_version = 2;
-  moment_.views.rollups.push_back({.view = 3, .saved_in = 4, .needs_records = false});
-  const auto save_stack = [&](uint32_t restated) { perform(ClockCommand::NoteSaved{4, {restated, kSeal}}); };
-  const auto settled = [&] { return marks().rollups.of_view(3)->settled; };
-  wait(40s);
-  const uint32_t change = change_all();
-  save(change);
-  report_due(1'000);
-  wait(2s);
-  EXPECT_EQ(settled(), kBeginningOfTime);
-  save_stack(change);
-  EXPECT_EQ(settled(), at(1'000));
-
-  perform(ClockCommand::NoteErasedWindows{.times = {at(0), at(1'000)}});
-  report_due(2'000);
-  wait(2s);
-  const uint32_t erasure = change_all();
-  wait(2s, 1s);
-  EXPECT_EQ(settled(), at(1'000));
-  save_stack(erasure);
-  EXPECT_EQ(settled(), at(2'000));
-}
-
 TEST_F(CutoffTest, ItMovesThoughTheRollupNeverCatchesUp) {
   wait(40s);
   uint32_t unsaved = change_all();

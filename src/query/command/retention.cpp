@@ -1,8 +1,10 @@
 #include "query/command/retention.h"
 
+#include "base/finalized.h"
 #include "catalog/model/rollups.h"
 #include "format/parse.h"
 #include "query/parse/errors.h"
+#include "window/definition/erasures.h"
 #include "window/read/records.h"
 
 namespace millrace::query {
@@ -33,7 +35,12 @@ Option option_in(const PgQuery__AlterTableStmt& alter) {
 catalog::Step step_for(const Environment& environment, const catalog::ViewDef& view, const Option& option) {
   if (option.name == "retention") {
     administered_table(environment, view);
-    return option.value ? give_retention(environment, view, option) : catalog::ResetRetention{view.id};
+    if (option.value) return give_retention(environment, view, option);
+    // It has all the table's totals computed again, which takes the erased shares that 0.5.1 left in them.
+    if (view.source != 0 && catalog::saved_windows_of(*environment.catalog, view.id) &&
+        !window::saved_totals(*environment.catalog, view.table).empty())
+      refuse_until_finalized("resetting the retention of a view on a view, beside saved totals,");
+    return catalog::ResetRetention{view.id};
   }
   environment.require(Right::kOwn, view.id, view.name);
   window::ViewPlan plan = window::parse_plan(view.plan);

@@ -2,7 +2,6 @@
 
 #include "catalog/model/rollups.h"
 #include "catalog/model/stacked_views.h"
-#include "window/definition/marks.h"
 #include "window/definition/stacking.h"
 
 namespace millrace::window {
@@ -14,11 +13,6 @@ bool any_in_stack(const catalog::State& state, const catalog::ViewDef& view,
                                            [&](const catalog::Views::Ptr& source) { return test(*source); });
 }
 
-std::optional<Timestamp> settled_in(const View& view, const partition::ClockState& marks) {
-  const partition::RollupMark* rollup = marks.rollups.of_view(view.def->plan_id());
-  return rollup == nullptr ? std::nullopt : rollup->settled;
-}
-
 }  // namespace
 
 bool shows_erasable_windows(const catalog::State& state, const catalog::ViewDef& view) {
@@ -27,21 +21,17 @@ bool shows_erasable_windows(const catalog::State& state, const catalog::ViewDef&
   });
 }
 
-bool keeps_erased_shares(const catalog::State& state, const catalog::ViewDef& view) {
+bool is_total(const catalog::State& state, const catalog::ViewDef& view) {
   return view.source != 0 && shows_erasable_windows(state, view) && !is_grouped_by_hash_key(state, view);
 }
 
-TimeRange unsettled_ends(const Context& context, const View& view, const partition::ClockState& marks) {
-  const std::optional<Timestamp> settled = settled_in(view, marks);
-  if (settled <= kBeginningOfTime || !keeps_erased_shares(*context.catalog.state(), *view.def)) return {};
-  return {.begin = *settled + 1us};
-}
-
-EndSet unsettled_by(std::span<const partition::Change> pending, const Context& context, const View& view,
-                    const partition::ClockState& marks) {
-  const std::optional<partition::Change> refill = marks.restatements.refilling(pending, marks.cutoff);
-  if (!refill || !keeps_erased_shares(*context.catalog.state(), *view.def)) return {};
-  return outdated_by({&*refill, 1}, view);
+std::vector<std::string> saved_totals(const catalog::State& state, std::optional<partition::TableId> table) {
+  std::vector<std::string> names;
+  for (const auto& [name, view] : state.views) {
+    if (view->source == 0 || view->table != table.value_or(view->table)) continue;
+    if (catalog::saved_windows_of(state, view->id) && is_total(state, *view)) names.push_back(name);
+  }
+  return names;
 }
 
 EndSet outdated_by_erasures(const Context& context, const View& view, const partition::ClockState& marks,
@@ -49,18 +39,13 @@ EndSet outdated_by_erasures(const Context& context, const View& view, const part
   const partition::RestatementLog& log = marks.restatements;
   const std::shared_ptr<const catalog::State> state = context.catalog.state();
   if (log.erased_windows.last() <= number || !shows_erasable_windows(*state, *view.def)) return {};
-  EndSet erased = outdated_by(log.erased_windows.after(number), view);
-  if (!is_grouped_by_hash_key(*state, *view.def)) {
-    // Before layout 7, nothing tells whether a total that has lost records has any left.
-    const std::optional<Timestamp> settled = settled_in(view, marks);
-    return erased.within({.begin = settled ? *settled + 1us : first_whole_end(view.windows, marks.cutoff)});
-  }
   // In a top, another key takes the erased one's place.
   const auto has_stacked_top = [](const catalog::ViewDef& one) {
     return one.source != 0 && parse_plan(one.plan).top;
   };
-  if (any_in_stack(*state, *view.def, has_stacked_top)) return erased;
-  return outdated_by(log.cut_windows.after(number), view);
+  const bool is_blanked =
+      is_grouped_by_hash_key(*state, *view.def) && !any_in_stack(*state, *view.def, has_stacked_top);
+  return outdated_by((is_blanked ? log.cut_windows : log.erased_windows).after(number), view);
 }
 
 Error without_values(const Error& error) {

@@ -6,21 +6,17 @@
 
 namespace millrace::window {
 
-// Whether that can change what it shows.
+// Whether it is a roll-up by the table's hash key, or is stacked on one.
 bool shows_erasable_windows(const catalog::State& state, const catalog::ViewDef& view);
-// Whether it has totals on top of a roll-up by the key.
-bool keeps_erased_shares(const catalog::State& state, const catalog::ViewDef& view);
-
-// The ends of the saved windows that a change can still outdate. The history of changes may cover more than
-// has changed, and a settled total would lose its erased shares if it were computed again.
-TimeRange unsettled_ends(const Context& context, const View& view, const partition::ClockState& marks);
-// The totals that had no record left, and get one by changes that no restatement has numbered yet.
-EndSet unsettled_by(std::span<const partition::Change> pending, const Context& context, const View& view,
-                    const partition::ClockState& marks);
+// Whether it is a total: it is stacked on a roll-up by the hash key, and is not grouped by that key itself.
+// An erasure lowers its windows for as long as its source has their rows, even if the records have expired.
+bool is_total(const catalog::State& state, const catalog::ViewDef& view);
+// The names of the totals that are roll-ups. In 0.5.1 an erasure left their expired windows as they were.
+std::vector<std::string> saved_totals(const catalog::State& state,
+                                      std::optional<partition::TableId> table = {});
 
 // The saved windows that the erasures after restatement `number` have made stale. A roll-up by the key loses
-// its own rows, so it needs only the windows that were cut. Totals on top of one stay once they are
-// settled.
+// its own rows, so it needs only the windows that were cut.
 EndSet outdated_by_erasures(const Context& context, const View& view, const partition::ClockState& marks,
                             uint32_t number);
 

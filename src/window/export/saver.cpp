@@ -284,8 +284,7 @@ class Savers::Saver {
   }
 
   Task<> follow_restatements(const ClockState& marks) {
-    EndSet changed = outdated_by(marks.restatements.changes.after(saved_.restated), *view_)
-                         .within(unsettled_ends(context_, *view_, marks));
+    EndSet changed = outdated_by(marks.restatements.changes.after(saved_.restated), *view_);
     changed.merge(outdated_by_erasures(context_, *view_, marks, saved_.restated));
     const std::span<const partition::Loss> losses = marks.restatements.losses_after(saved_.restated);
     if (!losses.empty() && losses.front().number <= marks.restatements.done)

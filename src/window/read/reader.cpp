@@ -235,9 +235,6 @@ void WindowReader::note_changes() {
   if (needs_all || rollup->saved.restated < demands_.required->restated)
     std::ranges::copy(marks.restatements.changes.after(rollup->saved.restated), std::back_inserter(unsaved));
   sources_.outdated = outdated_by(unsaved, *view_).without(unsaved_.patched());
-  if (!sources_.outdated.empty())
-    sources_.outdated = sources_.outdated.within(unsettled_ends(context_, *view_, marks));
-  sources_.outdated.merge(unsettled_by(pending_changes_, context_, *view_, marks));
   sources_.outdated.merge(outdated_by_erasures(context_, *view_, marks, rollup->saved.restated));
   if (lacks_loss(rollup->saved, marks)) sources_.outdated.add({.begin = marks.cutoff});
 }
