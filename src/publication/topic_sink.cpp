@@ -228,9 +228,6 @@ Task<> TopicSink::commit() {
 }
 
 Task<std::set<Timestamp>> TopicSink::clear(TimeRange ends, const window::Event& next) {
-  // A whole window replaces every key with its end, whatever their start.
-  if (next.type == window::Event::Type::kEmptied && next.whole)
-    ends.end = std::min(ends.end, next.window.end - 1us);
   std::set<Timestamp> found;
   for (; ends.begin < std::min(ends.end, last_end_ + 1us); ends.begin = current_->ends.end) {
     co_await begin_window(ends.begin);

@@ -18,7 +18,6 @@ from .history import GridRead, GridWindow
 
 FIRST = time_of("2015-10-22T00:00Z")   # Europe's clocks go back three days later.
 METERS, FEEDERS, VALUES = 5, 4, 1000
-ZONES = ["", "Europe/Berlin", "Asia/Kolkata", "America/New_York"]
 RELATIONS = [*TABLES, "metered_aside", *(view.name for view in VIEWS)]
 CHANGES = ["advance", "advance", "add_late_record", "send_versions", "update", "delete", "replay", "rewire",
            "move_feeder", "reload_wiring", "erase_past", "erase_meter", "replace_views", "change_retention",
@@ -279,8 +278,8 @@ class Clerk(Inspector):
         if not self.has_rested("replace_views"):
             return False
         views = self.grid.views
-        for view in (replace(views["priced"], factor=views["priced"].factor + 1),
-                     replace(views["shifting"], zone=self.random.choice(ZONES))):
+        for name in "priced", "priced_days":
+            view = replace(views[name], factor=views[name].factor + 1)
             self.insist(f"CREATE OR REPLACE MATERIALIZED VIEW {view.definition()}")
             views[view.name] = view
         return True

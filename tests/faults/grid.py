@@ -59,7 +59,7 @@ VIEWS = [GridView("meter_hours", "meter"),
          GridView("district_hours", "district"),
          GridView("district_days", "same", "Europe/Berlin", "district_hours"),
          GridView("priced", "district", is_rollup=False),
-         GridView("shifting", "meter", "Europe/Berlin", is_rollup=False)]
+         GridView("priced_days", "meter", "Europe/Berlin", is_rollup=False)]
 # Their values are a meter's reading, a meter's feeder, and a feeder's district.
 TABLES = {"metered": "event_time = 'ts', partitions = 3, feed_timeout = 'never'",
           "wiring": "valid_from = 'ts', colocate_with = 'metered'", "districts": "valid_from = 'ts'"}

@@ -2,17 +2,13 @@
 
 import json
 
-import pytest
-
 from harness.cluster import Cluster, eventually
 from harness.known import known_issue, where_it_shows
 from harness.meters import at, reading
 from harness.published import Alarms, Destinations
 
 
-@pytest.mark.parametrize("change", ["rows", "windows"])
-def test_a_row_leaves_though_its_message_is_gone(cluster: Cluster, destinations: Destinations,
-                                                 change: str) -> None:
+def test_a_row_leaves_though_its_message_is_gone(cluster: Cluster, destinations: Destinations) -> None:
     alarms, broker = Alarms(cluster[0]), destinations.broker
     broker.create_topic("t", 1)
     alarms.publish(destinations.kafka)
@@ -24,10 +20,6 @@ def test_a_row_leaves_though_its_message_is_gone(cluster: Cluster, destinations:
     broker.first["t"] = broker.delivered[8].offset   # The third window keeps its last message.
     alarms.node.sql(f"DELETE FROM {alarms.table} WHERE meter = 1 AND ts = '{at(25)}'")
     alarms.save(reading(2, 25, 10))
-    if change == "windows":
-        longer = alarms.select("TUMBLE({table}, ts, '20 seconds')")
-        alarms.node.sql(f"CREATE OR REPLACE MATERIALIZED VIEW {alarms.view} AS {longer}")
-        alarms.save(reading(2, 5, 10))
     cluster.restart()   # So that no merger can tell which rows have left.
     alarms.alter("enabled = true")
     eventually(lambda: destinations.in_topic() == alarms.rows() != {})

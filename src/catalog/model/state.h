@@ -82,7 +82,7 @@ struct ViewDef {
   // The view whose rows it aggregates, or zero. It then has that one's `table` and `dimensions`.
   uint32_t source = 0;
   Since<7> since_7;
-  Bytes former_windows;  // See window/definition/former_edges.h.
+  Bytes former_windows;  // See window/definition/replacement.h.
 };
 
 // A query with a name, which runs whenever it is read.

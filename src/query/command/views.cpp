@@ -11,7 +11,8 @@
 #include "query/command/retention.h"
 #include "query/parse/errors.h"
 #include "window/definition/demands.h"
-#include "window/definition/former_edges.h"
+#include "window/definition/end_set.h"
+#include "window/definition/replacement.h"
 #include "window/source/survey.h"
 
 namespace millrace::query {

@@ -11,8 +11,6 @@ namespace millrace::window {
 namespace {
 
 constexpr std::string_view kChosen = "f";
-constexpr std::string_view kBridged = ".bridged";
-constexpr char kBeforePeriod = 'p';
 
 template <class T>
 bool read_number(std::string_view text, T& value, int base = 10) {
@@ -28,31 +26,18 @@ bool read_time(std::string_view text, Timestamp& time) {
   return TimeRange().contains(time);
 }
 
-bool read_periods(std::string_view text, std::vector<FormerPeriod>& periods) {
-  for (const absl::string_view period : absl::StrSplit(std::string(text), kBeforePeriod)) {
-    const std::pair<std::string, std::string> parts = absl::StrSplit(period, absl::MaxSplits('.', 1));
-    auto& [replacement, through] = periods.emplace_back();
-    if (!read_number(parts.first, replacement) || !read_time(parts.second, through)) return false;
-  }
-  return true;
-}
-
 bool read_origin(std::string_view text, Cursor& cursor) {
-  const size_t first_period = text.find(kBeforePeriod);
-  if (first_period != text.npos && !read_periods(text.substr(first_period + 1), cursor.former_periods))
-    return false;
-  text = text.substr(0, first_period);
-  cursor.has_bridge = text.ends_with(kBridged);
-  if (cursor.has_bridge) text.remove_suffix(kBridged.size());
+  // What 0.5.1 added from these marks on says more about the windows with other edges.
+  text = text.substr(0, std::min(text.find(".bridged"), text.find('p')));
   const std::vector<std::string> parts = absl::StrSplit(std::string(text.substr(0, 100)), '.');
   if (!read_number(parts[0], cursor.cluster, 16) ||
       (parts.size() > 1 && !read_number(parts[1], cursor.clock_term, 16)))
     return false;
-  return parts.size() <= 2 || (parts.size() == 5 && read_number(parts[2], cursor.replacement) &&
-                               read_time(parts[3], cursor.former_rows_through) &&
-                               read_time(parts[4], cursor.former_edges_through) &&
-                               cursor.former_edges_through <= cursor.former_rows_through &&
-                               cursor.former_rows_through <= std::min(cursor.through, kUsableTime.end) + 1us);
+  return parts.size() <= 2 ||
+         (parts.size() == 5 && read_number(parts[2], cursor.replacement) &&
+          read_time(parts[3], cursor.former_rows_through) && read_time(parts[4], cursor.old_edges_through) &&
+          cursor.old_edges_through <= cursor.former_rows_through &&
+          cursor.former_rows_through <= std::min(cursor.through, kUsableTime.end) + 1us);
 }
 
 bool read_suffix(std::string_view text, Cursor& cursor) {
@@ -101,11 +86,8 @@ std::string Cursor::to_string() const {
   const bool tells_of_query = replacement != 0 || former_rows_through != kBeginningOfTime;
   if (clock_term != 0 || tells_of_query) text += fmt::format(".{:x}", clock_term);
   if (tells_of_query)
-    text += fmt::format(".{}.{}.{}", replacement, time_text(former_rows_through),
-                        time_text(former_edges_through));
-  if (has_bridge) text += kBridged;
-  for (const FormerPeriod& period : former_periods)
-    text += fmt::format("{}{}.{}", kBeforePeriod, period.replacement, time_text(period.through));
+    text +=
+        fmt::format(".{}.{}.{}", replacement, time_text(former_rows_through), time_text(old_edges_through));
   return began_after == kBeginningOfTime ? text : text + suffix_for(began_after, chose_beginning);
 }
 

@@ -2,19 +2,10 @@
 #pragma once
 
 #include <string>
-#include <vector>
 
 #include "base/time.h"
 
 namespace millrace::window {
-
-// A publication's windows that end by `through`, and after the period before, have the edges of that query.
-struct FormerPeriod {
-  uint32_t replacement = 0;  // As in ViewDef.
-  Timestamp through = kBeginningOfTime;
-
-  auto operator<=>(const FormerPeriod&) const = default;
-};
 
 // It speaks only of the table's log, so it means the same on every node. As text it is safe in a URL.
 struct Cursor {
@@ -44,13 +35,10 @@ struct Cursor {
   bool chose_beginning = false;
 
   uint32_t replacement = 0;  // The view's, when the cursor was given.
-  // The subscriber's windows that end by these may be of a replaced query, and of one with other windows.
+  // The subscriber's windows that end by this may be of a replaced query.
   Timestamp former_rows_through = kBeginningOfTime;
-  Timestamp former_edges_through = kBeginningOfTime;
-  // The window that spans that time was sent as one that starts there. Only publications get such a bridge.
-  bool has_bridge = false;
-  // Only a publication's cursor has these, oldest first. They hold as far as `former_edges_through`.
-  std::vector<FormerPeriod> former_periods;
+  // Only 0.5.1 gave this out: the windows that end by it may have other edges than the view's.
+  Timestamp old_edges_through = kBeginningOfTime;
 
   static std::string suffix_for(Timestamp began_after, bool chose_beginning);
 

@@ -190,10 +190,6 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
   return demands;
 }
 
-Duration former_size_after(const catalog::ViewDef& old) {
-  return std::max(old.former_size, window_size_of(old));
-}
-
 Task<bool> announce_views(partition::Router& router, const catalog::State& state, partition::TableId table) {
   co_return (co_await tell_clock(router, state, table)).has_value();
 }

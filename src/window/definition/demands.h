@@ -15,9 +15,6 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
 // That part of one table's.
 partition::WindowEnds window_ends_of(const catalog::State& state, partition::TableId table);
 
-// The ViewDef::former_size of a view that replaces `old`.
-Duration former_size_after(const catalog::ViewDef& old);
-
 // Call after creating a view, with a catalog that has it. On return the table has late records, and retention
 // keeps out of the view's unfinished windows. False if the clock cannot be reached, which then hears later.
 Task<bool> announce_views(partition::Router& router, const catalog::State& state, partition::TableId table);

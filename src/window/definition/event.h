@@ -42,9 +42,7 @@ Emit parse_emit(std::string_view name);
 // One message of a subscription. Subscribers on one node share it.
 struct Event {
   // kChanged says that windows inside a period may have changed, and has none of their rows.
-  // kEmptied, only for one that keeps a copy, says that the windows which end in a period have no rows. If
-  // it is `whole`, a window with the period's last end follows, whole, and only one with another start is
-  // gone.
+  // kEmptied, only for one that keeps a copy, says that the windows which end in a period have no rows.
   enum class Type : uint8_t { kWindow, kProgress, kChanged, kEmptied };
 
   // A window with more rows comes in several events.

@@ -72,8 +72,7 @@ Task<> ChangeFollower::follow_next() {
   const Instant now = context_.runtime.now();
   const bool is_any_due = next_due() <= now;
   std::optional<Restatement> restatement = next_restatement();
-  const EndSet seam = sender_.cursor().restating == 0 ? to_exchange({}) : EndSet();
-  if (!restatement && !is_any_due && seam.empty()) {
+  if (!restatement && !is_any_due) {
     if (waiting_.empty()) {
       co_await channel_.restated().wait();
     } else {
@@ -81,7 +80,7 @@ Task<> ChangeFollower::follow_next() {
     }
     co_return co_await outbox_.backlog().pacer().wait(Pacer::For::kNotices);
   }
-  if (!restatement) restatement = {.number = followed(), .exchanged = seam, .place = place_};
+  if (!restatement) restatement = {.number = followed(), .place = place_};
   while (sender_.cursor().through < restatement->finals_through) co_await sender_.advanced().wait();
   while (!sent_whole_.empty() && now - sent_whole_.front().first >= kWholePeriod) sent_whole_.pop_front();
 
@@ -153,13 +152,10 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
   };
   const EndSet& recent = next.altered = take_changes(marks.restatements.changes);
   next.to_read = recent.within({.end = covered_after + 1us});
-  next.exchanged = to_exchange(marks.restatements.changes.after(followed(), next.number));
   if (marks.restatements.erased_windows.last() > followed() &&
       shows_erasable_windows(*context_.catalog.state(), *view_->def)) {
     const EndSet erased = take_changes(marks.restatements.erased_windows);
     for (const TimeRange ends : erased.ranges()) next.to_read.add(ends);
-    if (sender_.keeps_copy())
-      next.exchanged.merge(to_exchange(marks.restatements.erased_windows.after(followed(), next.number)));
   }
   if (may_revert(context_, *view_->def)) next.to_read.merge(take_changes(marks.restatements.cut_windows));
   // The mergers may still hold the panes of a saved window that retention has cut into. An erasure changes
@@ -217,10 +213,6 @@ Instant ChangeFollower::next_due() const {
 Task<> ChangeFollower::send(Restatement restatement) {
   const bool moves_cursor = restatement.completes() > sender_.cursor().restated;
   if (moves_cursor) sender_.begin_restatement(restatement.completes());
-  if (!sender_.keeps_copy() && sender_.cursor().restating_through == kBeginningOfTime) {
-    co_await sender_.announce_exchange(restatement.exchanged, kBeginningOfTime + 1us);
-    if (begun_) begun_->exchanged = {};
-  }
   const TimeRange left{std::max(sender_.cursor().restating_through, restatement.sent_through) + 1us,
                        sender_.cursor().through + 1us};
   for (const auto& [end, changes] : restatement.rows) {
@@ -233,13 +225,9 @@ Task<> ChangeFollower::send(Restatement restatement) {
         (restatement.altered.contains(end) || restatement.rows.contains(end)))
       restatement.to_read.add_windows({end, end + 1us}, view_->windows);
   }
-  EndSet to_read = restatement.to_read.within(left);
+  const EndSet to_read = restatement.to_read.within(left);
   std::erase_if(restatement.rows,
                 [&](const auto& rows) { return !left.contains(rows.first) || to_read.contains(rows.first); });
-  if (sender_.keeps_copy()) {
-    to_read = (co_await sender_.begin_exchange(restatement.exchanged, to_read)).within({left.begin});
-    restatement.rows.erase(sender_.cursor().former_rows_through);  // A bridge may have taken its place.
-  }
 
   if (const EndSet announced = restatement.announced.within(left);
       !announced.empty() && !is_empty(view_->windows.trimmed(announced.hull()))) {
@@ -254,7 +242,6 @@ Task<> ChangeFollower::send(Restatement restatement) {
     co_await send_read(ends, restatement.number);
   }
   co_await send_rows_before(kEndOfTime, restatement);
-  if (sender_.keeps_copy()) sender_.end_exchange(restatement.exchanged);
   if (moves_cursor) sender_.end_restatement();
   followed_ = restatement.number;
   waiting_ = std::move(restatement.waiting);
@@ -272,7 +259,7 @@ Task<> ChangeFollower::send_rows_before(Timestamp end, Restatement& restatement)
 
 Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
   const Cursor& cursor = sender_.cursor();
-  if (is_empty(view_->windows.trimmed(ends)) && ends.begin > cursor.former_edges_through) co_return;
+  if (is_empty(view_->windows.trimmed(ends))) co_return;
   const partition::RestatementLog& log = channel_.marks().restatements;
   std::vector<partition::Change> changes = log.changes.after(cursor.restated, number);
   std::ranges::copy(log.erased_windows.after(cursor.restated, number), std::back_inserter(changes));
@@ -283,7 +270,7 @@ Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
     std::erase_if(changes, [](const partition::Change& change) { return !change.removes; });
   EndSet reduced;
   reduced.add(changes, view_->windows);
-  reduced.add({cursor.former_edges_through + 1us, cursor.former_rows_through + 1us});
+  reduced.add({kBeginningOfTime + 1us, cursor.former_rows_through + 1us});
   reduced = reduced.within(ends);
   History::Terms terms{number, sender_.sends_rows()};
   if (!reduced.empty()) {
@@ -305,8 +292,8 @@ Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
   if (sender_.keeps_copy()) {
     const TimeRange copied =
         reduced.empty() ? TimeRange{kEndOfTime, kEndOfTime} : sender_.emptied_in_bulk(reduced.hull());
-    walk.on_passed = [this, copied](TimeRange passed, bool is_followed) {
-      return sender_.pass_over(passed, is_followed, copied);
+    walk.on_passed = [this, copied](TimeRange passed) {
+      return sender_.send_emptied(intersection(passed, copied));
     };
   }
   walk.on_retired = [this, &walk](TimeRange last) -> Task<> {
@@ -341,15 +328,13 @@ Task<> ChangeFollower::announce_overdue() {
     } else if (now < untold.front().first + kAnnounceAfter) {
       co_await channel_.restated().wait_until(untold.front().first + kAnnounceAfter);
     } else {
-      const std::vector<partition::Change> changes = log.changes.after(told);
       EndSet altered;
-      altered.add(changes, view_->windows);
+      altered.add(log.changes.after(told), view_->windows);
       if (shows_erasable_windows(*context_.catalog.state(), *view_->def))
         altered.add(log.erased_windows.after(told), view_->windows);
       if (may_revert(context_, *view_->def)) altered.add(log.cut_windows.after(told), view_->windows);
       told = log.done;
       if (!altered.empty()) co_await sender_.send_changed(period_of(altered), kBeginningOfTime);
-      co_await sender_.announce_exchange(to_exchange(changes), kBeginningOfTime);
       co_await outbox_.wait_for_room();
     }
   }

@@ -47,7 +47,6 @@ class ChangeFollower {
     EndSet announced;                             // They are before restate_within, or a chosen beginning.
     EndSet altered;                               // The others.
     EndSet to_read;
-    EndSet exchanged;                           // See Sender::to_exchange().
     Timestamp sent_through = kBeginningOfTime;  // By a try that failed. The cursor may not have moved.
     Waiting waiting;
     std::map<Timestamp, std::vector<WindowChange>> rows;  // By end.
@@ -58,9 +57,6 @@ class ChangeFollower {
   Task<> await_mergers();
   Task<> announce_overdue();
   Task<> follow_next();
-  EndSet to_exchange(std::span<const partition::Change> changes) const {
-    return sender_.to_exchange(changes, start_.began_after, start_.chose_beginning);
-  }
   std::optional<Restatement> next_restatement() const;
   uint32_t followed() const { return std::max(followed_, sender_.cursor().restated); }
   void leave_waiting(Restatement& restatement) const;

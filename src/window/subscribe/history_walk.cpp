@@ -34,8 +34,7 @@ Task<bool> HistoryWalk::run(Runtime& runtime, Channel& channel, Outbox& outbox) 
     const Timestamp end = window_version ? window_version->result.window.end : history->windows().through();
     if (on_passed) {
       const Timestamp last_passed = std::min(window_version ? end - 1us : end, through);
-      co_await on_passed({std::max(after, retired_through) + 1us, last_passed + 1us},
-                         window_version && end <= through);
+      co_await on_passed({std::max(after, retired_through) + 1us, last_passed + 1us});
     }
     if (window_version && end <= through) {
       // Pages wait for the subscriber, which must not keep others from their turns.

@@ -19,8 +19,8 @@ struct HistoryWalk {
   std::function<Task<>(SharedWindowVersion)> send;
   // Is given the last of each run of windows that retention has cut into.
   std::function<Task<>(TimeRange window)> on_retired;
-  // If set, it is given the ends between those, and whether a window that ends just after them comes next.
-  std::function<Task<>(TimeRange ends, bool is_followed)> on_passed;
+  // If set, it is given the ends between those.
+  std::function<Task<>(TimeRange ends)> on_passed;
   // Whether the subscriber has something more urgent to do.
   std::function<bool()> is_overtaken = [] { return false; };
 };

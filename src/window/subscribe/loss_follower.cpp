@@ -72,14 +72,10 @@ Task<> follow_losses(const Context& context, SharedView view, Channel& channel, 
       std::max(sender.cursor().restating_through, std::min(start.began_after, sender.earliest_end() - 1us));
   const std::vector<partition::Change> changes = log.changes.after(restated);
   const TimeRange standing{.end = std::min(sender.cursor().through, watermark) + 1us};
-  const EndSet exchanged =
-      sender.to_exchange(changes, start.began_after, start.chose_beginning).within(standing);
   EndSet altered;
   altered.add(changes, view->windows);
   altered = altered.within(standing);
-  if (sender.keeps_copy()) altered = co_await sender.begin_exchange(exchanged, altered);
   if (sender.cursor().restating_through == kBeginningOfTime && !sender.keeps_copy()) {
-    co_await sender.announce_exchange(exchanged, kBeginningOfTime);
     // The cursor moves, so that one who resumes is not told again.
     if (const EndSet unsent = unsent_if_empty(altered, first, view->windows, sender, start); !unsent.empty())
       co_await sender.send_changed(view->windows.covered_by(unsent.hull()), kBeginningOfTime + 1us);
@@ -92,14 +88,13 @@ Task<> follow_losses(const Context& context, SharedView view, Channel& channel, 
     walk.send = [&](SharedWindowVersion window_version) -> Task<> {
       co_await sender.send_restated(std::move(window_version));
     };
-    walk.on_passed = [&sender, copied = sender.emptied_in_bulk(ends)](TimeRange passed, bool is_followed) {
-      return sender.pass_over(passed, is_followed, copied);
+    walk.on_passed = [&sender, copied = sender.emptied_in_bulk(ends)](TimeRange passed) {
+      return sender.send_emptied(intersection(passed, copied));
     };
     walk.on_retired = [](TimeRange) -> Task<> { co_return; };
     while (!co_await walk.run(context.runtime, channel, outbox)) co_await outbox.wait_for_room();
   }
   co_await withdraw_after(watermark, context, *view, outbox, sender, start.from);
-  if (sender.keeps_copy()) sender.end_exchange(exchanged);
   sender.end_restatement();
 }
 

@@ -2,8 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "window/definition/stacking.h"
-#include "window/subscribe/bridge.h"
+#include "window/definition/end_set.h"
 
 namespace millrace::window {
 namespace {
@@ -25,19 +24,6 @@ SentWindow::State state_after(bool has_failed) {
   return has_failed ? SentWindow::State::kInDoubt : SentWindow::State::kSent;
 }
 
-// The first edge from `from` on that all the tumbling windows share, or `last` if that comes sooner.
-Timestamp first_common_edge(const FormerEdges& former, Timestamp from, Timestamp last) {
-  for (Timestamp first = from; first < last;) {
-    const Timestamp middle = first + (last - first) / 2;
-    if (former.seam_at(middle).begin > from) {
-      last = middle;
-    } else {
-      first = middle + 1us;
-    }
-  }
-  return last;
-}
-
 }  // namespace
 
 Sender::Sender(const Context& context, Outbox& outbox, Options options)
@@ -53,60 +39,14 @@ void Sender::begin(SharedView view, Channel& channel, Cursor cursor, Timestamp r
   view_ = std::move(view);
   clock_ = context_.partitions.clock(view_->table());
   renderer_ = channel.renderer(outbox_.backlog(), view_, options_.filter);
-  former_ = FormerEdges(*view_);
   cursor_ = cursor;
-  if (!is_resumed) cursor_.replacement = view_->def->replacement;
-  const bool may_have_had_notice = cursor_.replacement > 0 || cursor_.restated > 0 || cursor_.restating > 0;
-  const bool has_new_edges = follow_replacement();
+  cursor_.replacement = view_->def->replacement;
+  if (is_resumed && cursor.replacement != cursor_.replacement && kUsableTime.contains(cursor_.through))
+    cursor_.former_rows_through = std::max(cursor_.former_rows_through, cursor_.through);
   retained_from_ = retained_from;
   if (is_resumed && !given_through_) given_through_ = cursor.through;
   restatement_ = std::max(cursor.restated, cursor.restating);
   forget_windows();
-  if (has_new_edges && may_have_had_notice && !keeps_copy()) exchange_all();
-}
-
-// A subscriber that acted on an earlier notice only after the replacement has read new windows, and has them
-// among its old ones. Nobody knows where.
-void Sender::exchange_all() {
-  const Timestamp through = cursor_.former_edges_through;
-  const Timestamp cut = former_.cut_by(input_cutoff(context_, *view_, clock_->reading().marks));
-  if (!former_.tumble() || cut >= through) return;
-  cursor_.former_edges_through = cut;
-  notify_changed({cut, through});
-}
-
-// Returns whether the subscriber's windows have just become former ones.
-bool Sender::follow_replacement() {
-  const uint32_t had = std::exchange(cursor_.replacement, view_->def->replacement);
-  if (!former_.differ_since(0)) cursor_.former_edges_through = kBeginningOfTime;
-  const auto is_edge = [this](Timestamp time) { return view_->windows.last_ending_by(time).end == time; };
-  // Their rows have been withdrawn, and they will have no finals.
-  std::erase_if(provisional_, [&](const auto& revised) { return !is_edge(revised.first); });
-  if (had == cursor_.replacement || !kUsableTime.contains(cursor_.through)) return false;
-  // Subscribers know a window by its end as that is shown, and only the new ones may be closed on the right.
-  const Timestamp through = cursor_.through + (is_edge(cursor_.through) ? 0us : view_->plan.window.lag());
-  cursor_.former_rows_through = std::max(cursor_.former_rows_through, through);
-  if (!former_.differ_since(had)) return false;
-  if (keeps_copy() && first_copied() < kEndOfTime) note_former_period({had, cursor_.former_rows_through});
-  cursor_.former_edges_through = cursor_.former_rows_through;
-  cursor_.has_bridge = false;
-  lasting_seam_ = kBeginningOfTime;
-  cursor_.restating_through = kBeginningOfTime;
-  return true;
-}
-
-// The windows that have been exchanged belong to the new period.
-void Sender::note_former_period(FormerPeriod latest) {
-  const Timestamp cutoff = input_cutoff(context_, *view_, clock_->reading().marks);
-  std::vector<FormerPeriod> periods;
-  for (FormerPeriod period : cursor_.former_periods) {
-    period.through = std::min(period.through, cursor_.former_edges_through);
-    if (period.through >= cutoff &&
-        period.through > (periods.empty() ? kBeginningOfTime : periods.back().through))
-      periods.push_back(period);
-  }
-  periods.push_back(latest);
-  cursor_.former_periods = std::move(periods);
 }
 
 void Sender::forget_windows() {
@@ -301,10 +241,6 @@ Task<bool> Sender::send_rows(std::vector<WindowChange> changes) {
 Task<> Sender::send_changed(TimeRange period, Timestamp restating_through) {
   const Turns::Turn turn = co_await take_turn();
   restate_through(restating_through);
-  notify_changed(period);
-}
-
-void Sender::notify_changed(TimeRange period) {
   sent_.doubt({period.begin + 1us, period.end + 1us});
   if (period.end > kYearOne) period.begin = std::max(period.begin, kYearOne + view_->plan.window.lag());
   notify({.type = Event::Type::kChanged, .window = period});
@@ -313,103 +249,8 @@ void Sender::notify_changed(TimeRange period) {
 Task<> Sender::send_emptied(TimeRange ends) {
   if (is_empty(ends) || is_empty(view_->windows.trimmed(ends))) co_return;
   const Turns::Turn turn = co_await take_turn();
-  notify_emptied(ends);
-}
-
-void Sender::notify_emptied(TimeRange ends, bool last_follows) {
-  if (is_empty(ends)) return;
   sent_.doubt(ends);
-  notify({.type = Event::Type::kEmptied, .window = view_->plan.window.shown(ends), .whole = last_follows});
-}
-
-Task<> Sender::pass_over(TimeRange ends, bool is_followed, TimeRange in_bulk) {
-  const TimeRange former{.end = cursor_.former_edges_through + 1us};
-  if (keeps_copy() && ends.begin < former.end) {
-    const bool last_follows = is_followed && former.contains(ends.end);
-    const Turns::Turn turn = co_await take_turn();
-    notify_emptied(last_follows ? TimeRange{ends.begin, ends.end + 1us} : intersection(ends, former),
-                   last_follows);
-    ends.begin = former.end;
-  }
-  co_await send_emptied(intersection(ends, in_bulk));
-}
-
-EndSet Sender::to_exchange(std::span<const partition::Change> changes, Timestamp began_after,
-                           bool chose_beginning) const {
-  const Timestamp through = cursor_.former_edges_through;
-  if (through <= kUsableTime.begin) return {};
-  EndSet ends;
-  if (cursor_.has_bridge) {
-    if (view_->windows.first_ending_after(through).end > began_after) chose_beginning = false;
-  } else if (through != lasting_seam_) {
-    ends.add(intersection(former_.seam_at(through), {.begin = began_after + 1us}));
-  }
-  for (const partition::Change& change : changes) ends.add(former_.altered_by(change));
-  // So the cursor says just which windows a copy has, even once retention has cut a former one.
-  if (keeps_copy() && !ends.empty()) ends.add({.begin = ends.hull().begin});
-  return ends.within({(chose_beginning ? began_after : kBeginningOfTime) + 1us, through + 1us});
-}
-
-Task<> Sender::announce_exchange(EndSet exchanged, Timestamp restating_through) {
-  if (exchanged.empty()) co_return;
-  const Turns::Turn turn = co_await take_turn();
-  restate_through(restating_through);
-  end_exchange(exchanged);
-  notify_changed(former_.covered_by(exchanged.hull()));
-}
-
-Task<EndSet> Sender::begin_exchange(EndSet exchanged, EndSet altered) {
-  if (exchanged.empty()) co_return altered;
-  Turns::Turn turn = co_await take_turn();
-  const partition::ClockState& marks = clock_->reading().marks;
-  const Timestamp whole_from = input_cutoff(context_, *view_, marks);
-  Timestamp shown_from = whole_from;
-  if (const partition::RollupMark* rollup = marks.rollups.of_view(view_->def->plan_id())) {
-    const Timestamp cutoff = context_.partitions.clock(rollup->saved_in)->reading().marks.cutoff;
-    shown_from = std::min(shown_from, saved_from(view_->windows, *rollup, cutoff));
-  }
-  std::optional<TimeRange> bridge = find_bridge(context_, *view_, former_, cursor_, marks);
-  if (bridge && ((shown_from < whole_from && bridge->begin > former_.cut_by(shown_from)) ||
-                 bridge->end > std::min(cursor_.through, marks.seal())))
-    bridge.reset();
-  const Timestamp cut = exchanged_after_ = bridge ? bridge->begin : former_.cut_by(shown_from);
-  is_bridging_ = bridge && !is_empty(*bridge) && exchanged.overlaps({cut, bridge->end + 1us});
-  if (const EndSet retired = exchanged.within({.end = cut + 1us}); !retired.empty())
-    notify_changed(former_.covered_by(retired.hull()));
-  // A window sent beside a former tumbling one that retention has cut would count records twice.
-  const EndSet before_cut = altered.within({first_common_edge(former_, shown_from, cut) + 1us, cut + 1us});
-  altered = altered.within({.begin = cursor_.former_edges_through + 1us});
-  altered.merge(before_cut);
-  exchanged = exchanged.within({.begin = cut + 1us});
-  for (const TimeRange ends : exchanged.ranges()) {
-    altered.add(intersection(ends, {.end = cursor_.through + 1us}));
-    notify_emptied(intersection(ends, {.begin = cursor_.through + 1us}));
-  }
-  if (!is_bridging_) co_return altered;
-  turn = nullptr;
-  if (bridge->end > cursor_.restating_through) co_await send_bridge(*bridge);
-  co_return altered.within({.begin = bridge->end + 1us});
-}
-
-Task<> Sender::send_bridge(TimeRange bridge) {
-  const SharedWindowVersion window_version =
-      co_await read_bridge(context_, view_, bridge, clock_->reading().marks);
-  if (!cursor_.has_bridge) {
-    const Turns::Turn turn = co_await take_turn();
-    // The mergers' rows are of the whole window.
-    cursor_.former_rows_through = std::max(cursor_.former_rows_through, bridge.end);
-    notify_emptied({bridge.begin + 1us, bridge.end + 1us}, true);
-  }
-  co_await send_restated(window_version);
-}
-
-void Sender::end_exchange(const EndSet& exchanged) {
-  Timestamp& through = cursor_.former_edges_through;
-  if (!exchanged.contains(through)) return;
-  const Timestamp first = is_bridging_ ? exchanged_after_ : exchanged.stretch_around(through).begin - 1us;
-  through = std::min(through, std::max(first, exchanged_after_));
-  cursor_.has_bridge |= is_bridging_;
-  if (through <= exchanged_after_) lasting_seam_ = through;
+  notify({.type = Event::Type::kEmptied, .window = view_->plan.window.shown(ends)});
 }
 
 Task<> Sender::withdraw(TimeRange window) {
@@ -421,14 +262,9 @@ Task<> Sender::withdraw(TimeRange window) {
 
 Task<> Sender::go_back_to(Timestamp through) {
   const Turns::Turn turn = co_await take_turn();
-  const TimeRange former{std::max(through, kUsableTime.begin) + 1us, cursor_.former_edges_through + 1us};
   cursor_.through = through;
   cursor_.former_rows_through = std::min(cursor_.former_rows_through, through);
-  cursor_.former_edges_through = std::min(cursor_.former_edges_through, through);
-  if (cursor_.has_bridge)
-    cursor_.has_bridge = view_->windows.first_ending_after(cursor_.former_edges_through).end <= through;
   if (given_through_) given_through_ = std::min(*given_through_, through);
-  if (!is_empty(former)) keeps_copy() ? notify_emptied(former) : notify_changed(former_.covered_by(former));
 }
 
 void Sender::notify(Event event) {

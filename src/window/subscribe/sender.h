@@ -1,7 +1,6 @@
 // Puts one view's windows into one subscriber's outbox, and so knows what that subscriber has.
 #pragma once
 
-#include "window/definition/former_edges.h"
 #include "window/subscribe/channel.h"
 #include "window/subscribe/outbox.h"
 #include "window/subscribe/sent_windows.h"
@@ -28,7 +27,7 @@ class Sender {
   // Nobody knows which windows had the records that a loss or a deletion took. So of those that end in
   // `ends`, these are sent even if they have none.
   TimeRange sent_even_if_empty(TimeRange ends) const;
-  // Those before them of which one that keeps a copy may have rows. They are for pass_over().
+  // Those before them of which one that keeps a copy may have rows. They are for send_emptied().
   TimeRange emptied_in_bulk(TimeRange ends) const;
   const Cursor& cursor() const { return cursor_; }
   // Notified when cursor().through has moved, or a restatement has ended.
@@ -82,19 +81,6 @@ class Sender {
   Task<> send_changed(TimeRange period, Timestamp restating_through);
   // No window that ends in `ends` has rows. The cursor stays.
   Task<> send_emptied(TimeRange ends);
-  // For HistoryWalk::on_passed. Empties those `in_bulk`, and any of a replaced query that a copy may have.
-  Task<> pass_over(TimeRange ends, bool is_followed, TimeRange in_bulk);
-
-  // Where windows with a replaced query's edges must give way to present ones: around these changes, and
-  // where the two kinds overlap. For one that keeps a copy, also all after those.
-  EndSet to_exchange(std::span<const partition::Change> changes, Timestamp began_after,
-                     bool chose_beginning) const;
-  // For one that keeps no copy. That completes the windows that end by `restating_through`.
-  Task<> announce_exchange(EndSet exchanged, Timestamp restating_through);
-  // For one that does: sends any bridge, and gives the windows to send in place of `altered`. Call
-  // end_exchange() after them.
-  Task<EndSet> begin_exchange(EndSet exchanged, EndSet altered);
-  void end_exchange(const EndSet& exchanged);
 
   // After a loss, no window counts as unchanged.
   void forget_windows();
@@ -123,13 +109,7 @@ class Sender {
 
   Timestamp first_copied() const { return std::min(*options_.copies_from, earliest_end_); }
   Task<Turns::Turn> take_turn();
-  bool follow_replacement();
-  void note_former_period(FormerPeriod latest);
-  void exchange_all();
-  Task<> send_bridge(TimeRange bridge);
   void notify(Event event);
-  void notify_changed(TimeRange period);
-  void notify_emptied(TimeRange ends, bool last_follows = false);
   Task<> close_emptied(Timestamp through);
   void advance(Timestamp through);
   Delivery delivery_of(SharedWindowVersion window_version, uint32_t revision, const Cursor& next) const;
@@ -147,10 +127,6 @@ class Sender {
   SharedView view_;
   std::shared_ptr<partition::ClockFollower> clock_;
   std::shared_ptr<Renderer> renderer_;
-  FormerEdges former_;
-  Timestamp exchanged_after_ = kBeginningOfTime;  // Retention kept the last exchange from earlier windows.
-  bool is_bridging_ = false;                      // It has a bridge from there.
-  Timestamp lasting_seam_ = kBeginningOfTime;     // A former_edges_through that no exchange could move.
   Cursor cursor_;
   Signal advanced_;
   Timestamp retained_from_ = kBeginningOfTime;

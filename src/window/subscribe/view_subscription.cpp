@@ -2,8 +2,10 @@
 
 #include "base/handle.h"
 #include "catalog/model/rollups.h"
+#include "format/print.h"
 #include "partition/clock/client.h"
 #include "window/definition/marks.h"
+#include "window/definition/replacement.h"
 #include "window/definition/stacking.h"
 #include "window/subscribe/history_walk.h"
 #include "window/subscribe/loss_follower.h"
@@ -100,7 +102,9 @@ Task<> ViewSubscription::start() {
   Cursor cursor;
   Timestamp retained_from = cutoff;
   if (after_) {
+    check_edges(*after_, marks);
     cursor = *after_;
+    cursor.old_edges_through = kBeginningOfTime;
     retained_from = std::max(sender_.retained_from(), std::exchange(cursor.claims_from, kBeginningOfTime));
     const uint32_t claimed = std::max(cursor.restated, cursor.restating);
     if (claimed > marks.restatements.issued && context_.partitions.clock(view_->table())->in_touch()) {
@@ -117,14 +121,30 @@ Task<> ViewSubscription::start() {
               marks.restatements.done};
     began_after_ = cursor.through;
   }
-  // It has no claim to a replacement's windows that are cut, if it has lost none of the view before.
-  if (std::exchange(replaced_from_, std::nullopt) >= cutoff) retained_from = cutoff;
   // Retention cuts into no open window that it knows of. If one is cut, all were before this query came.
   if (cursor.through >= cutoff && marks.seal() > kUsableTime.begin &&
       view_->windows.first_ending_after(marks.seal()).begin < cutoff)
     retained_from = cutoff;
   sender_.begin(view_, *channel_, cursor, retained_from, after_.has_value());
   begin_following(marks);
+}
+
+// Before 0.6 a replacement could change a view's edges, and a subscriber kept the old windows until their
+// records changed. A present window that overlaps them would count records twice, so the subscriber can go on
+// only if it will never be sent one.
+void ViewSubscription::check_edges(const Cursor& cursor, const partition::ClockState& marks) const {
+  const Timestamp through =
+      has_had_other_edges(*view_->def, cursor.replacement) ? cursor.through : cursor.old_edges_through;
+  if (through <= std::max(began_after_, kUsableTime.begin) || sender_.options().copies_from == kEndOfTime)
+    return;
+  Timestamp shown_from = input_cutoff(context_, *view_, marks);
+  if (const partition::RollupMark* rollup = marks.rollups.of_view(view_->def->plan_id())) {
+    const Timestamp cutoff = context_.partitions.clock(rollup->saved_in)->reading().marks.cutoff;
+    shown_from = std::min(shown_from, saved_from(view_->windows, *rollup, cutoff));
+  }
+  if (through <= shown_from) return;
+  throw Error(kRetired, "view \"{}\" was given other windows after those through {} had been sent",
+              view_->def->name, format::to_rfc3339(micros(through - view_->plan.window.lag())));
 }
 
 // The newest final is that of the last closed window that has records, which may be long ago.
@@ -178,10 +198,11 @@ Task<> ViewSubscription::move_to(SharedView successor) {
     co_await stop_following(Stage::kStarting);
     after_ = sender_.cursor();
     after_->clock_term = Cursor::kUnknownTerm;
-    if (after_->through > kUsableTime.begin)
-      replaced_from_ = view_->windows.first_ending_after(after_->through).begin;
   }
   co_await sender_.withdraw_revisions();
+  // A node that still runs 0.5.1 allows this.
+  if (successor->plan.window != view_->plan.window)
+    throw Error(kRetired, "view \"{}\" was given other windows", view_->def->name);
   view_ = std::move(successor);
 }
 

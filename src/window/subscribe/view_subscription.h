@@ -33,6 +33,7 @@ class ViewSubscription {
   };
 
   Task<> start();
+  void check_edges(const Cursor& cursor, const partition::ClockState& marks) const;
   Task<Timestamp> before_newest_final(Timestamp watermark);
   void begin_following(const partition::ClockState& marks);
   Task<> stop_following(Stage next);
@@ -57,9 +58,8 @@ class ViewSubscription {
   Stage stage_ = Stage::kStarting;
   std::shared_ptr<Channel> channel_;  // Null at first.
   Sender sender_;
-  std::optional<Timestamp> replaced_from_;  // The start of the next window of the query that it is leaving.
-  uint32_t last_loss_ = 0;                  // That it has followed. A result log that lacks it is of no use.
-  uint32_t last_erasure_ = 0;               // Before it began to follow.
+  uint32_t last_loss_ = 0;     // That it has followed. A result log that lacks it is of no use.
+  uint32_t last_erasure_ = 0;  // Before it began to follow.
   // The result log's finals that end by this may lack a change that the cursor claims, or have lost their
   // pages.
   Timestamp history_through_ = kBeginningOfTime;

@@ -4,7 +4,7 @@
 #include "feed/relay.h"
 #include "partition/clock/client.h"
 #include "window/definition/demands.h"
-#include "window/definition/former_edges.h"
+#include "window/definition/replacement.h"
 #include "window/sharing/sharing.h"
 
 namespace millrace::window {

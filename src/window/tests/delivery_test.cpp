@@ -59,26 +59,15 @@ class Deliveries : public ClusterTest {
 
 TEST_F(Deliveries, NoCursorIsRenewedByAWindowThatOnlyTheOldQueryLeftEmpty) {
   form(3, 1, {.retention = 7h});
-  const TestView& view = create({.window = {10s, 10s}});
+  const auto is_first_district = [](const Record& record, TimeRange) { return record.district == 1; };
+  const TestView& view =
+      create({.window = {10s, 10s}, .terms = {{compare("district", "=", "1"), is_first_district}}});
   subscribe(0, {.views = {view.def}, .emit = Emit::kFinal, .from = kHour});
-  write(std::vector<Record>{{1, kHour + 1s}}, kHour + 1min);
+  write(std::vector<Record>{{1, kHour + 1s, 1}, {1, kHour + 55s, 2}}, kHour + 1min);
   expect_finals(view);
-  replace(view, {.window = {1h, 10s}});
+  replace(view, {.window = {10s, 10s}});
   world->run_for(10s);
   EXPECT_FALSE(told[view.def->id].windows.contains(kHour + 1min));
-}
-
-TEST_F(Deliveries, AnOpenWindowOfAReplacedViewGetsNoFinal) {
-  form();
-  const TestView& view = create({.window = {15s, 15s}});
-  subscribe(0, {.views = {view.def}, .from = kHour});
-  write(std::vector<Record>{{1, kHour + 1s}}, kHour + 2s);
-  ASSERT_TRUE(world->run_until([&] { return !told[view.def->id].open().empty(); }));
-  const ModelView shorter{.window = {10s, 10s}};
-  replace(view, shorter);
-  world->run_for(5s);
-  write({}, kHour + 30s);
-  expect_finals({shorter, view.def});
 }
 
 TEST_F(Deliveries, ACursorFromBeforeTheFirstWatermarkSkipsNoFinal) {
@@ -130,6 +119,11 @@ TEST(Cursors, OneWithoutAClusterIsRefused) {
 TEST(Cursors, OneOfTheLastReleaseBeginsItsRestatementAgain) {
   EXPECT_EQ(Cursor::parse("2.90.7.50.10_ab~5"),
             (Cursor{2, timestamp(90), 7, kBeginningOfTime, 0, 0xab, timestamp(10), timestamp(5)}));
+}
+
+TEST(Cursors, OneFromAmidAnExchangeOfWindowsSaysHowFarTheOldOnesReach) {
+  for (const char* text : {"2.90.7_ab.0.9.80.60", "2.90.7_ab.0.9.80.60.bridgedp3.40p5.60"})
+    EXPECT_EQ(Cursor::parse(text).to_string(), "2.90.7_ab.0.9.80.60");
 }
 
 TEST(Cursors, AnyTextIsRefusedOrMeansWhatItIsWrittenAs) {
@@ -241,89 +235,23 @@ TEST_F(Deliveries, ANewRollupsFirstCursorHasNoClaimToTheWindowThatWasCut) {
   EXPECT_FALSE(subscription_error);
 }
 
-TEST_F(Deliveries, ASubscriberOutlastsAReplacementWhoseFirstWindowIsCut) {
+TEST_F(Deliveries, ACursorWithOldEdgesResumesOnlyOnceRetentionHasPassedThem) {
   form();
   const TestView& view = create({.window = {10s, 10s}});
   write(std::vector<Record>{{1, kHour}, {1, kHour + 20min}}, kHour + 30min);
-  const std::unique_ptr<Subscription> subscription =
-      nodes[1].windows->subscribe({.views = {view.def}, .emit = Emit::kFinal, .from = kBeginningOfTime});
-  const auto await_final = [&](Timestamp end) {
-    for (int turn = 0; turn < 100; ++turn) {
-      for (const EventPtr& event : world->run(subscription->next())) {
-        if (event->type == Event::Type::kWindow && event->window.end == end) return true;
-      }
-    }
-    return false;
-  };
-  ASSERT_TRUE(await_final(kHour + 20min + 10s));
-  world->run(partition::expire(*router, table->id, kHour + 1min));
-  world->run_for(10s);
-  replace(view, {.window = {1h, 1h}});
-  world->run_for(10s);
-  write(std::vector<Record>{{1, kHour + 1h}}, kHour + 2h);
-  EXPECT_TRUE(await_final(kHour + 2h));
-}
-
-TEST_F(Deliveries, ASubscriberThatBeganInACutWindowMissesNoFinalOfAShorterReplacement) {
-  form();
-  write(std::vector<Record>{{1, kHour}, {1, kHour + 20min}}, kHour + 30min);
-  const TestView& view = create({.window = {1h, 1h}});
-  world->run(partition::expire(*router, table->id, kHour + 1min));
-  world->run_for(10s);
-  const std::string cursor = first_cursor(all_views());
-  const ViewPtr shorter = replace(view, {.window = {10s, 10s}});
-  write(std::vector<Record>{{1, kHour + 31min}}, kHour + 32min);
-  subscribe(1, {.views = {shorter}, .after = {cursor}});
-  EXPECT_TRUE(
-      world->run_until([&] { return told[shorter->id].closed().contains(kHour + 31min + 10s); }, 10s));
-  EXPECT_FALSE(subscription_error);
-}
-
-TEST_F(Deliveries, ACursorOutlastsALongerReplacementUnlessRetentionHasPassedIt) {
-  form();
-  const TestView& view = create({.window = {10s, 10s}});
-  write(std::vector<Record>{{1, kHour}, {1, kHour + 20min}}, kHour + 30min);
-  const std::string recent = first_cursor(all_views());
-  const std::string passed = first_cursor({.views = {view.def}, .from = kBeginningOfTime});
-  world->run(partition::expire(*router, table->id, kHour + 1min));
-  const ViewPtr longer = replace(view, {.window = {1h, 1h}});
-  subscribe(1, {.views = {longer}, .after = {recent}});
-  world->run_for(10s);
-  write(std::vector<Record>{{1, kHour + 1h}}, kHour + 2h);
-  EXPECT_TRUE(world->run_until([&] { return told[longer->id].closed().contains(kHour + 2h); }, 10s));
-  EXPECT_FALSE(subscription_error);
-  subscribe(2, {.views = {longer}, .after = {passed}});
+  Cursor cursor = Cursor::parse(first_cursor(all_views()));
+  cursor.former_rows_through = cursor.old_edges_through = kHour + 1min;
+  subscribe(1, {.views = {view.def}, .after = {cursor.to_string()}});
   expect_retired();
-}
 
-TEST_F(Deliveries, ACursorOutlastsAShorterReplacementThatFreesRetention) {
-  form(3, 1, {.retention = 1min});
-  const TestView& view = create({.window = {10min, 10min}});
-  feed_for(5min, 2);
-  const std::string cursor = first_cursor(all_views());
-  const TestView shorter{{.window = {10s, 10s}}, replace(view, {.window = {10s, 10s}})};
-  feed_for(2min, 2);
-  subscribe(1, {.views = {shorter.def}, .after = {cursor}});
+  subscription_error.reset();
+  world->run(partition::expire(*router, table->id, kHour + 1min));
   world->run_for(10s);
-  EXPECT_FALSE(subscription_error);
-  expect_finals(shorter, Cursor::parse(cursor).through);
-
-  feed_for(10min, 2);
-  EXPECT_GT(world->run(partition::read_clock(*router, table->id)).marks.cutoff, world->wall_time() - 2min);
-}
-
-TEST_F(Deliveries, ACursorOutlastsAShorterReplacementAndTheDropOfALongerView) {
-  form(3, 1, {.retention = 1min});
-  const TestView& view = create({.window = {10min, 10min}});
-  const TestView& longer = create({.window = {1h, 1h}});
-  feed_for(5min, 2);
-  const std::string cursor = first_cursor({.views = {view.def}});
-  const ViewPtr shorter = replace(view, {.window = {10s, 10s}});
-  or_throw(world->run(catalog->change(catalog::DropView{longer.def->name})));
-  feed_for(2min, 2);
-  subscribe(1, {.views = {shorter}, .after = {cursor}});
-  world->run_for(10s);
-  EXPECT_FALSE(subscription_error);
+  subscribe(1, {.views = {view.def}, .after = {cursor.to_string()}});
+  write(std::vector<Record>{{1, kHour + 31min}}, kHour + 32min);
+  EXPECT_TRUE(
+      world->run_until([&] { return told[view.def->id].closed().contains(kHour + 31min + 10s); }, 10s));
+  EXPECT_EQ(Cursor::parse(told[view.def->id].cursor).old_edges_through, kBeginningOfTime);
 }
 
 TEST_F(Deliveries, TheLastCursorOfAQuietViewOutlastsRetention) {

@@ -134,14 +134,6 @@ class Receivers : public ClusterTest, public testing::WithParamInterface<uint64_
   }
 
   void replace_view() {
-    const Duration size = std::array{10s, 15s, 20s, 30s}[below(4)];
-    const std::array<WindowSpec, 6> windows{{model.window,
-                                             {size, size},
-                                             {size, size},
-                                             {.size = size, .slide = size, .offset = 3s},
-                                             {.size = size, .slide = size, .is_closed_right = true},
-                                             {2 * size, size}}};
-    model.window = windows[below(GetParam() % 2 == 0 ? 5 : 6)];
     model.terms.clear();
     if (below(2) == 0) {
       model.terms.push_back({compare("district", "=", "1"),
@@ -213,14 +205,10 @@ class Receivers : public ClusterTest, public testing::WithParamInterface<uint64_
                                !!receiver.request.copies_from));
       for (const Timestamp time : changed)
         ASSERT_EQ(receiver.overlapping({time, time + 1us}), view.overlapping({time, time + 1us}));
-      for (Timestamp last_end = kBeginningOfTime; const auto& [end, window] : receiver.windows) {
-        if (GetParam() % 2 == 0)
-          ASSERT_GE(window.start, std::exchange(last_end, end)) << "records count twice";
-      }
     }
   }
 
-  ModelView model{.window = {15s, 15s}, .keys = {"meter"}};
+  ModelView model{.keys = {"meter"}};
   ViewPtr def;
   Timestamp reached = kHour;
   int64_t records_made = 0;
@@ -230,9 +218,13 @@ class Receivers : public ClusterTest, public testing::WithParamInterface<uint64_
 
 INSTANTIATE_TEST_SUITE_P(, Receivers, testing::Range<uint64_t>(0, 24));
 
-// With an even seed, all windows tumble.
 TEST_P(Receivers, HearOfEachChangeWithinAMinuteAndEndWithTheView) {
   form(3, GetParam(), {.allowed_lateness = std::nullopt});
+  const Duration size = std::array{10s, 15s, 20s, 30s}[below(4)];
+  model.window = std::array<WindowSpec, 4>{{{size, size},
+                                            {.size = size, .slide = size, .offset = 3s},
+                                            {.size = size, .slide = size, .is_closed_right = true},
+                                            {2 * size, size}}}[below(4)];
   if (below(3) == 0) model.restate_within = 1min;
   def = create(model).def;
   write({}, kHour - 2min);

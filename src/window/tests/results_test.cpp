@@ -523,7 +523,7 @@ TEST(Cursors, ThatAreDamagedAreRefusedOrMeanWhatTheySay) {
                      .began_after = kStart - 1h,
                      .replacement = 9,
                      .former_rows_through = kStart - 1s,
-                     .former_edges_through = kStart - 2s};
+                     .old_edges_through = kStart - 2s};
   ASSERT_EQ(Cursor::parse(whole.to_string()), whole);
   sim::Random random(1);
   for (int round = 0; round < 20'000; ++round) {
@@ -531,7 +531,7 @@ TEST(Cursors, ThatAreDamagedAreRefusedOrMeanWhatTheySay) {
     text.replace(random.below(text.size()), random.below(20), random.below(3), "09f-._~"[random.below(7)]);
     try {
       const Cursor cursor = Cursor::parse(text);
-      EXPECT_LE(cursor.former_edges_through, cursor.through + 1us) << text;
+      EXPECT_LE(cursor.old_edges_through, cursor.through + 1us) << text;
       EXPECT_EQ(Cursor::parse(cursor.to_string()), cursor) << text;
     } catch (const Error& error) {
       EXPECT_TRUE(error.is(sqlstate::kInvalidParameter)) << text;

@@ -1,8 +1,10 @@
 -- CREATE OR REPLACE MATERIALIZED VIEW.
 \ir ../standard/fixture.sql
 
-CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT count(*) AS n FROM TUMBLE(r, ts, '1 hour') GROUP BY window_end;
+CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT count(*) AS n FROM TUMBLE(r, ts, '1 day') GROUP BY window_end;
 > CREATE MATERIALIZED VIEW
+CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT count(*) AS n FROM TUMBLE(r, ts, '1 hour') GROUP BY window_end;
+> ERROR 42P16: view "v" must keep its windows, with their size, slide, offset, zone and closed side; create another view for other windows
 CREATE VIEW plain AS SELECT * FROM v;
 > CREATE VIEW
 create /* Again. */ or replace materialized view v AS SELECT count(kw) AS n, window_end FROM TUMBLE(r, ts, '1 day') GROUP BY 2;
