@@ -13,12 +13,14 @@ function(millrace_order name prefix)
   add_dependencies(check_order check_order_of_${name})
 endfunction()
 
-# millrace_layer(NAME [USES target...] [TEST_USES target...] [TEST_PROCESSES count] [ORDER folder...])
+# millrace_layer(NAME [USES target...] [TEST_USES target...] [TEST_PROCESSES count] [ORDER folder...]
+#                [PRECOMPILE header...] [TEST_PRECOMPILE header...])
 #
 # Builds the current folder's sources as the library millrace_NAME, and its tests/ as the program NAME_test.
 # ORDER lists its subfolders, each of which may include only those before it: see check_order.cmake.
+# PRECOMPILE lists the headers of earlier layers that many of its sources include, which are then parsed once.
 function(millrace_layer name)
-  cmake_parse_arguments(ARG "" "TEST_PROCESSES" "USES;TEST_USES;ORDER" ${ARGN})
+  cmake_parse_arguments(ARG "" "TEST_PROCESSES" "USES;TEST_USES;ORDER;PRECOMPILE;TEST_PRECOMPILE" ${ARGN})
   if(ARG_ORDER)
     millrace_order(${name} ${name}/ ${ARG_ORDER})
   endif()
@@ -29,12 +31,12 @@ function(millrace_layer name)
   add_library(millrace_${name} STATIC ${sources})
   target_include_directories(millrace_${name} PUBLIC $<BUILD_INTERFACE:${CMAKE_SOURCE_DIR}/src>)
   target_link_libraries(millrace_${name} PUBLIC ${ARG_USES})
-  target_precompile_headers(millrace_${name} REUSE_FROM source_headers)
+  use_precompiled(millrace_${name} source_headers ${ARG_PRECOMPILE})
 
   if(tests)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE millrace_${name} ${ARG_TEST_USES} unit_test_main)
-    target_precompile_headers(${name}_test REUSE_FROM test_headers)
+    use_precompiled(${name}_test test_headers ${ARG_TEST_PRECOMPILE})
     add_dependencies(tests ${name}_test)
     if(NOT ARG_TEST_PROCESSES)
       set(ARG_TEST_PROCESSES 1)

@@ -20,6 +20,17 @@ function(precompile target)
   target_precompile_headers(${target} PRIVATE ${ARGN})
 endfunction()
 
+# Has `target` use the headers that `shared` has precompiled. If more are given, it precompiles all for itself.
+function(use_precompiled target shared)
+  if(ARGN)
+    get_target_property(headers ${shared} PRECOMPILE_HEADERS)
+    list(TRANSFORM ARGN PREPEND ${CMAKE_SOURCE_DIR}/src/)
+    target_precompile_headers(${target} PRIVATE ${headers} ${ARGN})
+  else()
+    target_precompile_headers(${target} REUSE_FROM ${shared})
+  endif()
+endfunction()
+
 precompile(source_headers ${common})
 precompile(test_headers ${common} <gmock/gmock.h> <gtest/gtest.h>)
 target_link_libraries(test_headers PRIVATE GTest::gmock)
