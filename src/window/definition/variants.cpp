@@ -20,17 +20,25 @@ bool is_mergeable(const expr::State& state) {
          (state.kind != Kind::kSum || (state.type() != expr::kReal && state.type() != expr::kDouble));
 }
 
-// SQL's sum() is its state, but for NULL where the count of its terms is zero.
-bool shows_state(const ViewPlan& plan, const Expr& output, uint32_t state) {
-  const Expr column = state_column(plan, state);
-  if (output == column) return true;
-  expr::State count = plan.states[state];
-  if (std::exchange(count.kind, Kind::kCount) != Kind::kSum) return false;
-  const auto counted = std::ranges::find(plan.states, count);
-  if (counted == plan.states.end()) return false;
-  const Expr has_terms =
-      expr::call(">", {state_column(plan, counted - plan.states.begin()), expr::number("0")});
-  return output == expr::call("case", {has_terms, column});
+// The state whose value `output` is, if any. SQL's sum() is its state, but for NULL where the count of its
+// terms is zero.
+std::optional<uint32_t> state_shown_by(const ViewPlan& plan, const Expr& output) {
+  const uint32_t first = ViewPlan::kFirstKey + plan.keys.size();
+  std::vector<uint32_t> states;
+  for (const uint32_t column : expr::columns_used(output)) {
+    if (column < first || states.size() == 2) return std::nullopt;
+    states.push_back(column - first);
+  }
+  if (states.size() == 1 && output == state_column(plan, states[0])) return states[0];
+  if (states.size() != 2) return std::nullopt;
+  const auto [sum, count] = plan.states[states[0]].kind == Kind::kSum ? std::pair(states[0], states[1])
+                                                                      : std::pair(states[1], states[0]);
+  expr::State of_terms = plan.states[sum];
+  if (std::exchange(of_terms.kind, Kind::kCount) != Kind::kSum || plan.states[count] != of_terms)
+    return std::nullopt;
+  const Expr has_terms = expr::call(">", {state_column(plan, count), expr::number("0")});
+  if (output != expr::call("case", {has_terms, state_column(plan, sum)})) return std::nullopt;
+  return sum;
 }
 
 }  // namespace
@@ -112,12 +120,17 @@ bool has_mergeable_results(const ViewPlan& plan) {
 }
 
 std::vector<uint32_t> show_states(ViewPlan& plan) {
-  std::vector<uint32_t> outputs;
-  for (uint32_t state = 0; state < plan.states.size() && has_mergeable_results(plan); ++state) {
-    const auto shown = std::ranges::find_if(
-        plan.outputs, [&](const Expr& output) { return shows_state(plan, output, state); });
-    outputs.push_back(shown - plan.outputs.begin());
-    if (shown == plan.outputs.end()) plan.outputs.push_back(state_column(plan, state));
+  if (!has_mergeable_results(plan)) return {};
+  constexpr uint32_t kHidden = UINT32_MAX;
+  std::vector<uint32_t> outputs(plan.states.size(), kHidden);
+  for (uint32_t output = 0; output < plan.outputs.size(); ++output) {
+    if (const std::optional<uint32_t> state = state_shown_by(plan, plan.outputs[output]))
+      outputs[*state] = std::min(outputs[*state], output);
+  }
+  for (uint32_t state = 0; state < outputs.size(); ++state) {
+    if (outputs[state] != kHidden) continue;
+    outputs[state] = plan.outputs.size();
+    plan.outputs.push_back(state_column(plan, state));
   }
   return outputs;
 }
