@@ -106,6 +106,12 @@ std::optional<Reach> PaneFiles::reach_of(PaneSetId set) const {
   return found == manifest_.sets.end() ? std::nullopt : std::optional(found->second.state.reach());
 }
 
+bool PaneFiles::has_time_before(PaneSetId set, Timestamp time) const {
+  const auto found = manifest_.sets.find(set);
+  return found != manifest_.sets.end() && !found->second.sections.empty() &&
+         found->second.state.range.begin < time;
+}
+
 // The sections that `sets` still use, in those of the files `names` that are at least half in use.
 PaneFiles::Manifest PaneFiles::worth_keeping(std::span<const SealedPanes> sets,
                                              const std::set<PaneSetId>& damaged,

@@ -30,6 +30,8 @@ class PaneFiles {
   size_t set_count() const { return manifest_.sets.size(); }
   // Nothing if it lacks the set. It does no I/O.
   std::optional<Reach> reach_of(PaneSetId set) const;
+  // Whether the set's panes there begin before `time`. It does no I/O.
+  bool has_time_before(PaneSetId set, Timestamp time) const;
   // Nothing unless all of the set's panes are there and sound.
   std::optional<PaneCopy> load(PaneSetId set) const;
   // Leaves just these sets. It writes only the panes that the files lack, and all those of `damaged` sets.

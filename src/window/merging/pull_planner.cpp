@@ -290,6 +290,9 @@ void PullPlanner::keep_up_with_clock(Progress& progress, const Moment& moment, E
     }
     progress.phase = Phase::kLive;
   }
+  // Any round drops the panes that count expired records, but a quiet table would have none.
+  if (progress.held_from < std::min(marks.cutoff, progress.sealed_through))
+    progress.confirmations.is_wanted = true;
   const PaneSet& set = *progress.set;
   const ChangesHeld latest = changes_from_now(marks);
   const auto start_from = [&](Timestamp from) {
@@ -493,11 +496,11 @@ Edit PullPlanner::absorb_seal(Progress& progress, const Round& round, const Pull
   progress.is_large |= !rereads && range.end - range.begin <= kLivePaneMax && cells_in(found) > kLargeCells;
   progress.sealed_through = range.end;
 
-  const Timestamp first_read = rereads ? asked.held.stale.list[0].begin : range.begin;
+  // The partitions may have heard of a cutoff that this node has not, or the other way round.
+  const Timestamp cutoff = std::max(pulled.cutoff, moment.clock.marks.cutoff);
   Edit edit{progress.set->id,
             is_empty(range) ? Edit::Kind::kRestate : Edit::Kind::kSeal,
-            {std::max(asked.held.range.begin, pulled.cutoff > first_read ? pulled.cutoff : kBeginningOfTime),
-             range.end}};
+            {std::min(unexpired_from(*progress.set, asked.held.range.begin, cutoff), range.end), range.end}};
   if (found.receipts_honoured < asked.receipts.size()) {
     forget_open(progress);
     edit.dropped_from = range.begin;

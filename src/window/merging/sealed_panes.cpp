@@ -29,6 +29,19 @@ Timestamp thinnable_once_sealed(const PaneSet& set, Timestamp sealed) {
   return edge;
 }
 
+Timestamp unexpired_from(const PaneSet& set, Timestamp begin, Timestamp cutoff) {
+  return cutoff <= begin ? begin : set.between_edges(cutoff - 1us).end;
+}
+
+bool SealedPanes::drop_expired(Timestamp cutoff) {
+  TimeRange& range = state_.range;
+  if (is_empty(range) || cutoff <= range.begin) return false;
+  range.begin = std::min(unexpired_from(*set_, range.begin, cutoff), range.end);
+  state_.changes.stale = state_.changes.stale.within(range);
+  std::erase_if(panes_, [&](const PackedPane& pane) { return pane.range.begin < range.begin; });
+  return true;
+}
+
 PanesHad SealedPanes::had() const {
   PanesHad had{reach()};
   std::ranges::merge(panes_ | std::views::transform(&PackedPane::id),

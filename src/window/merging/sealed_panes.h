@@ -57,6 +57,9 @@ struct PanesHad {
 Timestamp needed_once_sealed(const PaneSet& set, Timestamp sealed);
 // The latest edge before which its panes may then be thinned. That spares each view's newest final.
 Timestamp thinnable_once_sealed(const PaneSet& set, Timestamp sealed);
+// Where panes that begin at `begin` may be kept from, once retention has cut the records before `cutoff`. A
+// pane that counts an expired record serves no window, and no erasure could take that record out of it.
+Timestamp unexpired_from(const PaneSet& set, Timestamp begin, Timestamp cutoff);
 
 class SealedPanes {
  public:
@@ -73,6 +76,8 @@ class SealedPanes {
   PaneCopy copy_without(std::span<const PaneId> had, size_t bytes_max = SIZE_MAX) const;
   // Its state and its panes change only once it has all of the copy's.
   void absorb(PaneCopy copy);
+  // See unexpired_from(). False if there was nothing to drop.
+  bool drop_expired(Timestamp cutoff);
 
  private:
   SharedPaneSet set_;

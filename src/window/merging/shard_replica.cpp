@@ -274,6 +274,13 @@ Task<> ShardReplica::tend() {
       for (const std::vector<SharedSet> sets(all.begin(), all.end()); co_await copy_from(leader, sets);)
         continue;
     }
+    // A merger's sealed sets follow its own panes, from which its planner drops the expired ones.
+    if (!shard_leader_) {
+      for (const SharedSet& set : std::views::values(sets_)) {
+        if (set->sealed_set.drop_expired(clock_->reading().marks.cutoff))
+          set->charge.set(set->sealed_set.memory_bytes());
+      }
+    }
     if (!moving_.empty()) assign({});
     if (parent_panes_ && context_.runtime.now() >= parent_panes_->until) parent_panes_.reset();
   }
@@ -350,6 +357,8 @@ Task<Duration> ShardReplica::save_if_due() {
         (damaged_.contains(id) || PaneFiles::is_due(set->sealed_set, saved)))
       pause = std::max(
           pause, set->sealed_set.reach().restated == saved.restated ? kSavingPause : kRestatedSavingPause);
+    const Timestamp kept_from = std::min(set->sealed_set.state().range.begin, clock_->reading().marks.cutoff);
+    if (files_->has_time_before(id, kept_from)) pause = std::max(pause, kRestatedSavingPause);
   }
   const auto is_saved = [&](const auto& set) { return files_->reach_of(set.first).has_value(); };
   // Until the layout has come, every set would seem to have been dropped.

@@ -236,6 +236,35 @@ TEST_F(Decisions, ALoadOfHistoryThatGoesOnDoesNotHoldUpFinalsForGood) {
   EXPECT_THAT(edit.status.changes.stale.list, ElementsAre(TimeRange{kStart - 20s, kStart - 10s}));
 }
 
+TEST_F(Decisions, PanesThatCountAnExpiredRecordGoEvenIfNothingElseHappens) {
+  add({1min, 10s}, kStart);
+  EXPECT_FALSE(step().contains(Lane::kFinals));
+  clock.marks.cutoff = kStart - 25min + 1s;
+  const Edit edit = answer(step().at(Lane::kFinals), {}).at(0);
+  EXPECT_EQ(edit.sealed, (TimeRange{kStart - 25min + 10s, kStart}));
+  EXPECT_FALSE(step().contains(Lane::kFinals));
+}
+
+TEST_F(Decisions, ACutoffThatOnlyThePartitionsKnowDropsPanesToo) {
+  add({1min, 10s}, kStart);
+  clock.marks.restatements = {.issued = 1, .done = 1};
+  Pulled pulled{std::vector<PanesFound>(1)};
+  pulled.cutoff = kStart - 25min + 1s;
+  const Edit edit = merger.absorb(step().at(Lane::kFinals), pulled, moment()).at(0);
+  EXPECT_EQ(edit.sealed.begin, kStart - 25min + 10s);
+}
+
+TEST(SealedPanes, DropThoseThatCountAnExpiredRecord) {
+  SealedPanes follower(set_of({1min, 10s}));
+  PaneCopy copy{
+      {.range = {kStart, kStart + 30s}}, {1, 2, 3}, {pane(0s, 10s), pane(10s, 20s), pane(20s, 30s)}};
+  for (PaneId id = 1; PackedPane& one : copy.panes) one.id = id++;
+  follower.absorb(std::move(copy));
+  follower.drop_expired(kStart + 11s);
+  EXPECT_THAT(follower.had().ids, ElementsAre(3));
+  EXPECT_EQ(follower.state().range, (TimeRange{kStart + 20s, kStart + 30s}));
+}
+
 PaneCopy copy_of(Duration through, const std::vector<PaneId>& ids) {
   PaneCopy copy{{.range = {kStart, kStart + through}}, ids};
   for (const PaneId id : ids) copy.panes.push_back({.id = id});
