@@ -1,5 +1,7 @@
 # Settled totals
 
+This design was [given up](totals-follow-their-sources.md) after 0.5.1.
+
 **Problem.** A total on top of a roll-up by the key keeps an erased share once its records have expired. From then on it is the only copy of that share, but its saver, its readers and a restore still took it for something that they could compute again ([totals-2](bugs/totals-2-expired-total-computed-again.md)).
 
 | option | verdict |

@@ -24,6 +24,18 @@ bool Eraser::may_cut(const Erasure& erasure, const ViewSpec& view) const {
   return view.is_rollup && view.by_meter && start < std::min(erasure.before, stage_.model.kept_from());
 }
 
+bool Eraser::reaches_expired_total(const Erasure& erasure) const {
+  const std::vector<ViewSpec>& views = stage_.scenario.views;
+  const auto is_saved_total = [&](const ViewSpec& view) {
+    if (!view.is_rollup || !view.by_meter || !view.joins_groups) return false;
+    return views[view.source.value()].is_rollup && !views[*view.source].joins_groups;
+  };
+  const Timestamp expired_before = stage_.model.gone_before(erasure.sent_at);
+  const auto covers = [&](const Key& key) { return erasure.covers(key); };
+  return std::ranges::any_of(views, is_saved_total) &&
+         std::ranges::any_of(std::views::keys(stage_.model.readings.within({.end = expired_before})), covers);
+}
+
 Task<> Eraser::erase(size_t at) {
   const bool is_first_call = pending_ == nullptr;
   if (is_first_call) {
@@ -42,6 +54,7 @@ Task<> Eraser::erase(size_t at) {
     stage_.model.note_known(erasure);
     erasure.promised_at = erasure.known_at;
     ++stage_.counters[before.empty() ? "meters_erased" : "meters_erased_before_a_time"];
+    stage_.counters["erasures_under_expired_totals"] += reaches_expired_total(erasure) ? 1 : 0;
     co_return;
   }
   const auto is_cut = [&](const ViewSpec& view) { return may_cut(erasure, view); };

@@ -17,6 +17,7 @@ class Eraser {
 
  private:
   bool may_cut(const Erasure& erasure, const ViewSpec& view) const;
+  bool reaches_expired_total(const Erasure& erasure) const;
   Task<> erase(size_t at);
   Task<> vacuum(size_t at);
   Task<> read_aside(size_t at);

@@ -49,7 +49,7 @@ void add_stack(sim::Random& random, std::vector<ViewSpec>& views, bool may_join)
     views.push_back(view);
     view.source = views.size() - 1;
     view.slide *= 1 + random.below(2);
-    view.joins_groups |= random.chance(0.25);
+    view.joins_groups |= random.chance(view.by_meter ? 0.6 : 0.25);
   }
 }
 

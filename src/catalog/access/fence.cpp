@@ -5,6 +5,7 @@
 
 #include "catalog/access/tombstones.h"
 #include "catalog/model/colocation.h"
+#include "catalog/model/rollups.h"
 #include "catalog/model/shards.h"
 #include "catalog/protocol.h"
 #include "partition/clock/client.h"
@@ -129,11 +130,10 @@ Task<> await_hearing(Rpc& rpc, partition::TablePtr table, std::vector<PartitionI
 }
 
 // A total that 0.5.1 saved may still have the shares of erased keys. Once its retention is reset, it is
-// computed from a source that lacks them, so its subscribers have to read it again. The clock of a restored
-// table does not know which windows those erasures reached.
-Task<> restate_erased_windows(partition::Router& router, partition::TableId table) {
+// computed from a source that lacks them, so its subscribers have to read it again.
+Task<> restate_erased_windows(partition::Router& router, const State& state, partition::TableId table) {
   const partition::ClockState marks = (co_await partition::read_clock(router, table)).marks;
-  if (marks.retained_from() == kBeginningOfTime) co_return;
+  if (marks.restatements.erased_windows.entries.empty() && !has_restored_windows(state, table)) co_return;
   co_await partition::note_erased_windows(router, table, {.end = marks.retained_from()},
                                           {kEndOfTime, kEndOfTime});
 }
@@ -142,7 +142,7 @@ Task<> await_drop(partition::Router& router, partition::TablePtr table, std::sha
   // A replica that knows of the drop is gone, and one replica alone commits nothing.
   co_await await_hearing(router.rpc(), table, table->partition_ids(), state);
   const Views::Ptr unsaved = table->rollup ? find(state->views, table->rollup->view) : nullptr;
-  if (unsaved && unsaved->source != 0) co_await restate_erased_windows(router, unsaved->table);
+  if (unsaved && unsaved->source != 0) co_await restate_erased_windows(router, *state, unsaved->table);
 }
 
 // Those with a view whose name no longer stands for the same query.

@@ -11,6 +11,13 @@ partition::TablePtr saved_windows_of(const State& state, uint32_t view) {
   return nullptr;
 }
 
+bool has_restored_windows(const State& state, partition::TableId table) {
+  return std::ranges::any_of(std::views::values(state.tables), [&](const partition::TablePtr& saved_in) {
+    const Views::Ptr view = saved_in->rollup ? state.views.find(saved_in->rollup->view) : nullptr;
+    return view && view->table == table && saved_in->rollup->is_restored;
+  });
+}
+
 std::string name_of_saved_windows(std::string_view view) { return fmt::format("{} (saved windows)", view); }
 
 void follow_rollups(State& state) {

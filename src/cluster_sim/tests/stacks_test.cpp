@@ -46,6 +46,17 @@ TEST_F(Stacks, AnErasureLowersATotalThatStillLacksAChange) {
   EXPECT_EQ(total(), Numbers{0});
 }
 
+TEST_F(Stacks, ASourceKeepsItsWindowsUntilTheTotalHasSavedAnErasure) {
+  expire_before_totals_are_saved("window_start, meter");
+  const sim::Conditions slow = std::exchange(world.conditions, {});
+  world.run_for(1min);
+  world.conditions = slow;
+  sql(R"(CALL erase('r', '{{"meter": 1}}'))");
+  sql("ALTER MATERIALIZED VIEW fine SET (retention = '1 minute')");
+  world.run_for(5min);
+  EXPECT_EQ(total(), Numbers{0});
+}
+
 TEST_F(Stacks, ARestoredTotalHasTheChangesThatOnlyItsSourceHadSaved) {
   sim::Machine& client = world.add_client();
   backup::MemoryStore store(client.runtime(), nodes.objects);

@@ -23,10 +23,6 @@ void EndSet::add_windows(TimeRange ends, const Windows& windows) {
   if (!is_empty(ends)) add({windows.last_ending_by(ends.begin - 1us).end + 1us, ends.end});
 }
 
-void EndSet::add(std::span<const partition::Change> changes, const Windows& windows) {
-  for (const partition::Change& change : changes) add_windows(ends_altered_by(change, windows), windows);
-}
-
 bool EndSet::overlaps(TimeRange ends) const {
   const auto next = std::ranges::upper_bound(ranges_, ends.begin, {}, &TimeRange::end);
   return next != ranges_.end() && !is_empty(intersection(*next, ends));

@@ -21,8 +21,6 @@ class EndSet {
   }
   // Also adds the time back to the end before them, so that neighbours make one range, to be read at once.
   void add_windows(TimeRange ends, const Windows& windows);
-  // Adds the windows whose finals these alter.
-  void add(std::span<const partition::Change> changes, const Windows& windows);
 
   // In order. None is empty, and none touches another.
   const std::vector<TimeRange>& ranges() const { return ranges_; }

@@ -34,18 +34,11 @@ std::vector<std::string> saved_totals(const catalog::State& state, std::optional
   return names;
 }
 
-EndSet outdated_by_erasures(const Context& context, const View& view, const partition::ClockState& marks,
-                            uint32_t number) {
-  const partition::RestatementLog& log = marks.restatements;
-  const std::shared_ptr<const catalog::State> state = context.catalog.state();
-  if (log.erased_windows.last() <= number || !shows_erasable_windows(*state, *view.def)) return {};
-  // In a top, another key takes the erased one's place.
+bool is_mended_by_blanking(const catalog::State& state, const catalog::ViewDef& view) {
   const auto has_stacked_top = [](const catalog::ViewDef& one) {
     return one.source != 0 && parse_plan(one.plan).top;
   };
-  const bool is_blanked =
-      is_grouped_by_hash_key(*state, *view.def) && !any_in_stack(*state, *view.def, has_stacked_top);
-  return outdated_by((is_blanked ? log.cut_windows : log.erased_windows).after(number), view);
+  return is_grouped_by_hash_key(state, view) && !any_in_stack(state, view, has_stacked_top);
 }
 
 Error without_values(const Error& error) {

@@ -1,8 +1,7 @@
 // What follows for a view when an erasure takes rows from saved windows whose records are gone.
 #pragma once
 
-#include "window/definition/context.h"
-#include "window/definition/end_set.h"
+#include "catalog/model/state.h"
 
 namespace millrace::window {
 
@@ -15,10 +14,9 @@ bool is_total(const catalog::State& state, const catalog::ViewDef& view);
 std::vector<std::string> saved_totals(const catalog::State& state,
                                       std::optional<partition::TableId> table = {});
 
-// The saved windows that the erasures after restatement `number` have made stale. A roll-up by the key loses
-// its own rows, so it needs only the windows that were cut.
-EndSet outdated_by_erasures(const Context& context, const View& view, const partition::ClockState& marks,
-                            uint32_t number);
+// Whether taking the keys' rows from its saved windows is all that an erasure needs. In a top of another
+// view's rows it is not, since another key takes the erased one's place.
+bool is_mended_by_blanking(const catalog::State& state, const catalog::ViewDef& view);
 
 // An error may quote any value of its window's records. This one quotes none.
 Error without_values(const Error& error);

@@ -2,23 +2,17 @@
 #pragma once
 
 #include "partition/clock/reading.h"
+#include "window/definition/changed_windows.h"
 #include "window/definition/event.h"
 #include "window/definition/spec.h"
 
 namespace millrace::window {
 
-// `dimensions` are those that the view joins.
-inline bool is_restated(TimeRange window, const partition::ClockState& marks,
-                        std::span<const uint32_t> dimensions) {
-  return marks.restatements.changes.alters_final(window, dimensions);
-}
-
 // Adds to a closed window what the clock knows of it. The marks' watermark has reached its end.
-inline void annotate(WindowResult& result, const partition::ClockState& marks,
-                     std::span<const uint32_t> dimensions) {
+inline void annotate(WindowResult& result, const partition::ClockState& marks, Dependencies dependencies) {
   if (!is_closed(result.status)) return;
   result.missing_feeds = marks.missing_feeds(result.window);
-  if (result.status == Status::kFinal && is_restated(result.window, marks, dimensions))
+  if (result.status == Status::kFinal && is_restated(result.window, marks, dependencies))
     result.status = Status::kRestated;
 }
 

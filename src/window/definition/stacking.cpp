@@ -100,15 +100,6 @@ Task<> hear_input_cutoff(const Context& context, const View& view, const partiti
   }
 }
 
-EndSet outdated_by(std::span<const partition::Change> changes, const View& view) {
-  EndSet ends;
-  for (partition::Change change : changes) {
-    if (view.is_stacked()) change.seal = kUsableTime.end;
-    ends.add_windows(ends_altered_by(change, view.windows), view.windows);
-  }
-  return ends;
-}
-
 std::vector<std::optional<Expr>> keys_on_records(const catalog::State& state, const catalog::ViewDef& view) {
   const ViewPlan own = parse_plan(view.plan);
   std::vector<std::optional<Expr>> keys;

@@ -21,10 +21,6 @@ Timestamp input_cutoff(const Context& context, const View& view, const partition
 // Returns once this node has heard of that at all. Throws kUnavailable.
 Task<> hear_input_cutoff(const Context& context, const View& view, const partition::ClockState& marks);
 
-// The windows that may be saved without these changes. A stacked view is saved from its source as of a
-// restatement, so it may also lack a change that came while its window was open.
-EndSet outdated_by(std::span<const partition::Change> changes, const View& view);
-
 // For each of the view's keys, its value in terms of the table's columns, if one record decides it.
 std::vector<std::optional<expr::Expr>> keys_on_records(const catalog::State& state,
                                                        const catalog::ViewDef& view);

@@ -48,7 +48,7 @@ Task<bool> PatchWriter::write(Patch patch) {
   } else if (pages.patch->rows > 0) {
     head.patches.push_back(co_await writer_.add_patch(window.end, std::move(*pages.patch)));
   }
-  if (!view_->is_stacked() || is_restated(window, marks_, view_->def->dimensions))
+  if (!view_->is_stacked() || is_restated(window, marks_, Dependencies::of(*view_)))
     head.status = Status::kRestated;
   head.counted_through = patch.counted_through;
   head.rows_rewritten = rewritten;

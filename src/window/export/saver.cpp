@@ -6,12 +6,12 @@
 #include "base/unexpected.h"
 #include "catalog/model/stacked_views.h"
 #include "partition/host/shard_group.h"
-#include "window/definition/erasures.h"
 #include "window/definition/marks.h"
 #include "window/definition/stacking.h"
 #include "window/export/conversion.h"
 #include "window/export/patch_writer.h"
 #include "window/export/source_hold.h"
+#include "window/export/unheard_changes.h"
 #include "window/read/lost_windows.h"
 #include "window/read/patcher.h"
 #include "window/read/reader.h"
@@ -196,7 +196,9 @@ class Savers::Saver {
     if (saved_ < mark->saved) std::tie(saved_, written_) = std::pair(mark->saved, mark->written);
     if (saved_.restated > marks.restatements_done()) co_return;
     if (changes_ && changes_->after() != saved_.restated) changes_ = nullptr;
+    const Timestamp computable_from = input_cutoff(context_, *view_, marks);
     if (saved_.restated < marks.restatements_done()) co_await follow_restatements(marks);
+    if (saved_.restated == marks.restatements_done()) computable_from_ = computable_from;
     if (!written_) {
       written_ = co_await find_written_windows(context_, view_, saved_in_);
       if (saved_.through > kBeginningOfTime) co_await report(saved_);
@@ -232,8 +234,10 @@ class Savers::Saver {
       // That clock may have heard of this catalog first, and passed over the last report.
       repeat_outlived_at_ = std::min(repeat_outlived_at_, context_.runtime.now() + kReportEvery);
     }
-    const Timestamp before = std::min({first_whole_end(view_->windows, input_cutoff(context_, *view_, marks)),
-                                       hold_.needed_from(marks), surely_due_before()});
+    const Timestamp offered =
+        std::min({first_whole_end(view_->windows, input_cutoff(context_, *view_, marks)),
+                  hold_.needed_from(marks), surely_due_before()});
+    const Timestamp before = erasure_hold_.release(offered, hold_, latest_marks());
     if (before == outlived_before_ && context_.runtime.now() < repeat_outlived_at_) co_return;
     co_await partition::note_outlived(context_.router, saved_in_, before, hold_.catalog_version());
     outlived_before_ = before;
@@ -276,21 +280,25 @@ class Savers::Saver {
       }
       co_await writer.finish(next.through);
       // An earlier try may have saved one that has been emptied since.
-      const EndSet altered = outdated_by(marks.restatements.changes.after(0), *view_)
+      const EndSet altered = changed_after(0, marks)
+                                 .ends(ChangedWindows::kLogged | ChangedWindows::kUnlogged)
                                  .within({ends.begin, std::min(ends.end, next.through + 1us)});
       if (!altered.empty()) co_await void_stale(altered.ranges(), marks, {restated, next.through});
     }
     co_await report(next);
   }
 
+  ChangedWindows changed_after(uint32_t restated, const ClockState& marks) const {
+    return changed_windows(*context_.catalog.state(), *view_, marks, {restated, marks.restatements.done},
+                           Copy::kSaved);
+  }
+
   Task<> follow_restatements(const ClockState& marks) {
-    EndSet changed = outdated_by(marks.restatements.changes.after(saved_.restated), *view_);
-    changed.merge(outdated_by_erasures(context_, *view_, marks, saved_.restated));
-    const std::span<const partition::Loss> losses = marks.restatements.losses_after(saved_.restated);
-    if (!losses.empty() && losses.front().number <= marks.restatements.done)
-      co_return co_await save_after_loss(std::move(changed), marks);
-    changed = changed.within(whole({.end = saved_.through + 1us}, marks));
-    if (changed.empty()) co_return co_await report({marks.restatements.done, saved_.through});
+    const ChangedWindows unsaved = changed_after(saved_.restated, marks);
+    if (unsaved.reopened_after)
+      co_return co_await save_after_loss(unsaved.ends(), *unsaved.reopened_after, marks);
+    const EndSet changed = unsaved.ends().within(whole({.end = saved_.through + 1us}, marks));
+    if (changed.empty()) co_return co_await report_followed(saved_.through, marks);
 
     if (!changes_) changes_ = std::make_unique<CollectedChanges>(context_, view_, saved_.restated);
     co_await changes_->collect(marks);
@@ -396,22 +404,14 @@ class Savers::Saver {
     const bool computes = std::ranges::any_of(to_compute.ranges(),
                                               [&](TimeRange ends) { return !is_empty(whole(ends, marks)); });
     if (computes) co_await save_again(to_compute, marks, saved_.through, rest);
-    co_await report({restated, saved_.through});
+    co_await report_followed(saved_.through, marks);
     changes_ = std::move(next_changes);
     co_return computes || patches.has_wasted_room();
   }
 
   // Reads trust no saved window until this is done, so it does not rest.
-  Task<> save_after_loss(EndSet changed, const ClockState& marks) {
-    SavedWindows next{marks.restatements.done, saved_.through};
-    for (const partition::Loss& loss : marks.restatements.losses_after(saved_.restated)) {
-      if (loss.number > next.restated) break;
-      // It may have opened windows again.
-      next.through = std::min(next.through, loss.watermark);
-      // A stacked view's older windows stay, even if the loss has taken its source's, unless they lack a
-      // change.
-      changed.add({.begin = std::max(marks.cutoff, std::min(loss.from, loss.watermark)) + 1us});
-    }
+  Task<> save_after_loss(EndSet changed, Timestamp reopened_after, const ClockState& marks) {
+    const SavedWindows next{marks.restatements.done, std::min(saved_.through, reopened_after)};
     if (const TimeRange lost = co_await find_lost_windows(context_, view_, marks); !is_empty(lost)) {
       const Timestamp first_whole = first_whole_end(view_->windows, input_cutoff(context_, *view_, marks));
       co_await save_as_lost(intersection(lost, {.end = first_whole}), next);
@@ -419,7 +419,7 @@ class Savers::Saver {
     }
     co_await save_again(changed, marks, next.through, []() -> Task<> { co_return; });
     written_ = co_await find_written_windows(context_, view_, saved_in_);
-    co_await report(next);
+    co_await report_followed(next.through, marks);
   }
 
   // Nobody knows any more which of them had rows.
@@ -480,6 +480,18 @@ class Savers::Saver {
     co_await writer.finish(next.through);
   }
 
+  // Reports that the windows through `through` have the restatements of `marks`. Where a total may now differ
+  // from what its subscribers have read, the clock is first asked to have them read it again.
+  Task<> report_followed(Timestamp through, const ClockState& marks) {
+    const TimeRange expired{computable_from_, input_cutoff(context_, *view_, marks)};
+    const std::optional<TimeRange> times =
+        find_unheard_changes(*context_.catalog.state(), *view_, marks, saved_.restated, expired);
+    if (times && saved_.through > kBeginningOfTime)
+      co_await partition::note_erased_windows(context_.router, view_->table(), *times,
+                                              {kEndOfTime, kEndOfTime});
+    co_await report({marks.restatements.done, through});
+  }
+
   Task<> report(SavedWindows saved) {
     co_await partition::note_saved(context_.router, view_->table(), saved_in_, saved,
                                    input_cutoff(context_, *view_, latest_marks()), written_);
@@ -498,9 +510,12 @@ class Savers::Saver {
   SharedView view_;  // The same, showing its states.
   partition::TableId saved_in_;
   SourceHold hold_;
+  ErasureHold erasure_hold_;
   std::shared_ptr<const Subtotals> subtotals_;
   SavedWindows saved_;
-  std::optional<TimeRange> written_;               // As in RollupMark.
+  Timestamp computable_from_ =
+      kBeginningOfTime;               // input_cutoff() was no earlier at the restatement `saved_` has.
+  std::optional<TimeRange> written_;  // As in RollupMark.
   std::unique_ptr<CollectedChanges> changes_;      // Since those were saved. It may be null.
   TimeRange unconverted_{kEndOfTime, kEndOfTime};  // Windows that end here may be of an earlier release.
   Rewriting wanted_;

@@ -1,6 +1,7 @@
 #include "window/export/source_hold.h"
 
 #include "catalog/model/stacked_views.h"
+#include "window/definition/erasures.h"
 #include "window/definition/plan.h"
 #include "window/read/sources.h"
 
@@ -11,7 +12,7 @@ SourceHold::SourceHold(const catalog::State& state, uint32_t rollup) : catalog_v
     const catalog::Views::Ptr nearest = catalog::rollup_under(state, *view);
     if (!nearest || nearest->id != rollup) continue;
     try {
-      dependents_.push_back({view->plan_id(), Windows(window_of(view->plan))});
+      dependents_.push_back({view->plan_id(), Windows(window_of(view->plan)), is_total(state, *view)});
     } catch (const Error&) {
       dependents_.push_back({view->plan_id()});
     }
@@ -20,18 +21,37 @@ SourceHold::SourceHold(const catalog::State& state, uint32_t rollup) : catalog_v
 
 Timestamp SourceHold::needed_from(const partition::ClockState& marks) const {
   Timestamp from = kEndOfTime;
-  for (const auto& [plan_id, windows] : dependents_) {
+  for (const auto& [plan_id, windows, is_total] : dependents_) {
     // It waits for pending changes and for subscribers, and no longer retention takes it back.
-    Timestamp settled = marks.cutoff;
+    Timestamp fixed_before = marks.cutoff;
     if (const partition::RollupMark* rollup = marks.rollups.of_view(plan_id)) {
       const partition::SavedWindows& saved = rollup->saved;
-      settled = std::min({settled, saved.through, marks.restatements.changes.earliest_after(saved.restated)});
+      fixed_before =
+          std::min({fixed_before, saved.through, marks.restatements.changes.earliest_after(saved.restated)});
       if (lacks_loss(saved, marks)) return kBeginningOfTime;
     }
-    if (!windows || settled <= kUsableTime.begin) return kBeginningOfTime;
-    from = std::min(from, windows->first_ending_after(settled).begin + 1us);
+    if (!windows || fixed_before <= kUsableTime.begin) return kBeginningOfTime;
+    from = std::min(from, windows->first_ending_after(fixed_before).begin + 1us);
   }
   return from;
+}
+
+bool SourceHold::totals_have(uint32_t restated, const partition::ClockState& marks) const {
+  return std::ranges::none_of(dependents_, [&](const Dependent& view) {
+    const partition::RollupMark* rollup = view.is_total ? marks.rollups.of_view(view.plan_id) : nullptr;
+    return rollup != nullptr && rollup->saved.restated < restated;
+  });
+}
+
+Timestamp ErasureHold::release(Timestamp offered, const SourceHold& hold,
+                               const partition::ClockState& marks) {
+  const uint32_t last_erasure = marks.restatements.erased_windows.last();
+  if (hold.totals_have(std::min(awaited_, last_erasure), marks)) {
+    released_ = hold.totals_have(last_erasure, marks) ? offered : waiting_;
+    waiting_ = offered;
+    awaited_ = last_erasure;
+  }
+  return std::min(offered, released_);
 }
 
 }  // namespace millrace::window

@@ -16,15 +16,31 @@ class SourceHold {
   // The windows that end before this are not needed. A view needs all those in a window of its own until no
   // record can change that, its subscribers have had time to get it, and it is saved as it is.
   Timestamp needed_from(const partition::ClockState& marks) const;
+  // Whether the totals on it have saved that restatement.
+  bool totals_have(uint32_t restated, const partition::ClockState& marks) const;
 
  private:
   struct Dependent {
     uint32_t plan_id;
     std::optional<Windows> windows;  // Nothing if this program cannot read its plan.
+    bool is_total = false;
   };
 
   uint64_t catalog_version_;
   std::vector<Dependent> dependents_;
+};
+
+// An erasure reaches the oldest windows, and the totals need those to save it. A stream of erasures would
+// keep them for good, so windows wait only for the erasures that came before they were offered to retention.
+class ErasureHold {
+ public:
+  // The windows that end before `offered` are needed for nothing else. Those before the result may go.
+  Timestamp release(Timestamp offered, const SourceHold& hold, const partition::ClockState& marks);
+
+ private:
+  Timestamp released_ = kBeginningOfTime;
+  Timestamp waiting_ = kBeginningOfTime;  // The windows before this wait for the restatement `awaited_`.
+  uint32_t awaited_ = 0;
 };
 
 }  // namespace millrace::window

@@ -205,8 +205,8 @@ Task<> Publisher::publish_finals(const PaneSnapshot& holding, const partition::C
           if (!result) continue;
           if (result->error) failed.insert(window_versions.size() - 1);
           result->missing_feeds = label.missing_feeds;
-          const catalog::ViewDef& view = *bindings[(window_versions.size() - 1) % bindings.size()]->view->def;
-          if (!view.dimensions.empty()) annotate(*result, marks, view.dimensions);
+          const View& view = *bindings[(window_versions.size() - 1) % bindings.size()]->view;
+          if (const auto more = Dependencies::of(view); !more.empty()) annotate(*result, marks, more);
           groups += result->rows.rows;
           window_version = encoded(std::move(*result), basis, bytes_max, as_of);
         }

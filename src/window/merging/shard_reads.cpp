@@ -24,9 +24,10 @@ bool has_changes(const ShardRead& read, bool has_pending, PullPlanner& planner,
   }
   const TimeRange times = binding->view->windows.covered_by(request.ends);
   if (holding.awaits_rereading && holding.changes.stale.overlaps(times)) return false;
+  const std::vector<partition::Change> lacked =
+      marks.restatements.changes.after(holding.changes.restated, request.restated);
   if (holding.changes.restated >= request.restated ||
-      std::ranges::none_of(marks.restatements.changes.after(holding.changes.restated, request.restated),
-                           [&](const partition::Change& change) { return change.times.overlaps(times); }))
+      !changed_windows(*binding->view, lacked, Copy::kSent).overlaps(times))
     return true;
   planner.ask_for_restatement(holding.panes->set->id);
   return false;
@@ -86,7 +87,7 @@ ReadWindows::Answer ShardRead::answer(Readiness ready, const partition::ClockSta
                            std::min(holding.sealed.end, request.watermark)};
   Chunk swept = Sweeper(*panes.set, binding).sweep(panes, sweep);
   for (WindowResult& result : swept.results) {
-    annotate(result, marks, binding->view->def->dimensions);
+    annotate(result, marks, Dependencies::of(*binding->view));
     Basis basis = holding.basis_of(result.window);
     basis.shows_states = request.shows_states;
     AsOf as_of = holding.as_of(result.window, marks);

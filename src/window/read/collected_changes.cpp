@@ -1,7 +1,6 @@
 #include "window/read/collected_changes.h"
 
 #include "window/definition/attribute.h"
-#include "window/definition/erasures.h"
 #include "window/definition/marks.h"
 #include "window/definition/stacking.h"
 #include "window/definition/variants.h"
@@ -51,7 +50,7 @@ CollectedChanges::CollectedChanges(const Context& context, SharedView view, uint
 Task<> CollectedChanges::collect(partition::ClockState marks) {
   const uint32_t done = marks.restatements_done();
   if (done > through_)
-    co_await add(outdated_by(marks.restatements.changes.after(through_), *view_), done, marks);
+    co_await add(changed_after(through_, marks).ends(ChangedWindows::kLogged), done, marks);
 }
 
 Task<> CollectedChanges::collect_all(TimeRange ends, partition::ClockState marks) {
@@ -77,19 +76,17 @@ Task<std::set<TimeRange>> CollectedChanges::find_later_moves(std::vector<TimeRan
   co_return {windows.begin(), windows.end()};
 }
 
+ChangedWindows CollectedChanges::changed_after(uint32_t restated, const partition::ClockState& marks) const {
+  return changed_windows(*context_.catalog.state(), *view_, marks, {restated}, Copy::kSaved);
+}
+
 Task<> CollectedChanges::add(EndSet altered, uint32_t through, const partition::ClockState& marks) {
   const Windows& windows = view_->windows;
-  std::vector<partition::Change> changes = marks.restatements.changes.after(through_);
+  const ChangedWindows changed = changed_after(through_, marks);
   const Timestamp first_whole = first_whole_end(windows, input_cutoff(context_, *view_, marks));
   altered = altered.within({.begin = std::max(first_whole, marks.cutoff + 1us)});
-  if (view_->is_stacked()) {  // Its windows outlast their records.
-    std::erase_if(changes,
-                  [&](const partition::Change& change) { return change.times.begin >= marks.cutoff; });
-    for (const EndSet expired = outdated_by(changes, *view_); const TimeRange ends : expired.ranges())
-      unknown_.add(ends);
-  }
-  bool is_known =
-      !view_->ranking && !view_->depends_on_window && marks.restatements.last_unlogged <= through_;
+  unknown_.merge(changed.ends(~ChangedWindows::kLogged));
+  bool is_known = !view_->ranking && !view_->depends_on_window && !changed.has_new_meaning;
   if (is_known && !altered.empty() && !set_) {
     states_view_ = view_->is_stacked() ? groups_of_records(context_, *view_)
                                        : only_states(*view_, *context_.router.table(view_->table()));
@@ -117,21 +114,19 @@ Task<> CollectedChanges::add(EndSet altered, uint32_t through, const partition::
       panes_ = co_await offload(context_.runtime, Priority::kScan, [set = set_, found] {
         return std::array{combined(set, found[0].panes), combined(set, found[1].panes)};
       });
+      std::vector<partition::Change> unlogged;
       for (const PanesFound& some : found) {
-        for (const TimeRange times : some.changes.marked.list)
-          unknown_.add_windows(
-              ends_altered_by({times, view_->is_stacked() ? kUsableTime.end : marks.seal()}, windows),
-              windows);
+        for (const TimeRange times : some.changes.marked.list) unlogged.push_back({times, marks.seal()});
       }
+      unknown_.merge(changed_windows(*view_, unlogged, Copy::kSaved).ends());
     }
   }
   if (!is_known) {
-    unknown_ = outdated_by(marks.restatements.changes.after(after_), *view_);
-    for (const TimeRange ends : altered.ranges()) unknown_.add(ends);
+    unknown_ = changed_after(after_, marks).ends();
+    unknown_.merge(altered);
     panes_ = {};
     charge_.set(0);
   }
-  unknown_.merge(outdated_by_erasures(context_, *view_, marks, after_));
   through_ = through;
 }
 

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "window/definition/changed_windows.h"
 #include "window/definition/end_set.h"
 #include "window/source/pull.h"
 
@@ -43,6 +44,7 @@ class CollectedChanges {
   const std::vector<PackedPane>& removed() const { return panes_[1]; }
 
  private:
+  ChangedWindows changed_after(uint32_t restated, const partition::ClockState& marks) const;
   Task<> add(EndSet altered, uint32_t through, const partition::ClockState& marks);
 
   const Context& context_;

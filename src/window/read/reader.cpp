@@ -2,7 +2,6 @@
 
 #include "base/stoppable.h"
 #include "expr/rewrite.h"
-#include "window/definition/erasures.h"
 #include "window/definition/marks.h"
 #include "window/definition/stacking.h"
 #include "window/merging/shard_combiner.h"
@@ -201,7 +200,7 @@ Task<> WindowReader::find_pending() {
   if (!clock_is_fresh_ && (found.missing.size() == table->partitions.size() || found.restated > done))
     saved_state_ = SavedState::kDoubted;
   pending_changes_ = found.changes;
-  pending_.add(found.changes, view_->windows);
+  pending_ = changed_windows(*view_, found.changes, Copy::kSent).ends();
   note_changes();
   find_sources();
 }
@@ -218,25 +217,22 @@ Task<> WindowReader::find_last_open() {
 
 void WindowReader::note_changes() {
   const partition::ClockState& marks = clock_.marks;
+  const std::shared_ptr<const catalog::State> state = context_.catalog.state();
+  using enum ChangedWindows::Cause;
   // Whoever follows the restatements hears of the pending changes later.
-  std::vector<partition::Change> changes;
-  if (!demands_.required) changes = pending_changes_;
-  for (const partition::ChangeHistory::Entry& entry : marks.restatements.changes.entries)
-    std::ranges::copy(entry.changes, std::back_inserter(changes));
-  std::erase_if(changes,
-                [this](const partition::Change& one) { return !one.reaches(view_->def->dimensions); });
-  partition::coalesce(changes);
-  altered_ = {};
-  altered_.add(changes, view_->windows);
+  ChangeSpan all{.with_saved_rows = false};
+  if (!demands_.required) all.pending = pending_changes_;
+  altered_ = changed_windows(*state, *view_, marks, all, Copy::kSent).ends();
   const partition::RollupMark* rollup = marks.rollups.of_view(view_->def->plan_id());
   if (rollup == nullptr) return;
-  const bool needs_all = !is_source_ || !demands_.required || demands_.required->counts_pending;
-  std::vector<partition::Change> unsaved = pending_changes_;
-  if (needs_all || rollup->saved.restated < demands_.required->restated)
-    std::ranges::copy(marks.restatements.changes.after(rollup->saved.restated), std::back_inserter(unsaved));
-  sources_.outdated = outdated_by(unsaved, *view_).without(unsaved_.patched());
-  sources_.outdated.merge(outdated_by_erasures(context_, *view_, marks, rollup->saved.restated));
-  if (lacks_loss(rollup->saved, marks)) sources_.outdated.add({.begin = marks.cutoff});
+  const uint32_t saved = rollup->saved.restated;
+  const ChangedWindows unsaved =
+      changed_windows(*state, *view_, marks, {.after = saved, .pending = pending_changes_}, Copy::kSaved);
+  sources_.outdated = unsaved.ends(kLoss | kSavedRows);
+  // A view on this one may need only an earlier restatement.
+  if (!is_source_ || !demands_.required || demands_.required->counts_pending ||
+      saved < demands_.required->restated)
+    sources_.outdated.merge(unsaved.ends(kLogged | kUnlogged).without(unsaved_.patched()));
 }
 
 // Also passes over the windows that have no source.
@@ -506,7 +502,7 @@ void WindowReader::make_some_ready() {
     if (end >= empty_due_.end) break;
     move_through(end);
     if (!ready_.empty() && ready_.back()->result.window.end == end) continue;
-    annotate(empty, clock_.marks, view_->def->dimensions);
+    annotate(empty, clock_.marks, Dependencies::of(*view_));
     ready_.push_back(std::make_shared<WindowVersion>(std::move(empty)));
   }
   if (is_empty(empty_due_)) move_through(kEndOfTime);

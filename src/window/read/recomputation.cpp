@@ -64,7 +64,7 @@ std::optional<Error> Recomputation::warning() const {
 }
 
 void Recomputation::annotate(WindowResult& result, const partition::ClockState& marks) const {
-  window::annotate(result, marks, view_->def->dimensions);
+  window::annotate(result, marks, Dependencies::of(*view_));
   if (source_) source_->annotate(result);
 }
 

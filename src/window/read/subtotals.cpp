@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "window/definition/changed_windows.h"
 #include "window/definition/stacking.h"
 #include "window/read/source_rows.h"
 #include "window/sharing/sharing.h"
@@ -17,11 +18,6 @@ constexpr Duration kReviewEvery = 1s;
 constexpr Duration kSurveyPatience = 2s;
 
 size_t bytes_max(const Context& context) { return context.memory->limit_bytes / 16; }
-
-bool any_alters(std::span<const partition::Change> changes, TimeRange range) {
-  return std::ranges::any_of(changes,
-                             [&](const partition::Change& change) { return change.times.overlaps(range); });
-}
 
 }  // namespace
 
@@ -107,11 +103,10 @@ Task<> Subtotals::add(TimeRange range, const partition::ClockState& marks) {
 }
 
 bool Subtotals::is_outdated(const Subtotal& subtotal, const partition::ClockState& marks) const {
-  const partition::RestatementLog& log = marks.restatements;
-  return (needs_records_ && subtotal.range.begin < marks.cutoff) ||
-         !log.losses_after(subtotal.restated).empty() ||
-         any_alters(log.changes.after(subtotal.restated), subtotal.range) ||
-         any_alters(log.erased_windows.after(subtotal.restated), subtotal.range);
+  const ChangedWindows changed =
+      changed_windows(*context_.catalog.state(), *view_, marks, {subtotal.restated}, Copy::kSent);
+  return (needs_records_ && subtotal.range.begin < marks.cutoff) || changed.reopened_after ||
+         changed.overlaps(subtotal.range);
 }
 
 size_t Subtotals::memory_bytes() const {
@@ -135,9 +130,9 @@ Task<std::vector<Subtotals::Subtotal>> Subtotals::within(TimeRange part, PaneSet
   const Survey later =
       co_await survey_changes(context_, view_->table(), confirmed_for(*view_->def),
                               std::min(restated, marks.restatements.done), kSurveyPatience, seal);
+  const ChangedWindows pending = changed_windows(*view_, later.changes, Copy::kSent);
   std::erase_if(found, [&](const Subtotal& subtotal) {
-    return !later.missing.empty() || is_outdated(subtotal, marks) ||
-           any_alters(later.changes, subtotal.range);
+    return !later.missing.empty() || is_outdated(subtotal, marks) || pending.overlaps(subtotal.range);
   });
   co_return found;
 }

@@ -3,6 +3,7 @@
 #include "catalog/model/stacked_views.h"
 #include "expr/columns.h"
 #include "expr/value_hash.h"
+#include "window/definition/changed_windows.h"
 #include "window/definition/marks.h"
 #include "window/definition/stacking.h"
 #include "window/source/survey.h"
@@ -95,8 +96,7 @@ Task<bool> has_changed(const Context& context, const View& view, TimeRange windo
   const partition::ClockState later = (co_await latest_clock_reading(context, table->id)).marks;
   if (input_cutoff(context, view, later) > window.begin || !later.restatements.losses_after(done).empty())
     throw Error(kClockMoved, "view \"{}\" keeps changing while it is verified", view.def->name);
-  co_return std::ranges::any_of(found.changes,
-                                [&](const partition::Change& change) { return change.alters_final(window); });
+  co_return changed_windows(view, found.changes, Copy::kSent).ends().contains(window.end);
 }
 
 // For a window that differed. A late record may have come between the two computations, so the window is read

@@ -1,10 +1,6 @@
 #include "window/subscribe/change_follower.h"
 
-#include "catalog/model/rollups.h"
-#include "catalog/model/stacked_views.h"
-#include "window/definition/erasures.h"
 #include "window/definition/marks.h"
-#include "window/definition/stacking.h"
 #include "window/subscribe/history_walk.h"
 
 namespace millrace::window {
@@ -13,13 +9,6 @@ namespace {
 constexpr Duration kRetryDelay = 200ms;
 // The windows of one round come due together, and are then read at once. So while any wait, rounds are few.
 constexpr Duration kBusyRoundsEvery = ChangeFollower::kWholePeriod / 4;
-
-// Whether it shows saved windows that a change can miss while their records expire. Only a dimension's can.
-bool may_revert(const Context& context, const catalog::ViewDef& view) {
-  const std::shared_ptr<const catalog::State> state = context.catalog.state();
-  return !view.dimensions.empty() &&
-         (catalog::saved_windows_of(*state, view.id) || catalog::rollup_under(*state, view));
-}
 
 }  // namespace
 
@@ -114,6 +103,10 @@ void ChangeFollower::note_version(const WindowVersion& window_version) {
   });
 }
 
+ChangedWindows ChangeFollower::changed(ChangeSpan span) const {
+  return changed_windows(*context_.catalog.state(), *view_, channel_.marks(), span, Copy::kSent);
+}
+
 // One that was begun is finished first, so that a subscriber which keeps losing its node still gets ahead.
 std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() const {
   const Cursor& cursor = sender_.cursor();
@@ -135,29 +128,18 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
   const SharedView current = context_.views.find(view_->id());
   const Duration within = (current ? current : view_)->restate_within();
   const Timestamp wanted_after = start_.chose_beginning ? start_.began_after : kBeginningOfTime;
-  // Gives the windows whose rows are to be sent, and announces the others.
-  const auto take_changes = [&](const partition::ChangeHistory& history) {
-    EndSet recent;
-    for (const partition::Change& change : history.after(followed(), next.number)) {
-      const TimeRange ends = ends_altered_by(change, view_->windows);
-      if (is_empty(ends)) continue;
-      const Timestamp horizon =
-          sender_.keeps_copy() ? wanted_after : std::max(change.seal - within, wanted_after);
-      if (!sender_.keeps_copy())
-        next.announced.add_windows(intersection(ends, {.end = horizon + 1us}), view_->windows);
-      recent.add_windows(intersection(ends, {.begin = horizon + 1us}), view_->windows);
-      if (cursor.restating == 0) next.finals_through = std::max(next.finals_through, ends.end - 1us);
-    }
-    return recent;
-  };
-  const EndSet& recent = next.altered = take_changes(marks.restatements.changes);
-  next.to_read = recent.within({.end = covered_after + 1us});
-  if (marks.restatements.erased_windows.last() > followed() &&
-      shows_erasable_windows(*context_.catalog.state(), *view_->def)) {
-    const EndSet erased = take_changes(marks.restatements.erased_windows);
-    for (const TimeRange ends : erased.ranges()) next.to_read.add(ends);
+  for (const ChangedWindows::Stretch& stretch : changed({followed(), next.number}).stretches) {
+    if (is_empty(stretch.ends)) continue;
+    const Timestamp horizon =
+        sender_.keeps_copy() ? wanted_after : std::max(stretch.seal - within, wanted_after);
+    if (!sender_.keeps_copy())
+      next.announced.add_windows(intersection(stretch.ends, {.end = horizon + 1us}), view_->windows);
+    // No merger knows what has become of saved rows.
+    (stretch.cause == ChangedWindows::kSavedRows ? next.to_read : next.altered)
+        .add_windows(intersection(stretch.ends, {.begin = horizon + 1us}), view_->windows);
+    if (cursor.restating == 0) next.finals_through = std::max(next.finals_through, stretch.ends.end - 1us);
   }
-  if (may_revert(context_, *view_->def)) next.to_read.merge(take_changes(marks.restatements.cut_windows));
+  next.to_read.merge(next.altered.within({.end = covered_after + 1us}));
   // The mergers may still hold the panes of a saved window that retention has cut into. An erasure changes
   // those, but the window stays as it was saved.
   const Timestamp whole_from =
@@ -169,7 +151,7 @@ std::optional<ChangeFollower::Restatement> ChangeFollower::next_restatement() co
     for (const WindowChange& change : changes->windows) {
       // The mergers may have yet to hear of a shorter restate_within.
       const Timestamp end = change.window.end;
-      if (end <= wanted_after || (!recent.contains(end) && next.announced.contains(end))) continue;
+      if (end <= wanted_after || (!next.altered.contains(end) && next.announced.contains(end))) continue;
       next.rows[end].push_back(change.window.begin < whole_from ? WindowChange{change.window} : change);
     }
   }
@@ -260,16 +242,7 @@ Task<> ChangeFollower::send_rows_before(Timestamp end, Restatement& restatement)
 Task<> ChangeFollower::send_read(TimeRange ends, uint32_t number) {
   const Cursor& cursor = sender_.cursor();
   if (is_empty(view_->windows.trimmed(ends))) co_return;
-  const partition::RestatementLog& log = channel_.marks().restatements;
-  std::vector<partition::Change> changes = log.changes.after(cursor.restated, number);
-  std::ranges::copy(log.erased_windows.after(cursor.restated, number), std::back_inserter(changes));
-  if (may_revert(context_, *view_->def))
-    std::ranges::copy(log.cut_windows.after(cursor.restated, number), std::back_inserter(changes));
-  // A new record too can take rows from a stacked view's source.
-  if (!view_->is_stacked())
-    std::erase_if(changes, [](const partition::Change& change) { return !change.removes; });
-  EndSet reduced;
-  reduced.add(changes, view_->windows);
+  EndSet reduced = changed({cursor.restated, number}).reduced_ends();
   reduced.add({kBeginningOfTime + 1us, cursor.former_rows_through + 1us});
   reduced = reduced.within(ends);
   History::Terms terms{number, sender_.sends_rows()};
@@ -328,11 +301,7 @@ Task<> ChangeFollower::announce_overdue() {
     } else if (now < untold.front().first + kAnnounceAfter) {
       co_await channel_.restated().wait_until(untold.front().first + kAnnounceAfter);
     } else {
-      EndSet altered;
-      altered.add(log.changes.after(told), view_->windows);
-      if (shows_erasable_windows(*context_.catalog.state(), *view_->def))
-        altered.add(log.erased_windows.after(told), view_->windows);
-      if (may_revert(context_, *view_->def)) altered.add(log.cut_windows.after(told), view_->windows);
+      const EndSet altered = changed({told}).ends();
       told = log.done;
       if (!altered.empty()) co_await sender_.send_changed(period_of(altered), kBeginningOfTime);
       co_await outbox_.wait_for_room();

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "window/definition/end_set.h"
+#include "window/definition/changed_windows.h"
 #include "window/subscribe/sender.h"
 
 namespace millrace::window {
@@ -57,6 +57,7 @@ class ChangeFollower {
   Task<> await_mergers();
   Task<> announce_overdue();
   Task<> follow_next();
+  ChangedWindows changed(ChangeSpan span) const;
   std::optional<Restatement> next_restatement() const;
   uint32_t followed() const { return std::max(followed_, sender_.cursor().restated); }
   void leave_waiting(Restatement& restatement) const;

@@ -6,15 +6,6 @@
 namespace millrace::window {
 namespace {
 
-// The windows that end later have no final any more.
-Timestamp least_watermark(uint32_t restated, const partition::RestatementLog& log) {
-  Timestamp least = kEndOfTime;
-  for (const partition::Loss& loss : log.losses_after(restated)) {
-    if (loss.number <= log.done) least = std::min(least, loss.watermark);
-  }
-  return least;
-}
-
 // Those of the windows that end in `ends` which are sent even if they are empty.
 TimeRange worth_announcing(TimeRange ends, const Sender& sender, std::optional<Timestamp> from) {
   return intersection(sender.sent_even_if_empty(ends), {.begin = from.value_or(kBeginningOfTime) + 1us});
@@ -61,7 +52,9 @@ Task<> follow_losses(const Context& context, SharedView view, Channel& channel, 
                      Sender& sender, partition::ClockState marks, SubscriptionStart start) {
   const partition::RestatementLog& log = marks.restatements;
   const uint32_t restated = sender.cursor().restated;
-  const Timestamp watermark = least_watermark(restated, log);
+  const ChangedWindows changed =
+      changed_windows(*context.catalog.state(), *view, marks, {restated, log.done}, Copy::kSent);
+  const Timestamp watermark = changed.reopened_after.value_or(kEndOfTime);
   // It goes on with one that it had begun only if that has these very losses.
   const uint32_t begun = sender.cursor().restating;
   const bool goes_on = begun > restated && begun <= log.done && last_loss(log.done, marks) <= begun;
@@ -70,11 +63,8 @@ Task<> follow_losses(const Context& context, SharedView view, Channel& channel, 
 
   const Timestamp first =
       std::max(sender.cursor().restating_through, std::min(start.began_after, sender.earliest_end() - 1us));
-  const std::vector<partition::Change> changes = log.changes.after(restated);
   const TimeRange standing{.end = std::min(sender.cursor().through, watermark) + 1us};
-  EndSet altered;
-  altered.add(changes, view->windows);
-  altered = altered.within(standing);
+  EndSet altered = changed.ends().within(standing);
   if (sender.cursor().restating_through == kBeginningOfTime && !sender.keeps_copy()) {
     // The cursor moves, so that one who resumes is not told again.
     if (const EndSet unsent = unsent_if_empty(altered, first, view->windows, sender, start); !unsent.empty())

@@ -175,10 +175,10 @@ void ViewSubscription::begin_following(const partition::ClockState& marks) {
     sender_.begin_restatement(marks.restatements.done);
   history_waits_until_ = context_.runtime.now() + kChangesFirstFor;
   if (after_) passed_through_ = marks.seal();
-  EndSet altered;
-  for (const partition::ChangeHistory* history :
-       {&marks.restatements.changes, &marks.restatements.erased_windows})
-    altered.add(history->after(0, std::max(cursor.restated, cursor.restating)), view_->windows);
+  const EndSet altered =
+      changed_windows(*context_.catalog.state(), *view_, marks,
+                      {.through = std::max(cursor.restated, cursor.restating)}, Copy::kSent)
+          .ends();
   history_through_ = altered.empty() ? kBeginningOfTime : altered.hull().end - 1us;
   changes_.emplace(
       context_, view_, *channel_, outbox_, sender_,
@@ -258,9 +258,8 @@ Task<> ViewSubscription::send_final(SharedWindowVersion final, Priority priority
       (result.rows.rows > 0 || final->is_paged())) {
     const std::vector<partition::Change> later =
         co_await channels_.changes_after(view_->table(), channel_->marks().restatements.done);
-    const auto alters = [&](const partition::Change& change) { return change.alters_final(result.window); };
-    if (is_restated(result.window, channel_->marks(), view_->def->dimensions) ||
-        std::ranges::any_of(later, alters)) {
+    if (is_restated(result.window, channel_->marks(), Dependencies::of(*view_)) ||
+        changed_windows(*view_, later, Copy::kSent).ends().contains(result.window.end)) {
       final = as_restated(*final);
     } else {
       passed_through_ = kBeginningOfTime;

@@ -1,0 +1,57 @@
+#include "window/export/unheard_changes.h"
+
+#include "catalog/model/rollups.h"
+#include "window/definition/erasures.h"
+#include "window/definition/marks.h"
+#include "window/definition/view.h"
+#include "window/source/protocol.h"
+
+namespace millrace::window {
+namespace {
+
+// Their source has expired before the saver got to an erasure, so they have gone back to how they were saved.
+// `lost` has the ends of the windows whose source has expired meanwhile.
+std::optional<TimeRange> reverted_times(const ChangedWindows& changed, TimeRange lost) {
+  const EndSet reverted = changed.ends(ChangedWindows::kSavedRows).within(lost);
+  if (reverted.empty() || is_empty(changed.windows->trimmed(reverted.hull()))) return std::nullopt;
+  return changed.windows->covered_by(reverted.hull());
+}
+
+// A history that has been folded names changes from before `restated` again, so those windows were computed
+// once more. That took any erased share that 0.5.1 had left in them, which it did only in the `expired` time.
+std::optional<TimeRange> repeated_times(const partition::RestatementLog& log, uint32_t restated,
+                                        TimeRange expired) {
+  std::optional<TimeRange> times;
+  for (const partition::ChangeHistory* history : {&log.changes, &log.erased_windows}) {
+    for (const partition::Change& change : history->after(restated, restated)) {
+      if (const TimeRange some = intersection(change.times, expired); !is_empty(some)) widen(times, some);
+    }
+  }
+  // The newest entry is never folded, so subscribers have heard of all that it names.
+  const uint32_t newest = log.erased_windows.last();
+  const auto covers = [&](const partition::Change& change) {
+    return hull(change.times, *times) == change.times;
+  };
+  if (times && newest > restated && std::ranges::any_of(log.erased_windows.after(newest - 1), covers))
+    return std::nullopt;
+  return times;
+}
+
+}  // namespace
+
+std::optional<TimeRange> find_unheard_changes(const catalog::State& state, const View& view,
+                                              const partition::ClockState& marks, uint32_t restated,
+                                              TimeRange expired) {
+  const partition::RestatementLog& log = marks.restatements;
+  if (!view.is_stacked() ||
+      (log.erased_windows.entries.empty() && !catalog::has_restored_windows(state, view.table())) ||
+      !is_total(state, *view.def))
+    return std::nullopt;
+  std::optional<TimeRange> times = reverted_times(
+      changed_windows(state, view, marks, {restated, log.done}, Copy::kSaved),
+      {first_whole_end(view.windows, expired.begin), first_whole_end(view.windows, expired.end)});
+  widen(times, repeated_times(log, restated, {expired.end, marks.cutoff}));
+  return times;
+}
+
+}  // namespace millrace::window
