@@ -1,5 +1,6 @@
 #include "runtime/http_client.h"
 
+#include <absl/strings/ascii.h>
 #include <curl/curl.h>
 
 #include <algorithm>
@@ -45,11 +46,19 @@ class Transfer {
       return fail(is_lasting ? sqlstate::kInvalidParameter : sqlstate::kUnavailable, "{}",
                   error_[0] != '\0' ? error_.data() : curl_easy_strerror(code));
     }
-    return HttpResponse{static_cast<int>(status), received_.share()};
+    return HttpResponse{static_cast<int>(status), received_.share(), response_headers()};
   }
 
  private:
   void set(CURLoption option, auto value) { curl_easy_setopt(curl_, option, value); }
+
+  std::map<std::string, std::string, std::less<>> response_headers() const {
+    std::map<std::string, std::string, std::less<>> headers;
+    for (curl_header* next = nullptr;
+         (next = curl_easy_nextheader(curl_, CURLH_HEADER, -1, next)) != nullptr;)
+      headers.emplace(absl::AsciiStrToLower(next->name), next->value);
+    return headers;
+  }
 
   void set_request() {
     set(CURLOPT_URL, request_.url.c_str());

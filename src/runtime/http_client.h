@@ -1,6 +1,7 @@
 // Requests to other people's HTTP servers.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <stop_token>
 #include <vector>
@@ -31,6 +32,7 @@ struct HttpRequest {
 struct HttpResponse {
   int status = 0;
   Bytes body;
+  std::map<std::string, std::string, std::less<>> headers;  // By their names in lower case.
 };
 
 // Blocks, on any thread, and keeps the connection for that thread's next request. Fails with kUnavailable if

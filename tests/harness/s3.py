@@ -10,9 +10,11 @@ import re
 import shutil
 import subprocess
 import threading
+import uuid
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from datetime import datetime, timezone
+from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
@@ -56,11 +58,49 @@ def minio(directory: Path) -> Iterator[dict[str, str]]:
             server.kill()
 
 
+def signature_of(method: str, path: str, query: dict[str, str], headers: dict[str, str], body: bytes) -> str:
+    """By AWS's specification. `headers` are those that are signed, with their names in lower case."""
+    time, names = headers["x-amz-date"], sorted(headers)
+    request = "\n".join([
+        method, quote(path),
+        "&".join(f"{quote(name, '')}={quote(value, '')}" for name, value in sorted(query.items())),
+        "".join(f"{name}:{headers[name]}\n" for name in names), ";".join(names),
+        hashlib.sha256(body).hexdigest()])
+    signed = f"AWS4-HMAC-SHA256\n{time}\n{scope_at(time)}\n{hashlib.sha256(request.encode()).hexdigest()}"
+    signature = f"AWS4{SECRET_KEY}".encode()
+    for part in [*scope_at(time).split("/"), signed]:
+        signature = hmac.digest(signature, part.encode(), "sha256")
+    return signature.hex()
+
+
+def scope_at(time: str) -> str:
+    return f"{time[:8]}/{REGION}/s3/aws4_request"
+
+
+def enable_versioning(environment: dict[str, str]) -> None:
+    body = b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+    host, time = environment["AWS_ENDPOINT_URL"].split("/")[2], f"{datetime.now(timezone.utc):%Y%m%dT%H%M%SZ}"
+    headers = {"host": host, "x-amz-content-sha256": hashlib.sha256(body).hexdigest(), "x-amz-date": time}
+    signature = signature_of("PUT", f"/{BUCKET}", {"versioning": ""}, headers, body)
+    headers["Authorization"] = (f"AWS4-HMAC-SHA256 Credential={ACCESS_KEY}/{scope_at(time)}, "
+                                f"SignedHeaders={';'.join(headers)}, Signature={signature}")
+    with closing(HTTPConnection(host, timeout=60)) as connection:
+        connection.request("PUT", f"/{BUCKET}?versioning=", body, headers)
+        assert connection.getresponse().status == 200
+
+
 class Refusal(Exception):
     """With status 0 the connection is closed instead, and with 200 in the middle of the response."""
 
     def __init__(self, status: int, code: str = "") -> None:
         self.status, self.code = status, code
+
+
+class Reply(Exception):
+    """A whole response, in place of the right one."""
+
+    def __init__(self, status: int, body: bytes = b"", **headers: str) -> None:
+        self.status, self.body, self.headers = status, body, headers
 
 
 class StandIn(ThreadingHTTPServer):
@@ -75,6 +115,10 @@ class StandIn(ThreadingHTTPServer):
         self.objects: dict[str, tuple[bytes, datetime]] = {}
         self.written: list[tuple[str, int]] = []
         self.locks_objects = False
+        # With versioning: each key's versions by their ids, oldest first. A delete marker has no body.
+        self.versions: dict[str, dict[str, bytes | None]] | None = None
+        # Each request is first sent on to this address, with a further parameter as Amazon adds one.
+        self.redirects_to: str | None = None
         # Gets each request's method and key. It may wait, or raise a Refusal.
         self.before: Callable[[str, str], object] = lambda method, key: None
 
@@ -108,6 +152,23 @@ class StandIn(ThreadingHTTPServer):
         return (f'<ListBucketResult xmlns="http://s3.amazonaws.com/doc/2006-03-01/">{xml}'
                 f"<IsTruncated>{str(has_more).lower()}</IsTruncated></ListBucketResult>").encode()
 
+    def page_of_versions(self, query: dict[str, str]) -> bytes:
+        left = [(key, version, body) for key, versions in sorted((self.versions or {}).items())
+                if key.startswith(query["prefix"]) for version, body in reversed(list(versions.items()))]
+        if "key-marker" in query:
+            ids = [(key, version) for key, version, _ in left]
+            left = left[ids.index((query["key-marker"], query["version-id-marker"])) + 1:]
+        xml = ""
+        for key, version, body in left[:PAGE_KEYS]:
+            kind, size = ("DeleteMarker", "") if body is None else ("Version", f"<Size>{len(body)}</Size>")
+            xml += (f"<{kind}><Key>{escape(key)}</Key><VersionId>{version}</VersionId>{size}"
+                    f"<LastModified>2027-01-01T00:00:00.000Z</LastModified></{kind}>")
+        if has_more := len(left) > PAGE_KEYS:
+            xml += (f"<NextKeyMarker>{escape(key)}</NextKeyMarker>"
+                    f"<NextVersionIdMarker>{version}</NextVersionIdMarker>")
+        return (f"<ListVersionsResult>{xml}<IsTruncated>{str(has_more).lower()}</IsTruncated>"
+                "</ListVersionsResult>").encode()
+
 
 class Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
@@ -124,6 +185,8 @@ class Handler(BaseHTTPRequestHandler):
         try:
             self.check_signature(unquote(path), query, body)
             self.send(204 if self.command == "DELETE" else 200, self.perform(unquote(path), query, body))
+        except Reply as reply:
+            self.send(reply.status, reply.body, reply.headers)
         except Refusal as refusal:
             self.close_connection = refusal.status in (0, 200)
             if refusal.status == 200:
@@ -134,8 +197,10 @@ class Handler(BaseHTTPRequestHandler):
 
     do_GET = do_PUT = do_DELETE = respond
 
-    def send(self, status: int, body: bytes) -> None:
+    def send(self, status: int, body: bytes, headers: dict[str, str] | None = None) -> None:
         self.send_response(status)
+        for name, value in (headers or {}).items():
+            self.send_header(name.replace("_", "-"), value)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)
@@ -143,18 +208,11 @@ class Handler(BaseHTTPRequestHandler):
     def check_signature(self, path: str, query: dict[str, str], body: bytes) -> None:
         fields = dict(re.findall(r"(\w+)=([^, ]+)", self.headers["Authorization"]))
         names = sorted(fields["SignedHeaders"].split(";"))
-        time, payload = self.headers["x-amz-date"], hashlib.sha256(body).hexdigest()
-        scope = f"{time[:8]}/{REGION}/s3/aws4_request"
-        request = "\n".join([
-            self.command, quote(path),
-            "&".join(f"{quote(name, '')}={quote(value, '')}" for name, value in sorted(query.items())),
-            "".join(f"{name}:{self.headers[name]}\n" for name in names), ";".join(names), payload])
-        signed = f"AWS4-HMAC-SHA256\n{time}\n{scope}\n{hashlib.sha256(request.encode()).hexdigest()}"
-        signature = f"AWS4{SECRET_KEY}".encode()
-        for part in [*scope.split("/"), signed]:
-            signature = hmac.digest(signature, part.encode(), "sha256")
+        scope, payload = scope_at(self.headers["x-amz-date"]), hashlib.sha256(body).hexdigest()
+        signed = {name: self.headers[name] for name in names}
+        signature = signature_of(self.command, path, query, signed, body)
         required = {"host", *(name.lower() for name in self.headers if name.lower().startswith("x-amz-"))}
-        if (fields["Signature"] != signature.hex() or fields["Credential"] != f"{ACCESS_KEY}/{scope}"
+        if (fields["Signature"] != signature or fields["Credential"] != f"{ACCESS_KEY}/{scope}"
                 or not required <= set(names) or self.headers["x-amz-security-token"] != TOKEN):
             raise Refusal(403, "SignatureDoesNotMatch")
         if self.headers["x-amz-content-sha256"] != payload:
@@ -167,14 +225,33 @@ class Handler(BaseHTTPRequestHandler):
         bucket, _, key = path[1:].partition("/")
         if bucket != BUCKET:
             raise Refusal(404, "NoSuchBucket")
+        if self.server.redirects_to and "a-hop" not in query:
+            raise Reply(307, Location=f"{self.server.redirects_to}{self.path}{'&' if query else '?'}a-hop=1")
         self.server.before(self.command, key)
-        if self.command == "PUT":
-            self.server.objects[key] = body, datetime.now(timezone.utc)
-            self.server.written.append((key, len(body)))
-        elif self.command == "DELETE":
+        versions = self.server.versions
+        if self.command == "DELETE" and versions is not None and "versionId" in query:
+            if self.server.locks_objects:
+                raise Refusal(403, "AccessDenied")
+            del versions[key][query["versionId"]]
             self.server.objects.pop(key, None)
+            if latest := next(reversed(versions[key].values()), None):
+                self.server.objects[key] = latest, datetime.now(timezone.utc)
+        elif self.command in ("PUT", "DELETE"):
+            if self.command == "PUT":
+                self.server.objects[key] = body, datetime.now(timezone.utc)
+                self.server.written.append((key, len(body)))
+            else:
+                self.server.objects.pop(key, None)
+            if versions is not None:
+                version = f"{uuid.uuid4().hex}+/="
+                versions.setdefault(key, {})[version] = body if self.command == "PUT" else None
+                raise Reply(200 if self.command == "PUT" else 204, x_amz_version_id=version)
         elif query.get("list-type") == "2":
             return self.server.page(query)
+        elif "versions" in query:
+            if versions is None:
+                raise Refusal(403, "AccessDenied")
+            return self.server.page_of_versions(query)
         elif found := self.server.objects.get(key):
             return found[0]
         else:

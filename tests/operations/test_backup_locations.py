@@ -126,6 +126,24 @@ def test_a_backup_inherits_no_damage_to_the_catalog_or_an_image(cluster: Cluster
     assert held(cluster[0], "u") == 10
 
 
+def test_a_backup_inherits_no_damage_to_the_records(cluster: Cluster, tmp_path: Path) -> None:
+    """The component has several pieces, so that the first can be damaged alone."""
+    node = cluster[0]
+    node.sql("""CREATE TABLE t (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))
+                WITH (event_time = 'ts', partitions = 1)""")
+    add(node, 1, 700_000)
+    cluster.run("backup", tmp_path)
+    for number, pattern in enumerate(["*.component.0", "*.component.*"]):
+        for path in tmp_path.rglob(pattern):
+            contents = bytearray(path.read_bytes())
+            contents[len(contents) // 2] ^= 1
+            path.write_bytes(contents)
+        cluster.run("backup", tmp_path, "--keep", 1)
+        cluster.run("restore", tmp_path, "--table", "t", "--as", f"u{number}")
+        assert held(node, f"u{number}") == 700_000
+        node.sql(f"DROP TABLE u{number}")
+
+
 @pytest.mark.skipif(not s3.MINIO, reason="MinIO is missing; see docs/internals/testing.md")
 def test_minio(cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     url = f"{URL}/a b+c&d=é/nightly/"
@@ -142,6 +160,14 @@ def test_minio(cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path:
         wrong = environment | {"AWS_SECRET_ACCESS_KEY": "wrong"}
         assert "SignatureDoesNotMatch" in cluster.run("backup", url, env=wrong, check=False).stderr
         assert "NoSuchBucket" in cluster.run("backup", "s3://other", env=environment, check=False).stderr
+
+        s3.enable_versioning(environment)
+        add(cluster[0], 1, 400_000)
+        cluster.run("backup", url, env=environment)
+        cluster[0].sql("DROP TABLE t")
+        assert any((tmp_path / "data").rglob("*.component.0"))
+        cluster.run("backup", url, "--keep", 1, env=environment)
+        assert not any((tmp_path / "data" / s3.BUCKET).rglob("*.component.0"))
 
 
 def test_a_bucket_that_fails_and_throttles(cluster: Cluster, bucket: s3.StandIn) -> None:
@@ -165,6 +191,49 @@ def test_a_bucket_that_fails_and_throttles(cluster: Cluster, bucket: s3.StandIn)
     kept = [*(path.read_bytes() for path in cluster.directory.rglob("*") if path.is_file()),
             *(body for body, _ in bucket.objects.values()), *((r.stdout + r.stderr).encode() for r in runs)]
     assert not any(secret.encode() in each for secret in (s3.SECRET_KEY, s3.TOKEN) for each in kept)
+
+
+def test_a_bucket_that_redirects_and_breaks_its_lists(cluster: Cluster, bucket: s3.StandIn) -> None:
+    lists = itertools.count()
+
+    def break_lists(method: str, key: str) -> None:
+        if not key and next(lists) % 3 == 0:
+            raise s3.Reply(200, b"<ListBucketResult><Contents><Key>")
+
+    bucket.before = break_lists
+    bucket.redirects_to = f"http://{bucket.port}"
+    add(cluster[0], 1, 100_000)
+    assert "this process" not in cluster.run("backup", URL, "--keep", 1, env=bucket.environment).stdout
+    cluster.run("restore", URL, "--table", "t", "--as", "u", env=bucket.environment)
+    assert held(cluster[0], "u") == 100_000
+
+
+def test_keep_leaves_no_version_of_what_it_deletes(cluster: Cluster, bucket: s3.StandIn) -> None:
+    def keep_one() -> subprocess.CompletedProcess[str]:
+        return cluster.run("backup", URL, "--keep", 1, env=bucket.environment, check=False)
+
+    def kept() -> set[str]:
+        return {key for key, all_of_it in versions.items() if key.startswith("data/") and all_of_it}
+
+    versions: dict[str, dict[str, bytes | None]] = {}
+    bucket.versions = versions
+    add(cluster[0], 1, 100_000)
+    assert keep_one().returncode == 0
+    old = {key for key in kept() if "component" in key}
+    # As an earlier release's --keep has left it.
+    hidden = min(old)
+    versions[hidden]["marker"] = None
+    del bucket.objects[hidden]
+    cluster[0].sql("DROP TABLE t")
+    add(cluster[0], 1, 10)
+
+    bucket.locks_objects = True
+    assert "still there" in keep_one().stderr and old <= kept()
+    bucket.locks_objects = False
+    assert keep_one().returncode == 0
+    assert not old & kept() and kept() == set(bucket.keys("data/"))
+    cluster.run("restore", URL, "--table", "t", "--as", "u", env=bucket.environment)
+    assert held(cluster[0], "u") == 10
 
 
 def test_a_backup_that_was_refused_goes_on_where_it_stopped(cluster: Cluster, bucket: s3.StandIn) -> None:
@@ -309,3 +378,5 @@ def test_an_endpoint_must_have_a_certificate_that_is_trusted(cluster: Cluster, t
         assert "certificate" in cluster.run("backup", URL, env=environment, check=False).stderr
         environment["AWS_CA_BUNDLE"] = str(certificate)
         assert "this process" not in cluster.run("backup", URL, env=environment).stdout
+        server.redirects_to = f"http://{server.port}"
+        assert "status 307" in cluster.run("backup", URL, env=environment, check=False).stderr

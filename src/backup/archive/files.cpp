@@ -61,10 +61,13 @@ Task<Folder> Folder::list(Runtime& runtime, ObjectStore& store, std::string pref
 }
 
 bool Folder::has(const StoredFile& file) const {
-  return std::ranges::all_of(std::views::iota(size_t{0}, file.pieces()), [&](size_t piece) {
-    const auto found = sizes_.find(file.key_of(piece));
-    return found != sizes_.end() && found->second == file.bytes_of(piece) + kTrailerBytes;
-  });
+  return std::ranges::all_of(std::views::iota(size_t{0}, file.pieces()),
+                             [&](size_t piece) { return has(file, piece); });
+}
+
+bool Folder::has(const StoredFile& file, size_t piece) const {
+  const auto found = sizes_.find(file.key_of(piece));
+  return found != sizes_.end() && found->second == file.bytes_of(piece) + kTrailerBytes;
 }
 
 Task<StoredFile> Folder::write(std::string_view extension, Bytes contents) {

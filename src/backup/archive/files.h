@@ -58,6 +58,7 @@ class Folder {
   }
   // Whether it had all the pieces, and of the right sizes.
   bool has(const StoredFile& file) const;
+  bool has(const StoredFile& file, size_t piece) const;
 
   // Names the file by its contents, and writes it unless it is there and sound.
   Task<StoredFile> write(std::string_view extension, Bytes contents);

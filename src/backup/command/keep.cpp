@@ -18,7 +18,7 @@ Task<> spare_files_of(const Archive& archive, const std::string& backup, std::ve
 }
 
 Task<std::vector<ObjectInfo>> find_unneeded(const Archive& archive, const Report& report) {
-  std::vector<ObjectInfo> objects = co_await archive.store.list_all(kDataPrefix);
+  std::vector<ObjectInfo> objects = co_await archive.store.list_versions(kDataPrefix);
   std::set<std::string> needed;
   for (const std::string& name : co_await archive.names()) {
     try {
@@ -45,13 +45,27 @@ Task<> delete_unneeded(const Archive& archive, Lease& lease, const Report& repor
         "--keep");
     co_return;
   }
-  const std::vector<ObjectInfo> objects = co_await find_unneeded(archive, report);
+  std::set<std::string> distinct;
   uint64_t bytes = 0;
-  co_await lease.while_unbroken(for_each_index(archive.runtime, objects.size(), kCallsAtOnce, [&](size_t i) {
+  for (const ObjectInfo& object : co_await find_unneeded(archive, report)) {
+    distinct.insert(object.key);
+    bytes += object.bytes;
+  }
+  const std::vector<std::string> keys(distinct.begin(), distinct.end());
+  std::optional<Error> refusal;
+  // A bucket may lock its newer versions, which must not keep the others there too.
+  const auto remove = [&](size_t i) -> Task<> {
     lease.check_unbroken();
-    bytes += objects[i].bytes;
-    return archive.store.remove(objects[i].key);
-  }));
+    try {
+      co_await archive.store.remove_versions(keys[i]);
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kStoreRefused)) throw;
+      refusal = error;
+    }
+  };
+  co_await lease.while_unbroken(for_each_index(archive.runtime, keys.size(), kCallsAtOnce, remove));
+  if (refusal)
+    throw Error(refusal->code(), "files that no backup needs are still there, since {}", refusal->message());
   report(fmt::format("Deleted {} that no backup needs", size_as_text(bytes)));
 }
 

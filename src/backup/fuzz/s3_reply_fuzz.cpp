@@ -5,7 +5,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string_view xml(reinterpret_cast<const char*>(data), size);
   millrace::backup::parse_s3_error(xml);
   try {
-    millrace::backup::parse_s3_page(xml);
+    xml.contains("ListVersionsResult") ? void(millrace::backup::parse_s3_versions(xml))
+                                       : void(millrace::backup::parse_s3_page(xml));
   } catch (const millrace::Error&) {
     return 0;
   }

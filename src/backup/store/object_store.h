@@ -8,7 +8,8 @@
 
 namespace millrace::sqlstate {
 inline constexpr std::string_view kStoreFailed = "58000";
-inline constexpr std::string_view kBadObject = "58P01";  // It is missing or damaged.
+inline constexpr std::string_view kStoreRefused = "55006";  // It keeps a version that was to be removed.
+inline constexpr std::string_view kBadObject = "58P01";     // It is missing or damaged.
 }  // namespace millrace::sqlstate
 
 namespace millrace::backup {
@@ -42,6 +43,13 @@ class ObjectStore {
   // `prefix` is empty or ends in a slash. It may stop once it has found `enough`.
   virtual Task<std::vector<ObjectInfo>> list(std::string prefix, size_t enough) = 0;
   Task<std::vector<ObjectInfo>> list_all(std::string prefix) { return list(std::move(prefix), SIZE_MAX); }
+
+  // A bucket with versioning keeps the bytes of an object that has been removed or replaced. So these two are
+  // as list_all() and remove(), but they also reach such bytes. A key may be listed several times.
+  virtual Task<std::vector<ObjectInfo>> list_versions(std::string prefix) {
+    return list_all(std::move(prefix));
+  }
+  virtual Task<> remove_versions(std::string key) { return remove(std::move(key)); }
 };
 
 struct Directory {

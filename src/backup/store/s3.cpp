@@ -1,6 +1,10 @@
 // A prefix of an S3 bucket as an object store.
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
 #include <openssl/evp.h>
+
+#include <ranges>
 
 #include "backup/store/s3_reply.h"
 #include "backup/store/system_stores.h"
@@ -13,6 +17,8 @@ namespace {
 constexpr Duration kFirstRetryDelay = 50ms;
 constexpr Duration kRetryDelayMax = 4s;
 constexpr Duration kPatience = 30s;  // From the first failure of a request.
+constexpr int kTemporaryRedirect = 307;
+constexpr int kRedirectsMax = 5;
 
 bool may_pass(const Result<HttpResponse>& response) {
   if (!response) return response.error().is(sqlstate::kUnavailable);
@@ -39,6 +45,29 @@ HttpRequest with_payload_hash(HttpRequest request) {
   return request;
 }
 
+// libcurl 7.88 signs a query as it is, so its parameters must be sorted as AWS would sort them.
+std::string with_sorted_query(const std::string& url) {
+  const size_t mark = url.find('?');
+  if (mark == std::string::npos) return url;
+  std::vector<std::string> parameters = absl::StrSplit(url.substr(mark + 1), '&', absl::SkipEmpty());
+  std::ranges::sort(parameters, {}, [](std::string_view both) { return both.substr(0, both.find('=')); });
+  return fmt::format("{}?{}", url.substr(0, mark), fmt::join(parameters, "&"));
+}
+
+// S3 redirects a request that has reached the wrong facility, mostly for a new bucket. The request is signed
+// again for its new address. Its token and contents must not go there without TLS if they came with it.
+Result<HttpResponse> send_and_follow(HttpRequest request, const std::stop_token& stop) {
+  for (int redirects = 0;; ++redirects) {
+    Result<HttpResponse> response = send_http(request, stop);
+    if (!response || response->status != kTemporaryRedirect || redirects == kRedirectsMax) return response;
+    const std::string& location = response->headers["location"];
+    if (!location.starts_with("https://") &&
+        !(location.starts_with("http://") && request.url.starts_with("http://")))
+      return response;
+    request.url = with_sorted_query(location);
+  }
+}
+
 class S3Store final : public ObjectStore {
  public:
   S3Store(SystemStores& stores, Bucket bucket) : stores_(stores), bucket_(std::move(bucket)) {}
@@ -55,14 +84,10 @@ class S3Store final : public ObjectStore {
     prefix = bucket_.prefix + prefix;
     std::vector<ObjectInfo> found;
     for (std::string from;;) {
-      // libcurl 7.88 signs the query as it is, so this is sorted and encoded as AWS would.
-      const std::optional<Bytes> xml = co_await send(
-          {.url = fmt::format("{}/?{}list-type=2&prefix={}", bucket_.url, from, percent_encoded(prefix))});
-      S3Page page = parse_s3_page(xml.value_or(Bytes()).view());
+      S3Page page = co_await read_page(fmt::format("{}list-type=2&prefix={}", from, percent_encoded(prefix)),
+                                       parse_s3_page);
       for (ObjectInfo& object : page.objects) {
-        // Consoles make an empty object to show a folder.
-        if (!object.key.starts_with(prefix) || object.key.ends_with('/')) continue;
-        object.key.erase(0, bucket_.prefix.size());
+        if (!strip_prefix(object, prefix)) continue;
         found.push_back(std::move(object));
       }
       if (page.next.empty() || found.size() >= enough) co_return found;
@@ -70,14 +95,71 @@ class S3Store final : public ObjectStore {
     }
   }
 
+  Task<std::vector<ObjectInfo>> list_versions(std::string prefix) override {
+    if (!keeps_versions_) co_return co_await list_all(std::move(prefix));
+    std::vector<ObjectInfo> found;
+    for (S3Version& version : co_await versions_under(std::move(prefix)))
+      found.push_back(std::move(version.object));
+    co_return found;
+  }
+
+  // The oldest go first and the delete markers last, so an interruption brings no earlier version back.
+  Task<> remove_versions(std::string key) override {
+    if (!keeps_versions_) co_return co_await remove(std::move(key));
+    const std::vector<S3Version> versions = co_await versions_under(key);
+    for (const bool markers : {false, true}) {
+      for (const auto& [object, id, is_delete_marker] : std::views::reverse(versions)) {
+        if (object.key != key || is_delete_marker != markers) continue;
+        co_await send(
+            {.method = "DELETE", .url = fmt::format("{}?versionId={}", url_of(key), percent_encoded(id))});
+      }
+    }
+  }
+
  private:
+  using Check = std::function<void(std::string_view body)>;
+
+  Task<std::vector<S3Version>> versions_under(std::string prefix) {
+    prefix = bucket_.prefix + prefix;
+    std::vector<S3Version> found;
+    for (std::string from;;) {
+      S3VersionPage page = co_await read_page(
+          fmt::format("{}prefix={}&versions=", from, percent_encoded(prefix)), parse_s3_versions);
+      for (S3Version& version : page.versions) {
+        if (!strip_prefix(version.object, prefix)) continue;
+        found.push_back(std::move(version));
+      }
+      if (page.next_key.empty()) co_return found;
+      from = fmt::format("key-marker={}&", percent_encoded(page.next_key));
+      if (!page.next_id.empty()) from += fmt::format("version-id-marker={}&", percent_encoded(page.next_id));
+    }
+  }
+
+  // Makes the key one of the location. False if it is none that was asked for, or only the empty object that
+  // consoles make to show a folder.
+  bool strip_prefix(ObjectInfo& object, std::string_view asked_for) const {
+    if (!object.key.starts_with(asked_for) || object.key.ends_with('/')) return false;
+    object.key.erase(0, bucket_.prefix.size());
+    return true;
+  }
+
+  // S3 may answer a list with status 200 and broken XML, which is then asked for again.
+  template <class Page>
+  Task<Page> read_page(std::string query, Page (*parse)(std::string_view)) {
+    std::optional<Page> page;
+    co_await send({.url = with_sorted_query(fmt::format("{}/?{}", bucket_.url, query))},
+                  [&](std::string_view xml) { page = parse(xml); });
+    co_return page ? std::move(*page) : parse("");
+  }
+
   std::string url_of(const std::string& key) const {
     check_key(key);
     return fmt::format("{}/{}", bucket_.url, percent_encoded(bucket_.prefix + key, "/"));
   }
 
-  // Returns the response's body, or nothing if there is no such key.
-  Task<std::optional<Bytes>> send(HttpRequest request) {
+  // Returns the response's body, or nothing if there is no such key. If `check` throws at a body, that
+  // counts as a failure which may pass.
+  Task<std::optional<Bytes>> send(HttpRequest request, Check check = {}) {
     request.user = bucket_.access_key;
     request.password = bucket_.secret_key;
     request.signed_for = fmt::format("aws:amz:{}:s3", bucket_.region);
@@ -85,23 +167,35 @@ class S3Store final : public ObjectStore {
     if (!bucket_.session_token.empty())
       request.headers.push_back("x-amz-security-token: " + bucket_.session_token);
 
-    const Result<HttpResponse> response = co_await send_patiently(request);
-    if (response && response->status / 100 == 2) co_return response->body;
+    const Result<HttpResponse> response = co_await send_patiently(request, std::move(check));
+    if (response && response->status / 100 == 2) {
+      keeps_versions_ |=
+          response->headers.contains("x-amz-version-id") || response->headers.contains("x-amz-delete-marker");
+      co_return response->body;
+    }
     std::string why = response ? fmt::format("status {}", response->status) : response.error().message();
     if (const S3Error error = parse_s3_error(response ? response->body.view() : ""); !error.code.empty()) {
-      if (error.code == "NoSuchKey" && !request.body) co_return std::nullopt;
+      if ((error.code == "NoSuchKey" || error.code == "NoSuchVersion") && !request.body)
+        co_return std::nullopt;
       why = fmt::format("{} ({})", error.code, error.message);
     }
-    throw Error(sqlstate::kStoreFailed, "{} {} failed: {}", request.method, request.url, why);
+    const bool keeps_version = response && !may_pass(response) && request.url.contains("?versionId=");
+    throw Error(keeps_version ? sqlstate::kStoreRefused : sqlstate::kStoreFailed, "{} {} failed: {}",
+                request.method, request.url, why);
   }
 
-  Task<Result<HttpResponse>> send_patiently(HttpRequest request) {
+  Task<Result<HttpResponse>> send_patiently(HttpRequest request, Check check) {
     Runtime& runtime = stores_.runtime();
     std::optional<Instant> deadline;
     for (Duration delay = kFirstRetryDelay;; delay = std::min(2 * delay, kRetryDelayMax)) {
-      const auto [response] = co_await stores_.run([request](std::stop_token stop) {
-        return std::tuple(send_http(with_payload_hash(request), stop));
+      auto [response] = co_await stores_.run([request](std::stop_token stop) {
+        return std::tuple(send_and_follow(with_payload_hash(request), stop));
       });
+      try {
+        if (check && response && response->status / 100 == 2) check(response->body.view());
+      } catch (const Error& error) {
+        response = fail(sqlstate::kUnavailable, "{}", error.message());
+      }
       if (!deadline) deadline = runtime.now() + kPatience;
       if (!may_pass(response) || runtime.now() > *deadline) co_return response;
       ++runtime.metrics()["backup_retries_total"];
@@ -111,6 +205,9 @@ class S3Store final : public ObjectStore {
 
   SystemStores& stores_;
   Bucket bucket_;
+  // The answers to writes and deletions tell of that. So a bucket without versioning is never asked for its
+  // versions, which takes further permissions.
+  bool keeps_versions_ = false;
 };
 
 }  // namespace

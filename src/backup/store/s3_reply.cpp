@@ -7,25 +7,55 @@
 
 namespace millrace::backup {
 
+namespace {
+
+void check(bool holds) {
+  if (!holds) throw Error(sqlstate::kStoreFailed, "the endpoint's list of objects is not one of S3");
+}
+
+// A delete marker has no size.
+ObjectInfo object_in(pugi::xml_node listed, bool has_size) {
+  ObjectInfo object{listed.child_value("Key")};
+  absl::Time time;
+  check((!has_size || absl::SimpleAtoi(listed.child_value("Size"), &object.bytes)) &&
+        absl::ParseTime(absl::RFC3339_full, listed.child_value("LastModified"), &time, nullptr));
+  object.modified_at = timestamp(absl::ToUnixMicros(time));
+  check(object.modified_at >= Timestamp() && object.modified_at < kEndOfTime);
+  return object;
+}
+
+// The element that says where the next page starts, which must be there unless this page is the last.
+std::string next_in(pugi::xml_node result, const char* element) {
+  if (std::string_view(result.child_value("IsTruncated")) == "false") return "";
+  std::string next = result.child_value(element);
+  check(!next.empty());
+  return next;
+}
+
+}  // namespace
+
 S3Page parse_s3_page(std::string_view xml) {
-  const auto check = [](bool holds) {
-    if (!holds) throw Error(sqlstate::kStoreFailed, "the endpoint's list of objects is not one of S3");
-  };
   pugi::xml_document document;
   check(document.load_buffer(xml.data(), xml.size()));
   const pugi::xml_node result = document.child("ListBucketResult");
-  S3Page page;
-  for (const pugi::xml_node listed : result.children("Contents")) {
-    ObjectInfo& object = page.objects.emplace_back(listed.child_value("Key"));
-    absl::Time time;
-    check(absl::SimpleAtoi(listed.child_value("Size"), &object.bytes) &&
-          absl::ParseTime(absl::RFC3339_full, listed.child_value("LastModified"), &time, nullptr));
-    object.modified_at = timestamp(absl::ToUnixMicros(time));
-    check(object.modified_at >= Timestamp() && object.modified_at < kEndOfTime);
-  }
-  if (std::string_view(result.child_value("IsTruncated")) != "false") {
-    page.next = result.child_value("NextContinuationToken");
-    check(!page.next.empty());
+  S3Page page{.next = next_in(result, "NextContinuationToken")};
+  for (const pugi::xml_node listed : result.children("Contents"))
+    page.objects.push_back(object_in(listed, true));
+  return page;
+}
+
+S3VersionPage parse_s3_versions(std::string_view xml) {
+  pugi::xml_document document;
+  check(document.load_buffer(xml.data(), xml.size()));
+  const pugi::xml_node result = document.child("ListVersionsResult");
+  S3VersionPage page{.next_key = next_in(result, "NextKeyMarker"),
+                     .next_id = result.child_value("NextVersionIdMarker")};
+  for (const pugi::xml_node listed : result.children()) {
+    const std::string_view kind = listed.name();
+    if (kind != "Version" && kind != "DeleteMarker") continue;
+    page.versions.push_back(
+        {object_in(listed, kind == "Version"), listed.child_value("VersionId"), kind == "DeleteMarker"});
+    check(!page.versions.back().id.empty());
   }
   return page;
 }

@@ -13,6 +13,22 @@ struct S3Page {
 // Of ListObjectsV2. Throws kStoreFailed unless it is whole, since what a list leaves out may be deleted.
 S3Page parse_s3_page(std::string_view xml);
 
+struct S3Version {
+  ObjectInfo object;
+  std::string id;
+  bool is_delete_marker = false;
+};
+
+struct S3VersionPage {
+  std::vector<S3Version> versions;  // Those of one key are newest first.
+  // Where the next page starts. The key is empty if this page is the last.
+  std::string next_key;
+  std::string next_id;
+};
+
+// Of ListObjectVersions. It throws as parse_s3_page() does.
+S3VersionPage parse_s3_versions(std::string_view xml);
+
 // Both are empty if it is not one of S3's errors.
 struct S3Error {
   std::string code;
