@@ -1,7 +1,8 @@
-# A restored copy has an erased key's bytes after `VACUUM` (open)
+# A restored copy had an erased key
 
-- **Found by** the simulation, in seed 201887, of the 4,000 from 200000 that ran on the code of the release.
-- **How it shows.** An erasure returned while a backup was being made. That backup was restored under another name amid faults, and the restore said that erasures must be repeated, since the cluster could not tell of them all. After a `VACUUM` of all tables, the copy's files had the key.
-- **Cause.** Not established. The check may be wrong to ask that of a restore which gave this warning.
-- **Fix.** None was tried.
-- **Test.** Only that seed, which CI does not run.
+- **Found by** the simulation, in seed 201887. It was first taken for a fault of the check, since the restore had warned.
+- **How it showed.** A key was erased after a backup. With two replicas of its partition paused, `restore --as` said that erasures must be repeated, succeeded, and left the key readable.
+- **Cause.** The partitions had 5 s to tell of their erasures, and the restore went on without those that had not.
+- **Fix.** It asks for 30 s and then fails, unless it has `--accept-missing-erasures`. So it does if a dropped table's receipts are incomplete, or a later backup is damaged. See [the decision](../restores-refuse-or-wait.md).
+- **Cost.** Such a restore now needs the operator.
+- **Test.** The UnansweredReceipts tests, test_another_backups_missing_receipts_fail_a_restore and test_only_a_later_backup_that_cannot_be_read_fails_a_restore.

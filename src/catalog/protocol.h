@@ -151,7 +151,7 @@ struct Administer {
                CreateSource, PutPlainView, SetLocked, DropTable, DropView, FinalizeUpgrade>
       change;
   Since<7> since_7;
-  bool applies_erasures = false;  // A restore that creates a table will ask for this cluster's receipts.
+  bool applies_erasures = true;  // Only nodes of 0.5.1 read it, and refuse a restore's tables without it.
 
   Permission permission() const { return {Right::kAdmin}; }
 };

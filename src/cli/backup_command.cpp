@@ -126,6 +126,13 @@ Command::Action define_restore(CLI::App& app) {
   app.add_flag_callback(
       "--no-subscriptions", [&restore] { restore.with_subscriptions = false; },
       "Leave out the Kafka subscriptions");
+  app.add_flag("--accept-missing-erasures", restore.accepts_missing_erasures,
+               "Go on even if some erasures cannot be learnt, so that erased keys may come back");
+  app.add_option_function<std::string>(
+         "--erasures-of-copies",
+         [&restore](const std::string& choice) { restore.applies_erasures_of_copies = choice == "apply"; },
+         "Whether keys that were erased only from a copy of a table are to be erased from the table too")
+      ->check(CLI::IsMember({"apply", "ignore"}));
   options->client.add_to(app);
   return [options] { return run_restore(*options); };
 }

@@ -12,8 +12,7 @@ namespace millrace::node {
 
 struct Node : Storage {
   Node(Runtime& runtime, const Options& options, backup::OpenStore open_store = {})
-      : Storage(runtime, options),
-        backups(rpc, catalog, groups, partitions, scheduler, std::move(open_store)) {}
+      : Storage(runtime, options), backups(rpc, groups, partitions, scheduler, std::move(open_store)) {}
 
   window::Service windows{rpc, catalog, partitions, router};
   erasure::Service erasures{catalog, groups, partitions, router};

@@ -1,13 +1,11 @@
 """An erasure is `purged` only while no copy of its key is left, wherever that was kept."""
 
-import json
 from pathlib import Path
 
 import pytest
 
 from harness.cluster import Cluster, eventually
 from harness.erasure import Customers, at, meter, owner, record, traces
-from harness.known import known_issue, where_it_shows
 
 
 def test_invalid_rows_that_mention_the_key_go_too(shared_cluster: Cluster, tmp_path: Path) -> None:
@@ -28,7 +26,7 @@ def test_invalid_rows_that_mention_the_key_go_too(shared_cluster: Cluster, tmp_p
     [first] = tmp_path.glob("backups/*")
     shared_cluster.run("backup", tmp_path)
     shared_cluster.run("restore", tmp_path, "--backup", first.name, "--table", customers.table, "--as", "old")
-    assert [meter(42) in raw for (raw,) in customers.sql("SELECT aside_raw FROM old_aside")] == [True] * 10
+    assert customers.sql("SELECT aside_raw FROM old_aside") == [(None,)] * 10
     eventually(lambda: not traces(41, shared_cluster))
 
 
@@ -108,58 +106,43 @@ def test_a_restored_dimension_loses_its_invalid_rows(shared_cluster: Cluster, tm
     customers.erase(63)
     customers.sql("DROP TABLE $t CASCADE")
     shared_cluster.run("restore", tmp_path, "--table", customers.table)
-    assert [meter(64) in raw for (raw,) in customers.sql("SELECT aside_raw FROM $t_homes_aside")] == [True]
+    assert customers.sql("SELECT aside_raw FROM $t_homes_aside") == [(None,)]
     assert customers.send([invalid_home(63)], "_homes") == {"erased": 1}
     assert customers.states() != [("purged", None)] or not traces(63, shared_cluster)
     customers.sql("VACUUM $t")
     assert traces(63, shared_cluster) == set()
 
 
-def restore_after_expiry(cluster: Cluster, location: Path, table: str, unused: object, key: object) -> None:
-    """Erases the key when only the backup still has the invalid rows."""
-    node = cluster[0]
-    cluster.run("backup", location)
-    node.sql(f"ALTER TABLE {table} SET (retention = '1 second')")
-    eventually(lambda: not node.sql(f"SELECT 1 FROM {table}_aside"))
-    node.sql(f"CALL erase('{table}', '{json.dumps(unused)}')")
-    node.sql(f"VACUUM {table}")  # Until their files are written again, an erasure still finds the rows.
-    node.sql(f"CALL erase('{table}', '{json.dumps(key)}')")
-    node.sql(f"DROP TABLE {table} CASCADE")
-    cluster.run("restore", location, "--table", table)
-
-
-def test_a_restore_lacks_an_invalid_row_that_had_expired_before_the_erasure(shared_cluster: Cluster,
-                                                                            tmp_path: Path) -> None:
-    customers = with_invalid_homes(shared_cluster)
-    customers.send([invalid_home(66) | {"owner": meter(65)}], "_homes")
-    customers.send(record(number, seconds) | {"kw": "none"} for number in (65, 66) for seconds in range(10))
-    restore_after_expiry(shared_cluster, tmp_path, customers.table,
-                         [{"meter": f"unused {number}"} for number in range(20)], {"meter": meter(65)})
-    kept = [json.loads(raw)["meter"] for (raw,) in customers.sql(
-        "SELECT aside_raw FROM $t_aside UNION ALL SELECT aside_raw FROM $t_homes_aside")]
-    assert kept == [meter(66)] * 11
-
-
-@known_issue("erase-11: a restore brings back an expired invalid row that spells too many keys")
-def test_so_it_does_if_the_row_has_many_numbers(shared_cluster: Cluster, tmp_path: Path) -> None:
-    node = shared_cluster[0]
-    node.sql("""CREATE TABLE triples (a int, b int, c int, ts timestamptz, PRIMARY KEY (a, b, c, ts))
-                WITH (event_time = 'ts', partitions = 1)""")
-    numbers = " ".join(map(str, range(100, 200)))
-    node.http("/v1/tables/triples/records?on_error=aside", f"ts,a,b,c\n{numbers},7,8,9\n",
-              {"Content-Type": "text/csv"})
-    restore_after_expiry(shared_cluster, tmp_path, "triples", dict(a=0, b=0, c=0), dict(a=7, b=8, c=9))
-    with where_it_shows():
-        assert node.sql("SELECT aside_raw FROM triples_aside") == []
-
-
-def test_a_restore_says_if_it_searches_for_only_some_keys(cluster: Cluster, tmp_path: Path) -> None:
-    node = cluster[0]
-    node.sql("""CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
-                WITH (event_time = 'ts', partitions = 4)""")
-    node.http("/v1/tables/t/records?on_error=aside", "id,ts\n-1,never\n", {"Content-Type": "text/csv"})
+def test_a_restore_after_an_erasure_leaves_out_the_text_of_invalid_rows(cluster: Cluster,
+                                                                        tmp_path: Path) -> None:
+    """The erasure cannot have found those that had expired by then, and left only the hash of its key."""
+    customers = with_invalid_homes(cluster, 65, 66)
+    invalid = [record(number, seconds) | {"kw": "none"} for number in (65, 66) for seconds in range(10)]
+    customers.send([record(66, 0), record(66, 0, version=2), *invalid])
+    customers.send(invalid)
+    everything = "SELECT * FROM $t_aside ORDER BY aside_at, aside_raw"
+    heads = "SELECT aside_reason, aside_feed, aside_at FROM $t_aside ORDER BY 3, 1"
+    original = customers.sql(everything), customers.sql(heads)
     cluster.run("backup", tmp_path)
-    for first in range(0, 105_000, 15_000):
-        node.sql(f"CALL erase('t', '{json.dumps([{'id': first + n} for n in range(15_000)])}')")
-    assert "over 100000 keys" in cluster.run("restore", tmp_path, "--table", "t", "--as", "copy").stdout
-    assert node.sql("SELECT count(*) FROM copy_aside") == [(1,)]
+    cluster.run("restore", tmp_path, "--table", customers.table, "--as", "whole")
+    assert customers.sql(everything.replace("$t", "whole")) == original[0]
+    customers.sql("DROP TABLE whole")
+
+    customers.sql("ALTER TABLE $t SET (retention = '1 second')")
+    eventually(lambda: not customers.sql("SELECT 1 FROM $t_aside"))
+    customers.erase(*range(70, 90))
+    customers.sql("VACUUM $t")  # Until their files are written again, an erasure still finds the rows.
+    customers.erase(65)
+    customers.sql("DROP TABLE $t CASCADE")
+    cluster.run("restore", tmp_path, "--table", customers.table)
+    assert customers.sql(heads) == original[1]
+    left = """SELECT aside_reason, meter, aside_raw, aside_cause LIKE '%left out%', count(*) FROM {}
+              GROUP BY 1, 2, 3, 4"""
+    assert sorted(customers.sql(left.format("$t_aside"))) == [
+        ("invalid", None, None, True, 20), ("replaced", meter(66), None, None, 1)]
+    assert customers.sql(left.format("$t_homes_aside")) == [("invalid", None, None, True, 2)]
+    customers.sql("VACUUM")
+    eventually(lambda: not traces(65, cluster))
+
+    customers.send(invalid[-1:])
+    assert customers.sql("SELECT count(aside_raw) FROM $t_aside") == [(1,)]

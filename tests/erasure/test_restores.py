@@ -1,4 +1,4 @@
-"""A restore applies every erasure that its location or its cluster knows of."""
+"""A restore applies every erasure that its location or its cluster knows of, or else it fails."""
 
 import json
 from collections.abc import Callable
@@ -9,7 +9,6 @@ import pytest
 from harness.backups import names
 from harness.cluster import Cluster
 from harness.erasure import Customers, meter, record
-from harness.known import known_issue, where_it_shows
 
 
 @pytest.fixture
@@ -104,58 +103,58 @@ def test_an_erasure_in_a_copy_spares_the_table_that_the_backup_has_beside_it(
     assert customers.counts("copy") == {3: 1}
 
 
-def test_an_erasure_in_a_later_copy_counts_only_once_that_has_taken_the_tables_place(
-        cluster: Cluster, customers: Customers, tmp_path: Path) -> None:
-    table = customers.table
-    [first] = names(tmp_path)
-
-    def erase_in_copy(name: str, number: int) -> None:
-        cluster.run("restore", tmp_path, "--backup", first, "--table", table, "--as", name)
-        customers.sql(f"CALL erase('{name}', '{json.dumps({'meter': meter(number)})}')")
-
-    def restored() -> set[int]:
-        cluster.run("restore", tmp_path, "--backup", first)
-        keys = set(customers.counts())
-        customers.sql("DROP TABLE $t")
-        return keys
-
-    erase_in_copy("dropped", 3)
-    erase_in_copy("copy", 1)
-    customers.sql("DROP TABLE $t, dropped")
-    cluster.run("backup", tmp_path)
-    assert restored() == {1, 3}
-    customers.sql("ALTER TABLE copy RENAME TO $t")
-    customers.sql("ALTER TABLE $t RENAME TO successor")
-    assert restored() == {3}
+def erase_from(customers: Customers, table: str, number: int) -> None:
+    customers.sql(f"CALL erase('{table}', '{json.dumps({'meter': meter(number)})}')")
 
 
-def test_a_copy_of_a_table_that_is_gone_takes_its_place(cluster: Cluster, customers: Customers,
-                                                        tmp_path: Path) -> None:
-    table = customers.table
+def restored_meters(cluster: Cluster, customers: Customers, *arguments: object) -> set[int] | str:
+    """Or what the restore said, if it failed. The table is dropped again."""
+    done = cluster.run("restore", *arguments, check=False)
+    if done.returncode != 0:
+        assert not customers.sql("SELECT 1 FROM millrace.tables WHERE table_name = '$t'")
+        return done.stderr
+    keys = set(customers.counts())
     customers.sql("DROP TABLE $t")
-    for name in "look", "successor":
-        cluster.run("restore", tmp_path, "--table", table, "--as", name)
-    customers.sql("DROP TABLE look")
-    customers.table = "successor"
-    customers.erase(1)
-    cluster.run("restore", tmp_path)
-    assert customers.counts(table) == {3: 1}
+    return keys
 
 
-@pytest.mark.parametrize("takes_its_place", [True, pytest.param(False, marks=known_issue(
-    "restores-8: an erasure in the copy of a renamed table reaches a backup from before the rename"))])
-def test_a_copy_beside_a_renamed_table(cluster: Cluster, customers: Customers, tmp_path: Path,
-                                       takes_its_place: bool) -> None:
+@pytest.mark.parametrize("then", ["", "ALTER TABLE copy RENAME TO renamed", "DROP TABLE copy"])
+def test_the_operator_says_whether_an_erasure_in_a_copy_counts(cluster: Cluster, customers: Customers,
+                                                               tmp_path: Path, then: str) -> None:
     customers.sql("ALTER TABLE $t RENAME TO renamed")
     cluster.run("restore", tmp_path, "--table", customers.table, "--as", "copy")
-    customers.sql(f"CALL erase('copy', '{json.dumps({'meter': meter(1)})}')")
-    customers.sql("DROP TABLE renamed")
-    if takes_its_place:
-        customers.sql("ALTER TABLE copy RENAME TO renamed")
-    cluster.run("restore", tmp_path)
-    counts = customers.counts()
-    with where_it_shows():
-        assert counts == ({3: 1} if takes_its_place else {1: 1, 3: 1})
+    erase_from(customers, "copy", 1)
+    customers.sql(f"DROP TABLE renamed; {then}")
+    assert "--erasures-of-copies=apply" in restored_meters(cluster, customers, tmp_path)
+    assert restored_meters(cluster, customers, tmp_path, "--erasures-of-copies=ignore") == {1, 3}
+    assert restored_meters(cluster, customers, tmp_path, "--erasures-of-copies=apply") == {3}
+    # The table itself has known of it since.
+    assert restored_meters(cluster, customers, tmp_path) == {3}
+
+
+def test_so_it_is_for_a_copy_of_a_copy_that_only_a_backup_has(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], customers: Customers, tmp_path: Path) -> None:
+    [first] = names(tmp_path)
+    cluster.run("restore", tmp_path, "--table", customers.table, "--as", "child")
+    cluster.run("backup", tmp_path)
+    cluster.run("restore", tmp_path, "--table", "child", "--as", "grandchild")
+    erase_from(customers, "grandchild", 1)
+    customers.sql("DROP TABLE $t, child")
+    cluster.run("backup", tmp_path)
+    other = make_cluster()
+    other.form()
+    customers.node = other[0]
+    assert "from grandchild" in restored_meters(other, customers, tmp_path, "--backup", first)
+    assert restored_meters(other, customers, tmp_path, "--backup", first, "--erasures-of-copies=apply") == {3}
+
+
+def test_nobody_is_asked_about_a_key_that_the_table_has_erased_too(cluster: Cluster, customers: Customers,
+                                                                   tmp_path: Path) -> None:
+    cluster.run("restore", tmp_path, "--table", customers.table, "--as", "copy")
+    for table in customers.table, "copy":
+        erase_from(customers, table, 1)
+    customers.sql("DROP TABLE $t")
+    assert restored_meters(cluster, customers, tmp_path) == {3}
 
 
 def test_a_table_that_takes_a_former_copys_name_is_still_itself(cluster: Cluster, customers: Customers,
@@ -173,8 +172,8 @@ def test_a_table_that_takes_a_former_copys_name_is_still_itself(cluster: Cluster
     assert customers.counts() == {3: 1}
 
 
-def test_another_backups_missing_receipts_are_reported(cluster: Cluster, make_cluster: Callable[..., Cluster],
-                                                       customers: Customers, tmp_path: Path) -> None:
+def test_another_backups_missing_receipts_fail_a_restore(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], customers: Customers, tmp_path: Path) -> None:
     cluster.run("backup", tmp_path)
     sound = set(tmp_path.rglob("*.receipts.0"))
     customers.erase(*range(3, 20))
@@ -184,10 +183,26 @@ def test_another_backups_missing_receipts_are_reported(cluster: Cluster, make_cl
     other = make_cluster()
     other.form()
     first, _, last = names(tmp_path)
-    said = other.run("restore", tmp_path, "--backup", first).stdout
-    assert f"only backup {last} knows of must be repeated" in said
     customers.node = other[0]
-    assert customers.counts() == {1: 1, 3: 1}
+    refusal = restored_meters(other, customers, tmp_path, "--backup", first)
+    assert f"in backup {last}" in refusal and "--accept-missing-erasures" in refusal
+    assert restored_meters(other, customers, tmp_path, "--backup", first,
+                           "--accept-missing-erasures") == {1, 3}
+    # The table itself still has all that the backup had.
+    cluster.run("restore", tmp_path, "--backup", first, "--table", customers.table, "--as", "copy")
+    customers.node = cluster[0]
+    assert customers.counts("copy") == {1: 1}
+
+
+def test_only_a_later_backup_that_cannot_be_read_fails_a_restore(cluster: Cluster, customers: Customers,
+                                                                 tmp_path: Path) -> None:
+    for _ in range(2):
+        cluster.run("backup", tmp_path)
+    first, middle, last = names(tmp_path)
+    customers.sql("DROP TABLE $t")
+    (tmp_path / "backups" / middle).write_bytes(b"damaged")
+    assert f"backup {middle} may know" in restored_meters(cluster, customers, tmp_path, "--backup", first)
+    assert restored_meters(cluster, customers, tmp_path, "--backup", last) == {1, 3}
 
 
 def test_another_cluster_knows_only_the_erasures_before_the_last_backup(

@@ -52,6 +52,11 @@ struct RestoreOptions {
   std::string table;     // If given, only this one and its materialized views.
   std::string new_name;  // For that table, which then comes without its views.
   bool with_subscriptions = true;
+  // Whether to go on although some erasures cannot be learnt. Their keys may then come back.
+  bool accepts_missing_erasures = false;
+  // Whether the erasures that only a copy of a table knows count for that table. If there are any, the
+  // restore fails unless this is given.
+  std::optional<bool> applies_erasures_of_copies;
 };
 
 // The cluster must have none of the tables, views and subscriptions that it is to get.

@@ -110,9 +110,9 @@ Task<> restore_named(const Session& session, const Place& place, const RestoreOp
                 contents.catalog.layout, layout);
   }
   session.report(fmt::format("Restoring backup {}", options.backup));
-  Contents wanted = narrowed(contents, options, session.report);
+  Contents wanted = narrowed(contents, options, session);
   LaterBackups later(contents);
-  co_await later.read(session, &archive, options.backup, wanted.catalog);
+  co_await later.read(session, &archive, options, wanted.catalog);
   ImageLoader loader(session, place, options.backup, contents, later);
   co_await restore_contents(session, std::move(wanted), loader);
 }

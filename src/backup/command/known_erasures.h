@@ -12,10 +12,11 @@ struct KnownReceipts {
   std::multimap<partition::PartitionId, Batch> given;  // By the cluster, or by a catalog.
 };
 
-// By the ids of `tables`, which are among those of the backup `name`, whose catalog is `saved`. What cannot
-// be read is reported. `archive` is null for a backup of 0.4.0 or earlier, which stands alone.
+// By the ids of `tables`, which are among those of `contents`, the backup `options.backup`. `archive` is null
+// for a backup of 0.4.0 or earlier, which stands alone. It waits for partitions that do not answer, and
+// throws if it cannot tell all of a table's erasures, unless `options` say what to do then.
 Task<std::map<partition::TableId, KnownReceipts>> find_known_erasures(
-    const Session& session, const Archive* archive, std::string name, const catalog::State& saved,
-    std::vector<partition::TablePtr> tables);
+    const Session& session, const Archive* archive, const RestoreOptions& options, const Contents& contents,
+    Timestamp began_at, std::vector<partition::TablePtr> tables);
 
 }  // namespace millrace::backup

@@ -14,7 +14,7 @@ class LaterBackups {
   explicit LaterBackups(const Contents& contents) : contents_(contents) {}
 
   // For the tables that `wanted` has, under any name.
-  Task<> read(const Session& session, const Archive* archive, std::string backup,
+  Task<> read(const Session& session, const Archive* archive, const RestoreOptions& options,
               const catalog::State& wanted);
 
   LaterErasures erasures_in(const partition::TableDef& table, partition::PartitionId partition) const;
@@ -27,7 +27,6 @@ class LaterBackups {
   Timestamp began_at_ = kBeginningOfTime;  // Their backup. One of 0.4.0 is older than any erasure.
   std::map<partition::TableId, KnownReceipts> tables_;
   std::set<partition::TableId> erased_;
-  std::map<partition::TableId, Batch> keys_;  // See LaterErasures::all_keys.
 };
 
 }  // namespace millrace::backup

@@ -51,7 +51,7 @@ class Loader {
 };
 
 // What the options choose of a backup's contents, converted to this release.
-Contents narrowed(Contents contents, const RestoreOptions& options, const Report& report);
+Contents narrowed(Contents contents, const RestoreOptions& options, const Session& session);
 
 // Makes all that the catalog of such contents has.
 Task<> restore_contents(const Session& session, Contents contents, Loader& loader);

@@ -22,12 +22,11 @@ Task<> NewTable::create(partition::TableDef table, size_t partitions) {
            : def.colocate_with != 0 ? def.colocate_with
                                     : def.options.max_ahead.count();
   };
-  co_await session_.change(
-      {.change = catalog::CreateTable{table, static_cast<uint32_t>(partitions)}, .applies_erasures = true},
-      [&](const catalog::State& state) {
-        const partition::TablePtr made = catalog::find(state.tables, table.name);
-        return made && owner_of(*made) == owner_of(table);
-      });
+  co_await session_.change({catalog::CreateTable{table, static_cast<uint32_t>(partitions)}},
+                           [&](const catalog::State& state) {
+                             const partition::TablePtr made = catalog::find(state.tables, table.name);
+                             return made && owner_of(*made) == owner_of(table);
+                           });
   def = still_there(catalog::find((co_await session_.state()).tables, table.name), table.name);
 }
 

@@ -1,8 +1,8 @@
 #include <list>
 
+#include "backup/command/kinship.h"
 #include "backup/command/loader.h"
 #include "backup/command/users.h"
-#include "catalog/model/copies.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/room.h"
 #include "catalog/model/stacked_views.h"
@@ -332,6 +332,15 @@ std::string length_as_text(Duration length) {
   return fmt::format("{} seconds", std::chrono::duration<double>(length).count());
 }
 
+// The new tables get other ids, perhaps in another cluster.
+void give_identities(catalog::State& state) {
+  for (const auto& [name, found] : auto(state.tables)) {
+    TableDef table = *found;
+    table.ancestry = ancestry_of(state.cluster, table.id, table.ancestry);
+    catalog::put(state.tables, std::move(table));
+  }
+}
+
 // Or all that has grown too old since the backup would be deleted at once.
 void hold_retentions(catalog::State& state) {
   for (const auto& [name, found] : auto(state.tables)) {
@@ -411,9 +420,9 @@ Task<> fill_tables(const Session& session, std::list<TableRestorer>& tables) {
 
 }  // namespace
 
-Contents narrowed(Contents contents, const RestoreOptions& options, const Report& report) {
+Contents narrowed(Contents contents, const RestoreOptions& options, const Session& session) {
   contents.catalog = upgrade::converted(std::move(contents.catalog));
-  catalog::note_copies(contents.catalog, contents.catalog);
+  give_identities(contents.catalog);
   if (!options.with_subscriptions) contents.catalog.sources.clear();
   if (options.table.empty()) return contents;
 
@@ -435,7 +444,10 @@ Contents narrowed(Contents contents, const RestoreOptions& options, const Report
   if (constexpr size_t kBytesMax = catalog::kSqlNameBytesMax - catalog::kAsideSuffix.size();
       options.new_name.size() > kBytesMax)
     throw Error(sqlstate::kInvalidParameter, "a stream table's name has at most {} bytes", kBytesMax);
-  catalog::put(contents.catalog.tables, renamed(*table));
+  TableDef wanted = renamed(*table);
+  if (!options.new_name.empty())
+    wanted.ancestry = ancestry_of_copy(wanted.ancestry, session.runtime().random());
+  catalog::put(contents.catalog.tables, std::move(wanted));
   if (!contents.catalog.tables.contains(table->name)) return contents;  // Its views' queries name it.
   for (const auto& [name, dimension] : all.tables) {
     if (dimension->colocate_with == table->id) contents.catalog.tables[name] = dimension;
@@ -445,7 +457,8 @@ Contents narrowed(Contents contents, const RestoreOptions& options, const Report
     const auto other = std::ranges::find_if(
         view->dimensions, [&](uint32_t id) { return !catalog::find(contents.catalog.tables, id); });
     if (other != view->dimensions.end()) {
-      report(fmt::format("View {} is left out, since it joins {}", name, all.name_of(*other).value()));
+      session.report(
+          fmt::format("View {} is left out, since it joins {}", name, all.name_of(*other).value()));
       continue;
     }
     contents.catalog.views.put(name, view);
@@ -456,8 +469,6 @@ Contents narrowed(Contents contents, const RestoreOptions& options, const Report
 }
 
 Task<> restore_contents(const Session& session, Contents contents, Loader& loader) {
-  const catalog::State present = co_await session.state();
-  catalog::note_copies(contents.catalog, present);
   keep_for_dropped_views(contents, session.report);
   hold_retentions(contents.catalog);
   const catalog::State& original = contents.catalog;

@@ -151,10 +151,7 @@ class TableSaver {
   }
 
   Task<Result<Redirects>> copy_from(Address node, PartitionId partition) {
-    SavePartition request{.cluster = catalog_.cluster,
-                          .table = table_->id,
-                          .partition = partition,
-                          .saves_dropped_receipts = true};
+    SavePartition request{.cluster = catalog_.cluster, .table = table_->id, .partition = partition};
     for (const partition::TablePtr& table : with_colocated())
       request.columns[table->id] = table->schema.size();
     const auto previous = saving_.previous.find(table_->id);

@@ -7,6 +7,7 @@
 #include "backup/node/later_erasures.h"
 #include "column/flags.h"
 #include "lsm/rows/keys.h"
+#include "partition/replica/aside.h"
 #include "upgrade/catalog.h"
 #include "window/read/old_pages.h"
 
@@ -34,7 +35,8 @@ Task<> send_records(const TableDef& table, feed::Request& request, const Batch& 
 }
 
 // Each keeps its reason. Judged again, it might enter the table.
-Task<> send_aside(const TableDef& table, feed::Request& request, const Batch& batch) {
+Task<> send_aside(const TableDef& table, feed::Request& request, const Batch& batch,
+                  bool drops_invalid_texts) {
   const size_t columns = table.schema.size();
   for (const Outcome reason : feed::kAsideReasons) {
     Batch rows = batch.take(rows_where(
@@ -42,8 +44,10 @@ Task<> send_aside(const TableDef& table, feed::Request& request, const Batch& ba
     if (rows.rows == 0) continue;
     if (reason == Outcome::kInvalid) {
       std::vector<std::string> raw(rows.rows);
-      for (size_t row = 0; row < rows.rows; ++row) raw[row] = rows.columns.back().string(row);
-      co_await request.write_invalid(std::move(raw), kWritePatience);
+      for (size_t row = 0; row < rows.rows && !drops_invalid_texts; ++row)
+        raw[row] = rows.columns.back().string(row);
+      std::vector causes(drops_invalid_texts ? rows.rows : 0, std::string(partition::kTextLeftOut));
+      co_await request.write_invalid(std::move(raw), kWritePatience, false, std::move(causes));
     } else {
       Column matchings = rows.columns.back();
       rows.columns.resize(columns);
@@ -84,8 +88,9 @@ class RowLoader final : public Loader {
 
   Task<uint64_t> load_aside(const TableDef& original, NewTable& table) override {
     feed::Request request = table.feeds.begin(table.def, kFeed, {.is_restored = true});
-    co_await each_batch(original, true,
-                        [&](const Batch& batch) { return send_aside(original, request, batch); });
+    co_await each_batch(original, true, [&](const Batch& batch) {
+      return send_aside(original, request, batch, later_.erase_from(original.id));
+    });
     co_await request.finish({feed::Progress::Kind::kUnchanged});
     co_return request.tally().set_aside();
   }
@@ -194,10 +199,10 @@ Task<> restore(Session session, RestoreOptions options) {
   const auto manifest = from_stored<Manifest>(*document);
   Contents all = contents_of(manifest);
   take_erasure_secrets(all.catalog, co_await session.state());
-  Contents contents = narrowed(all, options, session.report);
+  Contents contents = narrowed(all, options, session);
   if (stored_reader(*document).layout() < 3) add_unknown_feeds(contents, session.report);
   LaterBackups later(all);
-  co_await later.read(session, nullptr, "", contents.catalog);
+  co_await later.read(session, nullptr, options, contents.catalog);
   RowLoader loader(session, manifest, later);
   co_await restore_contents(session, std::move(contents), loader);
 }

@@ -4,6 +4,7 @@
 #include "backup/node/copy.h"
 #include "backup/node/later_erasures.h"
 #include "lsm/erasure.h"
+#include "partition/replica/aside.h"
 #include "partition/replica/colocated_store.h"
 
 namespace millrace::backup {
@@ -120,6 +121,7 @@ class Download {
 
   Task<> erase(partition::Store& whole, Batch receipts, const LaterErasures& erasures) {
     co_await erase_in(whole, table_, receipts, erasures);
+    co_await drop_invalid_texts(whole, table_, erasures);
     for (const partition::AttachedDimension& attached : std::vector(whole.header().colocated)) {
       const auto dimension = std::make_shared<partition::TableDef>(partition::table_of(attached));
       dimension->colocate_with = table_->id;
@@ -127,10 +129,6 @@ class Download {
       if (const auto version = erasures.version_columns.find(attached.id);
           version != erasures.version_columns.end())
         dimension->options.version_column = version->second;
-      if (const auto names = erasures.key_names.find(attached.id); names != erasures.key_names.end()) {
-        for (size_t place = 0; const uint32_t column : dimension->hash_key)
-          dimension->schema[column].name = names->second.at(place++);
-      }
       // It may have gained columns since it was attached.
       for (const Type type :
            whole.of(*dimension)->records().shape().types | std::views::drop(attached.types.size()))
@@ -140,6 +138,7 @@ class Download {
           std::bind_front(receipts_for_dimension, receipts, whole.records().disk_snapshot(),
                           whole.of(*dimension)->records().disk_snapshot(), attached.attached_at));
       co_await erase_in(whole, dimension, lacking, erasures);
+      co_await drop_invalid_texts(whole, dimension, erasures);
     }
   }
 
@@ -147,13 +146,6 @@ class Download {
   Task<> erase_in(partition::Store& whole, partition::TablePtr table, Batch receipts,
                   const LaterErasures& erasures) {
     partition::Store& store = *whole.of(*table);
-    if (erasures.all_keys) {
-      receipts =
-          co_await offload(runtime_, Priority::kScan,
-                           [receipts, keys = *erasures.all_keys, table, aside = store.aside().snapshot()] {
-                             return with_unsearched_texts(receipts, keys, *table, aside);
-                           });
-    }
     if (receipts.rows == 0 && lsm::rules_of(store.records().disk_snapshot()).empty() &&
         lsm::rules_of(store.aside().disk_snapshot()).empty())
       co_return;
@@ -163,15 +155,46 @@ class Download {
                              [receipts, table, began_at = erasures.began_at, image = store.view(0)] {
                                return entries_for(receipts, *table, image, began_at);
                              });
-      for (const Entry& entry : all.entries) {
-        whole.follow(whole.records().position() + 1,
-                     &store == &whole ? entry : Entry{.dimension = table->id, .nested = to_bytes(entry)},
-                     runtime_.now());
-      }
-      co_await whole.catch_up();
+      for (const Entry& entry : all.entries) co_await apply(whole, *table, entry);
     }
     while (!store.finish_sweep(whole.records().position())) co_await await_flushes(store);
     co_await store.records().add_receipts(*all.unmatched);
+  }
+
+  // The tree can only be appended to. So it is emptied, and then filled again from a snapshot.
+  Task<> drop_invalid_texts(partition::Store& whole, partition::TablePtr table,
+                            const LaterErasures& erasures) {
+    if (!erasures.drops_invalid_texts && !erasures.all_keys) co_return;
+    partition::Store& store = *whole.of(*table);
+    const lsm::Snapshot before = store.aside().snapshot();
+    const auto has_any = [before] {
+      bool is_found = false;
+      partition::for_each_invalid(before, [&](const partition::InvalidRow& /*row*/) { is_found = true; });
+      return is_found;
+    };
+    if (!co_await offload(runtime_, Priority::kScan, has_any)) co_return;
+    co_await apply(whole, *table, entry_to_clear_aside(*table));
+    while (!store.finish_sweep(whole.records().position())) co_await await_flushes(store);
+    for (std::unique_ptr<lsm::Cursor>& owned :
+         before.scan({.columns = lsm::consecutive(store.aside().shape().types.size())})) {
+      const auto next = [cursor = std::shared_ptr<lsm::Cursor>(std::move(owned))] {
+        return cursor->next().transform([](const Batch& rows) {
+          return rows.rows > 0 ? to_bytes(partition::without_invalid_texts(rows)) : Bytes();
+        });
+      };
+      while (const std::optional<Bytes> rows = co_await offload(runtime_, Priority::kScan, next)) {
+        co_await apply(whole, *table, {.aside = *rows});
+        while (!context_.scheduler.has_room()) co_await await_flushes(store);
+      }
+    }
+  }
+
+  // As the next entry of the log. `table` is the partition's own, or one of its dimensions.
+  Task<> apply(partition::Store& whole, const partition::TableDef& table, const Entry& entry) {
+    whole.follow(whole.records().position() + 1,
+                 table.colocate_with == 0 ? entry : Entry{.dimension = table.id, .nested = to_bytes(entry)},
+                 runtime_.now());
+    return whole.catch_up();
   }
 
   Task<> copy_records(lsm::Snapshot from, const RestorePartition& request, Batch receipts,

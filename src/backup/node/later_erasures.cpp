@@ -151,23 +151,6 @@ Batch receipts_for_dimension(const Batch& later, const lsm::Snapshot& table, con
                            std::array{to_stored(since), to_stored(later)}, {});
 }
 
-Batch with_unsearched_texts(const Batch& receipts, const Batch& keys, const partition::TableDef& table,
-                            const lsm::Snapshot& aside) {
-  const Batch found = partition::receipts_for_texts(table, aside, keys);
-  if (found.rows == 0) return receipts;
-  std::set<int64_t> known;
-  for (size_t row = 0; row < receipts.rows; ++row) {
-    if (const RuleTerms terms = RuleTerms::of(receipts, row); terms.names_arrivals())
-      known.insert(terms.text_digest());
-  }
-  BatchBuilder all(lsm::receipt_shape().types);
-  all.append(receipts);
-  all.append(found, rows_where(found.rows, [&](size_t row) {
-               return !known.contains(RuleTerms::of(found, row).text_digest());
-             }));
-  return all.view();
-}
-
 ErasingEntries entries_for(const Batch& receipts, const partition::TableDef& table,
                            const partition::Snapshot& image, Timestamp began_at) {
   if (const lsm::Erasure invalid =
@@ -211,6 +194,16 @@ ErasingEntries entries_for(const Batch& receipts, const partition::TableDef& tab
   all.entries.push_back({.records = lsm::encode_erasure(erasure),
                          .aside = lsm::encode_erasure(partition::in_aside(table, erasure, kEndOfTime))});
   return all;
+}
+
+partition::Entry entry_to_clear_aside(const partition::TableDef& table) {
+  const Batch key = partition::dummy_keys(table, 1);
+  BatchBuilder rule(RuleTerms::after(types_of(key)));
+  RuleTerms::for_arrivals({}).add_with_key(rule, key, 0);
+  const lsm::ErasureShape shape = partition::in_aside(table, partition::erasure_shape(table, table.hash_key));
+  return {.records = lsm::encode_erasure({.begins_sweep = true}),
+          .aside = lsm::encode_erasure(
+              {.touched = {TimeRange()}, .rules = {shape, rule.view()}, .begins_sweep = true})};
 }
 
 Batch blanked(Batch records, const lsm::ErasedKeys& erased, const LaterErasures& erasures) {

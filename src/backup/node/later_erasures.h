@@ -18,11 +18,6 @@ Task<Batch> read_receipts(const Archive& archive, LaterErasures erasures);
 Batch receipts_for_dimension(const Batch& later, const lsm::Snapshot& table, const lsm::Snapshot& dimension,
                              lsm::Position attached_at);
 
-// An erasure leaves no receipt for an invalid row that had expired by then. This adds those, given the
-// receipts of the `keys`. It is for a worker.
-Batch with_unsearched_texts(const Batch& receipts, const Batch& keys, const partition::TableDef& table,
-                            const lsm::Snapshot& aside);
-
 struct ErasingEntries {
   std::vector<partition::Entry> entries;
   // The receipts of the keys that the image lacks. Nothing if more entries must follow these. Otherwise the
@@ -33,6 +28,9 @@ struct ErasingEntries {
 // For a worker. The receipts for a colocated dimension are those of its table. `began_at` is the backup's.
 ErasingEntries entries_for(const Batch& receipts, const partition::TableDef& table,
                            const partition::Snapshot& image, Timestamp began_at);
+
+// Takes all the rows out of the tree of those that are set aside, and begins a sweep.
+partition::Entry entry_to_clear_aside(const partition::TableDef& table);
 
 // Records of a roll-up's table, with those blank that `erased` covers.
 Batch blanked(Batch records, const lsm::ErasedKeys& erased, const LaterErasures& erasures);

@@ -41,7 +41,7 @@ struct SavePartition {
   std::optional<SavedPartition> previous;  // From the same log.
   Access access;
   Since<7> since_7;
-  bool saves_dropped_receipts = false;  // The command of 0.5.0 gets a catalog without them.
+  bool saves_dropped_receipts = true;  // Only nodes of 0.5.1 read it, and may refuse the request without it.
 
   Permission permission() const { return {Right::kAdmin}; }
 };
@@ -76,9 +76,13 @@ struct LaterErasures {
   // times.
   Timestamp began_at = kEndOfTime;
   std::map<partition::TableId, uint32_t> version_columns;  // Of the colocated dimensions.
-  // For invalid rows, which lie in any partition: the receipts of all the keys that were erased since.
+  // Only the command of 0.5.1 sends these, where later ones set `drops_invalid_texts`.
   std::optional<Batch> all_keys;
-  std::map<partition::TableId, std::vector<std::string>> key_names;  // Of the colocated dimensions.
+  Retired<std::map<partition::TableId, std::vector<std::string>>, 8> key_names;
+  Since<8> since_8;
+  // A key has been erased since the backup, in any partition. Only its hash is known, so any invalid row may
+  // have it.
+  bool drops_invalid_texts = false;
 };
 
 // Has a replica fetch an image and give it to its partition, if it can. The table must be one that is being

@@ -21,10 +21,9 @@ struct Held {
 
 class Service::Impl {
  public:
-  Impl(Rpc& rpc, const catalog::Service& catalog, const consensus::Host& groups, partition::Host& partitions,
-       lsm::Scheduler& scheduler, OpenStore open_store)
+  Impl(Rpc& rpc, const consensus::Host& groups, partition::Host& partitions, lsm::Scheduler& scheduler,
+       OpenStore open_store)
       : runtime_(rpc.runtime()),
-        catalog_(catalog),
         partitions_(partitions),
         scheduler_(scheduler),
         open_store_(std::move(open_store)),
@@ -73,11 +72,6 @@ class Service::Impl {
   }
 
   Task<SavePartition::Reply> save(SavePartition request) {
-    if (!request.saves_dropped_receipts && !catalog_.state()->dropped_receipts.empty()) {
-      throw Error(sqlstate::kUnsupported,
-                  "this command would leave out what was erased from dropped tables; use the `backup` of the "
-                  "nodes' release");
-    }
     const std::shared_ptr<ObjectStore> store = co_await open(request.access);
     const Held held = find(request.table, request.partition);
     std::optional<partition::Image> image;
@@ -127,7 +121,6 @@ class Service::Impl {
   }
 
   Runtime& runtime_;
-  const catalog::Service& catalog_;
   partition::Host& partitions_;
   lsm::Scheduler& scheduler_;
   OpenStore open_store_;
@@ -136,9 +129,9 @@ class Service::Impl {
   std::vector<std::shared_ptr<void>> handlers_;
 };
 
-Service::Service(Rpc& rpc, const catalog::Service& catalog, const consensus::Host& groups,
-                 partition::Host& partitions, lsm::Scheduler& scheduler, OpenStore open_store)
-    : impl_(std::make_unique<Impl>(rpc, catalog, groups, partitions, scheduler, std::move(open_store))) {}
+Service::Service(Rpc& rpc, const consensus::Host& groups, partition::Host& partitions,
+                 lsm::Scheduler& scheduler, OpenStore open_store)
+    : impl_(std::make_unique<Impl>(rpc, groups, partitions, scheduler, std::move(open_store))) {}
 
 Service::~Service() = default;
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "backup/store/object_store.h"
-#include "catalog/service.h"
 #include "partition/host/host.h"
 
 namespace millrace::backup {
@@ -10,8 +9,8 @@ namespace millrace::backup {
 class Service {
  public:
   // Without `open_store`, all that it copies passes through the command.
-  Service(Rpc& rpc, const catalog::Service& catalog, const consensus::Host& groups,
-          partition::Host& partitions, lsm::Scheduler& scheduler, OpenStore open_store);
+  Service(Rpc& rpc, const consensus::Host& groups, partition::Host& partitions, lsm::Scheduler& scheduler,
+          OpenStore open_store);
   ~Service();
 
  private:

@@ -8,7 +8,6 @@
 
 #include "catalog/model/authority.h"
 #include "catalog/model/colocation.h"
-#include "catalog/model/copies.h"
 #include "catalog/model/dropped_receipts.h"
 #include "catalog/model/given_up.h"
 #include "catalog/model/logins.h"
@@ -685,7 +684,6 @@ void raise_layout(State& state, uint32_t layout) {
       add_first_passes(source, *find(state.tables, source.table));
       put(state.sources, std::move(source));
     }
-    note_copies(state, state);
   }
   state.layout = std::max(state.layout, layout);
 }

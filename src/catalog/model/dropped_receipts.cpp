@@ -3,6 +3,12 @@
 #include <ranges>
 
 namespace millrace::catalog {
+namespace {
+
+// Before layout 8 a drop pushed out the entry of the oldest, and a logged drop must do what it did then.
+constexpr size_t kDroppedTablesMax = 1000;
+
+}  // namespace
 
 TableReceipts fitted(TableReceipts receipts, size_t& room) {
   for (auto& [partition, some] : std::exchange(receipts.by_partition, {})) {
@@ -17,10 +23,10 @@ TableReceipts fitted(TableReceipts receipts, size_t& room) {
 void keep_receipts(State& state, TableReceipts receipts) {
   if (receipts.is_complete && receipts.by_partition.empty()) return;
   auto& all = state.dropped_receipts;
-  if (all.size() == kDroppedTablesMax) all.erase(all.begin());
+  if (state.layout < 8 && all.size() == kDroppedTablesMax) all.erase(all.begin());
   all.push_back(std::make_shared<const TableReceipts>(std::move(receipts)));
   for (size_t room = kDroppedReceiptsMax; auto& kept : std::views::reverse(all))
-    kept = std::make_shared<const TableReceipts>(fitted(*kept, room));
+    if (!kept->by_partition.empty()) kept = std::make_shared<const TableReceipts>(fitted(*kept, room));
 }
 
 }  // namespace millrace::catalog

@@ -6,12 +6,11 @@
 namespace millrace::catalog {
 
 inline constexpr size_t kDroppedReceiptsMax = 100'000;  // Of 48 bytes each.
-inline constexpr size_t kDroppedTablesMax = 1000;
 
 // Leaves out the partitions that do not fit into `room`, and takes the others from it.
 TableReceipts fitted(TableReceipts receipts, size_t& room);
 
-// Those of earlier drops make room.
+// Those of earlier drops make room. Their tables keep an entry, so that a restore knows what it lacks.
 void keep_receipts(State& state, TableReceipts receipts);
 
 }  // namespace millrace::catalog

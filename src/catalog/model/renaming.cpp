@@ -34,7 +34,6 @@ void rename_relation(State& state, uint32_t id, const std::string& name) {
     // An AlterTable leaves the name alone, so the two need not conflict.
     ++table.version;
     ++table.moves;
-    table.beside.erase(name);
     put(state.tables, std::move(table));
   }
   const auto rename_in = [&](auto& defs) {

@@ -296,9 +296,11 @@ struct TableReceipts {
   partition::TableId table = 0;
   std::string name;
   Int128 erasure_secret = 0;
-  std::set<std::string> beside;
+  Retired<std::set<std::string>, 8> beside;
   std::map<partition::PartitionId, Batch> by_partition;  // Those that have any.
   bool is_complete = true;
+  Since<8> since_8;
+  partition::Ancestry ancestry;
 };
 
 // The rules for time zones by which the views' results were last computed.

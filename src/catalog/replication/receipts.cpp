@@ -13,8 +13,15 @@ constexpr Duration kPatience = 5s;
 
 }  // namespace
 
+bool keeps_receipts(const partition::TableDef& table) {
+  return !table.rollup && table.colocate_with == 0 && !table.is_restoring;
+}
+
 Task<TableReceipts> collect_receipts(partition::Router& router, partition::TablePtr table) {
-  TableReceipts all{table->id, table->name, table->erasure_secret, table->beside};
+  TableReceipts all{.table = table->id,
+                    .name = table->name,
+                    .erasure_secret = table->erasure_secret,
+                    .ancestry = table->ancestry};
   size_t unanswered = table->partitions.size();
   const Future<> ended(router.runtime());
   const auto ask = [&](partition::PartitionId partition) -> Task<> {
@@ -37,22 +44,6 @@ Task<TableReceipts> collect_receipts(partition::Router& router, partition::Table
   co_return all;
 }
 
-void check_needs_no_receipts(const State& state, const partition::TableDef& table) {
-  if (!table.is_restoring || table.rollup || table.valid_from || state.layout < 7) return;
-  const auto is_same = [&](const auto& other) {
-    return other->erasure_secret == table.erasure_secret || other->name == table.name;
-  };
-  if (std::ranges::none_of(state.dropped_receipts, is_same) &&
-      std::ranges::none_of(std::views::values(state.tables), [&](const partition::TablePtr& other) {
-        return !other->is_restoring && is_same(other);
-      }))
-    return;
-  throw Error(
-      sqlstate::kUnsupported,
-      "this command would bring back what was erased from \"{}\"; use the `restore` of the nodes' release",
-      table.name);
-}
-
 Task<> add_receipts(partition::Router& router, std::shared_ptr<const State> state, Change& change) {
   // A restore's own drops come alone, and are of tables that have taken no erasure.
   auto* together = std::get_if<Together>(&change);
@@ -60,7 +51,7 @@ Task<> add_receipts(partition::Router& router, std::shared_ptr<const State> stat
   for (size_t room = kDroppedReceiptsMax; Step& step : together->steps) {
     auto* drop = std::get_if<DropTable>(&step);
     const partition::TablePtr table = drop != nullptr ? find(state->tables, drop->id) : nullptr;
-    if (table && !table->rollup && !table->valid_from && !table->is_restoring)
+    if (table && keeps_receipts(*table))
       drop->receipts = fitted(co_await collect_receipts(router, table), room);
   }
 }

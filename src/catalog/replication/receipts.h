@@ -6,7 +6,9 @@
 
 namespace millrace::catalog {
 
-// From layout 7 on.
+// Whether keys can be erased from it. Colocated dimensions and saved windows go by their table's receipts.
+bool keeps_receipts(const partition::TableDef& table);
+
 struct CollectReceipts {
   static constexpr std::string_view kName = "catalog.collect_receipts";
   using Reply = TableReceipts;
@@ -16,11 +18,8 @@ struct CollectReceipts {
   Permission permission() const { return {Right::kAdmin}; }
 };
 
-// It waits out a failover, and then does without the partitions that have not answered.
+// It waits out a failover. If a partition has not answered by then, the result says that it is incomplete.
 Task<TableReceipts> collect_receipts(partition::Router& router, partition::TablePtr table);
-
-// Throws if `table` is being restored, and the cluster may know of erasures in it.
-void check_needs_no_receipts(const State& state, const partition::TableDef& table);
 
 // Fills in each DropTable::receipts.
 Task<> add_receipts(partition::Router& router, std::shared_ptr<const State> state, Change& change);

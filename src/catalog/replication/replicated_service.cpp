@@ -108,9 +108,6 @@ void ReplicatedService::start(Observer observer) {
       [this](Caller caller, Describe request) { return describe(std::move(caller.user), request); }));
   handlers_.push_back(
       rpc_.serve<Administer>([this](Caller caller, Administer request) -> Task<std::monostate> {
-        if (const auto* create = std::get_if<CreateTable>(&request.change);
-            create != nullptr && !request.applies_erasures)
-          check_needs_no_receipts(*state(), create->table);
         co_await wrap_command_(caller, request, administer(request));
         co_return {};
       }));

@@ -18,5 +18,12 @@ TEST(DroppedReceiptsTest, TheOldestMakeRoomAndAreMarkedAsIncomplete) {
   EXPECT_TRUE(state.dropped_receipts[1]->is_complete);
 }
 
+TEST(DroppedReceipts, NoTableIsForgotten) {
+  State state{.layout = 8};
+  for (partition::TableId table = 1; table <= 1500; ++table)
+    keep_receipts(state, {.table = table, .is_complete = false});
+  EXPECT_EQ(state.dropped_receipts.front()->table, 1);
+}
+
 }  // namespace
 }  // namespace millrace::catalog

@@ -32,7 +32,7 @@ struct BackupTest : testing::Test {
   }
   Task<> restore() {
     try {
-      co_await backup::restore(session, {{}, store}, {});
+      co_await backup::restore(session, {{}, store}, options);
       outcome = "restored";
     } catch (const Error& error) {
       outcome = error.message();
@@ -50,6 +50,7 @@ struct BackupTest : testing::Test {
                                 [this](const std::string& line) { reported.push_back(line); }};
   backup::MemoryStore::Objects objects{[this] { return cluster.world.wall_time(); }};
   backup::MemoryStore store{session.runtime(), objects};
+  backup::RestoreOptions options;
   std::optional<std::string> outcome;
   TaskScope restoring;
 };
@@ -124,6 +125,63 @@ TEST_F(BackupOnManyNodes, ARestoreStartsOverIfLostDisksLeaveAPartitionUnableToGo
   ASSERT_EQ(await_outcome(), "restored");
   EXPECT_THAT(reported, testing::Contains(testing::HasSubstr("starts over")));
   EXPECT_THAT(cluster.sql("SELECT count(*) FROM t"), testing::ElementsAre("1"));
+}
+
+// A key is erased after the backup, and then its partition loses its majority while the catalog keeps its
+// own.
+struct UnansweredReceipts : BackupOnManyNodes {
+  UnansweredReceipts() {
+    for (size_t tries = 0; paused.empty(); ++tries) {
+      options = {.table = fmt::format("r{}", tries), .new_name = "copy"};
+      cluster.sql("CREATE TABLE " + options.table +
+                  " (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = ts, partitions = 1)");
+      for (const Address& node : cluster[0].catalog.state()->tables.at(options.table)->partitions[0]) {
+        if (!cluster[0].catalog.state()->is_keeper(node) && node > SqlCluster::address(2))
+          paused.push_back(node);
+      }
+      paused.resize(paused.size() < 2 ? 0 : 2);
+    }
+    cluster.sql("INSERT INTO " + options.table + " VALUES (1, '2026-01-01Z'), (2, '2026-01-01Z')");
+    save();
+    cluster.sql("CALL erase('" + options.table + R"(', '{"id": 1}'))");
+    for (const Address& node : paused) cluster.world.machine(node).pause();
+    cluster.world.run_for(5s);
+  }
+
+  void resume() {
+    for (const Address& node : paused) cluster.world.machine(node).resume();
+  }
+
+  std::vector<Address> paused;
+};
+
+TEST_F(UnansweredReceipts, ARestoreWaitsForThem) {
+  start_restore();
+  cluster.world.run_for(20s);
+  resume();
+  ASSERT_EQ(await_outcome(), "restored");
+  EXPECT_THAT(cluster.sql("SELECT id FROM copy"), testing::ElementsAre("2"));
+}
+
+TEST_F(UnansweredReceipts, ARestoreFailsWithoutThemUnlessThatIsAccepted) {
+  start_restore();
+  EXPECT_THAT(await_outcome(), testing::HasSubstr("--accept-missing-erasures"));
+  EXPECT_FALSE(cluster[0].catalog.state()->has_relation("copy"));
+
+  options.accepts_missing_erasures = true;
+  start_restore();
+  cluster.world.run_for(20s);
+  resume();
+  ASSERT_EQ(await_outcome(), "restored");
+  EXPECT_THAT(reported, testing::Contains(testing::HasSubstr("may have to be repeated")));
+}
+
+TEST_F(UnansweredReceipts, SoItDoesIfTheTableWasDroppedMeanwhile) {
+  ASSERT_THAT(cluster.sql("DROP TABLE " + options.table), testing::SizeIs(1));
+  resume();
+  cluster.world.run_for(20s);
+  start_restore();
+  EXPECT_THAT(await_outcome(), testing::HasSubstr("when it was dropped"));
 }
 
 TEST_F(BackupTest, ARestoreGivesUpATableThatKeepsChanging) {

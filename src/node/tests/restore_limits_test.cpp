@@ -61,7 +61,7 @@ TEST_F(RestoreLimitsTest, AnAlterationMayBeRepeatedOnATableThatAllowsNoLateness)
   table.name = "u";
   table.is_restoring = true;
   table.options.allowed_lateness = 0s;
-  administer({.change = catalog::CreateTable{table, 1}, .applies_erasures = true});
+  administer({catalog::CreateTable{table, 1}});
   table = *cluster.world.run(session.state()).stream_table("u");
   EXPECT_NO_THROW(administer({catalog::AlterTable{table}}));
 }

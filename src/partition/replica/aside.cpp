@@ -111,6 +111,10 @@ std::vector<Int128> digests_in(const Batch& stored, const std::optional<format::
   return digests;
 }
 
+bool is_left_out(std::string_view text, std::string_view cause) {
+  return text.empty() && cause == kTextLeftOut;
+}
+
 // An invalid row has its raw text, and since 0.5.0 a zero byte and its cause.
 std::pair<Column, Column> raw_texts_and_causes_in(const Batch& stored) {
   ColumnBuilder texts({TypeId::kText});
@@ -119,8 +123,9 @@ std::pair<Column, Column> raw_texts_and_causes_in(const Batch& stored) {
     const bool is_raw = stored.columns[kReason].string(row) == name_of(Outcome::kInvalid);
     const std::string_view both = is_raw ? stored.columns[kRaw].string(row) : "";
     const std::string_view text = both.substr(0, both.find('\0'));
-    is_raw ? texts.add_string(text) : texts.add_null();
-    both.size() > text.size() + 1 ? causes.add_string(both.substr(text.size() + 1)) : causes.add_null();
+    const std::string_view cause = both.substr(std::min(text.size() + 1, both.size()));
+    is_raw && !is_left_out(text, cause) ? texts.add_string(text) : texts.add_null();
+    cause.empty() ? causes.add_null() : causes.add_string(cause);
   }
   return {texts.view(), causes.view()};
 }
@@ -165,9 +170,11 @@ void AsideWriter::add_record(const Batch& records, uint32_t row, Outcome reason,
 
 void AsideWriter::add_unparsed(std::string_view raw, std::string_view feed, std::string_view cause) {
   for (size_t i = 0; i < table_columns_; ++i) rows_[kFirstOfTable + i].add_null();
-  rows_[kRaw].add_string(std::string(raw) + '\0' + format::printable(format::trim(cause), kCauseBytesMax));
+  cause = format::trim(cause);
+  rows_[kRaw].add_string(std::string(raw) + '\0' + format::printable(cause, kCauseBytesMax));
   Buffer content;
   encode(content, raw);
+  if (is_left_out(raw, cause)) encode(content, last_aside_at_);  // Or it would pass for a repeat.
   add_heading(Outcome::kInvalid, feed, content);
 }
 
@@ -246,8 +253,7 @@ std::optional<Batch> AsideReader::next() {
   return arranged.take(shown);
 }
 
-void for_each_invalid(const lsm::Snapshot& aside,
-                      const std::function<void(Timestamp, std::string_view, std::string_view)>& visit) {
+void for_each_invalid(const lsm::Snapshot& aside, const std::function<void(const InvalidRow&)>& visit) {
   ColumnBuilder invalid({TypeId::kText});
   invalid.add_string(name_of(Outcome::kInvalid));
   const lsm::ScanSpec spec{{}, lsm::consecutive(kFirstOfTable), {{kReason, invalid.view(), invalid.view()}}};
@@ -256,10 +262,31 @@ void for_each_invalid(const lsm::Snapshot& aside,
       const auto [texts, causes] = raw_texts_and_causes_in(*stored);
       for (size_t row = 0; row < stored->rows; ++row) {
         if (!texts.is_null(row))
-          visit(time_at(*stored, kAt, row), texts.string(row), causes.is_null(row) ? "" : causes.string(row));
+          visit(
+              {time_at(*stored, kAt, row), texts.string(row), causes.is_null(row) ? "" : causes.string(row)});
       }
     }
   }
+}
+
+Batch without_invalid_texts(const Batch& stored) {
+  const Column texts = raw_texts_and_causes_in(stored).first;
+  const std::string left_out = std::string(1, '\0').append(kTextLeftOut);
+  BatchBuilder rows(types_of(stored));
+  for (size_t row = 0; row < stored.rows; ++row) {
+    if (texts.is_null(row)) {
+      rows.append(stored, row, row + 1);
+      continue;
+    }
+    for (const Stored kept : {kAt, kReason, kFeed}) rows[kept].append(stored.columns[kept], row, row + 1);
+    // Repeats stay repeats of each other, but must not hide the row if it is sent again with its text.
+    Buffer content;
+    content.put(stored.columns[kDigest].as<Int128>()[row]);
+    rows[kDigest].add(digest_of(content, Outcome::kErased));
+    rows[kRaw].add_string(left_out);
+    for (size_t column = kFirstOfTable; column < stored.columns.size(); ++column) rows[column].add_null();
+  }
+  return rows.view();
 }
 
 LateRecords read_late_records(const TableDef& table, const Snapshot& view, TimeRange period, Timestamp from,

@@ -67,10 +67,23 @@ class AsideReader : public lsm::Cursor {
   bool knows_repeats_ = false;
 };
 
-// Visits the invalid rows of a tree of set-aside rows, expired ones too. It is for a worker.
-void for_each_invalid(
-    const lsm::Snapshot& aside,
-    const std::function<void(Timestamp aside_at, std::string_view raw, std::string_view cause)>& visit);
+struct InvalidRow {
+  Timestamp aside_at;
+  std::string_view raw;
+  std::string_view cause;
+};
+
+// Visits the invalid rows of a tree of set-aside rows that have their text, expired ones too. It is for a
+// worker.
+void for_each_invalid(const lsm::Snapshot& aside, const std::function<void(const InvalidRow&)>& visit);
+
+// The cause of an invalid row that has lost its text.
+inline constexpr std::string_view kTextLeftOut =
+    "a restore has left out its text, since keys were erased after the backup";
+
+// Rows of that tree, with all its columns. The invalid ones keep only their feed and the time of their
+// arrival.
+Batch without_invalid_texts(const Batch& stored);
 
 // Some of a period's late records, in order of arrival. One that was sent twice is there twice.
 struct LateRecords {

@@ -200,6 +200,12 @@ ErasurePlan plan_for_dimension(const TableDef& table, const lsm::Snapshot& rows,
   ErasurePlan plan{.records = {.rows = erased.size(), .rules = asked, .hidden = stored.take(erased)},
                    .restarted = stored.take(restarted)};
   if (!erased.empty()) plan.records.touched = {TimeRange()};
+  // The partitions that join a small dimension learn of its changes from these.
+  if (table.colocate_with == 0) {
+    TimeCover changed;
+    changed.add(plan.records.hidden.columns[table.event_time]);
+    plan.marked = changed.ranges(kMarkedMax);
+  }
   plan.restarted.columns[table.event_time] = new_starts.view();
   if (const std::optional<uint32_t> version = table.options.version_column)
     plan.restarted.columns[*version] = lowest_versions(plan.restarted.columns[*version]);
@@ -234,40 +240,15 @@ Batch rules_for_texts(const TableDef& table, const lsm::Snapshot& aside, const B
   std::optional<Mentions> mentions;
   std::set<int64_t> digests;
   BatchBuilder rules(lsm::RuleTerms::after(types_of(keys)));
-  for_each_invalid(aside, [&](Timestamp /*at*/, std::string_view raw, std::string_view cause) {
+  for_each_invalid(aside, [&](const InvalidRow& row) {
     if (rules.size() == kInvalidRowsMax) return;
     if (!mentions) mentions.emplace(table, keys);
-    const std::optional<uint32_t> key = mentions->key_in(raw, cause);
+    const std::optional<uint32_t> key = mentions->key_in(row.raw, row.cause);
     if (!key) return;
-    if (const int64_t digest = hasher.text_digest(raw); digests.insert(digest).second)
+    if (const int64_t digest = hasher.text_digest(row.raw); digests.insert(digest).second)
       lsm::RuleTerms::for_text(digest).add_with_key(rules, keys, *key);
   });
   return rules.view();
-}
-
-Batch receipts_for_texts(const TableDef& table, const lsm::Snapshot& aside, const Batch& receipts) {
-  constexpr size_t kKeysTried = 64 << 20;
-  size_t rows = 0;
-  for_each_invalid(aside, [&](auto... /*row*/) { ++rows; });
-  BatchBuilder found(lsm::receipt_shape().types);
-  if (rows == 0) return found.view();
-  const size_t keys_per_row = std::clamp<size_t>(kKeysTried / rows, 256, 64 << 10);
-  lsm::ErasedKeys erased(table.erasure_secret);
-  erased.add(receipts);
-  std::set<int64_t> texts;
-  for_each_invalid(aside, [&](Timestamp /*at*/, std::string_view raw, std::string_view cause) {
-    const Batch possible = possible_keys(table, raw, cause, keys_per_row);
-    if (possible.rows == 0) return;
-    ColumnBuilder earliest(Type{TypeId::kTimestamp});
-    for (size_t row = 0; row < possible.rows; ++row) earliest.add(micros(kBeginningOfTime));
-    const Rows known = erased.among(possible, earliest.view());
-    if (known.empty() || !Mentions(table, possible.take(known)).key_in(raw, cause)) return;
-    if (const int64_t text = erased.text_digest(raw); texts.insert(text).second) {
-      found[0].add(erased.digest_of(possible, known.front()));
-      lsm::RuleTerms::for_text(text).add_to(found, 1);
-    }
-  });
-  return found.view();
 }
 
 lsm::Erasure plan_for_invalid(const TableDef& table, const lsm::Snapshot& aside, const Batch& text_rules) {
@@ -279,12 +260,12 @@ lsm::Erasure plan_for_invalid(const TableDef& table, const lsm::Snapshot& aside,
   const lsm::ErasedKeys hasher(table.erasure_secret);
   BatchBuilder rules(types_of(text_rules));
   TimeCover touched;
-  for_each_invalid(aside, [&](Timestamp at, std::string_view raw, std::string_view /*cause*/) {
+  for_each_invalid(aside, [&](const InvalidRow& row) {
     if (rules.size() == kInvalidRowsMax) return;
-    const auto rule = rule_of.find(hasher.text_digest(raw));
+    const auto rule = rule_of.find(hasher.text_digest(row.raw));
     if (rule == rule_of.end()) return;
-    lsm::RuleTerms::for_arrivals({at, at + 1us}).add_with_key(rules, keys, rule->second);
-    touched.add(micros(at));
+    lsm::RuleTerms::for_arrivals({row.aside_at, row.aside_at + 1us}).add_with_key(rules, keys, rule->second);
+    touched.add(micros(row.aside_at));
   });
   return {rules.size(),
           touched.ranges(kTouchedMax),

@@ -2,13 +2,9 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <absl/strings/str_replace.h>
 #include <xxhash.h>
 
-#include <boost/unordered/unordered_flat_set.hpp>
-
 #include <algorithm>
-#include <cmath>
 
 #include "expr/json.h"
 #include "format/parse.h"
@@ -102,84 +98,6 @@ std::string_view quoted_in(std::string_view cause) {
   return cause.substr(std::min(cause.find('"'), cause.size()));
 }
 
-// The distinct values of one type that a row spells.
-class SpelledValues {
- public:
-  SpelledValues(Type type, size_t count_max)
-      : type_(type.id), parser_(type), values_(type), count_max_(count_max) {}
-
-  // A value begins and ends where words part, and a text may have such places within it.
-  void add_words(std::string_view text) {
-    std::vector<size_t> starts{0};
-    for (size_t at = 0; at <= text.size(); ++at) {
-      if (at == text.size() || parts_words(text, at)) starts.push_back(at + 1);
-    }
-    const size_t span_max = type_ == TypeId::kText ? kTextBytesMax : is_integer() ? 1 : 2;
-    for (size_t span = 1; span <= span_max; ++span) {
-      for (size_t first = 0; first + span < starts.size() && !is_full(); ++first) {
-        const std::string_view words = text.substr(starts[first], starts[first + span] - starts[first] - 1);
-        if (span > 1 && words.size() > kTextBytesMax) continue;
-        if (!is_integer()) add(words);
-        add(without_padding(words));
-        if (words.contains('\\')) add(replaced(replaced(words, R"(\")", "\""), R"(\\)", "\\"));
-        if (words.contains(R"("")")) add(replaced(words, R"("")", "\""));
-      }
-    }
-  }
-
-  // Any byte may begin a number, which may be the length of a text.
-  void add_bytes(std::string_view bytes) {
-    for (; !bytes.empty() && !is_full(); bytes.remove_prefix(1)) {
-      uint64_t number = 0;
-      std::string_view rest = bytes;
-      for (int shift = 0; shift < 64 && !rest.empty(); shift += 7) {
-        const auto byte = static_cast<unsigned char>(rest.front());
-        rest.remove_prefix(1);
-        number |= uint64_t{byte & 0x7fU} << shift;
-        if (byte < 0x80) break;
-      }
-      for (const uint64_t value : {number, number >> 1 ^ -(number & 1)}) {
-        if (is_integer()) add(std::to_string(static_cast<int64_t>(value)));
-        if (value <= std::min(rest.size(), kTextBytesMax)) add(rest.substr(0, value));
-      }
-    }
-  }
-
-  Column column() const { return values_.view(); }
-
- private:
-  static constexpr size_t kTextBytesMax = 128;
-
-  static std::string replaced(std::string_view text, const char* part, const char* by) {
-    return absl::StrReplaceAll({text.data(), text.size()}, {{part, by}});
-  }
-
-  bool is_integer() const { return is_integer_type(type_); }
-  bool is_full() const { return values_.size() >= count_max_; }
-
-  void add(std::string_view text) {
-    if (text.empty() || is_full() || !may_parse(text) || !seen_.insert(hash_of(text)).second) return;
-    if (type_ == TypeId::kText) return values_.add_string(text);
-    try {
-      parser_.append(text, values_);
-    } catch (const Error&) {
-      return;
-    }
-  }
-
-  // It spares most words an exception.
-  bool may_parse(std::string_view text) const {
-    if (type_ == TypeId::kUuid) return text.size() == 36;
-    return !is_integer() || is_digits(text.substr(text.starts_with('-') ? 1 : 0));
-  }
-
-  TypeId type_;
-  format::ValueParser parser_;
-  ColumnBuilder values_;
-  size_t count_max_;
-  boost::unordered_flat_set<uint64_t> seen_;
-};
-
 }  // namespace
 
 void Mentions::Patterns::add(std::string_view pattern, uint32_t key) {
@@ -238,35 +156,6 @@ std::optional<uint32_t> Mentions::key_in(std::string_view raw, std::string_view 
     mentioned = std::move(keys);
   }
   return mentioned.transform([](const std::set<uint32_t>& keys) { return *keys.begin(); });
-}
-
-Batch possible_keys(const TableDef& table, std::string_view raw, std::string_view cause, size_t count_max) {
-  const std::optional<std::string> json = as_json(raw);
-  const std::string bytes = bytes_of(raw, cause);
-  Batch keys{.rows = 1};
-  for (const uint32_t column : table.hash_key) {
-    const auto columns_left = static_cast<double>(table.hash_key.size() - keys.columns.size());
-    const size_t room = count_max / keys.rows;
-    SpelledValues spelled(table.schema[column].type, std::lround(std::pow(room, 1 / columns_left)));
-    if (const auto own = json ? member_of(*json, table.schema[column].name) : std::nullopt) {
-      spelled.add_words(*own);
-    } else {
-      spelled.add_bytes(bytes);
-      spelled.add_words(json ? *json : raw);
-      spelled.add_words(quoted_in(cause));
-    }
-    const Column values = spelled.column();
-    if (values.size() == 0) return {};
-    Rows earlier;
-    Rows added;
-    for (uint32_t row = 0; row < keys.rows * values.size(); ++row) {
-      earlier.push_back(row / values.size());
-      added.push_back(row % values.size());
-    }
-    keys = keys.take(earlier);
-    keys.columns.push_back(values.take(added));
-  }
-  return keys;
 }
 
 }  // namespace millrace::partition

@@ -40,8 +40,4 @@ class Mentions {
   std::vector<KeyColumn> columns_;
 };
 
-// For whoever knows only the hashes of keys: up to `count_max` keys that a row may mention. If there are
-// more, it leaves out values that span many words, and then those that come last.
-Batch possible_keys(const TableDef& table, std::string_view raw, std::string_view cause, size_t count_max);
-
 }  // namespace millrace::partition

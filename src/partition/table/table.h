@@ -99,6 +99,12 @@ struct Rollup {
   bool had_pages = false;  // It is from before layout 6, and may have windows that are yet to be converted.
 };
 
+// Says which table a restored one is. Renames and restores keep it. See backup/command/kinship.h.
+struct Ancestry {
+  uint64_t identity = 0;              // Zero until a restore gives it one: its cluster and id then tell.
+  std::vector<uint64_t> copied_from;  // The tables that `restore --as` has made it from, the original first.
+};
+
 struct TableDef {
   TableId id = 0;
   std::string name;
@@ -141,8 +147,10 @@ struct TableDef {
   ColumnRules rules;  // Each DEFAULT has its value, and came with the table.
 
   Since<7> since_7;
-  // The names of the tables with its secret whose place it has not taken. See catalog/model/copies.h.
-  std::set<std::string> beside;
+  Retired<std::set<std::string>, 8> beside;
+
+  Since<8> since_8;
+  Ancestry ancestry;
 
   // Throws while it is being restored.
   void check_is_whole() const;

@@ -28,29 +28,6 @@ std::pair<TableDef, Batch> table_and_key(Values values) {
 
 Mentions of_key(Values values) { return std::make_from_tuple<Mentions>(table_and_key(values)); }
 
-bool is_possible(Values values, std::string_view raw, size_t count_max = 4096) {
-  const auto [table, key] = table_and_key(values);
-  const Batch keys = possible_keys(table, raw, "", count_max);
-  EXPECT_LE(keys.rows, count_max);
-  for (size_t row = 0; row < keys.rows; ++row) {
-    if (lsm::compare_keys(keys, row, key, 0) == 0) return true;
-  }
-  return false;
-}
-
-TEST(Mentions, ThePossibleKeysHaveTheOneThatIsSpelled) {
-  for (const char* raw :
-       {"4711,x", "x;\"04711\"", "99999999999 +4711.0", R"({"a": 4711,)", "\\x0001ce49", "\\x08e724"})
-    EXPECT_TRUE(is_possible({{TypeId::kInteger, "4711"}}, raw)) << raw;
-  for (const char* raw :
-       {R"(1,"M ""A""",2)", R"({"x": "M \"A\""})", R"({"a": "M \"A\""})", "\\xff000a4d20224122"})
-    EXPECT_TRUE(is_possible({{TypeId::kText, R"(M "A")"}}, raw)) << raw;
-  EXPECT_TRUE(is_possible({{TypeId::kText, "north"}, {TypeId::kBigint, "-7"}}, "-7,never,north,3"));
-  EXPECT_FALSE(is_possible({{TypeId::kInteger, "7"}}, R"({"a": 8, "b": 7})"));
-  EXPECT_FALSE(is_possible({{TypeId::kInteger, "7"}}, ""));
-  EXPECT_FALSE(is_possible({{TypeId::kInteger, "3"}, {TypeId::kInteger, "4"}}, "1,2,3,4", 4));
-}
-
 TEST(Mentions, ANumberIsAFieldOfItsOwn) {
   const Mentions seven = of_key({{TypeId::kBigint, "7"}});
   for (const char* raw :
