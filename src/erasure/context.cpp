@@ -28,6 +28,26 @@ std::vector<partition::TablePtr> family_of(const catalog::State& state, const pa
   return family;
 }
 
+std::set<partition::TableId> tables_joining(const catalog::State& state, partition::TableId dimension) {
+  std::set<partition::TableId> tables;
+  for (const auto& [name, table] : state.tables) {
+    if (state.views.dimensions_of(table->id).contains(dimension)) tables.insert(table->id);
+  }
+  return tables;
+}
+
+Task<> despite_drops(Context context, partition::TableId table, std::function<Task<>()> work) {
+  constexpr Duration kPause = 20ms;  // Another node may have heard of the drop before this one.
+  for (;; co_await sleep(context.runtime(), kPause)) {
+    try {
+      co_return co_await work();
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kUndefinedTable) || !catalog::find(context.catalog.state()->tables, table))
+        throw;
+    }
+  }
+}
+
 Task<PresentTime> present_time(Context context, partition::TableId table) {
   const Instant asked_at = context.runtime().now();
   const partition::ClockReading clock = co_await partition::read_clock(context.router, table);

@@ -29,6 +29,13 @@ std::vector<partition::TablePtr> colocated_with(const catalog::State& state, par
 // The table, its colocated dimensions and the tables of its roll-ups.
 std::vector<partition::TablePtr> family_of(const catalog::State& state, const partition::TablePtr& table);
 
+// The tables whose views join a small dimension. None for any other table.
+std::set<partition::TableId> tables_joining(const catalog::State& state, partition::TableId dimension);
+
+// Runs `work` again if it fails because one of the table's roll-ups or dimensions has been dropped. It must
+// read the catalog anew each time.
+Task<> despite_drops(Context context, partition::TableId table, std::function<Task<>()> work);
+
 struct PresentTime {
   Timestamp by_clocks;  // This node's own, as far as the cluster's allows.
   Timestamp confirmed;  // The same, unless the clocks have leapt ahead and no record has confirmed that.

@@ -7,6 +7,7 @@
 #include "base/finalized.h"
 #include "catalog/model/rollups.h"
 #include "catalog/model/stacked_views.h"
+#include "erasure/protocol.h"
 #include "format/print.h"
 #include "lsm/rows/keys.h"
 #include "partition/clock/client.h"
@@ -15,6 +16,7 @@
 #include "window/definition/marks.h"
 #include "window/definition/stacking.h"
 #include "window/export/compaction.h"
+#include "window/export/frozen_windows.h"
 
 namespace millrace::erasure {
 namespace {
@@ -24,6 +26,7 @@ using partition::TableDef;
 using Erase = ErasureCommand::Erase;
 
 constexpr size_t kChunkBytesMax = 1 << 20;
+constexpr Duration kNoticePatience = 1s;
 
 // Sorted, so that each of a partition's searches is for keys that lie together.
 Batch distinct(const Batch& keys) {
@@ -38,6 +41,7 @@ struct Found {
   Timestamp earliest = kEndOfTime;
   uint64_t rows = 0;
   Timestamp before = kBeginningOfTime;
+  Positions last_rules;
 };
 
 // Sends each partition an Action with its keys, and then `others`. Saved windows and invalid rows are not
@@ -65,14 +69,25 @@ Task<Found> send_keys(Context context, const TableDef& table, Erase all, auto...
           left = left.subspan(count);
           const ErasureCommand::Answer answer = co_await send(
               context.router, ErasureCommand{table.id, partition, Action{std::move(some), others...}});
-          found = {std::min(found.earliest, answer.earliest), found.rows + answer.rows,
-                   std::max(found.before, answer.found_before)};
+          found.earliest = std::min(found.earliest, answer.earliest);
+          found.rows += answer.rows;
+          found.before = std::max(found.before, answer.found_before);
+          found.last_rules[{table.id, partition}] = answer.progress.last_rule;
         }
       });
   co_return found;
 }
 
 std::string as_text(Timestamp time) { return format::to_rfc3339(micros(time)); }
+
+// For work on one roll-up's table, which nobody needs any more if that is gone.
+Task<> unless_dropped(Task<> work) {
+  try {
+    co_await work;
+  } catch (const Error& error) {
+    if (!error.is(sqlstate::kUndefinedTable)) throw;
+  }
+}
 
 // One call. The table's retention stands still meanwhile, so each saved window is judged once: either it has
 // all its records and is restated, or the keys' rows are blanked in it.
@@ -82,24 +97,84 @@ class Erasure {
       : context_(context), router_(context.router), table_(std::move(table)), erase_(std::move(erase)) {}
 
   Task<std::vector<std::string>> run() {
+    if (!rollups_of(*state_, table_->id).empty()) {
+      judge_by(co_await hold(table_->id));
+      co_await step([this] { return judge_rollups(); });
+    } else if (table_->options.retention && is_published()) {
+      co_await hold(table_->id);
+    }
+    const Found records = co_await erase_in<Erase>(*table_, erase_);
+    co_await step([this] { return erase_in_dimensions(); });
+    co_await step([this] { return erase_invalid(); });
+    if (invalid_rows_ > 0)
+      warnings_.push_back(
+          fmt::format("invalid rows that have or mention an erased key were erased too: {}", invalid_rows_));
+    if (table_->valid_from) co_await follow_in_joins(records.earliest);
+    if (state_->views.has_any_of(table_->id)) co_await finish_in_views(records.earliest);
+    co_await tell_nodes();
+    co_return warnings_;
+  }
+
+ private:
+  // Somebody may drop a roll-up or a dimension meanwhile. The step then begins again without it.
+  Task<> step(std::function<Task<>()> work) {
+    return despite_drops(context_, table_->id, [this, work = std::move(work)] {
+      state_ = context_.catalog.state();
+      return work();
+    });
+  }
+
+  template <class Action>
+  Task<Found> erase_in(const TableDef& table, Erase erase) {
+    Found found = co_await send_keys<Action>(context_, table, std::move(erase));
+    for (const auto& [group, rule] : found.last_rules) last_rules_[group] = rule;
+    co_return found;
+  }
+
+  Task<> judge_rollups() {
     const std::vector<Rollup> rollups = rollups_of(*state_, table_->id);
-    if (!rollups.empty()) judge_by(co_await hold(table_->id));
     for (const Rollup& rollup : rollups) co_await check_cut(rollup);
     for (const Rollup& rollup : rollups) co_await judge_total(rollup);
+  }
 
-    if (rollups.empty() && table_->options.retention && is_published()) co_await hold(table_->id);
-    const Found records = co_await send_keys<Erase>(context_, *table_, erase_);
-    state_ = context_.catalog.state();
+  Task<> erase_in_dimensions() {
     for (const partition::TablePtr& dimension : colocated_with(*state_, table_->id))
-      co_await send_keys<Erase>(context_, *dimension,
-                                {erase_.keys, erase_.before, erase_.made_at, dimension->hash_key});
-    co_await erase_invalid();
-    if (!state_->views.has_any_of(table_->id)) co_return warnings_;
+      co_await erase_in<Erase>(*dimension, {erase_.keys, erase_.before, erase_.made_at, dimension->hash_key});
+  }
 
-    co_await follow_in_views();
+  // The table comes last, since it also logs rules for its dimensions' invalid rows.
+  Task<> erase_invalid() {
+    std::vector<partition::TablePtr> tables = colocated_with(*state_, table_->id);
+    tables.push_back(table_);
+    for (const partition::TablePtr& table : tables)
+      invalid_rows_ += (co_await erase_in<ErasureCommand::EraseInvalid>(*table, erase_)).rows;
+  }
+
+  // The views that join a small dimension follow its erasure as they do a DELETE.
+  Task<> follow_in_joins(Timestamp earliest) {
+    std::string warning = co_await window::warning_of_frozen_windows(router_, state_, table_->id, earliest);
+    if (!warning.empty()) warnings_.push_back(std::move(warning));
+  }
+
+  // This lets a VACUUM spare the cursors that are opened from now on. On a node that misses it, that ends
+  // them.
+  Task<> tell_nodes() {
+    if (!is_finalized()) co_return;
+    const std::shared_ptr<const catalog::State> state = context_.catalog.state();
+    const NoteErased notice{last_rules_};
+    co_await for_each_index(
+        context_.runtime(), state->nodes.size(), state->nodes.size(), [&](size_t i) -> Task<> {
+          const catalog::NodeDef& node = state->nodes[i];
+          if (!node.is_given_up && !router_.rpc().suspects(node.address))
+            std::ignore = co_await router_.rpc().call(node.address, notice, kNoticePatience);
+        });
+  }
+
+  Task<> finish_in_views(Timestamp earliest) {
+    co_await step([this] { return follow_in_views(); });
     const bool was_held = co_await release();
     if (!was_held && !rollups_of(*state_, table_->id).empty()) co_await judge_again();
-    warn_of_frozen(records.earliest);
+    warn_of_frozen(earliest);
     if (!lowered_.empty()) {
       warnings_.push_back(
           fmt::format("totals whose records have expired lose the erased keys' shares, in: {}",
@@ -109,10 +184,8 @@ class Erasure {
       warnings_.push_back(fmt::format("saved windows whose records have expired stay as they are, in: {}",
                                       fmt::join(unchanged_, ", ")));
     }
-    co_return warnings_;
   }
 
- private:
   bool is_published() const {
     return std::ranges::any_of(state_->publications, [&](const auto& entry) {
       return state_->views.find(entry.second->view)->table == table_->id;
@@ -165,11 +238,14 @@ class Erasure {
     if (!recomputed_.empty()) {
       const uint32_t done = (co_await partition::read_clock(router_, table_->id)).marks.restatements_done();
       for (const partition::TableId saved_in : recomputed_)
-        co_await window::await_rewriting(router_, context_.catalog, saved_in,
-                                         {.saved = done, .is_urgent = true});
+        co_await unless_dropped(
+            window::await_rewriting(router_, context_.catalog, saved_in, {.saved = done, .is_urgent = true}));
     }
     bool has_lasted = !holds_.empty();
-    for (partition::RetentionHold& one : holds_) has_lasted &= co_await one.release();
+    const auto release_one = [&](partition::RetentionHold& one) -> Task<> {
+      has_lasted &= co_await one.release();
+    };
+    for (partition::RetentionHold& one : holds_) co_await unless_dropped(release_one(one));
     co_return has_lasted;
   }
 
@@ -185,7 +261,7 @@ class Erasure {
     for (const auto& [view, saved_in] : rollups_of(*state_, table_->id)) {
       if (!window::is_empty(cut_ends(*view, marks_.retained_from()))) unchanged_.insert(view->name);
     }
-    co_await follow_in_views();
+    co_await step([this] { return follow_in_views(); });
   }
 
   Erase of_saved(Rows columns, Timestamp ends_before) const {
@@ -258,15 +334,6 @@ class Erasure {
     co_return end;
   }
 
-  Task<> erase_invalid() {
-    uint64_t rows = (co_await send_keys<ErasureCommand::EraseInvalid>(context_, *table_, erase_)).rows;
-    for (const partition::TablePtr& dimension : colocated_with(*state_, table_->id))
-      rows += (co_await send_keys<ErasureCommand::EraseInvalid>(context_, *dimension, erase_)).rows;
-    if (rows == 0) co_return;
-    warnings_.push_back(
-        fmt::format("invalid rows whose text mentions an erased key were erased too: {}", rows));
-  }
-
   // A roll-up that is created meanwhile may have copied rows before they were blanked.
   Task<> follow_in_views() {
     TimeRange erased{kEndOfTime, std::min(restated_from_, erase_.before)};
@@ -295,7 +362,7 @@ class Erasure {
       is_cutting_ |= !window::is_empty(cut_ends(*view, restated_from_));
       if (saved_in->rollup->had_pages)
         co_await window::await_rewriting(router_, context_.catalog, saved_in->id, {});
-      co_await send_keys<Erase>(context_, *saved_in, of_saved(*columns, end_of_blanked(*view)));
+      co_await erase_in<Erase>(*saved_in, of_saved(*columns, end_of_blanked(*view)));
     }
     const Timestamp end = co_await window::first_saved_end(router_, saved_in->id);
     const Timestamp start = end == kEndOfTime ? end : windows.last_ending_by(end).begin;
@@ -333,6 +400,8 @@ class Erasure {
   std::map<uint32_t, Timestamp> ends_of_saved_rows_;  // By view.
   std::set<std::string> lowered_;
   std::set<std::string> unchanged_;
+  uint64_t invalid_rows_ = 0;
+  Positions last_rules_;
   std::vector<std::string> warnings_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "catalog/replication/receipts.h"
 #include "erasure/vacuum.h"
 #include "lsm/rows/erasures.h"
 
@@ -106,8 +107,7 @@ Task<Batch> list_erasures(Context context, std::string user) {
   const std::shared_ptr<const catalog::State> state = context.catalog.state();
   std::vector<partition::TablePtr> tables;
   for (const auto& [name, table] : state->tables) {
-    if (!table->rollup && !table->valid_from && !table->is_restoring &&
-        state->allows(user, Right::kAdmin, table->id))
+    if (catalog::keeps_receipts(*table) && state->allows(user, Right::kAdmin, table->id))
       tables.push_back(table);
   }
   std::vector<TableRules> all(tables.size());

@@ -5,8 +5,18 @@
 
 namespace millrace::erasure {
 
-// Where in its log each partition's sweep has begun.
-using Sweeps = std::map<std::pair<partition::TableId, partition::PartitionId>, lsm::Position>;
+// A position in the log of each of some partitions.
+using Positions = std::map<std::pair<partition::TableId, partition::PartitionId>, lsm::Position>;
+// Where each one's sweep has begun.
+using Sweeps = Positions;
+
+// From `erase` to every node, once no new read can show the erased records.
+struct NoteErased {
+  static constexpr std::string_view kName = "erasure.note_erased";
+  using Reply = std::monostate;
+
+  Positions last_rules;  // Of the last rule in each partition that it has reached.
+};
 
 // Has a node delete every file that those sweeps have made old. It is repeated until all nodes reply true.
 struct Purge {
@@ -17,6 +27,19 @@ struct Purge {
   partition::TableId table;
   Sweeps sweeps;      // Also of the table's roll-ups and dimensions.
   uint32_t restated;  // A restatement that covers the erasures, or zero if the table has no views.
+  Since<8> since_8;
+  // As in NoteErased, for the partitions that have rules to purge. Without it, any sweep may follow a rule.
+  std::optional<Positions> last_rules;
+};
+
+// From a node that purges to its own SQL sessions. It ends the cursors that may hold erased rows, and is
+// repeated until it replies that no running statement may hold any either.
+struct EndReaders {
+  static constexpr std::string_view kName = "erasure.end_readers";
+  using Reply = bool;
+
+  std::set<partition::TableId> tables;
+  Duration began_before;  // An Instant of that node, from its clock's epoch.
 };
 
 // From a node that purges to its own publications. It does not wait for them, since they have no readable

@@ -23,11 +23,13 @@ constexpr Duration kPauseMax = 2s;
 // What one VACUUM has this node do.
 class NodePurge {
  public:
-  NodePurge(Context context, consensus::Host& groups, Purge request)
+  // Readers that began before `erased_at` may have the erased rows.
+  NodePurge(Context context, consensus::Host& groups, Purge request, std::optional<Instant> erased_at)
       : context_(context),
         runtime_(context.runtime()),
         groups_(groups),
         request_(std::move(request)),
+        erased_at_(erased_at),
         ended_(runtime_) {
     Rpc& rpc = context.router.rpc();
     rpc.send(rpc.self(), ForgetErased{request_.table, request_.restated});
@@ -65,7 +67,8 @@ class NodePurge {
   }
 
   Task<> purge() {
-    or_throw(co_await context_.catalog.sync());  // That deletes the replicas which have moved away.
+    co_await until([this] { return end_readers(); });  // First, since they keep old files open.
+    or_throw(co_await context_.catalog.sync());        // That deletes the replicas which have moved away.
     co_await until([this] -> Task<bool> { co_return (swept_ = swept_replicas()).has_value(); });
     co_await groups_.purge_log();
     co_await until([this] { return purge_panes(); });
@@ -99,6 +102,20 @@ class NodePurge {
     return are_swept ? std::optional(held) : std::nullopt;
   }
 
+  std::set<TableId> tables() const {
+    std::set tables{request_.table};
+    for (const auto& [group, sweep] : request_.sweeps) tables.insert(group.first);
+    return tables;
+  }
+
+  Task<bool> end_readers() const {
+    if (!erased_at_) co_return true;
+    Rpc& rpc = context_.router.rpc();
+    co_return (
+        co_await rpc.call(rpc.self(), EndReaders{tables(), erased_at_->time_since_epoch()}, kForgottenAfter))
+        .value_or(false);
+  }
+
   Task<bool> purge_panes() const {
     Rpc& rpc = context_.router.rpc();
     co_return (
@@ -108,8 +125,7 @@ class NodePurge {
 
   // A component that has been replaced stays for as long as a query or a peer reads it.
   Task<> await_deletions() {
-    std::set tables{request_.table};
-    for (const auto& [group, sweep] : request_.sweeps) tables.insert(group.first);
+    const std::set<TableId> tables = this->tables();
     Disk& disk = runtime_.disk();
     std::set<std::string> paths = co_await offload(runtime_, Priority::kScan,
                                                    [&disk, tables] { return list_components(disk, tables); });
@@ -138,6 +154,7 @@ class NodePurge {
   Runtime& runtime_;
   consensus::Host& groups_;
   Purge request_;
+  std::optional<Instant> erased_at_;
   std::optional<Replicas> swept_;
   bool is_done_ = false;
   Instant asked_at_ = runtime_.now();
@@ -155,6 +172,11 @@ class Service::Impl {
         rpc.serve<Purge>([this](Caller /*caller*/, Purge request) { return answer(std::move(request)); }),
         rpc.serve<IsPurging>(
             [this](Caller /*caller*/, IsPurging request) { return answer(std::move(request)); }),
+        rpc.serve<NoteErased>([this](Caller /*caller*/, NoteErased notice) -> Task<std::monostate> {
+          for (const auto& [group, rule] : notice.last_rules)
+            erased_[group] = {std::max(erased_[group].last_rule, rule), context_.runtime().now()};
+          co_return {};
+        }),
         rpc.serve<PurgeLog>([this](Caller /*caller*/, PurgeLog /*request*/) -> Task<bool> {
           or_throw(co_await context_.catalog.sync());
           co_await groups_.purge_log();
@@ -172,11 +194,28 @@ class Service::Impl {
     TaskScope task;
   };
 
+  struct Erased {
+    lsm::Position last_rule = 0;
+    Instant heard_at;
+  };
+
+  // When the last of the purge's erasures had ended. One that this node has not heard of may have ended just
+  // now. Nothing if it has none.
+  std::optional<Instant> erased_at(const Purge& purge) const {
+    std::optional<Instant> latest;
+    for (const auto& [group, rule] : purge.last_rules.value_or(purge.sweeps)) {
+      const auto known = erased_.find(group);
+      const bool has_heard = known != erased_.end() && known->second.last_rule >= rule;
+      latest = std::max(latest, {has_heard ? known->second.heard_at : context_.runtime().now()});
+    }
+    return latest;
+  }
+
   Duration vacuum_after() const { return context_.partitions.tuning().vacuum_after; }
 
   Task<bool> answer(Purge request) {
     std::shared_ptr<NodePurge>& known = purges_[request.token];
-    if (!known) known = std::make_shared<NodePurge>(context_, groups_, std::move(request));
+    if (!known) known = std::make_shared<NodePurge>(context_, groups_, request, erased_at(request));
     const std::shared_ptr<NodePurge> purge = known;
     if (!co_await purge->answer()) co_return false;
     for (const auto& [group, sweep] : purge->sweeps()) purged_[group] = std::max(purged_[group], sweep);
@@ -194,7 +233,11 @@ class Service::Impl {
   Task<bool> repeat_purge(TableId table, Sweeps sweeps) {
     if (std::ranges::all_of(sweeps, [&](const auto& sweep) { return purged_[sweep.first] >= sweep.second; }))
       co_return true;
-    Purge purge{checksum(to_bytes(sweeps).view()), table, std::move(sweeps)};
+    // Its readers have all begun since the node's start, and so after those erasures.
+    Purge purge{.token = checksum(to_bytes(sweeps).view()),
+                .table = table,
+                .sweeps = std::move(sweeps),
+                .last_rules = Positions()};
     if (!purges_.contains(purge.token) && context_.catalog.state()->views.has_any_of(table))
       purge.restated = (co_await partition::read_clock(context_.router, table)).marks.restatements_done();
     co_return co_await answer(std::move(purge));
@@ -224,8 +267,11 @@ class Service::Impl {
   // Followers ask for a VACUUM too, so one wrong clock cannot put it off.
   void review_replicas() {
     const std::shared_ptr<const catalog::State> state = context_.catalog.state();
-    std::erase_if(purged_,
-                  [&](const auto& sweep) { return !catalog::find(state->tables, sweep.first.first); });
+    const auto is_dropped = [&](const auto& entry) {
+      return entry.first.first < state->next_id && !catalog::find(state->tables, entry.first.first);
+    };
+    std::erase_if(purged_, is_dropped);
+    std::erase_if(erased_, is_dropped);
     const Timestamp due = context_.runtime().wall_time() - vacuum_after();
     std::map<TableId, Sweeps> purged;
     for (const auto& [name, table] : state->tables) {
@@ -281,6 +327,7 @@ class Service::Impl {
   consensus::Host& groups_;
   std::map<uint64_t, std::shared_ptr<NodePurge>> purges_;  // By token.
   Sweeps purged_;                                          // Since this node began.
+  std::map<Positions::key_type, Erased> erased_;
   std::map<TableId, Running> vacuums_;
   TaskScope repeating_;
   std::vector<std::shared_ptr<void>> handlers_;

@@ -2,6 +2,7 @@
 
 #include "erasure/protocol.h"
 #include "partition/clock/client.h"
+#include "partition/routing/protocol.h"
 #include "window/export/compaction.h"
 
 namespace millrace::erasure {
@@ -12,6 +13,7 @@ using partition::PartitionId;
 using partition::TableId;
 
 constexpr Duration kAnswerTimeMax = 3s;
+constexpr Duration kJoinPatience = 6s;
 constexpr Duration kLogPurgeTimeMax = 10min;  // A node that is down is noticed long before.
 constexpr size_t kRollupsAtOnce = 16;
 constexpr Duration kPollPause = 100ms;
@@ -19,9 +21,12 @@ constexpr Duration kPollPause = 100ms;
 class Vacuum {
  public:
   Vacuum(Context context, TableId table)
-      : context_(context), router_(context.router), purge_{context.runtime().random(), table} {}
+      : context_(context),
+        router_(context.router),
+        purge_{.token = context.runtime().random(), .table = table, .last_rules = Positions()} {}
 
-  Task<bool> run() {
+  // With `joins_erased`, the table's views join a small dimension that has rules to purge.
+  Task<bool> run(bool joins_erased) {
     const TableId table = purge_.table;
     const Timestamp began_at = (co_await present_time(context_, table)).confirmed;
     co_await sweep(table, false);
@@ -29,7 +34,7 @@ class Vacuum {
     for (const partition::TablePtr& dimension : colocated_with(*state, table))
       co_await sweep(dimension->id, false);
     // Even without new rules of the table's, its roll-ups may have some.
-    bool has_rules = !purge_.sweeps.empty();
+    bool has_rules = joins_erased || !purge_.sweeps.empty();
     const std::vector<Rollup> rollups = rollups_of(*state, table);
     for (const Rollup& rollup : rollups) has_rules |= !(co_await unpurged_in(rollup.saved_in->id)).empty();
     if (has_rules) co_await purge(rollups, began_at);
@@ -43,6 +48,7 @@ class Vacuum {
   }
 
   Task<> purge(std::span<const Rollup> rollups, Timestamp began_at) {
+    if (router_.table(purge_.table)->valid_from) co_await purge_joins();
     if (context_.catalog.state()->views.has_any_of(purge_.table)) purge_.restated = co_await restate();
     co_await compact(rollups);
     while (!co_await purge_nodes()) co_await sleep(context_.runtime(), kPollPause);
@@ -62,6 +68,16 @@ class Vacuum {
       co_await command(ErasureCommand::NotePurged{through, began_at});
     });
     ++context_.runtime().metrics()["vacuums_total"];
+  }
+
+  // Their panes and their replaced saved rows may have the dimension's erased values.
+  Task<> purge_joins() {
+    for (const TableId table : tables_joining(*context_.catalog.state(), purge_.table)) {
+      const std::vector<PartitionId> behind =
+          co_await partition::await_level(router_, table, {.confirmed = true, .joins = true}, kJoinPatience);
+      if (!behind.empty()) throw partition::unreachable(*router_.table(table), behind);
+      co_await Vacuum(context_, table).run(true);
+    }
   }
 
   // See ErasureProgress::exact_through. Those rules have lapsed by now, so the rows can be saved again.
@@ -104,6 +120,8 @@ class Vacuum {
           const auto answer =
               co_await send(router_, ErasureCommand{table, partitions[i], ErasureCommand::Sweep{}});
           purge_.sweeps[{table, partitions[i]}] = answer.progress.last_sweep;
+          if (!answer.progress.is_purged())
+            purge_.last_rules.value()[{table, partitions[i]}] = answer.progress.last_rule;
         });
   }
 
@@ -157,22 +175,22 @@ bool needs_mending(const partition::TableDef& table, const partition::ErasurePro
 }
 
 Task<bool> vacuum(Context context, TableId table) {
-  for (;;) {
-    try {
-      Vacuum job(context, table);
-      co_return co_await job.run();
-    } catch (const Error& error) {
-      // Otherwise one of its roll-ups has been dropped.
-      if (!error.is(sqlstate::kUndefinedTable) || !catalog::find(context.catalog.state()->tables, table))
-        throw;
-    }
-    co_await sleep(context.runtime(), kPollPause);
-  }
+  bool had_rules = false;
+  co_await despite_drops(context, table,
+                         [&] -> Task<> { had_rules = co_await Vacuum(context, table).run(false); });
+  co_return had_rules;
 }
 
 Task<> vacuum(Context context, std::set<TableId> tables) {
   bool has_purged_logs = false;
-  for (const TableId table : tables) has_purged_logs |= co_await vacuum(context, table);
+  for (const TableId table : tables) {
+    try {
+      has_purged_logs |= co_await vacuum(context, table);
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kUndefinedTable)) throw;
+      has_purged_logs = false;  // It has been dropped, but the logs may still have its records.
+    }
+  }
   if (has_purged_logs) co_return;
   const std::shared_ptr<const catalog::State> state = context.catalog.state();
   co_await for_each_index(

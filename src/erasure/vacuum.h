@@ -6,11 +6,13 @@
 
 namespace millrace::erasure {
 
-// Returns once no node's files have any byte that was erased from the table before the call. It waits for
-// nodes that are down, and throws kUnavailable if a partition has no majority. False if it had nothing to do.
+// Returns once no node's files and no cursor have any byte that was erased from the table before the call. It
+// waits for nodes that are down, and throws kUnavailable if a partition has no majority. False if it had
+// nothing to do.
 Task<bool> vacuum(Context context, partition::TableId table);
 
-// The statement. Even if the tables have nothing to purge, the nodes that are up purge their logs.
+// The statement, which passes over tables that are dropped meanwhile. Even if the tables have nothing to
+// purge, the nodes that are up purge their logs.
 Task<> vacuum(Context context, std::set<partition::TableId> tables);
 
 // Whether a VACUUM has saved windows to mend, which an erasure of 0.5.0 may have spoiled.

@@ -4,6 +4,7 @@
 #include "partition/host/disk_watch.h"
 #include "query/bind/binder.h"
 #include "query/command/activity.h"
+#include "query/command/rowset.h"
 #include "query/engine.h"
 #include "query/exec/remote/delegation.h"
 #include "query/exec/remote/result_queue.h"
@@ -93,6 +94,7 @@ Service::Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partition
   serve_queries(*engine_);
   add_system_views(*engine_);
   serve_activity(*engine_);
+  serve_end_of_readers(*engine_);
 }
 
 Service::~Service() = default;

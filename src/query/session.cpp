@@ -382,6 +382,7 @@ Task<> Session::await_edits() {
 
 void Session::note_success() {
   for (const auto& [name, cursor] : state_->cursors) cursor->is_fetching = false;
+  for (Rowset* rows : state_->rowsets) rows->note_suspended();
 }
 
 void Session::note_idle() {

@@ -66,5 +66,6 @@ def test_an_erasure_in_a_copy_that_it_made_spares_the_original(make_cluster: Cal
     customers.sql(f"CALL erase('copy', '{json.dumps({'meter': meter(1)})}')")
     upgrade(cluster)
     customers.sql("DROP TABLE $t")
-    cluster.run("restore", tmp_path / "saved")
+    assert "--erasures-of-copies" in cluster.run("restore", tmp_path / "saved", check=False).stderr
+    cluster.run("restore", tmp_path / "saved", "--erasures-of-copies=ignore")
     assert customers.counts() == {1: 1}

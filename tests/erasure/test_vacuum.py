@@ -82,7 +82,7 @@ def test_logs_lose_the_records_of_a_dropped_table_and_of_an_old_disk(cluster: Cl
     eventually(lambda: customers.sql("VACUUM") or not traces(2, cluster))
 
 
-def test_it_waits_for_a_cursor_that_reads_the_old_files(shared_cluster: Cluster, tmp_path: Path) -> None:
+def test_it_ends_a_cursor_and_waits_for_a_statement(shared_cluster: Cluster, tmp_path: Path) -> None:
     customers = Customers(shared_cluster[0], "partitions = 1")
     customers.sql(f"""INSERT INTO $t
                       SELECT '{meter(7)}', timestamptz '{at(0)}' + g * interval '1 ms', g::text, g, 1
@@ -90,12 +90,18 @@ def test_it_waits_for_a_cursor_that_reads_the_old_files(shared_cluster: Cluster,
     shared_cluster.run("backup", tmp_path)
     with customers.node.connect() as reader:
         reader.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT * FROM {customers.table}; FETCH 1 FROM c")
-        customers.erase(7)
-        with pytest.raises(psycopg.errors.QueryCanceled):
-            customers.sql("SET statement_timeout = '4s'; VACUUM $t")
+        with customers.node.connect() as exporter, \
+                exporter.cursor().copy(f"COPY {customers.table} TO STDOUT") as export:
+            export.read()
+            customers.erase(7)
+            with pytest.raises(psycopg.errors.QueryCanceled):
+                customers.sql("SET statement_timeout = '4s'; VACUUM $t")
+            assert 1 + sum(1 for _ in export) == 1_500_000
+        customers.sql("VACUUM")
+        with pytest.raises(psycopg.DatabaseError, match="VACUUM has ended this cursor"):
+            reader.execute("FETCH 1 FROM c")
         with pytest.raises(psycopg.errors.ActiveSqlTransaction):
-            reader.execute("VACUUM")
-    customers.sql("VACUUM")
+            reader.execute("ROLLBACK; BEGIN; VACUUM")
     assert traces(7, shared_cluster) == set()
 
 

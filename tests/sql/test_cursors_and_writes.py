@@ -4,7 +4,6 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster
-from harness.known import known_issue, where_it_shows
 from harness.meters import Meters, at, reading
 from harness.postgres import ask
 
@@ -50,15 +49,3 @@ def test_nor_is_a_long_insert_of_literals(meters: Meters) -> None:
         error = ask(session, f"INSERT INTO {meters.table} (meter, ts, kw) VALUES {rows}").error
     assert error == "22012"
     assert meters.node.sql(f"SELECT count(*) FROM {meters.table}") == [(3,)]
-
-
-@known_issue("cursors-1: an open cursor gives the rows that it had read before their erasure")
-@pytest.mark.parametrize("reads", ["MOVE 1 FROM c", "DELETE FROM {} WHERE meter = 1"])
-def test_a_cursor_gives_no_erased_row(meters: Meters, reads: str) -> None:
-    with meters.node.connect() as session:
-        session.execute(f"DECLARE c CURSOR WITH HOLD FOR SELECT meter FROM {meters.table} ORDER BY 1")
-        session.execute(reads.format(meters.table))
-        meters.node.sql(f"""CALL erase('{meters.table}', '{{"meter": 3}}')""")
-        rows = session.execute("FETCH ALL FROM c").fetchall()
-    with where_it_shows():
-        assert (3,) not in rows

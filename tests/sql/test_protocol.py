@@ -9,6 +9,7 @@ import pytest
 from psycopg.conninfo import conninfo_to_dict
 
 from harness.cluster import Cluster
+from harness.erasure import Customers, record
 from harness.postgres import running_postgres
 
 
@@ -185,3 +186,25 @@ def test_a_lone_update_is_run_again_whatever_comes_before_its_sync(shared_cluste
     with ThreadPoolExecutor(4) as pool:
         assert list(pool.map(errors, range(4))) == [[]] * 4
     assert node.sql("TABLE counter") == [(40,)]
+
+
+@pytest.mark.parametrize("end", [SYNC, message("H")], ids=["Sync", "Flush"])
+def test_a_vacuum_ends_a_suspended_portal(shared_cluster: Cluster, end: bytes) -> None:
+    customers = Customers(shared_cluster[0])
+    customers.send(record(number, 0) for number in (1, 2, 3))
+    login = struct.pack(">I", 3 << 16) + b"user\0a\0\0"
+    with socket.create_connection(("127.0.0.1", shared_cluster[1].sql_port), timeout=60) as client, \
+            client.makefile("rb") as stream:
+        def next_of(kinds: bytes) -> tuple[bytes, object]:
+            while True:
+                kind, body = stream.read(1), stream.read(int.from_bytes(stream.read(4), "big") - 4)
+                if kind in kinds:
+                    return kind, essence(kind, body)
+
+        client.sendall(struct.pack(">I", 4 + len(login)) + login + query("BEGIN")
+                       + parse(f"TABLE {customers.table} ORDER BY meter") + bind("p") + execute("p", 1) + end)
+        assert next_of(b"sE")[0] == b"s"
+        customers.erase(1)
+        customers.sql("VACUUM $t")
+        client.sendall(execute("p") + SYNC)
+        assert next_of(b"DE") == (b"E", b"C72000")

@@ -46,6 +46,17 @@ TEST_F(ManyErasures, WritesGoOnWithoutAVacuum) {
     EXPECT_EQ(nodes.node(i)->router.runtime().metrics()["vacuums_total"], 0);
 }
 
+TEST_F(ManyErasures, AVacuumGetsItsTurnWhileSweepsBeginByThemselves) {
+  create("r");
+  int erased = 0;
+  for (int clients = 0; clients < 4; ++clients)
+    keep_running([&] { return fmt::format(R"(CALL erase('r', '{{"meter": "{:0120000}"}}'))", ++erased); });
+  world.run_for(1s);
+  const int before = erased;
+  sql("VACUUM r");
+  EXPECT_GE(sql("SELECT count(*) FROM millrace.erasures WHERE state = 'purged'").at(0), before - 4);
+}
+
 TEST_F(ManyErasures, AVacuumNeedsNoMemory) {
   create("r");
   sql(R"(CALL erase('r', '{{"meter": "one"}}'))");

@@ -53,7 +53,7 @@ void add_messages(Description& description) {
                            consensus::KeepWitness, consensus::Snapshots::OfferRequest,
                            consensus::Snapshots::ChunkRequest>();
   description.add_messages<erasure::Purge, erasure::ForgetErased, erasure::PurgeLog, erasure::IsPurging,
-                           erasure::VacuumIsDue>();
+                           erasure::VacuumIsDue, erasure::NoteErased, erasure::EndReaders>();
   description.add_messages<feed::RelayRows>();
   description.add_messages<kafka::AskReader, kafka::ListSettingAside>();
   description.add_messages<lsm::PauseMerges, lsm::ReadManifest, lsm::ManifestChanged, lsm::ReadComponent,

@@ -26,6 +26,7 @@ class Scheduler {
   ~Scheduler();
 
   const Tuning& tuning() const { return storage_->tuning; }
+  size_t trees() const { return members_.size(); }
 
   // False while unflushed rows fill their share of memory, or the disk is nearly full. Leaders should then
   // hold or refuse writes. Cheap.

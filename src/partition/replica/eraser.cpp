@@ -19,8 +19,8 @@ constexpr size_t kRulesMax = 128 << 10;
 constexpr Duration kRoomCheckInterval = 5ms;
 
 // For one tree. Together, a node's rules then take half of the least memory that its trees are ever left.
-size_t rule_bytes_max(Runtime& runtime) {
-  return runtime.memory().slices_bytes_max() / 16 / std::max<size_t>(runtime.metrics()["lsm_trees"], 1);
+size_t rule_bytes_max(const TableContext& context) {
+  return context.runtime.memory().slices_bytes_max() / 16 / context.scheduler.trees();
 }
 
 // If the disk is full, an entry waits for both in the leader.
@@ -293,6 +293,9 @@ Task<> Eraser::run(ErasureCommand::Action action, Future<Outcome> outcome) {
     Answer answer;
     co_await std::visit(
         [this, &answer]<class Kind>(Kind kind) -> Task<> {
+          constexpr bool kIsSweep = std::is_same_v<Kind, ErasureCommand::Sweep>;
+          sweeps_asked_for_ += kIsSweep ? 1 : 0;
+          const auto until_done = on_release([this] { sweeps_asked_for_ -= kIsSweep ? 1 : 0; });
           std::optional<Semaphore::Permit> turn;
           if constexpr (!std::is_same_v<Kind, ErasureCommand::Read> &&
                         !std::is_same_v<Kind, ErasureCommand::Find>)
@@ -300,8 +303,8 @@ Task<> Eraser::run(ErasureCommand::Action action, Future<Outcome> outcome) {
           constexpr bool kTakesMemory = std::is_same_v<Kind, ErasureCommand::Erase> ||
                                         std::is_same_v<Kind, ErasureCommand::Drop> ||
                                         std::is_same_v<Kind, ErasureCommand::EraseInvalid>;
-          // Not in its turn, since it may take a sweep to make room.
-          while (kTakesMemory && lacks_memory(context_.scheduler)) {
+          // It waits outside its turn, since it may take a sweep to make room, and a sweep may take long.
+          while ((kTakesMemory && lacks_memory(context_.scheduler)) || (kIsSweep && is_sweeping())) {
             turn.reset();
             co_await sleep(context_.runtime, kRoomCheckInterval);
             turn.emplace(co_await turn_.acquire());
@@ -326,9 +329,9 @@ bool Eraser::is_sweep_due() const {
   const auto has_too_many = [this](const lsm::Snapshot& tree) {
     const lsm::ErasureRules& rules = lsm::rules_of(tree);
     return !rules.empty() && (rules.rows().rows >= context_.scheduler.tuning().carried_rows_max / 2 ||
-                              rules.memory_bytes() > rule_bytes_max(context_.runtime));
+                              rules.memory_bytes() > rule_bytes_max(context_));
   };
-  return !is_sweeping() &&
+  return !is_sweeping() && sweeps_asked_for_ == 0 &&
          (has_too_many(store_.records().disk_snapshot()) || has_too_many(store_.aside().disk_snapshot()));
 }
 
@@ -491,7 +494,6 @@ void Eraser::note_rule(DraftEntry& draft, Timestamp made_at) const {
 }
 
 Task<> Eraser::carry_out(ErasureCommand::Sweep /*sweep*/, Answer& /*answer*/) {
-  if (is_sweeping()) throw Error(sqlstate::kBusy, "an earlier sweep is still running");
   co_await log([this](DraftEntry& draft) {
     begin_sweep(draft);
     draft.header.erasures.last_sweep = draft.position;

@@ -95,6 +95,8 @@ class Eraser {
   std::optional<std::vector<Part>> waiting_;  // While the receipts are being read.
   bool is_redating_ = false;
   bool wants_sweep_ = false;
+  size_t sweeps_asked_for_ =
+      0;  // By a VACUUM. Meanwhile none begins by itself, or it might never get its turn.
   MemoryCharge charge_;
   Semaphore turn_;
   TaskScope tasks_;

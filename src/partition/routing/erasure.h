@@ -21,7 +21,7 @@ struct ErasureCommand {
     std::optional<uint32_t> blanked_from;  // As in lsm::ErasureShape. Only for saved windows.
   };
 
-  // Begins a sweep of the partition's trees. Fails with kBusy while another runs.
+  // Begins a sweep of the partition's trees. It first waits for one that is running.
   struct Sweep {};
 
   // The rules through `sweep` have been swept and purged, by a VACUUM that began no earlier than `at`.

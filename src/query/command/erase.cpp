@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "base/finalized.h"
+#include "catalog/replication/receipts.h"
 #include "column/kernels.h"
 #include "erasure/erase.h"
 #include "erasure/vacuum.h"
@@ -108,12 +110,11 @@ Task<ExecutionPtr> call_erase(SessionState& session, partition::TablePtr table, 
                               std::optional<Expr> before) {
   if (!table || keys.is_null() || (before && before->is_null()))
     throw Error(code::kNullNotAllowed, "the arguments of erase must not be null");
-  if (table->valid_from) {
-    throw Error(
-        code::kWrongObjectType,
-        "\"{}\" is a dimension: use DELETE, or erase the key from the table that it is colocated with",
-        table->name);
+  if (table->colocate_with != 0) {
+    throw Error(code::kWrongObjectType, "\"{}\" is a colocated dimension: erase the key from its table",
+                table->name);
   }
+  if (table->valid_from) refuse_until_finalized("erase on a small dimension");
   Batch parsed =
       co_await offload(session.engine.runtime(), Priority::kScan,
                        [table, json = std::move(keys.value.value())] { return parse_keys(*table, json); });
@@ -149,7 +150,7 @@ Command vacuum_command(Binder& binder, const PgQuery__VacuumStmt& vacuum) {
   if (vacuum.n_rels == 0) {
     environment.require(Right::kAdmin);
     for (const auto& [name, table] : environment.catalog->tables) {
-      if (!table->rollup && !table->valid_from && !table->is_restoring) tables.insert(table->id);
+      if (catalog::keeps_receipts(*table)) tables.insert(table->id);
     }
   }
   return {{}, [tables](SessionState& session) { return run_vacuum(session, tables); }};

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "column/builder.h"
+#include "erasure/protocol.h"
 #include "format/printable.h"
 #include "query/command/record_editor.h"
 #include "query/deadline.h"
@@ -159,9 +160,11 @@ Rowset::Rowset(SessionState& session, Plan plan, PlanTraits traits)
            .catalog = [&session] { return latest_catalog(session.draft); }},
       traits_(std::move(traits)),
       types_(plan.types),
-      plan_(over_saved_tables(session, std::move(plan))) {
+      plan_(over_saved_tables(session, std::move(plan))),
+      began_at_(session.engine.runtime().now()) {
   if (session.settings.show("transaction_isolation") == "repeatable read") refuse_second_reads(*plan_);
   tables_ = tables_read(*plan_);
+  all_tables_.insert(tables_.begin(), tables_.end());
   for (const partition::TableId table : tables_) session.effects.note_read(table);
   session.rowsets.push_back(this);
 }
@@ -173,17 +176,49 @@ Task<> Rowset::check_rights() {
   } catch (const Error& error) {
     if (!traits_.endless || !error.is(sqlstate::kUnavailable)) throw;
   }
+  check_not_ended();
+}
+
+void Rowset::check_not_ended() const {
+  constexpr std::string_view kSnapshotTooOld = "72000";
+  if (!is_ended_) return;
+  throw Error(kSnapshotTooOld,
+              "VACUUM has ended this cursor, since it is older than an erasure in what it reads");
+}
+
+// A subscription is told of an erasure instead.
+bool Rowset::end_if_older(const std::set<partition::TableId>& tables, Instant erased_at) {
+  const auto is_read = [this](partition::TableId table) { return all_tables_.contains(table); };
+  if (traits_.endless || began_at_ >= erased_at || std::ranges::none_of(tables, is_read)) return true;
+  is_ended_ = is_suspended_;
+  if (is_reading_) return false;
+  if (is_ended_) abandon();
+  return interrupted_ || (!rows_ && !plan_);
+}
+
+void serve_end_of_readers(Engine& engine) {
+  engine.handlers.push_back(engine.rpc.serve<erasure::EndReaders>(
+      [&engine](Caller /*caller*/, erasure::EndReaders request) -> Task<bool> {
+        bool have_ended = true;
+        for (const auto& [pid, session] : engine.sessions) {
+          for (Rowset* rows : session->rowsets)
+            have_ended &= rows->end_if_older(request.tables, Instant(request.began_before));
+        }
+        co_return have_ended;
+      }));
 }
 
 Task<std::optional<Batch>> Rowset::next() {
+  check_not_ended();
   if (interrupted_) throw Error(sqlstate::kCancelled, "the query was cancelled or has failed");
   if (!rows_ && !plan_) co_return std::nullopt;
   // If this call does not return, the stream goes with it, and so does all the work that it has started.
   std::unique_ptr<Stream> rows = std::move(rows_);
   const auto ending = on_release([this] {
+    is_reading_ = false;
     if (!rows_) run_.shared.clear();
   });
-  interrupted_ = true;
+  interrupted_ = is_reading_ = true;
   Admission::Turn turn;
   const Instant asked_at = run_.engine.runtime().now();
   std::optional<Batch> batch;
@@ -199,6 +234,7 @@ Task<std::optional<Batch>> Rowset::next() {
   turn.reset();
   // Only now is it known that nothing was read after a REVOKE. An error can quote a row too.
   if (!traits_.endless) co_await run_.rights->check();
+  check_not_ended();
   if (failure) throw Error(*failure);
   interrupted_ = false;
   if (batch) rows_ = std::move(rows);

@@ -43,7 +43,14 @@ class Rowset {
   // If it reads that table, it runs to its end now, and keeps the rows. After a failure it is abandoned.
   Task<> finish_reading(partition::TableId table);
 
+  // It outlasts the request that made it, as a cursor or a suspended portal does.
+  void note_suspended() { is_suspended_ = true; }
+  // For a VACUUM, if it began before `erased_at` and reads one of `tables`: it fails from now on if it has
+  // been suspended. Returns false while it is still running, and so may give erased rows.
+  bool end_if_older(const std::set<partition::TableId>& tables, Instant erased_at);
+
  private:
+  void check_not_ended() const;
   Task<std::unique_ptr<Stream>> start();
   Task<std::optional<Batch>> try_out_of_turn(Plan plan);
 
@@ -57,7 +64,15 @@ class Rowset {
   MemoryPtr
       kept_in_;  // After finish_reading(). A session's cursors share one, since each may have a minimum.
   bool interrupted_ = false;
+  std::set<partition::TableId> all_tables_;  // Also those that it has finished reading.
+  Instant began_at_;
+  bool is_reading_ = false;  // In next().
+  bool is_suspended_ = false;
+  bool is_ended_ = false;  // By a VACUUM.
 };
+
+// Answers erasure::EndReaders for all of the node's sessions.
+void serve_end_of_readers(Engine& engine);
 
 // No snapshot spans partitions. So the cursors that a bound statement's writes would reach are read first.
 Task<> isolate_cursors(SessionState& session, const Environment& writer);
@@ -66,7 +81,9 @@ struct Cursor {
   Cursor(SessionState& session, Query query, PlanTraits traits, bool outlasts_transaction)
       : columns(query.columns()),
         rows(session, std::move(query.plan), traits),
-        outlasts_transaction(outlasts_transaction) {}
+        outlasts_transaction(outlasts_transaction) {
+    rows.note_suspended();
+  }
 
   Schema columns;
   Rowset rows;

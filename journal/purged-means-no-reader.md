@@ -1,0 +1,32 @@
+# `purged` means that no reader and no table has the key
+
+**Problem.** `millrace.erasures` said `purged` while a cursor still gave the key's rows ([cursors-1](bugs/cursors-1-cursor-gives-erased-rows.md)). A row that was deleted from a small dimension stayed in its audit trail for ever ([judged-6](bugs/judged-6-small-dimension-cannot-be-erased.md)).
+And erasing meter 4711 took another meter's invalid row, whose reading was 4711 ([judged-7](bugs/judged-7-erase-takes-another-keys-invalid-row.md)).
+
+## Cursors
+
+Rows that a query has sorted or kept need not have the key any more, so they cannot be filtered. The cursor has to end.
+
+| when, and which | verdict |
+|---|---|
+| At `erase` | It breaks a program that walks a cursor and erases key by key |
+| At `VACUUM`, all that read the table | A `VACUUM` that begins by itself would end exports that cannot have the key |
+| At `VACUUM`, by the receipt's time | That is when the erasure began, and by another node's clock |
+| At `VACUUM`, by the age that the leaders report | Messages add to it, so a cursor that was opened just after `erase` would sometimes end. Roll-ups also follow later than the rule |
+| **At `VACUUM`, by when the node heard that `erase` had ended** | Exact, and by one clock. Chosen |
+
+So `erase` ends with one small request to each node that is not suspected. It names the log positions of its rules, and a purge names those that it sweeps. A node that has not heard of one takes the erasure to have ended just now, which can only end too many.
+
+A statement that is still running is waited for instead, as it already was while it read old files. Ending it would fail writes such as `INSERT ... SELECT` half way, at a moment that nobody chose.
+A subscription is not ended, since it is sent the restatement.
+
+## Invalid rows
+
+The reader knows which fields parsed, and the leader cannot know, since a line of CSV means nothing without its header. So the key travels with the cause, and is stored in the key's own columns of the aside table.
+Sending such a row to its key's partition would let the key's rule cover it. But the same text must then find its receipt in that partition too, which the rows of earlier releases would not. So it stays where its text hashes to, and rules by key pass over rows without an event time.
+
+A row with too few or too many fields keeps no key. Its first field may parse and still be another column's, and trusting it would leave an erased key behind.
+
+## Small dimensions
+
+The eraser already served colocated dimensions, so a small one needed only to mark the erased times as a change, as `DELETE` does. Its values also lie in the panes and the replaced saved rows of the tables that join it, so its `VACUUM` includes theirs.
