@@ -4,12 +4,13 @@
 #include "expr/rewrite.h"
 #include "query/bind/column_rules.h"
 #include "query/bind/level.h"
+#include "query/bind/subscription_filter.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
 namespace {
 
-// Refuses whatever would wait for the end of a subscription.
+// Refuses whatever would wait for the end of a subscription, and gives each its filter.
 void check_subscriptions(Plan& plan, bool is_outermost) {
   for_each_subplan(plan, [](Plan& inner) { check_subscriptions(inner, false); });
   const auto* source = std::get_if<Opaque>(&plan.source);
@@ -23,6 +24,7 @@ void check_subscriptions(Plan& plan, bool is_outermost) {
   }
   refuse_if(!ends && !is_outermost,
             "subscribe() in a subquery, a set operation or a join with a stream table");
+  filter_subscription(plan);
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "query/exec/core/stage.h"
 #include "query/exec/streams/reference_rows.h"
 #include "query/exec/streams/sources.h"
+#include "query/exec/streams/subscription_source.h"
 #include "query/parse/errors.h"
 #include "query/plan/stored_times.h"
 
@@ -274,8 +275,7 @@ Relation bind_subscription(Binder& binder, const PgQuery__FuncCall& call, const 
   if (since && !since->is_null()) request.from = timestamp(since->as<int64_t>());
 
   binder.subscribes = true;
-  const Opaque source{"a subscription to " + name,
-                      [request](Run& run) { return open_subscription(run, request); }, true};
+  const Opaque source{"a subscription to " + name, SubscriptionSource{request}, true};
   Relation rows = named(Plan(source, subscription_columns(*view)), "subscribe", alias);
   // A statement's columns are described before its parameters have values, so only a literal can add to `*`.
   const bool shows_changes =

@@ -3,6 +3,7 @@
 #include "expr/rewrite.h"
 #include "query/engine.h"
 #include "query/exec/streams/sources.h"
+#include "query/exec/streams/subscription_source.h"
 #include "query/parse/errors.h"
 
 namespace millrace::query {
@@ -35,6 +36,11 @@ class InletStream : public Stream {
   std::function<Task<std::optional<Batch>>()> next_;
 };
 
+// A window's last row has the cursor.
+bool ends_window(const Batch& rows) {
+  return !rows.columns[cursor_place(rows.columns.size())].is_null(rows.rows - 1);
+}
+
 // The catalog as it was when a subscription's present window arrived.
 using Moment = std::shared_ptr<const catalog::State>;
 
@@ -53,8 +59,7 @@ class MomentStream : public Stream {
       *moment_ = co_await run_.catalog();
     }
     co_await run_.rights->check();
-    // Its last row has the cursor.
-    is_within_window_ = rows->columns[cursor_place(rows->columns.size())].is_null(rows->rows - 1);
+    is_within_window_ = !ends_window(*rows);
     co_return rows;
   }
 
@@ -66,27 +71,40 @@ class MomentStream : public Stream {
 };
 
 // Runs `steps`, whose operators keep nothing from one row to the next, over an endless input. They are
-// started anew whenever a reference table that they read has changed.
+// started anew whenever a reference table that they read has changed. Given the `subscription` that the input
+// is, it also runs them apart on each message that needs a notice, to see whether they keep any of its rows.
 class FollowingStream : public Stream {
  public:
-  FollowingStream(Run& run, Plan input, Plan steps, std::shared_ptr<const Moment> moment)
+  FollowingStream(Run& run, Plan input, Plan steps, std::shared_ptr<const Moment> moment,
+                  std::optional<SubscriptionSource> subscription)
       : run_(run),
         input_(open_plan(run, std::move(input))),
         steps_(std::move(steps)),
-        moment_(std::move(moment)) {
+        moment_(std::move(moment)),
+        subscription_(std::move(subscription)) {
     steps_.source =
         Opaque{"", [this](Run&) { return std::make_unique<InletStream>([this] { return feed(); }); }};
   }
 
   Task<std::optional<Batch>> next() override {
     while (true) {
+      if (!output_ && !outdated_ && last_rows_) {
+        const Batch rows = *std::exchange(last_rows_, std::nullopt);
+        is_apart_ = false;
+        if (!std::exchange(has_kept_rows_, false))
+          output_ = open_plan(run_, subscription_->notice_for(rows, steps_));
+      }
       if (!output_) {
         if (!outdated_) co_await take_input();
         if (!waiting_) co_return std::nullopt;
         outdated_ = false;
+        is_apart_ = needs_notice();
         output_ = open_plan(run_, steps_);
       }
-      if (std::optional<Batch> rows = co_await output_->next()) co_return rows;
+      if (std::optional<Batch> rows = co_await output_->next()) {
+        has_kept_rows_ |= is_apart_ && rows->rows > 0;
+        co_return rows;
+      }
       // Unless they are outdated, they have found that no row can match, as in a join with an empty table.
       output_.reset();
     }
@@ -94,13 +112,19 @@ class FollowingStream : public Stream {
 
  private:
   Task<std::optional<Batch>> feed() {
-    if (!waiting_) outdated_ = co_await take_input();
+    if (!waiting_ && !last_rows_) {
+      const bool changed = co_await take_input();
+      outdated_ = changed || (needs_notice() && !is_apart_);
+    }
     co_return outdated_ ? std::nullopt : std::exchange(waiting_, std::nullopt);
   }
+
+  bool needs_notice() const { return subscription_ && waiting_ && subscription_->needs_notice(*waiting_); }
 
   // Returns whether the steps have changed.
   Task<bool> take_input() {
     waiting_ = co_await input_->next();
+    if (needs_notice() && ends_window(*waiting_)) last_rows_ = waiting_;
     if (!waiting_ || std::exchange(state_, *moment_) == *moment_) co_return false;
     bool changed = false;
     for_each_source(steps_, [&](Plan& plan) { changed |= renew_source(plan); });
@@ -132,9 +156,13 @@ class FollowingStream : public Stream {
   std::unique_ptr<Stream> input_;
   Plan steps_;
   std::shared_ptr<const Moment> moment_;
+  std::optional<SubscriptionSource> subscription_;
   std::shared_ptr<const catalog::State> state_;  // Which `steps_` reads.
   std::optional<Batch> waiting_;
-  bool outdated_ = false;  // `output_` must end, and leave the waiting rows to its successor.
+  bool outdated_ = false;           // `output_` must end, and leave the waiting rows to its successor.
+  bool is_apart_ = false;           // `output_` runs on just one message, which needs a notice.
+  bool has_kept_rows_ = false;      // Of that message.
+  std::optional<Batch> last_rows_;  // Likewise, once they have come.
   std::unique_ptr<Stream> output_;
 };
 
@@ -147,16 +175,17 @@ Plan continuing(const Plan& input, std::vector<Plan::Scalar> scalars) {
   return next;
 }
 
-Plan followed(Plan input, Plan steps, std::shared_ptr<const Moment> moment) {
+Plan followed(Plan input, Plan steps, std::shared_ptr<const Moment> moment,
+              std::optional<SubscriptionSource> subscription) {
   Plan others = steps;
   std::erase_if(others.ops, [](const Op& op) { return std::holds_alternative<Lookup>(op); });
   refuse_if(has_source(std::move(others), has_records),
             "joining subscribe() with a stream table or a materialized view");
   Plan output = continuing(steps, steps.scalars);
-  output.source =
-      Opaque{"", [input = std::move(input), steps = std::move(steps), moment = std::move(moment)](Run& run) {
-               return std::make_unique<FollowingStream>(run, input, steps, moment);
-             }};
+  output.source = Opaque{"", [input = std::move(input), steps = std::move(steps), moment = std::move(moment),
+                              subscription = std::move(subscription)](Run& run) {
+                           return std::make_unique<FollowingStream>(run, input, steps, moment, subscription);
+                         }};
   return output;
 }
 
@@ -231,9 +260,14 @@ void follow_reference_tables(Plan& plan) {
     if (auto* lookup = std::get_if<Lookup>(&op)) lookup->is_live = true;
   }
   const auto joins = [](const Op& op) { return std::holds_alternative<Join>(op); };
-  if (std::ranges::none_of(plan.ops, joins) && !has_source(plan, is_reference_table)) return;
+  std::optional<SubscriptionSource> subscription = *SubscriptionSource::of(plan);
+  if (std::ranges::none_of(plan.ops, joins) && !has_source(plan, is_reference_table) &&
+      !subscription->drops_rows)
+    return;
   trace_cursor(plan);
   Plan done(plan.source, plan.source_columns);
+  if (!subscription->request.filters.empty()) done.scalars = plan.scalars;
+  if (!subscription->drops_rows) subscription.reset();
   const size_t count = count_followed(plan);
   if (count == 0) return;
   const auto moment = std::make_shared<Moment>();
@@ -248,7 +282,7 @@ void follow_reference_tables(Plan& plan) {
       forget_unmatched_right(rest.front());
       steps.add(std::move(rest.front()));
     }
-    done = followed(std::move(done), std::move(steps), moment);
+    done = followed(std::move(done), std::move(steps), moment, std::exchange(subscription, std::nullopt));
     for (; !rest.empty() && remembers(rest.front()); rest = rest.subspan(1))
       done.add(std::move(rest.front()));
   }

@@ -10,7 +10,9 @@
 #include "query/engine.h"
 #include "query/exec/core/page.h"
 #include "query/exec/streams/sources.h"
+#include "query/exec/streams/subscription_source.h"
 #include "query/parse/errors.h"
+#include "window/definition/cursor.h"
 #include "window/definition/plan.h"
 
 namespace millrace::query {
@@ -152,8 +154,10 @@ class SpillingWindows : public Stream {
 
 class SubscriptionStream : public Stream {
  public:
-  SubscriptionStream(Run& run, window::SubscribeRequest request)
+  SubscriptionStream(Run& run, window::SubscribeRequest request, bool gives_empty_finals)
       : run_(run),
+        gives_empty_finals_(gives_empty_finals),
+        through_(request.after.empty() ? request.from : window::Cursor::parse(request.after[0]).through),
         outputs_(window::parse_plan(request.views.front()->plan).outputs),
         subscription_(run.engine.windows.subscribe(std::move(request))) {}
 
@@ -163,7 +167,9 @@ class SubscriptionStream : public Stream {
       co_await run_.rights->check();
       window::hide_records(events, *run_.rights);
       for (const window::EventPtr& event : events) {
-        if (event->type != window::Event::Type::kProgress) take(*event);
+        if (event->type != window::Event::Type::kProgress && !is_left_out(*event)) take(*event);
+        if (!gives_empty_finals_ && !event->cursor.empty())
+          through_ = window::Cursor::parse(event->cursor).through;
       }
     }
     Batch rows = std::move(ready_.front());
@@ -172,6 +178,14 @@ class SubscriptionStream : public Stream {
   }
 
  private:
+  // A window's first message takes nothing back.
+  bool is_left_out(const window::Event& event) const {
+    if (gives_empty_finals_ || !event.whole || event.error || event.rows.rows > 0 || last_row_.rows > 0)
+      return false;
+    return event.revision == 1 &&
+           (event.status == window::Status::kFinal || (through_ && event.window.end > *through_));
+  }
+
   // A large window's last part may be empty, so each part's last row waits to see if it gets the cursor.
   void take(const window::Event& event) {
     if (Batch row = std::exchange(last_row_, {}); row.rows > 0 && !event.error) {
@@ -198,9 +212,9 @@ class SubscriptionStream : public Stream {
   Batch window_alone(TimeRange window) const {
     Batch row{.rows = 1};
     for (const Expr& output : outputs_) {
-      const bool is_edge = output.is_column() && output.index < window::ViewPlan::kFirstKey;
       const Timestamp edge = output.index == window::ViewPlan::kWindowStart ? window.begin : window.end;
-      add_constant(row, is_edge ? expr::constant(expr::kTimestamp, micros(edge)) : expr::null(output.type));
+      add_constant(row, is_window_edge(output) ? expr::constant(expr::kTimestamp, micros(edge))
+                                               : expr::null(output.type));
     }
     return row;
   }
@@ -230,6 +244,8 @@ class SubscriptionStream : public Stream {
   }
 
   Run& run_;
+  bool gives_empty_finals_;
+  std::optional<Timestamp> through_;  // The subscriber has had no window that ends later.
   std::vector<Expr> outputs_;
   std::unique_ptr<window::Subscription> subscription_;
   std::deque<Batch> ready_;
@@ -261,9 +277,10 @@ Schema subscription_columns(const catalog::ViewDef& view) {
   return columns;
 }
 
-std::unique_ptr<Stream> open_subscription(Run& run, window::SubscribeRequest request) {
+std::unique_ptr<Stream> open_subscription(Run& run, window::SubscribeRequest request,
+                                          bool gives_empty_finals) {
   request.is_reading = std::bind_front(run.has_read_within, window::kStall);
-  return std::make_unique<SubscriptionStream>(run, std::move(request));
+  return std::make_unique<SubscriptionStream>(run, std::move(request), gives_empty_finals);
 }
 
 }  // namespace millrace::query

@@ -1,0 +1,13 @@
+// A condition on subscribe() is not an ordinary filter. Revisions and changes have only the rows that differ,
+// so dropping a row that has stopped passing would leave the subscriber with its earlier version.
+#pragma once
+
+#include "query/plan/plan.h"
+
+namespace millrace::query {
+
+// Moves the conditions on the view's columns from `plan`, whose source is a subscription, to that
+// subscription's own filter, which sends such a row as removed. Throws if another condition could hide one.
+void filter_subscription(Plan& plan);
+
+}  // namespace millrace::query

@@ -1,0 +1,110 @@
+"""A client keeps a copy of what a query over subscribe() selects, by the rules of the manual."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import psycopg
+import pytest
+
+from harness.cluster import Cluster
+from harness.meters import Meters, at, reading
+
+COLUMNS = "window_end, meter, kw, window_status, revision, removed, whole"
+SOURCE = "subscribe({view}, emit => '{emit}', since => '{since}')"
+
+
+class Copy:
+    def __init__(self, connection: psycopg.Connection[Any]) -> None:
+        self.connection = connection
+        self.rows: dict[tuple[Any, int], int] = {}
+        self.message: tuple[Any, int] | None = None
+
+    def fetch(self) -> tuple[Any, ...]:
+        row = self.connection.execute("FETCH news").fetchall()[0]
+        end, meter, kw, _, revision, removed, whole = row
+        if whole and self.message != (end, revision):
+            self.rows = {key: had for key, had in self.rows.items() if key[0] != end}
+        self.message = end, revision
+        if removed:
+            self.rows.pop((end, meter), None)
+        elif meter is not None:
+            self.rows[end, meter] = kw
+        return tuple(row)
+
+    def await_loads(self, *loads: int) -> None:
+        while sorted(self.rows.values()) != sorted(loads):
+            self.fetch()
+
+
+@pytest.fixture
+def meters(shared_cluster: Cluster) -> Iterator[Meters]:
+    made = Meters(shared_cluster[0], ", allowed_lateness = 'forever'")
+    made.node.sql(f"""CREATE TABLE {made.table}_limits (meter bigint PRIMARY KEY, most int);
+                      INSERT INTO {made.table}_limits VALUES (1, 100), (2, 100)""")
+    made.save(reading(1, 5, 200), reading(2, 5, 300), reading(3, 15, 1), reading(1, 25, 400),
+              reading(3, 25, 1), progress=at(30))
+    yield made
+    made.node.sql(f"DROP TABLE {made.table}, {made.table}_limits CASCADE")
+
+
+@contextmanager
+def follow(meters: Meters, emit: str, query: str) -> Iterator[Copy]:
+    source = SOURCE.format(view=meters.view, emit=emit, since=at(0))
+    limits = f"{meters.table}_limits"
+    with meters.node.connect() as connection:
+        connection.execute("SET statement_timeout = '60s'")
+        text = query.format(columns=COLUMNS, source=source, table=meters.table, limits=limits)
+        connection.execute(f"DECLARE news CURSOR FOR {text}".encode())
+        yield Copy(connection)
+
+
+@pytest.mark.parametrize("emit, query", [
+    ("changes", "SELECT {columns} FROM {source} WHERE kw > 100"),
+    ("final", "SELECT {columns} FROM {source} WHERE kw > 100"),
+    ("changes", "SELECT {columns} FROM {source} WHERE kw > 100 OR cursor IS NOT NULL"),
+    ("changes", "WITH s AS (SELECT {columns}, kw * 2 AS twice FROM {source}) "
+                "SELECT {columns} FROM (TABLE s) t WHERE twice > 200 AND window_status <> 'provisional'"),
+    ("changes", "SELECT {columns} FROM {source} WHERE kw > (SELECT count(*) + 100 FROM {table})"),
+    ("changes", "SELECT {columns} FROM {source} JOIN {limits} USING (meter) WHERE kw > 100"),
+    ("final", "SELECT {columns} FROM {source} JOIN {limits} USING (meter) WHERE kw > most"),
+    ("final", "SELECT {columns} FROM {source} WHERE kw > (SELECT min(most) FROM {limits})")])
+def test_a_row_that_stops_passing_leaves_the_copy(meters: Meters, emit: str, query: str) -> None:
+    with follow(meters, emit, query) as copy:
+        copy.await_loads(200, 300, 400)
+        meters.node.sql(f"UPDATE {meters.table} SET kw = 5 WHERE meter = 1")
+        copy.await_loads(300)
+
+
+@pytest.mark.parametrize("condition", ["WHERE meter < 3", "JOIN {limits} USING (meter)"])
+def test_a_notice_comes_only_if_a_window_may_have_lost_its_last_row(meters: Meters, condition: str) -> None:
+    with follow(meters, "final", "SELECT {columns} FROM {source} " + condition) as copy:
+        assert [copy.fetch()[2] for _ in range(3)] == [200, 300, 400]
+        meters.node.sql(f"DELETE FROM {meters.table} WHERE meter = 1")
+        assert [copy.fetch()[1:] for _ in range(2)] == [(2, 300, "restated", 2, False, True),
+                                                        (None, None, "restated", 2, True, True)]
+        meters.save(reading(3, 35, 1), reading(2, 45, 7), progress=at(50))
+        assert copy.fetch()[2] == 7
+
+
+@pytest.mark.parametrize("condition", ["WHERE kw > 100", "JOIN {limits} USING (meter)",
+                                       f"WHERE window_start >= '{at(10)}'"])
+def test_a_changed_period_is_heard(meters: Meters, condition: str) -> None:
+    meters.node.sql(f"ALTER MATERIALIZED VIEW {meters.view} SET (restate_within = '10 seconds')")
+    meters.save(reading(1, 95, 500), progress=at(100))
+    with follow(meters, "changes", "SELECT {columns} FROM {source} " + condition) as copy:
+        while copy.fetch()[2] != 500:
+            pass
+        meters.node.sql(f"UPDATE {meters.table} SET kw = 5 WHERE meter = 1 AND ts < '{at(30)}'")
+        assert copy.fetch()[3] == "changed"
+
+
+@pytest.mark.parametrize("emit", ["all", "changes"])
+def test_a_condition_that_could_hide_such_a_row_is_refused(meters: Meters, emit: str) -> None:
+    for condition in ("JOIN {limits} USING (meter) WHERE kw > most", "WHERE kw > 100 OR removed",
+                      "WHERE kw IN (SELECT most FROM {limits})",
+                      "WHERE kw > (SELECT min(most) FROM {limits})",
+                      "s WHERE EXISTS (SELECT FROM {limits} WHERE most < s.kw)"):
+        with (pytest.raises(psycopg.errors.FeatureNotSupported, match="stops passing"),
+              follow(meters, emit, "SELECT {columns} FROM {source} " + condition)):
+            pass
